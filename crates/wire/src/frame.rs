@@ -1,0 +1,110 @@
+//! Messages to frames and back.
+//!
+//! A frame is a piece of a postcard message, then one byte that says whether more pieces follow.
+//! No frame is longer than [`MAX_FRAME_BYTES`], so a peer that is sending a snapshot or an import is
+//! visibly alive. The frames of one message are never interleaved with those of another.
+
+use bytes::Bytes;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::{MAX_FRAME_BYTES, MAX_MESSAGE_BYTES, VERSION};
+
+const LAST: u8 = 0;
+const MORE: u8 = 1;
+
+/// Why bytes from a connection could not be read.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum WireError {
+    /// The other end speaks this version of the protocol.
+    #[error("the other end speaks protocol version {0}, and this build speaks version {VERSION}")]
+    Version(u32),
+    /// A frame or message is longer than this many bytes.
+    #[error("a message is over the limit of {0} bytes")]
+    TooLong(usize),
+    /// The bytes are not a message.
+    #[error("malformed message: {0}")]
+    Malformed(String),
+}
+
+/// Encodes a message as one or more frames, which can be sent on any number of connections.
+pub fn encode<T: Serialize>(message: &T) -> Vec<Bytes> {
+    let mut body = postcard::to_extend(message, Vec::with_capacity(128)).expect("messages are plain data");
+    if body.len() < MAX_FRAME_BYTES {
+        body.push(LAST);
+        return vec![body.into()];
+    }
+    let pieces = body.chunks(MAX_FRAME_BYTES - 1);
+    let last = pieces.len() - 1;
+    let frame = |(index, piece)| [piece, &[if index == last { LAST } else { MORE }][..]].concat().into();
+    pieces.enumerate().map(frame).collect()
+}
+
+/// Puts the frames of one connection back together into messages.
+#[derive(Clone, Debug, Default)]
+pub struct Decoder {
+    pieces: Vec<u8>,
+}
+
+impl Decoder {
+    /// Takes the next frame, and returns the message that it completes, if any. After an error the
+    /// connection must be closed.
+    pub fn push<T: DeserializeOwned>(&mut self, frame: &[u8]) -> Result<Option<T>, WireError> {
+        if frame.len() > MAX_FRAME_BYTES {
+            return Err(WireError::TooLong(MAX_FRAME_BYTES));
+        }
+        if self.pieces.len() + frame.len() > MAX_MESSAGE_BYTES {
+            return Err(WireError::TooLong(MAX_MESSAGE_BYTES));
+        }
+        match frame.split_last() {
+            Some((&LAST, piece)) if self.pieces.is_empty() => decode_whole(piece).map(Some),
+            Some((&LAST, piece)) => {
+                self.pieces.extend_from_slice(piece);
+                decode_whole(&std::mem::take(&mut self.pieces)).map(Some)
+            }
+            Some((&MORE, piece)) => {
+                self.pieces.extend_from_slice(piece);
+                Ok(None)
+            }
+            _ => Err(WireError::Malformed("a frame lacks its end marker".into())),
+        }
+    }
+}
+
+pub(crate) fn decode_whole<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, WireError> {
+    match postcard::take_from_bytes(bytes) {
+        Ok((message, [])) => Ok(message),
+        Ok((_, rest)) => Err(WireError::Malformed(format!("{} bytes follow its end", rest.len()))),
+        Err(error) => Err(WireError::Malformed(error.to_string())),
+    }
+}
+
+/// Deserializes a list, stopping at [`crate::MAX_LIST_ITEMS`] before the rest is allocated.
+pub(crate) fn bounded_list<'de, D, T>(deserializer: D) -> Result<Vec<T>, D::Error>
+where
+    D: serde::Deserializer<'de>,
+    T: serde::Deserialize<'de>,
+{
+    struct List<T>(Vec<T>);
+
+    impl<'de, T: serde::Deserialize<'de>> serde::de::Visitor<'de> for List<T> {
+        type Value = Vec<T>;
+
+        fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+            write!(formatter, "a list of at most {} items", crate::MAX_LIST_ITEMS)
+        }
+
+        fn visit_seq<A: serde::de::SeqAccess<'de>>(mut self, mut items: A) -> Result<Vec<T>, A::Error> {
+            self.0.reserve_exact(items.size_hint().unwrap_or(0).min(crate::MAX_LIST_ITEMS));
+            while let Some(item) = items.next_element()? {
+                if self.0.len() == crate::MAX_LIST_ITEMS {
+                    return Err(serde::de::Error::invalid_length(self.0.len() + 1, &self));
+                }
+                self.0.push(item);
+            }
+            Ok(self.0)
+        }
+    }
+
+    deserializer.deserialize_seq(List(Vec::new()))
+}

@@ -1,0 +1,43 @@
+//! What a copy and a server say to each other, and the version vectors that they say it in.
+//!
+//! Edits, rulings and snapshots are opaque bytes here: this crate knows nothing of layouts, sockets
+//! or clocks. Times are microseconds since 1970. No decoder panics, and none allocates more than a
+//! small multiple of the bytes that it was given.
+//!
+//! ```
+//! use loft_wire::{Decoder, ToServer, encode};
+//!
+//! let mut decoder = Decoder::default();
+//! let frames = encode(&ToServer::Sync { id: 7 });
+//! assert_eq!(decoder.push(&frames[0]).unwrap(), Some(ToServer::Sync { id: 7 }));
+//! ```
+
+mod frame;
+mod message;
+mod vector;
+
+pub use frame::{Decoder, WireError, encode};
+pub use message::{Batch, ErrorKind, FeedItem, Hello, ToCopy, ToServer};
+pub use vector::{Position, Seals, StreamId, Vector};
+
+/// The version of this protocol. It leads the first frame of every connection.
+pub const VERSION: u32 = 1;
+/// The longest first frame that a server reads.
+pub const MAX_HELLO_BYTES: usize = 64 << 10;
+/// The longest frame (one binary WebSocket message). Longer messages span several frames.
+pub const MAX_FRAME_BYTES: usize = 256 << 10;
+/// The longest message: the largest edit or snapshot, and room for what surrounds it.
+pub const MAX_MESSAGE_BYTES: usize = 520 << 20;
+/// The most edits, or feed items, in one list of one message.
+pub const MAX_LIST_ITEMS: usize = 1 << 16;
+/// The most writers that one [`Hello`] names.
+pub const MAX_HELLO_WRITERS: usize = 1024;
+/// A server that has sent a copy nothing for this long sends it a heartbeat.
+pub const HEARTBEAT_US: u64 = 30_000;
+/// A server turns back an edit whose time is further than this ahead of its own.
+pub const MAX_AHEAD_US: u64 = 5_000_000;
+
+/// The path of the WebSocket on which a node serves copies of `layout`.
+pub fn copy_path(layout: &str) -> String {
+    format!("/layouts/{layout}/copy")
+}

@@ -1,0 +1,228 @@
+//! The messages of one connection between a copy and a server.
+//!
+//! ```text
+//! copy:   Hello                                    Edits..  Sync
+//! server:       Welcome [Snapshot] Feed.. CaughtUp Feed..  Saved..  Synced   (Heartbeat at any time)
+//! ```
+//!
+//! - A server sends `Welcome` once it serves and has all that the hello's vectors cover.
+//! - The feed is in causal order, holds only saved batches, and includes the copy's own edits.
+//! - A snapshot may be older than what the copy has seen. Snapshot and feed together, at the next
+//!   `CaughtUp`, may not; the copy shows none of it until then.
+//! - A slow copy is sent `Snapshot Feed.. CaughtUp` again, or is simply disconnected.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::frame::{bounded_list, decode_whole};
+use crate::{MAX_HELLO_BYTES, MAX_HELLO_WRITERS, Position, StreamId, VERSION, Vector, WireError};
+
+/// Edits that one server appended to its stream together.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Batch {
+    /// The stream.
+    pub stream: StreamId,
+    /// Its number in the stream, from 1.
+    pub seq: u64,
+    /// What must be applied first, besides the stream's earlier batches.
+    pub deps: Vector,
+    /// Encoded edits, in causal order.
+    #[serde(deserialize_with = "bounded_list")]
+    pub edits: Vec<Bytes>,
+}
+
+/// The first frame from a copy. It has its own encoding, which starts with the protocol version.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hello {
+    /// The cluster's secret.
+    pub secret: String,
+    /// The layout's name.
+    pub layout: String,
+    /// The writers whose edits the copy may send: those of earlier runs, then its own.
+    pub writers: Vec<u64>,
+    /// What the copy has applied (compact). `None` asks for a snapshot.
+    pub have: Option<Vector>,
+    /// What else the server must have first (compact): acknowledged edits that the feed has not
+    /// brought yet, and whatever the unsaved edits depend on.
+    pub needs: Vector,
+}
+
+impl Hello {
+    /// The frame.
+    pub fn encode(&self) -> Bytes {
+        postcard::to_stdvec(&(VERSION, self)).expect("a hello is plain data").into()
+    }
+
+    /// Reads a first frame, checking its length and version before anything else.
+    pub fn decode(frame: &[u8]) -> Result<Hello, WireError> {
+        if frame.len() > MAX_HELLO_BYTES {
+            return Err(WireError::TooLong(MAX_HELLO_BYTES));
+        }
+        let hello: Hello = match postcard::take_from_bytes::<u32>(frame) {
+            Ok((VERSION, body)) => decode_whole(body)?,
+            Ok((version, _)) => return Err(WireError::Version(version)),
+            Err(error) => return Err(WireError::Malformed(error.to_string())),
+        };
+        if hello.writers.len() > MAX_HELLO_WRITERS {
+            return Err(WireError::Malformed(format!("it names more than {MAX_HELLO_WRITERS} writers")));
+        }
+        Ok(hello)
+    }
+}
+
+/// Leaves the secret out, so that a hello can be logged.
+impl std::fmt::Debug for Hello {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Hello { secret: _, layout, writers, have, needs } = self;
+        write!(formatter, "Hello {{ {layout:?}, writers: {writers:?}, have: {have:?}, needs: {needs:?} }}")
+    }
+}
+
+/// What a copy sends once it has caught up.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ToServer {
+    /// Encoded edits in the order they were made. They depend on the hello's vectors, on what this
+    /// connection has fed, and on the edits before them. Any of them may be a duplicate.
+    Edits(#[serde(deserialize_with = "bounded_list")] Vec<Bytes>),
+    /// Asks for all that any site has saved by now, with its verdicts and corrections.
+    Sync {
+        /// Rises on each connection. Answering one answers all before it.
+        id: u64,
+    },
+}
+
+/// What a server sends.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ToCopy {
+    /// The server is about to close the connection. Every protocol version encodes this alike.
+    Error {
+        /// What the copy should do about it.
+        kind: ErrorKind,
+        /// The cause, for a person.
+        message: String,
+    },
+    /// The answer to the hello.
+    Welcome {
+        /// The server's time.
+        time_us: u64,
+        /// For each of the hello's writers, retired or not, its last saved edit, or 0. The
+        /// catch-up that follows covers them.
+        #[serde(deserialize_with = "bounded_list")]
+        last_seqs: Vec<u64>,
+    },
+    /// A state to start again from.
+    Snapshot {
+        /// What it covers (compact).
+        vector: Vector,
+        /// The encoded layout.
+        layout: Bytes,
+    },
+    /// Saved batches and rulings, in causal order.
+    Feed(#[serde(deserialize_with = "bounded_list")] Vec<FeedItem>),
+    /// What has been sent covers the hello's vectors, `Welcome`'s edits, and every earlier `Saved`
+    /// and `Feed` of this connection.
+    CaughtUp,
+    /// A writer's edits up to `seq` are saved. A copy also takes its own edit in the feed as saved.
+    Saved {
+        /// The writer.
+        writer: u64,
+        /// The last edit that this covers.
+        seq: u64,
+        /// A batch that holds or depends on them. `None` if this connection has already fed them.
+        at: Option<Position>,
+    },
+    /// This edit is too far ahead of the server's time. The server takes neither it nor any later
+    /// edit from this connection.
+    TurnedBack {
+        /// The edit's writer.
+        writer: u64,
+        /// The edit's number.
+        seq: u64,
+    },
+    /// Sent after [`crate::HEARTBEAT_US`] of silence, and at least once a second. Before `Welcome`,
+    /// it says that the server is alive and the hello is waiting.
+    Heartbeat {
+        /// The server's time.
+        time_us: u64,
+        /// Whether the server has lost touch with the arbiter, so definitions stay pending.
+        cut_off: bool,
+    },
+    /// The feed so far answers this `Sync`.
+    Synced {
+        /// The request's id.
+        id: u64,
+    },
+    /// The server will send the digest of the layout at exactly this point of the feed.
+    Mark {
+        /// Names the point.
+        id: u64,
+    },
+    /// The server's digest at a mark.
+    Digest {
+        /// The mark's id.
+        id: u64,
+        /// The digest.
+        digest: [u8; 32],
+    },
+}
+
+/// One step of the feed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FeedItem {
+    /// A saved batch, perhaps with duplicates left out, or a piece of one.
+    Batch {
+        /// The stream.
+        stream: StreamId,
+        /// The stream's position once these edits are applied.
+        seq: u64,
+        /// Encoded edits.
+        #[serde(deserialize_with = "bounded_list")]
+        edits: Vec<Bytes>,
+    },
+    /// A committed ruling.
+    Ruling {
+        /// Its number, from 1.
+        number: u64,
+        /// The layout's part of it in postcard form, or empty if it has none.
+        ruling: Bytes,
+        /// The streams that it seals.
+        #[serde(deserialize_with = "bounded_list")]
+        sealed: Vec<Position>,
+    },
+}
+
+impl FeedItem {
+    /// Moves a compact vector past this item.
+    pub fn advance(&self, vector: &mut Vector) {
+        match self {
+            FeedItem::Batch { stream, seq, .. } => vector.advance(*stream, *seq),
+            FeedItem::Ruling { number, sealed, .. } => {
+                vector.rulings = vector.rulings.max(*number);
+                sealed.iter().for_each(|&seal| vector.seal(seal));
+            }
+        }
+    }
+}
+
+/// Why a server closes a connection. New kinds go at the end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ErrorKind {
+    /// The protocol versions differ.
+    Version,
+    /// The secret is wrong.
+    Secret,
+    /// The server has no layout of that name.
+    Layout,
+    /// The copy sent something malformed or out of order.
+    Protocol,
+    /// The server cannot serve or save now (catching up, cut off from its site, disk trouble, too
+    /// many copies, this copy too slow): try another.
+    Unavailable,
+}
+
+impl ErrorKind {
+    /// Whether trying again with the same settings is pointless.
+    pub fn is_permanent(self) -> bool {
+        matches!(self, ErrorKind::Version | ErrorKind::Secret | ErrorKind::Layout)
+    }
+}
