@@ -1,0 +1,133 @@
+//! `cluster.json`: what a client needs to reach a cluster.
+//!
+//! The file holds the cluster's secret, so it is written for its owner's eyes only. Readers ignore
+//! fields that they do not know.
+
+use std::io::Write;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+
+/// The contents of `cluster.json`.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterFile {
+    /// Drawn at random when the cluster is created.
+    pub cluster: String,
+    /// The layout's name.
+    pub layout: String,
+    /// Every client and peer must present it.
+    pub secret: String,
+    /// Opens the editor, signed in.
+    #[serde(default)]
+    pub url: String,
+    /// The round trip that is added between sites.
+    #[serde(default)]
+    pub wan_ms: u64,
+    /// Every node.
+    pub nodes: Vec<Node>,
+}
+
+/// One process of the cluster.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Node {
+    /// Unique in the cluster.
+    pub name: String,
+    /// Its site's name.
+    pub site: String,
+    /// What it does.
+    pub role: Role,
+    /// Where it listens, as `host:port`.
+    pub address: String,
+    /// Its process, if `loft up` started it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pid: Option<u32>,
+    /// Its data folder, if `loft up` started it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub dir: Option<PathBuf>,
+    /// The command line that starts it again, if `loft up` started it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub command: Vec<String>,
+}
+
+/// What a node does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    /// Saves edits.
+    Server,
+    /// Passes edits and the feed on, and holds no durable state.
+    Relay,
+}
+
+impl ClusterFile {
+    /// Reads and checks a file.
+    pub fn read(path: &Path) -> Result<ClusterFile> {
+        let context = || format!("cannot read the cluster file {}", path.display());
+        let text = std::fs::read_to_string(path).with_context(context)?;
+        let file: ClusterFile =
+            serde_json::from_str(text.trim_start_matches('\u{feff}')).with_context(context)?;
+        ensure!(!file.nodes.is_empty(), "the cluster file {} lists no nodes", path.display());
+        Ok(file)
+    }
+
+    /// Replaces a file in one step, so that a reader never sees half of it.
+    pub fn write(&self, path: &Path) -> Result<()> {
+        let write = || -> Result<()> {
+            let path = std::path::absolute(path)?;
+            let mut file = tempfile::NamedTempFile::new_in(path.parent().context("it has no folder")?)?;
+            writeln!(file, "{}", serde_json::to_string_pretty(self)?)?;
+            file.as_file().sync_all()?;
+            file.persist(&path)?;
+            Ok(())
+        };
+        write().with_context(|| format!("cannot write the cluster file {}", path.display()))
+    }
+
+    /// The sites' names, in the order that they first appear.
+    pub fn sites(&self) -> Vec<&str> {
+        let mut sites = Vec::new();
+        for node in &self.nodes {
+            if !sites.contains(&node.site.as_str()) {
+                sites.push(node.site.as_str());
+            }
+        }
+        sites
+    }
+
+    /// The nodes of one site.
+    pub fn nodes_at(&self, site: &str) -> Result<Vec<&Node>> {
+        let nodes: Vec<&Node> = self.nodes.iter().filter(|node| node.site == site).collect();
+        ensure!(!nodes.is_empty(), "there is no site {site:?}; the sites are {}", self.sites().join(", "));
+        Ok(nodes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const BY_HAND: &str = r#"{"cluster":"c","layout":"main","secret":"s","later":1,"nodes":[
+        {"name":"b1","site":"b","role":"server","address":"127.0.0.1:1"},
+        {"name":"a1","site":"a","role":"relay","address":"127.0.0.1:2"},
+        {"name":"b2","site":"b","role":"server","address":"127.0.0.1:3"}]}"#;
+
+    #[test]
+    fn a_written_file_reads_back_and_is_private() {
+        let cluster: ClusterFile = serde_json::from_str(BY_HAND).unwrap();
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("cluster.json");
+        cluster.write(&path).unwrap();
+        assert!(ClusterFile::read(&path).unwrap() == cluster);
+        #[cfg(unix)]
+        assert_eq!(std::os::unix::fs::MetadataExt::mode(&path.metadata().unwrap()) & 0o077, 0);
+    }
+
+    #[test]
+    fn an_unknown_site_is_answered_with_the_known_ones() {
+        let cluster: ClusterFile = serde_json::from_str(BY_HAND).unwrap();
+        assert_eq!(cluster.nodes_at("b").unwrap().len(), 2);
+        let error = cluster.nodes_at("c").unwrap_err().to_string();
+        assert_eq!(error, "there is no site \"c\"; the sites are b, a");
+    }
+}
