@@ -1,0 +1,30 @@
+//! The `loft` command. Each subcommand is one module, with its `Args` and its `run`.
+
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+
+/// A replicated diagram editor with constraints.
+#[derive(Parser)]
+#[command(name = "loft", version)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {}
+
+fn run(command: Command) -> anyhow::Result<ExitCode> {
+    match command {}
+}
+
+fn main() -> ExitCode {
+    match Cli::try_parse() {
+        Ok(cli) => run(cli.command).unwrap_or_else(|error| {
+            eprintln!("loft: {error:#}");
+            ExitCode::FAILURE
+        }),
+        Err(usage) => usage.exit(),
+    }
+}

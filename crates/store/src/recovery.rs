@@ -1,0 +1,135 @@
+//! Opening a folder: checking it, and setting it aside if it is damaged.
+//!
+//! Only the last commit of the last segment may be incomplete, and only if nothing shows that it was synced.
+//! A crash at any point here leaves a folder that opens in the same condition, or as `Damaged`.
+
+use std::collections::BTreeSet;
+
+use crate::error::During;
+use crate::handle::Sizes;
+use crate::manifest::{BLOB_PREFIX, IDENTITY, MANIFEST, MARK, Manifest, Mark, blob_file, fingerprint};
+use crate::sealed::{self, TEMPORARY_PREFIX};
+use crate::segment::{self, Reader, SEGMENT_PREFIX, segment_file};
+use crate::{Condition, Disk, Error, Identity};
+
+const SET_ASIDE_PREFIX: &str = "damaged.";
+
+pub(crate) struct Recovered {
+    pub manifest: Manifest,
+    pub sizes: Sizes,
+    pub damage: Option<String>,
+}
+
+pub(crate) fn create(disk: &dyn Disk, identity: &Identity) -> Result<Recovered, Error> {
+    if list(disk)?.iter().any(|name| is_data(name) || name.starts_with(SET_ASIDE_PREFIX)) {
+        return Err(Error::AlreadyExists);
+    }
+    format(disk, identity, Condition::Fresh)
+}
+
+pub(crate) fn open(disk: &dyn Disk, identity: &Identity) -> Result<Recovered, Error> {
+    let names = list(disk)?;
+    if !names.iter().any(|name| is_data(name) || name.starts_with(SET_ASIDE_PREFIX)) {
+        return format(disk, identity, Condition::Empty);
+    }
+    match check(disk, identity) {
+        Ok(mut recovered) => {
+            let fingerprint = fingerprint(disk)?;
+            if recovered.manifest.fingerprint != fingerprint {
+                recovered.manifest.fingerprint = fingerprint;
+                recovered.manifest.condition = Condition::Copied;
+                recovered.manifest.write(disk)?;
+            }
+            remove_unlisted(disk, &recovered.manifest)?;
+            Ok(recovered)
+        }
+        Err(damage @ Error::Damaged { .. }) => {
+            set_aside(disk, &names)?;
+            Ok(Recovered { damage: Some(damage.to_string()), ..format(disk, identity, Condition::Damaged)? })
+        }
+        Err(error) => Err(error),
+    }
+}
+
+fn list(disk: &dyn Disk) -> Result<BTreeSet<String>, Error> {
+    Ok(disk.list().during("list", "the folder")?.into_iter().collect())
+}
+
+/// Whether the store could have written a file of this name. It leaves all others alone.
+fn is_data(name: &str) -> bool {
+    let is_segment = name.strip_prefix(SEGMENT_PREFIX).is_some_and(|number| number.parse::<u64>().is_ok());
+    is_segment || name.starts_with(BLOB_PREFIX) || [IDENTITY, MANIFEST, MARK].contains(&name)
+}
+
+fn format(disk: &dyn Disk, identity: &Identity, condition: Condition) -> Result<Recovered, Error> {
+    sealed::write_value(disk, IDENTITY, identity)?;
+    Mark::create(disk)?;
+    segment::create(disk, 0)?;
+    let manifest = Manifest {
+        condition,
+        fingerprint: fingerprint(disk)?,
+        first_segment: 0,
+        segment_sizes: Vec::new(),
+        blobs: BTreeSet::new(),
+    };
+    manifest.write(disk)?;
+    Ok(Recovered { manifest, sizes: Sizes { segments: [(0, 0)].into(), ..Sizes::default() }, damage: None })
+}
+
+/// Reads everything and changes nothing.
+fn check(disk: &dyn Disk, identity: &Identity) -> Result<Recovered, Error> {
+    let found: Identity = sealed::read_value(disk, IDENTITY)?;
+    if found != *identity {
+        return Err(Error::WrongIdentity { found: found.into(), expected: identity.clone().into() });
+    }
+    let manifest: Manifest = sealed::read_value(disk, MANIFEST)?;
+    let mut sizes = Sizes::default();
+    for (segment, &size_bytes) in (manifest.first_segment..).zip(&manifest.segment_sizes) {
+        let mut reader = Reader::open(disk, segment, size_bytes)?;
+        let end = reader.good_end()?;
+        if end.offset < size_bytes {
+            return Err(reader.damaged_at(end.offset));
+        }
+        sizes.segments.insert(segment, size_bytes);
+    }
+    let mut reader = Reader::open(disk, manifest.last_segment(), u64::MAX)?;
+    let end = reader.good_end()?;
+    if Mark::open(disk)?.read()?.is_some_and(|mark| mark > end) || reader.was_synced(end.offset)? {
+        return Err(reader.damaged_at(end.offset));
+    }
+    sizes.segments.insert(end.segment, end.offset);
+    for name in &manifest.blobs {
+        sizes.blobs.insert(name.clone(), sealed::read(disk, &blob_file(name))?.len() as u64);
+    }
+    Ok(Recovered { manifest, sizes, damage: None })
+}
+
+/// Clears away what a crash left in the middle of a roll, a trim or a blob's writing.
+fn remove_unlisted(disk: &dyn Disk, manifest: &Manifest) -> Result<(), Error> {
+    // The manifest that unlists a file must be durable before the file's removal can be.
+    disk.sync_names().during("fsync", "the folder")?;
+    let listed: BTreeSet<String> = (manifest.first_segment..=manifest.last_segment())
+        .map(segment_file)
+        .chain(manifest.blobs.iter().map(|name| blob_file(name)))
+        .chain([IDENTITY, MANIFEST, MARK].map(String::from))
+        .collect();
+    list(disk)?
+        .difference(&listed)
+        .filter(|name| is_data(name.strip_prefix(TEMPORARY_PREFIX).unwrap_or(name)))
+        .try_for_each(|name| disk.remove(name).during("remove", name))
+}
+
+/// Renames every data file, in place of any set aside earlier. The manifest goes first: without one the folder
+/// is damaged whatever else it holds, and the next opening carries on from here.
+fn set_aside(disk: &dyn Disk, names: &BTreeSet<String>) -> Result<(), Error> {
+    let rename = |name: &str| disk.rename(name, &format!("{SET_ASIDE_PREFIX}{name}")).during("rename", name);
+    if names.contains(MANIFEST) {
+        for name in names.iter().filter(|name| name.strip_prefix(SET_ASIDE_PREFIX).is_some_and(is_data)) {
+            disk.remove(name).during("remove", name)?;
+        }
+        rename(MANIFEST)?;
+        disk.sync_names().during("fsync", "the folder")?;
+    }
+    names.iter().filter(|name| is_data(name) && *name != MANIFEST).try_for_each(|name| rename(name))?;
+    disk.sync_names().during("fsync", "the folder")
+}

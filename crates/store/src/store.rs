@@ -1,0 +1,151 @@
+//! The writing end of the log.
+//!
+//! At most one commit is ever unsynced, and a segment is synced to its end before the next one exists.
+
+use std::sync::{Arc, Mutex, OnceLock};
+
+use crate::error::During;
+use crate::handle::{Shared, lock};
+use crate::manifest::Mark;
+use crate::recovery::{self, Recovered};
+use crate::segment::{self, Header, segment_file};
+use crate::{Condition, Disk, DiskFile, Error, Handle, Identity, MAX_RECORD_BYTES, Position};
+
+/// The commit buffer shrinks back to this after a large commit.
+const KEPT_BUFFER_BYTES: usize = 256 << 10;
+
+/// An open data folder. One thread owns it and appends; others use a [`Handle`].
+pub struct Store {
+    handle: Handle,
+    damage: Option<String>,
+    file: Box<dyn DiskFile>,
+    mark: Mark,
+    synced: Position,
+    commit: Vec<u8>,
+}
+
+impl Store {
+    /// Makes the folder of a server of a new cluster: the only way to get [`Condition::Fresh`].
+    pub fn create(disk: Arc<dyn Disk>, identity: &Identity) -> Result<Self, Error> {
+        let recovered = recovery::create(&*disk, identity)?;
+        Self::start(disk, recovered)
+    }
+
+    /// Opens a folder in any condition, checking every byte. It fails, with the folder untouched, if that is
+    /// another server's or in another format.
+    pub fn open(disk: Arc<dyn Disk>, identity: &Identity) -> Result<Self, Error> {
+        let recovered = recovery::open(&*disk, identity)?;
+        Self::start(disk, recovered)
+    }
+
+    fn start(disk: Arc<dyn Disk>, recovered: Recovered) -> Result<Self, Error> {
+        let Recovered { manifest, sizes, damage } = recovered;
+        let segment = manifest.last_segment();
+        let synced = Position { segment, offset: sizes.segments[&segment] };
+        // What a killed process wrote may still be only in the system's cache.
+        let name = segment_file(segment);
+        let mut file = disk.open(&name).during("open", &name)?;
+        file.truncate(synced.offset).during("truncate", &name)?;
+        file.sync().during("fsync", &name)?;
+        disk.sync_names().during("fsync", "the folder")?;
+        let mut mark = Mark::open(&*disk)?;
+        mark.write(synced)?;
+        let handle = Handle(Arc::new(Shared {
+            disk,
+            manifest: Mutex::new(manifest),
+            state: Mutex::new(sizes),
+            blob_turn: Mutex::new(()),
+            poison: OnceLock::new(),
+        }));
+        Ok(Self { handle, damage, file, mark, synced, commit: Vec::new() })
+    }
+
+    /// How far the folder can be trusted.
+    pub fn condition(&self) -> Condition {
+        lock(&self.handle.0.manifest).condition
+    }
+
+    /// What was wrong, if this opening found damage.
+    pub fn damage(&self) -> Option<&str> {
+        self.damage.as_deref()
+    }
+
+    /// Syncs, then records that the server again holds all that it should: the condition becomes `Intact`.
+    pub fn caught_up(&mut self) -> Result<(), Error> {
+        self.sync()?;
+        self.set_condition(Condition::Intact)
+    }
+
+    /// Records that a peer has shown the folder to be old, though it looked sound: the condition becomes `Copied`.
+    pub fn contradicted(&mut self) -> Result<(), Error> {
+        self.set_condition(Condition::Copied)
+    }
+
+    fn set_condition(&mut self, condition: Condition) -> Result<(), Error> {
+        if self.condition() == condition {
+            return Ok(());
+        }
+        self.handle.writing(|_| self.handle.update_manifest(|manifest| manifest.condition = condition))
+    }
+
+    /// Reading, trimming and blobs. Clone it for other threads.
+    pub fn handle(&self) -> &Handle {
+        &self.handle
+    }
+
+    /// Where the next record will go.
+    pub fn end(&self) -> Position {
+        Position { offset: self.synced.offset + self.commit.len() as u64, ..self.synced }
+    }
+
+    /// Adds a record to the next commit, without I/O. It is neither durable nor readable until [`Self::sync`].
+    pub fn append(&mut self, record: &[u8]) -> Result<Position, Error> {
+        if record.len() > MAX_RECORD_BYTES {
+            return Err(Error::TooLarge(record.len()));
+        }
+        let position = self.end();
+        self.commit.extend_from_slice(&Header::new(record, self.synced.offset).encode(position));
+        self.commit.extend_from_slice(record);
+        Ok(position)
+    }
+
+    /// Makes every appended record durable, with one write and one fsync. A crash before it returns keeps some
+    /// prefix of them.
+    pub fn sync(&mut self) -> Result<(), Error> {
+        let end = self.end();
+        self.handle.writing(|_| {
+            if end == self.synced {
+                return Ok(());
+            }
+            let name = segment_file(end.segment);
+            let written = self.file.write_at(self.synced.offset, &self.commit).during("write", &name);
+            written.and_then(|()| self.file.sync().during("fsync", &name)).inspect_err(|_| {
+                // After a failed fsync the cache may go on showing bytes that never reach the disk, and the
+                // next opening would believe them.
+                _ = self.file.truncate(self.synced.offset);
+            })?;
+            self.mark.write(end)
+        })?;
+        self.handle.sizes().segments.insert(end.segment, end.offset);
+        self.synced = end;
+        self.commit.clear();
+        self.commit.shrink_to(KEPT_BUFFER_BYTES);
+        Ok(())
+    }
+
+    /// Syncs, then starts the next segment, and returns its number. Nothing else ever starts one.
+    pub fn roll(&mut self) -> Result<u64, Error> {
+        self.sync()?;
+        let segment = self.synced.segment + 1;
+        self.file = self.handle.writing(|disk| {
+            let file = segment::create(disk, segment)?;
+            self.handle.update_manifest(|manifest| {
+                manifest.segment_sizes.push(self.synced.offset);
+            })?;
+            Ok(file)
+        })?;
+        self.handle.sizes().segments.insert(segment, 0);
+        self.synced = Position::start_of(segment);
+        Ok(segment)
+    }
+}
