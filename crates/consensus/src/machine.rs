@@ -1,0 +1,339 @@
+//! The public state machine: it keeps time, applies the rules of [`rejoin`](crate::rejoin), and lets through
+//! to Raft only what those allow.
+
+use bytes::Bytes;
+use raft::StateRole;
+use rand::{RngCore, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::durable::Durable;
+use crate::election::{ElectionTimer, LEASE_TICKS, TICK_US};
+use crate::log::EntryId;
+use crate::message::{Body, Call};
+use crate::rejoin::{Report, Round, Standing, incarnation_above};
+use crate::replica::Replica;
+use crate::{Config, Disk, Message, Output, Refused, StartError};
+
+/// Time beyond this between two calls of `tick` is a stall of our own, and says nothing about the peers.
+const MAX_TICKS_AT_ONCE: u64 = 10;
+const ASK_AGAIN_TICKS: u64 = 10;
+const REPEAT_ROUND_TICKS: u64 = 100;
+/// A new leader is not checked for a majority at first, so that one can be elected over a slow network too.
+const NEW_LEADER_GRACE_TICKS: u64 = 100;
+/// A leader whose disk completes nothing for this long makes way for another.
+const STUCK_DISK_TICKS: u64 = 300;
+
+/// How far this start has come in rejoining.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    /// Takes no part in Raft.
+    Asking,
+    /// Follows, and votes only for logs that reach the floor.
+    Behind {
+        floor: EntryId,
+    },
+    /// Has reached the floor, and waits for that to be on disk.
+    Saving {
+        ticket: u64,
+    },
+    Voting,
+}
+
+/// One server's part in the arbiter's log. After any call that takes `&mut self`, drain [`Self::poll`].
+pub struct Consensus {
+    me: usize,
+    sites: Vec<usize>,
+    rng: ChaCha8Rng,
+    replica: Replica,
+    timer: ElectionTimer,
+    phase: Phase,
+    is_new: bool,
+    round: Option<Round>,
+    ticked_us: u64,
+    ticks: u64,
+    next_ask_tick: u64,
+    /// The last tick at which this server was not the leader.
+    followed_tick: u64,
+    /// The last tick at which the disk was idle or completed a record.
+    disk_tick: u64,
+    #[cfg(feature = "planted")]
+    trusts_any_disk: bool,
+}
+
+impl Consensus {
+    /// Starts from the records of earlier runs, in order, from any point up to the last
+    /// [`Self::durable_state`]. Records that are missing or damaged make the disk count as suspect.
+    pub fn start(
+        config: Config,
+        disk: Disk,
+        records: impl IntoIterator<Item = impl AsRef<[u8]>>,
+        now_us: u64,
+    ) -> Result<Self, StartError> {
+        let Config { me, sites, seed } = config;
+        if me >= sites.len() {
+            return Err(StartError::NotAMember { me, servers: sites.len() });
+        }
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        rng.set_stream(me as u64);
+        let mut durable = Durable::recover(sites.len(), disk, records)?;
+        let own = &mut durable.header.incarnations[me];
+        let is_new = disk == Disk::New && *own == 0;
+        *own = incarnation_above(*own, rng.next_u32());
+        durable.number = rng.next_u64() >> 24;
+        let mut consensus = Consensus {
+            me,
+            sites,
+            replica: Replica::new(me, durable),
+            timer: ElectionTimer::new(rng.next_u64()),
+            rng,
+            phase: Phase::Asking,
+            is_new,
+            round: None,
+            ticked_us: now_us,
+            ticks: 0,
+            next_ask_tick: 0,
+            followed_tick: 0,
+            disk_tick: 0,
+            #[cfg(feature = "planted")]
+            trusts_any_disk: false,
+        };
+        consensus.begin_round();
+        Ok(consensus)
+    }
+
+    /// Takes a message from server `from`. One that is malformed is ignored.
+    pub fn handle(&mut self, from: usize, message: Message) {
+        if from == self.me || from >= self.sites.len() || !message.is_well_formed(self.sites.len()) {
+            return;
+        }
+        self.learn(&message.incarnations);
+        let known = &self.replica.header().incarnations;
+        let is_current = [from, self.me].iter().all(|&server| message.incarnations[server] == known[server]);
+        match message.body {
+            Body::Outdated => {}
+            _ if !is_current => self.replica.send(from, Body::Outdated),
+            Body::Ask { round } => self.replica.send(from, Body::Answer { round, report: self.report() }),
+            Body::Answer { round: number, report } => {
+                if let Some(round) = self.round.as_mut().filter(|round| round.number == number) {
+                    round.note(from, report);
+                }
+            }
+            Body::Raft { term, call } => self.step(from, term, call),
+        }
+        self.advance_phase();
+    }
+
+    /// Tells the monotonic time. Call it at least every 50 ms.
+    pub fn tick(&mut self, now_us: u64) {
+        let due = now_us.saturating_sub(self.ticked_us) / TICK_US;
+        self.ticked_us += due * TICK_US;
+        for _ in 0..due.min(MAX_TICKS_AT_ONCE) {
+            self.ticks += 1;
+            self.replica.tick();
+            self.tick_leadership();
+        }
+        self.advance_phase();
+        if self.ticks >= self.next_ask_tick {
+            self.ask();
+        }
+    }
+
+    /// Appends an entry without waiting for earlier ones. It arrives as [`Output::Committed`], unless
+    /// `Leading(false)` comes first.
+    pub fn propose(&mut self, data: Bytes) -> Result<(), Refused> {
+        match (self.is_leading(), data.is_empty()) {
+            (false, _) => Err(Refused::NotLeading),
+            (true, true) => Err(Refused::Empty),
+            (true, false) => self.replica.propose(data),
+        }
+    }
+
+    /// Reports that the record with this ticket, and all before it, are on disk.
+    pub fn persisted(&mut self, ticket: u64) {
+        if ticket > self.replica.outbox.synced() {
+            self.disk_tick = self.ticks;
+        }
+        self.replica.persisted(ticket);
+        self.advance_phase();
+    }
+
+    /// Reports a fresh connection to a peer, so that what it missed is sent without waiting for a timer.
+    pub fn link_up(&mut self, peer: usize) {
+        if peer != self.me && peer < self.sites.len() {
+            self.ask_one(peer);
+            self.replica.ping();
+        }
+    }
+
+    /// The next thing for the caller to do.
+    pub fn poll(&mut self) -> Option<Output> {
+        self.replica.outbox.pop()
+    }
+
+    /// Drops the entries up to `index`, a delivered one, from memory. A peer that lacks them gets `state`, a
+    /// few bytes, in their place. The disk changes only with the next [`Self::durable_state`].
+    pub fn compact(&mut self, index: u64, state: Bytes) {
+        self.replica.compact(index, state);
+    }
+
+    /// The whole durable state as one record. Drain [`Self::poll`] first, and append this after the records
+    /// that came from it. Once it is on disk, they may be trimmed.
+    pub fn durable_state(&self) -> Bytes {
+        self.replica.durable().record()
+    }
+
+    /// The server that this one takes for the leader.
+    pub fn leader(&self) -> Option<usize> {
+        self.replica.leader()
+    }
+
+    /// Whether this server leads and has delivered every earlier entry.
+    pub fn is_leading(&self) -> bool {
+        self.replica.is_leading()
+    }
+
+    /// Whether this server has rejoined: its disk again holds all that it ever promised.
+    pub fn is_voting(&self) -> bool {
+        self.phase == Phase::Voting
+    }
+
+    /// The current Raft term.
+    pub fn term(&self) -> u64 {
+        self.replica.header().term
+    }
+
+    /// Plants a fault: this server votes with whatever its disk holds. Call it right after starting.
+    #[cfg(feature = "planted")]
+    pub fn plant_vote_on_old_disk(&mut self) {
+        self.trusts_any_disk = true;
+        self.advance_phase();
+    }
+
+    fn step(&mut self, from: usize, term: u64, call: Call) {
+        match (self.phase, &call) {
+            (Phase::Asking, _) => return,
+            (Phase::Behind { floor }, Call::Canvass { last, .. }) if *last < floor => return,
+            (_, Call::Canvass { trial: true, last }) if term > self.term() => self.meet_rival(from, *last),
+            _ => {}
+        }
+        self.replica.step(from, term, call);
+    }
+
+    /// Avoids split votes: of those that time out together, only the best log, then the lowest number, goes on.
+    fn meet_rival(&mut self, rival: usize, last: EntryId) {
+        let (own, silent_ticks) = (self.replica.last(), self.replica.silent_ticks());
+        match self.replica.role() {
+            StateRole::PreCandidate if (last, self.me) > (own, rival) => self.replica.stand_down(),
+            StateRole::Follower if last >= own && silent_ticks >= LEASE_TICKS => {
+                self.timer.wait_for_rival(silent_ticks);
+            }
+            _ => {}
+        }
+    }
+
+    fn tick_leadership(&mut self) {
+        let (role, is_synced) = (self.replica.role(), self.replica.outbox.is_synced());
+        if is_synced {
+            self.disk_tick = self.ticks;
+        }
+        if self.leader().is_some() && self.replica.silent_ticks() < LEASE_TICKS {
+            self.timer.leader_heard();
+        }
+        if role == StateRole::Leader {
+            if self.ticks - self.disk_tick > STUCK_DISK_TICKS {
+                self.replica.stand_down();
+            } else if self.ticks - self.followed_tick < NEW_LEADER_GRACE_TICKS {
+                self.replica.reset_silence();
+            }
+            return;
+        }
+        self.followed_tick = self.ticks;
+        let is_due = self.sites.len() == 1 || self.timer.is_due(self.replica.silent_ticks());
+        if is_due && is_synced && self.is_voting() {
+            if role == StateRole::Candidate {
+                self.timer.election_stalled();
+            }
+            self.timer.restart();
+            self.replica.campaign();
+        }
+    }
+
+    /// Merges a peer's incarnations, and stops counting on whatever older ones have said.
+    fn learn(&mut self, theirs: &[u64]) {
+        let known = &self.replica.header().incarnations;
+        let newer: Vec<usize> = (0..known.len()).filter(|&server| theirs[server] > known[server]).collect();
+        if newer.is_empty() {
+            return;
+        }
+        // An earlier start of ours, which our disk forgot, took a higher incarnation. We go above it, and
+        // ask again, since that is what makes enough servers know the new one.
+        let is_outranked = newer.contains(&self.me);
+        if is_outranked || self.replica.role() != StateRole::Leader {
+            self.replica.stand_down();
+        }
+        let own = is_outranked.then(|| incarnation_above(theirs[self.me], self.rng.next_u32()));
+        self.replica.amend(|header| {
+            newer.iter().for_each(|&server| header.incarnations[server] = theirs[server]);
+            header.incarnations[self.me] = own.unwrap_or(header.incarnations[self.me]);
+        });
+        newer.iter().for_each(|&server| self.replica.forget_progress(server));
+        if is_outranked {
+            self.phase = Phase::Asking;
+        }
+        if is_outranked || self.round.is_some() {
+            self.begin_round();
+        }
+    }
+
+    fn report(&self) -> Report {
+        let standing = match self.phase {
+            Phase::Voting => Standing::Confirmed,
+            _ if self.is_new => Standing::New,
+            _ => self.replica.header().standing,
+        };
+        Report { standing, term: self.term(), last: self.replica.last() }
+    }
+
+    fn begin_round(&mut self) {
+        self.round = Some(Round::new(self.rng.next_u64(), self.sites.len()));
+        self.next_ask_tick = self.ticks;
+    }
+
+    fn ask(&mut self) {
+        if self.round.is_none() && matches!(self.phase, Phase::Behind { .. }) {
+            self.begin_round();
+        }
+        self.next_ask_tick = self.ticks + ASK_AGAIN_TICKS;
+        let me = self.me;
+        (0..self.sites.len()).filter(|&peer| peer != me).for_each(|peer| self.ask_one(peer));
+    }
+
+    fn ask_one(&mut self, peer: usize) {
+        if let Some(round) = self.round.as_ref().filter(|round| round.wants(peer)) {
+            self.replica.send(peer, Body::Ask { round: round.number });
+        }
+    }
+
+    fn advance_phase(&mut self) {
+        #[cfg(feature = "planted")]
+        if self.trusts_any_disk {
+            (self.phase, self.round) = (Phase::Voting, None);
+        }
+        let own = self.report();
+        if let Some(round) = &mut self.round {
+            round.note(self.me, own);
+            if let Some((term, floor)) = round.outcome(&self.sites, self.me) {
+                self.replica.abstain_through(term);
+                (self.phase, self.round) = (Phase::Behind { floor }, None);
+                self.next_ask_tick = self.ticks + REPEAT_ROUND_TICKS;
+            }
+        }
+        if matches!(self.phase, Phase::Behind { floor } if self.replica.last() >= floor) {
+            self.replica.amend(|header| header.standing = Standing::Unconfirmed);
+            (self.phase, self.round) = (Phase::Saving { ticket: self.replica.outbox.issued() }, None);
+        }
+        if matches!(self.phase, Phase::Saving { ticket } if self.replica.outbox.synced() >= ticket) {
+            (self.phase, self.is_new) = (Phase::Voting, false);
+        }
+    }
+}

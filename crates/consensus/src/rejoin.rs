@@ -1,0 +1,158 @@
+//! How a starting server makes sure that it has forgotten no vote and no acknowledged entry.
+//!
+//! A clean but older disk looks like a normal restart, so every start goes through this:
+//!
+//! 1. It takes a new incarnation. Every message carries the sender's vector of incarnations. A message from
+//!    or to an older incarnation is dropped, and whoever learns of a newer one stops counting what the older
+//!    one said: a candidate gives up, a leader forgets that peer's progress, and a round starts again.
+//! 2. It takes no part until a round of reports is [`enough`]: every majority that it may once have belonged
+//!    to has a member that reported and has lost nothing.
+//! 3. It never votes in a term up to the highest reported.
+//! 4. The best log reported is its floor. Until its own log is that good and on disk, it neither campaigns
+//!    nor votes for a log below the floor, and reports itself as unconfirmed. The floor may be an entry that
+//!    never commits and is lost, so the round is repeated while the floor stays out of reach.
+
+use serde::{Deserialize, Serialize};
+
+use crate::log::EntryId;
+
+/// How far a server's report can be relied on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Standing {
+    /// It has rejoined since it started.
+    Confirmed,
+    /// It has not rejoined yet, and its disk looks right.
+    Unconfirmed,
+    /// Its disk is known to be damaged or copied.
+    Suspect,
+    /// It has no trace of the cluster.
+    Empty,
+    /// It is one of the servers of a cluster that is being created.
+    New,
+}
+
+/// Whether server `me` has heard enough to rejoin. `heard` has every server's standing, its own included,
+/// and `virgin` says that all of them are still in term 0.
+///
+/// It assumes that at any one time, at most a minority of each site has lost state unnoticed and not yet
+/// rejoined; but always reckons with its own disk being one of those.
+pub fn enough(sites: &[usize], me: usize, heard: &[Option<Standing>], virgin: bool) -> bool {
+    let unheard = heard.iter().filter(|standing| standing.is_none()).count();
+    if unheard == 0 {
+        // Waiting would bring nothing more. But empty disks alone never make a cluster.
+        return heard.iter().any(|standing| *standing != Some(Standing::Empty));
+    }
+    let is_known_lost = |server: &usize| match heard[*server] {
+        Some(Standing::Suspect | Standing::Empty) => true,
+        Some(Standing::New) => !virgin,
+        _ => false,
+    };
+    let is_unconfirmed = |server: &usize| heard[*server] == Some(Standing::Unconfirmed);
+    let doubtful_at = |site: usize| {
+        let members = || (0..sites.len()).filter(move |&server| sites[server] == site);
+        let lost = members().filter(is_known_lost).count();
+        let unconfirmed = members().filter(is_unconfirmed).count();
+        let minority = (members().count() - 1) / 2;
+        let own = usize::from(sites[me] == site && is_unconfirmed(&me));
+        (lost + unconfirmed).min(minority).max(lost + own)
+    };
+    let first_of_each_site = (0..sites.len()).filter(|&server| !sites[..server].contains(&sites[server]));
+    let doubtful: usize = first_of_each_site.map(|server| doubtful_at(sites[server])).sum();
+    let majority = sites.len() / 2 + 1;
+    unheard + doubtful < majority && sites.len() - unheard >= majority
+}
+
+/// What a server tells one that is rejoining.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Report {
+    pub standing: Standing,
+    pub term: u64,
+    pub last: EntryId,
+}
+
+/// One attempt to hear enough. Every report in it comes from an incarnation that was known when it began, so
+/// the servers in it that had lost state had all lost it at that one moment.
+pub(crate) struct Round {
+    pub number: u64,
+    reports: Vec<Option<Report>>,
+}
+
+impl Round {
+    pub fn new(number: u64, servers: usize) -> Self {
+        Round { number, reports: vec![None; servers] }
+    }
+
+    pub fn note(&mut self, server: usize, report: Report) {
+        self.reports[server] = Some(report);
+    }
+
+    /// Whether asking `server` (again) could help.
+    pub fn wants(&self, server: usize) -> bool {
+        self.reports[server].is_none_or(|report| report.standing != Standing::Confirmed)
+    }
+
+    /// The highest term and the best log reported, once the reports are enough.
+    pub fn outcome(&self, sites: &[usize], me: usize) -> Option<(u64, EntryId)> {
+        let term = self.reports.iter().flatten().map(|report| report.term).max()?;
+        let floor = self.reports.iter().flatten().map(|report| report.last).max()?;
+        let heard: Vec<_> = self.reports.iter().map(|report| report.map(|report| report.standing)).collect();
+        enough(sites, me, &heard, term == 0).then_some((term, floor))
+    }
+}
+
+/// An incarnation above `older`: a count, and below it random bits that tell apart two starts which found
+/// the same count on disk.
+pub(crate) fn incarnation_above(older: u64, random: u32) -> u64 {
+    ((older >> 32) + 1) << 32 | u64::from(random)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// One letter a server, a space between sites, `-` for unheard. The first server asks.
+    fn is_enough(cluster: &str, virgin: bool) -> bool {
+        let standing = |letter| match letter {
+            'c' => Some(Standing::Confirmed),
+            'u' => Some(Standing::Unconfirmed),
+            's' => Some(Standing::Suspect),
+            'e' => Some(Standing::Empty),
+            'n' => Some(Standing::New),
+            _ => None,
+        };
+        let (sites, heard): (Vec<_>, Vec<_>) = (cluster.split(' ').enumerate())
+            .flat_map(|(site, letters)| letters.chars().map(move |letter| (site, standing(letter))))
+            .unzip();
+        enough(&sites, 0, &heard, virgin)
+    }
+
+    #[test]
+    fn recovery_cases() {
+        let cases = [
+            ("u", true, "a lone server restarts"),
+            ("s", true, "a lone server is restored from a backup"),
+            ("e", false, "an empty disk is not a cluster"),
+            ("eee", false, "nor are three"),
+            ("sss sss sss", true, "the whole cluster was copied"),
+            ("uc-", false, "the silent one may share an entry with my lost state"),
+            ("u c -", false, "also where no site has a minority"),
+            ("ucc ccc ---", true, "a restart while a site is cut off"),
+            ("ec- cc- cc-", true, "a wiped disk while a server of each site is down"),
+            ("ucc ucc ---", false, "two restarts while a site is cut off"),
+            ("uuu uuu uu-", true, "power returns to all but one"),
+            ("uuu uu- uu-", false, "three older disks and two silent servers make a majority"),
+            ("eeu uuu uu-", false, "known losses count beyond a minority"),
+            ("nc-", false, "a new server in a cluster with a history is as good as empty"),
+        ];
+        for (cluster, expected, why) in cases {
+            assert_eq!(is_enough(cluster, false), expected, "{cluster}: {why}");
+        }
+    }
+
+    #[test]
+    fn a_majority_can_create_a_cluster() {
+        assert!(is_enough("nnn nn- ---", true));
+        assert!(!is_enough("nnn n-- ---", true));
+        assert!(!is_enough("n-", true));
+    }
+}
