@@ -1,0 +1,109 @@
+//! Restarts on intact, older, damaged and empty disks.
+
+use bytes::Bytes;
+use loft_consensus::{Config, Consensus, Disk, StartError};
+
+use crate::cluster::Cluster;
+use crate::scenarios::settled;
+
+/// The leader and one follower commit an entry. Then the leader dies, and that follower loses the entry.
+fn lose_one_of_two_holders(disk: Disk, planted: bool) -> (Cluster, usize) {
+    let (mut cluster, leader) = settled(&[3], 5);
+    let (holder, ignorant) = ((leader + 1) % 3, (leader + 2) % 3);
+    let backup = if disk == Disk::Intact { cluster.servers[holder].disk.clone() } else { Vec::new() };
+    cluster.isolate(ignorant);
+    cluster.propose(leader, 0);
+    cluster.run(100);
+    cluster.crash(leader);
+    cluster.crash(holder);
+    (cluster.servers[holder].disk, cluster.planted) = (backup, planted);
+    cluster.start(holder, disk);
+    cluster.heal();
+    cluster.run(10_000);
+    (cluster, leader)
+}
+
+#[test]
+fn a_lost_disk_waits_for_the_server_that_has_the_entry() {
+    for disk in [Disk::Intact, Disk::Suspect, Disk::New] {
+        let (mut cluster, old_leader) = lose_one_of_two_holders(disk, false);
+        assert_eq!(cluster.leader(), None, "{disk:?}");
+        cluster.start(old_leader, Disk::Intact);
+        cluster.commit_everywhere().unwrap();
+    }
+}
+
+#[test]
+fn without_the_rule_that_entry_is_lost() {
+    let (cluster, _) = lose_one_of_two_holders(Disk::Intact, true);
+    assert!(cluster.violation.unwrap().contains("leads without an entry"));
+}
+
+#[test]
+fn power_loss_on_all_servers_needs_no_help() {
+    for shape in [&[1][..], &[2], &[3], &[3, 3, 3], &[14, 13, 13]] {
+        let (mut cluster, leader) = settled(shape, 6);
+        cluster.propose(leader, 0);
+        cluster.all().for_each(|server| cluster.crash(server));
+        cluster.all().for_each(|server| cluster.start(server, Disk::Intact));
+        let took_ms = cluster.run_until(|cluster| cluster.leader().is_some()).unwrap();
+        println!("{shape:?}: a leader {took_ms} ms after power returns");
+        cluster.commit_everywhere().unwrap();
+    }
+}
+
+#[test]
+fn a_floor_that_died_with_its_only_holder_is_given_up() {
+    let (mut cluster, leader) = settled(&[5], 7);
+    let restarted = (leader + 1) % 5;
+    cluster.all().for_each(|peer| cluster.cut[leader][peer] = true);
+    cluster.propose(leader, 0);
+    cluster.all().filter(|&peer| peer != leader).for_each(|peer| cluster.crash(peer));
+    cluster.run(1000);
+    cluster.heal();
+    cluster.all().filter(|&peer| peer != leader).for_each(|peer| cluster.start(peer, Disk::Intact));
+    cluster.run(300);
+    cluster.crash(leader);
+    cluster.run(500);
+    assert!(!cluster.is_voting(restarted));
+    cluster.servers[leader].disk.clear();
+    cluster.start(leader, Disk::Suspect);
+    cluster.commit_everywhere().unwrap();
+}
+
+#[test]
+fn empty_disks_never_make_a_cluster() {
+    for shape in [&[1], &[3]] {
+        let mut cluster = Cluster::new(shape, 8);
+        cluster.all().for_each(|server| cluster.start(server, Disk::Suspect));
+        cluster.run(5000);
+        cluster.all().for_each(|server| cluster.start(server, Disk::Intact));
+        cluster.run(5000);
+        assert!(cluster.leaders.is_empty());
+    }
+}
+
+#[test]
+fn a_wiped_server_is_restored_from_the_leaders_compaction() {
+    let (mut cluster, leader) = settled(&[3], 9);
+    cluster.compact(leader, 0);
+    cluster.run(10);
+    assert_eq!(cluster.servers[leader].disk.len(), 1);
+    let wiped = (leader + 1) % 3;
+    cluster.servers[wiped].disk.clear();
+    cluster.start(wiped, Disk::Suspect);
+    cluster.commit_everywhere().unwrap();
+    assert_eq!((cluster.servers[wiped].restores, cluster.leaders.len()), (1, 1));
+}
+
+#[test]
+fn records_of_another_cluster_size_or_a_later_version_are_refused() {
+    let (cluster, _) = settled(&[3], 10);
+    let start = |me, servers, records: &[Bytes]| {
+        Consensus::start(Config { me, sites: vec![0; servers], seed: 0 }, Disk::Intact, records, 0).err()
+    };
+    let disk = &cluster.servers[0].disk;
+    assert_eq!(start(0, 5, disk), Some(StartError::Resized { recorded: 3, servers: 5 }));
+    assert_eq!(start(3, 3, disk), Some(StartError::NotAMember { me: 3, servers: 3 }));
+    assert_eq!(start(0, 3, &[Bytes::from_static(&[2, 0])]), Some(StartError::NewerFormat(2)));
+}

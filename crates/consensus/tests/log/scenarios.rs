@@ -1,0 +1,115 @@
+//! Elections and replication in scripted situations. All times are simulated.
+
+use crate::cluster::Cluster;
+
+/// A cluster that has settled under its first leader.
+pub fn settled(shape: &[usize], seed: u64) -> (Cluster, usize) {
+    let mut cluster = Cluster::new(shape, seed);
+    cluster.commit_everywhere().unwrap();
+    cluster.run(1000 + seed % 50);
+    let leader = cluster.leader().unwrap();
+    (cluster, leader)
+}
+
+#[test]
+fn a_new_leader_follows_within_1200_ms_of_a_death_at_each_site() {
+    for (shape, seeds) in [(&[3, 3, 3][..], 500), (&[1, 1, 1], 500), (&[14, 13, 13], 50)] {
+        let mut gaps_ms: Vec<u64> = (0..seeds)
+            .map(|seed| {
+                let (mut cluster, leader) = settled(shape, seed);
+                cluster.weather.jitter_ms = 3;
+                cluster.propose(leader, 0);
+                cluster.run(seed % 7);
+                let victims = if shape[0] > 1 { 3 } else { 1 };
+                (0..victims).for_each(|site| cluster.crash((leader + site * shape[1]) % cluster.sites.len()));
+                cluster.run_until(|cluster| cluster.leader().is_some()).unwrap()
+            })
+            .collect();
+        gaps_ms.sort();
+        let (median_ms, worst_ms) = (gaps_ms[gaps_ms.len() / 2], gaps_ms[gaps_ms.len() - 1]);
+        println!("{shape:?}: median {median_ms} ms, worst {worst_ms} ms");
+        assert!(worst_ms <= 1200, "{shape:?}: {gaps_ms:?}");
+    }
+}
+
+#[test]
+fn stalls_of_300_ms_never_change_the_leader() {
+    let (mut cluster, leader) = settled(&[3, 3, 3], 1);
+    for round in 0..400 {
+        let until_ms = cluster.now_ms + 300;
+        for (number, server) in cluster.servers.iter_mut().enumerate() {
+            match round % 4 {
+                0 if number == leader => server.paused_until_ms = until_ms,
+                1 if number != leader => server.paused_until_ms = until_ms,
+                2 => server.paused_until_ms = until_ms,
+                3 => server.disk_stuck_until_ms = until_ms,
+                _ => {}
+            }
+        }
+        cluster.propose(leader, 0);
+        cluster.run(500 + round % 47);
+    }
+    assert_eq!((cluster.leaders.len(), cluster.committed.len() > 400), (1, true));
+}
+
+#[test]
+fn a_one_way_partition_changes_the_leader_at_most_once() {
+    for seed in 0..80 {
+        let (mut cluster, leader) = settled(&[3, 3, 3], seed);
+        let (is_deaf, has_leader, whole_site) = (seed & 1 == 0, seed & 2 == 0, seed & 4 == 0);
+        let victim = if has_leader { leader } else { (leader + 3) % 9 };
+        let is_inside = |server: usize| server == victim || (whole_site && server / 3 == victim / 3);
+        for (from, to) in (0..9).flat_map(|from| (0..9).map(move |to| (from, to))) {
+            cluster.cut[from][to] = is_inside(from) != is_inside(to) && is_inside(to) == is_deaf;
+        }
+        cluster.run(10_000);
+        assert!(cluster.leader().is_some_and(|leader| !is_inside(leader)), "seed {seed}");
+        cluster.heal();
+        cluster.commit_everywhere().unwrap();
+        assert_eq!(cluster.leaders.len(), 1 + usize::from(has_leader), "seed {seed}");
+    }
+}
+
+#[test]
+fn pipelined_proposals_reach_everyone_in_one_and_a_half_round_trips() {
+    let (mut cluster, leader) = settled(&[3, 3, 3], 2);
+    let before = cluster.committed.len();
+    for _ in 0..40 {
+        assert!(cluster.propose(leader, 0));
+        cluster.run(1);
+    }
+    let took_ms = cluster.run_until(|cluster| cluster.servers.iter().all(|s| s.count == before + 40));
+    assert!(took_ms.unwrap() <= 125, "{took_ms:?}");
+}
+
+#[test]
+fn large_entries_commit_and_too_many_are_refused() {
+    let (mut cluster, leader) = settled(&[3], 3);
+    let before = cluster.committed.len();
+    let taken = (0..10).filter(|_| cluster.propose(leader, 8 << 20)).count();
+    assert_eq!(taken, 8);
+    cluster.run(100);
+    assert!(cluster.servers.iter().all(|server| server.count == before + 8));
+    assert!(cluster.propose(leader, 8 << 20));
+}
+
+#[test]
+fn a_leader_with_a_stuck_disk_makes_way() {
+    let (mut cluster, leader) = settled(&[3], 4);
+    cluster.servers[leader].disk_stuck_until_ms = u64::MAX;
+    cluster.propose(leader, 0);
+    cluster.run(5000);
+    assert!(cluster.leader().is_some_and(|new| new != leader));
+}
+
+#[test]
+fn a_leader_is_elected_and_stays_over_round_trips_of_800_ms() {
+    for seed in 0..20 {
+        let mut cluster = Cluster::new(&[3, 3, 3], seed);
+        cluster.one_way_ms = 400;
+        cluster.commit_everywhere().unwrap();
+        let leaders = cluster.leaders.len();
+        cluster.run(10_000);
+        assert_eq!((cluster.leaders.len(), cluster.leader().is_some()), (leaders, true));
+    }
+}
