@@ -1,0 +1,50 @@
+//! Generated layouts, as the independent checker reads them.
+
+use loft_workload::ship::{FULL_RIPPLE, FULL_SHAPES, Form, Ship};
+
+fn file(ship: &Ship) -> String {
+    ship.lines().map(|line| format!("{line}\n")).collect()
+}
+
+fn assert_sound(shapes: usize, constraints: usize, seed: u64) -> Ship {
+    let ship = Ship::generate(shapes, constraints, seed).unwrap();
+    let report = loft_check::check(file(&ship).as_bytes()).unwrap();
+    assert!(report.ok, "{shapes} shapes, seed {seed}: {:?}", report.problems);
+    assert_eq!((report.shapes, report.constraints), (shapes, constraints));
+    ship
+}
+
+#[test]
+fn counts_are_exact_and_every_constraint_holds() {
+    for seed in 0..8 {
+        for shapes in [300, 301, 450, 999, 2000, 5003] {
+            assert_sound(shapes, Ship::usual_constraints(shapes), seed);
+        }
+    }
+    for (shapes, constraints) in [(1, 0), (10, 10), (60, 100), (150, 400), (1000, 0), (1000, 1500), (1000, 3000)] {
+        assert_sound(shapes, constraints, 1);
+    }
+}
+
+#[test]
+fn the_full_size_has_four_ripples_of_forty_thousand() {
+    let ripples = assert_sound(FULL_SHAPES, 700_000, 2).ripples();
+    let forms: Vec<_> = ripples.iter().map(|ripple| ripple.form).collect();
+    assert_eq!(forms, [Form::Chain, Form::Mirror, Form::Star, Form::Stretch]);
+    assert!(ripples.iter().all(|it| (FULL_RIPPLE..FULL_RIPPLE + 200).contains(&it.attributes)), "{ripples:?}");
+}
+
+#[test]
+fn the_seed_decides_the_bytes() {
+    let [a, again, b] = [1, 1, 2].map(|seed| file(&Ship::generate(1000, 2800, seed).unwrap()));
+    assert_eq!(a, again);
+    assert_ne!(a, b);
+}
+
+#[test]
+fn too_many_constraints_are_answered_with_the_most_that_fit() {
+    let error = Ship::generate(300, 5000, 1).err().unwrap().to_string();
+    let most = error.split(' ').find_map(|word| word.parse().ok()).unwrap();
+    assert_sound(300, most, 1);
+    assert!(Ship::generate(300, most + 1, 1).is_err());
+}
