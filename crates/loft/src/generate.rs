@@ -76,7 +76,11 @@ struct ScriptArgs {
 
 impl LayoutArgs {
     fn generate(&self) -> Result<Ship> {
-        Ship::generate(self.shapes, self.constraints.unwrap_or(Ship::usual_constraints(self.shapes)), self.seed)
+        Ship::generate(
+            self.shapes,
+            self.constraints.unwrap_or(Ship::usual_constraints(self.shapes)),
+            self.seed,
+        )
     }
 }
 
@@ -102,7 +106,10 @@ pub fn run(args: Args) -> Result<ExitCode> {
         What::Layout(layout) => {
             let ship = layout.generate()?;
             for ripple in ship.ripples() {
-                eprintln!("dragging {} changes {} attributes ({:?})", ripple.handle, ripple.attributes, ripple.form);
+                eprintln!(
+                    "dragging {} changes {} attributes ({:?})",
+                    ripple.handle, ripple.attributes, ripple.form
+                );
             }
             print_lines(ship.lines())
         }

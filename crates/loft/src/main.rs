@@ -1,5 +1,7 @@
 //! The `loft` command. Each subcommand is one module, with its `Args` and its `run`.
 
+mod generate;
+
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
@@ -13,10 +15,15 @@ struct Cli {
 }
 
 #[derive(Subcommand)]
-enum Command {}
+enum Command {
+    /// Write a seeded ship layout, or a workload script for one.
+    Generate(generate::Args),
+}
 
 fn run(command: Command) -> anyhow::Result<ExitCode> {
-    match command {}
+    match command {
+        Command::Generate(args) => generate::run(args),
+    }
 }
 
 fn main() -> ExitCode {

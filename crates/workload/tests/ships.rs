@@ -21,7 +21,9 @@ fn counts_are_exact_and_every_constraint_holds() {
             assert_sound(shapes, Ship::usual_constraints(shapes), seed);
         }
     }
-    for (shapes, constraints) in [(1, 0), (10, 10), (60, 100), (150, 400), (1000, 0), (1000, 1500), (1000, 3000)] {
+    for (shapes, constraints) in
+        [(1, 0), (10, 10), (60, 100), (150, 400), (1000, 0), (1000, 1500), (1000, 3000)]
+    {
         assert_sound(shapes, constraints, 1);
     }
 }
@@ -31,7 +33,10 @@ fn the_full_size_has_four_ripples_of_forty_thousand() {
     let ripples = assert_sound(FULL_SHAPES, 700_000, 2).ripples();
     let forms: Vec<_> = ripples.iter().map(|ripple| ripple.form).collect();
     assert_eq!(forms, [Form::Chain, Form::Mirror, Form::Star, Form::Stretch]);
-    assert!(ripples.iter().all(|it| (FULL_RIPPLE..FULL_RIPPLE + 200).contains(&it.attributes)), "{ripples:?}");
+    assert!(
+        ripples.iter().all(|it| (FULL_RIPPLE..FULL_RIPPLE + 200).contains(&it.attributes)),
+        "{ripples:?}"
+    );
 }
 
 #[test]

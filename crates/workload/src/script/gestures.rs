@@ -164,9 +164,17 @@ impl<'a> Gestures<'a> {
     fn relabel(&mut self, now_us: u64, index: usize) {
         let unit = &self.ship.units[index];
         let shape = if self.random.random() { unit.handle } else { unit.valve };
-        let part = format!("{}-{}", self.sheet().shapes[shape].system.code(), self.random.random_range(1000..10_000));
+        let part = format!(
+            "{}-{}",
+            self.sheet().shapes[shape].system.code(),
+            self.random.random_range(1000..10_000)
+        );
         let client = self.people.anyone(&mut self.random, now_us, now_us);
-        self.plan(now_us, client, json!({"op": "set", "values": {self.sheet().name(Field::Part.of(shape)): part}}));
+        self.plan(
+            now_us,
+            client,
+            json!({"op": "set", "values": {self.sheet().name(Field::Part.of(shape)): part}}),
+        );
     }
 
     /// Adds a gauge beside a unit, links the two, and thinks better of it.
@@ -183,7 +191,8 @@ impl<'a> Gestures<'a> {
         self.plan_with_undoing(now_us, client, create, json!({"op": "delete", "shape": id}), UNTIDY_US);
         let (right, top) = (self.sheet().name(right), self.sheet().name(top));
         let links = [("x", format!("{id}.x = {right} + 20")), ("y", format!("{id}.bottom = {top}"))];
-        let links = links.map(|(axis, eq)| json!({"op": "define", "constraint": format!("{id}{axis}"), "eq": eq}));
+        let links =
+            links.map(|(axis, eq)| json!({"op": "define", "constraint": format!("{id}{axis}"), "eq": eq}));
         self.plan(now_us + UNTIDY_US / 6, client, json!({"op": "batch", "edits": links}));
     }
 
@@ -214,7 +223,8 @@ impl<'a> Gestures<'a> {
             return;
         }
         let (unit, sheet) = (&self.ship.units[index], self.sheet());
-        let attaches = |&it: &usize| sheet.constraints[it].kept && sheet.constraints[it].terms[0].shape == unit.tag;
+        let attaches =
+            |&it: &usize| sheet.constraints[it].kept && sheet.constraints[it].terms[0].shape == unit.tag;
         let mut edits = vec![with_op("create", sheet.shapes[unit.tag].to_json())];
         edits.extend(unit.constraints.clone().filter(attaches).map(|constraint| self.define(constraint)));
         let delete = json!({"op": "delete", "shape": sheet.shapes[unit.tag].id});
@@ -240,7 +250,13 @@ impl<'a> Gestures<'a> {
         for (turn, eq) in (first_turn..).zip(equations) {
             let (id, client) = (self.new_id(), self.people.at_site(&mut self.random, turn));
             let define = json!({"op": "define", "constraint": id, "eq": eq});
-            self.plan_with_undoing(now_us, client, define, json!({"op": "remove", "constraint": id}), SECOND_US);
+            self.plan_with_undoing(
+                now_us,
+                client,
+                define,
+                json!({"op": "remove", "constraint": id}),
+                SECOND_US,
+            );
         }
     }
 }

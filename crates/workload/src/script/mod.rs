@@ -126,7 +126,8 @@ impl<'a> Script<'a> {
         options.check()?;
         ensure!(!ship.units.is_empty(), "this layout is too small to have equipment to work on");
         let mut random = ChaCha8Rng::seed_from_u64(options.seed);
-        let gestures = Gestures::new(ship, People::new(&options), &options, ChaCha8Rng::from_rng(&mut random));
+        let gestures =
+            Gestures::new(ship, People::new(&options), &options, ChaCha8Rng::from_rng(&mut random));
         Ok(Script { options, random, gestures, window: 0, next_ripples_us: 0, lines: VecDeque::new() })
     }
 

@@ -55,12 +55,14 @@ impl People {
     pub fn next_change(&mut self, until_us: u64) -> Option<(u64, u32, &'static str)> {
         self.changes.first().filter(|change| change.0 <= until_us)?;
         let (at_us, client, op) = self.changes.pop_first()?;
-        let next_us = if client < self.away.0 { (at_us + self.offline_us).min(self.end_us) } else { self.end_us };
-        match op {
-            "join" => self.open = client + 1,
-            "offline" => drop(self.changes.insert((next_us, client, "online"))),
-            _ if at_us > 0 && next_us < self.end_us => drop(self.changes.insert((next_us, client, "offline"))),
-            _ => {}
+        let next_us =
+            if client < self.away.0 { (at_us + self.offline_us).min(self.end_us) } else { self.end_us };
+        if op == "join" {
+            self.open = client + 1;
+        } else if op == "offline" {
+            self.changes.insert((next_us, client, "online"));
+        } else if at_us > 0 && next_us < self.end_us {
+            self.changes.insert((next_us, client, "offline"));
         }
         Some((at_us, client, op))
     }

@@ -38,8 +38,9 @@ pub(crate) struct Reach {
 impl Reach {
     pub fn new(sheet: &Sheet) -> Reach {
         let kept = sheet.constraints.iter().enumerate().filter(|(_, constraint)| constraint.kept);
-        let mut uses: Vec<_> =
-            kept.flat_map(|(index, it)| it.terms.iter().map(move |term| (term.slot() as u32, index as u32))).collect();
+        let mut uses: Vec<_> = kept
+            .flat_map(|(index, it)| it.terms.iter().map(move |term| (term.slot() as u32, index as u32)))
+            .collect();
         uses.sort_unstable();
         Reach { uses, seen: vec![false; sheet.shapes.len() * Term::SLOTS] }
     }
@@ -63,7 +64,13 @@ impl Reach {
 
 /// Makes a block that reaches `size` attributes in each quarter of the ship, as far as the quarter has them, and
 /// locks the bulkheads that no block moves.
-pub(crate) fn join(sheet: &mut Sheet, decks: &[Deck], rooms: &[Room], units: &mut [Unit], size: usize) -> Vec<Block> {
+pub(crate) fn join(
+    sheet: &mut Sheet,
+    decks: &[Deck],
+    rooms: &[Room],
+    units: &mut [Unit],
+    size: usize,
+) -> Vec<Block> {
     let mut reach = Reach::new(sheet);
     let mut blocks = Vec::new();
     for (quarter, form) in [Form::Chain, Form::Mirror, Form::Star, Form::Stretch].into_iter().enumerate() {

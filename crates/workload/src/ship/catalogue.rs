@@ -52,8 +52,14 @@ pub(crate) enum System {
 }
 
 impl System {
-    pub const PIPING: [System; 6] =
-        [System::FireMain, System::SeaWater, System::Ballast, System::Bilge, System::FreshWater, System::Fuel];
+    pub const PIPING: [System; 6] = [
+        System::FireMain,
+        System::SeaWater,
+        System::Ballast,
+        System::Bilge,
+        System::FreshWater,
+        System::Fuel,
+    ];
 
     pub fn name(self) -> &'static str {
         ["fire main", "sea water", "ballast", "bilge", "fresh water", "fuel", "hull"][self as usize]
@@ -101,6 +107,7 @@ impl System {
 
 /// The name of a compartment, counted from the stern.
 pub(crate) fn compartment(index: usize) -> &'static str {
-    let others = ["Pump room", "Auxiliary room", "Purifier room", "Tank room", "Chiller room", "Service space"];
+    let others =
+        ["Pump room", "Auxiliary room", "Purifier room", "Tank room", "Chiller room", "Service space"];
     index.checked_sub(1).map_or("Engine room", |index| others[index % others.len()])
 }

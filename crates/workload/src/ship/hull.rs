@@ -65,10 +65,12 @@ impl Hull {
     pub fn draw(self, sheet: &mut Sheet, origin: [i64; 2], title: String) -> Deck {
         let ([left, middle], height) = (origin, self.title_height());
         self.draw_outline(sheet, origin);
-        let geometry = [left, middle - self.half_beam() - 3 * height, title.len() as i64 * height, 2 * height];
+        let geometry =
+            [left, middle - self.half_beam() - 3 * height, title.len() as i64 * height, 2 * height];
         let text = sheet.add(Kind::Text, System::Hull, geometry);
         sheet.shapes[text].label = title;
-        let centreline = sheet.add(Kind::Frame, System::Hull, [left - height, middle, self.length + 2 * height, 0]);
+        let centreline =
+            sheet.add(Kind::Frame, System::Hull, [left - height, middle, self.length + 2 * height, 0]);
         sheet.lock(Field::Low(Axis::Y).of(centreline));
 
         let (first, last) = (self.stern_length() / 2, self.length - self.bow_length() * 2 / 5);
@@ -103,7 +105,8 @@ impl Hull {
         let bow = (0..=fore_steps).rev().map(|step| self.length - self.bow_length() * step / fore_steps);
         let side: Vec<_> = stern.chain(bow).map(|x| (left + x, self.half_beam_at(x))).collect();
         let port = side.iter().map(|&(x, half)| [x, middle - half]);
-        let ring: Vec<_> = port.chain(side.iter().rev().skip(1).map(|&(x, half)| [x, middle + half])).collect();
+        let ring: Vec<_> =
+            port.chain(side.iter().rev().skip(1).map(|&(x, half)| [x, middle + half])).collect();
         let first = sheet.shapes.len();
         for (index, from) in ring.iter().enumerate() {
             let to = ring[(index + 1) % ring.len()];

@@ -68,7 +68,8 @@ impl Ship {
         let blocks = blocks::join(&mut sheet, &decks, &rooms, &mut units, ripple);
         blocks::space_evenly(&mut sheet, &rooms, &units);
         keep_constraints(&mut sheet, constraints)?;
-        units.retain(|unit| [unit.handle, unit.tag, unit.valve].iter().all(|&shape| sheet.shapes[shape].kept));
+        units
+            .retain(|unit| [unit.handle, unit.tag, unit.valve].iter().all(|&shape| sheet.shapes[shape].kept));
         Ok(Ship { sheet, units, blocks })
     }
 
@@ -78,7 +79,10 @@ impl Ship {
         let mut shapes: Vec<_> = sheet.shapes.iter().filter(|shape| shape.kept).collect();
         shapes.sort_by_key(|shape| shape.kind.layer());
         let constraints = (0..sheet.constraints.len()).filter(|&index| sheet.constraints[index].kept);
-        shapes.into_iter().map(|shape| shape.to_json()).chain(constraints.map(|index| sheet.constraint_json(index)))
+        shapes
+            .into_iter()
+            .map(|shape| shape.to_json())
+            .chain(constraints.map(|index| sheet.constraint_json(index)))
     }
 
     /// Its large groups.
@@ -148,7 +152,13 @@ fn keep_shapes(sheet: &mut Sheet, count: usize) {
     let surplus = sheet.shapes.len() - count;
     let spare = sheet.shapes.iter_mut().filter(|shape| shape.spare).map(|shape| &mut shape.kept).collect();
     let surplus = thin(spare, surplus);
-    sheet.shapes.iter_mut().rev().filter(|shape| shape.kept).take(surplus).for_each(|shape| shape.kept = false);
+    sheet
+        .shapes
+        .iter_mut()
+        .rev()
+        .filter(|shape| shape.kept)
+        .take(surplus)
+        .for_each(|shape| shape.kept = false);
     drop_dangling(sheet);
 }
 

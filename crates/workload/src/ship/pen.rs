@@ -205,7 +205,12 @@ impl Pen<'_> {
         if prefix.is_empty() {
             self.sheet.tie(Tier::Detail, label, part);
         } else {
-            self.sheet.compute(Tier::Detail, label, &format!("{prefix:?} & {}", self.sheet.name(part)), &[part]);
+            self.sheet.compute(
+                Tier::Detail,
+                label,
+                &format!("{prefix:?} & {}", self.sheet.name(part)),
+                &[part],
+            );
         }
         tag
     }

@@ -71,7 +71,8 @@ impl<'a> Fitter<'a> {
         let mut rooms = Vec::new();
         for pair in self.deck.bulkheads.windows(2) {
             for side in [-1, 1] {
-                let mut room = Room { deck: deck_index, side, pieces: Default::default(), headers: Vec::new() };
+                let mut room =
+                    Room { deck: deck_index, side, pieces: Default::default(), headers: Vec::new() };
                 self.fit_room(&mut room, pair[0].1, pair[1].1);
                 rooms.push(room);
             }
@@ -141,12 +142,14 @@ impl<'a> Fitter<'a> {
         let along = Heading { axis: Axis::X, sign: (far - near).signum() };
         let out = Heading { axis: Axis::Y, sign: room.side };
         let (hull, length, first_unit) = (self.hull, (far - near).abs() - 200, self.units.len());
-        let fits = |used: i64| used <= length && hull.half_beam_at(near + along.sign * used) >= offset + DEPTH;
+        let fits =
+            |used: i64| used <= length && hull.half_beam_at(near + along.sign * used) >= offset + DEPTH;
         let mut used = 200;
         loop {
             let (system, random) = (self.pen.system, &mut *self.pen.random);
             let choices = [Design::pick(system, random), Design::pick(system, random), Design::Tank];
-            let Some(design) = choices.into_iter().find(|it| fits(used + it.extent().0 + it.extent().1)) else {
+            let Some(design) = choices.into_iter().find(|it| fits(used + it.extent().0 + it.extent().1))
+            else {
                 break;
             };
             let (before, after) = design.extent();
