@@ -1,5 +1,7 @@
 //! What the checker found. Every problem is counted, and the first few of each kind are listed.
 
+use std::fmt;
+
 use serde::Serialize;
 
 const LISTED_PER_KIND: usize = 20;
@@ -45,6 +47,15 @@ pub struct Problem {
     pub id: String,
     /// The cause, in words.
     pub message: String,
+}
+
+impl fmt::Display for Problem {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self.id.as_str() {
+            "" => write!(f, "{}", self.message),
+            id => write!(f, "{id}: {}", self.message),
+        }
+    }
 }
 
 /// The result of a check.

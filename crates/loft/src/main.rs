@@ -1,5 +1,6 @@
 //! The `loft` command. Each subcommand is one module, with its `Args` and its `run`.
 
+mod check;
 mod generate;
 
 use std::process::ExitCode;
@@ -18,10 +19,12 @@ struct Cli {
 enum Command {
     /// Write a seeded ship layout, or a workload script for one.
     Generate(generate::Args),
+    Check(check::Args),
 }
 
 fn run(command: Command) -> anyhow::Result<ExitCode> {
     match command {
+        Command::Check(args) => check::run(args),
         Command::Generate(args) => generate::run(args),
     }
 }
