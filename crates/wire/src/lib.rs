@@ -17,7 +17,7 @@ mod message;
 mod vector;
 
 pub use frame::{Decoder, WireError, encode};
-pub use message::{Batch, ErrorKind, FeedItem, Hello, ToCopy, ToServer};
+pub use message::{ErrorKind, FeedItem, Hello, ToCopy, ToServer};
 pub use vector::{Position, Seals, StreamId, Vector};
 
 /// The version of this protocol. It leads the first frame of every connection.

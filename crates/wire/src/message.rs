@@ -17,20 +17,6 @@ use serde::{Deserialize, Serialize};
 use crate::frame::{bounded_list, decode_whole};
 use crate::{MAX_HELLO_BYTES, MAX_HELLO_WRITERS, Position, StreamId, VERSION, Vector, WireError};
 
-/// Edits that one server appended to its stream together.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Batch {
-    /// The stream.
-    pub stream: StreamId,
-    /// Its number in the stream, from 1.
-    pub seq: u64,
-    /// What must be applied first, besides the stream's earlier batches.
-    pub deps: Vector,
-    /// Encoded edits, in causal order.
-    #[serde(deserialize_with = "bounded_list")]
-    pub edits: Vec<Bytes>,
-}
-
 /// The first frame from a copy. It has its own encoding, which starts with the protocol version.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hello {
@@ -38,7 +24,7 @@ pub struct Hello {
     pub secret: String,
     /// The layout's name.
     pub layout: String,
-    /// The writers whose edits the copy may send: those of earlier runs, then its own.
+    /// The writers whose edits the copy may send on this connection: earlier ones, then its own.
     pub writers: Vec<u64>,
     /// What the copy has applied (compact). `None` asks for a snapshot.
     pub have: Option<Vector>,

@@ -1,0 +1,115 @@
+//! Frames, hostile bytes and sealing.
+
+use bytes::Bytes;
+use loft_wire::*;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+fn at(server: u16, seq: u64) -> Position {
+    Position { stream: StreamId { server, run: 7 }, seq }
+}
+
+fn batch(Position { stream, seq }: Position) -> FeedItem {
+    FeedItem::Batch { stream, seq, edits: vec![Bytes::from_static(b"edit")] }
+}
+
+fn hello() -> Hello {
+    let have = Some([at(1, 5), at(2, 9)].into_iter().collect());
+    Hello {
+        secret: "hush".into(),
+        layout: "main".into(),
+        writers: vec![3, 4],
+        have,
+        needs: Vector::default(),
+    }
+}
+
+#[test]
+fn messages_of_any_size_span_bounded_frames() {
+    for size in (MAX_FRAME_BYTES - 12..MAX_FRAME_BYTES + 2).chain([0, 3 * MAX_FRAME_BYTES]) {
+        let message = ToCopy::Snapshot { vector: Vector::default(), layout: vec![9; size].into() };
+        let mut decoder = Decoder::default();
+        let mut decoded: Vec<Option<ToCopy>> =
+            encode(&message).iter().map(|frame| decoder.push(frame).unwrap()).collect();
+        assert_eq!(decoded.pop(), Some(Some(message)));
+        assert!(decoded.iter().all(Option::is_none));
+    }
+}
+
+#[test]
+fn another_version_is_named_whatever_follows_it() {
+    assert_eq!(Hello::decode(&hello().encode()), Ok(hello()));
+    assert_eq!(Hello::decode(&[VERSION as u8 + 1, 0xff, 0xff]), Err(WireError::Version(VERSION + 1)));
+    assert!(!format!("{:?}", hello()).contains("hush"));
+}
+
+#[test]
+fn input_past_a_limit_is_refused() {
+    let push = |frame: &[u8]| Decoder::default().push::<ToServer>(frame);
+    assert_eq!(push(&vec![0; MAX_FRAME_BYTES + 1]), Err(WireError::TooLong(MAX_FRAME_BYTES)));
+    assert_eq!(Hello::decode(&vec![1; MAX_HELLO_BYTES + 1]), Err(WireError::TooLong(MAX_HELLO_BYTES)));
+    assert!(push(&encode(&ToServer::Edits(vec![Bytes::new(); MAX_LIST_ITEMS]))[0]).is_ok());
+    assert!(push(&encode(&ToServer::Edits(vec![Bytes::new(); MAX_LIST_ITEMS + 1]))[0]).is_err());
+}
+
+#[test]
+fn mangled_frames_are_refused_or_read_as_some_valid_message() {
+    let mut random = ChaCha8Rng::seed_from_u64(1);
+    let ruling = FeedItem::Ruling { number: 3, ruling: Bytes::from_static(b"xy"), sealed: vec![at(1, 5)] };
+    let snapshot = ToCopy::Snapshot { vector: hello().have.unwrap(), layout: Bytes::from_static(b"layout") };
+    let samples = [
+        encode(&ToCopy::Feed(vec![batch(at(1, 5)), ruling])).remove(0),
+        encode(&snapshot).remove(0),
+        hello().encode(),
+    ];
+    let mut read = 0;
+    for round in 0..300_000 {
+        let mut frame = samples[round % samples.len()].to_vec();
+        for _ in 0..random.random_range(1..4) {
+            let index = random.random_range(0..frame.len());
+            match random.random_range(0..3) {
+                0 => frame[index] = random.random(),
+                1 => frame.insert(index, 0xff),
+                _ => drop(frame.remove(index)),
+            }
+        }
+        if let Ok(Some(message)) = Decoder::default().push::<ToCopy>(&frame) {
+            assert_eq!(Decoder::default().push(&encode(&message)[0]), Ok(Some(message)));
+            read += 1;
+        }
+        if let Ok(hello) = Hello::decode(&frame) {
+            assert_eq!(Hello::decode(&hello.encode()), Ok(hello));
+        }
+    }
+    assert!(read > 0);
+}
+
+#[test]
+fn a_copys_compact_vector_always_expands_to_all_that_it_was_fed() {
+    let mut random = ChaCha8Rng::seed_from_u64(2);
+    let (mut compact, mut full, mut seals) = (Vector::default(), Vector::default(), Seals::default());
+    let mut history = Vec::new();
+    for _ in 0..500 {
+        let server = random.random_range(0..8);
+        let last = at(server, full.get(at(server, 0).stream));
+        if random.random_bool(0.5) {
+            batch(at(server, last.seq + 1)).advance(&mut compact);
+            full.advance(last.stream, last.seq + 1);
+        } else {
+            // Sometimes the stream has already gone past the seal.
+            let sealed = vec![at(server, last.seq.saturating_sub(random.random_range(0..2)))];
+            full.rulings += 1;
+            seals.record(full.rulings, &sealed);
+            FeedItem::Ruling { number: full.rulings, ruling: Bytes::new(), sealed }.advance(&mut compact);
+        }
+        assert_eq!(seals.compact(&full), compact);
+        history.push((compact.clone(), full.clone()));
+    }
+    assert!(history.iter().any(|(compact, full)| compact.iter().len() < full.iter().len()));
+    for (then_compact, then_full) in history {
+        assert_eq!(seals.expand(&then_compact), then_full);
+        let mut joined = then_compact;
+        joined.join(&compact);
+        assert_eq!(seals.expand(&joined), full);
+    }
+}
