@@ -1,5 +1,6 @@
 //! The `loft` command. Each subcommand is one module, with its `Args` and its `run`.
 
+mod chaos;
 mod check;
 mod generate;
 
@@ -20,10 +21,12 @@ enum Command {
     /// Write a seeded ship layout, or a workload script for one.
     Generate(generate::Args),
     Check(check::Args),
+    Chaos(chaos::Args),
 }
 
 fn run(command: Command) -> anyhow::Result<ExitCode> {
     match command {
+        Command::Chaos(args) => chaos::run(args),
         Command::Check(args) => check::run(args),
         Command::Generate(args) => generate::run(args),
     }

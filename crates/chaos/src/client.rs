@@ -1,0 +1,85 @@
+//! A real `loft client` process, driven through its standard input and output and nothing else.
+
+use std::io::{BufRead, BufReader, Write};
+use std::process::{Child, ChildStdin, Command, Stdio};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use serde_json::Value;
+
+/// A running client. Dropping it kills the process with SIGKILL.
+pub struct Client {
+    process: Child,
+    input: ChildStdin,
+    output: Receiver<Value>,
+    reader: Option<std::thread::JoinHandle<()>>,
+    patience: Duration,
+    /// What it printed that nobody has waited for yet, oldest first.
+    pub unclaimed: Vec<Value>,
+}
+
+impl Client {
+    /// Starts `command`. `on_line` sees every line the moment that it is printed, and one that is not JSON as a
+    /// string. No wait lasts longer than `patience`.
+    pub fn start(
+        command: &mut Command,
+        patience: Duration,
+        on_line: impl Fn(&Value) + Send + 'static,
+    ) -> Result<Client> {
+        let mut process =
+            command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().context("cannot start a client")?;
+        let input = process.stdin.take().expect("it is piped");
+        let lines = BufReader::new(process.stdout.take().expect("it is piped")).lines();
+        let (sender, output) = mpsc::channel();
+        let reader = std::thread::spawn(move || {
+            for line in lines.map_while(Result::ok) {
+                let event = serde_json::from_str(&line).unwrap_or(Value::String(line));
+                on_line(&event);
+                let _ = sender.send(event);
+            }
+        });
+        Ok(Client { process, input, output, reader: Some(reader), patience, unclaimed: Vec::new() })
+    }
+
+    /// Its process id.
+    pub fn pid(&self) -> u32 {
+        self.process.id()
+    }
+
+    /// Writes one line to it.
+    pub fn send(&mut self, line: &str) -> Result<()> {
+        self.input.write_all(format!("{line}\n").as_bytes()).context("the client has stopped reading")
+    }
+
+    /// Sends a request, which must have an `id`, and returns its first answer.
+    pub fn ask(&mut self, request: &Value) -> Result<Value> {
+        self.send(&request.to_string())?;
+        self.wait_for(|event| event["id"] == request["id"])
+            .with_context(|| format!("waiting for an answer to {} {}", request["op"], request["id"]))
+    }
+
+    /// Claims the oldest unclaimed line that is `wanted`, waiting for one if need be.
+    pub fn wait_for(&mut self, wanted: impl Fn(&Value) -> bool) -> Result<Value> {
+        if let Some(index) = self.unclaimed.iter().position(&wanted) {
+            return Ok(self.unclaimed.remove(index));
+        }
+        let deadline = Instant::now() + self.patience;
+        loop {
+            match self.output.recv_timeout(deadline.saturating_duration_since(Instant::now())) {
+                Ok(event) if wanted(&event) => return Ok(event),
+                Ok(event) => self.unclaimed.push(event),
+                Err(RecvTimeoutError::Timeout) => bail!("nothing came in {:?}", self.patience),
+                Err(RecvTimeoutError::Disconnected) => bail!("the client ended ({})", self.process.wait()?),
+            }
+        }
+    }
+}
+
+impl Drop for Client {
+    fn drop(&mut self) {
+        let _ = self.process.kill();
+        let _ = self.process.wait();
+        let _ = self.reader.take().map(std::thread::JoinHandle::join);
+    }
+}

@@ -1,0 +1,61 @@
+//! The kinds of fault.
+
+use std::fmt;
+
+use clap::ValueEnum;
+
+/// A kind of fault. Those on disks strike only a minority of each site's servers at a time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Fault {
+    /// SIGKILL a minority of servers at some sites, then start them again
+    Kill,
+    /// SIGKILL a majority of one site's servers, or all of them
+    KillSite,
+    /// SIGKILL every server at once
+    KillAll,
+    /// SIGSTOP a minority of servers at some sites
+    Pause,
+    /// Start servers again with their data folders gone
+    Wipe,
+    /// Start servers again on an older copy of their data folders
+    Restore,
+    /// The same, with the old contents written over the present files
+    RollBack,
+    /// Flip a bit in a file of a data folder, zero a block of it, cut it short or remove it
+    Damage,
+    /// Make servers' writes fail, as on a full disk
+    FullDisk,
+    /// Cut a site, or any set of servers, off from the rest
+    Partition,
+    /// The same, in one direction only
+    OneWay,
+    /// Take a client offline while it goes on editing; one stays away for the whole test
+    Offline,
+    /// SIGKILL a client in the middle of an edit, and start it again, sometimes at another site
+    KillClient,
+    /// Start a second client on a copy of a client's folder
+    CloneClient,
+    /// SIGSTOP a client
+    PauseClient,
+}
+
+impl Fault {
+    /// Every kind.
+    pub fn all() -> Vec<Fault> {
+        Fault::value_variants().to_vec()
+    }
+
+    pub(crate) fn hits_a_client(self) -> bool {
+        matches!(self, Fault::Offline | Fault::KillClient | Fault::CloneClient | Fault::PauseClient)
+    }
+
+    pub(crate) fn hits_links(self) -> bool {
+        matches!(self, Fault::Partition | Fault::OneWay)
+    }
+}
+
+impl fmt::Display for Fault {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(self.to_possible_value().expect("none is skipped").get_name())
+    }
+}

@@ -1,0 +1,203 @@
+//! Injects seeded faults into a local cluster. Faults on servers and faults on links overlap.
+//!
+//! No site ever has more than a minority of disks that lack something: after each fault on servers, a client that
+//! can reach only a returned server must open and sync there before the next one begins.
+
+mod fault;
+mod folders;
+
+use std::fs;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::thread::{self, sleep};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+pub use fault::Fault;
+pub use folders::copy_folder;
+
+use crate::history::Event;
+use crate::local::{LocalCluster, Node};
+use crate::session::{Seat, Stage};
+use crate::trial::in_parallel;
+use crate::worker::visit;
+
+pub struct Injector<'a> {
+    pub stage: &'a Stage,
+    pub cluster: &'a LocalCluster,
+}
+
+impl<'a> Injector<'a> {
+    /// Injects faults until `end`, and until each kind has had a turn. Leaves the cluster whole.
+    pub fn run(&self, faults: &[Fault], seed: u64, end: Instant, interrupted: &AtomicBool) {
+        let on_cluster = faults.iter().copied().filter(|fault| !fault.hits_a_client());
+        let (on_links, on_servers): (Vec<_>, Vec<_>) = on_cluster.partition(|fault| fault.hits_links());
+        let servers_busy = AtomicBool::new(true);
+        let deal = |mut deck: Vec<Fault>, stream, go_on: &dyn Fn() -> bool| {
+            let mut rng = ChaCha8Rng::seed_from_u64(seed);
+            rng.set_stream(stream);
+            for turn in 0.. {
+                if deck.is_empty() || interrupted.load(SeqCst) || (turn >= deck.len() && !go_on()) {
+                    break;
+                }
+                let place = turn % deck.len();
+                if place == 0 {
+                    deck.shuffle(&mut rng);
+                }
+                self.strike(deck[place], &mut ChaCha8Rng::from_rng(&mut rng))?;
+            }
+            Ok(())
+        };
+        let recorder = &self.stage.recorder;
+        thread::scope(|scope| {
+            scope.spawn(|| {
+                recorder
+                    .unless_stuck(deal(on_links, 0, &|| Instant::now() < end || servers_busy.load(SeqCst)))
+            });
+            recorder.unless_stuck(deal(on_servers, 1, &|| Instant::now() < end));
+            servers_busy.store(false, SeqCst);
+        });
+    }
+
+    /// Kills every server at once, and starts them all again.
+    pub fn restart_all(&self) -> Result<()> {
+        self.cluster.check_alive()?;
+        self.cluster.kill(&self.all())?;
+        self.restart(&self.all())
+    }
+
+    fn strike(&self, fault: Fault, rng: &mut ChaCha8Rng) -> Result<()> {
+        if fault.hits_links() {
+            wait_ms(rng.random_range(1000..5000));
+            let (from, to) = self.sides(rng);
+            self.announce(fault, format!("{} from {}", from.join(" "), to.join(" ")));
+            let mut links: Vec<_> =
+                from.iter().flat_map(|from| to.iter().map(move |to| (*from, *to))).collect();
+            if fault == Fault::Partition {
+                links.extend(links.clone().into_iter().map(|(from, to)| (to, from)));
+            }
+            self.cluster.cut(&links)?;
+            wait_ms(rng.random_range(300..4000));
+            self.cluster.cut(&[])?;
+        } else {
+            wait_ms(rng.random_range(100..1000));
+            self.cluster.check_alive()?;
+            self.strike_servers(fault, rng)?;
+        }
+        self.stage.recorder.record(Event::Healed { kind: fault.to_string() });
+        Ok(())
+    }
+
+    fn strike_servers(&self, fault: Fault, rng: &mut ChaCha8Rng) -> Result<()> {
+        let victims = match fault {
+            Fault::KillAll => self.all(),
+            Fault::KillSite => self.majority(rng),
+            _ => self.minorities(rng),
+        };
+        if victims.is_empty() {
+            return Ok(());
+        }
+        let backup = |node: &Node| node.dir.with_extension("backup");
+        if let Fault::Restore | Fault::RollBack = fault {
+            self.cluster.set_paused(&victims, true)?;
+            let copied = victims.iter().try_for_each(|node| copy_folder(&node.dir, &backup(node)));
+            self.cluster.set_paused(&victims, false)?;
+            copied?;
+            wait_ms(rng.random_range(300..1500));
+        }
+        // Disks tend to go bad when the power does.
+        let with_all = matches!(fault, Fault::Wipe | Fault::Restore | Fault::RollBack | Fault::Damage)
+            && rng.random_ratio(1, 4);
+        let names: Vec<_> = victims.iter().map(|node| node.name.as_str()).collect();
+        self.announce(fault, names.join(" ") + if with_all { ", while every server is killed" } else { "" });
+        let hold_ms = *[0, 200, 1000, 3000].choose(rng).expect("not empty");
+        if fault == Fault::Pause {
+            self.cluster.set_paused(&victims, true)?;
+            wait_ms(hold_ms + 200);
+            return self.cluster.set_paused(&victims, false);
+        }
+
+        let killed = if with_all { self.all() } else { victims.clone() };
+        self.cluster.kill(&killed)?;
+        for node in &victims {
+            match fault {
+                Fault::Wipe => fs::remove_dir_all(&node.dir)?,
+                Fault::Restore => {
+                    fs::remove_dir_all(&node.dir).and_then(|()| fs::rename(backup(node), &node.dir))?
+                }
+                Fault::RollBack => copy_folder(&backup(node), &node.dir)?,
+                Fault::Damage => eprintln!("  {}", folders::damage(&node.dir, rng)?),
+                Fault::FullDisk => self.cluster.restart(node, Some(rng.random_range(4..64)))?,
+                _ => {}
+            }
+        }
+        wait_ms(if fault == Fault::FullDisk { 2000 } else { hold_ms });
+        self.cluster.kill(&killed)?;
+        self.restart(&killed)?;
+        in_parallel(victims, |node| {
+            let only_server = Some((node.name.clone(), self.cluster.file_for_only(node)?));
+            visit(self.stage, &Seat { only_server, ..Seat::at(&node.site) })
+        })?;
+        Ok(())
+    }
+
+    fn restart(&self, nodes: &[&Node]) -> Result<()> {
+        nodes.iter().try_for_each(|node| {
+            self.stage
+                .recorder
+                .record(Event::Restarted { server: node.name.clone(), site: node.site.clone() });
+            self.cluster.restart(node, None)
+        })
+    }
+
+    fn announce(&self, fault: Fault, detail: String) {
+        eprintln!("{fault}: {detail}");
+        self.stage.recorder.record(Event::Fault { kind: fault.to_string(), detail });
+    }
+
+    fn all(&self) -> Vec<&'a Node> {
+        self.cluster.roster.nodes.iter().collect()
+    }
+
+    /// The largest minority of servers, at one site or at every site.
+    fn minorities(&self, rng: &mut ChaCha8Rng) -> Vec<&'a Node> {
+        let sites = self.cluster.roster.sites();
+        let count = if rng.random() { 1 } else { sites.len() };
+        let mut victims = Vec::new();
+        for site in sites.choose_multiple(rng, count) {
+            let servers = self.cluster.roster.servers_at(site);
+            victims.extend(servers.choose_multiple(rng, servers.len().saturating_sub(1) / 2));
+        }
+        victims
+    }
+
+    fn majority(&self, rng: &mut ChaCha8Rng) -> Vec<&'a Node> {
+        let servers = self.cluster.roster.servers_at(&self.all().choose(rng).expect("there is a node").site);
+        let count = rng.random_range(servers.len().div_ceil(2)..=servers.len());
+        servers.choose_multiple(rng, count).copied().collect()
+    }
+
+    /// A site, a minority at each site, or any servers at all; and the rest, or only some of the rest.
+    fn sides(&self, rng: &mut ChaCha8Rng) -> (Vec<&'a str>, Vec<&'a str>) {
+        let all = self.all();
+        let count = rng.random_range(1..=all.len().div_ceil(2));
+        let chosen = match rng.random_range(0..4) {
+            0 | 1 => self.cluster.roster.servers_at(&all.choose(rng).expect("there is a node").site),
+            2 => self.minorities(rng),
+            _ => all.choose_multiple(rng, count).copied().collect(),
+        };
+        let names =
+            |nodes: Vec<&'a Node>| nodes.into_iter().map(|node| node.name.as_str()).collect::<Vec<_>>();
+        let (chosen, mut rest) = (names(chosen), names(all));
+        let has_bridges = rng.random_ratio(1, 4);
+        rest.retain(|name| !(chosen.contains(name) || (has_bridges && rng.random_ratio(1, 3))));
+        if rng.random() { (chosen, rest) } else { (rest, chosen) }
+    }
+}
+
+fn wait_ms(duration_ms: u64) {
+    sleep(Duration::from_millis(duration_ms));
+}

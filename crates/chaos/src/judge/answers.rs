@@ -1,0 +1,162 @@
+//! Judges each line that a client prints.
+
+use std::rc::Rc;
+
+use serde_json::{Map, Value};
+
+use super::ending::blames_rightly;
+use super::ledger::raise;
+use super::reads::State;
+use super::{Judge, Rule};
+use crate::duel::Game;
+use crate::history::{Request, Run};
+use crate::workload::{Action, Edit};
+
+impl Judge {
+    pub(super) fn got(&mut self, run: Run, line: &Value) {
+        let id = line["id"].as_u64();
+        match line["event"].as_str() {
+            None => self.report.flag(Rule::WrongAnswer, format!("run {run} printed {line}")),
+            Some("saved") => self.saved(run, id),
+            Some("verdict") => self.verdict(run, line),
+            Some("mismatch") => self.report.flag(Rule::Diverged, format!("run {run} printed {line}")),
+            Some(event) => {
+                if let Some((id, request)) = self.reader(run).asked.take_if(|(asked, _)| Some(*asked) == id) {
+                    self.answered(run, id, request, event, line);
+                }
+            }
+        }
+    }
+
+    fn answered(&mut self, run: Run, id: u64, request: Request, event: &str, line: &Value) {
+        match (request, event, &line["values"]) {
+            (Request::Edit(edit), "applied", _) => self.applied(run, id, edit),
+            (Request::Edit(edit), "refused", _) => {
+                self.report.count("refusals");
+                self.ledger.withdraw(run);
+                if !self.may_refuse(edit.action, line) {
+                    self.report.flag(Rule::WrongAnswer, format!("run {run} answered {edit:?} with {line}"));
+                }
+            }
+            (Request::Get, "values", Value::Object(values)) => self.read(run, values),
+            (Request::Sync, "synced", _) => self.synced(run),
+            (Request::Sync, "timeout", _) => self.report.count("sync_timeouts"),
+            (Request::Digest, "digest", _) if line["digest"].is_string() => {
+                self.compare_final("digest", run, line["digest"].to_string());
+            }
+            (Request::Export, "exported", _) => {}
+            (Request::Offline, "offline", _) => self.reader(run).offline = true,
+            (Request::Online, "online", _) => self.reader(run).offline = false,
+            (request, ..) => {
+                self.report.flag(Rule::WrongAnswer, format!("run {run} answered {request:?} with {line}"))
+            }
+        }
+    }
+
+    fn applied(&mut self, run: Run, id: u64, Edit { number, action }: Edit) {
+        self.report.count("edits");
+        let reader = self.readers.entry(run).or_default();
+        reader.applied = number;
+        reader
+            .unsaved
+            .insert(id, (number, if reader.offline { Vec::new() } else { self.faults_in_force.clone() }));
+        if let Action::Duel { duel, role } = action
+            && duel.defines(role)
+        {
+            reader.unjudged.insert(self.names.duel(duel, role));
+        }
+    }
+
+    /// Whether some other edit gives a client cause to refuse `action` as it did.
+    fn may_refuse(&self, action: Action, refusal: &Value) -> bool {
+        match action {
+            Action::Delete { mark } | Action::Touch { mark } => {
+                self.ledger.deleters.get(&mark).is_some_and(|deleters| !deleters.is_empty())
+            }
+            Action::Duel { duel, role } if duel.defines(role) => {
+                let rivals_played = (0..duel.roles())
+                    .all(|other| other == role || self.ledger.plays.contains_key(&(duel, other)));
+                let rightly = duel.game() == Game::Vanish || blames_rightly(refusal, duel, role, &self.names);
+                refusal["reason"] == "cut_off" || (rivals_played && rightly)
+            }
+            _ => false,
+        }
+    }
+
+    fn saved(&mut self, run: Run, id: Option<u64>) {
+        // A client also announces the edits that it took over from its folder, which this run never asked for.
+        let Some((number, faults)) = id.and_then(|id| self.reader(run).unsaved.remove(&id)) else { return };
+        self.report.count("acknowledgements");
+        raise(&mut self.ledger.saved, (run, number));
+        let author = self.ledger.author(run);
+        author.acknowledged = author.acknowledged.max(number);
+        let Some(made) = author.edits.get_mut(number - 1) else { return };
+        made.saved_ms = Some(self.now_ms);
+        for kind in faults {
+            let slowest_ms = &mut self.report.faults.entry(kind).or_default().slowest_save_ms;
+            *slowest_ms = self.now_ms.saturating_sub(made.sent_ms).max(*slowest_ms);
+        }
+    }
+
+    fn verdict(&mut self, run: Run, line: &Value) {
+        let Some(constraint) = line["constraint"].as_str().filter(|id| id.starts_with(&self.names.prefix))
+        else {
+            return;
+        };
+        self.report.count("verdicts");
+        let mut wrong =
+            |message| self.report.flag(Rule::WrongVerdict, format!("run {run} printed {line}, {message}"));
+        let reader = self.readers.entry(run).or_default();
+        reader.unjudged.remove(constraint);
+        if !reader.verdicts_heard.insert(constraint.to_owned()) {
+            wrong("its second verdict on that".into());
+        }
+        let first = self.verdicts.entry(constraint.to_owned()).or_insert_with(|| line.clone());
+        if ["accepted", "reason", "with", "message"].iter().any(|field| first[field] != line[field]) {
+            wrong(format!("but another printed {first}"));
+        }
+        if line["accepted"] != true && self.names.numbers('d', constraint).is_none() {
+            wrong("though nothing clashes with that".into());
+        }
+    }
+
+    fn synced(&mut self, run: Run) {
+        self.report.count("syncs");
+        let reader = self.readers.entry(run).or_default();
+        if let Some((id, _)) = reader.unsaved.first_key_value() {
+            self.report
+                .flag(Rule::WrongAnswer, format!("run {run} synced before it said that {id} was saved"));
+        }
+        if let Some(constraint) = reader.unjudged.drain().min() {
+            self.report
+                .flag(Rule::WrongVerdict, format!("run {run} synced with no verdict on its {constraint}"));
+        }
+        for edit in reader.saved_when_asked.iter().copied().enumerate() {
+            raise(&mut reader.floor, edit);
+        }
+        for &edit in &self.ledger.authors[&run].inherited {
+            raise(&mut reader.floor, edit);
+            raise(&mut self.ledger.saved, edit);
+        }
+    }
+
+    fn read(&mut self, run: Run, values: &Map<String, Value>) {
+        self.report.count("reads");
+        let state = State::new(run, values, &self.names);
+        let reader = self.readers.entry(run).or_default();
+        let mut flag = |rule, message| self.report.flag(rule, format!("run {run} {message}"));
+        if state.vector.get(run) != Some(&reader.applied) {
+            let shown = state.vector.get(run);
+            flag(Rule::OwnEditHidden, format!("has applied {} edits and shows {shown:?}", reader.applied));
+        }
+        if let Some(edit) = state.lacks(&reader.seen) {
+            flag(Rule::WentBack, format!("no longer shows edit {edit:?}"));
+        }
+        if let Some(edit) = state.lacks(&reader.floor) {
+            flag(if self.quiet { Rule::Lost } else { Rule::Stale }, format!("lacks the saved edit {edit:?}"));
+        }
+        state.judge(&self.ledger, &mut self.outranks, &mut self.report);
+        self.ledger.note_shown(run, &state.vector, self.now_ms);
+        reader.seen = Rc::new(state.vector);
+    }
+}

@@ -1,0 +1,127 @@
+//! What is known about each run's edits from the requests and acknowledgements alone.
+
+use std::collections::{BTreeMap, HashMap};
+use std::rc::Rc;
+
+use crate::duel::Duel;
+use crate::history::Run;
+use crate::workload::{Action, CHAINS, Edit, EditId};
+
+/// For each run, a count of its edits. A run past the end is one that nothing is known about.
+pub type Vector = Vec<usize>;
+
+pub fn includes(vector: &Vector, (run, number): EditId) -> bool {
+    vector.get(run).is_some_and(|&count| count >= number)
+}
+
+pub fn raise(vector: &mut Vector, (run, number): EditId) {
+    if vector.len() <= run {
+        vector.resize(run + 1, 0);
+    }
+    vector[run] = vector[run].max(number);
+}
+
+pub struct Made {
+    pub action: Action,
+    /// What its author had read before making it.
+    pub after: Rc<Vector>,
+    pub sent_ms: u64,
+    pub saved_ms: Option<u64>,
+    /// When a client at another site first showed it.
+    pub travelled_ms: Option<u64>,
+}
+
+#[derive(Default)]
+pub struct Author {
+    pub site: String,
+    /// Every edit that it was sent and did not refuse. If it was killed, the last may never have been applied.
+    pub edits: Vec<Made>,
+    /// For each chain, the numbers of the edits that drag it.
+    pub drags: [Vec<usize>; CHAINS],
+    /// The highest number acknowledged to it.
+    pub acknowledged: usize,
+    /// The highest number that a client at another site has shown.
+    pub travelled: usize,
+    /// The edits of earlier runs that its folder may hold unsaved.
+    pub inherited: Vec<EditId>,
+}
+
+#[derive(Default)]
+pub struct Ledger {
+    pub authors: BTreeMap<Run, Author>,
+    /// The edits that are certainly saved.
+    pub saved: Vector,
+    pub deleters: HashMap<EditId, Vec<EditId>>,
+    pub tokens: HashMap<i64, EditId>,
+    pub plays: BTreeMap<(Duel, usize), EditId>,
+    pub duels: usize,
+}
+
+impl Ledger {
+    pub fn author(&mut self, run: Run) -> &mut Author {
+        self.authors.entry(run).or_default()
+    }
+
+    pub fn edit(&self, (run, number): EditId) -> Option<&Made> {
+        self.authors.get(&run)?.edits.get(number.checked_sub(1)?)
+    }
+
+    /// Whether `reader` may hold unsaved edits of `run`.
+    pub fn is_own(&self, reader: Run, run: Run) -> bool {
+        reader == run || self.authors[&reader].inherited.iter().any(|(ancestor, _)| *ancestor == run)
+    }
+
+    /// Whether the author of `later` had seen `earlier`.
+    pub fn follows(&self, later: EditId, earlier: EditId) -> bool {
+        (later.0 == earlier.0 && later.1 > earlier.1)
+            || self.edit(later).is_some_and(|made| includes(&made.after, earlier))
+    }
+
+    pub fn add(&mut self, run: Run, Edit { number, action }: Edit, after: Rc<Vector>, sent_ms: u64) {
+        let id = (run, number);
+        self.author(run).edits.push(Made { action, after, sent_ms, saved_ms: None, travelled_ms: None });
+        match action {
+            Action::SetUp { duels } => self.duels = duels,
+            Action::Drag { chain, token, .. } => {
+                self.author(run).drags[chain % CHAINS].push(number);
+                self.tokens.insert(token, id);
+            }
+            Action::Delete { mark } => self.deleters.entry(mark).or_default().push(id),
+            Action::Duel { duel, role } => drop(self.plays.insert((duel, role), id)),
+            Action::Mark | Action::Touch { .. } => {}
+        }
+    }
+
+    /// Forgets a run's latest edit, which it refused.
+    pub fn withdraw(&mut self, run: Run) {
+        let id = (run, self.author(run).edits.len());
+        match self.author(run).edits.pop().map(|made| made.action) {
+            Some(Action::Drag { chain, token, .. }) => {
+                self.author(run).drags[chain % CHAINS].pop();
+                self.tokens.remove(&token);
+            }
+            Some(Action::Delete { mark }) => {
+                self.deleters.entry(mark).or_default().retain(|other| *other != id)
+            }
+            Some(Action::Duel { duel, role }) => drop(self.plays.remove(&(duel, role))),
+            _ => {}
+        }
+    }
+
+    /// Notes what `reader` has shown. Another run's edit is visible only once it is saved.
+    pub fn note_shown(&mut self, reader: Run, vector: &Vector, now_ms: u64) {
+        let site = self.author(reader).site.clone();
+        for (run, &count) in vector.iter().enumerate() {
+            if count == 0 || self.is_own(reader, run) {
+                continue;
+            }
+            raise(&mut self.saved, (run, count));
+            let author = self.author(run);
+            if author.site != site && count > author.travelled {
+                let fresh = author.edits.iter_mut().take(count).skip(author.travelled);
+                fresh.for_each(|made| made.travelled_ms = Some(now_ms));
+                author.travelled = count;
+            }
+        }
+    }
+}

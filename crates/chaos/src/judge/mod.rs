@@ -1,0 +1,188 @@
+//! Holds a history against the promises, in one pass.
+//!
+//! The judge works out what each answer must be from the requests and earlier answers. It never takes agreement
+//! between copies for correctness: an edit that all of them have lost is still lost.
+
+mod answers;
+mod ending;
+mod ledger;
+mod reads;
+mod report;
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::path::Path;
+use std::rc::Rc;
+
+use anyhow::Result;
+use serde_json::Value;
+
+use crate::history::{self, Event, Record, Request, Run};
+use crate::workload::{EditId, Names};
+use ending::Ending;
+use ledger::{Ledger, Vector, raise};
+use reads::State;
+pub use report::{FaultCost, Report, Rule, Violation};
+
+/// Judges the history in a file.
+pub fn judge_file(path: &Path) -> Result<Report> {
+    let mut judge = Judge::default();
+    for record in history::read(path)? {
+        judge.hear(record?);
+    }
+    Ok(judge.finish())
+}
+
+/// What the judge remembers about one run as a reader.
+#[derive(Default)]
+struct Reader {
+    /// The request that has had no answer yet.
+    asked: Option<(u64, Request)>,
+    /// What was saved when it last asked to sync.
+    saved_when_asked: Vector,
+    /// What it must show from now on.
+    floor: Vector,
+    /// Its latest read.
+    seen: Rc<Vector>,
+    applied: usize,
+    offline: bool,
+    /// By request id, each edit that awaits `saved`: its number, and the faults under which it was made online.
+    unsaved: BTreeMap<u64, (usize, Vec<String>)>,
+    /// Its definitions that await a verdict.
+    unjudged: HashSet<String>,
+    verdicts_heard: HashSet<String>,
+}
+
+/// Hears a history record by record.
+#[derive(Default)]
+pub struct Judge {
+    names: Names,
+    now_ms: u64,
+    report: Report,
+    ledger: Ledger,
+    readers: HashMap<Run, Reader>,
+    /// Pairs of concurrent drags in which a copy showed the first to win.
+    outranks: HashSet<(EditId, EditId)>,
+    /// The first verdict that any copy printed on each constraint.
+    verdicts: HashMap<String, Value>,
+    /// For each server, what its site had acknowledged when it was last started again.
+    owed_by_server: HashMap<String, Vector>,
+    faults_in_force: Vec<String>,
+    quiet: bool,
+    /// The first digest and the first export hash since it became quiet.
+    finals: HashMap<&'static str, (Run, String)>,
+    finished: bool,
+}
+
+impl Judge {
+    /// Takes the next record.
+    pub fn hear(&mut self, Record { at_ms, event }: Record) {
+        self.now_ms = at_ms;
+        self.report.line += 1;
+        match event {
+            Event::Began { prefix } => self.names = Names { prefix },
+            Event::Opened { run, site, inherits, only_server } => {
+                self.opened(run, site, inherits, only_server)
+            }
+            Event::Sent { run, .. } | Event::Got { run, .. } | Event::Exported { run, .. }
+                if !self.readers.contains_key(&run) =>
+            {
+                self.report.flag(Rule::Phantom, format!("run {run} was never opened"));
+            }
+            Event::Sent { run, id, request } => self.sent(run, id, request),
+            Event::Got { run, line } => self.got(run, &line),
+            Event::Exported { run, hash, problems, lines } => self.exported(run, hash, problems, lines),
+            Event::Fault { kind, .. } => {
+                self.report.faults.entry(kind.clone()).or_default().count += 1;
+                self.faults_in_force.push(kind);
+            }
+            Event::Healed { kind } => {
+                if let Some(index) = self.faults_in_force.iter().position(|other| *other == kind) {
+                    self.faults_in_force.remove(index);
+                }
+            }
+            Event::Restarted { server, site } => {
+                let mut owed = Vector::new();
+                for (&run, author) in self.ledger.authors.iter().filter(|(_, author)| author.site == site) {
+                    raise(&mut owed, (run, author.acknowledged));
+                }
+                self.owed_by_server.insert(server, owed);
+            }
+            Event::Load { report } => {
+                for (field, rule) in [("unsaved", Rule::Stuck), ("violated", Rule::Violated)] {
+                    if report[field] != 0 {
+                        self.report
+                            .flag(rule, format!("the background load reports {field} {}", report[field]));
+                    }
+                }
+            }
+            Event::Stuck { message } => self.report.flag(Rule::Stuck, message),
+            Event::Quiet => self.quiet = true,
+            Event::Finished => self.finished = true,
+        }
+    }
+
+    /// Gives the judgement.
+    pub fn finish(mut self) -> Report {
+        if !self.finished || !self.report.judged.contains_key("final_layouts") {
+            self.report.flag(Rule::Stuck, "the history ends before the copies were compared".into());
+        }
+        self.report.ok = self.report.broken.is_empty();
+        self.report
+    }
+
+    fn reader(&mut self, run: Run) -> &mut Reader {
+        self.readers.entry(run).or_default()
+    }
+
+    fn opened(&mut self, run: Run, site: String, inherits: Option<EditId>, only_server: Option<String>) {
+        self.report.count("client_runs");
+        let mut inherited = Vec::from_iter(inherits);
+        if let Some((parent, _)) = inherits {
+            inherited.extend(&self.ledger.author(parent).inherited);
+        }
+        let author = self.ledger.author(run);
+        (author.site, author.inherited) = (site, inherited);
+        let owed = only_server.and_then(|server| self.owed_by_server.get(&server));
+        self.reader(run).floor = owed.cloned().unwrap_or_default();
+    }
+
+    fn sent(&mut self, run: Run, id: u64, request: Request) {
+        match request {
+            Request::Edit(edit) => {
+                let after = self.reader(run).seen.clone();
+                self.ledger.add(run, edit, after, self.now_ms);
+            }
+            Request::Sync => self.reader(run).saved_when_asked = self.ledger.saved.clone(),
+            _ => {}
+        }
+        self.reader(run).asked = Some((id, request));
+    }
+
+    fn exported(&mut self, run: Run, hash: String, problems: Vec<String>, lines: Option<Vec<Value>>) {
+        self.report.count("exports");
+        for problem in problems {
+            self.report.flag(Rule::Violated, problem);
+        }
+        self.compare_final("export", run, hash);
+        let Some(lines) = lines else { return };
+        self.report.count("final_layouts");
+        let values = ending::values_in(&lines, &self.names, &self.ledger);
+        let state = State::new(run, &values, &self.names);
+        if let Some(lost) = state.lacks(&self.ledger.saved) {
+            self.report.flag(Rule::Lost, format!("the export of run {run} lacks the saved edit {lost:?}"));
+        }
+        state.judge(&self.ledger, &mut self.outranks, &mut self.report);
+        Ending { state: &state, ledger: &self.ledger, verdicts: &self.verdicts, lines: &lines }
+            .judge(&mut self.report);
+    }
+
+    fn compare_final(&mut self, what: &'static str, run: Run, hash: String) {
+        if self.quiet {
+            let (first_run, first) = self.finals.entry(what).or_insert((run, hash.clone()));
+            if *first != hash {
+                self.report
+                    .flag(Rule::Diverged, format!("runs {first_run} and {run} differ in their final {what}"));
+            }
+        }
+    }
+}

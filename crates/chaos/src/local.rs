@@ -1,0 +1,231 @@
+//! A real cluster on this machine, started by `loft up`, whose nodes can be killed, paused and started again.
+//!
+//! Every process that it starts ends when it is dropped. It signals a process only while that is known to be its own.
+
+use std::collections::HashMap;
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::sync::Mutex;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use serde::Deserialize;
+use serde_json::Value;
+
+const EXIT_PATIENCE: Duration = Duration::from_secs(60);
+
+/// The nodes that a cluster file lists.
+#[derive(Deserialize)]
+pub struct Roster {
+    /// Servers and relays.
+    pub nodes: Vec<Node>,
+}
+
+/// One entry of a cluster file. The last three fields are there only if `loft up` wrote it.
+#[derive(Deserialize)]
+#[expect(missing_docs, reason = "they are the file's own fields")]
+pub struct Node {
+    pub name: String,
+    pub site: String,
+    pub role: String,
+    #[serde(default)]
+    pub pid: u32,
+    #[serde(default)]
+    pub dir: PathBuf,
+    #[serde(default)]
+    pub command: Vec<String>,
+}
+
+impl Roster {
+    /// Reads a cluster file.
+    pub fn read(file: &Path) -> Result<Roster> {
+        let text = fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))?;
+        let roster: Roster =
+            serde_json::from_str(&text).with_context(|| format!("{} is no cluster file", file.display()))?;
+        ensure!(!roster.nodes.is_empty(), "{} lists no nodes", file.display());
+        Ok(roster)
+    }
+
+    /// The sites' names, in the file's order.
+    pub fn sites(&self) -> Vec<String> {
+        let mut sites = Vec::new();
+        for node in &self.nodes {
+            if !sites.contains(&node.site) {
+                sites.push(node.site.clone());
+            }
+        }
+        sites
+    }
+
+    /// The servers of one site.
+    pub fn servers_at(&self, site: &str) -> Vec<&Node> {
+        self.nodes.iter().filter(|node| node.site == site && node.role == "server").collect()
+    }
+}
+
+enum Process {
+    /// A child of `loft up`.
+    Original(u32),
+    Restarted(Child),
+}
+
+impl Process {
+    fn pid(&self) -> u32 {
+        match self {
+            Process::Original(pid) => *pid,
+            Process::Restarted(child) => child.id(),
+        }
+    }
+
+    fn is_running(&mut self) -> bool {
+        match self {
+            Process::Original(pid) => signal(*pid, None).is_ok(),
+            Process::Restarted(child) => matches!(child.try_wait(), Ok(None)),
+        }
+    }
+}
+
+pub(crate) fn signal(pid: u32, signal: impl Into<Option<Signal>>) -> Result<()> {
+    ensure!(pid > 1, "{pid} is not the id of a process of this test");
+    kill(Pid::from_raw(pid.try_into()?), signal).with_context(|| format!("cannot signal process {pid}"))
+}
+
+/// A running `loft up`, with its nodes.
+pub struct LocalCluster {
+    dir: PathBuf,
+    up: Child,
+    /// Its nodes, as they were first started.
+    pub roster: Roster,
+    /// The nodes that should be running, by name.
+    processes: Mutex<HashMap<String, Process>>,
+}
+
+impl LocalCluster {
+    /// Runs `loft up` on `dir` with these further arguments, and waits until it is ready.
+    pub fn start(loft: &Path, dir: &Path, arguments: &[impl AsRef<str>]) -> Result<LocalCluster> {
+        fs::create_dir_all(dir)?;
+        let log = dir.join("up.log");
+        let mut command = Command::new(loft);
+        command.args(["up", "--allow-faults", "--dir"]).arg(dir).args(arguments.iter().map(AsRef::as_ref));
+        let mut up = command
+            .stdout(Stdio::piped())
+            .stderr(File::create(&log)?)
+            .spawn()
+            .context("cannot run loft up")?;
+        let mut lines = BufReader::new(up.stdout.take().expect("it is piped")).lines().map_while(Result::ok);
+        if !lines.any(|line| line.starts_with("ready")) {
+            bail!("loft up failed ({}): {}", up.wait()?, fs::read_to_string(log)?.trim());
+        }
+        std::thread::spawn(move || lines.for_each(drop));
+        let mut cluster = LocalCluster {
+            dir: dir.to_owned(),
+            up,
+            roster: Roster { nodes: Vec::new() },
+            processes: Mutex::default(),
+        };
+        cluster.roster = Roster::read(&cluster.file())?;
+        let processes =
+            cluster.roster.nodes.iter().map(|node| (node.name.clone(), Process::Original(node.pid)));
+        cluster.processes = Mutex::new(processes.collect());
+        Ok(cluster)
+    }
+
+    /// Its cluster file.
+    pub fn file(&self) -> PathBuf {
+        self.dir.join("cluster.json")
+    }
+
+    /// Writes a cluster file through which a client finds `node` and no other.
+    pub fn file_for_only(&self, node: &Node) -> Result<PathBuf> {
+        let mut cluster: Value = serde_json::from_slice(&fs::read(self.file())?)?;
+        cluster["nodes"].as_array_mut().context("no nodes")?.retain(|other| other["name"] == node.name);
+        let path = self.dir.join(format!("only-{}.json", node.name));
+        // Copying first keeps the file's permissions, which guard the secret.
+        fs::copy(self.file(), &path)?;
+        fs::write(&path, cluster.to_string())?;
+        Ok(path)
+    }
+
+    /// Fails if a node has ended that was not killed.
+    pub fn check_alive(&self) -> Result<()> {
+        for (name, process) in self.processes.lock().unwrap().iter_mut() {
+            ensure!(process.is_running(), "node {name} ended by itself; see {}", self.log(name).display());
+        }
+        Ok(())
+    }
+
+    /// Kills these nodes at once with SIGKILL, and waits until they are gone.
+    pub fn kill(&self, nodes: &[&Node]) -> Result<()> {
+        let mut processes = self.processes.lock().unwrap();
+        let mut dying: Vec<_> = nodes.iter().filter_map(|node| processes.remove(&node.name)).collect();
+        for process in &mut dying {
+            if process.is_running() {
+                let _ = signal(process.pid(), Signal::SIGKILL);
+            }
+        }
+        let deadline = Instant::now() + EXIT_PATIENCE;
+        while dying.iter_mut().any(Process::is_running) {
+            ensure!(Instant::now() < deadline, "a killed node does not end");
+            sleep(Duration::from_millis(5));
+        }
+        Ok(())
+    }
+
+    /// Stops these nodes with SIGSTOP, or lets them go on.
+    pub fn set_paused(&self, nodes: &[&Node], paused: bool) -> Result<()> {
+        self.check_alive()?;
+        let processes = self.processes.lock().unwrap();
+        let pids = nodes.iter().filter_map(|node| processes.get(&node.name)).map(Process::pid);
+        pids.into_iter()
+            .try_for_each(|pid| signal(pid, if paused { Signal::SIGSTOP } else { Signal::SIGCONT }))
+    }
+
+    /// Starts a killed node again. With `file_limit_kib`, its writes fail once a file reaches about that size.
+    pub fn restart(&self, node: &Node, file_limit_kib: Option<u64>) -> Result<()> {
+        let mut argv = node.command.clone();
+        let mut log = self.log(&node.name);
+        if let Some(limit_kib) = file_limit_kib {
+            let script = format!("trap '' XFSZ; ulimit -f {}; exec \"$@\"", limit_kib * 2);
+            argv.splice(0..0, ["sh".into(), "-c".into(), script, "sh".into()]);
+            log.set_extension("full.log");
+        }
+        let log = File::options().create(true).append(true).open(log)?;
+        let (program, arguments) = argv.split_first().context("the cluster file gives no command")?;
+        let mut command = Command::new(program);
+        let child =
+            command.args(arguments).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).spawn()?;
+        self.processes.lock().unwrap().insert(node.name.clone(), Process::Restarted(child));
+        Ok(())
+    }
+
+    /// Loses whatever the first of each pair sends to the second, in place of any earlier cuts. Each name is a
+    /// node's or a site's. Nodes notice within some tens of milliseconds.
+    pub fn cut(&self, links: &[(&str, &str)]) -> Result<()> {
+        let draft = self.dir.join("cuts.new");
+        fs::write(&draft, serde_json::to_string(links)?)?;
+        Ok(fs::rename(draft, self.dir.join("cuts.json"))?)
+    }
+
+    fn log(&self, name: &str) -> PathBuf {
+        self.dir.join(format!("{name}.log"))
+    }
+}
+
+impl Drop for LocalCluster {
+    fn drop(&mut self) {
+        for process in self.processes.get_mut().unwrap_or_else(|poisoned| poisoned.into_inner()).values_mut()
+        {
+            if let Process::Restarted(child) = process {
+                let _ = child.kill();
+                let _ = child.wait();
+            }
+        }
+        let _ = signal(self.up.id(), Signal::SIGTERM);
+        let _ = self.up.wait();
+    }
+}

@@ -1,0 +1,234 @@
+//! One test from start to finish: set up, work under faults, heal, and compare every copy.
+
+use std::fs::{self, File};
+use std::path::PathBuf;
+use std::process::{Child, Command};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::thread::{self, sleep};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+use crate::history::{Event, Recorder};
+use crate::inject::{Fault, Injector};
+use crate::local::{LocalCluster, Roster};
+use crate::session::{Seat, Session, Stage};
+use crate::worker::{DUEL_PERIOD, Shift, Worker};
+use crate::workload::{Action, Names};
+
+/// The layout counts as quiet when a synced copy stays the same for this long.
+const QUIET_PERIOD: Duration = Duration::from_secs(1);
+
+/// The cluster to test.
+pub enum Target {
+    /// A new one on this machine, started with these further arguments to `loft up`.
+    Local(Vec<String>),
+    /// A running one, by its cluster file. Only the test's own clients get faults.
+    Existing(PathBuf),
+}
+
+/// What to test, and how hard.
+pub struct Trial {
+    /// The `loft` program.
+    pub loft: PathBuf,
+    /// An empty folder for data and logs.
+    pub dir: PathBuf,
+    /// The cluster.
+    pub target: Target,
+    /// Chooses the faults and the edits. Timing is real, so two runs with one seed still differ.
+    pub seed: u64,
+    /// The least time to go on. Every kind of fault on servers and links gets at least one turn.
+    pub duration: Duration,
+    /// The kinds of fault to inject.
+    pub faults: Vec<Fault>,
+    /// Clients at each site.
+    pub clients_per_site: usize,
+    /// The mean time between one client's edits.
+    pub edit_period: Duration,
+    /// The longest wait for any one answer.
+    pub patience: Duration,
+    /// A script for `loft load` to play meanwhile.
+    pub load: Option<PathBuf>,
+}
+
+impl Trial {
+    /// Runs the test and returns the path of its history. Setting `interrupted` brings it to an early end.
+    pub fn run(&self, interrupted: &AtomicBool) -> Result<PathBuf> {
+        let (local, cluster_file) = match &self.target {
+            Target::Existing(file) => (None, file.clone()),
+            Target::Local(arguments) => {
+                let cluster = LocalCluster::start(&self.loft, &self.dir.join("cluster"), arguments)?;
+                let file = cluster.file();
+                (Some(cluster), file)
+            }
+        };
+        let sites = Roster::read(&cluster_file)?.sites();
+        let history = self.dir.join("history.jsonl");
+        let stage = self.stage(cluster_file, Recorder::create(&history)?)?;
+        let played = self.play(&stage, &sites, local.as_ref(), interrupted);
+        if stage.recorder.unless_stuck(played).is_some() {
+            stage.recorder.record(Event::Finished);
+        }
+        Ok(history)
+    }
+
+    fn stage(&self, cluster_file: PathBuf, recorder: Recorder) -> Result<Stage> {
+        // The time makes the ids differ from those of any earlier test on the same cluster.
+        let prefix = format!("z{:x}_", std::time::UNIX_EPOCH.elapsed()?.as_millis() & 0xffff_ffff);
+        recorder.record(Event::Began { prefix: prefix.clone() });
+        let dir = self.dir.join("clients");
+        fs::create_dir_all(&dir)?;
+        Ok(Stage {
+            loft: self.loft.clone(),
+            cluster_file,
+            dir,
+            patience: self.patience,
+            names: Names { prefix },
+            recorder: Arc::new(recorder),
+            runs: 0.into(),
+            serial: 0.into(),
+            final_exports: Default::default(),
+        })
+    }
+
+    fn play(
+        &self,
+        stage: &Stage,
+        sites: &[String],
+        local: Option<&LocalCluster>,
+        interrupted: &AtomicBool,
+    ) -> Result<()> {
+        let workers = sites.len() * self.clients_per_site;
+        let duels = self.duration.div_duration_f64(DUEL_PERIOD) as usize;
+        let mut founder = Session::open(stage, &Seat::at(&sites[0]))?;
+        founder.edit(Action::SetUp { duels })?;
+        founder.sync(None)?;
+        drop(founder);
+        let seated = in_parallel(0..workers, |index| {
+            let folder = (index % 4 != 3).then(|| stage.dir.join(format!("folder-{index}")));
+            let seat = Seat { folder, ..Seat::at(&sites[index % sites.len()]) };
+            let mut session = Session::open(stage, &seat)?;
+            session.sync(None)?;
+            Ok((seat, session))
+        })?;
+        let load = self.start_load(stage)?;
+
+        eprintln!("{workers} clients are at work");
+        let (began, over) = (Instant::now(), false.into());
+        let shift = Shift {
+            stage,
+            sites,
+            workers,
+            duels,
+            edit_period: self.edit_period,
+            faults: &self.faults,
+            began,
+            over,
+        };
+        let sessions = self.work(&shift, seated, local, interrupted);
+        eprintln!("The faults are over; comparing the copies");
+        if let Some(load) = load {
+            load.finish(stage)?;
+        }
+        ensure!(!interrupted.load(SeqCst), "the test was interrupted");
+        self.compare(stage, sites, sessions)?;
+        if let Some(cluster) = local {
+            // What all copies agree on must be on disk too.
+            Injector { stage, cluster }.restart_all()?;
+            in_parallel(sites, |site| show_final_state(&mut Session::open(stage, &Seat::at(site))?))?;
+            cluster.check_alive()?;
+        }
+        Ok(())
+    }
+
+    /// Runs the workers and the injector side by side, and returns the clients that did not get stuck.
+    fn work<'a>(
+        &self,
+        shift: &'a Shift,
+        seated: Vec<(Seat, Session<'a>)>,
+        local: Option<&LocalCluster>,
+        interrupted: &AtomicBool,
+    ) -> Vec<Session<'a>> {
+        let (stage, end) = (shift.stage, shift.began + self.duration);
+        thread::scope(|scope| {
+            let start = |(index, (seat, session))| {
+                let mut rng = ChaCha8Rng::seed_from_u64(self.seed);
+                rng.set_stream(100 + index as u64);
+                let worker = Worker::new(shift, scope, index, seat, rng);
+                scope.spawn(move || stage.recorder.unless_stuck(worker.work(session)))
+            };
+            let workers: Vec<_> = seated.into_iter().enumerate().map(start).collect();
+            if let Some(cluster) = local {
+                Injector { stage, cluster }.run(&self.faults, self.seed, end, interrupted);
+            }
+            while Instant::now() < end && !interrupted.load(SeqCst) {
+                sleep(DUEL_PERIOD);
+            }
+            shift.over.store(true, SeqCst);
+            workers.into_iter().filter_map(|worker| worker.join().expect("a worker panicked")).collect()
+        })
+    }
+
+    /// Waits until nobody else is editing, then has every client, and a new one at each site, show its state.
+    fn compare<'a>(&self, stage: &'a Stage, sites: &[String], mut sessions: Vec<Session<'a>>) -> Result<()> {
+        sessions.extend(in_parallel(sites, |site| Session::open(stage, &Seat::at(site)))?);
+        let watcher = sessions.last_mut().expect("there is a site");
+        let (deadline, mut previous) = (Instant::now() + self.patience, None);
+        loop {
+            watcher.sync(None)?;
+            let digest = Some(watcher.digest()?);
+            if digest == previous {
+                break;
+            }
+            ensure!(Instant::now() < deadline, "the layout keeps changing, so copies cannot be compared");
+            previous = digest;
+            sleep(QUIET_PERIOD);
+        }
+        stage.recorder.record(Event::Quiet);
+        in_parallel(&mut sessions, show_final_state).map(drop)
+    }
+
+    fn start_load(&self, stage: &Stage) -> Result<Option<Load>> {
+        let Some(script) = &self.load else { return Ok(None) };
+        let output = self.dir.join("load.out");
+        let mut command = Command::new(&self.loft);
+        command.args(["load", "--cluster"]).arg(&stage.cluster_file).arg("--script").arg(script);
+        command.stdout(File::create(&output)?).stderr(File::create(self.dir.join("load.log"))?);
+        Ok(Some(Load { process: command.spawn().context("cannot start the load")?, output }))
+    }
+}
+
+struct Load {
+    process: Child,
+    output: PathBuf,
+}
+
+impl Load {
+    fn finish(mut self, stage: &Stage) -> Result<()> {
+        let status = self.process.wait()?;
+        let output = fs::read_to_string(&self.output)?;
+        let report = serde_json::from_str(output.lines().last().unwrap_or_default())
+            .with_context(|| format!("the load ended without a report ({status})"))?;
+        stage.recorder.record(Event::Load { report });
+        Ok(())
+    }
+}
+
+fn show_final_state(session: &mut Session) -> Result<()> {
+    session.sync(None)?;
+    session.digest()?;
+    session.export(true)
+}
+
+pub(crate) fn in_parallel<T: Send, U: Send>(
+    items: impl IntoIterator<Item = T>,
+    job: impl Fn(T) -> Result<U> + Sync,
+) -> Result<Vec<U>> {
+    thread::scope(|scope| {
+        let threads: Vec<_> = items.into_iter().map(|item| scope.spawn(|| job(item))).collect();
+        threads.into_iter().map(|thread| thread.join().expect("a job panicked")).collect()
+    })
+}
