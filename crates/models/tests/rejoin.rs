@@ -1,0 +1,77 @@
+//! The rejoin rule holds, and each part of it is needed. `--ignored` runs larger checks, for some minutes.
+
+use loft_models::rejoin::{Disk, Fate, Mutant, Rejoin};
+use loft_models::{prove, refute};
+
+const ANY_DISK: &[Disk] = &[Disk::Oldest, Disk::Older, Disk::Intact, Disk::Empty];
+const ANY_FATE: &[Fate] = &[Fate::Answered, Fate::ReplyLost, Fate::ReplyHeld, Fate::Held];
+const NO_DELAY: &[Fate] = &[Fate::Answered, Fate::ReplyLost];
+
+const THREE: Rejoin = Rejoin {
+    sites: &[0; 3],
+    candidates: 3,
+    terms: 2,
+    restarts: 1,
+    disks: ANY_DISK,
+    fates: ANY_FATE,
+    symmetry: true,
+    mutant: None,
+};
+
+/// With three servers a round hears everyone. It takes five for a vote in flight to go unnoticed.
+const FIVE: Rejoin = Rejoin {
+    sites: &[0; 5],
+    candidates: 2,
+    disks: &[Disk::Oldest, Disk::Older],
+    fates: &[Fate::Answered],
+    ..THREE
+};
+
+#[test]
+fn it_holds_for_three_servers() {
+    prove(THREE);
+    prove(Rejoin { restarts: 2, fates: NO_DELAY, ..THREE });
+    prove(Rejoin { sites: &[0, 1, 2], ..THREE });
+}
+
+#[test]
+fn it_holds_for_four_and_five_servers() {
+    prove(Rejoin { sites: &[0; 4], restarts: 2, fates: NO_DELAY, ..FIVE });
+    prove(FIVE);
+    prove(Rejoin { terms: 1, disks: ANY_DISK, fates: ANY_FATE, ..FIVE });
+    prove(Rejoin { terms: 1, restarts: 2, ..FIVE });
+}
+
+#[test]
+fn every_mutant_has_a_counterexample() {
+    let (two_leaders, lost_entry) = ("one leader a term", "a leader has every committed entry");
+    let mutants = [
+        (Mutant::NoConfirmation, 1, two_leaders),
+        (Mutant::NoIncarnations, 1, two_leaders),
+        (Mutant::CandidateGoesOn, 1, two_leaders),
+        (Mutant::NoAbstention, 1, two_leaders),
+        (Mutant::LeaderKeepsProgress, 2, lost_entry),
+        (Mutant::NoFloor, 2, lost_entry),
+    ];
+    for (mutant, terms, broken) in mutants {
+        let model = Rejoin { terms, symmetry: terms > 1, mutant: Some(mutant), ..FIVE };
+        assert_eq!(refute(model), Some(broken), "{mutant:?}");
+    }
+}
+
+/// Three servers lose their disks in turn, never more than two at once.
+#[test]
+fn a_round_must_start_again_on_news_of_a_restart() {
+    let model = Rejoin { terms: 1, restarts: 3, mutant: Some(Mutant::RoundGoesOn), ..FIVE };
+    assert_eq!(refute(model), Some("one leader a term"));
+}
+
+#[test]
+#[ignore = "takes minutes and several GB"]
+fn it_holds_at_larger_bounds() {
+    prove(Rejoin { terms: 3, ..THREE });
+    prove(Rejoin { restarts: 2, ..THREE });
+    prove(Rejoin { terms: 1, restarts: 3, ..FIVE });
+    prove(Rejoin { restarts: 2, ..FIVE });
+    prove(Rejoin { fates: ANY_FATE, ..FIVE });
+}
