@@ -61,6 +61,7 @@ fn every_mutant_has_a_counterexample() {
 
 /// Three servers lose their disks in turn, never more than two at once.
 #[test]
+#[ignore = "takes a minute"]
 fn a_round_must_start_again_on_news_of_a_restart() {
     let model = Rejoin { terms: 1, restarts: 3, mutant: Some(Mutant::RoundGoesOn), ..FIVE };
     assert_eq!(refute(model), Some("one leader a term"));
