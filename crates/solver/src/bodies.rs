@@ -1,0 +1,131 @@
+//! Bodies: the parts of a group that rigid constraints hold together.
+//!
+//! - A node's value is its body's base plus its own offset, in wrapping arithmetic. So dragging a body from
+//!   any node changes one number.
+//! - Flow enters a body at one node, its *entry*, and every rigid constraint computes its end further from
+//!   there. The `up` links form a tree whose root may lag behind the entry until [`reroot`] is called.
+//! - Unless a body is `wild`, its base and offsets are within [`TAME`], so their sums are exact.
+
+use rustc_hash::FxHashMap;
+
+use crate::Slab;
+use crate::graph::{Graph, Node};
+use crate::slab::NONE;
+
+/// Two numbers of this magnitude add up to less than [`crate::MAX_RAW`].
+const TAME: u64 = 1 << 60;
+
+pub(crate) fn is_tame(number: i64) -> bool {
+    number.unsigned_abs() < TAME
+}
+
+#[derive(Clone)]
+pub(crate) struct Body {
+    pub base: i64,
+    /// No rigid constraint in the body was defined at a later time.
+    pub newest_definition: u64,
+    pub entry: u32,
+    /// The constraint that computes the entry, or `NONE` if the entry is a source.
+    pub driver: u32,
+    pub size: u32,
+    /// It must be evaluated at the next solve.
+    pub dirty: bool,
+    /// It must be evaluated node by node: it is new, or it holds an error or a huge value.
+    pub wild: bool,
+    /// The solve in progress has reached it.
+    pub scheduled: bool,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Bodies {
+    pub slab: Slab<Body>,
+    /// Every dirty body, and perhaps some slots that no longer are.
+    pub dirty: Vec<u32>,
+    /// Rigid constraints that the offsets may not satisfy yet.
+    pub strained: Vec<u32>,
+    /// For large bodies, the terms through which other bodies may depend on them.
+    pub ports: FxHashMap<u32, Vec<u32>>,
+}
+
+impl Bodies {
+    #[inline]
+    pub fn value(&self, node: &Node) -> i64 {
+        self.slab[node.body].base.wrapping_add(node.offset)
+    }
+
+    /// A body with no nodes yet, whose offsets are whole values.
+    pub fn add_empty(&mut self, entry: u32) -> u32 {
+        let (dirty, wild, scheduled) = (false, true, false);
+        self.slab.insert(Body {
+            base: 0,
+            newest_definition: 0,
+            entry,
+            driver: NONE,
+            size: 0,
+            dirty,
+            wild,
+            scheduled,
+        })
+    }
+
+    pub fn mark_dirty(&mut self, body: u32) {
+        if !std::mem::replace(&mut self.slab[body].dirty, true) {
+            self.dirty.push(body);
+        }
+    }
+
+    pub fn forget_ports(&mut self, body: u32) {
+        if !self.ports.is_empty() {
+            self.ports.remove(&body);
+        }
+    }
+
+    /// Counts one node out of a body, which is freed with its last.
+    pub fn release(&mut self, body: u32) {
+        self.slab[body].size -= 1;
+        if self.slab[body].size == 0 {
+            self.slab[body].dirty = false;
+            self.slab.remove(body);
+            self.forget_ports(body);
+        }
+    }
+
+    /// Moves a node to another body without changing its value.
+    pub fn transfer(&mut self, node: &mut Node, body: u32) {
+        node.offset = self.value(node).wrapping_sub(self.slab[body].base);
+        self.slab[body].size += 1;
+        self.slab[body].wild |= !is_tame(node.offset);
+        self.release(std::mem::replace(&mut node.body, body));
+    }
+}
+
+/// Makes `node` the root of its body's `up` links. Returns how many it turned.
+pub(crate) fn reroot(graph: &mut Graph, mut node: u32) -> usize {
+    let (mut link, mut turned) = (NONE, 0);
+    loop {
+        link = std::mem::replace(&mut graph.nodes[node].up, link);
+        if link == NONE {
+            return turned;
+        }
+        node = graph.across(link, node);
+        turned += 1;
+    }
+}
+
+/// The nodes from `node` towards the root of its body, each with its `up` link. The root is left out.
+pub(crate) fn towards_root(graph: &Graph, node: u32) -> impl Iterator<Item = (u32, u32)> + '_ {
+    let linked = |node| Some((node, graph.nodes[node].up)).filter(|&(_, up)| up != NONE);
+    std::iter::successors(linked(node), move |&(node, up)| linked(graph.across(up, node)))
+}
+
+/// Lists a body's nodes outwards from `entry`, each with the rigid constraint that computes it.
+pub(crate) fn list_members(graph: &Graph, entry: u32, members: &mut Vec<(u32, u32)>) {
+    members.clear();
+    members.push((entry, NONE));
+    let mut done = 0;
+    while let Some(&(node, via)) = members.get(done) {
+        let onward = graph.adjusters(node).filter(|&c| c != via && graph.constraints[c].rigid);
+        members.extend(onward.map(|c| (graph.across(c, node), c)));
+        done += 1;
+    }
+}

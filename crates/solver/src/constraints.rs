@@ -1,0 +1,236 @@
+//! Adding, activating and removing constraints, and asking about them.
+
+use crate::bodies::towards_root;
+use crate::graph::{Constraint, Node, Term};
+use crate::slab::NONE;
+use crate::walk::Nodes;
+use crate::{Attr, Keep, Priority, Rank, Relation, Solver};
+
+/// The handle of a constraint.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Con(pub u32);
+
+/// The handle of a relation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct RelationId(pub u32);
+
+/// Which rule a constraint would break.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ClashKind {
+    /// A group would not be a tree, or would depend on itself.
+    Cycle,
+    /// The constraints could not each compute a different attribute.
+    Conflict,
+}
+
+/// Why a constraint does not fit.
+#[derive(Clone, Debug)]
+pub struct Clash {
+    /// The rule that it would break.
+    pub kind: ClashKind,
+    /// Active constraints that are enough, by themselves, to keep it out.
+    pub with: Vec<Con>,
+}
+
+impl Solver {
+    /// Stores a relation for constraints to share.
+    pub fn add_relation(&mut self, relation: Relation) -> RelationId {
+        RelationId(self.relations.insert(Some(relation)))
+    }
+
+    /// Removes a relation that no constraint uses.
+    pub fn remove_relation(&mut self, relation: RelationId) {
+        self.relations[relation.0] = None;
+        self.relations.remove(relation.0);
+    }
+
+    /// Stores an inactive constraint, with one attribute for each term of its relation.
+    pub fn add_constraint(
+        &mut self,
+        priority: Priority,
+        relation: RelationId,
+        gap: i64,
+        attrs: &[Attr],
+    ) -> Con {
+        let nodes: Nodes = attrs.iter().map(|&attr| self.node_for(attr)).collect();
+        let (adjustable, rigid) =
+            (self.relation(relation.0).adjustable(), self.relation(relation.0).is_rigid());
+        let constraint = self.graph.constraints.insert(Constraint {
+            priority,
+            gap,
+            relation: relation.0,
+            first_term: NONE,
+            terms: attrs.len() as u16,
+            adjustable: adjustable as u16,
+            attached: 0,
+            output: 0,
+            rigid,
+        });
+        let terms = nodes.into_iter().map(|node| Term { node, constraint, next: NONE, previous: NONE });
+        self.graph.constraints[constraint].first_term = self.graph.terms.insert_run(terms);
+        Con(constraint)
+    }
+
+    /// Removes an inactive constraint.
+    pub fn remove_constraint(&mut self, con: Con) {
+        let constraint = &self.graph.constraints[con.0];
+        debug_assert_eq!(constraint.attached, 0);
+        self.graph.terms.remove_run(constraint.first_term, constraint.terms.into());
+        self.graph.constraints.remove(con.0);
+    }
+
+    /// Enforces an inactive constraint, if it fits with the active ones.
+    pub fn activate(&mut self, con: Con) -> Result<(), Clash> {
+        let clash = |kind, with: Vec<u32>| Clash { kind, with: with.into_iter().map(Con).collect() };
+        self.groups.attach(&mut self.graph, con.0).map_err(|with| clash(ClashKind::Cycle, with))?;
+        if let Err(with) = self.graph.lock(con.0) {
+            self.groups.detach(&mut self.graph, con.0);
+            return Err(clash(ClashKind::Conflict, with));
+        }
+        self.forget_ports(con.0);
+        self.plan_addition(con.0);
+        Ok(())
+    }
+
+    /// Stops enforcing an active constraint, and sets `keep` as [`Solver::set_keep`] would.
+    ///
+    /// The two go together because a keep on the constraint's output usually leaves the rest of the plan as it is.
+    pub fn deactivate(&mut self, con: Con, keep: Option<(Attr, Keep)>) {
+        self.forget_ports(con.0);
+        let freed = self.is_planning(self.graph.node(con.0, 0)).then(|| self.output_and_rank(con.0));
+        self.graph.unlock(con.0);
+        self.groups.detach(&mut self.graph, con.0);
+        let on_output =
+            keep.filter(|&(attr, _)| freed.is_some_and(|(node, _)| self.graph.nodes[node].attr == attr));
+        if let Some((attr, keep)) = on_output {
+            self.attributes.store_keep(attr, Some(keep));
+        }
+        if let Some((node, rank)) = freed {
+            self.plan_removal(con.0, node, rank);
+        }
+        if let (Some((attr, keep)), None) = (keep, on_output) {
+            self.set_keep(attr, Some(keep));
+        }
+    }
+
+    /// Whether the constraint is enforced.
+    pub fn is_active(&self, con: Con) -> bool {
+        self.graph.constraints[con.0].attached != 0
+    }
+
+    /// The priority of the constraint's definition.
+    pub fn priority(&self, con: Con) -> Priority {
+        self.graph.constraints[con.0].priority
+    }
+
+    /// The constraint's relation and gap.
+    pub fn equation(&self, con: Con) -> (RelationId, i64) {
+        let constraint = &self.graph.constraints[con.0];
+        (RelationId(constraint.relation), constraint.gap)
+    }
+
+    /// The attribute in the constraint's term number `index`.
+    pub fn term(&self, con: Con, index: usize) -> Attr {
+        self.graph.nodes[self.graph.node(con.0, index)].attr
+    }
+
+    /// The attributes in all the constraint's terms.
+    pub fn terms(&self, con: Con) -> impl Iterator<Item = Attr> + '_ {
+        (0..self.graph.constraints[con.0].terms.into()).map(move |index| self.term(con, index))
+    }
+
+    /// The active constraints that name an attribute.
+    pub fn constraints_at(&self, attr: Attr) -> impl Iterator<Item = Con> + '_ {
+        self.node_of(attr).into_iter().flat_map(|node| self.graph.terms_at(node)).map(|(_, c)| Con(c))
+    }
+
+    /// Whether no write can take the attribute.
+    pub fn is_locked(&self, attr: Attr) -> bool {
+        self.node_of(attr).is_some_and(|node| self.graph.is_locked(node))
+    }
+
+    /// Whether the attribute shows its own wish, as of the last solve.
+    pub fn is_source(&self, attr: Attr) -> bool {
+        self.node_of(attr).is_none_or(|node| self.is_source_node(node))
+    }
+
+    /// Whether the values of the last solve satisfy the constraint, taking `output` as the one that is rounded.
+    pub fn holds(&self, con: Con, output: Attr) -> bool {
+        let (relation, gap) = self.equation(con);
+        let index = self.terms(con).position(|attr| attr == output).expect("the output is a term");
+        self.relation(relation.0).holds(index, gap, |term| self.value(self.term(con, term)), &self.texts)
+    }
+
+    /// The rank of the wish at whose step the attribute was taken. Solve first.
+    pub fn rank_of(&mut self, attr: Attr) -> Rank {
+        match self.node_of(attr) {
+            Some(node) => self.rank(node, &mut Default::default()),
+            None => self.attributes.wish(attr).0,
+        }
+    }
+
+    /// The attribute that an active constraint computes, and the rank at which it was taken. Solve first.
+    pub fn taken_by(&mut self, con: Con) -> (Attr, Rank) {
+        let (node, rank) = self.output_and_rank(con.0);
+        (self.graph.nodes[node].attr, rank)
+    }
+
+    /// The attribute that an active constraint computes, as of the last solve.
+    ///
+    /// This can cost the depth of a rigid group. [`Solver::outputs`] answers for all constraints at once.
+    pub fn output(&self, con: Con) -> Attr {
+        let entry = self.bodies.slab[self.graph.nodes[self.graph.node(con.0, 0)].body].entry;
+        let turned = self.graph.constraints[con.0].rigid
+            && towards_root(&self.graph, entry).any(|(_, up)| up == con.0);
+        self.graph.nodes[self.output_node(con.0, turned)].attr
+    }
+
+    /// A function that gives [`Solver::output`] in constant time.
+    pub fn outputs(&self) -> impl Fn(Con) -> Attr + '_ {
+        let mut turned = vec![false; self.graph.constraints.slots().len()];
+        for body in self.bodies.slab.slots().iter().filter(|body| body.size > 1) {
+            towards_root(&self.graph, body.entry).for_each(|(_, up)| turned[up as usize] = true);
+        }
+        move |con| self.graph.nodes[self.output_node(con.0, turned[con.0 as usize])].attr
+    }
+
+    pub(crate) fn relation(&self, relation: u32) -> &Relation {
+        self.relations[relation].as_ref().expect("a stored relation")
+    }
+
+    pub(crate) fn node_of(&self, attr: Attr) -> Option<u32> {
+        Some(self.attributes.slab[attr.0].node).filter(|&node| node != NONE)
+    }
+
+    fn node_for(&mut self, attr: Attr) -> u32 {
+        self.node_of(attr).unwrap_or_else(|| {
+            let (offset, group) = (self.value(attr), self.groups.add_singleton());
+            let node = Node {
+                offset,
+                body: NONE,
+                attr,
+                first_term: NONE,
+                group,
+                up: NONE,
+                locked_by: NONE,
+                mark: 0,
+            };
+            let node = self.graph.nodes.insert(node);
+            self.attributes.slab[attr.0].node = node;
+            self.plan_node(node);
+            node
+        })
+    }
+
+    pub(crate) fn remove_node(&mut self, node: u32) {
+        self.groups.remove_singleton(std::mem::replace(&mut self.graph.nodes[node].group, NONE));
+        self.bodies.release(self.graph.nodes[node].body);
+        self.graph.nodes.remove(node);
+    }
+
+    fn forget_ports(&mut self, constraint: u32) {
+        for index in 0..self.graph.constraints[constraint].terms {
+            self.bodies.forget_ports(self.graph.nodes[self.graph.node(constraint, index.into())].body);
+        }
+    }
+}

@@ -1,0 +1,152 @@
+//! Groups, and the `cycle` rule.
+//!
+//! - Nodes have the same group number exactly when adjustable terms join them, and each group is a tree.
+//! - A group's `order` is above that of every group that it reads. So groups never depend on themselves,
+//!   and most constraints are seen to fit without a search.
+
+use crate::Slab;
+use crate::graph::Graph;
+use crate::walk::{Finish, Reach};
+
+#[derive(Clone)]
+struct Group {
+    order: i64,
+    size: u32,
+    unplanned: bool,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Groups {
+    slab: Slab<Group>,
+    /// No order is further from zero than this.
+    extent: i64,
+    /// At least one node of every group whose plan must be made again.
+    pub unplanned: Vec<u32>,
+}
+
+/// The second node depends on the first, or is in its group.
+struct Loop(u32, u32);
+
+impl Groups {
+    pub fn add_singleton(&mut self) -> u32 {
+        self.slab.insert(Group { order: 0, size: 1, unplanned: false })
+    }
+
+    pub fn remove_singleton(&mut self, group: u32) {
+        self.slab.remove(group);
+    }
+
+    pub fn size(&self, graph: &Graph, node: u32) -> usize {
+        self.slab[graph.nodes[node].group].size as usize
+    }
+
+    pub fn is_unplanned(&self, graph: &Graph, node: u32) -> bool {
+        self.slab[graph.nodes[node].group].unplanned
+    }
+
+    pub fn set_unplanned(&mut self, graph: &Graph, node: u32, unplanned: bool) {
+        let was = std::mem::replace(&mut self.slab[graph.nodes[node].group].unplanned, unplanned);
+        if unplanned && !was {
+            self.unplanned.push(node);
+        }
+    }
+
+    /// Attaches all of a constraint's terms, or none and gives the constraints that it would close a cycle with.
+    pub fn attach(&mut self, graph: &mut Graph, constraint: u32) -> Result<(), Vec<u32>> {
+        let follower = graph.node(constraint, 0);
+        let (terms, adjustable) =
+            (graph.constraints[constraint].terms, graph.constraints[constraint].adjustable);
+        graph.attach_term(constraint);
+        for index in 1..terms {
+            let node = graph.node(constraint, index.into());
+            let fits = if index < adjustable {
+                self.join(graph, follower, node)
+            } else {
+                self.read(graph, follower, node)
+            };
+            if let Err(Loop(from, to)) = fits {
+                let mut path = graph.path(from, to);
+                path.retain(|&other| other != constraint);
+                self.detach(graph, constraint);
+                return Err(path);
+            }
+            graph.attach_term(constraint);
+        }
+        Ok(())
+    }
+
+    /// Detaches whatever terms of a constraint are attached.
+    pub fn detach(&mut self, graph: &mut Graph, constraint: u32) {
+        for index in (0..graph.constraints[constraint].attached).rev() {
+            graph.detach_term(constraint);
+            if (1..graph.constraints[constraint].adjustable).contains(&index) {
+                self.split(graph, graph.node(constraint, 0), graph.node(constraint, index.into()));
+            }
+        }
+    }
+
+    fn order(&self, graph: &Graph, node: u32) -> i64 {
+        self.slab[graph.nodes[node].group].order
+    }
+
+    fn read(&mut self, graph: &mut Graph, reader: u32, input: u32) -> Result<(), Loop> {
+        if self.order(graph, input) < self.order(graph, reader) {
+            return Ok(());
+        }
+        self.put_after(graph, reader, input).map(drop)
+    }
+
+    fn join(&mut self, graph: &mut Graph, a: u32, b: u32) -> Result<(), Loop> {
+        let (low, high) = if self.order(graph, a) <= self.order(graph, b) { (a, b) } else { (b, a) };
+        let level = self.order(graph, low) == self.order(graph, high);
+        let order = if level && graph.nodes[a].group != graph.nodes[b].group {
+            self.order(graph, low)
+        } else {
+            self.put_after(graph, low, high)?
+        };
+        let (small, large) = if self.size(graph, a) <= self.size(graph, b) { (a, b) } else { (b, a) };
+        let (gone, kept) = (graph.nodes[small].group, graph.nodes[large].group);
+        graph.reached(small, Reach::Group).into_iter().for_each(|node| graph.nodes[node].group = kept);
+        let Group { size, unplanned, .. } = self.slab[gone];
+        self.slab.remove(gone);
+        let group = &mut self.slab[kept];
+        *group = Group { order, size: group.size + size, unplanned: group.unplanned || unplanned };
+        Ok(())
+    }
+
+    /// Orders `later`'s group above `earlier`'s, by moving all that depends on the one to the very top, or all
+    /// that the other depends on to the very bottom, whichever is found first. Returns the order of the group
+    /// that stayed, which the two may share if they are joined.
+    fn put_after(&mut self, graph: &mut Graph, later: u32, earlier: u32) -> Result<i64, Loop> {
+        if graph.nodes[later].group == graph.nodes[earlier].group {
+            return Err(Loop(later, earlier));
+        }
+        let (nodes, direction, stayed) =
+            match graph.race((later, Reach::Dependants), (earlier, Reach::Inputs)) {
+                Finish::Met => return Err(Loop(later, earlier)),
+                Finish::First(nodes) => (nodes, 1, earlier),
+                Finish::Second(nodes) => (nodes, -1, later),
+            };
+        let mut moved = nodes;
+        moved.iter_mut().for_each(|node| *node = graph.nodes[*node].group);
+        moved.dedup();
+        moved.sort_unstable_by_key(|&group| (self.slab[group].order * direction, group));
+        for group in moved {
+            self.extent += 1;
+            self.slab[group].order = self.extent * direction;
+        }
+        Ok(self.order(graph, stayed))
+    }
+
+    fn split(&mut self, graph: &mut Graph, a: u32, b: u32) {
+        let side = graph.smaller_side(a, b, Reach::Group);
+        let rest = &mut self.slab[graph.nodes[a].group];
+        rest.size -= side.len() as u32;
+        let part = Group { size: side.len() as u32, ..*rest };
+        if part.unplanned {
+            self.unplanned.extend([a, b]);
+        }
+        let group = self.slab.insert(part);
+        side.into_iter().for_each(|node| graph.nodes[node].group = group);
+    }
+}

@@ -1,0 +1,80 @@
+//! Multi-way dataflow constraints whose solution is a function of priorities alone.
+//!
+//! Attributes carry writes and keeps, and constraints carry the priority of their definition. Each is a
+//! *wish*. [`reference`] states in plain form which wishes are granted and what every value then is.
+//! [`Solver`] gives the same answer incrementally, whatever order the wishes arrive in.
+//!
+//! ```
+//! use loft_solver::{Priority, Relation, Solver};
+//!
+//! let at = |time| Priority::new(time, 1, 0);
+//! let mut solver = Solver::default();
+//! let a = solver.add_attributes(0, at(1), &[(100, false)]);
+//! let b = solver.add_attributes(1, at(2), &[(0, false)]);
+//!
+//! // b = a + 50, and either may be computed.
+//! let offset = solver.add_relation(Relation::linear(vec![1, -1], 2, 0, 1));
+//! let link = solver.add_constraint(at(3), offset, 50, &[b, a]);
+//! solver.activate(link).unwrap();
+//! solver.solve();
+//! assert_eq!(solver.value(b), 150);
+//!
+//! // A newer write turns the constraint round.
+//! solver.write(b, 1_000, at(4));
+//! solver.solve();
+//! assert_eq!(solver.value(a), 950);
+//! ```
+//!
+//! The incremental solver has three layers, each unaware of the next:
+//!
+//! | layer | modules | answers |
+//! |---|---|---|
+//! | structure | `graph`, `walk`, `groups`, `locks` | does this constraint fit? |
+//! | plan | `bodies`, `plan`, `replan` | which attribute does each constraint compute? |
+//! | values | `propagate` | what is each attribute's value? |
+
+mod attributes;
+mod bodies;
+mod constraints;
+mod fraction;
+mod graph;
+mod groups;
+mod locks;
+mod number;
+mod plan;
+mod priority;
+mod propagate;
+pub mod reference;
+mod relation;
+mod replan;
+mod self_check;
+mod slab;
+mod strings;
+mod walk;
+
+pub use attributes::{Attr, Keep};
+pub use constraints::{Clash, ClashKind, Con, RelationId};
+pub use fraction::Fraction;
+pub use number::{ERROR, MAX_LENGTH, MAX_RAW, MAX_TEXT_BYTES, format_mm, in_range};
+pub use priority::{Priority, Rank};
+pub use relation::{Relation, Step};
+pub use slab::Slab;
+pub use strings::{Arena, Texts};
+
+/// Attributes, constraints and their solution.
+///
+/// Change anything in any order, call [`Solver::solve`] once, and then read.
+#[derive(Clone, Default)]
+pub struct Solver {
+    attributes: attributes::Attributes,
+    relations: Slab<Option<Relation>>,
+    graph: graph::Graph,
+    groups: groups::Groups,
+    bodies: bodies::Bodies,
+    /// Steps spent on incremental planning since the last solve.
+    plan_steps: usize,
+    /// Attributes that have changed since the last solve.
+    changed: usize,
+    /// The strings that text values stand for.
+    pub texts: Texts,
+}

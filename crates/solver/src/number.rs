@@ -1,0 +1,41 @@
+//! Raw values. A number is a count of micrometres, and a text is an index into [`crate::Texts`].
+
+/// The one error value, for numbers and text alike.
+pub const ERROR: i64 = i64::MIN;
+
+/// The largest length that users can write or see: 10^9 mm.
+pub const MAX_LENGTH: i64 = 1_000_000_000_000;
+
+/// The largest magnitude that a linear equation passes on. Values between this and [`MAX_LENGTH`] show as
+/// errors but stay exact, so one attribute out of range does not spoil the rest of its chain.
+pub const MAX_RAW: i64 = 1 << 62;
+
+/// The longest text value.
+pub const MAX_TEXT_BYTES: usize = 16_384;
+
+/// Whether a raw number shows as a number and not as an error.
+pub fn in_range(raw: i64) -> bool {
+    (-MAX_LENGTH..=MAX_LENGTH).contains(&raw)
+}
+
+/// Writes micrometres as millimetres, with no trailing zeros.
+pub fn format_mm(micrometres: i64) -> String {
+    let sign = if micrometres < 0 { "-" } else { "" };
+    let magnitude = micrometres.unsigned_abs();
+    let text = format!("{sign}{}.{:03}", magnitude / 1000, magnitude % 1000);
+    text.trim_end_matches('0').trim_end_matches('.').to_owned()
+}
+
+/// The integer nearest to `numerator / denominator`, with a tie going up. This is Loft's only rounding.
+///
+/// `denominator` must be positive.
+pub(crate) fn round(numerator: i128, denominator: i128) -> i128 {
+    match denominator {
+        1 => numerator,
+        2 => (numerator >> 1) + (numerator & 1),
+        _ => {
+            let rest = numerator.rem_euclid(denominator);
+            numerator.div_euclid(denominator) + i128::from(rest >= denominator - rest)
+        }
+    }
+}

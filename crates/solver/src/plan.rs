@@ -1,0 +1,259 @@
+//! Keeping the plan current, one wish at a time.
+//!
+//! A node's *rank* is that of the wish at whose step it is taken. A stronger wish takes the node over, and the
+//! plan turns round along one path: each constraint on the way computes its weakest other node instead, until a
+//! source is displaced. The path crosses a whole body in one step.
+//!
+//! When a wish weakens, or a batch has used up its budget of steps, the group is only marked *unplanned*. Its
+//! bodies are then left as they are until `replan` rebuilds them at the next solve.
+
+use rustc_hash::FxHashMap;
+
+use crate::bodies::{Body, is_tame, reroot, towards_root};
+use crate::slab::NONE;
+use crate::walk::{Nodes, Reach};
+use crate::{Rank, Solver};
+
+/// Incremental planning may take this many steps between solves. Past that, planning each touched group once
+/// is the safer bet, and no batch costs its length times the size of a group.
+const PLAN_BUDGET_STEPS: usize = 200_000;
+
+/// The ranks of the entries of driven bodies, as far as one change has needed them.
+type EntryRanks = FxHashMap<u32, Rank>;
+
+impl Solver {
+    /// Says that many changes follow, so that planning waits for the next solve.
+    pub fn defer_planning(&mut self) {
+        self.plan_steps = PLAN_BUDGET_STEPS;
+    }
+
+    /// Whether the plan of the node's group is current, and is to be kept so.
+    pub(crate) fn is_planning(&mut self, node: u32) -> bool {
+        if self.plan_steps >= PLAN_BUDGET_STEPS {
+            self.groups.set_unplanned(&self.graph, node, true);
+        }
+        !self.groups.is_unplanned(&self.graph, node)
+    }
+
+    pub(crate) fn is_source_node(&self, node: u32) -> bool {
+        let body = &self.bodies.slab[self.graph.nodes[node].body];
+        body.entry == node && body.driver == NONE
+    }
+
+    fn wish_rank(&self, node: u32) -> Rank {
+        self.attributes.wish(self.graph.nodes[node].attr).0
+    }
+
+    /// Gives a new node a body. Nodes that wait for planning share one, which saves memory in a large batch.
+    pub(crate) fn plan_node(&mut self, node: u32) {
+        let waiting = self.groups.unplanned.last().map(|&other| &self.graph.nodes[other]);
+        let shared =
+            waiting.filter(|other| other.group != NONE && other.body != NONE).map(|other| other.body);
+        let planning = self.is_planning(node);
+        let handle = shared.filter(|_| !planning).unwrap_or_else(|| self.bodies.add_empty(node));
+        let (body, node) = (&mut self.bodies.slab[handle], &mut self.graph.nodes[node]);
+        (node.body, node.offset) = (handle, node.offset.wrapping_sub(body.base));
+        body.size += 1;
+        body.wild = !planning || !is_tame(node.offset);
+    }
+
+    pub(crate) fn plan_wish(&mut self, node: u32, before: Rank, after: Rank) {
+        if !self.is_planning(node) {
+            return;
+        }
+        let mut ranks = EntryRanks::default();
+        match (self.is_source_node(node), after < before) {
+            (true, true) => self.groups.set_unplanned(&self.graph, node, true),
+            (true, false) => self.bodies.mark_dirty(self.graph.nodes[node].body),
+            (false, false) if after > self.rank(node, &mut ranks) => self.take(node, NONE, &mut ranks),
+            (false, _) => {}
+        }
+    }
+
+    /// Plans a constraint that has just been attached, and has locked what it locks.
+    pub(crate) fn plan_addition(&mut self, constraint: u32) {
+        let follower = self.graph.node(constraint, 0);
+        if !self.is_planning(follower) {
+            return;
+        }
+        let mut ranks = EntryRanks::default();
+        let priority = self.graph.constraints[constraint].priority;
+        let locked =
+            self.graph.adjustable(constraint).find(|&node| self.graph.nodes[node].locked_by == constraint);
+        let output = match locked {
+            Some(node) => node,
+            None if Rank::from(priority) > self.rank(follower, &mut ranks) => follower,
+            None => self.weakest(constraint, NONE, &mut ranks),
+        };
+        if self.graph.constraints[constraint].rigid {
+            self.take(output, NONE, &mut ranks);
+            self.join_bodies(constraint, output);
+        } else {
+            self.take(output, constraint, &mut ranks);
+        }
+    }
+
+    /// Makes a source of `output`, which a constraint that has just been detached took at `rank`.
+    pub(crate) fn plan_removal(&mut self, constraint: u32, output: u32, rank: Rank) {
+        if self.graph.constraints[constraint].rigid {
+            self.split_body(output, self.graph.across(constraint, output));
+        }
+        let body = self.graph.nodes[output].body;
+        (self.bodies.slab[body].entry, self.bodies.slab[body].driver) = (output, NONE);
+        self.bodies.mark_dirty(body);
+        if self.wish_rank(output) < rank {
+            self.groups.set_unplanned(&self.graph, output, true);
+        }
+    }
+
+    pub(crate) fn output_and_rank(&mut self, constraint: u32) -> (u32, Rank) {
+        if self.graph.constraints[constraint].rigid {
+            let entry = self.bodies.slab[self.graph.nodes[self.graph.node(constraint, 0)].body].entry;
+            self.plan_steps += reroot(&mut self.graph, entry);
+        }
+        let output = self.output_node(constraint, false);
+        (output, self.rank(output, &mut EntryRanks::default()))
+    }
+
+    /// The node that a constraint computes. `turned` says that it lies between its body's root and entry.
+    pub(crate) fn output_node(&self, constraint: u32, turned: bool) -> u32 {
+        let index = if self.graph.constraints[constraint].rigid {
+            usize::from((self.graph.nodes[self.graph.node(constraint, 0)].up == constraint) == turned)
+        } else {
+            self.graph.constraints[constraint].output.into()
+        };
+        self.graph.node(constraint, index)
+    }
+
+    /// Makes `node` the entry of its body, computed by `driver`, and turns the plan round behind it.
+    fn take(&mut self, mut node: u32, mut driver: u32, ranks: &mut EntryRanks) {
+        loop {
+            self.plan_steps += 1;
+            let handle = self.graph.nodes[node].body;
+            self.bodies.mark_dirty(handle);
+            if driver != NONE {
+                self.set_output(driver, node);
+            }
+            let body = &mut self.bodies.slab[handle];
+            let entry = std::mem::replace(&mut body.entry, node);
+            driver = std::mem::replace(&mut body.driver, driver);
+            if driver == NONE {
+                return;
+            }
+            node = self.weakest(driver, entry, ranks);
+        }
+    }
+
+    pub(crate) fn set_output(&mut self, constraint: u32, output: u32) {
+        let index = self.graph.adjustable(constraint).position(|node| node == output);
+        self.graph.constraints[constraint].output = index.expect("the output is adjustable") as u8;
+    }
+
+    /// The adjustable node of lowest rank, leaving out `except`.
+    fn weakest(&mut self, constraint: u32, except: u32, ranks: &mut EntryRanks) -> u32 {
+        let open = |&node: &u32| node != except;
+        let choices: Nodes = self.graph.adjustable(constraint).filter(open).collect();
+        match choices[..] {
+            [only] => only,
+            _ => choices
+                .into_iter()
+                .min_by_key(|&node| self.planned_rank(node, ranks))
+                .expect("a node is free"),
+        }
+    }
+
+    pub(crate) fn rank(&mut self, node: u32, ranks: &mut EntryRanks) -> Rank {
+        if self.graph.is_locked(node) { Rank::LOCKED } else { self.planned_rank(node, ranks) }
+    }
+
+    /// The node's rank according to the plan alone, worked out from the sources upstream.
+    fn planned_rank(&mut self, node: u32, ranks: &mut EntryRanks) -> Rank {
+        let mut upstream = Nodes::from_slice(&[self.graph.nodes[node].body]);
+        let mut done = 0;
+        while let Some(&handle) = upstream.get(done) {
+            let body = &self.bodies.slab[handle];
+            if body.driver != NONE && !ranks.contains_key(&handle) {
+                let inputs = self.graph.adjustable(body.driver).filter(|&input| input != body.entry);
+                upstream.extend(inputs.map(|input| self.graph.nodes[input].body));
+            }
+            done += 1;
+        }
+        self.plan_steps += done;
+        for handle in upstream.into_iter().rev() {
+            let (entry, driver) = (self.bodies.slab[handle].entry, self.bodies.slab[handle].driver);
+            if driver == NONE || ranks.contains_key(&handle) {
+                continue;
+            }
+            let inputs: Nodes = self.graph.adjustable(driver).filter(|&input| input != entry).collect();
+            let last_input = inputs.into_iter().map(|input| self.rank_in_body(input, ranks)).min();
+            ranks.insert(handle, self.raised(last_input.unwrap_or(Rank::LOCKED), driver, entry));
+        }
+        self.rank_in_body(node, ranks)
+    }
+
+    /// The rank of a node whose body's entry has a known rank.
+    fn rank_in_body(&mut self, node: u32, ranks: &EntryRanks) -> Rank {
+        let handle = self.graph.nodes[node].body;
+        let body = &self.bodies.slab[handle];
+        let mut rank = if body.driver == NONE { self.wish_rank(body.entry) } else { ranks[&handle] };
+        if rank.wish.time() <= body.newest_definition {
+            let mut steps = reroot(&mut self.graph, body.entry);
+            for (output, constraint) in towards_root(&self.graph, node) {
+                rank = self.raised(rank, constraint, output);
+                steps += 1;
+            }
+            self.plan_steps += steps;
+        }
+        rank
+    }
+
+    /// The rank at which a constraint takes `output`, if its last input is taken at `rank`: its definition's
+    /// own wish may get there first.
+    fn raised(&self, rank: Rank, constraint: u32, output: u32) -> Rank {
+        let follows = self.graph.node(constraint, 0) == output;
+        if follows { rank.max(self.graph.constraints[constraint].priority.into()) } else { rank }
+    }
+
+    /// Hangs the body entered at `output` from the body across a new rigid constraint.
+    fn join_bodies(&mut self, constraint: u32, output: u32) {
+        let input = self.graph.across(constraint, output);
+        self.plan_steps += reroot(&mut self.graph, output);
+        let [upper, lower] =
+            [input, output].map(|node| self.bodies.slab[self.graph.nodes[node].body].clone());
+        let (small, large) = if lower.size <= upper.size { (output, input) } else { (input, output) };
+        let handle = self.graph.nodes[large].body;
+        for node in self.without_rigid(constraint, |solver| solver.graph.reached(small, Reach::Body)) {
+            self.bodies.transfer(&mut self.graph.nodes[node], handle);
+        }
+        self.graph.nodes[output].up = constraint;
+        let defined = self.graph.constraints[constraint].priority.time();
+        let body = &mut self.bodies.slab[handle];
+        (body.entry, body.driver) = (upper.entry, upper.driver);
+        body.newest_definition = defined.max(upper.newest_definition).max(lower.newest_definition);
+        body.wild |= upper.wild || lower.wild;
+        self.bodies.mark_dirty(handle);
+        self.bodies.strained.push(constraint);
+    }
+
+    /// Runs `walk` as if a rigid constraint did not hold its body together.
+    pub(crate) fn without_rigid(&mut self, constraint: u32, walk: impl FnOnce(&mut Self) -> Nodes) -> Nodes {
+        self.graph.constraints[constraint].rigid = false;
+        let nodes = walk(self);
+        self.graph.constraints[constraint].rigid = true;
+        nodes
+    }
+
+    /// Parts a body, rooted at its entry, where the constraint from `input` to `output` was.
+    fn split_body(&mut self, output: u32, input: u32) {
+        self.graph.nodes[output].up = NONE;
+        let whole = self.bodies.slab[self.graph.nodes[input].body].clone();
+        let dirty = whole.dirty;
+        let part = self.bodies.slab.insert(Body { size: 0, dirty: false, ..whole });
+        for node in self.graph.smaller_side(output, input, Reach::Body) {
+            self.bodies.transfer(&mut self.graph.nodes[node], part);
+        }
+        if dirty {
+            self.bodies.mark_dirty(part);
+        }
+    }
+}

@@ -1,0 +1,130 @@
+//! Planning a whole group afresh, in two passes over its tree and with no sorting.
+//!
+//! Hang the tree from any node. Going up, each node learns the strongest claim on it from below. Going down,
+//! each constraint either won the node above it, or computes the weakest node below it.
+
+use std::ops::Range;
+
+use crate::slab::NONE;
+use crate::{Rank, Solver};
+
+struct Member {
+    node: u32,
+    /// The strongest claim on the node from itself and below.
+    rank: Rank,
+    /// The constraint that computes the node, or `NONE`.
+    taker: u32,
+}
+
+/// A constraint, with the indices of its nodes among the members.
+struct Branch {
+    constraint: u32,
+    above: usize,
+    below: Range<usize>,
+}
+
+impl Solver {
+    pub(crate) fn replan_groups(&mut self) {
+        let (mut members, mut branches) = (Vec::new(), Vec::new());
+        for node in std::mem::take(&mut self.groups.unplanned) {
+            if self.graph.nodes[node].group != NONE && self.groups.is_unplanned(&self.graph, node) {
+                self.groups.set_unplanned(&self.graph, node, false);
+                self.hang(node, &mut members, &mut branches);
+                self.choose_takers(&mut members, &branches);
+                self.rebuild_bodies(&members, &branches);
+            }
+        }
+        self.plan_steps = 0;
+    }
+
+    fn hang(&self, root: u32, members: &mut Vec<Member>, branches: &mut Vec<Branch>) {
+        // Until the passes begin, `taker` holds the constraint that a member hangs from.
+        let member =
+            |node, taker| Member { node, rank: self.attributes.wish(self.graph.nodes[node].attr).0, taker };
+        members.clear();
+        branches.clear();
+        members.push(member(root, NONE));
+        let mut above = 0;
+        while let Some(next) = members.get_mut(above) {
+            let (node, via) = (next.node, std::mem::replace(&mut next.taker, NONE));
+            for constraint in self.graph.adjusters(node).filter(|&constraint| constraint != via) {
+                let first = members.len();
+                let below = self.graph.adjustable(constraint).filter(|&other| other != node);
+                members.extend(below.map(|other| member(other, constraint)));
+                branches.push(Branch { constraint, above, below: first..members.len() });
+            }
+            above += 1;
+        }
+    }
+
+    fn choose_takers(&self, members: &mut [Member], branches: &[Branch]) {
+        let definition = |branch: &Branch| Rank::from(self.graph.constraints[branch.constraint].priority);
+        let follows = |branch: &Branch, member: &Member| self.graph.node(branch.constraint, 0) == member.node;
+        // A follower that hangs below comes first there. Its definition takes it unless a stronger claim has.
+        let takes_follower = |branch: &Branch, members: &[Member]| {
+            let first = members[branch.below.clone()].first();
+            first.is_some_and(|first| follows(branch, first) && definition(branch) > first.rank)
+        };
+        for branch in branches.iter().rev() {
+            if takes_follower(branch, members) {
+                continue;
+            }
+            let mut claim =
+                branch.below.clone().map(|below| members[below].rank).min().unwrap_or(Rank::LOCKED);
+            let above = &mut members[branch.above];
+            if follows(branch, above) {
+                claim = claim.max(definition(branch));
+            }
+            if claim > above.rank {
+                (above.rank, above.taker) = (claim, branch.constraint);
+            }
+        }
+        for branch in branches {
+            if members[branch.above].taker != branch.constraint {
+                let output = if takes_follower(branch, members) {
+                    branch.below.start
+                } else {
+                    branch
+                        .below
+                        .clone()
+                        .min_by_key(|&below| members[below].rank)
+                        .expect("no conflict is active")
+                };
+                members[output].taker = branch.constraint;
+            }
+        }
+    }
+
+    fn rebuild_bodies(&mut self, members: &[Member], branches: &[Branch]) {
+        self.start_body(members[0].node);
+        for branch in branches {
+            let constraint = &self.graph.constraints[branch.constraint];
+            if constraint.rigid {
+                let body = self.graph.nodes[members[branch.above].node].body;
+                let newest = &mut self.bodies.slab[body].newest_definition;
+                *newest = constraint.priority.time().max(*newest);
+                let node = &mut self.graph.nodes[members[branch.below.start].node];
+                node.up = branch.constraint;
+                self.bodies.transfer(node, body);
+            } else {
+                members[branch.below.clone()].iter().for_each(|member| self.start_body(member.node));
+            }
+        }
+        for &Member { node, taker, .. } in members {
+            if taker == NONE || !self.graph.constraints[taker].rigid {
+                let body = &mut self.bodies.slab[self.graph.nodes[node].body];
+                (body.entry, body.driver) = (node, taker);
+                if taker != NONE {
+                    self.set_output(taker, node);
+                }
+            }
+        }
+    }
+
+    fn start_body(&mut self, node: u32) {
+        let body = self.bodies.add_empty(node);
+        self.bodies.mark_dirty(body);
+        self.graph.nodes[node].up = NONE;
+        self.bodies.transfer(&mut self.graph.nodes[node], body);
+    }
+}

@@ -1,0 +1,50 @@
+//! Comparing the incremental solver with the reference solver.
+
+use crate::{Attr, Con, Rank, Solver, reference};
+
+impl Solver {
+    /// States a stored constraint for the reference solver, numbering attributes by [`Attr::index`].
+    pub fn to_reference(&self, con: Con) -> reference::Constraint {
+        let (relation, gap) = self.equation(con);
+        reference::Constraint {
+            priority: self.priority(con),
+            relation: self.relation(relation.0).clone(),
+            gap,
+            attributes: self.terms(con).map(Attr::index).collect(),
+        }
+    }
+
+    /// One more than the highest [`Attr::index`] so far.
+    pub fn attribute_slots(&self) -> usize {
+        self.attributes.slab.slots().len()
+    }
+
+    /// Solves everything again with the reference solver, and names the first difference. Solve first.
+    pub fn self_check(&self) -> Result<(), String> {
+        let active: Vec<Con> = (0..self.graph.constraints.slots().len() as u32)
+            .map(Con)
+            .filter(|&con| self.is_active(con))
+            .collect();
+        let constraints: Vec<_> = active.iter().map(|&con| self.to_reference(con)).collect();
+        let attrs = || (0..self.attribute_slots() as u32).map(Attr);
+        let wishes: Vec<_> = attrs().map(|attr| self.attributes.wish(attr)).collect();
+        reference::check(wishes.len(), &constraints)
+            .map_err(|kind| format!("the active constraints have a {kind:?}"))?;
+        let expected = reference::solve(&wishes, &constraints, &mut self.texts.clone());
+
+        for attr in attrs() {
+            let found = (self.value(attr), self.is_locked(attr));
+            let wanted = (expected.values[attr.index()], expected.ranks[attr.index()] == Rank::LOCKED);
+            if found != wanted {
+                return Err(format!("{attr:?} has (value, locked) {found:?}, not {wanted:?}"));
+            }
+        }
+        let outputs = self.outputs();
+        for (&con, &wanted) in active.iter().zip(&expected.outputs) {
+            if outputs(con).index() != wanted {
+                return Err(format!("{con:?} computes {:?}, not attribute {wanted}", outputs(con)));
+            }
+        }
+        Ok(())
+    }
+}

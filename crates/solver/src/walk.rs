@@ -1,0 +1,129 @@
+//! Breadth-first walks that advance one term at a time, so that two can race.
+//!
+//! A race costs twice the smaller walk. That keeps joining, splitting and cycle checks cheap whenever one
+//! side is small, however large the other is.
+
+use smallvec::{SmallVec, smallvec};
+
+use crate::graph::Graph;
+use crate::slab::NONE;
+
+pub(crate) type Nodes = SmallVec<[u32; 16]>;
+
+/// Which way a walk crosses constraints.
+#[derive(Clone, Copy)]
+pub(crate) enum Reach {
+    /// Between adjustable terms of rigid constraints.
+    Body,
+    /// Between adjustable terms.
+    Group,
+    /// The group, and all groups that depend on it.
+    Dependants,
+    /// The group, and all groups that it depends on.
+    Inputs,
+}
+
+/// How a race ended.
+pub(crate) enum Finish {
+    /// The walks reached the same node.
+    Met,
+    /// The first walk ran out, having reached these nodes.
+    First(Nodes),
+    /// The second walk did.
+    Second(Nodes),
+}
+
+struct Walk {
+    reach: Reach,
+    mark: u32,
+    nodes: Nodes,
+    /// How many of `nodes` have been started on.
+    started: usize,
+    term: u32,
+    met: bool,
+}
+
+impl Walk {
+    fn new(graph: &mut Graph, start: u32, reach: Reach, mark: u32) -> Self {
+        graph.nodes[start].mark = mark;
+        Self { reach, mark, nodes: smallvec![start], started: 0, term: NONE, met: false }
+    }
+
+    /// Crosses one term, and returns its constraint, or `None` when the walk is over.
+    #[inline]
+    fn step(&mut self, graph: &mut Graph, rival: u32) -> Option<u32> {
+        while self.term == NONE {
+            self.term = graph.nodes[*self.nodes.get(self.started)?].first_term;
+            self.started += 1;
+        }
+        let (term, handle) = (self.term, graph.terms[self.term].constraint);
+        self.term = graph.terms[term].next;
+        let constraint = &graph.constraints[handle];
+        let count = match (self.reach, constraint.adjusts(term)) {
+            (Reach::Body, true) if constraint.rigid => 2,
+            (Reach::Group, true) | (Reach::Dependants, _) => constraint.adjustable,
+            (Reach::Inputs, true) => constraint.terms,
+            _ => 0,
+        };
+        for other in constraint.leading(count.min(constraint.attached)).filter(|&other| other != term) {
+            let node = graph.terms[other].node;
+            let mark = std::mem::replace(&mut graph.nodes[node].mark, self.mark);
+            if mark != self.mark {
+                self.met |= mark == rival;
+                self.nodes.push(node);
+            }
+        }
+        Some(handle)
+    }
+}
+
+impl Graph {
+    /// Every node reached from `start`.
+    pub fn reached(&mut self, start: u32, reach: Reach) -> Nodes {
+        let mark = self.fresh_marks();
+        let mut walk = Walk::new(self, start, reach, mark);
+        while walk.step(self, mark).is_some() {}
+        walk.nodes
+    }
+
+    /// Advances walks from two different nodes in turn, until they meet or one runs out.
+    pub fn race(&mut self, first: (u32, Reach), second: (u32, Reach)) -> Finish {
+        let mark = self.fresh_marks();
+        let mut first = Walk::new(self, first.0, first.1, mark - 1);
+        let mut second = Walk::new(self, second.0, second.1, mark);
+        while !first.met && !second.met {
+            if first.step(self, second.mark).is_none() {
+                return Finish::First(first.nodes);
+            }
+            if !first.met && second.step(self, first.mark).is_none() {
+                return Finish::Second(second.nodes);
+            }
+        }
+        Finish::Met
+    }
+
+    /// The smaller side of a tree that has been cut between two nodes. It starts with one of the two.
+    pub fn smaller_side(&mut self, first: u32, second: u32, reach: Reach) -> Nodes {
+        match self.race((first, reach), (second, reach)) {
+            Finish::First(nodes) | Finish::Second(nodes) => nodes,
+            Finish::Met => unreachable!("every group is a tree"),
+        }
+    }
+
+    /// The constraints on a shortest path by which `to` depends on `from`, or is in its group.
+    pub fn path(&mut self, from: u32, to: u32) -> Vec<u32> {
+        let mark = self.fresh_marks();
+        let mut walk = Walk::new(self, from, Reach::Dependants, mark);
+        // For each node reached: the index of the node before it, and the constraint between them.
+        let mut came_by = vec![(0, NONE)];
+        while self.nodes[to].mark != mark {
+            let constraint = walk.step(self, mark).expect("the path exists");
+            came_by.resize(walk.nodes.len(), (walk.started - 1, constraint));
+        }
+        let end = walk.nodes.iter().rposition(|&node| node == to);
+        std::iter::successors(end, |&index| Some(came_by[index].0))
+            .take_while(|&index| index != 0)
+            .map(|index| came_by[index].1)
+            .collect()
+    }
+}

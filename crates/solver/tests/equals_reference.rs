@@ -1,0 +1,188 @@
+//! Seeded random changes, in any order of priority, leave the incremental solver equal to the reference solver.
+
+use loft_solver::{Attr, Con, ERROR, Fraction, Keep, Priority, Rank, Relation, Solver, Step, reference};
+use rand::prelude::*;
+use rand_chacha::ChaCha8Rng;
+
+struct Run {
+    random: ChaCha8Rng,
+    solver: Solver,
+    attrs: Vec<Attr>,
+    active: Vec<Con>,
+    clock: u64,
+    /// How often a relation is something other than a two-way offset, in percent.
+    variety: u32,
+    extremes: bool,
+    clashes: usize,
+}
+
+impl Run {
+    fn priority(&mut self) -> Priority {
+        self.clock += 1;
+        let late =
+            if self.random.random_ratio(1, 3) { self.random.random_range(0..self.clock.min(40)) } else { 0 };
+        Priority::new(self.clock - late, self.clock, 0)
+    }
+
+    fn value(&mut self) -> i64 {
+        if self.extremes && self.random.random_ratio(1, 6) {
+            return *[ERROR, 1 << 62, -(1 << 61), (1 << 60) - 3, 1 << 59, 1 << 41]
+                .choose(&mut self.random)
+                .unwrap();
+        }
+        self.random.random_range(-50..50)
+    }
+
+    fn attr(&mut self) -> Attr {
+        *self.attrs.choose(&mut self.random).unwrap()
+    }
+
+    fn keep(&mut self) -> Keep {
+        Keep { rank: Rank { wish: self.priority(), lift: self.priority() }, value: self.value() }
+    }
+
+    fn relation(&mut self) -> (Relation, usize) {
+        let linear = |coefficients: &[i64], adjustable| {
+            (Relation::linear(coefficients.to_vec(), adjustable, 1, 2), coefficients.len())
+        };
+        if !self.random.random_ratio(self.variety, 100) {
+            return linear(&[1, -1], 2);
+        }
+        match self.random.random_range(0..10) {
+            0 => linear(&[1], 1),
+            1 => linear(&[1, -1, -1], 1),
+            2 | 3 => linear(&[1, -1, -1], 2),
+            4 => linear(&[-2, 2, 1, -1], 2),
+            5 => linear(&[3, 1000], 2),
+            6 | 7 => linear(&[2, -1, -1], 3),
+            8 => linear(&[1, 1, -1, 3, 1], 4),
+            _ => {
+                let steps = vec![
+                    Step::Term(1),
+                    Step::Term(2),
+                    Step::Divide,
+                    Step::Constant(Fraction::whole(0)),
+                    Step::Max,
+                ];
+                (Relation::formula(steps, false), 3)
+            }
+        }
+    }
+
+    fn check(&self, cons: &[Con], new: Con) -> Result<(), loft_solver::ClashKind> {
+        let all: Vec<_> = cons.iter().chain([&new]).map(|&con| self.solver.to_reference(con)).collect();
+        reference::check(self.solver.attribute_slots(), &all)
+    }
+
+    fn define(&mut self) {
+        let (relation, terms) = self.relation();
+        let attrs: Vec<Attr> = self.attrs.choose_multiple(&mut self.random, terms).copied().collect();
+        let (priority, gap) = (self.priority(), self.random.random_range(-9..9));
+        let relation = self.solver.add_relation(relation);
+        let con = self.solver.add_constraint(priority, relation, gap, &attrs);
+        let result = self.solver.activate(con);
+        assert_eq!(result.clone().map_err(|clash| clash.kind), self.check(&self.active, con));
+        match result {
+            Ok(()) => self.active.push(con),
+            Err(clash) => {
+                assert!(clash.with.iter().all(|other| self.active.contains(other)));
+                assert_eq!(self.check(&clash.with, con), Err(clash.kind), "those named are enough");
+                self.solver.remove_constraint(con);
+                self.clashes += 1;
+            }
+        }
+    }
+
+    fn remove(&mut self, con: Con, keep: Option<(Attr, Keep)>) {
+        self.active.retain(|&other| other != con);
+        self.solver.deactivate(con, keep);
+        self.solver.remove_constraint(con);
+    }
+
+    fn values(&self) -> Vec<i64> {
+        self.attrs.iter().map(|&attr| self.solver.value(attr)).collect()
+    }
+
+    /// A removal with the keep that its author would work out, above every priority so far.
+    fn remove_in_place(&mut self, con: Con) {
+        self.solve_and_compare();
+        let before = self.values();
+        let output = self.solver.output(con);
+        let (attr, rank) = self.solver.taken_by(con);
+        assert_eq!(attr, output);
+        self.clock += 1;
+        let lift = Priority::new(self.clock, self.clock, 0);
+        let rank = Rank { wish: if rank == Rank::LOCKED { lift } else { rank.wish }, lift };
+        self.remove(con, Some((attr, Keep { rank, value: self.solver.value(attr) })));
+        assert_eq!(self.solver.solve(), 0);
+        assert_eq!(self.values(), before, "a removal moves nothing");
+    }
+
+    fn replace_attribute(&mut self) {
+        let index = self.random.random_range(0..self.attrs.len());
+        for con in self.solver.constraints_at(self.attrs[index]).collect::<Vec<_>>() {
+            self.remove(con, None);
+        }
+        self.solver.remove_attributes(self.attrs[index], 1);
+        let (priority, value) = (self.priority(), self.value());
+        self.attrs[index] = self.solver.add_attributes(0, priority, &[(value, false)]);
+    }
+
+    fn solve_and_compare(&mut self) {
+        self.solver.solve();
+        self.solver.self_check().unwrap();
+    }
+
+    fn step(&mut self) {
+        let (attr, con) = (self.attr(), self.active.choose(&mut self.random).copied());
+        match (self.random.random_range(0..100), con) {
+            (0..35, _) => self.define(),
+            (35..39, Some(con)) => self.remove_in_place(con),
+            (39..43, Some(con)) => {
+                let keep = self.random.random_bool(0.7).then(|| (self.solver.term(con, 0), self.keep()));
+                self.remove(con, keep);
+            }
+            (43..47, _) => {
+                let keep = self.random.random_bool(0.7).then(|| self.keep());
+                self.solver.set_keep(attr, keep);
+            }
+            (47, _) => self.replace_attribute(),
+            (48, _) => self.solver.defer_planning(),
+            _ => {
+                let (value, priority) = (self.value(), self.priority());
+                self.solver.write(attr, value, priority);
+            }
+        }
+    }
+}
+
+#[test]
+fn every_change_leaves_the_reference_solution() {
+    let seeds = std::env::var("LOFT_SEEDS").map_or(1_500, |seeds| seeds.parse().unwrap());
+    let mut clashes = 0;
+    for seed in 0..seeds {
+        let mut run = Run {
+            random: ChaCha8Rng::seed_from_u64(seed),
+            solver: Solver::default(),
+            attrs: Vec::new(),
+            active: Vec::new(),
+            clock: 0,
+            variety: [10, 50, 100][seed as usize % 3],
+            extremes: seed % 5 == 0,
+            clashes: 0,
+        };
+        for _ in 0..run.random.random_range(5..60) {
+            let (priority, value) = (run.priority(), run.value());
+            run.attrs.push(run.solver.add_attributes(0, priority, &[(value, false)]));
+        }
+        eprintln!("seed {seed}");
+        for _ in 0..300 {
+            run.step();
+            if seed % 2 == 0 || run.random.random_ratio(1, 8) {
+                run.solve_and_compare();
+            }
+        }
+        clashes += run.clashes;
+    }
+    assert!(clashes > seeds as usize, "the runs reach cycles and conflicts");
+}
