@@ -1,0 +1,138 @@
+//! Applying edits. Every op commutes with every concurrent one, and an op that names something gone does nothing.
+
+use loft_solver::{Attr, Keep, RelationId};
+use smallvec::SmallVec;
+
+use crate::verdicts::{Definition, Fate};
+use crate::writers::Progress;
+use crate::{Edit, Id, Layout, Op, Priority, Ref, WrittenBy};
+
+/// An edit that is part-way applied.
+pub(crate) struct Context {
+    pub edit: Priority,
+    /// Its templates so far. One that does not compile is `None`.
+    pub templates: SmallVec<[Option<RelationId>; 2]>,
+    /// The version of its last removal.
+    pub removal: Priority,
+    /// Whether its definitions are known to be accepted.
+    pub accepted: bool,
+}
+
+impl Context {
+    pub fn new(edit: Priority) -> Self {
+        Self { edit, templates: SmallVec::new(), removal: edit, accepted: false }
+    }
+
+    pub fn next_removal(&mut self) -> Priority {
+        self.removal = self.removal.with_part(self.removal.part() + 1);
+        self.removal
+    }
+}
+
+impl Layout {
+    /// Applies an edit, after all that its author had applied. Returns `false`, and does nothing, if it is a duplicate.
+    pub fn apply(&mut self, edit: &Edit) -> bool {
+        if !self.is_new(edit) {
+            return false;
+        }
+        let mut context = Context::new(edit.priority());
+        for (priority, op) in edit.parts() {
+            self.apply_op(&mut context, priority, op);
+        }
+        self.release_templates(context);
+        self.count_edit(edit);
+        true
+    }
+
+    /// A writer's times rise with its numbers, which is what makes identities unique.
+    pub(crate) fn is_new(&self, edit: &Edit) -> bool {
+        self.writers.get(&edit.writer).is_none_or(|last| edit.seq > last.seq && edit.time > last.time)
+    }
+
+    pub(crate) fn count_edit(&mut self, edit: &Edit) {
+        self.writers.insert(edit.writer, Progress { seq: edit.seq, time: edit.time, retired: false });
+        self.latest_time = self.latest_time.max(edit.time);
+    }
+
+    pub(crate) fn release_templates(&mut self, context: Context) {
+        context
+            .templates
+            .into_iter()
+            .flatten()
+            .for_each(|relation| self.forms.release(&mut self.solver, relation));
+    }
+
+    pub(crate) fn apply_op(&mut self, context: &mut Context, priority: Priority, op: &Op) {
+        let edit = context.edit;
+        match op {
+            Op::Write { shape, field, value } => {
+                if let Some(shape) = self.shapes.find(shape.resolve(edit)) {
+                    self.merge_write(shape, field, value, priority);
+                }
+            }
+            Op::Create { name, kind, values } => drop(self.create_shape(priority, name, kind, values.iter())),
+            Op::Template(template) => {
+                context.templates.push(self.forms.acquire(&mut self.solver, template).ok())
+            }
+            Op::Define { name, template, shapes, gap } => {
+                let relation = context.templates.get(*template as usize).copied().flatten();
+                self.define(context, priority, name, relation, shapes, *gap);
+            }
+            Op::Remove { constraint, keep } => {
+                let version = context.next_removal();
+                let keep = keep.as_deref().and_then(|keep| {
+                    let attr = self.kept_attr(keep, edit).filter(|&attr| self.wins_slot(attr, version))?;
+                    Some(self.claim_slot(attr, keep, edit, version))
+                });
+                self.remove(constraint.resolve(edit), keep);
+            }
+            Op::Delete { shape } => self.delete(shape.resolve(edit)),
+            Op::Heard { constraint } => {
+                let id = constraint.resolve(edit);
+                self.rejections.remove(&(id.writer(), id));
+            }
+        }
+    }
+
+    fn define(
+        &mut self,
+        context: &Context,
+        id: Id,
+        name: &str,
+        relation: Option<RelationId>,
+        shapes: &[Ref],
+        gap: i64,
+    ) {
+        if !context.accepted {
+            self.unjudged.entry(context.edit).or_default().push(Definition { part: id.part(), ended: None });
+        }
+        let shapes: Option<SmallVec<[u32; 4]>> =
+            shapes.iter().map(|shape| self.shapes.find(shape.resolve(context.edit))).collect();
+        let added = relation
+            .zip(shapes)
+            .and_then(|(relation, shapes)| self.add_constraint(id, name, relation, &shapes, gap));
+        if added.is_none()
+            && let Some(definition) = self.unjudged_definition(id)
+        {
+            definition.ended = Some(Box::new((Fate::Missing, name.to_owned())));
+        }
+    }
+
+    pub(crate) fn remove(&mut self, id: Id, keep: Option<(Attr, Keep)>) {
+        self.note_fate(id, Fate::Removed);
+        match (self.find_constraint(id), keep) {
+            (Some(con), _) => self.drop_constraint(con, keep),
+            (None, Some((attr, keep))) => self.solver.set_keep(attr, Some(keep)),
+            (None, None) => {}
+        }
+    }
+
+    pub(crate) fn delete(&mut self, id: Id) {
+        let Some(shape) = self.shapes.find(id) else { return };
+        for con in self.constraints_on(shape) {
+            self.note_fate(self.solver.priority(con), Fate::Missing);
+            self.drop_constraint(con, None);
+        }
+        self.drop_shape(shape);
+    }
+}

@@ -1,0 +1,144 @@
+//! Requests that define a constraint: binding an equation's names to this copy's shapes.
+
+use loft_solver::RelationId;
+
+use super::{Draft, check_name};
+use crate::equation::{Slotted, Statement, check_term_count, split_attribute};
+use crate::field::shorthand;
+use crate::{Field, Op, Reason, Refusal, Template, Value};
+
+/// A definition as its author stated it.
+struct Source<'a> {
+    statement: Statement<'a>,
+    adjust: Option<&'a [String]>,
+    computes: Option<&'a str>,
+}
+
+impl Draft<'_> {
+    pub(super) fn define(
+        &mut self,
+        name: &str,
+        eq: &str,
+        adjust: Option<&[String]>,
+        computes: Option<&str>,
+    ) -> Result<(), Refusal> {
+        check_name("a constraint's id", name)?;
+        if self.layout.constraint_named(name).is_some() {
+            return Err(Refusal::new(Reason::Duplicate, format!("there is a constraint {name} already")));
+        }
+        let bound = Statement::new(eq).and_then(|statement| {
+            let source = Source { statement, adjust, computes };
+            // A mistake of grammar is the likelier cause of any failure, and has a place in the text as typed.
+            self.bind(name, &source)
+                .map_err(|refusal| source.statement.check_grammar().err().unwrap_or(refusal))
+        });
+        let explain =
+            |refusal: Refusal| Refusal { message: format!("in {name}, `{eq:.120}`: {refusal}"), ..refusal };
+        let op = bound.map_err(explain)?;
+
+        let id = self.next_priority();
+        self.push(op)?;
+        let con = self.layout.find_constraint(id).expect("its shapes and attributes were checked");
+        if let Some(clash) = self.layout.clash(con) {
+            return Err(Refusal { with: clash.with.clone(), ..Refusal::new(clash.reason, clash.message()) });
+        }
+        let solver = &self.layout.solver;
+        self.moved += usize::from(!solver.holds(con, solver.term(con, 0)));
+        Ok(())
+    }
+
+    fn bind(&mut self, name: &str, source: &Source) -> Result<Op, Refusal> {
+        let mut names: Vec<&str> = Vec::new();
+        for (shape, _) in source.statement.attributes() {
+            if !names.contains(&shape) {
+                names.push(shape);
+                check_term_count(names.len())?;
+            }
+        }
+        self.add_missing_output(&source.statement)?;
+        let (mut relation, mut gap) = self.template(source, &names)?;
+        // A shape whose attributes all cancel out takes no part, so the equation is restated without it.
+        let form = self.layout.forms.form(relation);
+        let taking_part: Vec<&str> = (0..names.len())
+            .filter(|&slot| form.term_of_shape(slot).is_some())
+            .map(|slot| names[slot])
+            .collect();
+        if taking_part.len() < names.len() {
+            (relation, gap) = self.template(source, &taking_part)?;
+        }
+        let shapes = taking_part
+            .iter()
+            .map(|name| Ok(self.shape_ref(self.shape(name)?)))
+            .collect::<Result<_, Refusal>>()?;
+        Ok(Op::Define { name: name.into(), template: self.templates[&relation], shapes, gap })
+    }
+
+    /// A formula may compute a further attribute that its shape does not have yet.
+    fn add_missing_output(&mut self, statement: &Statement) -> Result<(), Refusal> {
+        let Some((shape, field)) = statement.attributes().next().filter(|_| statement.is_one_way()) else {
+            return Ok(());
+        };
+        let shape = self.shape(shape)?;
+        if shorthand(field).is_some() || self.layout.shapes.attr_named(shape, field).is_some() {
+            return Ok(());
+        }
+        let mut inputs = statement.attributes().skip(1);
+        let text =
+            statement.has_text() || inputs.any(|(shape, field)| self.is_text(shape, field).unwrap_or(false));
+        self.write(self.checked_write(shape, field, &Value::empty(&Field::named(field, text)))?)
+    }
+
+    /// Whether an attribute, which must exist, holds text.
+    fn is_text(&self, name: &str, field: &str) -> Result<bool, Refusal> {
+        let shape = self.shape(name)?;
+        let position = shorthand(field).map(|(position, ..)| position);
+        let found = self.layout.shapes.attr_named(shape, position.as_ref().map_or(field, Field::name));
+        found.map(|(field, _)| field.is_text()).ok_or_else(|| {
+            let kind = self.layout.shapes.kind(shape);
+            Refusal::new(Reason::Unknown, format!("{name}, a {kind}, has no attribute {field:.80}"))
+        })
+    }
+
+    /// Makes the template over these shapes, and adds it to the edit if it is not there yet.
+    fn template(&mut self, source: &Source, names: &[&str]) -> Result<(RelationId, i64), Refusal> {
+        let slot = |shape: &str| names.iter().position(|&name| name == shape);
+        let slotted = |attribute: &str| {
+            let (shape, field) = split_attribute(attribute)?;
+            let stray = || {
+                Refusal::malformed(format!(
+                    "it cannot adjust {attribute:.80}, which is not in it or cancels out"
+                ))
+            };
+            Ok::<_, Refusal>(Slotted(slot(&shape).ok_or_else(stray)?, field.into_owned()))
+        };
+        check_term_count(source.adjust.map_or(0, <[_]>::len))?;
+        let mut template = Template {
+            adjust: source
+                .adjust
+                .map(|list| list.iter().map(|attribute| slotted(attribute)).collect())
+                .transpose()?,
+            computes: source.computes.map(slotted).transpose()?,
+            ..Template::default()
+        };
+        let mut numeric = !source.statement.has_text();
+        for (shape, field) in source.statement.attributes() {
+            if self.is_text(shape, field)? {
+                numeric = false;
+                let further = slot(shape).filter(|&slot| !template.term(slot, field).1.is_text());
+                template.texts.extend(further.map(|slot| Slotted(slot, field.to_owned())));
+            }
+        }
+        let gap;
+        (template.text, gap) = source.statement.template_text(names, numeric);
+
+        let relation = self.layout.forms.acquire(&mut self.layout.solver, &template)?;
+        let pushed = if self.templates.contains_key(&relation) {
+            Ok(())
+        } else {
+            self.templates.insert(relation, self.context.templates.len() as u32);
+            self.push(Op::Template(template.into()))
+        };
+        self.layout.forms.release(&mut self.layout.solver, relation);
+        pushed.map(|()| (relation, gap))
+    }
+}

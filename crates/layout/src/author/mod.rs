@@ -1,0 +1,174 @@
+//! Turning a request into an edit, on its author's copy.
+//!
+//! Each op is applied as it is made, by the code that other copies use, so the later requests of a batch see the
+//! earlier ones. If any is refused, all are undone.
+
+mod define;
+mod undo;
+mod writes;
+
+use loft_solver::{Con, RelationId};
+use rustc_hash::FxHashMap;
+
+use self::undo::Undo;
+use crate::apply::Context;
+use crate::edit::{LATEST_TIME, is_name, op_priority};
+use crate::{
+    Edit, Layout, MAX_EDIT_BYTES, MAX_NAME_BYTES, MAX_NESTING, MAX_OPS, Op, Priority, Reason, Ref, Refusal,
+    Request, Writer,
+};
+
+/// An edit that has been applied and solved on its author's copy.
+#[derive(Clone, Debug)]
+pub struct Authored {
+    /// What to send.
+    pub edit: Edit,
+    /// About how many attributes it changed.
+    pub changed: usize,
+    /// How many of its definitions did not hold on the values that they found.
+    pub moved: usize,
+}
+
+struct Draft<'a> {
+    layout: &'a mut Layout,
+    context: Context,
+    ops: Vec<Op>,
+    undo: Vec<Undo>,
+    /// The number that each template has in this edit.
+    templates: FxHashMap<RelationId, u32>,
+    changed: usize,
+    moved: usize,
+}
+
+impl Layout {
+    /// Checks a request, and applies and solves it as the writer's next edit. A refusal changes nothing.
+    pub fn author(&mut self, writer: Writer, now_us: u64, request: &Request) -> Result<Authored, Refusal> {
+        let (seq, time) = (self.last_seq(writer) + 1, now_us.max(self.latest_time + 1));
+        if time > LATEST_TIME {
+            return Err(Refusal::new(
+                Reason::Limit,
+                "the clock is past the latest time that an edit can have",
+            ));
+        }
+        self.solve();
+        let context = Context::new(Priority::new(time, writer.get(), 0));
+        let (ops, undo, templates) = Default::default();
+        let mut draft = Draft { layout: self, context, ops, undo, templates, changed: 0, moved: 0 };
+        let outcome = draft.request(request, 0).and_then(|()| draft.finish(writer));
+        if outcome.is_err() {
+            draft.roll_back();
+        }
+        let Draft { context, ops, changed, moved, .. } = draft;
+        self.release_templates(context);
+        let changed = changed + self.solve();
+        outcome?;
+        let edit = Edit { writer, seq, time, ops };
+        self.count_edit(&edit);
+        Ok(Authored { edit, changed, moved })
+    }
+}
+
+fn check_name(what: &str, name: &str) -> Result<(), Refusal> {
+    match name {
+        _ if is_name(name) => Ok(()),
+        "" => Err(Refusal::malformed(format!("{what} cannot be empty"))),
+        _ => Err(Refusal::new(
+            Reason::Limit,
+            format!("{what} is longer than {MAX_NAME_BYTES} bytes: {name:.40}…"),
+        )),
+    }
+}
+
+impl Draft<'_> {
+    fn request(&mut self, request: &Request, depth: usize) -> Result<(), Refusal> {
+        match request {
+            Request::Create { shape, kind, values } => self.create(shape, kind, values),
+            Request::Set { values } => self.set(values),
+            Request::Move { shapes, dx, dy } => self.shift(shapes, *dx, *dy),
+            Request::Define { constraint, eq, adjust, computes } => {
+                let defined = self.define(constraint, eq, adjust.as_deref(), computes.as_deref());
+                defined.map_err(|refusal| Refusal { constraint: Some(constraint.clone()), ..refusal })
+            }
+            Request::Remove { constraint } => {
+                let unknown =
+                    || Refusal::new(Reason::Unknown, format!("there is no constraint {constraint:.80}"));
+                self.remove(self.layout.constraint_named(constraint).ok_or_else(unknown)?)
+            }
+            Request::Delete { shape } => self.delete(shape),
+            Request::Batch(_) if depth == MAX_NESTING => {
+                Err(Refusal::new(Reason::Limit, format!("batches are nested more than {MAX_NESTING} deep")))
+            }
+            Request::Batch(items) => items.iter().enumerate().try_for_each(|(index, item)| {
+                self.request(item, depth + 1).map_err(|refusal| Refusal { item: Some(index), ..refusal })
+            }),
+        }
+    }
+
+    fn next_priority(&self) -> Priority {
+        op_priority(self.context.edit, self.ops.len())
+    }
+
+    fn push(&mut self, op: Op) -> Result<(), Refusal> {
+        if self.ops.len() == MAX_OPS {
+            return Err(Refusal::new(Reason::Limit, format!("the edit has more than {MAX_OPS} parts")));
+        }
+        let priority = self.next_priority();
+        self.prepare_undo(priority, &op);
+        self.layout.apply_op(&mut self.context, priority, &op);
+        self.ops.push(op);
+        Ok(())
+    }
+
+    fn solve(&mut self) {
+        self.changed += self.layout.solve();
+    }
+
+    fn shape(&self, name: &str) -> Result<u32, Refusal> {
+        self.layout
+            .shapes
+            .named(name)
+            .ok_or_else(|| Refusal::new(Reason::Unknown, format!("there is no shape {name:.80}")))
+    }
+
+    fn shape_ref(&self, shape: u32) -> Ref {
+        Ref::new(self.layout.shapes.id(shape), self.context.edit)
+    }
+
+    fn remove(&mut self, con: Con) -> Result<(), Refusal> {
+        self.solve();
+        let keep = self.layout.keep_for(con, self.next_priority()).map(Box::new);
+        self.push(Op::Remove {
+            constraint: Ref::new(self.layout.solver.priority(con), self.context.edit),
+            keep,
+        })
+    }
+
+    fn delete(&mut self, name: &str) -> Result<(), Refusal> {
+        let shape = self.shape(name)?;
+        for con in self.layout.constraints_on(shape) {
+            self.remove(con)?;
+        }
+        self.push(Op::Delete { shape: self.shape_ref(shape) })
+    }
+
+    /// Checks the size, and lets the other copies forget the rejections that this writer has had.
+    fn finish(&mut self, writer: Writer) -> Result<(), Refusal> {
+        let size: usize = postcard::serialize_with_flavor(&self.ops, postcard::ser_flavors::Size::default())
+            .unwrap_or(usize::MAX);
+        if size > MAX_EDIT_BYTES - (1 << 20) {
+            return Err(Refusal::new(
+                Reason::Limit,
+                format!("the edit is over {} MiB", MAX_EDIT_BYTES >> 20),
+            ));
+        }
+        let own = self
+            .layout
+            .rejections
+            .range((writer, Priority::default())..)
+            .take_while(|(key, _)| key.0 == writer);
+        let heard: Vec<_> = own.take((MAX_OPS - self.ops.len()).min(10_000)).map(|(key, _)| key.1).collect();
+        heard
+            .into_iter()
+            .try_for_each(|id| self.push(Op::Heard { constraint: Ref::new(id, self.context.edit) }))
+    }
+}

@@ -1,0 +1,71 @@
+//! Taking back the ops of an edit that is refused part-way.
+
+use super::Draft;
+use crate::records::{AttrRecord, ConstraintRecord, ShapeRecord};
+use crate::{Field, Id, Op, Priority};
+
+pub(super) enum Undo {
+    DropShape(Id),
+    DropConstraint(Id),
+    DropFurther(Id, Box<Field>),
+    RestoreAttr(Id, Box<AttrRecord>),
+    RestoreShape(Box<ShapeRecord>),
+    RestoreConstraint(Box<ConstraintRecord>),
+}
+
+impl Draft<'_> {
+    /// Notes how to take back an op that is about to be applied.
+    pub(super) fn prepare_undo(&mut self, priority: Priority, op: &Op) {
+        let (layout, edit) = (&*self.layout, self.context.edit);
+        let restore = |shape: Id, field: &Field| match layout.attr_of(shape, field) {
+            Some(attr) => Undo::RestoreAttr(shape, layout.attr_record(field, attr).into()),
+            None => Undo::DropFurther(shape, field.clone().into()),
+        };
+        match op {
+            Op::Create { .. } => self.undo.push(Undo::DropShape(priority)),
+            Op::Define { .. } => self.undo.push(Undo::DropConstraint(priority)),
+            Op::Write { shape, field, .. } => self.undo.push(restore(shape.resolve(edit), field)),
+            Op::Remove { constraint, keep } => {
+                self.undo.extend(keep.iter().map(|keep| restore(keep.shape.resolve(edit), &keep.field)));
+                let con = layout.find_constraint(constraint.resolve(edit));
+                self.undo
+                    .extend(con.map(|con| Undo::RestoreConstraint(layout.constraint_record(con).into())));
+            }
+            Op::Delete { shape } => {
+                let shape = layout.shapes.find(shape.resolve(edit));
+                self.undo.extend(shape.map(|shape| Undo::RestoreShape(layout.shape_record(shape).into())));
+            }
+            Op::Template(_) | Op::Heard { .. } => {}
+        }
+    }
+
+    pub(super) fn roll_back(&mut self) {
+        let layout = &mut *self.layout;
+        let latest_time = layout.latest_time;
+        for undo in self.undo.drain(..).rev() {
+            match undo {
+                Undo::DropShape(id) => layout.delete(id),
+                Undo::DropConstraint(id) => layout.remove(id, None),
+                Undo::DropFurther(id, field) => {
+                    layout.drop_further(layout.shapes.find(id).expect("restored"), &field)
+                }
+                Undo::RestoreShape(record) => layout.merge_shape(&record),
+                Undo::RestoreAttr(id, record) => {
+                    let attr = layout.attr_of(id, &record.field).expect("restored");
+                    let raw = record.written.to_raw(record.field.is_text(), &mut layout.solver.texts);
+                    layout.solver.write(attr, raw, record.priority);
+                    layout.set_slot(attr, record.slot.as_ref());
+                }
+                Undo::RestoreConstraint(record) => {
+                    layout
+                        .unjudged_definition(record.id)
+                        .into_iter()
+                        .for_each(|definition| definition.ended = None);
+                    layout.insert_constraint(&record).expect("its shapes are restored");
+                }
+            }
+        }
+        layout.unjudged.remove(&self.context.edit);
+        layout.latest_time = latest_time;
+    }
+}

@@ -1,0 +1,145 @@
+//! Requests that write attributes: `create`, `set` and `move`.
+
+use loft_solver::{MAX_TEXT_BYTES, in_range};
+
+use super::{Draft, check_name};
+use crate::equation::split_attribute;
+use crate::field::shorthand;
+use crate::{Field, Op, Reason, Refusal, Value, attribute_name};
+
+/// The most attributes that an author may give one shape.
+const MAX_ATTRIBUTES: usize = 256;
+
+type Write = (u32, Field, Value);
+
+fn check_value(shape: &str, field: &Field, value: &Value) -> Result<(), Refusal> {
+    let (reason, problem) = match value {
+        Value::Number(_) if field.is_text() => (Reason::Malformed, "holds text, not a number".into()),
+        Value::Text(_) if !field.is_text() => (Reason::Malformed, "holds a number, not text".into()),
+        Value::Number(number) if !in_range(*number) => {
+            (Reason::Limit, "must stay within ±1,000,000,000 mm".into())
+        }
+        Value::Text(text) if text.len() > MAX_TEXT_BYTES => {
+            (Reason::Limit, format!("holds {MAX_TEXT_BYTES} bytes at most"))
+        }
+        _ => return Ok(()),
+    };
+    Err(Refusal::new(reason, format!("{} {problem}", attribute_name(shape, field.name()))))
+}
+
+impl Draft<'_> {
+    pub(super) fn create(
+        &mut self,
+        name: &str,
+        kind: &str,
+        values: &[(String, Value)],
+    ) -> Result<(), Refusal> {
+        check_name("a shape's id", name)?;
+        check_name("a shape's kind", kind)?;
+        if self.layout.shapes.named(name).is_some() {
+            return Err(Refusal::new(Reason::Duplicate, format!("there is a shape {name} already")));
+        }
+        let standard = Field::standard(kind);
+        let initial = |field: &Field| match values.iter().rfind(|(name, _)| name == field.name()) {
+            Some((_, value)) => check_value(name, field, value).map(|()| value.clone()),
+            None => Ok(Value::empty(field)),
+        };
+        let id = self.next_priority();
+        let initial = standard.iter().map(initial).collect::<Result<_, _>>()?;
+        self.push(Op::Create { name: name.into(), kind: kind.into(), values: initial })?;
+        let shape = self.layout.shapes.find(id).expect("just created");
+        for (field, value) in
+            values.iter().filter(|(name, _)| standard.iter().all(|field| field.name() != name))
+        {
+            self.write(self.checked_write(shape, field, value)?)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn set(&mut self, values: &[(String, Value)]) -> Result<(), Refusal> {
+        let write = |(name, value): &(String, Value)| {
+            let (shape, field) = split_attribute(name)?;
+            self.checked_write(self.shape(&shape)?, &field, value)
+        };
+        let writes = values.iter().map(write).collect::<Result<_, _>>()?;
+        self.write_together(writes)
+    }
+
+    pub(super) fn shift(&mut self, names: &[String], dx: i64, dy: i64) -> Result<(), Refusal> {
+        self.solve();
+        let mut writes = Vec::new();
+        for name in names {
+            let shape = self.shape(name)?;
+            for (field, attr) in self.layout.shapes.attrs(shape) {
+                let distance = match field {
+                    Field::X | Field::X1 | Field::X2 if dx != 0 => dx,
+                    Field::Y | Field::Y1 | Field::Y2 if dy != 0 => dy,
+                    _ => continue,
+                };
+                let value = Value::Number(self.layout.solver.value(attr).saturating_add(distance));
+                if !self.layout.solver.is_locked(attr) {
+                    check_value(name, field, &value)?;
+                }
+                writes.push((shape, field.clone(), value));
+            }
+        }
+        self.refuse_if_all_locked(&writes)?;
+        writes.retain(|write| !self.is_locked(write));
+        self.write_together(writes)
+    }
+
+    /// A write to the shape's attribute of this name, or to a new one of the value's type.
+    pub(super) fn checked_write(&self, shape: u32, name: &str, value: &Value) -> Result<Write, Refusal> {
+        let shapes = &self.layout.shapes;
+        let known = shapes.attr_named(shape, name).map(|(field, _)| field.clone());
+        let field = known.clone().unwrap_or_else(|| Field::named(name, matches!(value, Value::Text(_))));
+        let shape_name = shapes.given_name(shape);
+        if known.is_none() && !field.can_be_added() {
+            check_name("an attribute's name", name)?;
+            let why = if shorthand(name).is_some() { ": that is shorthand in equations" } else { "" };
+            let message =
+                format!("{shape_name}, a {}, cannot have an attribute {name}{why}", shapes.kind(shape));
+            return Err(Refusal::new(Reason::Unknown, message));
+        }
+        check_value(shape_name, &field, value)?;
+        Ok((shape, field, value.clone()))
+    }
+
+    fn is_locked(&self, (shape, field, _): &Write) -> bool {
+        self.layout.shapes.attr(*shape, field).is_some_and(|attr| self.layout.solver.is_locked(attr))
+    }
+
+    fn refuse_if_all_locked(&self, writes: &[Write]) -> Result<(), Refusal> {
+        match writes.first() {
+            Some((shape, field, _)) if writes.iter().all(|write| self.is_locked(write)) => {
+                let name = attribute_name(&self.layout.shapes.name(*shape), field.name());
+                let rest = if writes.len() > 1 { ", like all else that this edit sets" } else { "" };
+                Err(Refusal::new(Reason::Locked, format!("{name} is locked or computed one-way{rest}")))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Writes several attributes so that, where they compete, a current source wins, and then the first named.
+    fn write_together(&mut self, mut writes: Vec<Write>) -> Result<(), Refusal> {
+        self.refuse_if_all_locked(&writes)?;
+        if writes.len() > 1 {
+            self.solve();
+            let layout = &*self.layout;
+            writes.sort_by_cached_key(|(shape, field, _)| {
+                layout.shapes.attr(*shape, field).is_some_and(|attr| !layout.solver.is_source(attr))
+            });
+        }
+        writes.into_iter().rev().try_for_each(|write| self.write(write))
+    }
+
+    pub(super) fn write(&mut self, (shape, field, value): Write) -> Result<(), Refusal> {
+        let shapes = &self.layout.shapes;
+        if shapes.attr(shape, &field).is_none() && shapes.attrs(shape).count() >= MAX_ATTRIBUTES {
+            let message =
+                format!("{} would have more than {MAX_ATTRIBUTES} attributes", shapes.given_name(shape));
+            return Err(Refusal::new(Reason::Limit, message));
+        }
+        self.push(Op::Write { shape: self.shape_ref(shape), field, value })
+    }
+}

@@ -1,0 +1,146 @@
+//! Which constraints are active.
+//!
+//! In *order*, the accepted constraints come first and then the pending ones, each by priority. A constraint is
+//! active if it fits with the active ones before it. That is kept true without replaying the order, by holding
+//! for each waiting constraint the active ones before it that keep it out.
+
+use std::borrow::Cow;
+use std::collections::BTreeSet;
+
+use loft_solver::{Attr, Con, Keep, RelationId, reference};
+use smallvec::SmallVec;
+
+use crate::{Id, Layout};
+
+/// Constraints to try, by their place in the order.
+type Queue = BTreeSet<((bool, Id), Con)>;
+
+impl Layout {
+    pub(crate) fn find_constraint(&self, id: Id) -> Option<Con> {
+        self.constraints.find(id, |slot| self.solver.priority(Con(slot))).map(Con)
+    }
+
+    pub(crate) fn constraint_named(&self, name: &str) -> Option<Con> {
+        self.constraints.named(name, |slot| self.solver.priority(Con(slot))).map(Con)
+    }
+
+    pub(crate) fn constraint_name(&self, con: Con) -> Cow<'_, str> {
+        self.constraints.name(con.0, |slot| self.solver.priority(Con(slot)))
+    }
+
+    pub(crate) fn constraints_in_order(&self) -> Vec<Con> {
+        self.constraints.in_order(|slot| self.solver.priority(Con(slot))).into_iter().map(Con).collect()
+    }
+
+    /// The shapes that a constraint names, in its template's order.
+    pub(crate) fn shapes_of(&self, con: Con) -> impl Iterator<Item = u32> + '_ {
+        let form = self.forms.form(self.solver.equation(con).0);
+        let terms = (0..form.shapes).filter_map(|slot| form.term_of_shape(slot));
+        terms.map(move |term| self.solver.owner(self.solver.term(con, term)))
+    }
+
+    /// The constraints that name a shape, active or not, in order of identity.
+    pub(crate) fn constraints_on(&self, shape: u32) -> Vec<Con> {
+        let active = self.shapes.attrs(shape).flat_map(|(_, attr)| self.solver.constraints_at(attr));
+        let waiting =
+            self.waiting.keys().copied().filter(|&con| self.shapes_of(con).any(|other| other == shape));
+        let mut found: Vec<Con> = active.chain(waiting).collect();
+        found.sort_unstable_by_key(|&con| self.solver.priority(con));
+        found.dedup();
+        found
+    }
+
+    /// Adds a constraint, and enforces it if it fits. `None` if the shapes are not what its template needs.
+    pub(crate) fn add_constraint(
+        &mut self,
+        id: Id,
+        name: &str,
+        relation: RelationId,
+        shapes: &[u32],
+        gap: i64,
+    ) -> Option<Con> {
+        let form = self.forms.form(relation);
+        let in_use = |slot| form.term_of_shape(slot).is_some() && !shapes[..slot].contains(&shapes[slot]);
+        if shapes.len() != form.shapes || !(0..shapes.len()).all(in_use) {
+            return None;
+        }
+        // A text has no gap.
+        let gap = if form.terms[0].1.is_text() { 0 } else { gap };
+        let attrs = form.terms.iter().map(|(slot, field)| self.shapes.attr(shapes[*slot], field));
+        let attrs: SmallVec<[Attr; 8]> = attrs.collect::<Option<_>>()?;
+        self.forms.share(relation);
+        let con = self.solver.add_constraint(id, relation, gap, &attrs);
+        self.constraints.insert(con.0, name, |slot| self.solver.priority(Con(slot)));
+        let mut queue = Queue::new();
+        self.try_to_activate(con, &mut queue);
+        self.drain(queue);
+        Some(con)
+    }
+
+    /// Removes a constraint, sets `keep`, and enforces whatever it kept out.
+    pub(crate) fn drop_constraint(&mut self, con: Con, keep: Option<(Attr, Keep)>) {
+        let mut queue = Queue::new();
+        if self.waiting.remove(&con).is_none() {
+            self.deactivate(con, keep, &mut queue);
+        } else if let Some((attr, keep)) = keep {
+            self.solver.set_keep(attr, Some(keep));
+        }
+        let relation = self.solver.equation(con).0;
+        self.constraints.remove(con.0, self.solver.priority(con));
+        self.solver.remove_constraint(con);
+        self.forms.release(&mut self.solver, relation);
+        self.drain(queue);
+    }
+
+    /// Tries the waiting constraints that are accepted again, after some have moved up the order.
+    pub(crate) fn retry_accepted(&mut self) {
+        let queue: Queue =
+            self.waiting.keys().map(|&con| (self.order(con), con)).filter(|entry| !entry.0.0).collect();
+        self.drain(queue);
+    }
+
+    fn order(&self, con: Con) -> (bool, Id) {
+        let id = self.solver.priority(con);
+        (self.is_unjudged(id), id)
+    }
+
+    fn drain(&mut self, mut queue: Queue) {
+        while let Some((_, con)) = queue.pop_first() {
+            self.waiting.remove(&con);
+            self.try_to_activate(con, &mut queue);
+        }
+    }
+
+    fn try_to_activate(&mut self, con: Con, queue: &mut Queue) {
+        while let Err(mut clash) = self.solver.activate(con) {
+            let last = clash.with.iter().map(|&other| (self.order(other), other)).max();
+            let Some(later) = last.filter(|last| last.0 > self.order(con)) else {
+                clash.with.sort_unstable();
+                self.waiting.insert(con, clash);
+                return;
+            };
+            self.deactivate(later.1, None, queue);
+            queue.insert(later);
+        }
+    }
+
+    fn deactivate(&mut self, con: Con, keep: Option<(Attr, Keep)>, queue: &mut Queue) {
+        self.solver.deactivate(con, keep);
+        let freed = self.waiting.iter().filter(|(_, clash)| clash.with.binary_search(&con).is_ok());
+        queue.extend(freed.map(|(&other, _)| (self.order(other), other)));
+    }
+
+    /// Checks that each waiting constraint really is kept out by active ones before it.
+    pub(crate) fn check_waiting(&self) -> Result<(), String> {
+        for con in self.constraints_in_order().into_iter().filter(|&con| !self.solver.is_active(con)) {
+            let with = self.waiting.get(&con).map_or(&[][..], |clash| &clash.with);
+            let ahead =
+                with.iter().all(|&other| self.solver.is_active(other) && self.order(other) < self.order(con));
+            let all: Vec<_> = with.iter().chain([&con]).map(|&con| self.solver.to_reference(con)).collect();
+            if !ahead || reference::check(self.solver.attribute_slots(), &all).is_ok() {
+                return Err(format!("{} waits without cause", self.constraint_name(con)));
+            }
+        }
+        Ok(())
+    }
+}

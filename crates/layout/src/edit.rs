@@ -1,0 +1,212 @@
+//! Edits as they travel and are stored.
+
+use loft_solver::MAX_TEXT_BYTES;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use crate::{Field, Id, Priority, Template, Value, Writer};
+
+/// The largest encoded edit. An import is one edit.
+pub const MAX_EDIT_BYTES: usize = 512 << 20;
+/// The most ops in an edit.
+pub const MAX_OPS: usize = (1 << 24) - 1;
+/// The longest id, kind or attribute name.
+pub const MAX_NAME_BYTES: usize = 512;
+
+/// Each op has this many parts to itself, so that the attributes of a new shape each get a priority.
+const PARTS_PER_OP: u32 = 8;
+
+/// The latest time that an edit may have, which leaves the clock room to count on.
+pub(crate) const LATEST_TIME: u64 = Priority::MAX_TIME - (1 << 48);
+
+/// Bytes that are not what they should be.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DecodeError {
+    /// Written by a release that this one does not know.
+    #[error("the snapshot has format version {0}, which this release cannot read")]
+    Version(u8),
+    /// Cut short or garbled.
+    #[error("the data is damaged: {0}")]
+    Encoding(#[from] postcard::Error),
+    /// Readable, but against the rules.
+    #[error("the data is not valid: {0}")]
+    Invalid(&'static str),
+}
+
+pub(crate) fn require(condition: bool, otherwise: &'static str) -> Result<(), DecodeError> {
+    if condition { Ok(()) } else { Err(DecodeError::Invalid(otherwise)) }
+}
+
+pub(crate) fn is_name(name: &str) -> bool {
+    (1..=MAX_NAME_BYTES).contains(&name.len())
+}
+
+/// A priority as an edit carries it: short if it lies in that same edit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ref(Priority);
+
+impl Ref {
+    pub(crate) fn new(target: Priority, edit: Priority) -> Self {
+        Self(if target.with_part(0) == edit { Priority::default().with_part(target.part()) } else { target })
+    }
+
+    /// The priority meant, given [`Edit::priority`].
+    pub fn resolve(self, edit: Priority) -> Priority {
+        if self.0.time() == 0 { edit.with_part(self.0.part()) } else { self.0 }
+    }
+}
+
+/// Where a removal's author saw the attribute that it frees.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CarriedKeep {
+    /// The attribute's shape.
+    pub shape: Ref,
+    /// Which attribute.
+    pub field: Field,
+    /// Its value.
+    pub value: Value,
+    /// The wish that the keep ranks just above.
+    pub above: Ref,
+}
+
+/// One step of an edit. A later op outranks an earlier one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the fields are described with their variants")]
+pub enum Op {
+    /// Writes an attribute, adding it to the shape if it is new.
+    Write { shape: Ref, field: Field, value: Value },
+    /// Makes a shape, with a value for each of its kind's standard fields.
+    Create { name: Box<str>, kind: Box<str>, values: Box<[Value]> },
+    /// States an equation's form, for the definitions after it.
+    Template(Box<Template>),
+    /// Defines a constraint: the edit's template of that number, with its shapes and constant.
+    Define { name: Box<str>, template: u32, shapes: Box<[Ref]>, gap: i64 },
+    /// Removes a constraint. There is a keep if the author saw it active.
+    Remove { constraint: Ref, keep: Option<Box<CarriedKeep>> },
+    /// Deletes a shape, and every constraint that still names it.
+    Delete { shape: Ref },
+    /// Says that the author has had the rejection of one of its definitions.
+    Heard { constraint: Ref },
+}
+
+impl Op {
+    fn refs_mut(&mut self) -> Vec<&mut Ref> {
+        match self {
+            Self::Write { shape: one, .. }
+            | Self::Delete { shape: one }
+            | Self::Heard { constraint: one }
+            | Self::Remove { constraint: one, keep: None } => vec![one],
+            Self::Remove { constraint, keep: Some(keep) } => {
+                vec![constraint, &mut keep.shape, &mut keep.above]
+            }
+            Self::Define { shapes, .. } => shapes.iter_mut().collect(),
+            Self::Create { .. } | Self::Template(_) => Vec::new(),
+        }
+    }
+
+    fn is_valid(&self, time: u64) -> bool {
+        let past = |target: &Ref| target.0.time() < time;
+        let fits = |value: &Value| !matches!(value, Value::Text(text) if text.len() > MAX_TEXT_BYTES);
+        match self {
+            Self::Write { shape, value, .. } => past(shape) && fits(value),
+            Self::Create { name, kind, values } => {
+                is_name(name)
+                    && is_name(kind)
+                    && values.len() == Field::standard(kind).len()
+                    && values.iter().all(fits)
+            }
+            Self::Template(_) => true,
+            Self::Define { name, shapes, gap, .. } => {
+                is_name(name) && shapes.iter().all(past) && loft_solver::in_range(*gap)
+            }
+            Self::Remove { constraint, keep } => {
+                past(constraint)
+                    && keep.iter().all(|keep| past(&keep.shape) && past(&keep.above) && fits(&keep.value))
+            }
+            Self::Delete { shape: one } | Self::Heard { constraint: one } => past(one),
+        }
+    }
+}
+
+/// An atomic change, identified by its writer and number.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Edit {
+    /// Who made it.
+    pub writer: Writer,
+    /// Its place among the writer's edits, from 1.
+    pub seq: u64,
+    /// Hybrid logical time in microseconds: later than all that its author had applied.
+    pub time: u64,
+    /// What it does, in order.
+    pub ops: Vec<Op>,
+}
+
+/// The priority of op number `index` in an edit.
+pub(crate) fn op_priority(edit: Priority, index: usize) -> Priority {
+    edit.with_part(index as u32 * PARTS_PER_OP)
+}
+
+impl Edit {
+    /// Its priority, with part 0.
+    pub fn priority(&self) -> Priority {
+        Priority::new(self.time, self.writer.0, 0)
+    }
+
+    /// Each op with its priority, which is also the identity of whatever it makes.
+    pub fn parts(&self) -> impl Iterator<Item = (Priority, &Op)> {
+        self.ops.iter().enumerate().map(|(index, op)| (op_priority(self.priority(), index), op))
+    }
+
+    /// The constraints that it defines.
+    pub fn definitions(&self) -> impl Iterator<Item = Id> {
+        self.parts().filter(|(_, op)| matches!(op, Op::Define { .. })).map(|(id, _)| id)
+    }
+
+    /// Whether a verdict or a correction may follow it.
+    pub fn needs_settling(&self) -> bool {
+        self.ops.iter().any(|op| matches!(op, Op::Define { .. } | Op::Remove { .. } | Op::Delete { .. }))
+    }
+
+    /// Its bytes.
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("an edit can always be encoded")
+    }
+
+    /// Reads and checks an edit.
+    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        require(bytes.len() <= MAX_EDIT_BYTES, "the edit is over 512 MiB")?;
+        let (edit, rest): (Self, _) = postcard::take_from_bytes(bytes)?;
+        require(rest.is_empty(), "bytes follow the edit")?;
+        edit.validate().map(|()| edit)
+    }
+
+    /// Checks all that can be checked without a layout.
+    pub fn validate(&self) -> Result<(), DecodeError> {
+        require(self.writer == Writer::from_random(self.writer.0), "the edit's writer is out of range")?;
+        require((1..1 << 62).contains(&self.seq), "the edit's number is out of range")?;
+        require((1..=LATEST_TIME).contains(&self.time), "the edit's time is out of range")?;
+        require(self.ops.len() <= MAX_OPS, "the edit has too many parts")?;
+        require(
+            self.ops.iter().all(|op| op.is_valid(self.time)),
+            "the edit is past a limit or names the future",
+        )
+    }
+
+    /// The same edits as the first ones of a new `writer`, at `time` and the microseconds after it.
+    ///
+    /// `time` must be later than anything that they name outside themselves.
+    pub fn reissue(edits: &[Self], writer: Writer, time: u64) -> Vec<Self> {
+        let mut renamed = FxHashMap::<Priority, Priority>::default();
+        let reissue = |(old, index): (&Self, u64)| {
+            let mut new = Self { writer, seq: index + 1, time: time + index, ops: old.ops.clone() };
+            for target in new.ops.iter_mut().flat_map(Op::refs_mut) {
+                if let Some(edit) = renamed.get(&target.0.with_part(0)) {
+                    target.0 = edit.with_part(target.0.part());
+                }
+            }
+            renamed.insert(old.priority(), new.priority());
+            new
+        };
+        edits.iter().zip(0..).map(reissue).collect()
+    }
+}

@@ -1,0 +1,91 @@
+//! One-way formulas: from a tree to the solver's steps.
+
+use loft_solver::{Relation, Step};
+
+use super::parser::{Expr, Function, Term};
+use crate::Refusal;
+
+struct Program {
+    /// The output, then the inputs. An input may repeat the output, which the solver finds to be a cycle.
+    terms: Vec<Term>,
+    steps: Vec<Step>,
+}
+
+/// The terms and relation for `left := right`.
+pub(crate) fn compile(left: Expr, right: Expr) -> Result<(Vec<Term>, Relation), Refusal> {
+    // `A.right := e` means `A.x := e - A.w`.
+    let (output, right) = match left {
+        Expr::Attribute(output) => (output, right),
+        Expr::Sum(mut parts) => match parts.remove(0) {
+            Expr::Attribute(output) => {
+                (output, Expr::Sum(vec![right, Expr::Negate(Expr::Sum(parts).into())]))
+            }
+            _ => return Err(not_an_attribute()),
+        },
+        _ => return Err(not_an_attribute()),
+    };
+    let text = output.1.is_text();
+    let mut program = Program { terms: vec![output], steps: Vec::new() };
+    if text { program.text(&right) } else { program.number(&right) }?;
+    Ok((program.terms, Relation::formula(program.steps, text)))
+}
+
+pub(crate) fn not_an_attribute() -> Refusal {
+    Refusal::malformed("the left of := must be one attribute")
+}
+
+impl Program {
+    fn input(&mut self, term: &Term) -> Result<usize, Refusal> {
+        let known = self.terms[1..].iter().position(|input| input == term);
+        let index = known.map_or(self.terms.len(), |index| index + 1);
+        if known.is_none() {
+            self.terms.push(term.clone());
+        }
+        super::compile::check_term_count(self.terms.len()).map(|()| index)
+    }
+
+    fn text(&mut self, expr: &Expr) -> Result<(), Refusal> {
+        let step = match expr {
+            Expr::Join(parts) => return parts.iter().try_for_each(|part| self.text(part)),
+            Expr::Text(text) => Step::AppendText(text.clone()),
+            Expr::Attribute(term) if term.1.is_text() => Step::AppendTerm(self.input(term)?),
+            number => self.number(number).map(|()| Step::AppendNumber)?,
+        };
+        self.steps.push(step);
+        Ok(())
+    }
+
+    fn number(&mut self, expr: &Expr) -> Result<(), Refusal> {
+        let step = match expr {
+            Expr::Number(number) => Step::Constant(*number),
+            Expr::Attribute(term) if !term.1.is_text() => Step::Term(self.input(term)?),
+            Expr::Negate(inner) => self.number(inner).map(|()| Step::Negate)?,
+            Expr::Call(Function::Abs, arguments) => self.number(&arguments[0]).map(|()| Step::Abs)?,
+            Expr::Call(Function::Min, arguments) => {
+                return self.fold(arguments.iter().map(|a| (a, Step::Min)));
+            }
+            Expr::Call(Function::Max, arguments) => {
+                return self.fold(arguments.iter().map(|a| (a, Step::Max)));
+            }
+            Expr::Sum(items) => return self.fold(items.iter().map(|item| (item, Step::Add))),
+            Expr::Product(factors) => {
+                let step = |divides| if divides { Step::Divide } else { Step::Multiply };
+                return self.fold(factors.iter().map(|(divides, factor)| (factor, step(*divides))));
+            }
+            Expr::Attribute(_) | Expr::Text(_) | Expr::Join(_) => {
+                return Err(Refusal::malformed("it has text where a number is needed"));
+            }
+        };
+        self.steps.push(step);
+        Ok(())
+    }
+
+    /// Combines each operand after the first with the result so far.
+    fn fold<'a>(&mut self, operands: impl Iterator<Item = (&'a Expr, Step)>) -> Result<(), Refusal> {
+        for (index, (operand, step)) in operands.enumerate() {
+            self.number(operand)?;
+            self.steps.extend((index > 0).then_some(step));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,19 @@
+//! Equations: from text to a [`Template`] that many constraints share, and from that to the solver's relation.
+
+mod compile;
+mod formula;
+mod lexer;
+mod linear;
+mod parser;
+mod template;
+
+pub(crate) use compile::{Form, check_term_count, compile};
+pub use lexer::attribute_name;
+pub(crate) use lexer::split_attribute;
+pub use template::Template;
+pub(crate) use template::{Slotted, Statement};
+
+/// The longest equation.
+pub const MAX_EQUATION_BYTES: usize = 65_536;
+/// The deepest nesting of brackets and signs in an equation, and of batches in an edit.
+pub const MAX_NESTING: usize = 64;

@@ -1,0 +1,177 @@
+//! The grammar of equations. From loosest to tightest: `&`, then `+ -`, then `* /`, then signs.
+//!
+//! Chains of one operator become one node, so the tree is never deeper than the nesting limit allows.
+
+use loft_solver::Fraction;
+
+use super::MAX_NESTING;
+use super::lexer::{Kind, Token, error_at};
+use crate::field::shorthand;
+use crate::{Field, Reason, Refusal};
+
+/// A shape, by its place among those that the equation names, and one of its fields.
+pub(crate) type Term = (usize, Field);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Function {
+    Min,
+    Max,
+    Abs,
+}
+
+pub(crate) enum Expr {
+    Number(Fraction),
+    Text(String),
+    Attribute(Term),
+    Negate(Box<Expr>),
+    Sum(Vec<Expr>),
+    /// Factors, each with whether it divides. The first never does.
+    Product(Vec<(bool, Expr)>),
+    Join(Vec<Expr>),
+    Call(Function, Vec<Expr>),
+}
+
+pub(crate) struct Equation {
+    pub left: Expr,
+    pub one_way: bool,
+    pub right: Expr,
+}
+
+struct Parser<'a, F> {
+    source: &'a str,
+    rest: &'a [Token<'a>],
+    depth: usize,
+    resolve: F,
+}
+
+/// Parses an equation. `resolve` gives the term for a shape's id and a field's name.
+pub(crate) fn parse<'a>(
+    source: &'a str,
+    tokens: &'a [Token<'a>],
+    resolve: impl FnMut(&str, &str) -> Option<Term>,
+) -> Result<Equation, Refusal> {
+    let mut parser = Parser { source, rest: tokens, depth: 0, resolve };
+    let left = parser.join()?;
+    let one_way = parser.take(&["=", ":="]).ok_or_else(|| parser.error("expected = or :="))? == ":=";
+    let right = parser.join()?;
+    if parser.rest.is_empty() {
+        Ok(Equation { left, one_way, right })
+    } else {
+        Err(parser.error("expected the end"))
+    }
+}
+
+fn one_or(mut items: Vec<Expr>, many: fn(Vec<Expr>) -> Expr) -> Expr {
+    if items.len() == 1 { items.remove(0) } else { many(items) }
+}
+
+impl<'a, F: FnMut(&str, &str) -> Option<Term>> Parser<'a, F> {
+    fn error(&self, problem: &str) -> Refusal {
+        error_at(self.source, self.rest.first().map_or(self.source.len(), |token| token.span.start), problem)
+    }
+
+    fn take(&mut self, symbols: &[&str]) -> Option<&'a str> {
+        let Kind::Symbol(symbol) = self.rest.first()?.kind else { return None };
+        symbols.contains(&symbol).then(|| {
+            self.rest = &self.rest[1..];
+            symbol
+        })
+    }
+
+    fn expect(&mut self, symbol: &str) -> Result<(), Refusal> {
+        self.take(&[symbol]).map(drop).ok_or_else(|| self.error(&format!("expected {symbol}")))
+    }
+
+    fn separated(
+        &mut self,
+        by: &str,
+        item: fn(&mut Self) -> Result<Expr, Refusal>,
+    ) -> Result<Vec<Expr>, Refusal> {
+        let mut items = vec![item(self)?];
+        while self.take(&[by]).is_some() {
+            items.push(item(self)?);
+        }
+        Ok(items)
+    }
+
+    fn join(&mut self) -> Result<Expr, Refusal> {
+        Ok(one_or(self.separated("&", Self::sum)?, Expr::Join))
+    }
+
+    fn sum(&mut self) -> Result<Expr, Refusal> {
+        let mut terms = vec![self.product()?];
+        while let Some(sign) = self.take(&["+", "-"]) {
+            let term = self.product()?;
+            terms.push(if sign == "-" { Expr::Negate(term.into()) } else { term });
+        }
+        Ok(one_or(terms, Expr::Sum))
+    }
+
+    fn product(&mut self) -> Result<Expr, Refusal> {
+        let mut factors = vec![(false, self.nested()?)];
+        while let Some(operator) = self.take(&["*", "/"]) {
+            factors.push((operator == "/", self.nested()?));
+        }
+        Ok(if factors.len() == 1 { factors.remove(0).1 } else { Expr::Product(factors) })
+    }
+
+    fn nested(&mut self) -> Result<Expr, Refusal> {
+        if self.depth > MAX_NESTING {
+            let problem = format!("it is nested more than {MAX_NESTING} deep");
+            return Err(Refusal { reason: Reason::Limit, ..self.error(&problem) });
+        }
+        self.depth += 1;
+        let expr = match self.take(&["+", "-", "("]) {
+            Some("+") => self.nested()?,
+            Some("-") => Expr::Negate(self.nested()?.into()),
+            Some(_) => self.join().and_then(|inner| self.expect(")").map(|()| inner))?,
+            None => self.operand()?,
+        };
+        self.depth -= 1;
+        Ok(expr)
+    }
+
+    fn operand(&mut self) -> Result<Expr, Refusal> {
+        let expr = match self.rest.first().map(|token| &token.kind) {
+            Some(Kind::Number(number)) => Expr::Number(*number),
+            Some(Kind::Text(text)) => Expr::Text(text.clone()),
+            Some(Kind::Attribute { shape, field, .. }) => {
+                self.attribute(shape, field).ok_or_else(|| self.error("this attribute is not known"))?
+            }
+            Some(Kind::Word("min")) => return self.call(Function::Min),
+            Some(Kind::Word("max")) => return self.call(Function::Max),
+            Some(Kind::Word("abs")) => return self.call(Function::Abs),
+            Some(Kind::Word(word)) => {
+                let forms = "an attribute, like V1.x or 'P-101'.y1, nor min, max or abs";
+                return Err(self.error(&format!("{word:.80} is neither {forms}")));
+            }
+            Some(Kind::Symbol(_)) | None => {
+                return Err(self.error("expected a number, a text or an attribute"));
+            }
+        };
+        self.rest = &self.rest[1..];
+        Ok(expr)
+    }
+
+    fn attribute(&mut self, shape: &str, field: &str) -> Option<Expr> {
+        let mut term = |field: &str| (self.resolve)(shape, field).map(Expr::Attribute);
+        let Some((position, halves, size)) = shorthand(field) else { return term(field) };
+        let position = term(position.name())?;
+        if halves == 0 {
+            return Some(position);
+        }
+        let share = Expr::Number(Fraction::new(halves.into(), 2)?);
+        let size = term(size.name())?;
+        let size = if halves == 2 { size } else { Expr::Product(vec![(false, size), (false, share)]) };
+        Some(Expr::Sum(vec![position, size]))
+    }
+
+    fn call(&mut self, function: Function) -> Result<Expr, Refusal> {
+        self.rest = &self.rest[1..];
+        self.expect("(")?;
+        let arguments =
+            if function == Function::Abs { vec![self.join()?] } else { self.separated(",", Self::join)? };
+        self.expect(")")?;
+        Ok(Expr::Call(function, arguments))
+    }
+}

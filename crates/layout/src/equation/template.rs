@@ -1,0 +1,144 @@
+//! An equation with its shapes and its last constant taken out.
+//!
+//! `B.x = A.right + 50` is the template `_0.x = _1.right`, the shapes B and A, and a gap of 50. A layout has
+//! few templates, so each is parsed and stored once, and the author's spelling comes back in an export.
+
+use std::fmt::Write;
+
+use loft_solver::{Relation, format_mm};
+use serde::{Deserialize, Serialize};
+
+use super::lexer::{Kind, Token, quoted, tokens};
+use super::parser::{Term, parse};
+use crate::{Field, Refusal, parse_mm};
+
+/// A shape, by its place among those that a template names, and the name of a field.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Slotted(pub usize, pub String);
+
+/// The form of an equation, shared by constraints that differ only in their shapes and one constant.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Template {
+    pub(crate) text: String,
+    pub(crate) adjust: Option<Vec<Slotted>>,
+    pub(crate) computes: Option<Slotted>,
+    /// The further attributes that hold text.
+    pub(crate) texts: Vec<Slotted>,
+}
+
+/// How a template ends when its whole right side is the gap.
+const BARE_GAP: &str = "= 0";
+
+pub(crate) fn slot_of(placeholder: &str) -> Option<usize> {
+    placeholder.strip_prefix('_')?.parse().ok().filter(|&slot| slot < Relation::MAX_TERMS)
+}
+
+/// `source` up to `end`, with each attribute rewritten from its shape's id and the text after that id.
+fn rewrite(
+    source: &str,
+    tokens: &[Token],
+    end: usize,
+    mut attribute: impl FnMut(&mut String, &str, &str),
+) -> String {
+    let (mut output, mut done) = (String::with_capacity(end + 16), 0);
+    for token in tokens {
+        if let Kind::Attribute { shape, shape_end, .. } = &token.kind {
+            output += &source[done..token.span.start];
+            attribute(&mut output, shape, &source[*shape_end..token.span.end]);
+            done = token.span.end;
+        }
+    }
+    output + &source[done..end]
+}
+
+impl Template {
+    pub(crate) fn term(&self, slot: usize, field: &str) -> Term {
+        (slot, Field::named(field, self.texts.iter().any(|text| text.0 == slot && text.1 == field)))
+    }
+
+    /// The terms in `adjust` and `computes`.
+    pub(crate) fn named(&self) -> impl Iterator<Item = Term> {
+        self.adjust.iter().flatten().chain(&self.computes).map(|Slotted(slot, field)| self.term(*slot, field))
+    }
+
+    /// The equation for a template that compiles, given its shapes' ids and its gap.
+    pub(crate) fn fill<S: AsRef<str>>(&self, shapes: &[S], gap: i64) -> String {
+        let tokens = tokens(&self.text).expect("the template compiled");
+        let text = rewrite(&self.text, &tokens, self.text.len(), |output, shape, field| {
+            *output += &quoted(shapes[slot_of(shape).expect("the template compiled")].as_ref());
+            *output += field;
+        });
+        match text.strip_suffix(BARE_GAP) {
+            _ if gap == 0 => text,
+            Some(left) => format!("{left}= {}", format_mm(gap)),
+            None => format!("{text} {} {}", if gap < 0 { '-' } else { '+' }, format_mm(gap.abs())),
+        }
+    }
+}
+
+/// An equation as its author typed it.
+pub(crate) struct Statement<'a> {
+    source: &'a str,
+    tokens: Vec<Token<'a>>,
+}
+
+impl<'a> Statement<'a> {
+    pub fn new(source: &'a str) -> Result<Self, Refusal> {
+        Ok(Self { source, tokens: tokens(source)? })
+    }
+
+    /// The attributes named, as (shape, field), in order.
+    pub fn attributes(&self) -> impl Iterator<Item = (&str, &str)> {
+        self.tokens.iter().filter_map(|token| match &token.kind {
+            Kind::Attribute { shape, field, .. } => Some((shape.as_ref(), field.as_ref())),
+            _ => None,
+        })
+    }
+
+    /// Whether it is a one-way formula.
+    pub fn is_one_way(&self) -> bool {
+        self.has_symbol(":=")
+    }
+
+    /// Whether it has a text or joins texts.
+    pub fn has_text(&self) -> bool {
+        self.has_symbol("&") || self.tokens.iter().any(|token| matches!(token.kind, Kind::Text(_)))
+    }
+
+    fn has_symbol(&self, wanted: &str) -> bool {
+        self.tokens.iter().any(|token| matches!(token.kind, Kind::Symbol(symbol) if symbol == wanted))
+    }
+
+    /// Finds mistakes of grammar, with their place in the text as typed.
+    pub fn check_grammar(&self) -> Result<(), Refusal> {
+        parse(self.source, &self.tokens, |_, _| Some((0, Field::X))).map(drop)
+    }
+
+    /// The template's text and the gap. A shape that is not in `shapes` has its attributes replaced by 0.
+    pub fn template_text(&self, shapes: &[&str], numeric: bool) -> (String, i64) {
+        let (end, ending, gap) = self.gap().filter(|_| numeric).unwrap_or((self.source.len(), "", 0));
+        let text = rewrite(self.source, &self.tokens, end, |output, shape, field| {
+            match shapes.iter().position(|&known| known == shape) {
+                Some(slot) => write!(output, "_{slot}{field}").expect("a string takes any text"),
+                None => output.push('0'),
+            }
+        });
+        (text + ending, gap)
+    }
+
+    /// Where a last constant starts, what replaces it, and its value, if `fill` would spell it the same.
+    fn gap(&self) -> Option<(usize, &'static str, i64)> {
+        let (before, number) = self.source.rsplit_once(' ')?;
+        let gap = parse_mm(number).ok().filter(|&gap| gap != 0 && format_mm(gap) == number)?;
+        if let Some(left) = before.strip_suffix('=') {
+            return Some((left.len(), BARE_GAP, gap));
+        }
+        let [.., operand, _, _] = &self.tokens[..] else { return None };
+        let added = gap > 0 && !matches!(operand.kind, Kind::Symbol(symbol) if symbol != ")");
+        let signed = before
+            .strip_suffix(" +")
+            .map(|rest| (rest, gap))
+            .or(before.strip_suffix(" -").map(|rest| (rest, -gap)));
+        signed.filter(|_| added).map(|(rest, gap)| (rest.len(), "", gap))
+    }
+}

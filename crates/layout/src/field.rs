@@ -1,0 +1,104 @@
+//! The attributes that a shape can have.
+
+use serde::{Deserialize, Serialize};
+
+/// The name and type of an attribute.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "each standard field is its name")]
+pub enum Field {
+    X,
+    Y,
+    W,
+    H,
+    X1,
+    Y1,
+    X2,
+    Y2,
+    Bore,
+    Label,
+    Part,
+    /// A further attribute that holds a length.
+    Number(Box<str>),
+    /// A further attribute that holds text.
+    Text(Box<str>),
+}
+
+/// Unless told otherwise, an equation adjusts the attributes of its follower's class.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Class {
+    Position,
+    Size,
+    Text,
+}
+
+static BOX: [Field; 6] = [Field::X, Field::Y, Field::W, Field::H, Field::Label, Field::Part];
+static PIPE: [Field; 7] =
+    [Field::X1, Field::Y1, Field::X2, Field::Y2, Field::Bore, Field::Label, Field::Part];
+
+impl Field {
+    /// The fields that every shape of a kind has.
+    pub fn standard(kind: &str) -> &'static [Self] {
+        if kind == "pipe" { &PIPE } else { &BOX }
+    }
+
+    /// The standard field of this name, or else a further one of the given type.
+    pub fn named(name: &str, text: bool) -> Self {
+        let standard = BOX.iter().chain(&PIPE).find(|field| field.name() == name).cloned();
+        standard.unwrap_or_else(|| if text { Self::Text(name.into()) } else { Self::Number(name.into()) })
+    }
+
+    /// Its name.
+    pub fn name(&self) -> &str {
+        match self {
+            Self::X => "x",
+            Self::Y => "y",
+            Self::W => "w",
+            Self::H => "h",
+            Self::X1 => "x1",
+            Self::Y1 => "y1",
+            Self::X2 => "x2",
+            Self::Y2 => "y2",
+            Self::Bore => "bore",
+            Self::Label => "label",
+            Self::Part => "part",
+            Self::Number(name) | Self::Text(name) => name,
+        }
+    }
+
+    /// Whether it holds text.
+    pub fn is_text(&self) -> bool {
+        self.class() == Class::Text
+    }
+
+    pub(crate) fn class(&self) -> Class {
+        match self {
+            Self::X | Self::Y | Self::X1 | Self::Y1 | Self::X2 | Self::Y2 => Class::Position,
+            Self::W | Self::H | Self::Bore | Self::Number(_) => Class::Size,
+            Self::Label | Self::Part | Self::Text(_) => Class::Text,
+        }
+    }
+
+    /// Whether a shape that lacks this field may be given it. Positions are fixed by the kind, and some names
+    /// mean something else in equations and layout files.
+    pub(crate) fn can_be_added(&self) -> bool {
+        let name = self.name();
+        self.class() != Class::Position
+            && (1..=crate::MAX_NAME_BYTES).contains(&name.len())
+            && *self == Self::named(name, self.is_text())
+            && shorthand(name).is_none()
+            && !["shape", "kind", "constraint", "op", "id", "at", "client"].contains(&name)
+    }
+}
+
+/// What a shorthand stands for: a position, plus so many halves of a size.
+pub(crate) fn shorthand(name: &str) -> Option<(Field, i64, Field)> {
+    Some(match name {
+        "left" => (Field::X, 0, Field::W),
+        "cx" => (Field::X, 1, Field::W),
+        "right" => (Field::X, 2, Field::W),
+        "top" => (Field::Y, 0, Field::H),
+        "cy" => (Field::Y, 1, Field::H),
+        "bottom" => (Field::Y, 2, Field::H),
+        _ => return None,
+    })
+}

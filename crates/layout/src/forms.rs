@@ -1,0 +1,61 @@
+//! The templates in use, each compiled once and counted.
+
+use std::sync::Arc;
+
+use loft_solver::{RelationId, Solver};
+use rustc_hash::FxHashMap;
+
+use crate::equation::{Form, compile};
+use crate::{Refusal, Template};
+
+#[derive(Clone)]
+struct Entry {
+    template: Arc<Template>,
+    form: Form,
+    uses: usize,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Forms {
+    by_template: FxHashMap<Arc<Template>, RelationId>,
+    entries: FxHashMap<RelationId, Entry>,
+}
+
+impl Forms {
+    /// Takes one use of a template, compiling it if it is new.
+    pub fn acquire(&mut self, solver: &mut Solver, template: &Template) -> Result<RelationId, Refusal> {
+        if let Some(&relation) = self.by_template.get(template) {
+            self.share(relation);
+            return Ok(relation);
+        }
+        let form = compile(template)?;
+        let (relation, template) = (solver.add_relation(form.relation.clone()), Arc::new(template.clone()));
+        self.by_template.insert(template.clone(), relation);
+        self.entries.insert(relation, Entry { template, form, uses: 1 });
+        Ok(relation)
+    }
+
+    /// Takes one more use.
+    pub fn share(&mut self, relation: RelationId) {
+        self.entries.get_mut(&relation).expect("a template in use").uses += 1;
+    }
+
+    /// Gives one use back.
+    pub fn release(&mut self, solver: &mut Solver, relation: RelationId) {
+        let entry = self.entries.get_mut(&relation).expect("a template in use");
+        entry.uses -= 1;
+        if entry.uses == 0 {
+            self.by_template.remove(&entry.template);
+            self.entries.remove(&relation);
+            solver.remove_relation(relation);
+        }
+    }
+
+    pub fn template(&self, relation: RelationId) -> &Arc<Template> {
+        &self.entries[&relation].template
+    }
+
+    pub fn form(&self, relation: RelationId) -> &Form {
+        &self.entries[&relation].form
+    }
+}

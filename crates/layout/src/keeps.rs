@@ -1,0 +1,83 @@
+//! Keeps: what a removal leaves behind so that nothing moves.
+//!
+//! Each attribute has one keep slot, and the higher *version* wins it. A removal's version is its edit's priority
+//! with the count of removals so far as the part. A correction's is just above every edit of its cut.
+
+use loft_solver::{Attr, Con, Keep, Rank};
+use serde::{Deserialize, Serialize};
+
+use crate::{CarriedKeep, Layout, Priority, Ref, Value};
+
+/// The contents of a keep slot, apart from any one copy.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Slot {
+    pub version: Priority,
+    pub keep: Option<(Rank, Value)>,
+}
+
+impl Layout {
+    pub(crate) fn slot(&self, attr: Attr) -> Option<Slot> {
+        let version = *self.slot_versions.get(&attr)?;
+        Some(Slot {
+            version,
+            keep: self.solver.keep(attr).map(|keep| (keep.rank, self.typed(attr, keep.value))),
+        })
+    }
+
+    /// Replaces a slot, whatever its version.
+    pub(crate) fn set_slot(&mut self, attr: Attr, slot: Option<&Slot>) {
+        match slot {
+            Some(slot) => self.slot_versions.insert(attr, slot.version),
+            None => self.slot_versions.remove(&attr),
+        };
+        let keep = slot.and_then(|slot| slot.keep.as_ref()).filter(|(rank, _)| *rank < Rank::LOCKED);
+        let keep = keep.map(|(rank, value)| self.raw_keep(attr, *rank, value));
+        self.solver.set_keep(attr, keep);
+    }
+
+    pub(crate) fn merge_slot(&mut self, attr: Attr, slot: &Slot) {
+        if self.wins_slot(attr, slot.version) {
+            self.set_slot(attr, Some(slot));
+            // Later edits must be able to win the slot in their turn.
+            self.latest_time = self.latest_time.max(slot.version.time());
+        }
+    }
+
+    pub(crate) fn wins_slot(&self, attr: Attr, version: Priority) -> bool {
+        self.slot_versions.get(&attr).is_none_or(|&held| version > held)
+    }
+
+    fn raw_keep(&mut self, attr: Attr, rank: Rank, value: &Value) -> Keep {
+        Keep { rank, value: value.to_raw(self.solver.is_text(attr), &mut self.solver.texts) }
+    }
+
+    /// The keep that removing a constraint at `priority` must carry, if it is active. Solve first.
+    pub(crate) fn keep_for(&mut self, con: Con, priority: Priority) -> Option<CarriedKeep> {
+        let (attr, rank) = self.solver.is_active(con).then(|| self.solver.taken_by(con))?;
+        let (shape, field) = self.place(attr);
+        let edit = priority.with_part(0);
+        Some(CarriedKeep {
+            shape: Ref::new(self.shapes.id(shape), edit),
+            field: field.clone(),
+            value: self.typed(attr, self.solver.value(attr)),
+            above: Ref::new(if rank == Rank::LOCKED { priority } else { rank.wish }, edit),
+        })
+    }
+
+    /// The attribute that a carried keep is for, if it still exists.
+    pub(crate) fn kept_attr(&self, keep: &CarriedKeep, edit: Priority) -> Option<Attr> {
+        self.attr_of(keep.shape.resolve(edit), &keep.field)
+    }
+
+    /// Gives a slot to the removal `version`, and returns the keep for the solver to take.
+    pub(crate) fn claim_slot(
+        &mut self,
+        attr: Attr,
+        keep: &CarriedKeep,
+        edit: Priority,
+        version: Priority,
+    ) -> (Attr, Keep) {
+        self.slot_versions.insert(attr, version);
+        (attr, self.raw_keep(attr, Rank { wish: keep.above.resolve(edit), lift: version }, &keep.value))
+    }
+}

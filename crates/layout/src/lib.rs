@@ -1,0 +1,105 @@
+//! One copy's state: shapes, constraints, keeps and verdicts, as a function of the set of edits.
+//!
+//! An author turns a [`Request`] into an [`Edit`], which every other copy applies in any causal order. The
+//! arbiter's [`Ruling`]s make definitions final, and a [`Trailing`] copy settles what removals keep.
+//!
+//! ```
+//! use loft_layout::{Layout, Request, Value, Writer};
+//!
+//! let shape = |id: &str| Request::Create { shape: id.into(), kind: "box".into(), values: vec![] };
+//! let eq = "B.x = A.right + 50".into();
+//! let link = Request::Define { constraint: "c".into(), eq, adjust: None, computes: None };
+//!
+//! let (mut mine, mut theirs) = (Layout::new(), Layout::new());
+//! let batch = Request::Batch(vec![shape("A"), shape("B"), link]);
+//! let edit = mine.author(Writer::from_random(7), 1_000, &batch).unwrap().edit;
+//! assert_eq!(mine.get("B.x"), Some(Value::Number(50_000)));
+//!
+//! theirs.apply(&edit);
+//! theirs.solve();
+//! assert_eq!(theirs.digest(), mine.digest());
+//! ```
+
+mod apply;
+mod author;
+mod columns;
+mod constraints;
+mod edit;
+mod equation;
+mod field;
+mod forms;
+mod keeps;
+mod merge;
+#[cfg(feature = "model")]
+pub mod model;
+mod records;
+mod registry;
+mod request;
+mod ruling;
+mod shapes;
+mod snapshot;
+mod trailing;
+mod value;
+mod verdicts;
+mod view;
+mod writers;
+
+use std::collections::BTreeMap;
+
+pub use author::Authored;
+pub use edit::{CarriedKeep, DecodeError, Edit, MAX_EDIT_BYTES, MAX_NAME_BYTES, MAX_OPS, Op, Ref};
+pub use equation::{MAX_EQUATION_BYTES, MAX_NESTING, Template, attribute_name};
+pub use field::Field;
+pub use loft_solver::{MAX_LENGTH, MAX_TEXT_BYTES, Priority, format_mm};
+pub use request::{Reason, Refusal, Request};
+pub use ruling::{Correction, Rejection, Ruling, Standing, Verdict, Verdicts};
+pub use snapshot::SNAPSHOT_VERSION;
+pub use trailing::{Settlement, Trailing};
+pub use value::{Value, parse_mm};
+pub use view::{ConstraintView, ShapeView};
+pub use writers::{Writer, WrittenBy};
+
+/// The identity of a shape or constraint: the priority of the part of the edit that made it.
+pub type Id = Priority;
+
+/// A whole layout. Apply any number of edits and rulings, [`solve`](Layout::solve) once, and then read.
+#[derive(Clone, Default)]
+pub struct Layout {
+    solver: loft_solver::Solver,
+    shapes: shapes::Shapes,
+    constraints: registry::Registry,
+    forms: forms::Forms,
+    /// Constraints that do not fit, each with active ones, ahead of it in order, that keep it out.
+    waiting: BTreeMap<loft_solver::Con, loft_solver::Clash>,
+    /// The definitions of each edit that has no verdicts yet, in order.
+    unjudged: BTreeMap<Priority, Vec<verdicts::Definition>>,
+    /// Rejections that their authors are not known to have had.
+    rejections: BTreeMap<(Writer, Id), Rejection>,
+    /// For each keep slot ever set, the removal or correction that set it last.
+    slot_versions: rustc_hash::FxHashMap<loft_solver::Attr, Priority>,
+    writers: rustc_hash::FxHashMap<Writer, writers::Progress>,
+    latest_time: u64,
+}
+
+impl Layout {
+    /// An empty layout.
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Brings every value up to date, and returns about how many have changed since the last call.
+    pub fn solve(&mut self) -> usize {
+        self.solver.solve()
+    }
+
+    /// The highest time of anything applied. An edit authored here gets a later one.
+    pub fn latest_time(&self) -> u64 {
+        self.latest_time
+    }
+
+    /// Checks the solution, and the choice of active constraints, against the reference solver. Slow.
+    pub fn self_check(&self) -> Result<(), String> {
+        self.solver.self_check()?;
+        self.check_waiting()
+    }
+}

@@ -1,0 +1,83 @@
+//! Shapes and constraints as plain data, to carry them to another layout or to put them back.
+
+use std::sync::Arc;
+
+use loft_solver::{Attr, Con};
+use smallvec::SmallVec;
+
+use crate::keeps::Slot;
+use crate::{Field, Id, Layout, Priority, Template, Value};
+
+pub(crate) struct AttrRecord {
+    pub field: Field,
+    pub written: Value,
+    pub priority: Priority,
+    pub slot: Option<Slot>,
+}
+
+pub(crate) struct ShapeRecord {
+    id: Id,
+    name: String,
+    kind: String,
+    attrs: Vec<AttrRecord>,
+}
+
+pub(crate) struct ConstraintRecord {
+    pub id: Id,
+    pub name: String,
+    template: Arc<Template>,
+    shapes: SmallVec<[Id; 2]>,
+    gap: i64,
+}
+
+impl Layout {
+    pub(crate) fn attr_record(&self, field: &Field, attr: Attr) -> AttrRecord {
+        let (raw, priority) = self.solver.written(attr);
+        AttrRecord { field: field.clone(), written: self.typed(attr, raw), priority, slot: self.slot(attr) }
+    }
+
+    pub(crate) fn shape_record(&self, shape: u32) -> ShapeRecord {
+        ShapeRecord {
+            id: self.shapes.id(shape),
+            name: self.shapes.given_name(shape).to_owned(),
+            kind: self.shapes.kind(shape).to_owned(),
+            attrs: self.shapes.attrs(shape).map(|(field, attr)| self.attr_record(field, attr)).collect(),
+        }
+    }
+
+    pub(crate) fn constraint_record(&self, con: Con) -> ConstraintRecord {
+        let (relation, gap) = self.solver.equation(con);
+        ConstraintRecord {
+            id: self.solver.priority(con),
+            name: self.constraints.given_name(con.0).to_owned(),
+            template: self.forms.template(relation).clone(),
+            shapes: self.shapes_of(con).map(|shape| self.shapes.id(shape)).collect(),
+            gap,
+        }
+    }
+
+    /// Adds the shape if it is absent, and takes each write and keep slot that outranks the one held.
+    pub(crate) fn merge_shape(&mut self, record: &ShapeRecord) {
+        let values = record.attrs.iter().map(|attr| &attr.written);
+        let found = self.shapes.find(record.id);
+        let shape = found.unwrap_or_else(|| self.create_shape(record.id, &record.name, &record.kind, values));
+        for AttrRecord { field, written, priority, slot } in &record.attrs {
+            self.merge_write(shape, field, written, *priority);
+            if let Some(slot) = slot
+                && let Some(attr) = self.shapes.attr(shape, field)
+            {
+                self.merge_slot(attr, slot);
+            }
+        }
+    }
+
+    /// Adds an absent constraint. `None` if a shape that it names is absent too.
+    pub(crate) fn insert_constraint(&mut self, record: &ConstraintRecord) -> Option<Con> {
+        let shapes: SmallVec<[u32; 4]> =
+            record.shapes.iter().map(|&id| self.shapes.find(id)).collect::<Option<_>>()?;
+        let relation = self.forms.acquire(&mut self.solver, &record.template).ok()?;
+        let con = self.add_constraint(record.id, &record.name, relation, &shapes, record.gap);
+        self.forms.release(&mut self.solver, relation);
+        con
+    }
+}

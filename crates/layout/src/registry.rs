@@ -1,0 +1,78 @@
+//! Finding shapes or constraints by identity and by id, and telling apart those that share an id.
+//!
+//! Of the live ones with one id, the earliest shows it. Each of the others shows it with `~` and its identity.
+//! The registry does not store identities: its methods ask for them by slot.
+
+use std::borrow::Cow;
+use std::hash::BuildHasher;
+
+use hashbrown::HashTable;
+use loft_solver::Arena;
+use rustc_hash::FxBuildHasher;
+
+use crate::Id;
+
+#[derive(Clone, Default)]
+pub(crate) struct Registry {
+    names: Arena,
+    by_id: HashTable<u32>,
+}
+
+impl Registry {
+    pub fn len(&self) -> usize {
+        self.by_id.len()
+    }
+
+    pub fn reserve(&mut self, more: usize, id_of: impl Fn(u32) -> Id) {
+        self.names.reserve(more);
+        self.by_id.reserve(more, |&slot| FxBuildHasher.hash_one(id_of(slot)));
+    }
+
+    pub fn insert(&mut self, slot: u32, name: &str, id_of: impl Fn(u32) -> Id) {
+        let hash = |&slot: &u32| FxBuildHasher.hash_one(id_of(slot));
+        self.by_id.insert_unique(hash(&slot), slot, hash);
+        self.names.insert(slot, name);
+    }
+
+    pub fn remove(&mut self, slot: u32, id: Id) {
+        self.by_id
+            .find_entry(FxBuildHasher.hash_one(id), |&other| other == slot)
+            .expect("a live slot")
+            .remove();
+        self.names.remove(slot);
+    }
+
+    #[inline]
+    pub fn find(&self, id: Id, id_of: impl Fn(u32) -> Id) -> Option<u32> {
+        self.by_id.find(FxBuildHasher.hash_one(id), |&slot| id_of(slot) == id).copied()
+    }
+
+    /// The id that its author gave it.
+    pub fn given_name(&self, slot: u32) -> &str {
+        self.names.get(slot)
+    }
+
+    /// The id that it shows.
+    pub fn name(&self, slot: u32, id_of: impl Fn(u32) -> Id) -> Cow<'_, str> {
+        let (given, id) = (self.given_name(slot), id_of(slot));
+        let earliest = self.names.find(given).all(|other| id <= id_of(other));
+        if earliest { given.into() } else { format!("{given}~{id:?}").into() }
+    }
+
+    /// The one that shows `name`.
+    pub fn named(&self, name: &str, id_of: impl Fn(u32) -> Id) -> Option<u32> {
+        self.names.find(name).min_by_key(|&slot| id_of(slot)).or_else(|| {
+            let (given, _) = name.rsplit_once('~')?;
+            self.names.find(given).find(|&slot| self.name(slot, &id_of) == name)
+        })
+    }
+
+    /// Every live slot, in order of identity.
+    pub fn in_order(&self, id_of: impl Fn(u32) -> Id) -> Vec<u32> {
+        let mut slots: Vec<u32> = self.by_id.iter().copied().collect();
+        // Slots are mostly handed out in order of identity, which makes the second sort nearly a scan.
+        slots.sort_unstable();
+        slots.sort_by_key(|&slot| id_of(slot));
+        slots
+    }
+}

@@ -1,0 +1,92 @@
+//! Edits as users state them, and the reasons for turning one down.
+
+use serde::{Deserialize, Serialize};
+
+use crate::Value;
+
+/// An edit that names things by their ids, before an author has checked it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the fields are those of the JSON form")]
+pub enum Request {
+    /// Makes a shape. A standard attribute that is left out is 0 or empty.
+    Create { shape: String, kind: String, values: Vec<(String, Value)> },
+    /// Writes attributes, each named like `V1.x`.
+    Set { values: Vec<(String, Value)> },
+    /// Shifts the positions of shapes by so many micrometres.
+    Move { shapes: Vec<String>, dx: i64, dy: i64 },
+    /// Defines a constraint. `computes`, if given, is its follower.
+    Define { constraint: String, eq: String, adjust: Option<Vec<String>>, computes: Option<String> },
+    /// Removes a constraint, and moves nothing.
+    Remove { constraint: String },
+    /// Deletes a shape and its constraints, and moves nothing.
+    Delete { shape: String },
+    /// Several requests, in order, as one atomic edit.
+    Batch(Vec<Request>),
+}
+
+/// Why an edit is refused or a definition rejected.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reason {
+    /// A group would contain a loop or depend on itself.
+    Cycle,
+    /// The constraints could not each compute a different attribute.
+    Conflict,
+    /// A shape that the definition names was deleted concurrently.
+    Missing,
+    /// The edit or its equation makes no sense.
+    Malformed,
+    /// It names something that this copy lacks.
+    Unknown,
+    /// Its id is in use.
+    Duplicate,
+    /// It sets only attributes that are locked or computed one-way.
+    Locked,
+    /// It is past a stated limit.
+    Limit,
+    /// Too many definitions are pending while the site is cut off.
+    CutOff,
+}
+
+impl Reason {
+    /// The word used for it in events.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Cycle => "cycle",
+            Self::Conflict => "conflict",
+            Self::Missing => "missing",
+            Self::Malformed => "malformed",
+            Self::Unknown => "unknown",
+            Self::Duplicate => "duplicate",
+            Self::Locked => "locked",
+            Self::Limit => "limit",
+            Self::CutOff => "cut_off",
+        }
+    }
+}
+
+/// An edit that its author's copy turned down. Nothing has changed, and nothing is sent.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{message}")]
+pub struct Refusal {
+    /// The kind of problem.
+    pub reason: Reason,
+    /// The place and the cause, in words.
+    pub message: String,
+    /// The definition at fault, if one is.
+    pub constraint: Option<String>,
+    /// For a cycle or conflict, the active constraints responsible.
+    pub with: Vec<String>,
+    /// For a batch, the index of the request at fault.
+    pub item: Option<usize>,
+}
+
+impl Refusal {
+    /// A refusal that involves no constraint.
+    pub fn new(reason: Reason, message: impl Into<String>) -> Self {
+        Self { reason, message: message.into(), constraint: None, with: Vec::new(), item: None }
+    }
+
+    pub(crate) fn malformed(message: impl Into<String>) -> Self {
+        Self::new(Reason::Malformed, message)
+    }
+}

@@ -1,0 +1,244 @@
+//! Shapes and their attributes. The standard attributes lie side by side in the solver, and the rest in a list.
+
+use std::borrow::Cow;
+use std::hash::Hash;
+
+use loft_solver::{Attr, Slab};
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+use crate::registry::Registry;
+use crate::{Field, Id, Layout, Priority, Value};
+
+/// Values that many shapes repeat, stored once and counted.
+#[derive(Clone)]
+struct Shared<T> {
+    slab: Slab<(T, usize)>,
+    index: FxHashMap<T, u32>,
+}
+
+impl<T> Default for Shared<T> {
+    fn default() -> Self {
+        Self { slab: Slab::default(), index: FxHashMap::default() }
+    }
+}
+
+impl<T: Clone + Eq + Hash> Shared<T> {
+    fn acquire(&mut self, value: T) -> u32 {
+        let slot = *self.index.entry(value).or_insert_with_key(|value| self.slab.insert((value.clone(), 0)));
+        self.slab[slot].1 += 1;
+        slot
+    }
+
+    fn release(&mut self, slot: u32) {
+        self.slab[slot].1 -= 1;
+        if self.slab[slot].1 == 0 {
+            self.index.remove(&self.slab[slot].0);
+            self.slab.remove(slot);
+        }
+    }
+}
+
+#[derive(Clone)]
+struct Shape {
+    id: Id,
+    kind: u32,
+    first: Attr,
+    further: Option<u32>,
+}
+
+#[derive(Clone)]
+struct Further {
+    field: u32,
+    attr: Attr,
+    next: Option<u32>,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Shapes {
+    slab: Slab<Shape>,
+    further: Slab<Further>,
+    registry: Registry,
+    kinds: Shared<Box<str>>,
+    fields: Shared<Field>,
+}
+
+impl Shapes {
+    pub fn len(&self) -> usize {
+        self.registry.len()
+    }
+
+    pub fn reserve(&mut self, more: usize) {
+        self.registry.reserve(more, |slot| self.slab[slot].id);
+    }
+
+    pub fn id(&self, shape: u32) -> Id {
+        self.slab[shape].id
+    }
+
+    pub fn kind(&self, shape: u32) -> &str {
+        &self.kinds.slab[self.slab[shape].kind].0
+    }
+
+    pub fn given_name(&self, shape: u32) -> &str {
+        self.registry.given_name(shape)
+    }
+
+    pub fn name(&self, shape: u32) -> Cow<'_, str> {
+        self.registry.name(shape, |slot| self.id(slot))
+    }
+
+    pub fn find(&self, id: Id) -> Option<u32> {
+        self.registry.find(id, |slot| self.id(slot))
+    }
+
+    pub fn named(&self, name: &str) -> Option<u32> {
+        self.registry.named(name, |slot| self.id(slot))
+    }
+
+    pub fn in_order(&self) -> Vec<u32> {
+        self.registry.in_order(|slot| self.id(slot))
+    }
+
+    fn further_slots(&self, shape: u32) -> impl Iterator<Item = u32> + '_ {
+        std::iter::successors(self.slab[shape].further, |&slot| self.further[slot].next)
+    }
+
+    /// The shape's attributes: the standard ones in their order, and then the rest in order of field.
+    #[inline]
+    pub fn attrs(&self, shape: u32) -> impl Iterator<Item = (&Field, Attr)> {
+        let first = self.slab[shape].first;
+        let standard = Field::standard(self.kind(shape)).iter().enumerate();
+        let further = self.further_slots(shape).map(|slot| &self.further[slot]);
+        let standard = standard.map(move |(index, field)| (field, first.nth(index)));
+        standard.chain(further.map(|further| (&self.fields.slab[further.field].0, further.attr)))
+    }
+
+    #[inline]
+    pub fn attr(&self, shape: u32, field: &Field) -> Option<Attr> {
+        self.attrs(shape).find(|(other, _)| *other == field).map(|(_, attr)| attr)
+    }
+
+    /// The attribute that a name means. If concurrent edits gave a shape both a number and a text of one name,
+    /// that is the number.
+    pub fn attr_named(&self, shape: u32, name: &str) -> Option<(&Field, Attr)> {
+        self.attrs(shape).find(|(field, _)| field.name() == name)
+    }
+
+    /// Points the list past `previous`, or its start, at `next`. Returns what it pointed at before.
+    fn relink(&mut self, shape: u32, previous: Option<u32>, next: Option<u32>) -> Option<u32> {
+        match previous {
+            Some(slot) => std::mem::replace(&mut self.further[slot].next, next),
+            None => std::mem::replace(&mut self.slab[shape].further, next),
+        }
+    }
+
+    fn before(&self, shape: u32, field: &Field) -> Option<u32> {
+        self.further_slots(shape)
+            .take_while(|&slot| self.fields.slab[self.further[slot].field].0 < *field)
+            .last()
+    }
+}
+
+impl Layout {
+    /// Adds a shape, with a raw value for each standard field of its kind.
+    pub(crate) fn add_shape(
+        &mut self,
+        id: Id,
+        name: &str,
+        kind: &str,
+        raw: impl Iterator<Item = i64>,
+    ) -> u32 {
+        let values: SmallVec<[_; 8]> =
+            raw.zip(Field::standard(kind)).map(|(raw, field)| (raw, field.is_text())).collect();
+        let shapes = &mut self.shapes;
+        let owner = shapes.slab.vacancy();
+        let first = self.solver.add_attributes(owner, id, &values);
+        let shape =
+            shapes.slab.insert(Shape { id, kind: shapes.kinds.acquire(kind.into()), first, further: None });
+        shapes.registry.insert(shape, name, |slot| shapes.slab[slot].id);
+        shape
+    }
+
+    pub(crate) fn create_shape<'a>(
+        &mut self,
+        id: Id,
+        name: &str,
+        kind: &str,
+        values: impl Iterator<Item = &'a Value>,
+    ) -> u32 {
+        let raw = Field::standard(kind).iter().zip(values.chain(std::iter::repeat(&Value::Error)));
+        let raw: SmallVec<[_; 8]> =
+            raw.map(|(field, value)| value.to_raw(field.is_text(), &mut self.solver.texts)).collect();
+        self.add_shape(id, name, kind, raw.into_iter())
+    }
+
+    /// Removes a shape that no constraint names.
+    pub(crate) fn drop_shape(&mut self, shape: u32) {
+        while let Some(slot) = self.shapes.slab[shape].further {
+            self.drop_further(shape, &self.shapes.fields.slab[self.shapes.further[slot].field].0.clone());
+        }
+        let Shape { id, kind, first, .. } = self.shapes.slab[shape];
+        self.drop_attributes(first, Field::standard(self.shapes.kind(shape)).len());
+        self.shapes.registry.remove(shape, id);
+        self.shapes.kinds.release(kind);
+        self.shapes.slab.remove(shape);
+    }
+
+    /// Gives a shape an attribute that it lacks.
+    pub(crate) fn add_further(&mut self, shape: u32, field: &Field, raw: i64, priority: Priority) -> Attr {
+        let attr = self.solver.add_attributes(shape, priority, &[(raw, field.is_text())]);
+        let shapes = &mut self.shapes;
+        let previous = shapes.before(shape, field);
+        let slot =
+            shapes.further.insert(Further { field: shapes.fields.acquire(field.clone()), attr, next: None });
+        shapes.further[slot].next = shapes.relink(shape, previous, Some(slot));
+        attr
+    }
+
+    /// Removes a further attribute that no constraint names.
+    pub(crate) fn drop_further(&mut self, shape: u32, field: &Field) {
+        let previous = self.shapes.before(shape, field);
+        let slot = self.shapes.relink(shape, previous, None).expect("the shape has the attribute");
+        let Further { field, attr, next } = self.shapes.further[slot];
+        self.shapes.relink(shape, previous, next);
+        self.shapes.fields.release(field);
+        self.shapes.further.remove(slot);
+        self.drop_attributes(attr, 1);
+    }
+
+    fn drop_attributes(&mut self, first: Attr, count: usize) {
+        for index in 0..count {
+            self.slot_versions.remove(&first.nth(index));
+        }
+        self.solver.remove_attributes(first, count);
+    }
+
+    /// Takes a write if it outranks the attribute's, adding the attribute if need be.
+    pub(crate) fn merge_write(&mut self, shape: u32, field: &Field, value: &Value, priority: Priority) {
+        let attr = self.shapes.attr(shape, field);
+        if attr.map_or_else(|| field.can_be_added(), |attr| priority > self.solver.written(attr).1) {
+            let raw = value.to_raw(field.is_text(), &mut self.solver.texts);
+            match attr {
+                Some(attr) => self.solver.write(attr, raw, priority),
+                None => drop(self.add_further(shape, field, raw, priority)),
+            }
+        }
+    }
+
+    /// The attribute of the shape with a given identity.
+    pub(crate) fn attr_of(&self, shape: Id, field: &Field) -> Option<Attr> {
+        self.shapes.attr(self.shapes.find(shape)?, field)
+    }
+
+    /// The shape and field of an attribute.
+    pub(crate) fn place(&self, attr: Attr) -> (u32, &Field) {
+        let shape = self.solver.owner(attr);
+        (shape, self.shapes.attrs(shape).find(|&(_, other)| other == attr).expect("a live attribute").0)
+    }
+
+    /// A raw value of the attribute's type.
+    pub(crate) fn typed(&self, attr: Attr, raw: i64) -> Value {
+        Value::from_raw(raw, self.solver.is_text(attr), &self.solver.texts)
+    }
+}

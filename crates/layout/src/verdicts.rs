@@ -1,0 +1,140 @@
+//! Definitions that await a verdict, judging them, and applying rulings.
+//!
+//! A definition stays on record until its verdict, even if it is removed or loses a shape first.
+
+use loft_solver::{ClashKind, Con};
+use serde::{Deserialize, Serialize};
+
+use crate::{Id, Layout, Reason, Rejection, Ruling, Standing, Verdict, Verdicts, WrittenBy};
+
+/// How a definition ended before its verdict. If both happen, in either order, the greater counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Fate {
+    /// A shape that it names was deleted by someone who had not seen it.
+    Missing,
+    /// Someone removed it.
+    Removed,
+}
+
+/// An unjudged definition in an edit.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Definition {
+    pub part: u32,
+    /// `None` while it is among the constraints. After that, its fate and its id.
+    pub ended: Option<Box<(Fate, String)>>,
+}
+
+impl Layout {
+    pub(crate) fn is_unjudged(&self, id: Id) -> bool {
+        self.unjudged.contains_key(&id.with_part(0))
+    }
+
+    pub(crate) fn unjudged_definition(&mut self, id: Id) -> Option<&mut Definition> {
+        let definitions = self.unjudged.get_mut(&id.with_part(0))?;
+        let index = definitions.binary_search_by_key(&id.part(), |definition| definition.part).ok()?;
+        Some(&mut definitions[index])
+    }
+
+    /// Records how a definition ended, if it has no verdict yet. Call it before the constraint is dropped.
+    pub(crate) fn note_fate(&mut self, id: Id, fate: Fate) {
+        if !self.is_unjudged(id) {
+            return;
+        }
+        let name = self.find_constraint(id).map(|con| self.constraints.given_name(con.0).to_owned());
+        if let Some(definition) = self.unjudged_definition(id) {
+            match &mut definition.ended {
+                Some(ended) => ended.0 = ended.0.max(fate),
+                None => definition.ended = name.map(|name| Box::new((fate, name))),
+            }
+        }
+    }
+
+    /// How many definitions have no verdict yet.
+    pub fn unjudged_count(&self) -> usize {
+        self.unjudged.values().map(Vec::len).sum()
+    }
+
+    /// Where one of this copy's own definitions stands.
+    pub fn standing(&self, id: Id) -> Standing {
+        match self.rejections.get(&(id.writer(), id)) {
+            Some(rejection) => Standing::Rejected(rejection.clone()),
+            None if self.is_unjudged(id) => Standing::Pending,
+            None => Standing::Accepted,
+        }
+    }
+
+    /// Why a constraint is waiting, if it is.
+    pub(crate) fn clash(&self, con: Con) -> Option<Rejection> {
+        let clash = self.waiting.get(&con)?;
+        let mut with = clash.with.clone();
+        with.sort_unstable_by_key(|&other| self.solver.priority(other));
+        with.dedup();
+        Some(Rejection {
+            id: self.solver.priority(con),
+            constraint: self.constraints.given_name(con.0).to_owned(),
+            reason: if clash.kind == ClashKind::Cycle { Reason::Cycle } else { Reason::Conflict },
+            with: with.into_iter().map(|other| self.constraint_name(other).into_owned()).collect(),
+        })
+    }
+
+    /// Verdicts on every unjudged definition that is not in `in_flight`: verdicts proposed but not yet applied.
+    ///
+    /// A copy already enforces exactly the pending definitions that fit, so the active ones are accepted and the
+    /// waiting ones rejected. That holds only if the verdicts in flight agree with what is enforced. If a newer
+    /// edit has upset one, this gives `None`, and judging must wait for them to be applied.
+    pub fn judge(&self, in_flight: &[&Verdicts]) -> Option<Verdicts> {
+        let mut verdicts = Verdicts::default();
+        for (&edit, definitions) in &self.unjudged {
+            let proposed = in_flight.iter().find(|verdicts| verdicts.edits.binary_search(&edit).is_ok());
+            for definition in definitions {
+                let id = edit.with_part(definition.part);
+                let con = self.find_constraint(id);
+                if let Some(proposed) = proposed {
+                    if con.is_some_and(|con| self.solver.is_active(con) == proposed.rejection(id).is_some()) {
+                        return None;
+                    }
+                } else if let Some((Fate::Missing, name)) = definition.ended.as_deref() {
+                    let (constraint, with) = (name.clone(), Vec::new());
+                    verdicts.rejected.push(Rejection { id, constraint, reason: Reason::Missing, with });
+                } else {
+                    verdicts.rejected.extend(con.and_then(|con| self.clash(con)));
+                }
+            }
+            verdicts.edits.extend(proposed.is_none().then_some(edit));
+        }
+        Some(verdicts)
+    }
+
+    /// Applies the arbiter's next ruling, after all that it depends on. Returns its verdicts.
+    pub fn apply_ruling(&mut self, ruling: &Ruling) -> Vec<Verdict> {
+        for &(writer, seq) in &ruling.retired {
+            self.retire(writer, seq);
+        }
+        for correction in &ruling.corrections {
+            if let Some(attr) = self.attr_of(correction.shape, &correction.field) {
+                self.merge_slot(attr, &correction.slot);
+            }
+            self.latest_time = self.latest_time.max(correction.slot.version.time());
+        }
+        self.apply_verdicts(&ruling.verdicts)
+    }
+
+    pub(crate) fn apply_verdicts(&mut self, verdicts: &Verdicts) -> Vec<Verdict> {
+        let mut applied = Vec::new();
+        for &edit in &verdicts.edits {
+            for definition in self.unjudged.remove(&edit).unwrap_or_default() {
+                let id = edit.with_part(definition.part);
+                let (con, rejection) = (self.find_constraint(id), verdicts.rejection(id).cloned());
+                let live_name = con.map(|con| self.constraints.given_name(con.0).to_owned());
+                let constraint = live_name.or(definition.ended.map(|ended| ended.1)).unwrap_or_default();
+                if let Some(rejection) = &rejection {
+                    con.into_iter().for_each(|con| self.drop_constraint(con, None));
+                    self.rejections.insert((id.writer(), id), rejection.clone());
+                }
+                applied.push(Verdict { id, constraint, rejection });
+            }
+        }
+        self.retry_accepted();
+        applied
+    }
+}

@@ -1,0 +1,193 @@
+//! Reading a solved layout.
+
+use std::borrow::Cow;
+
+use loft_solver::{Attr, Con, Rank};
+
+use crate::equation::{Slotted, split_attribute};
+use crate::field::shorthand;
+use crate::{Edit, Field, Id, Layout, Op, Value, WrittenBy, attribute_name};
+
+/// One shape.
+#[derive(Clone, Copy)]
+pub struct ShapeView<'a> {
+    layout: &'a Layout,
+    shape: u32,
+}
+
+impl<'a> ShapeView<'a> {
+    /// Its identity.
+    pub fn id(&self) -> Id {
+        self.layout.shapes.id(self.shape)
+    }
+
+    /// The id that it shows.
+    pub fn name(&self) -> Cow<'a, str> {
+        self.layout.shapes.name(self.shape)
+    }
+
+    /// Its kind.
+    pub fn kind(&self) -> &'a str {
+        self.layout.shapes.kind(self.shape)
+    }
+
+    /// Its attributes' names and solved values: the standard ones first.
+    pub fn values(&self) -> Vec<(&'a str, Value)> {
+        let mut values: Vec<(&str, Value)> = Vec::with_capacity(10);
+        for (field, attr) in self.layout.shapes.attrs(self.shape) {
+            // A text that shares its name with a number is hidden behind it.
+            if !matches!(field, Field::Text(_)) || values.iter().all(|(name, _)| *name != field.name()) {
+                values.push((field.name(), self.layout.shown(attr)));
+            }
+        }
+        values
+    }
+
+    /// The solved value of one attribute, or of a shorthand such as `right`.
+    pub fn value(&self, name: &str) -> Option<Value> {
+        let Some((position, halves, size)) = shorthand(name) else {
+            return self.layout.shapes.attr_named(self.shape, name).map(|(_, attr)| self.layout.shown(attr));
+        };
+        Some(match (self.value(position.name())?, self.value(size.name())?) {
+            (position, _) if halves == 0 => position,
+            (Value::Number(position), Value::Number(size)) => {
+                Value::Number(position + ((size * halves + 1) >> 1)).shown()
+            }
+            _ => Value::Error,
+        })
+    }
+}
+
+/// One constraint, active or waiting.
+#[derive(Clone, Copy)]
+pub struct ConstraintView<'a> {
+    layout: &'a Layout,
+    con: Con,
+    output: Option<Attr>,
+}
+
+impl<'a> ConstraintView<'a> {
+    /// Its identity.
+    pub fn id(&self) -> Id {
+        self.layout.solver.priority(self.con)
+    }
+
+    /// The id that it shows.
+    pub fn name(&self) -> Cow<'a, str> {
+        self.layout.constraint_name(self.con)
+    }
+
+    fn shape_names(&self) -> Vec<Cow<'a, str>> {
+        self.layout.shapes_of(self.con).map(|shape| self.layout.shapes.name(shape)).collect()
+    }
+
+    /// Its equation as its author wrote it, with the ids that its shapes show now.
+    pub fn eq(&self) -> String {
+        let (relation, gap) = self.layout.solver.equation(self.con);
+        self.layout.forms.template(relation).fill(&self.shape_names(), gap)
+    }
+
+    /// The adjustable attributes, if its author listed them.
+    pub fn adjust(&self) -> Option<Vec<String>> {
+        let list = self.layout.forms.template(self.layout.solver.equation(self.con).0).adjust.as_ref()?;
+        let shapes = self.shape_names();
+        Some(list.iter().map(|Slotted(slot, field)| attribute_name(&shapes[*slot], field)).collect())
+    }
+
+    /// The attribute that it computes now, or `None` if it is pending and does not fit.
+    pub fn computes(&self) -> Option<String> {
+        self.output.map(|attr| self.layout.attr_name(attr))
+    }
+
+    /// Whether it has no verdict yet.
+    pub fn is_pending(&self) -> bool {
+        self.layout.is_unjudged(self.id())
+    }
+
+    /// Whether it is active, and satisfied by values none of which is an error.
+    pub fn holds(&self) -> bool {
+        let solver = &self.layout.solver;
+        let sound = |attr| loft_solver::in_range(solver.value(attr));
+        self.output.is_some_and(|output| solver.holds(self.con, output)) && solver.terms(self.con).all(sound)
+    }
+}
+
+impl Layout {
+    pub(crate) fn shown(&self, attr: Attr) -> Value {
+        self.typed(attr, self.solver.value(attr)).shown()
+    }
+
+    pub(crate) fn attr_name(&self, attr: Attr) -> String {
+        let (shape, field) = self.place(attr);
+        attribute_name(&self.shapes.name(shape), field.name())
+    }
+
+    /// The solved value of an attribute named like `V1.x`, or `None` if there is no such attribute.
+    pub fn get(&self, attribute: &str) -> Option<Value> {
+        let (shape, field) = split_attribute(attribute).ok()?;
+        self.shape(&shape)?.value(&field)
+    }
+
+    /// The shape that shows an id.
+    pub fn shape(&self, name: &str) -> Option<ShapeView<'_>> {
+        self.shapes.named(name).map(|shape| ShapeView { layout: self, shape })
+    }
+
+    /// The constraint that shows an id.
+    pub fn constraint(&self, name: &str) -> Option<ConstraintView<'_>> {
+        let con = self.constraint_named(name)?;
+        Some(ConstraintView {
+            layout: self,
+            con,
+            output: self.solver.is_active(con).then(|| self.solver.output(con)),
+        })
+    }
+
+    /// Every shape, oldest first.
+    pub fn shapes(&self) -> impl Iterator<Item = ShapeView<'_>> {
+        self.shapes.in_order().into_iter().map(|shape| ShapeView { layout: self, shape })
+    }
+
+    /// Every constraint, oldest first.
+    pub fn constraints(&self) -> impl Iterator<Item = ConstraintView<'_>> {
+        let output = self.solver.outputs();
+        let view = move |con| ConstraintView {
+            layout: self,
+            con,
+            output: self.solver.is_active(con).then(|| output(con)),
+        };
+        self.constraints_in_order().into_iter().map(view)
+    }
+
+    /// How many shapes there are.
+    pub fn shape_count(&self) -> usize {
+        self.shapes.len()
+    }
+
+    /// How many constraints there are, active or waiting.
+    pub fn constraint_count(&self) -> usize {
+        self.constraints.len()
+    }
+
+    /// How many active constraints do not hold.
+    pub fn violated(&self) -> usize {
+        self.constraints().filter(|constraint| constraint.output.is_some() && !constraint.holds()).count()
+    }
+
+    /// The attributes that an applied edit wrote, and that another writer's later wish now holds elsewhere.
+    pub fn overridden(&mut self, edit: &Edit) -> Vec<String> {
+        let mut found = Vec::new();
+        for (priority, op) in edit.parts() {
+            if let Op::Write { shape, field, value } = op
+                && let Some(attr) = self.attr_of(shape.resolve(edit.priority()), field)
+                && self.shown(attr) != *value
+            {
+                let rank = self.solver.rank_of(attr);
+                if rank != Rank::LOCKED && rank.wish > priority && rank.wish.writer() != edit.writer {
+                    found.push(self.attr_name(attr));
+                }
+            }
+        }
+        found
+    }
+}

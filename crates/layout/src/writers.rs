@@ -1,0 +1,91 @@
+//! Writers, and how far each has got. That tells a resent edit from a new one, and "deleted" from "not yet seen".
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Id, Layout, Priority};
+
+/// One run of one client.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Writer(pub(crate) u64);
+
+impl Writer {
+    /// Makes a 48-bit writer from random bits. The lowest and highest numbers are reserved.
+    pub fn from_random(bits: u64) -> Self {
+        Self((bits & Priority::MAX_WRITER).clamp(1, Priority::MAX_WRITER - 1))
+    }
+
+    /// Its number.
+    pub fn get(self) -> u64 {
+        self.0
+    }
+}
+
+/// The writer in a priority.
+pub trait WrittenBy {
+    /// Who made the edit.
+    fn writer(self) -> Writer;
+}
+
+impl WrittenBy for Priority {
+    fn writer(self) -> Writer {
+        Writer(self.writer_number())
+    }
+}
+
+/// A writer's last applied edit. The derived order is the order in which progress is made.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Progress {
+    pub seq: u64,
+    pub time: u64,
+    pub retired: bool,
+}
+
+impl Layout {
+    fn progress(&self, writer: Writer) -> Progress {
+        self.writers.get(&writer).copied().unwrap_or_default()
+    }
+
+    /// The number of the writer's last applied edit, or 0.
+    pub fn last_seq(&self, writer: Writer) -> u64 {
+        self.progress(writer).seq
+    }
+
+    /// Whether the writer has been retired, and has made no edit since.
+    pub fn is_retired(&self, writer: Writer) -> bool {
+        self.progress(writer).retired
+    }
+
+    /// Tells a copy how far a writer had got when it was retired, since a snapshot leaves that out.
+    pub fn remember_writer(&mut self, writer: Writer, seq: u64) {
+        if seq > self.last_seq(writer) {
+            self.writers.insert(writer, Progress { seq, time: 0, retired: true });
+        }
+    }
+
+    /// Drops the retired writers, but for those that `own` accepts. For copies, whose servers keep retired
+    /// writers' duplicates away from them.
+    pub fn forget_retired(&mut self, own: impl Fn(Writer) -> bool) {
+        self.writers.retain(|&writer, progress| !progress.retired || own(writer));
+    }
+
+    /// The writers, not yet retired, whose last edit is from before a time, each with that edit's number.
+    pub fn idle_writers(&self, before_us: u64) -> Vec<(Writer, u64)> {
+        let idle = self.writers.iter().filter(|(_, progress)| !progress.retired && progress.time < before_us);
+        let mut idle: Vec<_> = idle.map(|(&writer, progress)| (writer, progress.seq)).collect();
+        idle.sort_unstable();
+        idle
+    }
+
+    /// Retires a writer unless it has got further, so the result is the same before and after its next edit.
+    pub(crate) fn retire(&mut self, writer: Writer, seq: u64) {
+        if let Some(progress) = self.writers.get_mut(&writer) {
+            progress.retired |= progress.seq == seq;
+        }
+        self.rejections.retain(|&(author, _), _| author != writer);
+    }
+
+    /// Whether the edit that made `id` has been applied.
+    pub(crate) fn has_seen(&self, id: Id) -> bool {
+        id.time() <= self.progress(id.writer()).time
+    }
+}
