@@ -1,0 +1,113 @@
+//! Edits as JSON, both ways.
+
+use loft_layout::{Request, Value};
+
+use crate::object::quoted;
+use crate::{FormatError, Object, ObjectWriter};
+
+/// How deep batches may nest.
+pub const MAX_BATCH_DEPTH: usize = 16;
+
+/// Drops `id`, `at` and `client`, which belong to the request or script line that carries an edit.
+pub fn pass_over_envelope(object: &mut Object) {
+    for name in ["id", "at", "client"] {
+        object.take_raw(name);
+    }
+}
+
+/// Reads an edit from the text of one object.
+pub fn parse_edit(text: &str) -> Result<Request, FormatError> {
+    read_edit(Object::parse(text)?)
+}
+
+/// Reads an edit from an object, passing over `id`, `at` and `client`.
+pub fn read_edit(object: Object) -> Result<Request, FormatError> {
+    read_nested(object, 0)
+}
+
+fn read_nested(mut object: Object, depth: usize) -> Result<Request, FormatError> {
+    pass_over_envelope(&mut object);
+    let request = match object.require("op", Object::take_str)?.as_str() {
+        "create" => return read_shape(object).and_then(without_errors),
+        "set" => without_errors(Request::Set {
+            values: object.require("values", Object::take_object)?.into_values()?,
+        })?,
+        "move" => Request::Move {
+            shapes: object.require("shapes", Object::take_strs)?,
+            dx: object.take_thousandths("dx")?.unwrap_or(0),
+            dy: object.take_thousandths("dy")?.unwrap_or(0),
+        },
+        "define" => return read_constraint(object),
+        "remove" => Request::Remove { constraint: object.require("constraint", Object::take_str)? },
+        "delete" => Request::Delete { shape: object.require("shape", Object::take_str)? },
+        "batch" if depth == MAX_BATCH_DEPTH => {
+            return Err(FormatError::new(format!("batches nest more than {MAX_BATCH_DEPTH} deep")));
+        }
+        "batch" => {
+            let edits = object.require("edits", Object::take_list)?.into_iter().enumerate();
+            let edits = edits.map(|(index, raw)| {
+                Object::parse(raw.get())
+                    .and_then(|edit| read_nested(edit, depth + 1))
+                    .map_err(|error| FormatError::new(format!("edits[{index}]: {error}")))
+            });
+            Request::Batch(edits.collect::<Result<_, _>>()?)
+        }
+        other => return Err(FormatError::new(format!("unknown op {}", quoted(other)))),
+    };
+    object.finish()?;
+    Ok(request)
+}
+
+/// A layout file can hold error values, since an export writes them. An edit cannot.
+fn without_errors(request: Request) -> Result<Request, FormatError> {
+    if let Request::Create { values, .. } | Request::Set { values } = &request
+        && let Some((name, _)) = values.iter().find(|(_, value)| matches!(value, Value::Error))
+    {
+        return Err(FormatError::new(format!("{} must be a number or text, not null", quoted(name))));
+    }
+    Ok(request)
+}
+
+pub(crate) fn read_shape(mut object: Object) -> Result<Request, FormatError> {
+    Ok(Request::Create {
+        shape: object.require("shape", Object::take_str)?,
+        kind: object.require("kind", Object::take_str)?,
+        values: object.into_values()?,
+    })
+}
+
+pub(crate) fn read_constraint(mut object: Object) -> Result<Request, FormatError> {
+    let request = Request::Define {
+        constraint: object.require("constraint", Object::take_str)?,
+        eq: object.require("eq", Object::take_str)?,
+        adjust: object.take_strs("adjust")?,
+        computes: object.take_str("computes")?,
+    };
+    object.finish()?;
+    Ok(request)
+}
+
+/// An edit as one JSON object, without a line ending.
+pub fn edit_json(request: &Request) -> String {
+    let op = |name: &str| ObjectWriter::default().field("op", name);
+    let object = match request {
+        Request::Create { shape, kind, values } => {
+            op("create").field("shape", shape).field("kind", kind).values(values)
+        }
+        Request::Set { values } => op("set").raw("values", &ObjectWriter::default().values(values).finish()),
+        Request::Move { shapes, dx, dy } => op("move")
+            .field("shapes", shapes)
+            .value("dx", &Value::Number(*dx))
+            .value("dy", &Value::Number(*dy)),
+        Request::Define { constraint, eq, adjust, computes } => op("define")
+            .field("constraint", constraint)
+            .field("eq", eq)
+            .optional("adjust", adjust.as_ref())
+            .optional("computes", computes.as_ref()),
+        Request::Remove { constraint } => op("remove").field("constraint", constraint),
+        Request::Delete { shape } => op("delete").field("shape", shape),
+        Request::Batch(edits) => op("batch")
+            .raw("edits", &format!("[{}]", edits.iter().map(edit_json).collect::<Vec<_>>().join(","))),
+    };
+    object.finish()
+}

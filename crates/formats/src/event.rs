@@ -1,0 +1,61 @@
+//! The events that a client prints. Each starts an [`ObjectWriter`], so callers can add fields.
+//!
+//! An `id` is the JSON text of the request's own `id`, which is repeated untouched.
+
+use loft_layout::{Layout, Reason, Refusal, Value, Verdict};
+
+use crate::{FormatError, ObjectWriter};
+
+/// An event with no fields of its own.
+pub fn plain(name: &str, id: Option<&str>) -> ObjectWriter {
+    let event = ObjectWriter::default().field("event", name);
+    match id {
+        Some(id) => event.raw("id", id),
+        None => event,
+    }
+}
+
+/// An edit that the author's copy would not take.
+pub fn refused(refusal: &Refusal, id: Option<&str>) -> ObjectWriter {
+    let clash = matches!(refusal.reason, Reason::Cycle | Reason::Conflict);
+    plain("refused", id)
+        .optional("constraint", refusal.constraint.as_ref())
+        .optional("accepted", clash.then_some(false))
+        .field("reason", refusal.reason.as_str())
+        .optional("with", (clash || !refusal.with.is_empty()).then_some(&refusal.with))
+        .optional("item", refusal.item)
+        .field("message", &refusal.message)
+}
+
+/// A request that could not be read.
+pub fn malformed(error: &FormatError, id: Option<&str>) -> ObjectWriter {
+    plain("refused", id).field("reason", Reason::Malformed.as_str()).field("message", &error.to_string())
+}
+
+/// A definition's final verdict. It has no `id`, so it is the same line on every copy.
+pub fn verdict(verdict: &Verdict) -> ObjectWriter {
+    let event = plain("verdict", None).field("constraint", &verdict.constraint);
+    match &verdict.rejection {
+        None => event.field("accepted", &true),
+        Some(rejection) => event
+            .field("accepted", &false)
+            .field("reason", rejection.reason.as_str())
+            .field("with", &rejection.with)
+            .field("message", &rejection.message()),
+    }
+}
+
+/// The values of some attributes, each once, with `null` for those that the layout lacks.
+pub fn values(layout: &Layout, attributes: &[String], id: Option<&str>) -> ObjectWriter {
+    let mut seen = std::collections::BTreeSet::new();
+    let values =
+        attributes.iter().filter(|name| seen.insert(*name)).fold(ObjectWriter::default(), |values, name| {
+            values.value(name, &layout.get(name).unwrap_or(Value::Error))
+        });
+    plain("values", id).raw("values", &values.finish())
+}
+
+/// A layout's digest.
+pub fn digest(digest: &[u8; 32], id: Option<&str>) -> ObjectWriter {
+    plain("digest", id).field("digest", &digest.iter().map(|byte| format!("{byte:02x}")).collect::<String>())
+}

@@ -1,0 +1,63 @@
+//! The layout file: one shape or constraint a line.
+//!
+//! Reading what [`write_layout`] wrote, and authoring it as one batch, gives the same values.
+
+use std::io::{self, BufRead, Write};
+
+use loft_layout::{Layout, Request};
+
+use crate::edit::{read_constraint, read_shape};
+use crate::{FormatError, Lines, Object, ObjectWriter};
+
+/// A layout file as edits: every shape, then every constraint, each in file order.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct LayoutFile {
+    /// The edits, to be made as one batch.
+    pub edits: Vec<Request>,
+    /// The line that each edit came from.
+    pub lines: Vec<usize>,
+    /// How many of the edits create shapes.
+    pub shapes: usize,
+}
+
+/// Reads a whole layout file, or names its first bad line.
+pub fn read_layout(input: impl BufRead) -> Result<LayoutFile, FormatError> {
+    let (mut shapes, mut constraints) = (LayoutFile::default(), LayoutFile::default());
+    let mut lines = Lines::new(input);
+    while let Some((line, text)) = lines.next_line().map_err(|error| FormatError::new(error.to_string()))? {
+        let edit = text.and_then(read_line).map_err(|error| error.on_line(line))?;
+        let part = if matches!(edit, Request::Create { .. }) { &mut shapes } else { &mut constraints };
+        part.edits.push(edit);
+        part.lines.push(line);
+    }
+    shapes.shapes = shapes.edits.len();
+    shapes.edits.append(&mut constraints.edits);
+    shapes.lines.append(&mut constraints.lines);
+    Ok(shapes)
+}
+
+fn read_line(text: &str) -> Result<Request, FormatError> {
+    match Object::parse(text)? {
+        object if object.has("shape") => read_shape(object),
+        object if object.has("constraint") => read_constraint(object),
+        _ => Err(FormatError::new(r#"the object has neither "shape" nor "constraint""#)),
+    }
+}
+
+/// Writes every shape with its solved values, then every active constraint. Give it a buffered writer.
+pub fn write_layout(layout: &Layout, mut output: impl Write) -> io::Result<()> {
+    for shape in layout.shapes() {
+        let object = ObjectWriter::default().field("shape", &shape.name()).field("kind", &shape.kind());
+        writeln!(output, "{}", object.values(&shape.values()).finish())?;
+    }
+    for constraint in layout.constraints() {
+        let Some(computes) = constraint.computes() else { continue };
+        let object = ObjectWriter::default()
+            .field("constraint", &constraint.name())
+            .field("eq", &constraint.eq())
+            .optional("adjust", constraint.adjust())
+            .field("computes", &computes);
+        writeln!(output, "{}", object.finish())?;
+    }
+    output.flush()
+}

@@ -1,0 +1,46 @@
+//! The JSON forms of edits, events and layout files.
+//!
+//! Numbers go from their decimal text straight to micrometres and back: no float is involved. This
+//! crate checks form only. Whether an edit makes sense is for [`loft_layout::Layout::author`] to say.
+//!
+//! ```
+//! use loft_layout::Request;
+//!
+//! let edit = loft_formats::parse_edit(r#"{"op":"move","shapes":["V1"],"dx":0.1,"dy":-2}"#).unwrap();
+//! assert_eq!(edit, Request::Move { shapes: vec!["V1".into()], dx: 100, dy: -2000 });
+//! ```
+
+mod edit;
+pub mod event;
+mod layout_file;
+mod lines;
+mod object;
+mod writer;
+
+pub use edit::{MAX_BATCH_DEPTH, edit_json, parse_edit, pass_over_envelope, read_edit};
+pub use layout_file::{LayoutFile, read_layout, write_layout};
+pub use lines::{Lines, MAX_LINE_BYTES};
+pub use object::Object;
+pub use writer::ObjectWriter;
+
+/// What is wrong with some input, and where.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{}{cause}", line.map(|line| format!("line {line}: ")).unwrap_or_default())]
+pub struct FormatError {
+    /// The line of a file, from 1.
+    pub line: Option<usize>,
+    /// The cause.
+    pub cause: String,
+}
+
+impl FormatError {
+    /// An error that has no line yet.
+    pub fn new(cause: impl Into<String>) -> Self {
+        FormatError { line: None, cause: cause.into() }
+    }
+
+    /// The same error, on a line.
+    pub fn on_line(self, line: usize) -> Self {
+        FormatError { line: Some(line), ..self }
+    }
+}
