@@ -1,0 +1,50 @@
+//! A copy's settings.
+
+/// Whom a copy talks to, how long it waits, and how much it holds.
+#[derive(Clone)]
+pub struct Config {
+    /// The layout's name.
+    pub layout: String,
+    /// The cluster's secret.
+    pub secret: String,
+    /// How many servers the copy can choose from. Actions name them by index.
+    pub servers: usize,
+    /// Decides the writer and the choice of servers. It must be fresh randomness for every run.
+    pub seed: u64,
+    /// Whether the driver keeps a journal: see [`Action::Store`](crate::Action::Store).
+    pub journal: bool,
+    /// Whether to report each remote edit with [`Event::Applied`](crate::Event::Applied).
+    pub report_applied: bool,
+    /// A server that sends nothing for this long is left for another.
+    pub silence_us: u64,
+    /// So is one that takes this long to answer a hello or to save an edit.
+    pub stall_us: u64,
+    /// The least time between background digest checks, and from opening to the first.
+    pub check_interval_us: u64,
+    /// With this many unsaved edits, new ones are refused.
+    pub max_unsaved_edits: usize,
+    /// With this many bytes of unsaved edits, new ones are refused.
+    pub max_unsaved_bytes: usize,
+    /// While offline or cut off from the arbiter, definitions past this many pending are refused.
+    pub max_pending_cut_off: usize,
+}
+
+impl Config {
+    /// The default settings.
+    pub fn new(layout: impl Into<String>, secret: impl Into<String>, servers: usize, seed: u64) -> Self {
+        Config {
+            layout: layout.into(),
+            secret: secret.into(),
+            servers,
+            seed,
+            journal: false,
+            report_applied: false,
+            silence_us: 100_000,
+            stall_us: 150_000,
+            check_interval_us: 60_000_000,
+            max_unsaved_edits: 1_000_000,
+            max_unsaved_bytes: 256 << 20,
+            max_pending_cut_off: 10_000,
+        }
+    }
+}

@@ -1,0 +1,155 @@
+//! One connection to a server: what has arrived on it, and by when more must.
+
+use loft_layout::Writer;
+use loft_wire::{Decoder, MAX_MESSAGE_BYTES, ToCopy};
+
+use crate::{Config, Link};
+
+/// With no layout to keep current, or a snapshot on its way, leaving a busy server gains nothing.
+const LOADING_PATIENCE: u64 = 10;
+/// How long a live server may take to make a snapshot, or to read its log.
+const CATCH_UP_US: u64 = 30_000_000;
+/// Time to save is allowed at the rate of a slow link: a megabyte a second.
+const SAVE_US_PER_BYTE: u64 = 1;
+/// More input than this is heavy work.
+const HEAVY_BYTES: usize = 512 << 10;
+/// The most that is held unapplied: a snapshot and the feed that follows it.
+const MAX_HELD_BYTES: usize = 2 * MAX_MESSAGE_BYTES;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Phase {
+    Greeting,
+    CatchingUp,
+    Live,
+}
+
+/// Why a connection must end.
+#[derive(Debug)]
+pub(crate) struct Failure {
+    pub(crate) cause: String,
+    pub(crate) permanent: bool,
+}
+
+impl<T: std::fmt::Display> From<T> for Failure {
+    fn from(cause: T) -> Self {
+        Failure { cause: cause.to_string(), permanent: false }
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct Connection {
+    pub(crate) link: Link,
+    pub(crate) phase: Phase,
+    /// The writers that the hello named, each with its last saved edit once the welcome has said.
+    pub(crate) writers: Vec<(Writer, u64)>,
+    /// The ticket of an edit that the server turned back.
+    pub(crate) turned_back: Option<u64>,
+    /// This copy's digest at a mark, until the server's arrives.
+    pub(crate) marked: Option<(u64, [u8; 32])>,
+    /// Acted on after the messages that came before it.
+    pub(crate) failure: Option<Failure>,
+    /// When the server last got on with what the copy is waiting for.
+    pub(crate) progress_us: u64,
+    heard_us: u64,
+    decoder: Decoder,
+    inbox: Vec<ToCopy>,
+    inbox_bytes: usize,
+    /// Where in the inbox a snapshot starts that has no `CaughtUp` yet. From there on, all is held.
+    held_from: Option<usize>,
+}
+
+impl Connection {
+    pub(crate) fn new(link: Link, writers: &[Writer], now_us: u64) -> Self {
+        Connection {
+            link,
+            phase: Phase::Greeting,
+            writers: writers.iter().map(|&writer| (writer, 0)).collect(),
+            turned_back: None,
+            marked: None,
+            failure: None,
+            progress_us: now_us,
+            heard_us: now_us,
+            decoder: Decoder::default(),
+            inbox: Vec::new(),
+            inbox_bytes: 0,
+            held_from: None,
+        }
+    }
+
+    /// Whether the hello named this writer. The server takes edits from no other.
+    pub(crate) fn names(&self, writer: Writer) -> bool {
+        self.writers.iter().any(|&(named, _)| named == writer)
+    }
+
+    /// Queues what a frame completes. Returns the server's time if the frame tells it.
+    pub(crate) fn receive(&mut self, now_us: u64, frame: &[u8]) -> Result<Option<u64>, Failure> {
+        self.heard_us = now_us;
+        self.inbox_bytes += frame.len();
+        if self.inbox_bytes > MAX_HELD_BYTES {
+            return Err("the server sent too much without letting the copy catch up".into());
+        }
+        let Some(message) = self.decoder.push(frame)? else {
+            self.progress_us = now_us;
+            return Ok(None);
+        };
+        let mut server_us = None;
+        match &message {
+            ToCopy::Error { kind, message } => {
+                return Err(Failure { cause: message.clone(), permanent: kind.is_permanent() });
+            }
+            ToCopy::Welcome { time_us, .. } | ToCopy::Heartbeat { time_us, .. } => server_us = Some(*time_us),
+            ToCopy::Snapshot { .. } => self.held_from = self.held_from.or(Some(self.inbox.len())),
+            ToCopy::CaughtUp => self.held_from = None,
+            _ => {}
+        }
+        let live = self.phase == Phase::Live && self.held_from.is_none();
+        if !live && !matches!(message, ToCopy::Heartbeat { .. }) {
+            self.progress_us = now_us;
+        }
+        self.inbox.push(message);
+        Ok(server_us)
+    }
+
+    /// Moves the messages that can be acted on to `messages`.
+    pub(crate) fn take_messages(&mut self, messages: &mut Vec<ToCopy>) {
+        messages.extend(self.inbox.drain(..self.held_from.unwrap_or(self.inbox.len())));
+        self.held_from = self.held_from.map(|_| 0);
+        if !messages.is_empty() && self.held_from.is_none() {
+            self.inbox_bytes = 0;
+        }
+    }
+
+    /// Whether the waiting messages could take much longer than a frame to act on.
+    pub(crate) fn is_heavy(&self, takes_marks: bool) -> bool {
+        let ready = &self.inbox[..self.held_from.unwrap_or(self.inbox.len())];
+        ready.iter().any(|message| match message {
+            ToCopy::Snapshot { .. } => true,
+            ToCopy::Mark { .. } => takes_marks,
+            ToCopy::Feed(_) => self.inbox_bytes > HEAVY_BYTES,
+            _ => false,
+        })
+    }
+
+    /// When to give up on the server, and what it will then have failed to do.
+    pub(crate) fn deadline(
+        &self,
+        config: &Config,
+        patience: u64,
+        wants_snapshot: bool,
+        in_flight_bytes: usize,
+    ) -> (u64, &'static str) {
+        let loading = wants_snapshot || self.held_from.is_some();
+        let patience = if loading { patience * LOADING_PATIENCE } else { patience };
+        let silence = (self.heard_us + config.silence_us * patience, "the server has gone silent");
+        let (limit_us, cause) = match self.phase {
+            Phase::Greeting => (config.stall_us * patience, "the server is not ready for this copy"),
+            Phase::Live if !loading && in_flight_bytes == 0 => return silence,
+            Phase::Live if !loading => {
+                let limit_us = config.stall_us + in_flight_bytes as u64 * SAVE_US_PER_BYTE;
+                (limit_us * patience, "the server is not saving edits")
+            }
+            Phase::Live | Phase::CatchingUp => (CATCH_UP_US, "the server is not sending the layout"),
+        };
+        std::cmp::min_by_key(silence, (self.progress_us + limit_us, cause), |&(deadline_us, _)| deadline_us)
+    }
+}

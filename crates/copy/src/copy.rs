@@ -1,0 +1,338 @@
+//! The copy's interface, and everything that it starts by itself: edits, connections and timers.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use loft_layout::{DecodeError, Edit, Layout, Reason, Refusal, Request, Writer};
+use loft_wire::{Hello, MAX_HELLO_WRITERS, ToCopy, ToServer, Vector};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::connection::{Connection, Failure, Phase};
+use crate::dialer::Dialer;
+use crate::outbox::Outbox;
+use crate::own::Own;
+use crate::syncs::Syncs;
+use crate::{Action, Applied, Config, Event, Link, Record};
+
+/// One full copy of a layout. Every `now_us` is the driver's monotonic clock, from any epoch.
+pub struct LocalCopy {
+    pub(crate) config: Config,
+    pub(crate) random: ChaCha8Rng,
+    pub(crate) layout: Layout,
+    /// What the layout holds of the feed. Own edits that have not come back in it are extra.
+    pub(crate) vector: Vector,
+    /// What the layout, or a restored edit, rests on beyond `vector`.
+    pub(crate) needs: Vector,
+    pub(crate) ready: bool,
+    /// The layout is missing or not to be trusted, so the next hello asks for a snapshot.
+    pub(crate) wants_snapshot: bool,
+    /// The first unsaved edit was turned back.
+    pub(crate) wants_reissue: bool,
+    pub(crate) writer: Writer,
+    pub(crate) last_seq: u64,
+    pub(crate) outbox: Outbox,
+    pub(crate) own: Own,
+    pub(crate) syncs: Syncs,
+    pub(crate) dialer: Dialer,
+    pub(crate) connection: Option<Connection>,
+    pub(crate) cut_off: bool,
+    /// When the digest was last taken, or the layout loaded.
+    pub(crate) checked_us: u64,
+    pub(crate) events: VecDeque<Event>,
+    /// Empty between calls; kept for its allocation.
+    pub(crate) messages: Vec<ToCopy>,
+    actions: VecDeque<Action>,
+    online: bool,
+    links: u64,
+    /// The server's time less the driver's, wrapping.
+    clock_offset_us: u64,
+}
+
+impl LocalCopy {
+    /// A copy that will open the layout, and deliver the edits that an earlier run left in `restored`.
+    ///
+    /// # Panics
+    /// If `config.servers` is 0.
+    pub fn new(config: Config, restored: Vec<Record>, now_us: u64) -> Result<Self, DecodeError> {
+        let mut random = ChaCha8Rng::seed_from_u64(config.seed);
+        let (mut needs, mut edits) = (Vector::default(), Vec::new());
+        for record in restored {
+            needs.join(&record.needs);
+            for bytes in record.edits {
+                edits.push((Edit::decode(&bytes)?, bytes));
+            }
+        }
+        Ok(LocalCopy {
+            layout: Layout::new(),
+            vector: Vector::default(),
+            needs,
+            ready: false,
+            wants_snapshot: true,
+            wants_reissue: false,
+            writer: Writer::from_random(random.random()),
+            last_seq: 0,
+            outbox: Outbox::new(config.journal, edits),
+            own: Own::default(),
+            syncs: Syncs::default(),
+            dialer: Dialer::new(config.servers, &mut random),
+            connection: None,
+            cut_off: false,
+            checked_us: now_us,
+            events: VecDeque::new(),
+            messages: Vec::new(),
+            actions: VecDeque::new(),
+            online: true,
+            links: 0,
+            clock_offset_us: 0,
+            config,
+            random,
+        })
+    }
+
+    /// Applies and solves an edit here, and queues it to be saved.
+    pub fn edit(&mut self, now_us: u64, request: &Request) -> Result<Applied, Refusal> {
+        self.check_room(request)?;
+        if self.layout.last_seq(self.writer) != self.last_seq {
+            // The writer was retired while idle, and the layout has forgotten its numbers.
+            self.become_new_writer();
+        }
+        let authored = self.layout.author(self.writer, self.server_time(now_us), request)?;
+        let edit = Bytes::from(authored.edit.encode());
+        let ticket = self.outbox.push(&authored.edit, edit.clone());
+        self.own.await_verdicts(&authored.edit);
+        self.last_seq = authored.edit.seq;
+        Ok(Applied {
+            ticket,
+            writer: self.writer,
+            seq: self.last_seq,
+            changed: authored.changed,
+            moved: authored.moved,
+            edit,
+        })
+    }
+
+    /// Asks for [`Event::Synced`] once the edits made so far are saved, and the copy has all that
+    /// any site has saved by now, with its verdicts and corrections.
+    pub fn sync(&mut self) -> u64 {
+        self.syncs.request(self.outbox.last_ticket())
+    }
+
+    /// Offline, a copy has no connection and goes on taking edits.
+    pub fn set_online(&mut self, online: bool) {
+        self.online = online;
+        if !online {
+            self.disconnect("the copy went offline".into());
+        }
+    }
+
+    /// Queues a frame from a server.
+    pub fn handle_frame(&mut self, now_us: u64, link: Link, frame: &[u8]) {
+        let Some(connection) = self.working_connection(link) else { return };
+        match connection.receive(now_us, frame) {
+            Ok(Some(server_us)) => self.clock_offset_us = server_us.wrapping_sub(now_us),
+            Ok(None) => {}
+            Err(failure) => connection.failure = Some(failure),
+        }
+    }
+
+    /// Queues the end of a connection, or the failure to open it.
+    pub fn handle_closed(&mut self, link: Link, cause: &str) {
+        if let Some(connection) = self.working_connection(link) {
+            connection.failure = Some(cause.into());
+        }
+    }
+
+    /// The last [`Action::Store`] is durable.
+    pub fn handle_stored(&mut self) {
+        self.events.extend(self.outbox.stored().map(|ticket| Event::Stored { ticket }));
+    }
+
+    /// Merges all that is queued, solves once, and works out what to send. Call it after any input.
+    pub fn advance(&mut self, now_us: u64) {
+        if let Err(failure) = self.receive(now_us) {
+            self.fail_over(now_us, failure);
+        }
+        if self.connection.as_ref().is_some_and(|connection| !connection.names(self.writer)) {
+            self.disconnect("the copy has a new writer to introduce".into());
+        }
+        self.own.report_overrides(now_us, &mut self.layout, &mut self.events);
+        let store = self.outbox.take_store(|| joined(&self.vector, &self.needs));
+        self.actions.extend(store.map(Action::Store));
+        if self.connection.is_some() {
+            self.send(now_us);
+        } else if self.online && now_us >= self.dialer.retry_us {
+            self.connect(now_us);
+        }
+    }
+
+    /// Whether the next [`advance`](Self::advance) loads a snapshot, merges an import or takes a
+    /// digest, and so should not run where it would hold up other work.
+    pub fn has_heavy_work(&self, now_us: u64) -> bool {
+        self.connection.as_ref().is_some_and(|connection| connection.is_heavy(self.check_is_due(now_us)))
+    }
+
+    /// When to call [`handle_timer`](Self::handle_timer).
+    pub fn next_timer(&self) -> Option<u64> {
+        match self.deadline() {
+            Some((deadline_us, _)) => Some(self.dialer.timer(deadline_us)),
+            None => self.online.then_some(self.dialer.retry_us),
+        }
+    }
+
+    /// Advances, and gives up on a server that is overdue. Hand over any waiting frames first.
+    pub fn handle_timer(&mut self, now_us: u64) {
+        self.advance(now_us);
+        if let Some((deadline_us, cause)) = self.deadline()
+            && self.dialer.expire(now_us, deadline_us)
+        {
+            self.fail_over(now_us, cause.into());
+            self.advance(now_us);
+        }
+    }
+
+    /// The next thing for the driver to do.
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.actions.pop_front()
+    }
+
+    /// The next thing to tell the user.
+    pub fn poll_event(&mut self) -> Option<Event> {
+        let event = self.events.pop_front();
+        if event.is_none() {
+            // An import's verdicts would otherwise hold their memory for good.
+            self.events.shrink_to(1024);
+        }
+        event
+    }
+
+    /// The layout, solved. It is empty until the copy is ready.
+    pub fn layout(&self) -> &Layout {
+        &self.layout
+    }
+
+    /// Whether the layout has been opened.
+    pub fn is_ready(&self) -> bool {
+        self.ready
+    }
+
+    /// How many own edits are not yet saved.
+    pub fn unsaved(&self) -> usize {
+        self.outbox.edits().len()
+    }
+
+    /// The writer of the latest own edit.
+    pub fn writer(&self) -> Writer {
+        self.writer
+    }
+
+    /// What the layout holds of the feed, in compact form.
+    pub fn vector(&self) -> &Vector {
+        &self.vector
+    }
+
+    /// The time at this copy's server.
+    pub fn server_time(&self, now_us: u64) -> u64 {
+        now_us.wrapping_add(self.clock_offset_us)
+    }
+
+    pub(crate) fn become_new_writer(&mut self) {
+        self.writer = Writer::from_random(self.random.random());
+        self.last_seq = 0;
+    }
+
+    pub(crate) fn check_is_due(&self, now_us: u64) -> bool {
+        now_us.saturating_sub(self.checked_us) >= self.config.check_interval_us
+    }
+
+    fn check_room(&self, request: &Request) -> Result<(), Refusal> {
+        let refuse = |reason, message: String| Err(Refusal::new(reason, message));
+        let Config { max_unsaved_edits, max_unsaved_bytes, max_pending_cut_off, .. } = self.config;
+        if !self.ready {
+            return refuse(Reason::Unknown, "the layout is not open yet".into());
+        }
+        if self.unsaved() >= max_unsaved_edits || self.outbox.bytes() >= max_unsaved_bytes {
+            let (edits, bytes) = (self.unsaved(), self.outbox.bytes());
+            let message =
+                format!("{edits} edits ({bytes} bytes) are unsaved: no more fit until some are saved");
+            return refuse(Reason::Limit, message);
+        }
+        let new = if self.cut_off || !self.online { count_definitions(request) } else { 0 };
+        if new > 0 && self.layout.unjudged_count() + new > max_pending_cut_off {
+            let message = format!(
+                "at most {max_pending_cut_off} definitions can wait while the arbiter is out of reach"
+            );
+            return refuse(Reason::CutOff, message);
+        }
+        Ok(())
+    }
+
+    fn working_connection(&mut self, link: Link) -> Option<&mut Connection> {
+        self.connection.as_mut().filter(|connection| connection.link == link && connection.failure.is_none())
+    }
+
+    fn deadline(&self) -> Option<(u64, &'static str)> {
+        let (patience, in_flight_bytes) = (self.dialer.patience(), self.outbox.in_flight_bytes());
+        Some(self.connection.as_ref()?.deadline(&self.config, patience, self.wants_snapshot, in_flight_bytes))
+    }
+
+    fn connect(&mut self, now_us: u64) {
+        let mut writers = self.outbox.writers();
+        writers.retain(|&writer| writer != self.writer);
+        writers.truncate(MAX_HELLO_WRITERS - 1);
+        writers.push(self.writer);
+        let hello = Hello {
+            secret: self.config.secret.clone(),
+            layout: self.config.layout.clone(),
+            writers: writers.iter().map(|writer| writer.get()).collect(),
+            have: (!self.wants_snapshot).then(|| self.vector.clone()),
+            needs: if self.wants_snapshot { joined(&self.vector, &self.needs) } else { self.needs.clone() },
+        };
+        self.links += 1;
+        let link = Link(self.links);
+        self.connection = Some(Connection::new(link, &writers, now_us));
+        self.actions.push_back(Action::Connect { link, server: self.dialer.server(), hello: hello.encode() });
+    }
+
+    fn send(&mut self, now_us: u64) {
+        let Some(connection) = &mut self.connection else { return };
+        if connection.phase != Phase::Live || connection.turned_back.is_some() {
+            return;
+        }
+        self.dialer.succeed(now_us);
+        if self.outbox.in_flight_bytes() == 0 {
+            connection.progress_us = now_us;
+        }
+        let edits = Some(self.outbox.take_sendable()).filter(|edits| !edits.is_empty()).map(ToServer::Edits);
+        let sync = self.syncs.take_due(self.outbox.saved_ticket()).map(|id| ToServer::Sync { id });
+        let frames = edits.iter().chain(&sync).flat_map(loft_wire::encode);
+        self.actions.extend(frames.map(|frame| Action::Send { link: connection.link, frame }));
+    }
+
+    fn fail_over(&mut self, now_us: u64, failure: Failure) {
+        self.disconnect(failure);
+        self.dialer.fail(now_us, &mut self.random);
+    }
+
+    fn disconnect(&mut self, Failure { cause, permanent }: Failure) {
+        let Some(connection) = self.connection.take() else { return };
+        self.outbox.disconnect();
+        self.syncs.disconnect();
+        self.actions.push_back(Action::Close { link: connection.link });
+        self.events.push_back(Event::Disconnected { server: self.dialer.server(), cause, permanent });
+    }
+}
+
+fn joined(vector: &Vector, other: &Vector) -> Vector {
+    let mut joined = vector.clone();
+    joined.join(other);
+    joined
+}
+
+fn count_definitions(request: &Request) -> usize {
+    match request {
+        Request::Define { .. } => 1,
+        Request::Batch(requests) => requests.iter().map(count_definitions).sum(),
+        _ => 0,
+    }
+}

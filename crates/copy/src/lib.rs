@@ -1,0 +1,33 @@
+//! One full copy of a layout, as a state machine with no I/O and no clock.
+//!
+//! The native client, the browser and the simulator all drive a [`LocalCopy`] the same way: hand it
+//! what happened (`handle_*`, [`edit`](LocalCopy::edit)), call [`advance`](LocalCopy::advance), then
+//! carry out its [`Action`]s in order and pass its [`Event`]s on.
+//!
+//! Invariants:
+//! - Between calls the layout is solved, and holds everything fed so far plus every unsaved edit.
+//! - An edit leaves the unsaved queue only when a server says that it is saved.
+//! - The layout never goes back: a server must cover all that this copy has seen before it serves it.
+//! - Every run writes under a new writer, so a restored or cloned journal can only cause resends.
+//!
+//! ```
+//! use loft_copy::{Action, Config, LocalCopy};
+//!
+//! let mut copy = LocalCopy::new(Config::new("main", "secret", 3, 42), Vec::new(), 0).unwrap();
+//! copy.advance(0);
+//! assert!(matches!(copy.poll_action(), Some(Action::Connect { .. })));
+//! ```
+
+mod config;
+mod connection;
+mod copy;
+mod dialer;
+mod outbox;
+mod output;
+mod own;
+mod receive;
+mod syncs;
+
+pub use config::Config;
+pub use copy::LocalCopy;
+pub use output::{Action, Applied, Event, Link, Record, Store};

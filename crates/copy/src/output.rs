@@ -1,0 +1,151 @@
+//! What a copy asks its driver to do, and what it tells its user.
+
+use bytes::Bytes;
+use loft_layout::{Verdict, Writer};
+use loft_wire::Vector;
+use serde::{Deserialize, Serialize};
+
+/// Names one connection. A copy has one at a time, and ignores input from earlier ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Link(pub u64);
+
+/// Work for the driver, to be started in order.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Action {
+    /// Open a connection, and send `hello` as its first frame.
+    Connect {
+        /// The new connection.
+        link: Link,
+        /// The server's index.
+        server: usize,
+        /// The first frame.
+        hello: Bytes,
+    },
+    /// Send a frame.
+    Send {
+        /// The connection.
+        link: Link,
+        /// The frame.
+        frame: Bytes,
+    },
+    /// Drop a connection, with whatever it has not sent.
+    Close {
+        /// The connection.
+        link: Link,
+    },
+    /// Change the journal, and call [`handle_stored`](crate::LocalCopy::handle_stored) once that is
+    /// durable. Until then the copy neither sends those edits nor asks for another change.
+    Store(Store),
+}
+
+/// A change to the journal.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Store {
+    /// Add these at the end.
+    Append(Vec<Record>),
+    /// Replace all of it with these, in one step.
+    Replace(Vec<Record>),
+}
+
+/// Edits that may be unsaved, for a later run to deliver.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Record {
+    /// What they depend on, besides the records before them.
+    pub needs: Vector,
+    /// The encoded edits.
+    pub edits: Vec<Bytes>,
+}
+
+/// An own edit, applied and solved on this copy.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Applied {
+    /// Numbers this copy's edits from 1, restored ones first. It stays the same through a reissue.
+    pub ticket: u64,
+    /// Its writer.
+    pub writer: Writer,
+    /// Its number among the writer's edits.
+    pub seq: u64,
+    /// How many attributes it changed.
+    pub changed: usize,
+    /// How many of its definitions did not hold, and so moved their follower.
+    pub moved: usize,
+    /// The encoded edit.
+    pub edit: Bytes,
+}
+
+/// Something that has happened. The layout already shows it, solved.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Event {
+    /// The layout is open. Edits restored from the journal show in it.
+    Ready,
+    /// Own edits up to this one are in the journal.
+    Stored {
+        /// The last edit stored.
+        ticket: u64,
+    },
+    /// An own edit is saved. Edits are saved in the order they were made.
+    Saved {
+        /// Its ticket.
+        ticket: u64,
+        /// Its writer.
+        writer: Writer,
+        /// Its number among the writer's edits.
+        seq: u64,
+    },
+    /// A definition has its final verdict.
+    Verdict {
+        /// The verdict.
+        verdict: Box<Verdict>,
+        /// Whether this copy made the definition.
+        own: bool,
+    },
+    /// Another writer outranked some of an own edit's writes before, or just after, it was saved.
+    Overridden {
+        /// The own edit.
+        ticket: u64,
+        /// The attributes.
+        attributes: Vec<String>,
+    },
+    /// An edit from another copy is applied.
+    Applied {
+        /// Its writer.
+        writer: Writer,
+        /// Its number among the writer's edits.
+        seq: u64,
+    },
+    /// The layout was replaced from a snapshot. Edits that came inside it are not reported singly.
+    Reloaded,
+    /// An unsaved edit was turned back for its time, or followed one that was, and is made anew.
+    Reissued {
+        /// Its ticket.
+        ticket: u64,
+        /// The new encoded edit.
+        edit: Bytes,
+    },
+    /// This [`sync`](crate::LocalCopy::sync), and every earlier one, is done.
+    Synced {
+        /// The id that `sync` returned.
+        id: u64,
+    },
+    /// The digest was compared with a server's. After a mismatch the copy reloads.
+    Checked {
+        /// Whether they were equal.
+        matched: bool,
+    },
+    /// The copy has caught up with a server.
+    Connected {
+        /// The server's index.
+        server: usize,
+    },
+    /// A connection, or an attempt at one, has ended. Unless it is offline, the copy tries another.
+    Disconnected {
+        /// The server's index.
+        server: usize,
+        /// Why, for a person.
+        cause: String,
+        /// Whether the server refused the secret, the layout's name or the protocol version.
+        permanent: bool,
+    },
+    /// The site has lost, or regained, touch with the arbiter.
+    CutOff(bool),
+}

@@ -1,0 +1,277 @@
+//! Acting on a server's messages.
+//!
+//! A snapshot and the feed after it are worked into a separate [`Reload`], which takes the layout's
+//! place only when it is whole. Whatever goes wrong before then, the old layout and the unsaved
+//! edits are untouched.
+
+use std::collections::VecDeque;
+
+use loft_layout::{Edit, Layout, Ruling, Verdict, Writer};
+use loft_wire::{FeedItem, MAX_AHEAD_US, Position, ToCopy, Vector};
+
+use crate::connection::{Connection, Failure, Phase};
+use crate::outbox::Unsaved;
+use crate::{Event, LocalCopy};
+
+/// A layout that is being rebuilt from a snapshot.
+struct Reload {
+    layout: Layout,
+    vector: Vector,
+    /// Other messages that came meanwhile, to be acted on once it has taken over.
+    deferred: Vec<ToCopy>,
+    verdicts: Vec<Verdict>,
+}
+
+/// What merging a feed item did.
+enum Merged {
+    Edit { writer: Writer, seq: u64, fresh: bool },
+    Verdict(Verdict),
+}
+
+impl LocalCopy {
+    /// Acts on every waiting message, then solves once. An error ends the connection.
+    pub(crate) fn receive(&mut self, now_us: u64) -> Result<(), Failure> {
+        let Some(connection) = &mut self.connection else { return Ok(()) };
+        let mut messages = std::mem::take(&mut self.messages);
+        connection.take_messages(&mut messages);
+        let mut reload = None;
+        let result = messages.drain(..).try_for_each(|message| self.route(now_us, message, &mut reload));
+        self.messages = messages;
+        self.layout.solve();
+        result?;
+
+        let first_unsaved = self.outbox.saved_ticket() + 1;
+        let connection = self.connection();
+        if connection.turned_back == Some(first_unsaved) {
+            // The layout holds the edit's future time, and only a reload can take it out again.
+            (self.wants_snapshot, self.wants_reissue) = (true, true);
+            return Err("the server turned back an edit for being ahead of its time".into());
+        }
+        if connection.turned_back.is_some_and(|ticket| ticket < first_unsaved) {
+            return Err("the server turned back an edit that another server saved".into());
+        }
+        connection.failure.take().map_or(Ok(()), Err)
+    }
+
+    fn connection(&mut self) -> &mut Connection {
+        self.connection.as_mut().expect("messages come from a connection")
+    }
+
+    fn route(&mut self, now_us: u64, message: ToCopy, reload: &mut Option<Reload>) -> Result<(), Failure> {
+        let greeting = self.connection().phase == Phase::Greeting;
+        if greeting != matches!(message, ToCopy::Welcome { .. })
+            && !matches!(message, ToCopy::Heartbeat { .. })
+        {
+            return Err("the server sent a message out of order".into());
+        }
+        match (message, reload.as_mut()) {
+            (ToCopy::Snapshot { vector, layout }, _) => {
+                let layout = Layout::load(&layout).map_err(|error| format!("bad snapshot: {error}"))?;
+                let deferred = reload.take().map_or(Vec::new(), |earlier| earlier.deferred);
+                *reload = Some(Reload { layout, vector, deferred, verdicts: Vec::new() });
+            }
+            (ToCopy::Feed(items), Some(Reload { layout, vector, verdicts, .. })) => {
+                for item in &items {
+                    merge(layout, vector, item, |merged| {
+                        if let Merged::Verdict(verdict) = merged {
+                            verdicts.push(verdict);
+                        }
+                    })?;
+                }
+            }
+            (ToCopy::CaughtUp, _) => self.become_live(now_us, reload.take())?,
+            (ToCopy::Mark { .. }, Some(_)) => {}
+            (message, Some(reload)) => reload.deferred.push(message),
+            (message, None) => self.act(now_us, message)?,
+        }
+        Ok(())
+    }
+
+    fn act(&mut self, now_us: u64, message: ToCopy) -> Result<(), Failure> {
+        match message {
+            ToCopy::Welcome { last_seqs, .. } => {
+                let connection = self.connection();
+                connection.phase = Phase::CatchingUp;
+                connection.writers.iter_mut().zip(last_seqs).for_each(|((_, last), seq)| *last = seq);
+            }
+            ToCopy::Feed(_) if self.wants_snapshot => return Err("the server sent no snapshot".into()),
+            ToCopy::Feed(items) => items.iter().try_for_each(|item| self.feed(now_us, item))?,
+            ToCopy::Saved { writer, seq, at } => {
+                if let Some(at) = at.filter(|at| self.vector.get(at.stream) < at.seq) {
+                    self.needs.advance(at.stream, at.seq);
+                }
+                if let Some(&(writer, _)) =
+                    self.connection().writers.iter().find(|(own, _)| own.get() == writer)
+                {
+                    self.save(now_us, writer, seq);
+                }
+            }
+            ToCopy::TurnedBack { writer, seq } => {
+                let edit =
+                    self.outbox.edits().iter().find(|edit| edit.writer.get() == writer && edit.seq == seq);
+                let ticket = edit.map_or(0, |edit| edit.ticket);
+                self.connection().turned_back.get_or_insert(ticket);
+            }
+            ToCopy::Heartbeat { cut_off, .. } => self.set_cut_off(cut_off),
+            ToCopy::Synced { id } if self.syncs.answer(id) => {
+                self.set_cut_off(false);
+                self.events.push_back(Event::Synced { id });
+            }
+            ToCopy::Mark { id } if self.holds_only_the_feed() && self.check_is_due(now_us) => {
+                self.layout.solve();
+                self.checked_us = now_us;
+                self.connection().marked = Some((id, self.layout.digest()));
+            }
+            ToCopy::Digest { id, digest } => {
+                if let Some((_, own)) = self.connection().marked.take_if(|(marked, _)| *marked == id) {
+                    self.events.push_back(Event::Checked { matched: own == digest });
+                    if own != digest {
+                        self.wants_snapshot = true;
+                        return Err("this copy's digest differs from the server's".into());
+                    }
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn feed(&mut self, now_us: u64, item: &FeedItem) -> Result<(), Failure> {
+        let LocalCopy { layout, vector, own, events, config, connection, .. } = self;
+        let mut saved = Vec::new();
+        merge(layout, vector, item, |merged| match merged {
+            Merged::Edit { writer, seq, fresh } => {
+                if fresh && config.report_applied {
+                    events.push_back(Event::Applied { writer, seq });
+                }
+                if connection.as_ref().is_some_and(|connection| connection.names(writer)) {
+                    saved.push((writer, seq));
+                }
+            }
+            Merged::Verdict(verdict) => report_verdict(own.forget(verdict.id), verdict, events),
+        })?;
+        if let &FeedItem::Batch { stream, seq, .. } = item {
+            self.needs.seal(Position { stream, seq });
+        }
+        for (writer, seq) in saved {
+            self.save(now_us, writer, seq);
+        }
+        Ok(())
+    }
+
+    fn save(&mut self, now_us: u64, writer: Writer, seq: u64) {
+        for edit in self.outbox.take_saved(writer, seq) {
+            self.events.push_back(Event::Saved { ticket: edit.ticket, writer: edit.writer, seq: edit.seq });
+            self.connection.iter_mut().for_each(|connection| connection.progress_us = now_us);
+            if self.ready {
+                self.own.watch(now_us, edit);
+            }
+        }
+    }
+
+    fn become_live(&mut self, now_us: u64, reload: Option<Reload>) -> Result<(), Failure> {
+        if self.wants_snapshot && reload.is_none() {
+            return Err("the server sent no snapshot".into());
+        }
+        self.needs = Vector::default();
+        for (writer, welcomed_seq) in self.connection().writers.clone() {
+            let loaded_seq = reload.as_ref().map_or(0, |reload| reload.layout.last_seq(writer));
+            self.save(now_us, writer, welcomed_seq.max(loaded_seq));
+        }
+        if let Some(reload) = reload {
+            self.take_over(now_us, reload)?;
+        }
+        if std::mem::replace(&mut self.connection().phase, Phase::Live) != Phase::Live {
+            self.events.push_back(Event::Connected { server: self.dialer.server() });
+        }
+        Ok(())
+    }
+
+    /// Replaces the layout, and puts the unsaved edits back on top of it.
+    fn take_over(&mut self, now_us: u64, reload: Reload) -> Result<(), Failure> {
+        (self.layout, self.vector) = (reload.layout, reload.vector);
+        (self.wants_snapshot, self.checked_us) = (false, now_us);
+        // Acknowledgements come first, since a snapshot cannot tell a retired writer's duplicates.
+        let result = reload.deferred.into_iter().try_for_each(|message| self.act(now_us, message));
+
+        let mut edits: Vec<Edit> = self.outbox.edits().iter().map(Unsaved::decode).collect();
+        if std::mem::replace(&mut self.ready, true) {
+            self.events.push_back(Event::Reloaded);
+            for verdict in reload.verdicts {
+                report_verdict(self.own.forget(verdict.id), verdict, &mut self.events);
+            }
+            self.own.recover_verdicts(&self.layout, &edits, &mut self.events);
+        } else {
+            self.events.push_back(Event::Ready);
+        }
+
+        let server_us = self.server_time(now_us);
+        if std::mem::take(&mut self.wants_reissue)
+            && edits.first().is_some_and(|edit| edit.time > server_us.saturating_add(MAX_AHEAD_US))
+        {
+            edits = self.reissue(&edits, server_us.max(self.layout.latest_time() + 1));
+        }
+        for edit in &edits {
+            self.layout.apply(edit);
+            self.own.await_verdicts(edit);
+        }
+        result
+    }
+
+    fn reissue(&mut self, old: &[Edit], time_us: u64) -> Vec<Edit> {
+        self.become_new_writer();
+        let edits = Edit::reissue(old, self.writer, time_us);
+        self.last_seq = edits.last().map_or(0, |edit| edit.seq);
+        self.outbox.replace(&edits);
+        let reissued = |edit: &Unsaved| Event::Reissued { ticket: edit.ticket, edit: edit.bytes.clone() };
+        self.events.extend(self.outbox.edits().iter().map(reissued));
+        edits
+    }
+
+    fn holds_only_the_feed(&self) -> bool {
+        let live = self.connection.as_ref().is_some_and(|connection| connection.phase == Phase::Live);
+        live && self.unsaved() == 0 && self.needs == Vector::default()
+    }
+
+    fn set_cut_off(&mut self, cut_off: bool) {
+        if std::mem::replace(&mut self.cut_off, cut_off) != cut_off {
+            self.events.push_back(Event::CutOff(cut_off));
+        }
+    }
+}
+
+/// Applies one feed item, without solving. The vector passes it only if all of it could be read.
+fn merge(
+    layout: &mut Layout,
+    vector: &mut Vector,
+    item: &FeedItem,
+    mut report: impl FnMut(Merged),
+) -> Result<(), Failure> {
+    match item {
+        FeedItem::Batch { stream, seq, edits } => {
+            for bytes in edits {
+                let edit = Edit::decode(bytes)
+                    .map_err(|error| format!("bad edit in batch {stream}@{seq}: {error}"))?;
+                report(Merged::Edit { writer: edit.writer, seq: edit.seq, fresh: layout.apply(&edit) });
+            }
+        }
+        FeedItem::Ruling { number, .. } if *number > vector.rulings + 1 => {
+            return Err(format!("the feed skipped from ruling {} to {number}", vector.rulings).into());
+        }
+        FeedItem::Ruling { number, ruling, .. } if *number > vector.rulings && !ruling.is_empty() => {
+            let ruling: Ruling =
+                postcard::from_bytes(ruling).map_err(|error| format!("bad ruling {number}: {error}"))?;
+            layout.apply_ruling(&ruling).into_iter().map(Merged::Verdict).for_each(report);
+            if !ruling.retired.is_empty() {
+                layout.forget_retired(|_| false);
+            }
+        }
+        FeedItem::Ruling { .. } => {}
+    }
+    item.advance(vector);
+    Ok(())
+}
+
+fn report_verdict(own: bool, verdict: Verdict, events: &mut VecDeque<Event>) {
+    events.push_back(Event::Verdict { verdict: Box::new(verdict), own });
+}

@@ -1,0 +1,44 @@
+//! Requests to sync. Each goes to the server once the edits made before it are saved, and again on
+//! every new connection until it is answered.
+
+use std::collections::VecDeque;
+
+#[derive(Debug, Default)]
+pub(crate) struct Syncs {
+    /// Unanswered requests as (id, last ticket before it): at most one a ticket.
+    waiting: VecDeque<(u64, u64)>,
+    last_id: u64,
+    /// The highest id sent on this connection.
+    sent_id: u64,
+}
+
+impl Syncs {
+    pub(crate) fn request(&mut self, last_ticket: u64) -> u64 {
+        self.last_id += 1;
+        self.waiting.pop_back_if(|(_, ticket)| *ticket == last_ticket);
+        self.waiting.push_back((self.last_id, last_ticket));
+        self.last_id
+    }
+
+    /// The request to send now, if there is one. It stands for all before it.
+    pub(crate) fn take_due(&mut self, saved_ticket: u64) -> Option<u64> {
+        let due = self.waiting.partition_point(|&(_, ticket)| ticket <= saved_ticket);
+        self.waiting.drain(..due.checked_sub(1)?);
+        let id = self.waiting[0].0;
+        (id > self.sent_id).then(|| {
+            self.sent_id = id;
+            id
+        })
+    }
+
+    /// Takes an answer, and says whether it is one to a request of this connection.
+    pub(crate) fn answer(&mut self, id: u64) -> bool {
+        let asked = id <= self.sent_id;
+        self.waiting.retain(|&(waiting, _)| !asked || waiting > id);
+        asked
+    }
+
+    pub(crate) fn disconnect(&mut self) {
+        self.sent_id = 0;
+    }
+}

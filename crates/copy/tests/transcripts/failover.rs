@@ -1,0 +1,122 @@
+//! Leaving a server, and not leaving one.
+
+use loft_copy::{Action, Config, LocalCopy};
+use loft_wire::{ErrorKind, Position, ToCopy};
+
+use crate::script::{STREAM, Script};
+
+#[test]
+fn a_dead_server_is_left_at_once_and_unsaved_edits_are_resent_in_order() {
+    let mut script = Script::open(|_| {});
+    script.set("A.x", 1);
+    script.set("A.x", 2);
+    script.hang_up();
+    script.serve();
+    script.expect(&["send w1", "send w2", "left: hung up", "dial B for w", "connected", "send w1 w2"]);
+}
+
+#[test]
+fn two_paused_servers_cost_100_ms_each() {
+    let mut script = Script::open(|_| {});
+    script.wait_ms(99);
+    script.expect(&[]);
+    script.wait_ms(1);
+    script.expect(&["left: the server has gone silent", "dial B for w"]);
+    script.wait_ms(100);
+    script.expect(&["left: the server has gone silent", "dial C for w"]);
+}
+
+#[test]
+fn a_server_that_talks_and_does_not_save_is_left() {
+    let mut script = Script::open(|_| {});
+    script.idle_ms(5000);
+    script.set("A.x", 1);
+    script.idle_ms(150);
+    script.expect(&["send w1"]);
+    script.idle_ms(10);
+    script.expect(&["left: the server is not saving edits", "dial B for w"]);
+}
+
+#[test]
+fn a_copy_that_was_itself_stalled_keeps_its_server() {
+    let mut script = Script::open(|_| {});
+    script.now_us += 5_000_000;
+    script.copy.handle_timer(script.now_us);
+    script.idle_ms(1000);
+    script.expect(&[]);
+}
+
+#[test]
+fn a_site_that_is_down_or_slow_is_not_stormed() {
+    let dials =
+        |script: &mut Script| script.take_transcript().iter().filter(|line| line.starts_with("dial")).count();
+    let mut silent = Script::open(|_| {});
+    silent.wait_ms(60_000);
+    assert!((10..30).contains(&dials(&mut silent)));
+
+    let mut refusing = Script::open(|_| {});
+    for _ in 0..10_000 {
+        refusing.hang_up();
+        refusing.wait_ms(1);
+    }
+    assert!((60..150).contains(&dials(&mut refusing)));
+}
+
+#[test]
+fn patience_grows_until_a_slow_disk_can_save() {
+    let mut script = Script::open(|_| {});
+    script.set("A.x", 1);
+    let mut waited_ms = 0;
+    while waited_ms < 500 {
+        script.idle_ms(10);
+        waited_ms += 10;
+        if script.take_transcript().iter().any(|line| line.starts_with("dial")) {
+            script.serve();
+            waited_ms = 0;
+        }
+        assert!(script.now_us < 5_000_000, "the copy never waits long enough");
+    }
+}
+
+#[test]
+fn a_lost_acknowledgement_is_made_good_by_the_next_welcome() {
+    let mut script = Script::open(|_| {});
+    script.set("A.x", 1);
+    script.save();
+    script.set("A.x", 2);
+    script.hang_up();
+    script.take_transcript();
+    script.serve();
+    script.expect(&["saved #1", "reloaded", "connected", "send w2"]);
+}
+
+#[test]
+fn the_next_server_must_have_what_was_acknowledged_but_not_yet_fed() {
+    let mut script = Script::open(|_| {});
+    script.set("A.x", 1);
+    let at = Some(Position { stream: STREAM, seq: 2 });
+    script.receive([ToCopy::Saved { writer: script.copy.writer().get(), seq: 1, at }]);
+    script.hang_up();
+    script.expect(&["send w1", "saved #1", "left: hung up", "dial B for w"]);
+    let hello = script.hello.unwrap();
+    assert_eq!((hello.have.unwrap().get(STREAM), hello.needs.get(STREAM)), (1, 2));
+}
+
+#[test]
+fn a_wrong_secret_is_reported_as_permanent() {
+    let mut script = Script::dialling(|_| {});
+    script.receive([ToCopy::Error { kind: ErrorKind::Secret, message: "wrong secret".into() }]);
+    assert_eq!(script.take_transcript()[1], "shut out: wrong secret");
+}
+
+#[test]
+fn copies_spread_over_the_servers() {
+    let mut copies = [0; 3];
+    for seed in 0..300 {
+        let mut copy = LocalCopy::new(Config::new("main", "secret", 3, seed), Vec::new(), 0).unwrap();
+        copy.advance(0);
+        let Some(Action::Connect { server, .. }) = copy.poll_action() else { panic!("no dial") };
+        copies[server] += 1;
+    }
+    assert!(copies.iter().all(|count| (70..130).contains(count)), "{copies:?}");
+}

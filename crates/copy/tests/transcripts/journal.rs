@@ -1,0 +1,73 @@
+//! Unsaved edits across restarts.
+
+use loft_layout::Ruling;
+use loft_wire::ToCopy;
+
+use crate::script::{STREAM, Script};
+
+const CREATE: &str = r#"{"op":"create","shape":"C","kind":"box"}"#;
+
+#[test]
+fn edits_are_stored_in_groups_before_they_are_sent() {
+    let mut script = Script::open(|config| config.journal = true);
+    (1..=3).for_each(|mm| script.set("A.x", mm));
+    script.expect(&["append journal w1"]);
+    script.stored();
+    script.expect(&["stored #1", "append journal w2 w3", "send w1"]);
+    script.stored();
+    script.expect(&["stored #3", "send w2 w3"]);
+}
+
+#[test]
+fn a_new_run_shows_and_delivers_the_old_runs_edits_first() {
+    let mut script = Script::open(|config| config.journal = true);
+    script.set("A.x", 1);
+    script.stored();
+    script.save_and_feed();
+    script.set("A.y", 2);
+    script.take_transcript();
+
+    script.restart(2);
+    assert_eq!(script.hello.as_ref().unwrap().needs.get(STREAM), 2, "w2 was made on top of the second batch");
+    script.serve();
+    script.expect(&[
+        "dial A for wx, wanting a snapshot",
+        "saved #1",
+        "ready",
+        "connected",
+        "rewrite journal w2",
+        "send w2",
+    ]);
+    assert_eq!((script.mm("A.x"), script.mm("A.y")), (1, 2));
+    script.stored();
+    script.set("A.y", 3);
+    script.stored();
+    script.expect(&["append journal x1", "stored #3", "send x1"]);
+}
+
+#[test]
+fn a_cloned_journal_does_not_revive_a_deleted_shape_even_after_its_writer_is_retired() {
+    let mut script = Script::open(|config| config.journal = true);
+    script.edit(CREATE);
+    script.stored();
+    script.save();
+    script.colleague(r#"{"op":"delete","shape":"C"}"#);
+    script.rule(Ruling { retired: vec![(script.copy.writer(), 1)], ..Ruling::default() });
+    script.restart(2);
+    script.take_transcript();
+    let welcome = ToCopy::Welcome { time_us: script.epoch_us, last_seqs: vec![1, 0] };
+    script.receive([welcome, script.snapshot(), ToCopy::CaughtUp]);
+    script.expect(&["saved #1", "ready", "connected", "rewrite journal"]);
+    assert_eq!(script.copy.layout().digest(), script.saved.digest());
+}
+
+#[test]
+fn the_journal_does_not_grow_with_saved_edits() {
+    let mut script = Script::open(|config| config.journal = true);
+    for mm in 1..=20_000 {
+        script.set("A.x", mm);
+        script.stored();
+        script.save_and_feed();
+        assert!(script.journal.len() < 7000);
+    }
+}

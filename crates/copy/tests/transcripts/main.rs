@@ -1,0 +1,7 @@
+//! Scenarios for one copy. The test plays the servers, and checks the transcript of what the copy does.
+
+mod failover;
+mod journal;
+mod reload;
+mod saving;
+mod script;

@@ -1,0 +1,136 @@
+//! Snapshots that replace a layout: catching up, digest mismatches, and edits that are turned back.
+
+use loft_wire::ToCopy;
+
+use crate::script::{HOUR_US, STREAM, Script, define, set};
+
+#[test]
+fn an_old_snapshot_does_not_show_until_its_feed_has_caught_up() {
+    let mut script = Script::open(|_| {});
+    let old = script.snapshot();
+    let seen = script.colleague(&set("B.x", 1));
+    script.receive([seen.clone()]);
+    script.set("A.x", 5);
+    script.receive([old]);
+    assert_eq!(script.mm("B.x"), 1);
+    let unseen = script.colleague(&set("B.x", 2));
+    script.receive([seen, unseen, ToCopy::CaughtUp]);
+    script.expect(&["send w1", "reloaded"]);
+    assert_eq!((script.mm("A.x"), script.mm("B.x")), (5, 2));
+}
+
+#[test]
+fn a_bad_or_unfinished_snapshot_changes_nothing() {
+    let mut script = Script::open(|_| {});
+    script.set("A.x", 5);
+    let before = script.copy.layout().digest();
+    script.receive([
+        ToCopy::Snapshot { vector: script.vector.clone(), layout: "junk".into() },
+        ToCopy::CaughtUp,
+    ]);
+    assert!(script.take_transcript()[1].starts_with("left: bad snapshot"));
+    script.colleague(&set("B.x", 1));
+    script.receive([script.welcome(), script.snapshot()]);
+    script.hang_up();
+    script.expect(&["left: hung up", "dial C for w"]);
+    assert_eq!((script.copy.layout().digest(), script.copy.unsaved()), (before, 1));
+}
+
+#[test]
+fn verdicts_that_come_inside_a_snapshot_still_reach_their_author() {
+    let mut script = Script::open(|_| {});
+    script.colleague(&define("theirs", "A.x = B.x + 1"));
+    script.idle_ms(10);
+    script.edit(&define("clashing", "B.x = A.x + 1"));
+    script.edit(&define("fine", "B.y = A.y + 1"));
+    script.save();
+    script.judge();
+    script.hang_up();
+    script.take_transcript();
+    script.serve();
+    script.expect(&[
+        "saved #1",
+        "saved #2",
+        "reloaded",
+        "own clashing: cycle",
+        "own fine: accepted",
+        "connected",
+    ]);
+}
+
+#[test]
+fn the_digest_is_compared_at_the_mark_however_the_feed_has_moved_on() {
+    let mut script = Script::open(|config| config.check_interval_us = 1_000_000);
+    let check = |script: &mut Script, id| {
+        let digest = script.saved.digest();
+        let feed = script.colleague(&set("B.x", id as i64));
+        script.receive([ToCopy::Mark { id }, feed, ToCopy::Digest { id, digest }]);
+    };
+    check(&mut script, 1);
+    script.expect(&[]);
+    script.idle_ms(1000);
+    check(&mut script, 2);
+    script.expect(&["digest matches"]);
+    script.idle_ms(1000);
+    script.set("A.x", 1);
+    check(&mut script, 3);
+    script.expect(&["send w1"]);
+}
+
+#[test]
+fn a_mismatch_reloads_and_keeps_unsaved_edits() {
+    let mut script = Script::open(|config| config.check_interval_us = 0);
+    script.colleague(&set("B.x", 9));
+    script.receive([ToCopy::Mark { id: 1 }]);
+    script.set("A.x", 5);
+    script.receive([ToCopy::Digest { id: 1, digest: script.saved.digest() }]);
+    script.expect(&[
+        "send w1",
+        "digest differs",
+        "left: this copy's digest differs from the server's",
+        "dial B for w, wanting a snapshot",
+    ]);
+    assert_eq!(script.hello.as_ref().unwrap().needs.get(STREAM), 1);
+    script.serve();
+    script.expect(&["reloaded", "connected", "send w1"]);
+    assert_eq!((script.mm("A.x"), script.mm("B.x")), (5, 9));
+}
+
+#[test]
+fn an_edit_that_is_turned_back_is_reissued_with_all_that_rests_on_it() {
+    let mut script = Script::open(|config| config.journal = true);
+    script.set("A.x", 1);
+    script.stored();
+    let first = script.save();
+    script.receive([ToCopy::Heartbeat { time_us: script.epoch_us + HOUR_US, cut_off: false }]);
+    script.edit(r#"{"op":"create","shape":"C","kind":"box","x":7}"#);
+    script.stored();
+    script.edit(&define("c", "B.x = C.x"));
+    script.stored();
+    script.take_transcript();
+
+    script.receive([ToCopy::TurnedBack { writer: script.copy.writer().get(), seq: 2 }]);
+    script.expect(&[]);
+    script.receive([first]);
+    script.serve();
+    script.serve();
+    script.expect(&[
+        "saved #1",
+        "left: the server turned back an edit for being ahead of its time",
+        "dial B for w, wanting a snapshot",
+        "reloaded",
+        "reissued #2",
+        "reissued #3",
+        "connected",
+        "left: the copy has a new writer to introduce",
+        "rewrite journal x1 x2",
+        "dial B for x",
+        "connected",
+    ]);
+    script.stored();
+    let feeds = [script.save(), script.judge()];
+    script.receive(feeds);
+    script.expect(&["stored #3", "send x1 x2", "saved #2", "saved #3", "own c: accepted"]);
+    assert_eq!((script.mm("B.x"), script.copy.layout().digest()), (7, script.saved.digest()));
+    assert!(script.saved.latest_time() < script.epoch_us + HOUR_US);
+}

@@ -1,0 +1,121 @@
+//! Edits, verdicts, limits and sync, while the connection holds.
+
+use loft_layout::Ruling;
+use loft_wire::ToCopy;
+
+use crate::script::{Script, define, set};
+
+#[test]
+fn an_edit_shows_at_once_and_is_saved_when_the_feed_brings_it_back() {
+    let mut script = Script::open(|config| config.report_applied = true);
+    script.set("A.x", 5);
+    assert_eq!(script.mm("A.x"), 5);
+    script.expect(&["send w1"]);
+    let feeds = [script.colleague(&set("B.x", 7)), script.save()];
+    script.receive(feeds);
+    script.expect(&["applied remote 2", "saved #1"]);
+    assert_eq!(script.copy.layout().digest(), script.saved.digest());
+}
+
+#[test]
+fn edits_carry_the_servers_time() {
+    let mut script = Script::open(|_| {});
+    script.idle_ms(50);
+    script.set("A.x", 5);
+    assert_eq!(script.copy.layout().latest_time(), script.epoch_us + 50_000);
+}
+
+#[test]
+fn offline_edits_wait_in_a_bounded_queue() {
+    let mut script = Script::open(|config| config.max_unsaved_edits = 2);
+    script.copy.set_online(false);
+    (1..=3).for_each(|mm| script.set("A.x", mm));
+    script.wait_ms(60_000);
+    script.expect(&["left: the copy went offline", "refused: limit"]);
+    assert_eq!(script.mm("A.x"), 2);
+    script.copy.set_online(true);
+    script.advance();
+    script.serve();
+    script.save_and_feed();
+    script.expect(&["dial A for w", "connected", "send w1 w2", "saved #1", "saved #2"]);
+}
+
+#[test]
+fn a_long_backlog_goes_out_a_window_at_a_time() {
+    let mut script = Script::open(|_| {});
+    (1..=20_000).for_each(|mm| script.set("A.x", mm));
+    script.save_and_feed();
+    assert!((1..20_000).contains(&script.copy.unsaved()));
+    (0..20).for_each(|_| script.save_and_feed());
+    assert_eq!((script.copy.unsaved(), script.copy.layout().digest()), (0, script.saved.digest()));
+}
+
+#[test]
+fn every_verdict_is_reported_and_own_ones_are_marked() {
+    let mut script = Script::open(|_| {});
+    let theirs = script.colleague(&define("theirs", "A.x = B.x + 1"));
+    script.idle_ms(10);
+    script.edit(&define("mine", "B.x = A.x + 1"));
+    let feeds = [theirs, script.save(), script.judge()];
+    script.receive(feeds);
+    let mut transcript = script.take_transcript();
+    transcript[2..].sort();
+    assert_eq!(transcript, ["send w1", "saved #1", "own mine: cycle", "theirs: accepted"]);
+}
+
+#[test]
+fn a_cut_off_site_takes_only_so_many_definitions_and_any_other_edit() {
+    let mut script = Script::open(|config| config.max_pending_cut_off = 1);
+    script.receive([script.heartbeat(true)]);
+    script.edit(&define("c1", "B.x = A.x"));
+    script.edit(&define("c2", "B.y = A.y"));
+    script.set("A.x", 1);
+    script.expect(&["cut off: true", "send w1", "refused: cut_off", "send w2"]);
+    script.receive([script.heartbeat(false)]);
+    script.edit(&define("c2", "B.y = A.y"));
+    script.expect(&["cut off: false", "send w3"]);
+}
+
+#[test]
+fn an_author_hears_of_a_concurrent_override_and_not_of_a_later_edit() {
+    let mut script = Script::open(|_| {});
+    script.set("A.x", 1);
+    script.set("A.y", 1);
+    script.idle_ms(10);
+    let feeds = [script.colleague(&set("A.x", 2)), script.save()];
+    script.receive(feeds);
+    script.idle_ms(1000);
+    let later = script.colleague(&set("A.y", 2));
+    script.receive([later]);
+    script.idle_ms(1000);
+    script.expect(&["send w1", "send w2", "saved #1", "saved #2", "overridden #1 A.x"]);
+}
+
+#[test]
+fn sync_waits_for_earlier_edits_and_survives_failover() {
+    let mut script = Script::open(|_| {});
+    script.set("A.x", 1);
+    script.copy.sync();
+    script.advance();
+    script.expect(&["send w1"]);
+    script.save_and_feed();
+    script.expect(&["saved #1", "send sync 1"]);
+    script.hang_up();
+    script.serve();
+    script.receive([ToCopy::Synced { id: 1 }]);
+    script.expect(&["left: hung up", "dial B for w", "connected", "send sync 1", "synced 1"]);
+}
+
+#[test]
+fn a_retired_writer_is_never_used_again() {
+    let mut script = Script::open(|_| {});
+    script.set("A.x", 1);
+    let retired = vec![(script.copy.writer(), 1)];
+    let feeds = [script.save(), script.rule(Ruling { retired, ..Ruling::default() })];
+    script.receive(feeds);
+    script.receive([script.snapshot(), ToCopy::CaughtUp]);
+    script.expect(&["send w1", "saved #1", "reloaded"]);
+    script.set("A.x", 2);
+    script.serve();
+    script.expect(&["left: the copy has a new writer to introduce", "dial A for x", "connected", "send x1"]);
+}

@@ -1,0 +1,289 @@
+//! A copy in virtual time, a layout that stands for the servers', and the transcript.
+//!
+//! Servers are called A, B, C and writers w, x, y, z in the order that the copy first names them.
+
+use bytes::Bytes;
+use loft_copy::{Action, Config, Event, Link, LocalCopy, Record, Store};
+use loft_layout::{Edit, Layout, Ruling, Value, Writer};
+use loft_wire::{Decoder, FeedItem, Hello, StreamId, ToCopy, ToServer, Vector};
+
+pub const STREAM: StreamId = StreamId { server: 0, run: 1 };
+pub const HOUR_US: u64 = 3_600_000_000;
+
+pub struct Script {
+    pub copy: LocalCopy,
+    pub saved: Layout,
+    pub vector: Vector,
+    pub journal: Vec<Record>,
+    pub hello: Option<Hello>,
+    pub now_us: u64,
+    /// The servers' time when the copy's clock read 0.
+    pub epoch_us: u64,
+    /// Edits sent on this connection, and not yet saved.
+    sent: Vec<Bytes>,
+    link: Link,
+    servers: Vec<usize>,
+    writers: Vec<u64>,
+    transcript: Vec<String>,
+}
+
+impl Script {
+    /// A copy that has just dialled, of a layout with boxes A and B.
+    pub fn dialling(configure: impl FnOnce(&mut Config)) -> Script {
+        let mut config = Config::new("main", "secret", 3, 1);
+        configure(&mut config);
+        let mut script = Script {
+            copy: LocalCopy::new(config, Vec::new(), 0).unwrap(),
+            saved: Layout::new(),
+            vector: Vector::default(),
+            journal: Vec::new(),
+            hello: None,
+            now_us: 0,
+            epoch_us: 1000 * HOUR_US,
+            sent: Vec::new(),
+            link: Link(0),
+            servers: Vec::new(),
+            writers: Vec::new(),
+            transcript: Vec::new(),
+        };
+        script.colleague(
+            r#"{"op":"batch","edits":[{"op":"create","shape":"A","kind":"box"},{"op":"create","shape":"B","kind":"box"}]}"#,
+        );
+        script.advance();
+        script
+    }
+
+    /// The same, once it is ready.
+    pub fn open(configure: impl FnOnce(&mut Config)) -> Script {
+        let mut script = Script::dialling(configure);
+        script.serve();
+        script.expect(&["dial A for w, wanting a snapshot", "ready", "connected"]);
+        script
+    }
+
+    /// Replaces the copy with a new run that starts from the journal.
+    pub fn restart(&mut self, seed: u64) {
+        let config = Config { journal: true, ..Config::new("main", "secret", 3, seed) };
+        self.copy = LocalCopy::new(config, self.journal.clone(), self.now_us).unwrap();
+        self.servers.clear();
+        self.advance();
+    }
+
+    #[track_caller]
+    pub fn expect(&mut self, lines: &[&str]) {
+        assert_eq!(std::mem::take(&mut self.transcript), lines);
+    }
+
+    pub fn take_transcript(&mut self) -> Vec<String> {
+        std::mem::take(&mut self.transcript)
+    }
+
+    pub fn mm(&self, attribute: &str) -> i64 {
+        match self.copy.layout().get(attribute) {
+            Some(Value::Number(number)) => number / 1000,
+            other => panic!("{attribute} is {other:?}"),
+        }
+    }
+
+    pub fn edit(&mut self, json: &str) {
+        if let Err(refusal) = self.copy.edit(self.now_us, &loft_formats::parse_edit(json).unwrap()) {
+            self.transcript.push(format!("refused: {}", refusal.reason.as_str()));
+        }
+        self.advance();
+    }
+
+    pub fn set(&mut self, attribute: &str, mm: i64) {
+        self.edit(&set(attribute, mm));
+    }
+
+    /// Someone else's edit is saved. Returns the feed that carries it.
+    pub fn colleague(&mut self, json: &str) -> ToCopy {
+        let request = loft_formats::parse_edit(json).unwrap();
+        let authored =
+            self.saved.author(Writer::from_random(99), self.epoch_us + self.now_us, &request).unwrap();
+        self.batch(vec![authored.edit.encode().into()])
+    }
+
+    /// What the copy has sent is saved. Returns the feed that carries it.
+    pub fn save(&mut self) -> ToCopy {
+        let mut edits = std::mem::take(&mut self.sent);
+        edits.retain(|bytes| self.saved.apply(&Edit::decode(bytes).unwrap()));
+        self.saved.solve();
+        self.batch(edits)
+    }
+
+    /// The arbiter judges what is saved. Returns the feed that carries the ruling.
+    pub fn judge(&mut self) -> ToCopy {
+        self.rule(Ruling { verdicts: self.saved.judge(&[]).unwrap(), ..Ruling::default() })
+    }
+
+    pub fn rule(&mut self, ruling: Ruling) -> ToCopy {
+        self.saved.apply_ruling(&ruling);
+        self.saved.solve();
+        self.vector.rulings += 1;
+        let ruling = postcard::to_stdvec(&ruling).unwrap().into();
+        ToCopy::Feed(vec![FeedItem::Ruling { number: self.vector.rulings, ruling, sealed: Vec::new() }])
+    }
+
+    pub fn snapshot(&self) -> ToCopy {
+        ToCopy::Snapshot { vector: self.vector.clone(), layout: self.saved.snapshot().into() }
+    }
+
+    pub fn welcome(&self) -> ToCopy {
+        let writers = &self.hello.as_ref().unwrap().writers;
+        let last_seqs =
+            writers.iter().map(|&writer| self.saved.last_seq(Writer::from_random(writer))).collect();
+        ToCopy::Welcome { time_us: self.epoch_us + self.now_us, last_seqs }
+    }
+
+    pub fn heartbeat(&self, cut_off: bool) -> ToCopy {
+        ToCopy::Heartbeat { time_us: self.epoch_us + self.now_us, cut_off }
+    }
+
+    /// Answers the last hello, with a snapshot unless the copy is up to date.
+    pub fn serve(&mut self) {
+        let behind = self.hello.as_ref().unwrap().have.as_ref() != Some(&self.vector);
+        self.receive(
+            [Some(self.welcome()), behind.then(|| self.snapshot()), Some(ToCopy::CaughtUp)]
+                .into_iter()
+                .flatten(),
+        );
+    }
+
+    pub fn receive(&mut self, messages: impl IntoIterator<Item = ToCopy>) {
+        for frame in messages.into_iter().flat_map(|message| loft_wire::encode(&message)) {
+            self.copy.handle_frame(self.now_us, self.link, &frame);
+        }
+        self.advance();
+    }
+
+    pub fn save_and_feed(&mut self) {
+        let feed = self.save();
+        self.receive([feed]);
+    }
+
+    pub fn hang_up(&mut self) {
+        self.copy.handle_closed(self.link, "hung up");
+        self.advance();
+    }
+
+    pub fn stored(&mut self) {
+        self.copy.handle_stored();
+        self.advance();
+    }
+
+    /// Time passes in silence.
+    pub fn wait_ms(&mut self, ms: u64) {
+        let end_us = self.now_us + ms * 1000;
+        while let Some(timer_us) = self.copy.next_timer().filter(|&timer_us| timer_us <= end_us) {
+            self.now_us = self.now_us.max(timer_us);
+            self.copy.handle_timer(self.now_us);
+            self.advance();
+        }
+        self.now_us = end_us;
+    }
+
+    /// Time passes, with a heartbeat every 10 ms.
+    pub fn idle_ms(&mut self, ms: u64) {
+        for _ in 0..ms / 10 {
+            self.wait_ms(10);
+            self.receive([self.heartbeat(false)]);
+        }
+    }
+
+    pub fn advance(&mut self) {
+        self.copy.advance(self.now_us);
+        while let Some(event) = self.copy.poll_event() {
+            self.transcript.push(describe(event));
+        }
+        while let Some(action) = self.copy.poll_action() {
+            let line = self.act(action);
+            self.transcript.extend(line);
+        }
+    }
+
+    fn batch(&mut self, edits: Vec<Bytes>) -> ToCopy {
+        let seq = self.vector.get(STREAM) + 1;
+        self.vector.advance(STREAM, seq);
+        ToCopy::Feed(vec![FeedItem::Batch { stream: STREAM, seq, edits }])
+    }
+
+    fn act(&mut self, action: Action) -> Option<String> {
+        Some(match action {
+            Action::Connect { link, server, hello } => {
+                let hello = Hello::decode(&hello).unwrap();
+                let server = letter(&mut self.servers, server, 'A');
+                let writers: String =
+                    hello.writers.iter().map(|&id| letter(&mut self.writers, id, 'w')).collect();
+                let wish = if hello.have.is_none() { ", wanting a snapshot" } else { "" };
+                (self.link, self.hello, self.sent) = (link, Some(hello), Vec::new());
+                format!("dial {server} for {writers}{wish}")
+            }
+            Action::Send { frame, .. } => match Decoder::default().push(&frame).unwrap().unwrap() {
+                ToServer::Sync { id } => format!("send sync {id}"),
+                ToServer::Edits(edits) => {
+                    self.sent.extend(edits.clone());
+                    format!("send{}", self.name_edits(&edits))
+                }
+            },
+            Action::Close { .. } => return None,
+            Action::Store(store) => {
+                let (verb, records) = match store {
+                    Store::Append(records) => ("append", records),
+                    Store::Replace(records) => {
+                        self.journal.clear();
+                        ("rewrite", records)
+                    }
+                };
+                self.journal.extend(records.clone());
+                let edits: Vec<Bytes> = records.into_iter().flat_map(|record| record.edits).collect();
+                format!("{verb} journal{}", self.name_edits(&edits))
+            }
+        })
+    }
+
+    fn name_edits(&mut self, edits: &[Bytes]) -> String {
+        let edits = edits.iter().map(|bytes| Edit::decode(bytes).unwrap());
+        edits
+            .map(|edit| format!(" {}{}", letter(&mut self.writers, edit.writer.get(), 'w'), edit.seq))
+            .collect()
+    }
+}
+
+pub fn set(attribute: &str, mm: i64) -> String {
+    format!(r#"{{"op":"set","values":{{"{attribute}":{mm}}}}}"#)
+}
+
+pub fn define(name: &str, eq: &str) -> String {
+    format!(r#"{{"op":"define","constraint":"{name}","eq":"{eq}"}}"#)
+}
+
+fn letter<T: PartialEq>(seen: &mut Vec<T>, item: T, first: char) -> char {
+    let index = seen.iter().position(|other| *other == item).unwrap_or_else(|| {
+        seen.push(item);
+        seen.len() - 1
+    });
+    (first as u8 + index as u8) as char
+}
+
+fn describe(event: Event) -> String {
+    match event {
+        Event::Ready => "ready".into(),
+        Event::Stored { ticket } => format!("stored #{ticket}"),
+        Event::Saved { ticket, .. } => format!("saved #{ticket}"),
+        Event::Verdict { verdict, own } => {
+            let outcome = verdict.rejection.map_or("accepted", |rejection| rejection.reason.as_str());
+            format!("{}{}: {outcome}", if own { "own " } else { "" }, verdict.constraint)
+        }
+        Event::Overridden { ticket, attributes } => format!("overridden #{ticket} {}", attributes.join(" ")),
+        Event::Applied { seq, .. } => format!("applied remote {seq}"),
+        Event::Reloaded => "reloaded".into(),
+        Event::Reissued { ticket, .. } => format!("reissued #{ticket}"),
+        Event::Synced { id } => format!("synced {id}"),
+        Event::Checked { matched } => format!("digest {}", if matched { "matches" } else { "differs" }),
+        Event::Connected { .. } => "connected".into(),
+        Event::Disconnected { cause, permanent: false, .. } => format!("left: {cause}"),
+        Event::Disconnected { cause, permanent: true, .. } => format!("shut out: {cause}"),
+        Event::CutOff(cut_off) => format!("cut off: {cut_off}"),
+    }
+}
