@@ -2,7 +2,10 @@
 
 mod chaos;
 mod check;
+mod client;
+mod export;
 mod generate;
+mod import;
 
 use std::process::ExitCode;
 
@@ -18,6 +21,9 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    Client(client::Args),
+    Import(import::Args),
+    Export(export::Args),
     /// Write a seeded ship layout, or a workload script for one.
     Generate(generate::Args),
     Check(check::Args),
@@ -28,6 +34,9 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Chaos(args) => chaos::run(args),
         Command::Check(args) => check::run(args),
+        Command::Client(args) => client::run(args),
+        Command::Export(args) => export::run(args),
+        Command::Import(args) => import::run(args),
         Command::Generate(args) => generate::run(args),
     }
 }

@@ -1,0 +1,260 @@
+//! The driver: moves frames, journal writes and timers between a [`LocalCopy`] and the world.
+//!
+//! Everything waiting on the socket is handed over before the copy advances, so a copy that has
+//! fallen behind solves once for all of it, and never takes its own slowness for a silent server.
+
+use std::future::poll_fn;
+use std::path::PathBuf;
+use std::pin::Pin;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use anyhow::{Context as _, Result, bail};
+use futures_util::FutureExt;
+use loft_cluster::{ClusterFile, Node};
+use loft_copy::{Action, Applied, Config, Event, LocalCopy};
+use loft_layout::{Layout, Refusal, Request, Writer};
+use tokio::task::JoinHandle;
+use tokio::time::{Instant, Sleep};
+
+use crate::heavy;
+use crate::journal::Journal;
+use crate::socket::Socket;
+
+/// The most frames that are merged before a solve.
+const MAX_FRAMES_PER_SOLVE: usize = 1024;
+
+/// How to open a [`Client`].
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// A folder that keeps unsaved edits across restarts. Only one client can use it at a time.
+    pub dir: Option<PathBuf>,
+    /// Whether to report each remote edit with [`Event::Applied`].
+    pub report_applied: bool,
+    /// Opening fails once every attempt to reach a server has failed for this long.
+    pub open_timeout: Duration,
+    /// The least time between background digest checks.
+    pub check_interval: Option<Duration>,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Options {
+            dir: None,
+            report_applied: false,
+            open_timeout: Duration::from_secs(60),
+            check_interval: None,
+        }
+    }
+}
+
+/// One full copy. It keeps up with the cluster only while [`next`](Client::next) is being awaited.
+pub struct Client {
+    copy: LocalCopy,
+    nodes: Vec<Node>,
+    path: String,
+    socket: Option<Socket>,
+    /// Here while idle, and inside `storing` while it writes.
+    journal: Option<Journal>,
+    storing: Option<JoinHandle<Result<Journal>>>,
+    epoch: Instant,
+    timer: Pin<Box<Sleep>>,
+    /// The copy has input that it has not advanced past.
+    has_input: bool,
+}
+
+impl Client {
+    /// Connects to a server of `site`, and returns once the layout is open.
+    pub async fn open(cluster: &ClusterFile, site: &str, options: Options) -> Result<Client> {
+        let nodes: Vec<Node> = cluster.nodes_at(site)?.into_iter().cloned().collect();
+        let mut config = Config::new(&cluster.layout, &cluster.secret, nodes.len(), rand::random());
+        config.journal = options.dir.is_some();
+        config.report_applied = options.report_applied;
+        if let Some(interval) = options.check_interval {
+            config.check_interval_us = interval.as_micros() as u64;
+        }
+        let (journal, restored) = match &options.dir {
+            Some(dir) => heavy(|| Journal::open(dir, cluster))
+                .await
+                .map(|(journal, records)| (Some(journal), records))?,
+            None => (None, Vec::new()),
+        };
+        let epoch = Instant::now();
+        let mut client = Client {
+            copy: LocalCopy::new(config, restored, 0)
+                .context("the client folder holds an unreadable edit")?,
+            nodes,
+            path: loft_wire::copy_path(&cluster.layout),
+            socket: None,
+            journal,
+            storing: None,
+            epoch,
+            timer: Box::pin(tokio::time::sleep_until(epoch)),
+            has_input: true,
+        };
+        client.wait_until_ready(site, options.open_timeout).await?;
+        Ok(client)
+    }
+
+    /// Applies and solves an edit here. It is stored and sent during the next [`next`](Client::next).
+    pub fn edit(&mut self, request: &Request) -> Result<Applied, Refusal> {
+        self.has_input = true;
+        self.copy.edit(self.now_us(), request)
+    }
+
+    /// Runs the copy until something happens. It is cancel-safe, and fails only if the journal does.
+    pub async fn next(&mut self) -> Result<Event> {
+        loop {
+            if let Some(event) = self.try_next() {
+                return Ok(event);
+            }
+            self.step().await?;
+        }
+    }
+
+    /// The next event that has already happened.
+    pub fn try_next(&mut self) -> Option<Event> {
+        let event = self.copy.poll_event()?;
+        if matches!(event, Event::Checked { matched: false }) {
+            tracing::error!(
+                "this copy's digest differs from its server's; reloading, with unsaved edits kept"
+            );
+        }
+        Some(event)
+    }
+
+    /// Asks for [`Event::Synced`] with the returned id, or a later one.
+    pub fn request_sync(&mut self) -> u64 {
+        self.has_input = true;
+        self.copy.sync()
+    }
+
+    /// Waits until this copy's edits are saved, and it has all that any site had saved, with its
+    /// verdicts and corrections. Events meanwhile are dropped.
+    pub async fn sync(&mut self) -> Result<()> {
+        let wanted = self.request_sync();
+        while !matches!(self.next().await?, Event::Synced { id } if id >= wanted) {}
+        Ok(())
+    }
+
+    /// Offline, a client has no connection and goes on taking edits.
+    pub fn set_online(&mut self, online: bool) {
+        self.copy.set_online(online);
+        self.has_input = true;
+        self.act();
+    }
+
+    /// The layout, solved.
+    pub fn layout(&self) -> &Layout {
+        self.copy.layout()
+    }
+
+    /// How many own edits are not yet saved.
+    pub fn unsaved(&self) -> usize {
+        self.copy.unsaved()
+    }
+
+    /// The writer of the latest own edit.
+    pub fn writer(&self) -> Writer {
+        self.copy.writer()
+    }
+
+    /// The node that an event's `server` stands for.
+    pub fn node(&self, server: usize) -> &Node {
+        &self.nodes[server]
+    }
+
+    async fn wait_until_ready(&mut self, site: &str, timeout: Duration) -> Result<()> {
+        let mut warned = false;
+        loop {
+            match self.next().await? {
+                Event::Ready => return Ok(()),
+                Event::Disconnected { server, cause, permanent } => {
+                    let Node { name, address, .. } = self.node(server);
+                    let waited = self.epoch.elapsed();
+                    if permanent {
+                        bail!("{name} at {address} refused this client: {cause}");
+                    } else if waited >= timeout {
+                        bail!(
+                            "no server of site {site} opened the layout in {timeout:?}; {name} at {address}: {cause}"
+                        );
+                    } else if waited >= Duration::from_secs(2) && !std::mem::replace(&mut warned, true) {
+                        tracing::warn!("waiting for a server of site {site}; {name} at {address}: {cause}");
+                    }
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Waits for input or the timer, and advances the copy once.
+    async fn step(&mut self) -> Result<()> {
+        if !self.has_input {
+            poll_fn(|context| self.poll_input(context)).await?;
+        }
+        if self.copy.has_heavy_work(self.now_us()) {
+            heavy(|| self.copy.advance(self.epoch.elapsed().as_micros() as u64)).await;
+        } else if self.has_input {
+            self.copy.advance(self.now_us());
+        } else {
+            self.copy.handle_timer(self.now_us());
+        }
+        self.has_input = false;
+        self.act();
+        Ok(())
+    }
+
+    fn poll_input(&mut self, context: &mut Context) -> Poll<Result<()>> {
+        if let Some(Poll::Ready(stored)) = self.storing.as_mut().map(|storing| storing.poll_unpin(context)) {
+            self.storing = None;
+            self.journal = Some(stored??);
+            self.copy.handle_stored();
+            self.has_input = true;
+        }
+        for _ in 0..MAX_FRAMES_PER_SOLVE {
+            let Some(socket) = &mut self.socket else { break };
+            let link = socket.link;
+            match socket.poll_frame(context) {
+                Poll::Pending => break,
+                Poll::Ready(Ok(frame)) => self.copy.handle_frame(self.now_us(), link, &frame),
+                Poll::Ready(Err(error)) => {
+                    self.copy.handle_closed(link, &error.to_string());
+                    self.socket = None;
+                }
+            }
+            self.has_input = true;
+        }
+        if self.has_input {
+            return Poll::Ready(Ok(()));
+        }
+        let Some(timer_us) = self.copy.next_timer() else { return Poll::Pending };
+        self.timer.as_mut().reset(self.epoch + Duration::from_micros(timer_us));
+        self.timer.poll_unpin(context).map(Ok)
+    }
+
+    fn act(&mut self) {
+        while let Some(action) = self.copy.poll_action() {
+            match action {
+                Action::Connect { link, server, hello } => {
+                    let url = format!("ws://{}{}", self.nodes[server].address, self.path);
+                    self.socket = Some(Socket::dial(link, url, hello));
+                }
+                Action::Send { frame, .. } => {
+                    if let Some(socket) = &mut self.socket {
+                        socket.send(frame);
+                    }
+                }
+                Action::Close { .. } => self.socket = None,
+                Action::Store(store) => {
+                    let mut journal = self.journal.take().expect("the copy makes one change at a time");
+                    self.storing =
+                        Some(tokio::task::spawn_blocking(move || journal.store(store).map(|()| journal)));
+                }
+            }
+        }
+    }
+
+    fn now_us(&self) -> u64 {
+        self.epoch.elapsed().as_micros() as u64
+    }
+}

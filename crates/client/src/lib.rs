@@ -1,0 +1,39 @@
+//! A full copy of a layout, connected to a cluster: [`loft_copy`] on tokio, WebSockets and a disk.
+//!
+//! A [`Client`] has no task, lock or channel of its own. It runs while its owner awaits
+//! [`Client::next`], so hundreds fit in one process. It needs tokio's multi-thread runtime.
+//!
+//! ```no_run
+//! use loft_client::{Client, ClusterFile, Event, Options};
+//!
+//! # async fn example() -> anyhow::Result<()> {
+//! let cluster = ClusterFile::read("cluster.json".as_ref())?;
+//! let mut client = Client::open(&cluster, cluster.sites()[0], Options::default()).await?;
+//! let edit = loft_formats::parse_edit(r#"{"op":"create","shape":"V1","kind":"valve","w":120}"#)?;
+//! client.edit(&edit).map_err(|refusal| anyhow::anyhow!(refusal.message))?;
+//! while !matches!(client.next().await?, Event::Saved { .. }) {}
+//! # Ok(())
+//! # }
+//! ```
+
+mod client;
+mod import;
+mod journal;
+mod socket;
+
+use std::sync::LazyLock;
+
+pub use client::{Client, Options};
+pub use import::{Import, Imported};
+pub use loft_cluster::ClusterFile;
+pub use loft_copy::{Applied, Event};
+use tokio::sync::Semaphore;
+
+/// Runs long work, such as a digest or an export, without holding up the process's other tasks.
+/// No more run at once than there are cores. It is cancel-safe: the work is whole or not begun.
+pub async fn heavy<T>(work: impl FnOnce() -> T) -> T {
+    static CORES: LazyLock<Semaphore> =
+        LazyLock::new(|| Semaphore::new(std::thread::available_parallelism().map_or(1, usize::from)));
+    let _permit = CORES.acquire().await;
+    tokio::task::block_in_place(work)
+}

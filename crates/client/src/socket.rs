@@ -1,0 +1,83 @@
+//! One WebSocket to a server, from dialling to its end. Sending never blocks receiving.
+
+use std::collections::VecDeque;
+use std::task::{Context, Poll, ready};
+
+use bytes::Bytes;
+use futures_util::future::BoxFuture;
+use futures_util::{FutureExt, SinkExt, StreamExt};
+use loft_copy::Link;
+use loft_wire::MAX_FRAME_BYTES;
+use tokio::net::TcpStream;
+use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
+use tokio_tungstenite::tungstenite::{Error, Message};
+use tokio_tungstenite::{MaybeTlsStream, WebSocketStream};
+
+/// Small, because the library clears this much memory for every read.
+const READ_BUFFER_BYTES: usize = 8 << 10;
+
+type Stream = WebSocketStream<MaybeTlsStream<TcpStream>>;
+
+enum State {
+    Dialling(BoxFuture<'static, Result<Stream, Error>>),
+    Open(Box<Stream>),
+}
+
+pub(crate) struct Socket {
+    pub(crate) link: Link,
+    state: State,
+    /// Bounded by the copy, which stops sending while edits await an answer.
+    outgoing: VecDeque<Bytes>,
+    unflushed: bool,
+}
+
+impl Socket {
+    pub(crate) fn dial(link: Link, url: String, hello: Bytes) -> Self {
+        let config = WebSocketConfig::default()
+            .read_buffer_size(READ_BUFFER_BYTES)
+            .max_frame_size(Some(MAX_FRAME_BYTES))
+            .max_message_size(Some(MAX_FRAME_BYTES));
+        let dial =
+            async move { Ok(tokio_tungstenite::connect_async_with_config(url, Some(config), true).await?.0) };
+        Socket { link, state: State::Dialling(dial.boxed()), outgoing: [hello].into(), unflushed: false }
+    }
+
+    pub(crate) fn send(&mut self, frame: Bytes) {
+        self.outgoing.push_back(frame);
+    }
+
+    /// Sends what it can, and yields the next frame. After an error the socket must be dropped.
+    pub(crate) fn poll_frame(&mut self, context: &mut Context) -> Poll<Result<Bytes, Error>> {
+        if let State::Dialling(dial) = &mut self.state {
+            self.state = State::Open(Box::new(ready!(dial.poll_unpin(context))?));
+        }
+        let sent = self.poll_send(context);
+        let State::Open(stream) = &mut self.state else { unreachable!("the dial has just finished") };
+        loop {
+            return match stream.poll_next_unpin(context)? {
+                Poll::Ready(Some(Message::Binary(frame))) => Poll::Ready(Ok(frame)),
+                Poll::Ready(Some(Message::Close(_)) | None) => Poll::Ready(Err(Error::ConnectionClosed)),
+                Poll::Ready(Some(_)) => continue,
+                // A failure to send counts only now, since the server's last words say more.
+                Poll::Pending => match sent {
+                    Poll::Ready(Err(error)) => Poll::Ready(Err(error)),
+                    _ => Poll::Pending,
+                },
+            };
+        }
+    }
+
+    fn poll_send(&mut self, context: &mut Context) -> Poll<Result<(), Error>> {
+        let State::Open(stream) = &mut self.state else { return Poll::Pending };
+        while !self.outgoing.is_empty() {
+            ready!(stream.poll_ready_unpin(context))?;
+            stream.start_send_unpin(Message::Binary(self.outgoing.pop_front().unwrap_or_default()))?;
+            self.unflushed = true;
+        }
+        if self.unflushed {
+            ready!(stream.poll_flush_unpin(context))?;
+            self.unflushed = false;
+        }
+        Poll::Ready(Ok(()))
+    }
+}

@@ -1,0 +1,72 @@
+//! `loft client`: one full copy, driven by JSON Lines on standard input.
+
+mod answers;
+mod session;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::Result;
+use loft_client::{Client, ClusterFile, Options};
+use loft_formats::{FormatError, Lines};
+use tokio::runtime::Runtime;
+use tokio::sync::mpsc;
+
+use self::session::Session;
+
+/// How many lines are read ahead of the request that is being handled.
+const READ_AHEAD_LINES: usize = 16;
+
+/// Run one full copy: JSON Lines requests on standard input, events on standard output.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The cluster's cluster.json.
+    #[arg(long, value_name = "FILE")]
+    cluster: PathBuf,
+    /// The site to work at.
+    #[arg(long, value_name = "NAME")]
+    site: String,
+    /// Keep unsaved edits in this folder, and deliver those that an earlier run left there.
+    #[arg(long)]
+    dir: Option<PathBuf>,
+    /// At the end of input, give up on unsaved edits once none has been saved for this long.
+    #[arg(long, value_name = "MS", default_value_t = 10_000)]
+    linger_ms: u32,
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    let cluster = ClusterFile::read(&args.cluster)?;
+    let unsaved = runtime()?.block_on(async {
+        let options = Options { dir: args.dir.clone(), ..Options::default() };
+        let client = Client::open(&cluster, &args.site, options).await?;
+        let session = Session::new(client, args.dir.is_some());
+        session.run(read_input(), Duration::from_millis(args.linger_ms.into())).await
+    })?;
+    match (unsaved, args.dir) {
+        (0, _) => {}
+        (_, Some(dir)) => {
+            eprintln!("loft: {unsaved} unsaved edits are kept in {} for the next run", dir.display())
+        }
+        (_, None) => anyhow::bail!("{unsaved} edits are not known to be saved; --dir would have kept them"),
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+/// A runtime for one client.
+pub fn runtime() -> std::io::Result<Runtime> {
+    tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()
+}
+
+/// Standard input has its own thread, since a read from it cannot be cancelled.
+fn read_input() -> mpsc::Receiver<Result<String, FormatError>> {
+    let (sender, receiver) = mpsc::channel(READ_AHEAD_LINES);
+    std::thread::spawn(move || {
+        let mut lines = Lines::new(std::io::stdin().lock());
+        let complain = |error: &_| eprintln!("loft: cannot read standard input: {error}");
+        while let Ok(Some((_, line))) = lines.next_line().inspect_err(complain)
+            && sender.blocking_send(line.map(str::to_owned)).is_ok()
+        {}
+    });
+    receiver
+}

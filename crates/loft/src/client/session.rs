@@ -1,0 +1,193 @@
+//! The requests of `loft client`, handled in order, and the copy's events as lines.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::BufWriter;
+use std::time::Duration;
+
+use anyhow::Result;
+use loft_client::{Client, Event};
+use loft_formats::{FormatError, Object, event};
+use loft_layout::Request;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, timeout_at};
+
+use super::answers::Answers;
+
+/// The ids of this many saved edits are remembered, for `overridden` to repeat.
+const REMEMBERED_IDS: u64 = 4096;
+
+enum Command {
+    Edit(Request),
+    Get(Vec<String>),
+    Digest,
+    Export(String),
+    Sync { timeout_us: Option<i64> },
+    SetOnline(bool),
+}
+
+fn read_command(mut object: Object) -> Result<Command, FormatError> {
+    let command = match object.op().as_deref() {
+        Some("get") => Command::Get(object.require("attrs", Object::take_strs)?),
+        Some("digest") => Command::Digest,
+        Some("export") => Command::Export(object.require("path", Object::take_str)?),
+        Some("sync") => Command::Sync { timeout_us: object.take_thousandths("timeout_ms")? },
+        Some(op @ ("online" | "offline")) => Command::SetOnline(op == "online"),
+        _ => return loft_formats::read_edit(object).map(Command::Edit),
+    };
+    object.take_raw("op");
+    loft_formats::pass_over_envelope(&mut object);
+    object.finish().map(|()| command)
+}
+
+pub struct Session {
+    client: Client,
+    answers: Answers,
+    /// The request ids of this run's edits, by ticket.
+    ids: BTreeMap<u64, Option<String>>,
+    synced: u64,
+    online: bool,
+    /// Whether the loss of the last connection has been mentioned.
+    lost: bool,
+}
+
+impl Session {
+    pub fn new(client: Client, journal: bool) -> Self {
+        Session {
+            client,
+            answers: Answers::new(journal),
+            ids: BTreeMap::new(),
+            synced: 0,
+            online: true,
+            lost: false,
+        }
+    }
+
+    /// Runs until the input ends, and returns how many edits are left unsaved.
+    pub async fn run(
+        mut self,
+        mut input: mpsc::Receiver<Result<String, FormatError>>,
+        linger: Duration,
+    ) -> Result<usize> {
+        self.answers.print(event::plain("ready", None).field("unsaved", &self.client.unsaved()))?;
+        loop {
+            self.answers.flush()?;
+            tokio::select! {
+                biased;
+                event = self.client.next() => self.report_all(event?)?,
+                line = input.recv(), if !self.answers.is_full() => match line {
+                    Some(line) => self.handle(line).await?,
+                    None => break,
+                },
+            }
+        }
+        self.run_until(None, |session| !session.answers.is_holding()).await?;
+        while let unsaved @ 1.. = self.client.unsaved()
+            && self.online
+            && self.run_until(Some(linger), |session| session.client.unsaved() < unsaved).await?
+        {}
+        self.answers.flush()?;
+        Ok(self.client.unsaved())
+    }
+
+    /// Reports events until `done`, and says whether that came within the limit.
+    async fn run_until(&mut self, limit: Option<Duration>, done: impl Fn(&Self) -> bool) -> Result<bool> {
+        let deadline = limit.and_then(|limit| Instant::now().checked_add(limit));
+        while !done(self) {
+            self.answers.flush()?;
+            let event = match deadline {
+                None => self.client.next().await,
+                Some(deadline) => match timeout_at(deadline, self.client.next()).await {
+                    Ok(event) => event,
+                    Err(_) => return Ok(false),
+                },
+            };
+            self.report_all(event?)?;
+        }
+        Ok(true)
+    }
+
+    async fn handle(&mut self, line: Result<String, FormatError>) -> Result<()> {
+        let mut id = None;
+        let command = line.as_deref().map_err(Clone::clone).and_then(Object::parse).and_then(|mut object| {
+            id = object.take_raw("id");
+            read_command(object)
+        });
+        let answer = match command {
+            Err(error) => event::malformed(&error, id),
+            Ok(Command::Edit(request)) => match self.client.edit(&request) {
+                Err(refusal) => event::refused(&refusal, id),
+                Ok(applied) => {
+                    self.ids.insert(applied.ticket, id.map(str::to_owned));
+                    return Ok(self
+                        .answers
+                        .print_once_stored(applied.ticket, event::plain("applied", id))?);
+                }
+            },
+            Ok(Command::Get(attributes)) => event::values(self.client.layout(), &attributes, id),
+            Ok(Command::Digest) => event::digest(&self.client.layout().digest(), id),
+            Ok(Command::Export(path)) => {
+                let write = |file| loft_formats::write_layout(self.client.layout(), BufWriter::new(file));
+                match File::create(&path).and_then(write) {
+                    Ok(()) => event::plain("exported", id),
+                    Err(error) => event::plain("refused", id)
+                        .field("reason", "file")
+                        .field("message", &format!("cannot write {path}: {error}")),
+                }
+            }
+            // It would wait for ever, since `online` would wait behind it.
+            Ok(Command::Sync { timeout_us: None }) if !self.online => {
+                event::plain("timeout", id).field("message", "an offline copy cannot sync")
+            }
+            Ok(Command::Sync { timeout_us }) => {
+                let wanted = self.client.request_sync();
+                let limit = timeout_us.map(|timeout_us| Duration::from_micros(timeout_us.max(0) as u64));
+                let synced = self.run_until(limit, |session| session.synced >= wanted).await?;
+                event::plain(if synced { "synced" } else { "timeout" }, id)
+            }
+            Ok(Command::SetOnline(online)) => {
+                self.online = online;
+                self.client.set_online(online);
+                event::plain(if online { "online" } else { "offline" }, id)
+            }
+        };
+        Ok(self.answers.print(answer)?)
+    }
+
+    fn report_all(&mut self, first: Event) -> Result<()> {
+        self.report(first)?;
+        while let Some(event) = self.client.try_next() {
+            self.report(event)?;
+        }
+        Ok(())
+    }
+
+    fn report(&mut self, event: Event) -> std::io::Result<()> {
+        let id = |ticket| self.ids.get(&ticket).and_then(Option::as_deref);
+        match event {
+            Event::Stored { ticket } => self.answers.release(ticket)?,
+            Event::Saved { ticket, .. } => {
+                let restored = (!self.ids.contains_key(&ticket)).then_some(true);
+                self.answers.print(event::plain("saved", id(ticket)).optional("restored", restored))?;
+                self.ids.remove(&ticket.saturating_sub(REMEMBERED_IDS));
+            }
+            Event::Verdict { verdict, .. } => self.answers.print(event::verdict(&verdict))?,
+            Event::Overridden { ticket, attributes } => {
+                self.answers.print(event::plain("overridden", id(ticket)).field("attrs", &attributes))?;
+            }
+            Event::Checked { matched: false } => self.answers.print(event::plain("mismatch", None))?,
+            Event::Synced { id } => self.synced = id,
+            Event::Disconnected { server, cause, permanent } if self.online && (permanent || !self.lost) => {
+                self.lost = true;
+                eprintln!("loft: left {}: {cause}", self.client.node(server).name);
+            }
+            Event::Connected { server } if std::mem::take(&mut self.lost) => {
+                eprintln!("loft: connected to {}", self.client.node(server).name);
+            }
+            Event::CutOff(true) => eprintln!("loft: the arbiter is out of reach; definitions stay pending"),
+            Event::CutOff(false) => eprintln!("loft: the arbiter is in reach"),
+            _ => {}
+        }
+        Ok(())
+    }
+}
