@@ -1,0 +1,233 @@
+//! Seeded runs of several authors, an arbiter and a trailing copy, with edits delivered late and twice.
+
+mod support;
+
+use std::collections::BTreeSet;
+
+use loft_layout::model::{observe, replay};
+use loft_layout::{Edit, Layout, Request, Ruling, Trailing, Writer};
+use rand::prelude::*;
+use rand_chacha::ChaCha8Rng;
+use support::{random_request, seeds};
+
+enum Change {
+    Edit(Edit),
+    Ruling(Ruling),
+}
+
+/// A change, with the places in the history of all that it depends on.
+struct Event {
+    change: Change,
+    after: BTreeSet<usize>,
+}
+
+#[derive(Clone, Default)]
+struct Copy {
+    layout: Layout,
+    seen: BTreeSet<usize>,
+}
+
+impl Copy {
+    fn apply(&mut self, history: &[Event], index: usize) {
+        let new = self.seen.insert(index);
+        match &history[index].change {
+            Change::Edit(edit) => assert_eq!(self.layout.apply(&Edit::decode(&edit.encode()).unwrap()), new),
+            Change::Ruling(ruling) if new => drop(self.layout.apply_ruling(ruling)),
+            Change::Ruling(_) => {}
+        }
+    }
+
+    /// Applies up to `count` of `wanted` in a random causal order, with duplicates.
+    fn receive(
+        &mut self,
+        history: &[Event],
+        wanted: &BTreeSet<usize>,
+        count: usize,
+        random: &mut ChaCha8Rng,
+    ) {
+        for _ in 0..count {
+            let ready =
+                wanted.difference(&self.seen).filter(|&&index| history[index].after.is_subset(&self.seen));
+            let Some(&next) = ready.choose(random) else { break };
+            self.apply(history, next);
+            if random.random_ratio(1, 4) {
+                self.apply(history, *self.seen.iter().choose(random).unwrap());
+            }
+            if random.random_ratio(1, 3) {
+                self.layout.solve();
+            }
+        }
+        self.layout.solve();
+        self.layout.self_check().unwrap();
+    }
+}
+
+struct Run {
+    random: ChaCha8Rng,
+    history: Vec<Event>,
+    /// The first is the arbiter's.
+    copies: Vec<Copy>,
+    trailing: Trailing,
+    /// Rulings that the arbiter has proposed and not yet applied.
+    in_flight: Vec<usize>,
+    clock: u64,
+}
+
+impl Run {
+    fn everything(&self) -> BTreeSet<usize> {
+        (0..self.history.len()).collect()
+    }
+
+    fn edit(&mut self, author: usize) {
+        let copy = &mut self.copies[author];
+        let request = random_request(&copy.layout, &mut self.random, 0);
+        let before = copy.layout.checkpoint();
+        let now = self.clock + self.random.random_range(0..40);
+        match copy.layout.author(Writer::from_random(author as u64), now, &request) {
+            Ok(authored) => {
+                self.history.push(Event { change: Change::Edit(authored.edit), after: copy.seen.clone() });
+                copy.seen.insert(self.history.len() - 1);
+            }
+            Err(_) => assert!(copy.layout.checkpoint() == before, "a refusal changes nothing: {request:?}"),
+        }
+        copy.layout.self_check().unwrap();
+    }
+
+    fn propose(&mut self, ruling: Ruling) {
+        let after = self.copies[0].seen.iter().chain(&self.in_flight).copied().collect();
+        self.trailing.note(&ruling);
+        self.in_flight.push(self.history.len());
+        self.history.push(Event { change: Change::Ruling(ruling), after });
+    }
+
+    fn judge(&mut self) {
+        let verdicts = |&index: &usize| match &self.history[index].change {
+            Change::Ruling(ruling) => &ruling.verdicts,
+            Change::Edit(_) => unreachable!(),
+        };
+        let in_flight: Vec<_> = self.in_flight.iter().map(verdicts).collect();
+        if let Some(verdicts) = self.copies[0].layout.judge(&in_flight) {
+            self.propose(Ruling { verdicts, ..Ruling::default() });
+        }
+    }
+
+    fn land(&mut self) {
+        for index in std::mem::take(&mut self.in_flight) {
+            self.copies[0].apply(&self.history, index);
+        }
+        self.copies[0].layout.solve();
+    }
+
+    /// Cuts what the arbiter has, and returns how many edits were overdue.
+    fn settle(&mut self, bound_us: u64) -> usize {
+        self.land();
+        self.judge();
+        self.land();
+        for &index in &self.copies[0].seen {
+            if let Change::Edit(edit) = &self.history[index].change {
+                self.trailing.add(edit.clone());
+            }
+        }
+        self.trailing = Trailing::load(&self.trailing.checkpoint()).unwrap();
+        let settlement = self.trailing.cut(bound_us);
+        self.propose(Ruling { corrections: settlement.corrections, ..Ruling::default() });
+        settlement.overdue.len()
+    }
+
+    /// Two copies merged, and a fresh copy given the same changes in another order, have the same bytes.
+    fn compare_merge(&mut self) {
+        let [first, second] = [0; 2].map(|_| self.copies.choose(&mut self.random).unwrap());
+        let mut merged = Layout::load(&first.layout.checkpoint()).unwrap();
+        assert_eq!(merged.digest(), first.layout.digest());
+        merged.merge(&second.layout.checkpoint()).unwrap();
+        merged.self_check().unwrap();
+        let mut fresh = Copy::default();
+        fresh.receive(&self.history, &(&first.seen | &second.seen), usize::MAX, &mut self.random);
+        assert_eq!(observe(&merged), observe(&fresh.layout));
+        assert!(merged.checkpoint() == fresh.layout.checkpoint());
+        assert_eq!(merged.digest(), fresh.layout.digest());
+    }
+}
+
+#[test]
+fn every_causal_order_gives_the_same_bytes_and_settles_to_the_serial_result() {
+    let (mut exact, mut with_overdue, mut corrections, mut rejections) = (0, 0, 0, 0);
+    for seed in seeds(600) {
+        let random = ChaCha8Rng::seed_from_u64(seed);
+        let copies = vec![Copy::default(); 4];
+        let mut run =
+            Run { random, history: vec![], copies, trailing: Trailing::new(), in_flight: vec![], clock: 1 };
+        let mut overdue = 0;
+        for _ in 0..220 {
+            run.clock += 10;
+            let copy = run.random.random_range(0..4);
+            match run.random.random_range(0..100) {
+                0..60 if copy > 0 => run.edit(copy),
+                0..85 => {
+                    let wanted = &run.everything() - &run.in_flight.iter().copied().collect();
+                    let count = run.random.random_range(1..25);
+                    run.copies[copy].receive(&run.history, &wanted, count, &mut run.random);
+                }
+                85..92 => run.judge(),
+                92..96 => run.land(),
+                96..98 => overdue += run.settle(run.clock.saturating_sub([100, 1_000][seed as usize % 2])),
+                _ => run.compare_merge(),
+            }
+        }
+        run.land();
+        let everything = run.everything();
+        run.copies[0].receive(&run.history, &everything, usize::MAX, &mut run.random);
+        overdue += run.settle(1 << 40);
+        let everything = run.everything();
+        for copy in &mut run.copies {
+            copy.receive(&run.history, &everything, usize::MAX, &mut run.random);
+            assert_eq!(observe(&copy.layout), observe(run.trailing.layout()));
+            assert_eq!(copy.layout.digest(), run.trailing.layout().digest());
+        }
+        assert!(run.copies.iter().all(|copy| copy.layout.snapshot() == run.copies[0].layout.snapshot()));
+
+        let (mut edits, mut rulings) = (Vec::new(), Vec::new());
+        for event in run.history {
+            match event.change {
+                Change::Edit(edit) => edits.push(edit),
+                Change::Ruling(ruling) => rulings.push(ruling),
+            }
+        }
+        corrections += rulings.iter().map(|ruling| ruling.corrections.len()).sum::<usize>();
+        rejections += rulings.iter().map(|ruling| ruling.verdicts.rejected.len()).sum::<usize>();
+        if overdue == 0 {
+            assert_eq!(observe(&run.copies[0].layout), replay(&edits, &rulings));
+            exact += 1;
+        } else {
+            with_overdue += 1;
+        }
+    }
+    println!(
+        "{exact} exact, {with_overdue} with overdue edits, {corrections} corrections, {rejections} rejections"
+    );
+    assert!(exact > 0 && with_overdue > 0 && corrections > 0 && rejections > 0, "the runs reach every case");
+}
+
+#[test]
+fn with_one_author_a_removal_moves_nothing_and_needs_no_correction() {
+    let mut removals = 0;
+    for seed in seeds(400) {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let (mut layout, mut trailing) = (Layout::new(), Trailing::new());
+        for now in 1..300 {
+            let request = random_request(&layout, &mut random, 0);
+            let before = observe(&layout).values;
+            let Ok(authored) = layout.author(Writer::from_random(1), now, &request) else { continue };
+            if matches!(request, Request::Remove { .. } | Request::Delete { .. }) {
+                assert!(
+                    observe(&layout).values.iter().all(|(place, value)| before[place] == *value),
+                    "{request:?}"
+                );
+                removals += 1;
+            }
+            trailing.add(authored.edit);
+        }
+        assert_eq!(trailing.cut(1_000).corrections, []);
+    }
+    assert!(removals > 0);
+}

@@ -1,0 +1,84 @@
+//! Random requests on a small, crowded layout.
+
+use loft_layout::{Layout, Request, Value, attribute_name};
+use rand::prelude::*;
+use rand_chacha::ChaCha8Rng;
+
+/// The seeds to run, each printed so that a failure shows its own. `LOFT_SEEDS` replaces the count.
+pub fn seeds(count: u64) -> impl Iterator<Item = u64> {
+    let count = std::env::var("LOFT_SEEDS").map_or(count, |count| count.parse().unwrap());
+    (0..count).inspect(|seed| eprintln!("seed {seed}"))
+}
+
+/// Equations over shapes A, B and C, with N for a number.
+const EQUATIONS: &[&str] = &[
+    "A.x = B.x + N",
+    "A.x = B.x - N",
+    "A.x = B.right + N",
+    "A.cx = B.cx",
+    "A.w = B.w",
+    "A.y = B.x",
+    "A.x = 3 * B.x",
+    "A.cx = (B.cx + C.cx) / 2",
+    "A.w = B.w + C.w",
+    "A.x + B.x = C.x + N",
+    "A.x := N",
+    "A.w := B.x - C.right",
+    "A.h := max(B.x, N) / C.w",
+    "A.label = B.part",
+    "A.label = B.label",
+    "A.note := \"PN \" & B.label & C.x",
+];
+
+pub fn random_request(layout: &Layout, random: &mut ChaCha8Rng, depth: u32) -> Request {
+    let shapes: Vec<String> = layout.shapes().map(|shape| shape.name().into_owned()).collect();
+    let [a, b, c] = [0; 3].map(|_| shapes.choose(random).cloned().unwrap_or_default());
+    let number = |random: &mut ChaCha8Rng| Value::Number(random.random_range(-5_000..5_000));
+    let write = |shape: &str, random: &mut ChaCha8Rng| match *["x", "x", "x", "y", "w", "label", "gap"]
+        .choose(random)
+        .unwrap()
+    {
+        "label" => (attribute_name(shape, "label"), Value::Text(format!("t{}", random.random_range(0..99)))),
+        field => (attribute_name(shape, field), number(random)),
+    };
+    match if shapes.len() < 5 { 0 } else { random.random_range(0..100) } {
+        0..3 => Request::Create {
+            shape: format!("S{}", random.random_range(0..30)),
+            kind: "box".into(),
+            values: vec![("x".into(), number(random)), ("w".into(), number(random))],
+        },
+        3..7 => Request::Delete { shape: a },
+        7..19 => {
+            let constraint =
+                layout.constraints().choose(random).map(|constraint| constraint.name().into_owned());
+            Request::Remove { constraint: constraint.unwrap_or_default() }
+        }
+        19..55 => {
+            let word = |word: &str| match word.trim_start_matches('(').split_once('.') {
+                Some((slot, _)) => {
+                    let shape = attribute_name(
+                        [&a, &b, &c][usize::from(slot.as_bytes().last().unwrap() - b'A')],
+                        "x",
+                    );
+                    word.replacen(&format!("{}.", &slot[slot.len() - 1..]), shape.trim_end_matches('x'), 1)
+                }
+                None if word.starts_with('N') => word.replacen('N', "12.5", 1),
+                None => word.to_owned(),
+            };
+            let eq = EQUATIONS.choose(random).unwrap().split(' ').map(word).collect::<Vec<_>>().join(" ");
+            let adjust = random.random_ratio(1, 10).then(|| vec![attribute_name(&a, "x")]);
+            Request::Define {
+                constraint: format!("c{}", random.random_range(0..200)),
+                eq,
+                adjust,
+                computes: None,
+            }
+        }
+        55..65 if depth < 2 => {
+            Request::Batch((0..3).map(|_| random_request(layout, random, depth + 1)).collect())
+        }
+        65..75 => Request::Move { shapes: vec![a, b], dx: random.random_range(-9..9), dy: 0 },
+        75..82 => Request::Set { values: vec![write(&a, random), write(&b, random)] },
+        _ => Request::Set { values: vec![write(&a, random)] },
+    }
+}
