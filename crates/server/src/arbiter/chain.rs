@@ -1,0 +1,178 @@
+//! Turning the consensus log into numbered rulings.
+//!
+//! A proposal names the ruling before it, and is ignored unless that is the last one: it was judged on
+//! the assumption that its predecessors stand. A ruling leaves the consensus log only once the majorities
+//! of two sites have it in their own logs, from which anyone can be given it.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use loft_consensus::{Consensus, Disk, Output};
+use loft_wire::StreamId;
+use serde::{Deserialize, Serialize};
+
+use crate::context::Context;
+use crate::item::{Decision, Item, Source};
+use crate::message::Message;
+use crate::record::{self, Record};
+use crate::workers::LogTask;
+
+/// Names one term of office.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Tag {
+    pub stream: StreamId,
+    pub term: u64,
+}
+
+/// Names a ruling: its number, and the term of office that it was made in.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Link {
+    pub number: u64,
+    pub tag: Option<Tag>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Proposal<D> {
+    after: Link,
+    tag: Tag,
+    decision: D,
+}
+
+pub(crate) enum Event {
+    Leading(bool),
+    Committed { tag: Tag, item: Arc<Item> },
+    Ignored { tag: Tag },
+}
+
+struct Committed {
+    index: u64,
+    link: Link,
+    item: Arc<Item>,
+    at_us: u64,
+}
+
+pub(crate) struct Chain {
+    /// Started only once the server has caught up.
+    consensus: Option<Consensus>,
+    /// Until then, the records that it will start from.
+    records: Vec<Bytes>,
+    head: Link,
+    /// The rulings that are still in the consensus log, with consecutive numbers.
+    committed: VecDeque<Committed>,
+}
+
+impl Chain {
+    pub fn new(records: Vec<Bytes>) -> Self {
+        Self { consensus: None, records, head: Link::default(), committed: VecDeque::new() }
+    }
+
+    pub fn start(&mut self, cx: &Context, mut disk: Disk) -> Result<(), String> {
+        if matches!(disk, Disk::New) && !self.records.is_empty() {
+            disk = Disk::Intact;
+        }
+        let config =
+            loft_consensus::Config { me: cx.config.me, sites: cx.config.sites.clone(), seed: cx.config.seed };
+        let records = std::mem::take(&mut self.records);
+        let consensus =
+            Consensus::start(config, disk, records, cx.now_us()).map_err(|error| error.to_string())?;
+        self.consensus = Some(consensus);
+        #[cfg(feature = "planted")]
+        if crate::config::planted!(cx.config, VoteOnOldDisk) {
+            self.with(Consensus::plant_vote_on_old_disk);
+        }
+        Ok(())
+    }
+
+    pub fn consensus(&self) -> Option<&Consensus> {
+        self.consensus.as_ref()
+    }
+
+    /// Gives the consensus replica an input, if it has started.
+    pub fn with(&mut self, input: impl FnOnce(&mut Consensus)) {
+        self.consensus.as_mut().map(input);
+    }
+
+    pub fn head(&self) -> Link {
+        self.head
+    }
+
+    pub fn len(&self) -> usize {
+        self.committed.len()
+    }
+
+    /// Returns whether the proposal was taken. Even so it may never commit.
+    pub fn propose(&mut self, after: Link, tag: Tag, decision: &Decision) -> bool {
+        let data = record::encode(&Proposal { after, tag, decision }).into();
+        self.consensus.as_mut().is_some_and(|consensus| consensus.propose(data).is_ok())
+    }
+
+    /// One record that replaces all the consensus records so far. Call it straight after `drain`.
+    pub fn state_record(&self) -> Record {
+        let state = self.consensus.as_ref().map(|consensus| vec![consensus.durable_state()]);
+        Record::ConsensusState(state.unwrap_or_else(|| self.records.clone()))
+    }
+
+    pub fn drain(&mut self, cx: &mut Context, log: &mut LogTask) -> Result<Vec<Event>, String> {
+        let mut events = Vec::new();
+        while let Some(output) = self.consensus.as_mut().and_then(Consensus::poll) {
+            match output {
+                Output::Persist { ticket, record } => {
+                    log.records.push(Record::Consensus(record));
+                    log.consensus_ticket = Some(ticket);
+                }
+                Output::Send { to, message } => cx.send(to, Message::Consensus(message)),
+                Output::Committed { index, data } => events.push(self.commit(cx, index, &data)?),
+                Output::Restored { state, .. } => {
+                    self.head = if state.is_empty() { Link::default() } else { record::decode(&state)? };
+                    self.committed.clear();
+                }
+                Output::Leading(leading) => events.push(Event::Leading(leading)),
+            }
+        }
+        Ok(events)
+    }
+
+    /// Accepts each committed ruling whose batches have arrived.
+    pub fn deliver(&self, cx: &mut Context) {
+        let Some(first) = self.committed.front() else { return };
+        let Some(skipped) = (cx.replica.accepted().rulings + 1).checked_sub(first.link.number) else {
+            return;
+        };
+        for Committed { item, .. } in self.committed.iter().skip(skipped as usize) {
+            if !item.follows(cx.replica.accepted()) {
+                break;
+            }
+            cx.replica.offer(&cx.config, [item.clone()]);
+        }
+    }
+
+    /// Shortens the consensus log, leaving time for peers that are only slow to be sent its entries.
+    pub fn compact(&mut self, cx: &Context) {
+        let can_go = |ruling: &Committed| {
+            cx.since(ruling.at_us) > cx.config.silence_us && cx.is_stable(Source::Rulings, ruling.link.number)
+        };
+        let count = self.committed.iter().take_while(|ruling| can_go(ruling)).count();
+        let last = self.committed.drain(..count).next_back();
+        if let Some(last) = last {
+            self.with(|consensus| consensus.compact(last.index, record::encode(&last.link).into()));
+        }
+    }
+
+    fn commit(&mut self, cx: &Context, index: u64, data: &[u8]) -> Result<Event, String> {
+        let Proposal::<Decision> { after, tag, decision } =
+            record::decode(data).map_err(|cause| format!("cannot read a committed ruling: {cause}"))?;
+        if after != self.head {
+            return Ok(Event::Ignored { tag });
+        }
+        self.head = Link { number: decision.number, tag: Some(tag) };
+        let item = Arc::new(Item::Ruling(decision));
+        self.committed.push_back(Committed {
+            index,
+            link: self.head,
+            item: item.clone(),
+            at_us: cx.now_us(),
+        });
+        Ok(Event::Committed { tag, item })
+    }
+}

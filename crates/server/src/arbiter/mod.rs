@@ -1,0 +1,9 @@
+//! The arbiter: whichever server leads the consensus group makes the rulings.
+
+mod chain;
+mod marks;
+mod office;
+
+pub(crate) use chain::{Chain, Event, Tag};
+pub(crate) use marks::Marks;
+pub(crate) use office::Office;

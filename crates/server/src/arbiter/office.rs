@@ -1,0 +1,210 @@
+//! One term of office: deciding when a ruling is called for, and what goes into it.
+//!
+//! - The office opens only once every earlier ruling, and so all that they depend on, is visible here.
+//! - A ruling is judged against everything visible, and depends on it.
+//! - It is proposed only once the majorities of two sites hold all of that.
+//! - Corrections come only from cuts that are committed and visible.
+//! - With nothing to judge, cut, release or seal, no ruling is made.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use loft_layout::{Correction, Verdicts};
+use loft_wire::{Position, Vector};
+
+use super::chain::{Chain, Link, Tag};
+use super::marks::Marks;
+use crate::config::planted;
+use crate::context::Context;
+use crate::item::{BySource, Cut, Decision};
+use crate::ledger::Rulings;
+use crate::record::{Place, TrailingCheckpoint};
+use crate::settlement::Settlement;
+use crate::workers::{Case, Judgement, LiveTask};
+
+/// The most rulings that may be made and not yet visible.
+const MAX_IN_FLIGHT: usize = 128;
+/// The most cuts that may await their corrections.
+const MAX_UNRELEASED: usize = 8;
+/// Idle writers are looked for this many times in each retirement period.
+const RETIREMENT_CHECKS: u64 = 4;
+
+pub(crate) struct Office {
+    /// Tells this term's rulings from any other's.
+    pub tag: Tag,
+    /// The rulings as they will be once all of this term's are committed.
+    rulings: Rulings,
+    /// The ruling that the live lane is judging, and the batches that it is judged against.
+    hearing: Option<(Decision, Vector)>,
+    /// The batches in which no definition is left to judge.
+    heard: Vector,
+    /// Judged, and waiting for a second site to hold what they depend on.
+    drafts: VecDeque<Decision>,
+    last_proposed: Link,
+    /// The verdicts of each ruling that is not yet visible.
+    in_flight: VecDeque<(u64, Arc<Verdicts>)>,
+    /// Nothing can be judged until this ruling is visible.
+    awaited_ruling: u64,
+    /// The trailing copy that takes over if the rebase in flight commits.
+    rebased: Option<Arc<TrailingCheckpoint>>,
+    last_cut_us: u64,
+    last_retirement_us: u64,
+}
+
+impl Office {
+    /// Opens the office, if every ruling so far is visible. `earlier_terms` counts those of this run.
+    pub fn open(cx: &Context, chain: &Chain, earlier_terms: u64) -> Option<Self> {
+        let rulings = &cx.replica.ledger().rulings;
+        (rulings.count == chain.head().number).then(|| Self {
+            tag: Tag { stream: cx.stream, term: earlier_terms },
+            rulings: rulings.clone(),
+            hearing: None,
+            heard: rulings.judged.clone(),
+            drafts: VecDeque::new(),
+            last_proposed: chain.head(),
+            in_flight: VecDeque::new(),
+            awaited_ruling: 0,
+            rebased: None,
+            last_cut_us: 0,
+            last_retirement_us: cx.now_us(),
+        })
+    }
+
+    pub fn len(&self) -> usize {
+        self.in_flight.len()
+    }
+
+    pub fn take_rebased(&mut self, number: u64) -> Option<Arc<TrailingCheckpoint>> {
+        self.rebased.take_if(|checkpoint| checkpoint.place.epoch == number)
+    }
+
+    pub fn poll(&mut self, cx: &mut Context, chain: &mut Chain, marks: &Marks, settlement: &Settlement) {
+        let visible_rulings = cx.replica.visible().rulings;
+        self.in_flight.retain(|(number, _)| *number > visible_rulings);
+        while let Some(draft) = self.drafts.front()
+            && draft.deps.entries().all(|(source, seq)| cx.is_stable(source, seq))
+            && chain.propose(self.last_proposed, self.tag, draft)
+        {
+            self.last_proposed = Link { number: draft.number, tag: Some(self.tag) };
+            self.drafts.pop_front();
+        }
+        if self.hearing.is_none()
+            && self.in_flight.len() < MAX_IN_FLIGHT
+            && visible_rulings >= self.awaited_ruling
+        {
+            self.hear(cx, marks, settlement);
+        }
+    }
+
+    /// Takes the live lane's answer. Without a judgement, the layout contradicts a ruling in flight.
+    pub fn judged(&mut self, judgement: Option<Judgement>) {
+        let Some((mut decision, batches)) = self.hearing.take() else { return };
+        let Some(Judgement { ruling, verdicts, retires, trailing }) = judgement else {
+            self.awaited_ruling = self.rulings.count;
+            return;
+        };
+        (decision.ruling, decision.retires, self.heard) = (ruling, retires, batches);
+        if decision.ruling.is_empty() && is_routine(&decision) {
+            return;
+        }
+        decision.deps = self.heard.beyond(&self.rulings.judged);
+        self.rulings.apply(&decision);
+        if let Some(trailing) = trailing {
+            let mut place = Place { epoch: decision.number, judged: self.heard.clone(), ..Place::default() };
+            place.done.clone_from(&self.heard);
+            place.done.rulings = decision.number;
+            self.rebased = Some(Arc::new(TrailingCheckpoint { place, trailing }));
+            self.awaited_ruling = decision.number;
+        }
+        self.in_flight.push_back((decision.number, verdicts));
+        self.drafts.push_back(decision);
+    }
+
+    /// Gives the live lane a case, if there is anything to rule on.
+    fn hear(&mut self, cx: &mut Context, marks: &Marks, settlement: &Settlement) {
+        let mut decision = Decision { number: self.rulings.count + 1, ..Decision::default() };
+        let mut corrections = self.release(settlement.place(), &mut decision);
+        if planted!(cx.config, DropCorrection) {
+            corrections.clear();
+        }
+        let mut retire_before_us = None;
+        if settlement.is_hopeless(cx) && marks.bound_us().is_some() && is_routine(&decision) {
+            if !self.in_flight.is_empty() {
+                self.awaited_ruling = self.rulings.count;
+                return;
+            }
+            self.rebase(cx, &mut decision);
+        } else if cx.since(self.last_cut_us) >= cx.config.cut_interval_us {
+            self.last_cut_us = cx.now_us();
+            decision.cut = self.bound_us(cx, marks).map(|bound_us| cut(cx, bound_us));
+            decision.sealed = self.ended_streams(cx);
+            if cx.since(self.last_retirement_us) >= cx.config.retire_after_us / RETIREMENT_CHECKS {
+                self.last_retirement_us = cx.now_us();
+                retire_before_us = cx.replica.ledger().latest_us.checked_sub(cx.config.retire_after_us);
+            }
+        }
+        let ledger = cx.replica.ledger();
+        if is_routine(&decision) && retire_before_us.is_none() && self.heard.covers(&ledger.settling.batches)
+        {
+            return;
+        }
+        let in_flight = self.in_flight.iter().map(|(_, verdicts)| verdicts).filter(|it| !it.is_empty());
+        let (tag, rebase) = (self.tag, decision.rebase);
+        let case =
+            Case { tag, in_flight: in_flight.cloned().collect(), corrections, retire_before_us, rebase };
+        self.hearing = Some((decision, ledger.reach().batches));
+        cx.work(LiveTask::Judge(case));
+    }
+
+    /// Puts in the outcomes of the cuts that the trailing copy has worked through and no ruling has carried.
+    fn release(&self, place: &Place, decision: &mut Decision) -> Vec<Correction> {
+        let first = self.rulings.unreleased.front().map_or(u64::MAX, |(number, _)| *number);
+        let mut corrections = Vec::new();
+        for outcome in place.outcomes.iter().filter(|outcome| outcome.number >= first) {
+            decision.released = outcome.number;
+            decision.overdue += outcome.overdue;
+            corrections.extend_from_slice(&outcome.corrections);
+        }
+        corrections
+    }
+
+    /// The bound for a new cut, if one would achieve anything.
+    fn bound_us(&self, cx: &Context, marks: &Marks) -> Option<u64> {
+        let (last, all) = (self.rulings.last_cut(), cx.replica.ledger().reach());
+        let bound_us = marks.bound_us().filter(|_| self.rulings.unreleased.len() < MAX_UNRELEASED)?;
+        if bound_us > last.time_us {
+            return Some(bound_us);
+        }
+        // Overdue edits alone move no mark.
+        (bound_us >= all.time_us && !last.covers(&all)).then_some(last.time_us + 1)
+    }
+
+    fn rebase(&self, cx: &Context, decision: &mut Decision) {
+        let all = cx.replica.ledger().reach();
+        decision.rebase = true;
+        decision.cut = Some(cut(cx, all.time_us.max(self.rulings.last_cut().time_us + 1)));
+        // Each batch has at least one edit, and an earlier cut may have left some unsettled.
+        decision.overdue = all.batches.lead_over(&self.rulings.released.batches).max(1);
+    }
+
+    /// The listed streams whose servers have since caught up in another run.
+    fn ended_streams(&self, cx: &Context) -> Vec<Position> {
+        let mut visible = cx.replica.visible().clone();
+        visible.rulings = self.rulings.count;
+        let has_ended = |at: &Position| match cx.peers.get(usize::from(at.stream.server)) {
+            _ if at.stream.server == cx.stream.server => at.stream != cx.stream,
+            Some(peer) => peer.is_member() && peer.run != Some(at.stream.run),
+            None => false,
+        };
+        self.rulings.seals.compact(&visible).iter().filter(has_ended).collect()
+    }
+}
+
+/// Whether a ruling would say nothing to servers.
+fn is_routine(decision: &Decision) -> bool {
+    decision.cut.is_none() && decision.released == 0 && decision.sealed.is_empty()
+}
+
+fn cut(cx: &Context, bound_us: u64) -> Cut {
+    Cut { bound_us, step_edits: cx.config.cut_step_edits, grace_us: cx.config.grace_us }
+}

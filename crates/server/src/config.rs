@@ -1,0 +1,217 @@
+//! A server's place in its cluster, and every size and time that it works by.
+//!
+//! No promise rests on a value here: each trades memory, disk, latency or patience.
+
+/// The most sites in a cluster.
+pub const MAX_SITES: usize = 8;
+/// The most servers at one site.
+pub const MAX_SITE_SERVERS: usize = 5;
+
+/// The settings of one server. Start from [`Config::new`].
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// This server's index in `sites`.
+    pub me: usize,
+    /// The site number (0, 1, ...) of every server, in the same order on all of them.
+    pub sites: Vec<usize>,
+    /// Fresh randomness for each start. It names the new stream.
+    pub seed: u64,
+
+    /// How often timers are checked. Keep it under [`loft_wire::HEARTBEAT_US`].
+    pub tick_us: u64,
+    /// The least time between two batches. An edit that arrives after a pause does not wait.
+    pub batch_interval_us: u64,
+    /// The least time between two sends of the feed. A batch that arrives after a pause does not wait.
+    pub feed_interval_us: u64,
+    /// How often each peer is sent a report.
+    pub report_interval_us: u64,
+    /// How long a batch that a peer has may be missing here before it is asked for.
+    pub gap_us: u64,
+    /// How long to wait for a peer's answer at first. Each failure in a row doubles it.
+    pub request_timeout_us: u64,
+    /// A peer that has been silent this long is taken to be out of reach.
+    pub silence_us: u64,
+    /// How long a starting server waits for all of its site before it makes do with enough of it.
+    pub join_wait_us: u64,
+    /// How long without an arbiter before copies are told that the site is cut off.
+    pub cut_off_us: u64,
+    /// How long an edit may take to reach a server and still be settled in priority order.
+    pub grace_us: u64,
+    /// The least time between two cuts.
+    pub cut_interval_us: u64,
+    /// How long cuts wait for a site. After that, its edits will be overdue.
+    pub give_up_us: u64,
+    /// How long the arbiter looks for the edits that settlement needs before it rebases.
+    pub rebase_after_us: u64,
+    /// A writer is retired once its last edit is this much older than the newest edit.
+    pub retire_after_us: u64,
+    /// How long a silent peer keeps the log from being trimmed, within the disk budget.
+    pub keep_for_absent_us: u64,
+    /// How long a snapshot or checkpoint is kept in memory for the next copy or peer that needs one.
+    pub reuse_us: u64,
+    /// Copies are offered a digest to check once the feed has been quiet this long.
+    pub digest_quiet_us: u64,
+    /// And, however busy the feed, whenever the time passes a multiple of this.
+    pub digest_period_us: u64,
+
+    /// The most copies that are served at once.
+    pub max_copies: usize,
+    /// Memory for recent batches, which fill peers' gaps without a disk read.
+    pub recent_bytes: usize,
+    /// Memory for the recent feed, which lets a copy resume without a snapshot.
+    pub feed_bytes: usize,
+    /// Memory for batches that arrived before something that they depend on.
+    pub early_bytes: usize,
+    /// How much may wait for the disk, for a majority or for the live layout before input is shed.
+    pub backlog_bytes: usize,
+    /// Memory for one answer to a request for batches.
+    pub window_bytes: usize,
+    /// Edits that arrive in a larger message than this are checked off the path of other edits.
+    pub inline_bytes: usize,
+    /// A server that lacks more batches than this merges a peer's checkpoint and skips them.
+    pub merge_after_batches: u64,
+    /// The trailing copy works through a long cut in steps of this many edits.
+    pub cut_step_edits: u64,
+    /// The size of one file of the log, which is the unit of trimming.
+    pub segment_bytes: u64,
+    /// The log's index has one entry for about this many bytes.
+    pub index_step_bytes: u64,
+    /// A checkpoint is written each time the log has grown by this much.
+    pub checkpoint_bytes: u64,
+    /// The log is trimmed to keep the data folder under this, even if that makes edits overdue.
+    pub disk_budget_bytes: u64,
+
+    /// Whether to give a [`Notice::Visible`](crate::Notice::Visible) for every batch and ruling.
+    pub observe: bool,
+    /// A deliberate fault.
+    #[cfg(feature = "planted")]
+    pub planted: Option<Planted>,
+}
+
+/// A deliberate fault, which the simulator's checkers must catch.
+#[cfg(feature = "planted")]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Planted {
+    /// A batch counts as held as soon as it is on its way to the disk.
+    AckBeforeFsync,
+    /// Batches name no dependencies.
+    SkipDependency,
+    /// The server votes without confirming its disk.
+    VoteOnOldDisk,
+    /// The arbiter releases cuts without their corrections.
+    DropCorrection,
+    /// The log is trimmed before a checkpoint covers it.
+    TrimTooEarly,
+}
+
+/// Whether a deliberate fault is switched on. Without the `planted` feature this is `false`.
+macro_rules! planted {
+    ($config:expr, $fault:ident) => {{
+        #[cfg(feature = "planted")]
+        let on = $config.planted == Some($crate::config::Planted::$fault);
+        #[cfg(not(feature = "planted"))]
+        let on = false;
+        on
+    }};
+}
+pub(crate) use planted;
+
+const MILLISECOND: u64 = 1_000;
+const SECOND: u64 = 1_000_000;
+
+impl Config {
+    /// The defaults, for server `me` of a cluster whose servers are at `sites`.
+    pub fn new(me: usize, sites: Vec<usize>, seed: u64) -> Self {
+        Self {
+            me,
+            sites,
+            seed,
+            tick_us: 10 * MILLISECOND,
+            batch_interval_us: MILLISECOND,
+            feed_interval_us: 2 * MILLISECOND,
+            report_interval_us: 20 * MILLISECOND,
+            gap_us: 20 * MILLISECOND,
+            request_timeout_us: 300 * MILLISECOND,
+            silence_us: SECOND,
+            join_wait_us: 2 * SECOND,
+            cut_off_us: 3 * SECOND,
+            grace_us: SECOND,
+            cut_interval_us: 250 * MILLISECOND,
+            give_up_us: 3_600 * SECOND,
+            rebase_after_us: 10 * SECOND,
+            retire_after_us: 3_600 * SECOND,
+            keep_for_absent_us: 60 * SECOND,
+            reuse_us: 10 * SECOND,
+            digest_quiet_us: 5 * SECOND,
+            digest_period_us: 3_600 * SECOND,
+            max_copies: 4_096,
+            recent_bytes: 8 << 20,
+            feed_bytes: 16 << 20,
+            early_bytes: 8 << 20,
+            backlog_bytes: 64 << 20,
+            window_bytes: 8 << 20,
+            inline_bytes: 64 << 10,
+            merge_after_batches: 100_000,
+            cut_step_edits: 20_000,
+            segment_bytes: 16 << 20,
+            index_step_bytes: 512 << 10,
+            checkpoint_bytes: 64 << 20,
+            disk_budget_bytes: 4 << 30,
+            observe: false,
+            #[cfg(feature = "planted")]
+            planted: None,
+        }
+    }
+
+    /// Says what is wrong, if the server could not run with these settings.
+    pub fn check(&self) -> Result<(), String> {
+        if self.me >= self.sites.len() {
+            return Err(format!("there is no server {} among {}", self.me, self.sites.len()));
+        }
+        if self.sites.iter().any(|&site| site >= MAX_SITES) {
+            return Err(format!("a cluster has at most {MAX_SITES} sites"));
+        }
+        for site in 0..self.site_count() {
+            let count = self.servers_at(site).count();
+            if !(1..=MAX_SITE_SERVERS).contains(&count) {
+                return Err(format!(
+                    "site {site} has {count} servers, and must have 1 to {MAX_SITE_SERVERS}"
+                ));
+            }
+        }
+        let positive = [
+            ("tick_us", self.tick_us),
+            ("request_timeout_us", self.request_timeout_us),
+            ("digest_period_us", self.digest_period_us),
+            ("cut_step_edits", self.cut_step_edits),
+            ("segment_bytes", self.segment_bytes),
+        ];
+        positive.iter().find(|(_, value)| *value == 0).map_or(Ok(()), |(name, _)| Err(format!("{name} is 0")))
+    }
+
+    pub(crate) fn site(&self) -> usize {
+        self.sites[self.me]
+    }
+
+    pub(crate) fn site_count(&self) -> usize {
+        self.sites.iter().max().map_or(0, |last| last + 1)
+    }
+
+    pub(crate) fn servers_at(&self, site: usize) -> impl Iterator<Item = usize> + '_ {
+        (0..self.sites.len()).filter(move |&server| self.sites[server] == site)
+    }
+
+    pub(crate) fn majority(&self, site: usize) -> usize {
+        self.servers_at(site).count() / 2 + 1
+    }
+
+    /// Every server but this one.
+    pub(crate) fn peers(&self) -> impl Iterator<Item = usize> + '_ {
+        (0..self.sites.len()).filter(|&server| server != self.me)
+    }
+
+    /// Whether `server` is at this server's site.
+    pub(crate) fn is_near(&self, server: usize) -> bool {
+        self.sites.get(server) == Some(&self.site())
+    }
+}

@@ -1,0 +1,114 @@
+//! The state that every part of the server reads, and the one queue that they all write to.
+
+use loft_wire::{StreamId, Vector};
+
+use crate::config::MAX_SITE_SERVERS;
+use crate::item::{BySource, Source};
+use crate::message::{Message, Standing};
+use crate::peers::Peer;
+use crate::replica::Replica;
+use crate::workers::Task;
+use crate::{Action, Config, Job, Notice, Now, PeerMessage};
+
+pub(crate) struct Context {
+    pub config: Config,
+    pub now: Now,
+    /// This run's stream.
+    pub stream: StreamId,
+    pub standing: Standing,
+    pub replica: Replica,
+    /// By server index. This server's own entry is unused.
+    pub peers: Vec<Peer>,
+    /// The size of what workers have been given and have not finished.
+    pub backlog_bytes: usize,
+    pub actions: Vec<Action>,
+}
+
+impl Context {
+    pub fn now_us(&self) -> u64 {
+        self.now.monotonic_us
+    }
+
+    /// The time since `then_us`.
+    pub fn since(&self, then_us: u64) -> u64 {
+        self.now_us().saturating_sub(then_us)
+    }
+
+    pub fn send(&mut self, to: usize, message: Message) {
+        self.actions.push(Action::ToPeer { to, message: PeerMessage(message) });
+    }
+
+    /// Sends to every peer that `pick` accepts.
+    pub fn send_each(&mut self, pick: impl Fn(&Config, usize) -> bool, message: &Message) {
+        for to in self.config.peers().filter(|&peer| pick(&self.config, peer)) {
+            self.actions.push(Action::ToPeer { to, message: PeerMessage(message.clone()) });
+        }
+    }
+
+    pub fn work(&mut self, task: impl Into<Task>) {
+        let job = Job::new(task.into());
+        self.backlog_bytes += job.size_bytes();
+        self.actions.push(Action::Work(job.lane(), job));
+    }
+
+    pub fn notice(&mut self, notice: Notice) {
+        self.actions.push(Action::Notice(notice));
+    }
+
+    /// Whether the workers are so far behind that new items must be shed.
+    pub fn is_backlogged(&self) -> bool {
+        self.backlog_bytes > self.config.backlog_bytes
+    }
+
+    pub fn is_member(&self) -> bool {
+        self.standing == Standing::Member
+    }
+
+    /// Whether messages have lately passed both ways.
+    pub fn reaches(&self, peer: usize) -> bool {
+        let peer = &self.peers[peer];
+        peer.answered_us.is_some() && self.since(peer.echoed_us) <= self.config.silence_us
+    }
+
+    pub fn reachable(&self) -> impl Iterator<Item = usize> + '_ {
+        self.config.peers().filter(|&peer| self.reaches(peer))
+    }
+
+    /// What a peer would give if asked. Unsaved batches stay at their site.
+    pub fn offer_of(&self, peer: usize) -> &Vector {
+        if self.config.is_near(peer) { &self.peers[peer].accepted } else { &self.peers[peer].visible }
+    }
+
+    /// What this server gives a peer that asks.
+    pub fn offer_to(&self, peer: usize) -> &Vector {
+        if self.config.is_near(peer) { self.replica.accepted() } else { self.replica.visible() }
+    }
+
+    /// What `server` holds, if it is a member. Only members' disks count towards a majority.
+    pub fn held_by(&self, server: usize) -> Option<&Vector> {
+        if server == self.config.me {
+            self.is_member().then(|| self.replica.held())
+        } else {
+            self.peers[server].is_member().then(|| &self.peers[server].held)
+        }
+    }
+
+    /// The highest number that a majority of a site's servers have reached.
+    pub fn majority_at(&self, site: usize, value: impl Fn(usize) -> u64) -> u64 {
+        let mut values = [0; MAX_SITE_SERVERS];
+        values.iter_mut().zip(self.config.servers_at(site)).for_each(|(slot, server)| *slot = value(server));
+        values.sort_unstable();
+        values[MAX_SITE_SERVERS - self.config.majority(site)]
+    }
+
+    /// How much of `source` a majority of `site` holds.
+    pub fn site_holds(&self, site: usize, source: Source) -> u64 {
+        self.majority_at(site, |server| self.held_by(server).map_or(0, |held| held.at(source)))
+    }
+
+    /// Whether an item would outlive the loss of a whole site: the majorities of two sites hold it.
+    pub fn is_stable(&self, source: Source, seq: u64) -> bool {
+        let sites = self.config.site_count();
+        (0..sites).filter(|&site| self.site_holds(site, source) >= seq).count() >= sites.min(2)
+    }
+}

@@ -1,0 +1,100 @@
+//! This server's own stream: checking edits, and gathering them into batches.
+//!
+//! Only edits that decode enter a stream. A batch depends on all that is visible when it is closed, which
+//! covers whatever its copies had seen.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use loft_layout::Edit;
+use loft_wire::Vector;
+
+use crate::config::planted;
+use crate::context::Context;
+use crate::item::{Batch, BySource, ENTRY_BYTES, Entry, Item, Source};
+use crate::message::Message;
+
+/// A batch is closed at once when it reaches this size.
+const BATCH_BYTES: usize = 256 << 10;
+
+/// An edit that decodes.
+#[derive(Debug)]
+pub(crate) struct Vetted {
+    pub entry: Entry,
+    pub time_us: u64,
+    settles: bool,
+}
+
+pub(crate) fn vet(edits: Vec<Bytes>) -> Result<Vec<Vetted>, String> {
+    let vet = |(index, bytes): (usize, Bytes)| {
+        let edit = Edit::decode(&bytes)
+            .map_err(|error| format!("edit {} of a message is malformed: {error}", index + 1))?;
+        let entry = Entry { writer: edit.writer.get(), seq: edit.seq, bytes };
+        Ok(Vetted { entry, time_us: edit.time, settles: edit.needs_settling() })
+    };
+    edits.into_iter().enumerate().map(vet).collect()
+}
+
+#[derive(Default)]
+pub(super) struct Intake {
+    open: Vec<Entry>,
+    open_bytes: usize,
+    settles: bool,
+    /// The time of the newest edit in the stream.
+    latest_us: u64,
+    /// What the last batch depended on.
+    deps: Vector,
+    /// When the next batch may be closed.
+    next_us: u64,
+}
+
+impl Intake {
+    /// The time of the newest edit that a copy here could have built on.
+    pub fn latest_us(&self, cx: &Context) -> u64 {
+        self.latest_us.max(cx.replica.ledger().latest_us)
+    }
+
+    pub fn deadline_us(&self) -> Option<u64> {
+        (!self.open.is_empty()).then_some(self.next_us)
+    }
+
+    pub fn add(&mut self, cx: &mut Context, edit: Vetted) {
+        self.open_bytes += ENTRY_BYTES + edit.entry.bytes.len();
+        self.settles |= edit.settles;
+        self.latest_us = self.latest_us.max(edit.time_us);
+        self.open.push(edit.entry);
+        if self.open_bytes >= BATCH_BYTES {
+            self.close(cx);
+        }
+    }
+
+    pub fn poll(&mut self, cx: &mut Context) {
+        if cx.now_us() >= self.next_us {
+            self.close(cx);
+        }
+    }
+
+    /// Appends the open batch and sends it to the site. It need not be on this disk first: no other batch
+    /// can ever have its place in the stream.
+    pub fn close(&mut self, cx: &mut Context) {
+        if self.open.is_empty() {
+            return;
+        }
+        let (stream, ledger) = (cx.stream, cx.replica.ledger());
+        let new =
+            ledger.vector.only(|source, seq| source != Source::Stream(stream) && seq > self.deps.at(source));
+        self.deps.join(&new);
+        let item = Arc::new(Item::Batch(Batch {
+            stream,
+            seq: cx.replica.accepted().get(stream) + 1,
+            deps: if planted!(cx.config, SkipDependency) { Vector::default() } else { ledger.compact(&new) },
+            time_us: self.latest_us(cx),
+            settles: std::mem::take(&mut self.settles),
+            edits: self.open.drain(..).collect(),
+        }));
+        self.open_bytes = 0;
+        self.next_us = cx.now_us() + cx.config.batch_interval_us;
+        cx.replica.offer(&cx.config, [item.clone()]);
+        cx.send_each(|config, peer| config.is_near(peer), &Message::Push(vec![item]));
+    }
+}

@@ -1,0 +1,243 @@
+//! Serving copies.
+//!
+//! The feed is encoded once and given to every live session at once, so the server keeps nothing for a
+//! slow copy: its driver closes it, and it comes back to resume or to load a snapshot. Whatever speaks of
+//! "the feed so far" (`CaughtUp`, `Saved`, `Synced`, `Mark`) is sent straight after the feed.
+
+mod digests;
+mod feed;
+mod intake;
+mod session;
+mod sync;
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use loft_wire::{ErrorKind, FeedItem, Hello, ToCopy, ToServer, Vector};
+
+use self::digests::Digests;
+use self::feed::Feed;
+pub(crate) use self::feed::feed_item_bytes;
+use self::intake::Intake;
+pub(crate) use self::intake::{Vetted, vet};
+use self::session::{Session, Stage, message_bytes};
+use crate::context::Context;
+use crate::workers::{ArchiveTask, LiveTask};
+use crate::{Action, CopyId};
+
+struct Snapshot {
+    vector: Vector,
+    frames: Vec<Bytes>,
+    made_us: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Copies {
+    sessions: BTreeMap<CopyId, Session>,
+    intake: Intake,
+    feed: Feed,
+    /// When the feed may next be sent.
+    next_feed_us: u64,
+    snapshot: Option<Snapshot>,
+    is_making_snapshot: bool,
+    digests: Digests,
+}
+
+/// Tells a copy why, and closes its connection.
+pub(crate) fn refuse(cx: &mut Context, copy: CopyId, kind: ErrorKind, message: String) {
+    let frames = loft_wire::encode(&ToCopy::Error { kind, message });
+    cx.actions.extend(frames.into_iter().map(|frame| Action::ToCopy { copy, frame }));
+    cx.actions.push(Action::Close(copy));
+}
+
+impl Copies {
+    pub fn len(&self) -> usize {
+        self.sessions.len()
+    }
+
+    pub fn feed_len(&self) -> usize {
+        self.feed.len()
+    }
+
+    pub fn deadline_us(&self) -> Option<u64> {
+        self.intake.deadline_us().into_iter().chain(self.feed.has_unsent().then_some(self.next_feed_us)).min()
+    }
+
+    pub fn hello(&mut self, cx: &mut Context, copy: CopyId, hello: Hello) {
+        if self.sessions.len() >= cx.config.max_copies {
+            let message = format!("the server has its limit of {} copies", cx.config.max_copies);
+            return refuse(cx, copy, ErrorKind::Unavailable, message);
+        }
+        self.sessions.insert(copy, Session::new(cx, copy, hello));
+    }
+
+    pub fn forget(&mut self, copy: CopyId) {
+        self.sessions.remove(&copy);
+    }
+
+    pub fn close_all(&mut self, cx: &mut Context, problem: &str) {
+        for copy in std::mem::take(&mut self.sessions).into_keys() {
+            refuse(cx, copy, ErrorKind::Unavailable, problem.into());
+        }
+    }
+
+    pub fn handle(&mut self, cx: &mut Context, time_us: u64, copy: CopyId, message: ToServer) {
+        let Some(session) = self.sessions.get_mut(&copy) else { return };
+        let size_bytes = message_bytes(&message);
+        if matches!(session.stage, Stage::Waiting { .. }) {
+            return self.close(cx, copy, ErrorKind::Protocol, "a message came before the welcome".into());
+        }
+        if cx.is_backlogged()
+            || cx.replica.pending_bytes().max(session.held_up_bytes) > cx.config.backlog_bytes
+        {
+            return self.close(
+                cx,
+                copy,
+                ErrorKind::Unavailable,
+                "the server is behind with saving edits".into(),
+            );
+        }
+        match (&mut session.held_up, message) {
+            (Some(held_up), message) => {
+                session.held_up_bytes += size_bytes;
+                held_up.push_back(message);
+            }
+            (None, ToServer::Edits(edits)) if size_bytes > cx.config.inline_bytes => {
+                session.held_up = Some(VecDeque::new());
+                cx.work(ArchiveTask::Vet(copy, edits));
+            }
+            (None, ToServer::Edits(edits)) => self.vetted(cx, time_us, copy, vet(edits)),
+            (None, ToServer::Sync { id }) => {
+                self.intake.close(cx);
+                session.ask_sync(cx, id);
+            }
+        }
+    }
+
+    pub fn vetted(
+        &mut self,
+        cx: &mut Context,
+        time_us: u64,
+        copy: CopyId,
+        edits: Result<Vec<Vetted>, String>,
+    ) {
+        let Some(session) = self.sessions.get_mut(&copy) else { return };
+        if let Err(breach) = edits.and_then(|edits| session.take(cx, &mut self.intake, time_us, edits)) {
+            return self.close(cx, copy, ErrorKind::Protocol, breach);
+        }
+        session.held_up_bytes = 0;
+        for message in session.held_up.take().into_iter().flatten() {
+            self.handle(cx, time_us, copy, message);
+        }
+    }
+
+    pub fn poll_intake(&mut self, cx: &mut Context) {
+        self.intake.poll(cx);
+    }
+
+    pub fn show(&mut self, item: FeedItem, retires: bool) {
+        self.feed.push(item, retires);
+    }
+
+    /// Starts the feed again from what is visible, after that has leapt ahead.
+    pub fn restart_feed(&mut self, cx: &Context) {
+        self.feed = Feed::starting_at(cx.replica.visible().clone());
+        self.snapshot = None;
+        self.sessions
+            .values_mut()
+            .filter(|it| it.is_live())
+            .for_each(|session| session.stage = Stage::Loading);
+    }
+
+    pub fn snapshot_made(&mut self, cx: &Context, vector: Vector, frames: Vec<Bytes>) {
+        self.is_making_snapshot = false;
+        self.snapshot = Some(Snapshot { vector, frames, made_us: cx.now_us() });
+    }
+
+    pub fn digest_made(&mut self, cx: &mut Context, id: u64, digest: [u8; 32]) {
+        self.digests.made();
+        self.send_live(cx, &loft_wire::encode(&ToCopy::Digest { id, digest }));
+    }
+
+    pub fn poll(&mut self, cx: &mut Context, time_us: u64) {
+        if cx.now_us() >= self.next_feed_us || self.sessions.values().any(|session| session.is_due(cx)) {
+            self.send_feed(cx);
+        }
+        for session in self.sessions.values_mut() {
+            if !session.is_due(cx) {
+                continue;
+            }
+            if session.is_live() {
+                session.pay(cx);
+            } else if let Some(have) = session.welcome(cx, time_us)
+                && let Some(feed) = self.feed.since(&have, cx.replica.visible())
+            {
+                session.catch_up(cx, &[], &feed);
+                self.digests.changed(cx);
+            }
+        }
+        if !self.is_making_snapshot && self.sessions.values().any(|it| matches!(it.stage, Stage::Loading)) {
+            self.send_snapshots(cx);
+        }
+        // A snapshot is no use without the feed since it was begun.
+        if !self.is_making_snapshot {
+            self.feed.shrink(cx.config.feed_bytes);
+        }
+    }
+
+    pub fn tick(&mut self, cx: &mut Context, time_us: u64, cut_off: bool) {
+        self.snapshot.take_if(|snapshot| cx.since(snapshot.made_us) > cx.config.reuse_us);
+        let finished = |(&copy, session): (&CopyId, &mut Session)| Some((copy, session.finished_sync(cx)?));
+        for (copy, id) in self.sessions.iter_mut().filter_map(finished).collect::<Vec<_>>() {
+            self.send_feed(cx);
+            self.sessions.entry(copy).and_modify(|session| session.send(cx, &ToCopy::Synced { id }));
+        }
+        if self.sessions.values().any(Session::is_live)
+            && let Some(id) = self.digests.next_mark(cx, time_us)
+        {
+            self.send_feed(cx);
+            self.send_live(cx, &loft_wire::encode(&ToCopy::Mark { id }));
+            cx.work(LiveTask::Digest { id });
+        }
+        let heartbeat = ToCopy::Heartbeat { time_us, cut_off };
+        self.sessions.values_mut().for_each(|session| session.keep_alive(cx, &heartbeat));
+    }
+
+    fn send_feed(&mut self, cx: &mut Context) {
+        if self.feed.has_unsent() {
+            let frames = self.feed.take_unsent(self.sessions.values().any(Session::is_live));
+            self.send_live(cx, &frames);
+            self.next_feed_us = cx.now_us() + cx.config.feed_interval_us;
+            self.digests.changed(cx);
+        }
+    }
+
+    fn send_live(&mut self, cx: &mut Context, frames: &[Bytes]) {
+        self.sessions
+            .values_mut()
+            .filter(|it| it.is_live())
+            .for_each(|session| session.send_frames(cx, frames));
+    }
+
+    /// Sends the last snapshot and the feed since to every copy that needs one, or has a new one made.
+    fn send_snapshots(&mut self, cx: &mut Context) {
+        self.send_feed(cx);
+        let visible = cx.replica.visible();
+        let usable = self.snapshot.as_ref().and_then(|it| Some((it, self.feed.since(&it.vector, visible)?)));
+        let Some((snapshot, feed)) = usable else {
+            (self.snapshot, self.is_making_snapshot) = (None, true);
+            let compact = cx.replica.ledger().compact(visible);
+            return cx.work(LiveTask::Snapshot { vector: visible.clone(), compact });
+        };
+        for session in self.sessions.values_mut().filter(|it| matches!(it.stage, Stage::Loading)) {
+            session.catch_up(cx, &snapshot.frames, &feed);
+            session.pay(cx);
+        }
+        self.digests.changed(cx);
+    }
+
+    fn close(&mut self, cx: &mut Context, copy: CopyId, kind: ErrorKind, message: String) {
+        self.forget(copy);
+        refuse(cx, copy, kind, message);
+    }
+}

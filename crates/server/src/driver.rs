@@ -1,0 +1,143 @@
+//! What a server asks of the process or simulator that drives it.
+
+use std::fmt;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use loft_store::Condition;
+use loft_wire::Position;
+
+use crate::{Item, Job, Lane, PeerMessage};
+
+/// Both of the driver's clocks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Now {
+    /// From any origin. It never goes back.
+    pub monotonic_us: u64,
+    /// Since 1970. It may jump, or be wrong.
+    pub wall_us: u64,
+}
+
+/// The driver's name for one connection from a copy. It is never used twice in one run.
+pub type CopyId = u64;
+
+/// Something for the driver to do. Actions for one copy, and for one lane, must keep their order.
+#[derive(Debug)]
+pub enum Action {
+    /// Sends a message. It may be lost, repeated or reordered, so drop it if the link is down or full.
+    ToPeer {
+        /// The server's index.
+        to: usize,
+        /// The message.
+        message: PeerMessage,
+    },
+    /// Sends one frame. If the copy is too slow to take it, close the connection and say so with
+    /// [`Server::handle_copy_closed`](crate::Server::handle_copy_closed).
+    ToCopy {
+        /// The connection.
+        copy: CopyId,
+        /// The frame, which other copies share.
+        frame: Bytes,
+    },
+    /// Closes a connection after the frames already given. The server has forgotten it.
+    Close(CopyId),
+    /// Queues a job for a lane's [`Worker`](crate::Worker). The server bounds these queues itself.
+    Work(Lane, Job),
+    /// Something worth logging or counting.
+    Notice(Notice),
+}
+
+/// Something that happened. `Display` gives a line for a log.
+#[derive(Clone, Debug)]
+pub enum Notice {
+    /// The data folder was opened in this condition.
+    Recovered(Condition),
+    /// This peer has seen the server further on than its disk is.
+    Contradicted(usize),
+    /// The server has caught up, and now acknowledges, serves and votes.
+    Serving,
+    /// The server has stopped for good, for this reason.
+    Failed(String),
+    /// The server became the arbiter, or ceased to be.
+    Arbiter(bool),
+    /// This many missing batches and rulings came from a peer.
+    GapFilled(usize),
+    /// This peer's checkpoint was merged.
+    Merged(usize),
+    /// This peer's trailing copy was taken over.
+    FetchedTrailing(usize),
+    /// This many batches were read from a peer's log for the trailing copy.
+    ReadForTrailing(usize),
+    /// A checkpoint of the live layout is on disk.
+    Checkpointed,
+    /// The log was trimmed.
+    Trimmed {
+        /// Whether the disk budget took edits that settlement or a peer still needed.
+        forced: bool,
+    },
+    /// An edit was too far ahead of the server's time.
+    TurnedBack,
+    /// Cuts no longer wait for this site.
+    GaveUp(usize),
+    /// A ruling reported this many overdue edits.
+    Overdue(u64),
+    /// A ruling restarted settlement from the live layout.
+    Rebased,
+    /// A ruling sealed this stream.
+    Sealed(Position),
+    /// A batch turned up past its stream's seal.
+    Relisted(Position),
+    /// A ruling retired this many writers.
+    Retired(usize),
+    /// A batch or ruling became visible. Given only with [`Config::observe`](crate::Config::observe).
+    Visible(Arc<Item>),
+}
+
+impl Notice {
+    /// Whether an operator should hear of it without asking.
+    pub fn is_warning(&self) -> bool {
+        use Notice::*;
+        matches!(
+            self,
+            Recovered(Condition::Empty | Condition::Copied | Condition::Damaged)
+                | Contradicted(_)
+                | Failed(_)
+                | Trimmed { forced: true }
+                | GaveUp(_)
+                | Rebased
+        )
+    }
+
+    /// Whether it can happen many times a second in a healthy cluster.
+    pub fn is_routine(&self) -> bool {
+        matches!(self, Notice::GapFilled(_) | Notice::ReadForTrailing(_) | Notice::Visible(_))
+    }
+}
+
+impl fmt::Display for Notice {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Notice::Recovered(condition) => write!(f, "opened the data folder: {condition:?}"),
+            Notice::Contradicted(peer) => write!(f, "server {peer} shows that the data folder is an old one"),
+            Notice::Serving => write!(f, "caught up, and serving"),
+            Notice::Failed(cause) => write!(f, "stopped acknowledging edits: {cause}"),
+            Notice::Arbiter(true) => write!(f, "became the arbiter"),
+            Notice::Arbiter(false) => write!(f, "no longer the arbiter"),
+            Notice::GapFilled(count) => write!(f, "filled a gap of {count} batches"),
+            Notice::Merged(peer) => write!(f, "merged a checkpoint from server {peer}"),
+            Notice::FetchedTrailing(peer) => write!(f, "took over the trailing copy of server {peer}"),
+            Notice::ReadForTrailing(count) => write!(f, "read {count} batches from a peer for settlement"),
+            Notice::Checkpointed => write!(f, "wrote a checkpoint"),
+            Notice::Trimmed { forced: false } => write!(f, "trimmed the log"),
+            Notice::Trimmed { forced: true } => write!(f, "trimmed the log early, for the disk budget"),
+            Notice::TurnedBack => write!(f, "turned back an edit that was too far ahead in time"),
+            Notice::GaveUp(site) => write!(f, "settlement no longer waits for site {site}"),
+            Notice::Overdue(count) => write!(f, "{count} edits missed their cut"),
+            Notice::Rebased => write!(f, "settlement restarted from the live layout: no log had its edits"),
+            Notice::Sealed(at) => write!(f, "sealed stream {} at {}", at.stream, at.seq),
+            Notice::Relisted(at) => write!(f, "batch {} of sealed stream {} turned up", at.seq, at.stream),
+            Notice::Retired(count) => write!(f, "retired {count} idle writers"),
+            Notice::Visible(item) => write!(f, "{:?} {} is visible", item.source(), item.seq()),
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! Noticing that a peer has something that has not arrived, and asking for it.
+//!
+//! Pushes are only a short cut: this alone would bring every item to every server. A long absence is made
+//! up by merging a checkpoint, which costs the same however long the absence was.
+
+use loft_wire::Vector;
+
+use crate::context::Context;
+use crate::item::BySource;
+use crate::message::{Message, Purpose};
+use crate::request::{Request, WHOLE_LAYOUT};
+
+/// What a peer offered at some moment, and this server has lacked ever since.
+#[derive(Clone)]
+struct Debt {
+    run: Option<u64>,
+    offer: Vector,
+    since_us: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Gaps {
+    debts: Vec<Option<Debt>>,
+    /// Requests to this site and to others are separate, so that a slow link does not delay saving.
+    near: Request,
+    far: Request,
+    checkpoint: Request,
+}
+
+impl Gaps {
+    pub fn answered(&mut self, peer: usize, id: u64) {
+        self.near.answered(peer, Some(id));
+        self.far.answered(peer, Some(id));
+    }
+
+    pub fn checkpoint_came(&mut self, peer: usize) {
+        self.checkpoint.answered(peer, None);
+    }
+
+    pub fn poll(&mut self, cx: &mut Context) {
+        let overdue = self.overdue(cx);
+        if overdue.is_empty() || cx.is_backlogged() {
+            return;
+        }
+        let (by_log, by_checkpoint): (Vec<usize>, Vec<usize>) =
+            overdue.iter().partition(|&&peer| log_will_do(cx, peer));
+        let (near, mut far): (Vec<usize>, Vec<usize>) =
+            by_log.iter().partition(|&&peer| cx.config.is_near(peer));
+        far.retain(|&peer| {
+            let debt = self.debts[peer].as_ref().map(|debt| &debt.offer);
+            !near.iter().any(|&near| debt.is_some_and(|debt| cx.offer_of(near).covers(debt)))
+        });
+        for (request, peers) in [(&mut self.near, near), (&mut self.far, far)] {
+            if !request.is_open(cx)
+                && let Some(peer) = request.choose(cx, peers.into_iter())
+            {
+                let (id, after) = (request.open(cx, peer, 1), cx.replica.accepted().clone());
+                cx.send(peer, Message::Ask { id, purpose: Purpose::Gap, after, upto: None });
+            }
+        }
+        let needed = by_checkpoint.into_iter().filter(|&peer| !another_log_will_do(cx, peer));
+        if !self.checkpoint.is_open(cx)
+            && let Some(peer) = self.checkpoint.choose(cx, needed)
+        {
+            self.checkpoint.open(cx, peer, WHOLE_LAYOUT);
+            cx.send(peer, Message::AskCheckpoint);
+        }
+    }
+
+    /// The peers whose debts are old enough not to be on their way, and who have spoken since.
+    fn overdue(&mut self, cx: &Context) -> Vec<usize> {
+        self.debts.resize(cx.peers.len(), None);
+        let accepted = cx.replica.accepted();
+        let is_overdue = |&index: &usize| {
+            let (peer, debt) = (&cx.peers[index], &mut self.debts[index]);
+            debt.take_if(|debt| debt.run != peer.run || accepted.covers(&debt.offer));
+            if debt.is_none() && !accepted.covers(cx.offer_of(index)) {
+                *debt =
+                    Some(Debt { run: peer.run, offer: cx.offer_of(index).clone(), since_us: cx.now_us() });
+            }
+            debt.as_ref().is_some_and(|debt| {
+                cx.since(debt.since_us) >= cx.config.gap_us && peer.heard_us > debt.since_us
+            })
+        };
+        cx.reachable().filter(is_overdue).collect()
+    }
+}
+
+/// Whether the peer's log still has what this server lacks, and reading it is quicker than a merge.
+fn log_will_do(cx: &Context, peer: usize) -> bool {
+    let (accepted, peer) = (cx.replica.accepted(), &cx.peers[peer]);
+    accepted.covers(&peer.floor) && peer.visible.lead_over(accepted) <= cx.config.merge_after_batches
+}
+
+/// Whether some other peer's log reaches to where this one's starts.
+fn another_log_will_do(cx: &Context, peer: usize) -> bool {
+    let floor = &cx.peers[peer].floor;
+    !cx.replica.accepted().covers(floor)
+        && cx.reachable().any(|other| log_will_do(cx, other) && cx.offer_of(other).covers(floor))
+}

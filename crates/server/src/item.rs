@@ -1,0 +1,192 @@
+//! What servers replicate: batches of edits, and the arbiter's rulings.
+//!
+//! An item depends on the one before it from its source, and lists only the dependencies that are new
+//! since then. Items never change once made.
+
+use bytes::Bytes;
+use loft_wire::{Position, StreamId, Vector};
+use serde::{Deserialize, Serialize};
+
+/// What an item, an edit and a vector's entry take in memory besides their contents, roughly.
+const ITEM_BYTES: usize = 200;
+pub(crate) const ENTRY_BYTES: usize = 64;
+const POSITION_BYTES: usize = size_of::<Position>();
+
+/// A sequence of items, numbered from 1.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Source {
+    /// The arbiter's rulings.
+    Rulings,
+    /// The batches of one run of one server.
+    Stream(StreamId),
+}
+
+/// One edit in a batch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    /// Its writer.
+    pub writer: u64,
+    /// Its number among that writer's edits.
+    pub seq: u64,
+    /// The encoded edit.
+    pub bytes: Bytes,
+}
+
+/// Edits that one server appended to its stream together.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Batch {
+    /// The stream.
+    pub stream: StreamId,
+    /// Its number in the stream.
+    pub seq: u64,
+    /// What became visible at its server since the batch before.
+    pub deps: Vector,
+    /// The latest time of any edit in it or in what it depends on.
+    pub time_us: u64,
+    /// Whether any of its edits defines, removes or deletes.
+    pub settles: bool,
+    /// Its edits, in causal order. Another batch may hold the same ones.
+    pub edits: Vec<Entry>,
+}
+
+/// Tells every trailing copy to take in all that the ruling depends on, and settle it up to a time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cut {
+    /// Edits up to and including this time are settled.
+    pub bound_us: u64,
+    /// The edits in one step of a long cut. It affects the result, so the arbiter states it.
+    pub step_edits: u64,
+    /// How far each step stays behind the batches taken in.
+    pub grace_us: u64,
+}
+
+/// A ruling, with the parts that concern servers and not layouts.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Decision {
+    /// Its number among the rulings.
+    pub number: u64,
+    /// The batches that it was judged against and the ruling before was not.
+    pub deps: Vector,
+    /// The layout's `Ruling` in postcard form, or nothing if that is empty.
+    pub ruling: Bytes,
+    /// How many writers it retires.
+    pub retires: usize,
+    /// The streams that it seals.
+    pub sealed: Vec<Position>,
+    /// A new cut.
+    pub cut: Option<Cut>,
+    /// It carries the corrections of the cuts up to the ruling of this number. 0 if it carries none.
+    pub released: u64,
+    /// How many edits were overdue in those cuts.
+    pub overdue: u64,
+    /// Its cut is not worked through: the arbiter's live layout is taken as settled.
+    pub rebase: bool,
+}
+
+/// One step of a source.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Item {
+    /// A batch of edits.
+    Batch(Batch),
+    /// A committed ruling.
+    Ruling(Decision),
+}
+
+impl Item {
+    /// The sequence that it belongs to.
+    pub fn source(&self) -> Source {
+        match self {
+            Item::Batch(batch) => Source::Stream(batch.stream),
+            Item::Ruling(_) => Source::Rulings,
+        }
+    }
+
+    /// Its number in that sequence.
+    pub fn seq(&self) -> u64 {
+        match self {
+            Item::Batch(batch) => batch.seq,
+            Item::Ruling(decision) => decision.number,
+        }
+    }
+
+    pub(crate) fn deps(&self) -> &Vector {
+        match self {
+            Item::Batch(batch) => &batch.deps,
+            Item::Ruling(decision) => &decision.deps,
+        }
+    }
+
+    pub(crate) fn is_in(&self, vector: &Vector) -> bool {
+        self.seq() <= vector.at(self.source())
+    }
+
+    /// Whether it comes next from its source.
+    pub(crate) fn extends(&self, vector: &Vector) -> bool {
+        self.seq().checked_sub(1) == Some(vector.at(self.source()))
+    }
+
+    /// Whether it comes next from its source, and all that it depends on is there.
+    pub(crate) fn follows(&self, vector: &Vector) -> bool {
+        self.extends(vector) && vector.covers(self.deps())
+    }
+
+    /// Roughly the memory that it takes.
+    pub(crate) fn size_bytes(&self) -> usize {
+        let contents = match self {
+            Item::Batch(batch) => batch.edits.iter().map(|edit| ENTRY_BYTES + edit.bytes.len()).sum(),
+            Item::Ruling(decision) => decision.ruling.len(),
+        };
+        ITEM_BYTES + POSITION_BYTES * self.deps().iter().len() + contents
+    }
+}
+
+/// A vector seen as one number for each [`Source`].
+pub(crate) trait BySource {
+    fn at(&self, source: Source) -> u64;
+    fn raise(&mut self, source: Source, seq: u64);
+    /// Every source that is past 0.
+    fn entries(&self) -> impl Iterator<Item = (Source, u64)>;
+    /// The entries that pass a test.
+    fn only(&self, keep: impl Fn(Source, u64) -> bool) -> Vector;
+    /// The entries that are ahead of `other`'s.
+    fn beyond(&self, other: &Vector) -> Vector {
+        self.only(|source, seq| seq > other.at(source))
+    }
+    /// How many items it has that `other` lacks.
+    fn lead_over(&self, other: &Vector) -> u64 {
+        self.entries().map(|(source, seq)| seq.saturating_sub(other.at(source))).fold(0, u64::saturating_add)
+    }
+    /// Whether it has every item that is in both `a` and `b`.
+    fn covers_both(&self, a: &Vector, b: &Vector) -> bool {
+        a.entries().all(|(source, seq)| self.at(source) >= seq.min(b.at(source)))
+    }
+}
+
+impl BySource for Vector {
+    fn at(&self, source: Source) -> u64 {
+        match source {
+            Source::Rulings => self.rulings,
+            Source::Stream(stream) => self.get(stream),
+        }
+    }
+
+    fn raise(&mut self, source: Source, seq: u64) {
+        match source {
+            Source::Rulings => self.rulings = self.rulings.max(seq),
+            Source::Stream(stream) => self.advance(stream, seq),
+        }
+    }
+
+    fn entries(&self) -> impl Iterator<Item = (Source, u64)> {
+        let rulings = (self.rulings > 0).then_some((Source::Rulings, self.rulings));
+        rulings.into_iter().chain(self.iter().map(|at| (Source::Stream(at.stream), at.seq)))
+    }
+
+    fn only(&self, keep: impl Fn(Source, u64) -> bool) -> Vector {
+        let mut kept = Vector::default();
+        self.entries()
+            .filter(|&(source, seq)| keep(source, seq))
+            .for_each(|(source, seq)| kept.raise(source, seq));
+        kept
+    }
+}

@@ -1,0 +1,97 @@
+//! Deciding when a server that has just started may acknowledge, serve and vote.
+//!
+//! A peer has *confirmed* once this server holds all that the peer offered after hearing of this run. A
+//! peer is *sound* if it is a member, or started from a disk that nothing speaks against.
+//!
+//! | this server's disk | it goes on when |
+//! |---|---|
+//! | sound | its whole site has confirmed; or, after a wait, sound peers that make a majority with it have |
+//! | old or blank | the same, but with enough sound peers to meet every majority that it was ever part of |
+//! | old or blank, and its site lacks that many | its whole site and someone at each other site have confirmed, and not all of them were blank |
+
+use loft_wire::Vector;
+
+use crate::Notice;
+use crate::context::Context;
+use crate::message::Standing;
+
+pub(crate) struct Join {
+    started_us: u64,
+    /// What the disk had at the start.
+    recovered: Vector,
+    /// For each peer, its run and what it first offered to this one.
+    targets: Vec<Option<(Option<u64>, Vector)>>,
+}
+
+impl Join {
+    pub fn new(cx: &Context) -> Self {
+        Self {
+            started_us: cx.now_us(),
+            recovered: cx.replica.held().clone(),
+            targets: vec![None; cx.peers.len()],
+        }
+    }
+
+    /// Takes what a peer last saw this server hold, and returns whether that newly shows the disk to be old.
+    pub fn is_contradicted_by(&self, cx: &mut Context, peer: usize, seen: &Vector) -> bool {
+        let contradicted = cx.standing == Standing::Sound && !self.recovered.covers(seen);
+        if contradicted {
+            cx.standing = Standing::Old;
+            cx.notice(Notice::Contradicted(peer));
+        }
+        contradicted
+    }
+
+    pub fn is_done(&mut self, cx: &Context) -> bool {
+        for index in cx.config.peers() {
+            let (peer, target) = (&cx.peers[index], &mut self.targets[index]);
+            target.take_if(|(run, _)| *run != peer.run);
+            if target.is_none() && peer.answered_us.is_some() {
+                *target = Some((peer.run, cx.offer_of(index).clone()));
+            }
+        }
+        let confirmed = || cx.config.peers().filter(|&peer| self.has_confirmed(cx, peer));
+        let near = || confirmed().filter(|&peer| cx.config.is_near(peer));
+        let sound =
+            near().filter(|&peer| matches!(cx.peers[peer].standing, Standing::Sound | Standing::Member));
+        let whole_site = near().count() + 1 == cx.config.servers_at(cx.config.site()).count();
+        let has_waited = whole_site || cx.since(self.started_us) >= cx.config.join_wait_us;
+        if has_waited && sound.count() >= sound_peers_needed(cx) {
+            return true;
+        }
+        let has_heard =
+            |site| site == cx.config.site() || confirmed().any(|peer| cx.config.sites[peer] == site);
+        let anyone_remembers = cx.standing == Standing::Old
+            || confirmed().any(|peer| cx.peers[peer].standing != Standing::Blank);
+        whole_site
+            && (cx.standing == Standing::Sound
+                || (0..cx.config.site_count()).all(has_heard) && anyone_remembers)
+    }
+
+    /// What the server is waiting for, for a person.
+    pub fn problem(&self, cx: &Context) -> String {
+        let disk = match cx.standing {
+            Standing::Blank => "started with an empty or damaged data folder",
+            Standing::Old => "started with a data folder that may be old",
+            Standing::Sound | Standing::Member => "has just started",
+        };
+        let waiting: Vec<usize> = cx.config.peers().filter(|&peer| !self.has_confirmed(cx, peer)).collect();
+        if waiting.is_empty() && cx.standing == Standing::Blank {
+            format!("the server {disk}, and no other server has the layout: restore a data folder")
+        } else {
+            format!("the server {disk}, and has yet to catch up with servers {waiting:?}")
+        }
+    }
+
+    fn has_confirmed(&self, cx: &Context, peer: usize) -> bool {
+        self.targets[peer].as_ref().is_some_and(|(_, target)| cx.replica.held().covers(target))
+    }
+}
+
+fn sound_peers_needed(cx: &Context) -> usize {
+    let site = cx.config.site();
+    match cx.standing {
+        Standing::Sound | Standing::Member => cx.config.majority(site) - 1,
+        Standing::Blank | Standing::Old => cx.config.servers_at(site).count() - cx.config.majority(site) + 1,
+    }
+}

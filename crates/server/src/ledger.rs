@@ -1,0 +1,142 @@
+//! The little that a server knows about the visible edits without holding a layout.
+//!
+//! A ledger is a function of the set of visible items. It is checkpointed with the live layout, and two
+//! ledgers merge as their layouts do.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use loft_wire::{FeedItem, Seals, Vector};
+use serde::{Deserialize, Serialize};
+
+use crate::item::{BySource, Decision, Item};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Ledger {
+    /// The visible items.
+    pub vector: Vector,
+    /// The time of the newest edit.
+    pub latest_us: u64,
+    /// Each writer's last edit, retired or not.
+    pub writers: BTreeMap<u64, u64>,
+    /// Covers every batch that defines, removes or deletes.
+    pub settling: Reach,
+    pub rulings: Rulings,
+}
+
+/// Some batches, and a time.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Reach {
+    pub batches: Vector,
+    pub time_us: u64,
+}
+
+impl Reach {
+    pub fn covers(&self, other: &Reach) -> bool {
+        self.time_us >= other.time_us && self.batches.covers(&other.batches)
+    }
+}
+
+/// The sum of the rulings so far.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Rulings {
+    pub count: u64,
+    /// The batches whose definitions all have verdicts.
+    pub judged: Vector,
+    pub seals: Seals,
+    /// The cuts whose corrections are not out yet, by ruling number.
+    pub unreleased: VecDeque<(u64, Reach)>,
+    /// The last cut whose corrections are out.
+    pub released: Reach,
+    /// The number of the last ruling that rebased, or 0. Trailing copies from before it are useless.
+    pub epoch: u64,
+    pub rebases: u64,
+    pub overdue: u64,
+}
+
+impl Rulings {
+    pub fn apply(&mut self, decision: &Decision) {
+        self.count = decision.number;
+        self.judged.join(&decision.deps);
+        self.seals.record(decision.number, &decision.sealed);
+        self.overdue += decision.overdue;
+        if let Some(cut) = decision.cut {
+            let reach = Reach { batches: self.judged.clone(), time_us: cut.bound_us };
+            self.unreleased.push_back((decision.number, reach));
+        }
+        let released = if decision.rebase { decision.number } else { decision.released };
+        while let Some((_, reach)) = self.unreleased.pop_front_if(|(number, _)| *number <= released) {
+            self.released = reach;
+        }
+        if decision.rebase {
+            self.epoch = decision.number;
+            self.rebases += 1;
+        }
+    }
+
+    pub fn last_cut(&self) -> &Reach {
+        self.unreleased.back().map_or(&self.released, |(_, reach)| reach)
+    }
+}
+
+impl Ledger {
+    /// Makes an item visible, and returns what layouts should be given: each edit only once.
+    pub fn apply(&mut self, item: &Item) -> FeedItem {
+        self.vector.raise(item.source(), item.seq());
+        match item {
+            Item::Batch(batch) => {
+                self.latest_us = self.latest_us.max(batch.time_us);
+                if batch.settles {
+                    self.settling.batches.advance(batch.stream, batch.seq);
+                    self.settling.time_us = self.settling.time_us.max(batch.time_us);
+                }
+                let new = batch.edits.iter().filter(|edit| self.advance_writer(edit.writer, edit.seq));
+                let edits = new.map(|edit| edit.bytes.clone()).collect();
+                FeedItem::Batch { stream: batch.stream, seq: batch.seq, edits }
+            }
+            Item::Ruling(decision) => {
+                self.rulings.apply(decision);
+                let Decision { number, ruling, sealed, .. } = decision;
+                FeedItem::Ruling { number: *number, ruling: ruling.clone(), sealed: sealed.clone() }
+            }
+        }
+    }
+
+    /// Becomes the ledger of the union of both sets of items.
+    pub fn merge(&mut self, other: &Ledger) {
+        self.vector.join(&other.vector);
+        self.latest_us = self.latest_us.max(other.latest_us);
+        for (&writer, &seq) in &other.writers {
+            self.advance_writer(writer, seq);
+        }
+        self.settling.batches.join(&other.settling.batches);
+        self.settling.time_us = self.settling.time_us.max(other.settling.time_us);
+        if other.rulings.count > self.rulings.count {
+            self.rulings = other.rulings.clone();
+        }
+    }
+
+    pub fn last_seq(&self, writer: u64) -> u64 {
+        self.writers.get(&writer).copied().unwrap_or(0)
+    }
+
+    /// Every visible batch, and the time of the newest edit.
+    pub fn reach(&self) -> Reach {
+        Reach { batches: self.vector.iter().collect(), time_us: self.latest_us }
+    }
+
+    pub fn compact(&self, vector: &Vector) -> Vector {
+        self.rulings.seals.compact(vector)
+    }
+
+    /// Lists the sealed streams that this ledger knows of. If `vector` is ahead, the result is a lower bound.
+    pub fn expand(&self, vector: &Vector) -> Vector {
+        self.rulings.seals.expand(vector)
+    }
+
+    fn advance_writer(&mut self, writer: u64, seq: u64) -> bool {
+        let last = self.writers.entry(writer).or_default();
+        let is_new = seq > *last;
+        *last = seq.max(*last);
+        is_new
+    }
+}

@@ -1,0 +1,65 @@
+//! Loft's server, as state machines with no sockets, threads or clock.
+//!
+//! [`start`] turns a data folder into a [`Server`] and four [`Worker`]s. The server is the path of an
+//! edit: it holds no layout and never waits. Whatever takes time is a [`Job`] for a worker. A driver (the
+//! real process, or the simulator) only moves things between them:
+//!
+//! ```
+//! use loft_server::{Action, Config, Now};
+//! use loft_store::{Folder, Identity, Store};
+//! # fn main() -> Result<(), Box<dyn std::error::Error>> {
+//! # let dir = tempfile::tempdir()?;
+//! let identity = Identity { cluster: "c0ffee".into(), layout: "main".into(), server: "solo".into() };
+//! let store = Store::create(Folder::lock(dir.path())?, &identity)?;
+//! let mut now = Now::default();
+//! let (mut server, mut workers) = loft_server::start(Config::new(0, vec![0], 7), store, now)?;
+//! while !server.is_serving() {
+//!     for action in server.poll(now) {
+//!         if let Action::Work(lane, job) = action {
+//!             workers[lane as usize].run(vec![job]).into_iter().for_each(|done| server.handle_done(now, done));
+//!         }
+//!     }
+//!     now.monotonic_us = server.next_deadline_us();
+//! }
+//! # Ok(()) }
+//! ```
+//!
+//! `docs/replication.md` describes the protocol.
+
+mod arbiter;
+mod clock;
+mod config;
+mod context;
+mod copies;
+mod driver;
+mod gaps;
+mod item;
+mod join;
+mod ledger;
+mod message;
+mod peers;
+mod recent;
+mod record;
+mod recovery;
+mod replica;
+mod request;
+mod server;
+mod settlement;
+mod shelf;
+mod status;
+mod supply;
+mod workers;
+
+#[cfg(feature = "planted")]
+pub use config::Planted;
+pub use config::{Config, MAX_SITE_SERVERS, MAX_SITES};
+pub use driver::{Action, CopyId, Notice, Now};
+pub use item::{Batch, Cut, Decision, Entry, Item, Source};
+pub use message::PeerMessage;
+pub use recovery::{StartError, start};
+pub use server::Server;
+pub use status::{Role, Status};
+pub use workers::{Done, Job, Lane, Worker};
+
+/// Whether this build can be told to misbehave. A program for users must check that it cannot.
+pub const PLANTED: bool = cfg!(feature = "planted");

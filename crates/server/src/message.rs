@@ -1,0 +1,136 @@
+//! What servers say to each other. Any message may be lost, repeated or overtaken.
+
+use std::sync::Arc;
+
+use loft_wire::Vector;
+use serde::{Deserialize, Serialize};
+
+use crate::item::Item;
+use crate::record::{Checkpoint, TrailingCheckpoint};
+
+const SMALL_BYTES: usize = 512;
+const BULK_BYTES: usize = 256 << 10;
+
+/// A message from one server to another.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PeerMessage(pub(crate) Message);
+
+impl PeerMessage {
+    /// Roughly the memory that it takes, for a driver's queue limits.
+    pub fn size_bytes(&self) -> usize {
+        SMALL_BYTES
+            + match &self.0 {
+                Message::Push(items) | Message::Items { items, .. } => {
+                    items.iter().map(|item| item.size_bytes()).sum()
+                }
+                Message::Checkpoint(checkpoint) => checkpoint.layout.len(),
+                Message::Trailing(checkpoint) => checkpoint.trailing.len(),
+                Message::Consensus(message) => message.size_bytes(),
+                _ => 0,
+            }
+    }
+
+    /// Whether it is a large answer, which other messages should be allowed to overtake.
+    pub fn is_bulk(&self) -> bool {
+        matches!(self.0, Message::Items { .. } | Message::Checkpoint(_) | Message::Trailing(_))
+            && self.size_bytes() > BULK_BYTES
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Message {
+    /// New items, from their origin. Only saved ones leave their site.
+    Push(Vec<Arc<Item>>),
+    /// What a member has fsynced (compact). It is the urgent part of a report.
+    Held {
+        run: u64,
+        held: Vector,
+    },
+    Report(Box<Report>),
+    Consensus(loft_consensus::Message),
+    /// Asks for the items in `upto` that are not in `after`. Without `upto`, for all that may be given.
+    Ask {
+        id: u64,
+        purpose: Purpose,
+        after: Vector,
+        upto: Option<Vector>,
+    },
+    /// The first of those, in causal order. None if the log no longer has them: a `Stock` then says so.
+    Items {
+        id: u64,
+        purpose: Purpose,
+        items: Vec<Arc<Item>>,
+    },
+    Stock(Stock),
+    AskCheckpoint,
+    Checkpoint(Arc<Checkpoint>),
+    /// Asks for a trailing copy that has come at least this far.
+    AskTrailing(Extent),
+    Trailing(Arc<TrailingCheckpoint>),
+}
+
+/// Why items are asked for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Purpose {
+    Gap,
+    /// Only the trailing copy will see them.
+    Trailing,
+}
+
+/// What each server tells each peer, all the time. Vectors are compact, and only grow within a run.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Report {
+    pub run: u64,
+    pub standing: Standing,
+    /// The sender's monotonic clock, to be echoed.
+    pub sent_us: u64,
+    /// The `run` and `sent_us` of the receiver's last report: this one was made after that.
+    pub echo: Option<(u64, u64)>,
+    pub wall_us: u64,
+    pub accepted: Vector,
+    pub held: Vector,
+    pub visible: Vector,
+    /// For a receiver that is catching up: what it last held as a member.
+    pub seen: Vector,
+    /// The time of the newest edit that was visible a grace period ago.
+    pub mark_us: u64,
+    /// Its trailing copy is stuck, so it would like a `Stock` with each report.
+    pub stuck: bool,
+}
+
+/// How far a server's word can be taken. Within a run it moves only to `Old` or `Member`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Standing {
+    /// It started with nothing.
+    #[default]
+    Blank,
+    /// It started with a disk that may lack things that it once held.
+    Old,
+    /// It started with a disk that nothing speaks against.
+    Sound,
+    /// It has caught up.
+    Member,
+}
+
+/// What a server can still supply. Vectors are in full.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Stock {
+    pub run: u64,
+    /// Its log has only the items after these.
+    pub floor: Vector,
+    /// Its trailing copy, unless that is stuck in the middle of a cut.
+    pub trailing: Option<Extent>,
+}
+
+/// How far a trailing copy has come, or must have.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Extent {
+    pub epoch: u64,
+    pub done: Vector,
+}
+
+impl Extent {
+    pub fn covers(&self, other: &Extent) -> bool {
+        self.epoch >= other.epoch && self.done.covers(&other.done)
+    }
+}

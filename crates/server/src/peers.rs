@@ -1,0 +1,81 @@
+//! What is known of each other server, from its reports.
+//!
+//! Everything but `seen` and the clock offset is about the peer's current run, and is forgotten when a
+//! report names another. Within a run, knowledge only grows, so reports may come in any order.
+
+use loft_wire::Vector;
+
+use crate::ledger::Ledger;
+use crate::message::{Extent, Report, Standing, Stock};
+
+#[derive(Clone, Default)]
+pub(crate) struct Peer {
+    pub run: Option<u64>,
+    pub standing: Standing,
+    /// The newest `sent_us` of its reports.
+    pub sent_us: u64,
+    /// When its last report came.
+    pub heard_us: u64,
+    /// Its reports reflect its state at or after this moment on our clock.
+    pub answered_us: Option<u64>,
+    /// When it last showed that it hears us.
+    pub echoed_us: u64,
+    /// Its wall clock less our monotonic one.
+    pub offset_us: Option<i128>,
+    pub accepted: Vector,
+    pub held: Vector,
+    pub visible: Vector,
+    /// What it held when it was last a member, in this run or an earlier one.
+    pub seen: Vector,
+    pub mark_us: u64,
+    pub stuck: bool,
+    /// A lower bound on its log's floor.
+    pub floor: Vector,
+    pub trailing: Option<Extent>,
+}
+
+impl Peer {
+    pub fn is_member(&self) -> bool {
+        self.standing == Standing::Member
+    }
+
+    pub fn take_report(&mut self, report: &Report, my_run: u64, ledger: &Ledger, now_us: u64) {
+        if self.run != Some(report.run) {
+            *self = Peer { run: Some(report.run), seen: std::mem::take(&mut self.seen), ..Peer::default() };
+        }
+        self.heard_us = now_us;
+        if report.sent_us >= self.sent_us {
+            self.sent_us = report.sent_us;
+            self.offset_us = Some(i128::from(report.wall_us) - i128::from(now_us));
+            self.stuck = report.stuck;
+            if !self.is_member() {
+                self.standing = report.standing;
+            }
+        }
+        if let Some((run, sent_us)) = report.echo
+            && run == my_run
+            && Some(sent_us) > self.answered_us
+        {
+            self.answered_us = Some(sent_us);
+            self.echoed_us = now_us;
+        }
+        self.mark_us = self.mark_us.max(report.mark_us);
+        self.accepted.join(&ledger.expand(&report.accepted));
+        self.visible.join(&ledger.expand(&report.visible));
+        self.take_held(&report.held, ledger);
+    }
+
+    pub fn take_held(&mut self, held: &Vector, ledger: &Ledger) {
+        self.held.join(&ledger.expand(held));
+        if self.is_member() {
+            self.seen.clone_from(&self.held);
+        }
+    }
+
+    pub fn take_stock(&mut self, stock: Stock) {
+        if self.run == Some(stock.run) {
+            self.floor.join(&stock.floor);
+            self.trailing = stock.trailing;
+        }
+    }
+}

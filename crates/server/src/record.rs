@@ -1,0 +1,84 @@
+//! What a server keeps in its data folder. Every record and blob starts with [`FORMAT`].
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use loft_layout::Correction;
+use loft_wire::Vector;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::item::Item;
+use crate::ledger::Ledger;
+use crate::message::Extent;
+
+const FORMAT: u32 = 1;
+
+/// The blob that holds a [`Checkpoint`].
+pub(crate) const LIVE_BLOB: &str = "live";
+/// The blob that holds a [`TrailingCheckpoint`].
+pub(crate) const TRAILING_BLOB: &str = "trailing";
+
+/// One record of the log. Items and merges are in causal order.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Record {
+    Item(Arc<Item>),
+    /// A peer's checkpoint, standing in for the items that it covers.
+    Merge(Arc<Checkpoint>),
+    Consensus(Bytes),
+    /// Replaces every earlier consensus record.
+    ConsensusState(Vec<Bytes>),
+}
+
+/// The live layout at exactly its ledger's vector.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Checkpoint {
+    pub ledger: Ledger,
+    pub layout: Bytes,
+}
+
+/// A trailing copy between two cuts.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct TrailingCheckpoint {
+    pub place: Place,
+    pub trailing: Bytes,
+}
+
+/// How far a trailing copy has come.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Place {
+    /// The ruling that it was last rebased at, or 0.
+    pub epoch: u64,
+    /// The rulings that it has worked through, and the batches of their cuts.
+    pub done: Vector,
+    /// The batches that those rulings depend on, which the next cut will take in.
+    pub judged: Vector,
+    /// The outcomes that none of those rulings released.
+    pub outcomes: Vec<Arc<Outcome>>,
+}
+
+impl Place {
+    pub fn extent(&self) -> Extent {
+        Extent { epoch: self.epoch, done: self.done.clone() }
+    }
+}
+
+/// What one cut came to.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Outcome {
+    /// The ruling that made the cut.
+    pub number: u64,
+    pub corrections: Vec<Correction>,
+    pub overdue: u64,
+}
+
+pub(crate) fn encode<T: Serialize>(value: &T) -> Vec<u8> {
+    postcard::to_extend(&(FORMAT, value), Vec::with_capacity(256)).expect("records are plain data")
+}
+
+pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, String> {
+    match postcard::take_from_bytes::<u32>(bytes).map_err(|error| error.to_string())? {
+        (FORMAT, body) => postcard::from_bytes(body).map_err(|error| error.to_string()),
+        (found, _) => Err(format!("it has server format {found}, and this program reads format {FORMAT}")),
+    }
+}

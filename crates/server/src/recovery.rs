@@ -1,0 +1,185 @@
+//! Starting a server from its data folder: the two checkpoints, then the log.
+//!
+//! The log is replayed as if its items had just arrived. Those that nothing in the log shows to be saved
+//! stay pending until the site's reports say so.
+
+use bytes::Bytes;
+use loft_layout::{Layout, Trailing};
+use loft_store::{Condition, Handle, Position, Store};
+use loft_wire::{StreamId, Vector};
+use serde::de::DeserializeOwned;
+
+use crate::context::Context;
+use crate::item::BySource;
+use crate::ledger::Ledger;
+use crate::message::Standing;
+use crate::peers::Peer;
+use crate::record::{self, Checkpoint, LIVE_BLOB, Place, Record, TRAILING_BLOB, TrailingCheckpoint};
+use crate::replica::Replica;
+use crate::shelf::Shelf;
+use crate::workers::{Archive, Failure, Live, LiveTask, Log, Machine, Settler};
+use crate::{Action, Config, Notice, Now, Server, Worker};
+
+/// Why a server cannot start.
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    /// The settings make no sense.
+    #[error("bad server settings: {0}")]
+    Config(String),
+    /// The data folder could not be read.
+    #[error(transparent)]
+    Store(#[from] loft_store::Error),
+    /// Part of the data folder passed its checksum, and is still not what this program writes.
+    #[error("cannot use {part} in the data folder: {cause}")]
+    Unusable {
+        /// Which part.
+        part: String,
+        /// What is wrong with it.
+        cause: String,
+    },
+}
+
+fn unusable(part: impl ToString, cause: impl ToString) -> StartError {
+    StartError::Unusable { part: part.to_string(), cause: cause.to_string() }
+}
+
+/// Reads the data folder, blocking, and returns the server and its workers, in the order of
+/// [`Lane::ALL`](crate::Lane::ALL). The server serves nobody until it has caught up with its site.
+pub fn start(config: Config, store: Store, now: Now) -> Result<(Server, [Worker; 4]), StartError> {
+    config.check().map_err(StartError::Config)?;
+    let folder = store.handle().clone();
+    let (ledger, layout) = match read_blob::<Checkpoint>(&folder, LIVE_BLOB)? {
+        Some(it) => {
+            (it.ledger, Layout::load(&it.layout).map_err(|cause| unusable("the live layout", cause))?)
+        }
+        None => (Ledger::default(), Layout::new()),
+    };
+    let (place, trailing) = match read_blob::<TrailingCheckpoint>(&folder, TRAILING_BLOB)? {
+        Some(it) => {
+            (it.place, Trailing::load(&it.trailing).map_err(|cause| unusable("the trailing copy", cause))?)
+        }
+        None => (Place::default(), Trailing::new()),
+    };
+    let mut shelf = Shelf::default();
+    (shelf.live, shelf.trailing) = (ledger.vector.clone(), place.done.clone());
+    shelf.blob_bytes = folder.usage().blob_bytes;
+    let mut replay = Replay {
+        replica: Replica::at_checkpoint(ledger),
+        live: Box::new(Live::new(layout)),
+        logged: Vector::default(),
+        consensus: Vec::new(),
+        actions: vec![Action::Notice(Notice::Recovered(store.condition()))],
+    };
+    replay.read_log(&config, &folder, &mut shelf)?;
+
+    let condition = store.condition();
+    let cx = Context {
+        now,
+        stream: StreamId { server: config.me as u16, run: config.seed },
+        standing: match condition {
+            Condition::Fresh | Condition::Intact => Standing::Sound,
+            Condition::Copied => Standing::Old,
+            Condition::Empty | Condition::Damaged => Standing::Blank,
+        },
+        replica: replay.replica,
+        peers: vec![Peer::default(); config.sites.len()],
+        backlog_bytes: 0,
+        actions: replay.actions,
+        config,
+    };
+    let window_bytes = cx.config.window_bytes;
+    let machines = [
+        Machine::Log(Log::new(store, cx.config.segment_bytes)),
+        Machine::Archive(Archive { folder: folder.clone(), window_bytes }),
+        Machine::Live(replay.live),
+        Machine::Trailing(Box::new(Settler::new(folder, window_bytes, trailing, place.clone()))),
+    ];
+    let server = Server::new(cx, shelf, place, replay.consensus, condition == Condition::Fresh);
+    Ok((server, machines.map(Worker::new)))
+}
+
+fn read_blob<T: DeserializeOwned>(folder: &Handle, name: &str) -> Result<Option<T>, StartError> {
+    let decode = |bytes: Vec<u8>| {
+        record::decode(&bytes).map_err(|cause| unusable(format!("the {name} checkpoint"), cause))
+    };
+    folder.read_blob(name)?.map(decode).transpose()
+}
+
+struct Replay {
+    replica: Replica,
+    live: Box<Live>,
+    /// The last item of each source that the log has shown so far.
+    logged: Vector,
+    consensus: Vec<Bytes>,
+    actions: Vec<Action>,
+}
+
+impl Replay {
+    fn read_log(&mut self, config: &Config, folder: &Handle, shelf: &mut Shelf) -> Result<(), StartError> {
+        let mut finished_bytes = 0;
+        for (segment, size_bytes) in folder.segments() {
+            let mut index = |logged: &Vector, at: Position| {
+                shelf.extend(config.index_step_bytes, at, logged, finished_bytes + at.offset);
+            };
+            index(&self.logged, Position::start_of(segment));
+            for entry in folder.records_from(Position::start_of(segment)) {
+                let (at, bytes) = entry?;
+                if at.segment > segment {
+                    break;
+                }
+                index(&self.logged, at);
+                let part = || format!("the record at byte {} of log segment {segment}", at.offset);
+                self.apply(config, &bytes).map_err(|cause| unusable(part(), cause))?;
+            }
+            index(&self.logged, Position { segment, offset: size_bytes });
+            finished_bytes += size_bytes;
+        }
+        self.skip_to(&self.replica.accepted().clone());
+        self.replica.hold_recovered(config);
+        Ok(())
+    }
+
+    fn apply(&mut self, config: &Config, bytes: &[u8]) -> Result<(), Failure> {
+        match record::decode(bytes)? {
+            Record::Consensus(record) => self.consensus.push(record),
+            Record::ConsensusState(records) => self.consensus = records,
+            Record::Merge(checkpoint) => {
+                self.skip_to(&checkpoint.ledger.vector);
+                if !self.replica.visible().covers(&checkpoint.ledger.vector) {
+                    self.replica.merge(config, checkpoint.clone());
+                    self.live.run(LiveTask::Merge(checkpoint))?;
+                }
+            }
+            Record::Item(item) => {
+                if !item.extends(&self.logged) {
+                    let mut before = Vector::default();
+                    before.raise(item.source(), item.seq().saturating_sub(1));
+                    self.skip_to(&before);
+                }
+                self.logged.raise(item.source(), item.seq());
+                if item.is_in(self.replica.accepted()) {
+                    return Ok(());
+                }
+                if self.replica.offer(config, [item]) == 0 {
+                    return Err("it depends on batches that are in neither the log nor the checkpoint".into());
+                }
+            }
+        }
+        self.replica.hold_recovered(config);
+        // At a site of one server, to be on this disk is to be saved.
+        if config.majority(config.site()) == 1 {
+            self.replica.learn_saved(&self.logged);
+        }
+        for (item, shown) in self.replica.promote() {
+            self.actions.extend(config.observe.then_some(Action::Notice(Notice::Visible(item))));
+            self.live.run(LiveTask::Apply(vec![shown]))?;
+        }
+        Ok(())
+    }
+
+    /// Notes that the log does not have the items up to `vector` that it has not shown yet.
+    fn skip_to(&mut self, vector: &Vector) {
+        self.replica.raise_floor(&vector.beyond(&self.logged));
+        self.logged.join(vector);
+    }
+}

@@ -1,0 +1,207 @@
+//! The life of an item at one server: accepted, held, saved, visible.
+//!
+//! - An item is *accepted* after all that it depends on, and the log has accepted items in that order.
+//! - It is *held* once the log worker's [`Synced`] says so. Nothing else can make one of those.
+//! - It is *saved* once a majority of its origin's site holds it. Whatever has left its site, or is
+//!   depended on, is saved, and so is a committed ruling.
+//! - It is *visible* once it and all that it depends on are saved. Copies see nothing else.
+//!
+//! So `accepted`, `held` and the ledger's vector are each causally closed, and `accepted` covers both others.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use loft_wire::{FeedItem, Vector};
+
+use crate::Config;
+use crate::item::{BySource, Item, Source};
+use crate::ledger::Ledger;
+use crate::recent::Recent;
+use crate::record::{Checkpoint, Record};
+use crate::workers::Synced;
+
+#[derive(Default)]
+pub(crate) struct Replica {
+    accepted: Vector,
+    held: Vector,
+    /// A lower bound on what is saved.
+    saved: Vector,
+    ledger: Ledger,
+    /// The log has every accepted item after these.
+    floor: Vector,
+    pub recent: Recent,
+    /// Items that came before something that they depend on. Dropping them only costs a gap fill.
+    early: BTreeMap<Source, BTreeMap<u64, Arc<Item>>>,
+    early_bytes: usize,
+    /// Accepted and not yet visible, in log order.
+    pending: Vec<Arc<Item>>,
+    pending_bytes: usize,
+    /// Accepted and not yet given to the log worker.
+    unlogged: Vec<Record>,
+}
+
+impl Replica {
+    pub fn at_checkpoint(ledger: Ledger) -> Self {
+        let (accepted, saved) = (ledger.vector.clone(), ledger.vector.clone());
+        let mut replica = Self { accepted, saved, ledger, ..Self::default() };
+        replica.recent.skip(&replica.accepted);
+        replica
+    }
+
+    pub fn accepted(&self) -> &Vector {
+        &self.accepted
+    }
+
+    pub fn held(&self) -> &Vector {
+        &self.held
+    }
+
+    pub fn visible(&self) -> &Vector {
+        &self.ledger.vector
+    }
+
+    pub fn ledger(&self) -> &Ledger {
+        &self.ledger
+    }
+
+    pub fn floor(&self) -> &Vector {
+        &self.floor
+    }
+
+    pub fn pending_bytes(&self) -> usize {
+        self.pending_bytes
+    }
+
+    pub fn footprint(&self) -> [(&'static str, usize); 5] {
+        [
+            ("recent items", self.recent.len()),
+            ("early items", self.early.values().map(BTreeMap::len).sum()),
+            ("pending items", self.pending.len()),
+            ("writers", self.ledger.writers.len()),
+            ("listed streams", self.ledger.compact(&self.accepted).iter().len()),
+        ]
+    }
+
+    /// Takes items in any order, and returns how many of them were accepted at once.
+    pub fn offer(&mut self, config: &Config, items: impl IntoIterator<Item = Arc<Item>>) -> usize {
+        let mut count = 0;
+        for item in items {
+            if item.follows(&self.accepted) {
+                self.accept(config, item);
+                count += 1;
+            } else if !item.is_in(&self.accepted) {
+                self.keep_early(config, item);
+            }
+        }
+        self.accept_early(config);
+        count
+    }
+
+    /// Takes a peer's checkpoint in place of the items that it covers.
+    pub fn merge(&mut self, config: &Config, checkpoint: Arc<Checkpoint>) {
+        let skipped = checkpoint.ledger.vector.beyond(&self.accepted);
+        self.floor.join(&skipped);
+        self.recent.skip(&skipped);
+        self.accepted.join(&skipped);
+        self.saved.join(&checkpoint.ledger.vector);
+        self.ledger.merge(&checkpoint.ledger);
+        self.pending.retain(|item| !item.is_in(&self.ledger.vector));
+        self.pending_bytes = self.pending.iter().map(|item| item.size_bytes()).sum();
+        self.unlogged.push(Record::Merge(checkpoint));
+        self.accept_early(config);
+    }
+
+    /// The sources whose next item waits only to be saved.
+    pub fn pending_sources(&self) -> impl Iterator<Item = Source> {
+        self.pending
+            .iter()
+            .filter(|item| item.seq() - 1 == self.saved.at(item.source()))
+            .map(|item| item.source())
+    }
+
+    pub fn learn_saved(&mut self, saved: &Vector) {
+        self.saved.join(saved);
+    }
+
+    /// Makes visible what can be.
+    pub fn promote(&mut self) -> Vec<(Arc<Item>, FeedItem)> {
+        let mut shown = Vec::new();
+        self.pending.retain(|item| {
+            let is_ready = item.is_in(&self.saved) && item.follows(&self.ledger.vector);
+            if is_ready {
+                self.pending_bytes -= item.size_bytes();
+                shown.push((item.clone(), self.ledger.apply(item)));
+            }
+            !is_ready
+        });
+        shown
+    }
+
+    /// The records for the log. Once they are synced, all that is accepted now is held.
+    pub fn take_unlogged(&mut self) -> Vec<Record> {
+        std::mem::take(&mut self.unlogged)
+    }
+
+    pub fn hold(&mut self, config: &Config, synced: &Synced) {
+        self.held.join(synced.held());
+        self.recent.shrink(config.recent_bytes, &self.held);
+    }
+
+    /// Notes that all that is accepted so far was read from the disk.
+    pub fn hold_recovered(&mut self, config: &Config) {
+        self.unlogged.clear();
+        self.held.clone_from(&self.accepted);
+        self.recent.shrink(config.recent_bytes, &self.held);
+    }
+
+    #[cfg(feature = "planted")]
+    pub fn hold_unsynced(&mut self) {
+        self.held.clone_from(&self.accepted);
+    }
+
+    pub fn raise_floor(&mut self, floor: &Vector) {
+        self.floor.join(floor);
+    }
+
+    fn accept(&mut self, config: &Config, item: Arc<Item>) {
+        let (source, seq) = (item.source(), item.seq());
+        self.accepted.raise(source, seq);
+        self.saved.join(item.deps());
+        if !matches!(source, Source::Stream(stream) if config.is_near(stream.server.into())) {
+            self.saved.raise(source, seq);
+        }
+        self.pending_bytes += item.size_bytes();
+        self.pending.push(item.clone());
+        self.recent.push(item.clone());
+        self.unlogged.push(Record::Item(item));
+    }
+
+    fn keep_early(&mut self, config: &Config, item: Arc<Item>) {
+        if self.early_bytes > config.early_bytes {
+            self.early.clear();
+            self.early_bytes = 0;
+        }
+        self.early.entry(item.source()).or_default().entry(item.seq()).or_insert_with(|| {
+            self.early_bytes += item.size_bytes();
+            item
+        });
+    }
+
+    fn accept_early(&mut self, config: &Config) {
+        while let Some(item) = self.take_early() {
+            self.early_bytes -= item.size_bytes();
+            if !item.is_in(&self.accepted) {
+                self.accept(config, item);
+            }
+        }
+    }
+
+    /// An early item that need wait no longer.
+    fn take_early(&mut self) -> Option<Arc<Item>> {
+        self.early.retain(|_, items| !items.is_empty());
+        self.early.values_mut().find_map(|items| {
+            let first = items.first_entry()?;
+            (first.get().is_in(&self.accepted) || first.get().follows(&self.accepted)).then(|| first.remove())
+        })
+    }
+}

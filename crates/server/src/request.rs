@@ -1,0 +1,52 @@
+//! One question to one peer at a time, given up on with growing patience.
+
+use crate::context::Context;
+
+/// Patience stops doubling after this many failures in a row.
+const MAX_DOUBLINGS: u32 = 5;
+/// A whole layout is given this many times as long as a window of items.
+pub(crate) const WHOLE_LAYOUT: u64 = 8;
+
+#[derive(Default)]
+pub(crate) struct Request {
+    /// Counts the requests made.
+    id: u64,
+    peer: Option<usize>,
+    deadline_us: Option<u64>,
+    failures: u32,
+}
+
+impl Request {
+    /// Whether an answer is still awaited. Once the deadline passes, it counts as a failure.
+    pub fn is_open(&mut self, cx: &Context) -> bool {
+        let is_lost = self.peer.is_some_and(|peer| !cx.reaches(peer));
+        if self.deadline_us.take_if(|deadline_us| is_lost || cx.now_us() >= *deadline_us).is_some() {
+            self.failures += 1;
+        }
+        self.deadline_us.is_some()
+    }
+
+    /// The best peer to ask: not the one that just failed, then one of this site, then the last heard from.
+    pub fn choose(&self, cx: &Context, candidates: impl Iterator<Item = usize>) -> Option<usize> {
+        let failed = self.peer.filter(|_| self.failures > 0);
+        candidates
+            .max_by_key(|&peer| (Some(peer) != failed, cx.config.is_near(peer), cx.peers[peer].heard_us))
+    }
+
+    /// Starts waiting for `peer`, for `scale` times the usual time, and returns the request's id.
+    pub fn open(&mut self, cx: &Context, peer: usize, scale: u64) -> u64 {
+        let patience_us = (scale * cx.config.request_timeout_us) << self.failures.min(MAX_DOUBLINGS);
+        self.id += 1;
+        self.peer = Some(peer);
+        self.deadline_us = Some(cx.now_us() + patience_us);
+        self.id
+    }
+
+    /// Notes an answer, with its request's id if it names one.
+    pub fn answered(&mut self, peer: usize, id: Option<u64>) {
+        if self.peer == Some(peer) && id.is_none_or(|id| id == self.id) {
+            self.deadline_us = None;
+            self.failures = 0;
+        }
+    }
+}

@@ -1,0 +1,73 @@
+//! What a server says about itself.
+
+use loft_consensus::Consensus;
+
+use super::Server;
+use crate::arbiter::Office;
+use crate::item::BySource;
+use crate::{Role, Status};
+
+impl Server {
+    /// Whether it takes copies and their edits now.
+    pub fn is_serving(&self) -> bool {
+        self.problem().is_none()
+    }
+
+    /// Its role, its vectors, and how far behind it and settlement are.
+    pub fn status(&self) -> Status {
+        let (cx, consensus) = (&self.cx, self.chain.consensus().filter(|_| self.failure.is_none()));
+        let (ledger, problem) = (cx.replica.ledger(), self.problem());
+        let mut known = ledger.vector.clone();
+        cx.peers.iter().for_each(|peer| known.join(&peer.visible));
+        Status {
+            role: match (&self.failure, &self.join, &self.office) {
+                (Some(_), _, _) => Role::Failed,
+                (_, Some(_), _) => Role::CatchingUp,
+                (_, _, Some(_)) => Role::Arbiter,
+                _ => Role::Member,
+            },
+            serving: problem.is_none(),
+            problem,
+            arbiter: consensus.and_then(Consensus::leader),
+            voting: consensus.is_some_and(Consensus::is_voting),
+            reachable: cx.reachable().collect(),
+            copies: self.copies.len(),
+            held: ledger.compact(cx.replica.held()),
+            visible: ledger.compact(&ledger.vector),
+            lag_batches: known.lead_over(&ledger.vector),
+            time_us: self.clock.time_us(cx),
+            latest_us: ledger.latest_us,
+            settled_us: ledger.rulings.released.time_us,
+            settled: ledger.rulings.released.covers(&ledger.reach()),
+            trailing_rulings: self.settlement.place().done.rulings,
+            overdue: ledger.rulings.overdue,
+            rebases: ledger.rulings.rebases,
+            disk_bytes: self.shelf.disk_bytes(),
+        }
+    }
+
+    /// The number of entries in each table and queue that could grow.
+    pub fn footprint(&self) -> Vec<(&'static str, usize)> {
+        let mut sizes = self.cx.replica.footprint().to_vec();
+        sizes.extend([
+            ("feed items", self.copies.feed_len()),
+            ("copies", self.copies.len()),
+            ("index marks", self.shelf.index_len()),
+            ("rulings in the consensus log", self.chain.len()),
+            ("rulings in flight", self.office.as_ref().map_or(0, Office::len)),
+            ("unreleased cuts", self.cx.replica.ledger().rulings.unreleased.len()),
+            ("backlog bytes", self.cx.backlog_bytes),
+        ]);
+        sizes
+    }
+
+    /// Why it cannot take copies, if it cannot.
+    pub(super) fn problem(&self) -> Option<String> {
+        let cx = &self.cx;
+        let can_save = |server| server == cx.config.me || cx.reaches(server) && cx.peers[server].is_member();
+        let is_cut_off = cx.majority_at(cx.config.site(), |server| can_save(server).into()) == 0;
+        (self.failure.clone())
+            .or_else(|| self.join.as_ref().map(|join| join.problem(cx)))
+            .or_else(|| is_cut_off.then(|| "the server cannot reach a majority of its site".into()))
+    }
+}

@@ -1,0 +1,263 @@
+//! The server: inputs are routed to its parts here, and `poll` turns what they changed into actions.
+
+mod inspect;
+mod poll;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use loft_wire::{ErrorKind, Hello, ToServer, Vector};
+
+use crate::arbiter::{Chain, Marks, Office};
+use crate::clock::Clock;
+use crate::context::Context;
+use crate::copies::{Copies, refuse};
+use crate::gaps::Gaps;
+use crate::join::Join;
+use crate::message::{Message, Purpose, Report, Standing};
+use crate::record::{Checkpoint, Place};
+use crate::settlement::Settlement;
+use crate::shelf::Shelf;
+use crate::supply::{Reader, Supply, send_items, send_stock};
+use crate::workers::{ArchiveTask, Condition, Finished, LiveTask, LogTask, Synced};
+use crate::{CopyId, Done, Notice, Now, PeerMessage};
+
+/// One server of one layout. Give it every input that is ready, then [`poll`](Self::poll) it once.
+pub struct Server {
+    cx: Context,
+    clock: Clock,
+    /// Until it has caught up.
+    join: Option<Join>,
+    /// Whether its data folder was made for a new cluster, and it has not yet been a member.
+    is_founder: bool,
+    /// Why it has stopped.
+    failure: Option<String>,
+    copies: Copies,
+    gaps: Gaps,
+    supply: Supply,
+    shelf: Shelf,
+    settlement: Settlement,
+    chain: Chain,
+    marks: Marks,
+    is_leading: bool,
+    office: Option<Office>,
+    terms_of_office: u64,
+    /// What goes to the log lane at the end of this poll, besides the replica's items.
+    log: LogTask,
+    /// What the site and the arbiter were last told is held, and when the arbiter may next be.
+    told_site: Vector,
+    told_arbiter: Vector,
+    next_tell_us: u64,
+    next_tick_us: u64,
+    next_report_us: u64,
+    /// When an arbiter was last known.
+    arbiter_known_us: u64,
+    /// Whether a request has been answered since the last poll.
+    is_answered: bool,
+}
+
+impl Server {
+    pub(crate) fn new(
+        cx: Context,
+        shelf: Shelf,
+        place: Place,
+        consensus: Vec<Bytes>,
+        is_founder: bool,
+    ) -> Self {
+        let mut copies = Copies::default();
+        copies.restart_feed(&cx);
+        Self {
+            clock: Clock::new(&cx),
+            join: Some(Join::new(&cx)),
+            is_founder,
+            failure: None,
+            copies,
+            gaps: Gaps::default(),
+            supply: Supply::default(),
+            shelf,
+            settlement: Settlement::new(place),
+            chain: Chain::new(consensus),
+            marks: Marks::default(),
+            is_leading: false,
+            office: None,
+            terms_of_office: 0,
+            log: LogTask::default(),
+            told_site: Vector::default(),
+            told_arbiter: Vector::default(),
+            next_tell_us: 0,
+            next_tick_us: cx.now_us(),
+            next_report_us: 0,
+            arbiter_known_us: cx.now_us(),
+            is_answered: false,
+            cx,
+        }
+    }
+
+    /// Takes the first message of a connection. The driver has checked its version, secret and layout.
+    pub fn handle_hello(&mut self, now: Now, copy: CopyId, hello: Hello) {
+        self.cx.now = now;
+        match self.problem() {
+            Some(problem) => refuse(&mut self.cx, copy, ErrorKind::Unavailable, problem),
+            None => self.copies.hello(&mut self.cx, copy, hello),
+        }
+    }
+
+    /// Takes a later message. One for a connection that has been closed is ignored.
+    pub fn handle_copy(&mut self, now: Now, copy: CopyId, message: ToServer) {
+        self.cx.now = now;
+        let time_us = self.clock.time_us(&self.cx);
+        self.copies.handle(&mut self.cx, time_us, copy, message);
+    }
+
+    /// Forgets a connection that the copy or the driver has closed.
+    pub fn handle_copy_closed(&mut self, copy: CopyId) {
+        self.copies.forget(copy);
+    }
+
+    /// Notes that messages to `peer` can flow again, so that lost ones are made up for at once.
+    pub fn handle_link_up(&mut self, peer: usize) {
+        if self.is_peer(peer) {
+            self.chain.with(|consensus| consensus.link_up(peer));
+            self.next_report_us = 0;
+        }
+    }
+
+    /// Takes a message from the server of index `from`.
+    pub fn handle_peer(&mut self, now: Now, from: usize, message: PeerMessage) {
+        if self.failure.is_some() || !self.is_peer(from) {
+            return;
+        }
+        let cx = &mut self.cx;
+        cx.now = now;
+        match message.0 {
+            Message::Push(_) if cx.is_backlogged() => {}
+            Message::Push(items) => _ = cx.replica.offer(&cx.config, items),
+            Message::Held { run, held } => {
+                let peer = &mut cx.peers[from];
+                if peer.run == Some(run) {
+                    peer.standing = Standing::Member;
+                    peer.take_held(&held, cx.replica.ledger());
+                }
+            }
+            Message::Report(report) => self.take_report(from, &report),
+            Message::Consensus(message) => self.chain.with(|consensus| consensus.handle(from, message)),
+            Message::Ask { id, purpose, after, upto } => {
+                let reader = Reader { server: from, purpose, id };
+                if !self.supply.ask(cx, &self.shelf, reader, after, upto) {
+                    send_stock(cx, from, self.settlement.on_offer());
+                    send_items(cx, reader, Vec::new());
+                }
+            }
+            Message::Items { id, purpose: Purpose::Gap, items } => {
+                self.gaps.answered(from, id);
+                let count = if cx.is_backlogged() { 0 } else { cx.replica.offer(&cx.config, items) };
+                if count > 0 {
+                    self.is_answered = true;
+                    cx.notice(Notice::GapFilled(count));
+                }
+            }
+            Message::Items { id, purpose: Purpose::Trailing, items } => {
+                self.settlement.read_there(cx, from, id, items)
+            }
+            Message::Stock(stock) => cx.peers[from].take_stock(stock),
+            Message::AskCheckpoint => self.supply.ask_checkpoint(cx, from),
+            Message::Checkpoint(checkpoint) => self.merge(from, checkpoint),
+            Message::AskTrailing(wanted) => self.supply.ask_trailing(cx, from, &wanted),
+            Message::Trailing(checkpoint) => self.settlement.fetched(cx, from, checkpoint),
+        }
+    }
+
+    /// Takes what a worker has done. Each lane's must come in order.
+    pub fn handle_done(&mut self, now: Now, done: Done) {
+        self.cx.now = now;
+        self.cx.backlog_bytes -= done.size_bytes;
+        for finished in done.results {
+            if self.failure.is_none() {
+                self.take_finished(finished);
+            }
+        }
+    }
+
+    fn take_finished(&mut self, finished: Finished) {
+        let cx = &mut self.cx;
+        match finished {
+            Finished::Failed(cause) => self.fail(cause),
+            Finished::Synced(synced) => self.take_synced(&synced),
+            Finished::Read(reader, items) => {
+                self.supply.read_done(reader);
+                if reader.server == cx.config.me {
+                    self.settlement.read_here(cx, items);
+                } else {
+                    send_items(cx, reader, items);
+                }
+            }
+            Finished::Vetted(copy, edits) => self.copies.vetted(cx, self.clock.time_us(cx), copy, edits),
+            Finished::LiveSaved { vector, blob_bytes } => {
+                self.shelf.blob_bytes = blob_bytes;
+                self.shelf.saved(cx, vector);
+            }
+            Finished::TrailingSaved { done, blob_bytes } => {
+                (self.shelf.trailing, self.shelf.blob_bytes) = (done, blob_bytes)
+            }
+            Finished::Snapshot { vector, frames } => self.copies.snapshot_made(cx, vector, frames),
+            Finished::Checkpoint(checkpoint) => {
+                self.shelf.save(&checkpoint);
+                self.supply.checkpoint_made(cx, checkpoint);
+            }
+            Finished::Digest { id, digest } => self.copies.digest_made(cx, id, digest),
+            Finished::Judged { tag, judgement } => {
+                if let Some(office) = self.office.as_mut().filter(|office| office.tag == tag) {
+                    office.judged(judgement);
+                }
+            }
+            Finished::Progress(progress) => self.settlement.progressed(progress),
+            Finished::Exported(checkpoint) => self.supply.trailing_made(cx, checkpoint),
+        }
+    }
+
+    fn take_synced(&mut self, synced: &Synced) {
+        let (cx, (end, written_bytes)) = (&mut self.cx, synced.end());
+        cx.replica.hold(&cx.config, synced);
+        self.shelf.extend(cx.config.index_step_bytes, end, synced.held(), written_bytes);
+        if let Some(ticket) = synced.consensus_ticket() {
+            self.chain.with(|consensus| consensus.persisted(ticket));
+        }
+        if let Some(first_kept) = synced.first_kept() {
+            cx.work(ArchiveTask::Trim { first_kept });
+        }
+    }
+
+    fn take_report(&mut self, from: usize, report: &Report) {
+        let cx = &mut self.cx;
+        let (run, now_us) = (cx.stream.run, cx.now_us());
+        cx.peers[from].take_report(report, run, cx.replica.ledger(), now_us);
+        cx.replica.learn_saved(&cx.peers[from].visible);
+        if self.join.as_ref().is_some_and(|join| join.is_contradicted_by(cx, from, &report.seen)) {
+            self.log.condition = Some(Condition::Contradicted);
+        }
+    }
+
+    fn merge(&mut self, from: usize, checkpoint: Arc<Checkpoint>) {
+        let cx = &mut self.cx;
+        self.gaps.checkpoint_came(from);
+        if !cx.is_backlogged() && !cx.replica.accepted().covers(&checkpoint.ledger.vector) {
+            cx.replica.merge(&cx.config, checkpoint.clone());
+            cx.work(LiveTask::Merge(checkpoint));
+            cx.notice(Notice::Merged(from));
+            self.copies.restart_feed(cx);
+            self.is_answered = true;
+        }
+    }
+
+    /// Stops for good. Nothing more is acknowledged, and peers take the silence for a crash.
+    fn fail(&mut self, cause: String) {
+        self.cx.notice(Notice::Failed(cause.clone()));
+        let problem = format!("the server has stopped: {cause}");
+        self.copies.close_all(&mut self.cx, &problem);
+        self.failure = Some(problem);
+    }
+
+    fn is_peer(&self, server: usize) -> bool {
+        server < self.cx.peers.len() && server != self.cx.config.me
+    }
+}

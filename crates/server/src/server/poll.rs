@@ -1,0 +1,278 @@
+//! One pass over the server's parts.
+//!
+//! The order matters in one way: the live lane is given each item as it becomes visible, before any part
+//! can ask it for something "at the visible vector".
+
+use std::sync::Arc;
+
+use loft_consensus::{Consensus, Disk};
+use loft_wire::{Position, Vector};
+
+use super::Server;
+use crate::arbiter::{Event, Office};
+use crate::context::Context;
+use crate::item::{BySource, Item, Source};
+use crate::message::{Message, Report, Standing};
+use crate::supply::send_stock;
+use crate::workers::{Condition, LiveTask};
+use crate::{Action, Notice, Now};
+
+impl Server {
+    /// Acts on the inputs since the last call and on the time, and returns what the driver must do.
+    pub fn poll(&mut self, now: Now) -> Vec<Action> {
+        self.cx.now = now;
+        if self.failure.is_none()
+            && let Err(cause) = self.advance()
+        {
+            self.fail(cause);
+        }
+        std::mem::take(&mut self.cx.actions)
+    }
+
+    /// When to poll next if no input comes first, on the monotonic clock.
+    pub fn next_deadline_us(&self) -> u64 {
+        match self.failure {
+            Some(_) => u64::MAX,
+            None => self.copies.deadline_us().unwrap_or(u64::MAX).min(self.next_tick_us),
+        }
+    }
+
+    fn advance(&mut self) -> Result<(), String> {
+        let now_us = self.cx.now_us();
+        let is_tick = now_us >= self.next_tick_us;
+        if is_tick {
+            self.next_tick_us = now_us + self.cx.config.tick_us;
+            self.chain.with(|consensus| consensus.tick(now_us));
+        }
+        if self.join.as_mut().is_some_and(|join| join.is_done(&self.cx)) {
+            self.become_member()?;
+        }
+        self.drain_chain()?;
+        self.chain.deliver(&mut self.cx);
+        self.copies.poll_intake(&mut self.cx);
+        self.show();
+        self.tell_held();
+        let time_us = self.clock.time_us(&self.cx);
+        self.copies.poll(&mut self.cx, time_us);
+        if std::mem::take(&mut self.is_answered) || is_tick {
+            self.gaps.poll(&mut self.cx);
+        }
+        self.settlement.poll(&mut self.cx, &self.shelf, &mut self.supply, self.office.is_some());
+        self.arbitrate();
+        self.drain_chain()?;
+        if is_tick {
+            self.tick();
+        }
+        self.write_log();
+        Ok(())
+    }
+
+    fn become_member(&mut self) -> Result<(), String> {
+        let disk = match self.cx.standing {
+            Standing::Sound if self.is_founder => Disk::New,
+            Standing::Sound => Disk::Intact,
+            _ => Disk::Suspect,
+        };
+        self.chain.start(&self.cx, disk)?;
+        self.join = None;
+        self.cx.standing = Standing::Member;
+        self.log.condition = Some(Condition::CaughtUp);
+        self.arbiter_known_us = self.cx.now_us();
+        self.next_report_us = 0;
+        self.clock.adjust(&self.cx);
+        self.cx.notice(Notice::Serving);
+        Ok(())
+    }
+
+    /// Makes visible whatever is saved, and passes it on to copies, the live lane and other sites.
+    fn show(&mut self) {
+        let cx = &mut self.cx;
+        let site_holds =
+            cx.replica.pending_sources().map(|source| (source, cx.site_holds(cx.config.site(), source)));
+        let mut saved = Vector::default();
+        site_holds.for_each(|(source, seq)| saved.raise(source, seq));
+        cx.replica.learn_saved(&saved);
+        let (mut own, mut for_live) = (Vec::new(), Vec::new());
+        for (item, shown) in cx.replica.promote() {
+            self.copies.show(shown.clone(), matches!(&*item, Item::Ruling(decision) if decision.retires > 0));
+            for_live.push(shown);
+            announce(cx, &item);
+            own.extend((item.source() == Source::Stream(cx.stream)).then_some(item));
+        }
+        if !own.is_empty() {
+            cx.send_each(|config, peer| !config.is_near(peer), &Message::Push(own));
+        }
+        if !for_live.is_empty() {
+            cx.work(LiveTask::Apply(for_live));
+        }
+    }
+
+    /// Tells those who are waiting for it what is now on disk, ahead of the next report.
+    fn tell_held(&mut self) {
+        let (cx, arbiter) = (&mut self.cx, self.chain.consensus().and_then(Consensus::leader));
+        let Some(held) = cx.held_by(cx.config.me) else { return };
+        let is_news = |at: Position| {
+            cx.config.is_near(at.stream.server.into()) && at.seq > self.told_site.get(at.stream)
+        };
+        let site_waits = held.iter().any(is_news);
+        let arbiter = arbiter.filter(|_| cx.now_us() >= self.next_tell_us && *held != self.told_arbiter);
+        if site_waits {
+            self.told_site.clone_from(held);
+        }
+        if arbiter.is_some() {
+            self.told_arbiter.clone_from(held);
+            self.next_tell_us = cx.now_us() + cx.config.feed_interval_us;
+        }
+        if site_waits || arbiter.is_some() {
+            let message = Message::Held { run: cx.stream.run, held: cx.replica.ledger().compact(held) };
+            cx.send_each(
+                |config, peer| site_waits && config.is_near(peer) || Some(peer) == arbiter,
+                &message,
+            );
+        }
+    }
+
+    fn drain_chain(&mut self) -> Result<(), String> {
+        for event in self.chain.drain(&mut self.cx, &mut self.log)? {
+            let own_tag = self.office.as_ref().map(|office| office.tag);
+            match event {
+                Event::Leading(is_leading) => {
+                    self.is_leading = is_leading;
+                    self.leave_office();
+                }
+                Event::Committed { tag, item } if Some(tag) == own_tag => {
+                    if let Some(trailing) = self.office.as_mut().and_then(|it| it.take_rebased(item.seq())) {
+                        self.settlement.install(&mut self.cx, trailing);
+                    }
+                    // Batches here will depend on it at once, so it must not reach anyone after they do.
+                    self.cx.send_each(|_, _| true, &Message::Push(vec![item]));
+                }
+                Event::Committed { .. } => self.leave_office(),
+                Event::Ignored { tag } if Some(tag) == own_tag => self.leave_office(),
+                Event::Ignored { .. } => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn leave_office(&mut self) {
+        if self.office.take().is_some() {
+            self.cx.notice(Notice::Arbiter(false));
+        }
+    }
+
+    fn arbitrate(&mut self) {
+        if self.is_leading && self.office.is_none() {
+            self.office = Office::open(&self.cx, &self.chain, self.terms_of_office);
+            if self.office.is_some() {
+                self.terms_of_office += 1;
+                self.cx.notice(Notice::Arbiter(true));
+            }
+        }
+        if let Some(office) = &mut self.office {
+            office.poll(&mut self.cx, &mut self.chain, &self.marks, &self.settlement);
+        }
+    }
+
+    fn tick(&mut self) {
+        self.clock.adjust(&self.cx);
+        if self.copies.len() > 0
+            && let Some(problem) = self.problem()
+        {
+            self.copies.close_all(&mut self.cx, &problem);
+        }
+        let cx = &mut self.cx;
+        if self.chain.consensus().and_then(Consensus::leader).is_some() {
+            self.arbiter_known_us = cx.now_us();
+        }
+        self.copies.tick(cx, self.clock.time_us(cx), cx.since(self.arbiter_known_us) > cx.config.cut_off_us);
+        if cx.is_member() {
+            self.marks.tick(cx);
+        }
+        self.supply.expire(cx);
+        if self.shelf.wants_checkpoint(cx) {
+            self.supply.make_checkpoint(cx);
+        }
+        self.shelf.poll_saving(cx);
+        if let Some(first_kept) = self.shelf.trim(cx) {
+            self.log.records.push(self.chain.state_record());
+            self.log.first_kept = Some(first_kept);
+        }
+        self.chain.compact(cx);
+        if cx.now_us() >= self.next_report_us {
+            self.next_report_us = cx.now_us() + cx.config.report_interval_us;
+            self.report();
+        }
+    }
+
+    fn report(&mut self) {
+        let cx = &mut self.cx;
+        let compact = |vector| cx.replica.ledger().compact(vector);
+        let common = Report {
+            run: cx.stream.run,
+            standing: cx.standing,
+            sent_us: cx.now_us(),
+            echo: None,
+            wall_us: cx.now.wall_us,
+            accepted: compact(cx.replica.accepted()),
+            held: compact(cx.replica.held()),
+            visible: compact(cx.replica.visible()),
+            seen: Vector::default(),
+            mark_us: self.marks.own_mark_us(cx),
+            stuck: self.settlement.is_stuck(),
+        };
+        for to in cx.config.peers().collect::<Vec<_>>() {
+            let peer = &cx.peers[to];
+            let mut report =
+                Box::new(Report { echo: peer.run.map(|run| (run, peer.sent_us)), ..common.clone() });
+            if !peer.is_member() {
+                report.seen = cx.replica.ledger().compact(&peer.seen);
+            }
+            let wants_stock = peer.stuck && cx.reaches(to);
+            cx.send(to, Message::Report(report));
+            if wants_stock {
+                send_stock(cx, to, self.settlement.on_offer());
+            }
+        }
+    }
+
+    fn write_log(&mut self) {
+        let cx = &mut self.cx;
+        self.log.records.append(&mut cx.replica.take_unlogged());
+        if !self.log.is_empty() {
+            self.log.held.clone_from(cx.replica.accepted());
+            cx.work(std::mem::take(&mut self.log));
+        }
+        #[cfg(feature = "planted")]
+        if crate::config::planted!(cx.config, AckBeforeFsync) {
+            cx.replica.hold_unsynced();
+        }
+    }
+}
+
+/// Gives the notices for an item that has become visible.
+fn announce(cx: &mut Context, item: &Arc<Item>) {
+    match &**item {
+        Item::Batch(batch) => {
+            let current = cx.peers.get(usize::from(batch.stream.server)).and_then(|peer| peer.run);
+            if batch.stream != cx.stream && current != Some(batch.stream.run) {
+                let rulings = cx.replica.visible().only(|source, _| source == Source::Rulings);
+                if batch.seq > 1 && cx.replica.ledger().expand(&rulings).get(batch.stream) == batch.seq - 1 {
+                    cx.notice(Notice::Relisted(Position { stream: batch.stream, seq: batch.seq }));
+                }
+            }
+        }
+        Item::Ruling(decision) => {
+            let notices = [
+                decision.rebase.then_some(Notice::Rebased),
+                (decision.overdue > 0).then_some(Notice::Overdue(decision.overdue)),
+                (decision.retires > 0).then_some(Notice::Retired(decision.retires)),
+            ];
+            let sealed = decision.sealed.iter().copied().map(Notice::Sealed);
+            notices.into_iter().flatten().chain(sealed).for_each(|notice| cx.notice(notice));
+        }
+    }
+    if cx.config.observe {
+        cx.notice(Notice::Visible(item.clone()));
+    }
+}

@@ -1,0 +1,160 @@
+//! The log as the server sees it: where things are in it, and when to checkpoint and trim it.
+//!
+//! Nothing is trimmed before a checkpoint of the live layout that covers it is on disk. Within the disk
+//! budget, trimming also waits for the trailing copy's checkpoint and for peers that are not long gone.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use loft_store::Position;
+use loft_wire::Vector;
+
+use crate::Notice;
+use crate::config::planted;
+use crate::context::Context;
+use crate::item::BySource;
+use crate::record::Checkpoint;
+use crate::workers::ArchiveTask;
+
+/// A place in the log.
+#[derive(Clone, Default)]
+pub(crate) struct Mark {
+    pub position: Position,
+    /// Covers every item before it, and none after.
+    pub before: Vector,
+    /// How much was written before it, from some fixed point.
+    pub written_bytes: u64,
+}
+
+#[derive(Default)]
+enum Saving {
+    #[default]
+    Idle,
+    Making,
+    /// A checkpoint ahead of the log would leave a hole in the log after a crash.
+    AwaitingLog(Arc<Checkpoint>),
+    Writing,
+}
+
+#[derive(Default)]
+pub(crate) struct Shelf {
+    /// The index. The first is the start of the log, and each segment's start is among them.
+    marks: VecDeque<Mark>,
+    /// The start of every segment but the first.
+    boundaries: VecDeque<Mark>,
+    written_bytes: u64,
+    pub blob_bytes: u64,
+    saving: Saving,
+    /// What the two checkpoints on disk cover.
+    pub live: Vector,
+    pub trailing: Vector,
+    checkpointed_at_bytes: u64,
+}
+
+impl Shelf {
+    /// Notes where the log now ends.
+    pub fn extend(&mut self, step_bytes: u64, position: Position, before: &Vector, written_bytes: u64) {
+        self.written_bytes = written_bytes;
+        let last = self.marks.back();
+        let is_boundary = last.is_some_and(|last| last.position.segment < position.segment);
+        if is_boundary || last.is_none_or(|last| written_bytes - last.written_bytes > step_bytes) {
+            let mark = Mark { position, before: before.clone(), written_bytes };
+            self.boundaries.extend(is_boundary.then(|| mark.clone()));
+            self.marks.push_back(mark);
+        }
+    }
+
+    /// Where to start reading for the items in `upto` and not in `after`.
+    pub fn start_of(&self, after: &Vector, upto: &Vector) -> Position {
+        let skipped = self.marks.partition_point(|mark| after.covers_both(upto, &mark.before));
+        self.marks[skipped.saturating_sub(1)].position
+    }
+
+    pub fn index_len(&self) -> usize {
+        self.marks.len()
+    }
+
+    pub fn disk_bytes(&self) -> u64 {
+        self.written_bytes - self.marks[0].written_bytes + self.blob_bytes
+    }
+
+    /// Whether a checkpoint of the live layout should be made now. If so, it must be given to `save`.
+    pub fn wants_checkpoint(&mut self, cx: &Context) -> bool {
+        let visible = cx.replica.visible();
+        let is_due = self.written_bytes - self.checkpointed_at_bytes >= cx.config.checkpoint_bytes;
+        let would_free = |next: &Mark| !self.live.covers(&next.before) && visible.covers(&next.before);
+        let is_needed =
+            self.is_over_budget(cx, &self.marks[0]) && self.boundaries.front().is_some_and(would_free);
+        let wanted =
+            matches!(self.saving, Saving::Idle) && (is_needed || is_due && !self.live.covers(visible));
+        if wanted {
+            self.saving = Saving::Making;
+            self.checkpointed_at_bytes = self.written_bytes;
+        }
+        wanted
+    }
+
+    /// Takes any checkpoint that has been made, and keeps it if one is wanted.
+    pub fn save(&mut self, checkpoint: &Arc<Checkpoint>) {
+        if matches!(self.saving, Saving::Making) {
+            self.saving = Saving::AwaitingLog(checkpoint.clone());
+        }
+    }
+
+    pub fn poll_saving(&mut self, cx: &mut Context) {
+        if let Saving::AwaitingLog(checkpoint) = &self.saving
+            && cx.replica.held().covers(&checkpoint.ledger.vector)
+        {
+            cx.work(ArchiveTask::Save(checkpoint.clone()));
+            self.saving = Saving::Writing;
+        }
+    }
+
+    pub fn saved(&mut self, cx: &mut Context, vector: Vector) {
+        self.live = vector;
+        self.saving = Saving::Idle;
+        cx.notice(Notice::Checkpointed);
+    }
+
+    /// Whether a checkpoint of a trailing copy that has come to `done` would let more be trimmed.
+    pub fn wants_trailing_checkpoint(&self, done: &Vector) -> bool {
+        let blocked = self.boundaries.iter().find(|next| !self.trailing.covers(&next.before));
+        blocked.is_some_and(|next| done.covers(&next.before) && self.live.covers(&next.before))
+    }
+
+    /// Forgets the segments that can go, and returns the first to keep.
+    pub fn trim(&mut self, cx: &mut Context) -> Option<u64> {
+        let (mut start, mut forced) = (&self.marks[0], false);
+        for next in &self.boundaries {
+            let is_spare = self.trailing.covers(&next.before) && peers_hold(cx, &next.before);
+            let is_covered = self.live.covers(&next.before) || planted!(cx.config, TrimTooEarly);
+            if !is_covered || !is_spare && !self.is_over_budget(cx, start) {
+                break;
+            }
+            (start, forced) = (next, forced || !is_spare);
+        }
+        // Trimming writes a record itself, so it would never rest if it could be set off by its own.
+        if self.marks[0].before.covers(&start.before) {
+            return None;
+        }
+        let first_kept = start.position.segment;
+        cx.replica.raise_floor(&start.before);
+        self.boundaries.retain(|mark| mark.position.segment > first_kept);
+        self.marks.retain(|mark| mark.position.segment >= first_kept);
+        cx.notice(Notice::Trimmed { forced });
+        Some(first_kept)
+    }
+
+    /// Room is left for a checkpoint being replaced, and for what is written meanwhile.
+    fn is_over_budget(&self, cx: &Context, start: &Mark) -> bool {
+        let reserve_bytes = 2 * (self.blob_bytes + cx.config.segment_bytes);
+        self.written_bytes - start.written_bytes + reserve_bytes > cx.config.disk_budget_bytes
+    }
+}
+
+fn peers_hold(cx: &Context, vector: &Vector) -> bool {
+    let peers = cx.config.peers().map(|peer| &cx.peers[peer]);
+    let mut present =
+        peers.filter(|peer| peer.run.is_some() && cx.since(peer.heard_us) <= cx.config.keep_for_absent_us);
+    present.all(|peer| peer.held.covers(vector))
+}

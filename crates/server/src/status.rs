@@ -1,0 +1,59 @@
+//! A server's account of itself, for operators and tests.
+
+use loft_wire::Vector;
+use serde::{Deserialize, Serialize};
+
+/// Where a server is in its life.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    /// It has started, and does not yet acknowledge, serve or vote.
+    CatchingUp,
+    /// It has caught up.
+    Member,
+    /// It has caught up, and leads the consensus group.
+    Arbiter,
+    /// It has stopped for good.
+    Failed,
+}
+
+/// What [`Server::status`](crate::Server::status) returns. Vectors are compact.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    /// Where it is in its life.
+    pub role: Role,
+    /// Whether it takes copies and their edits now.
+    pub serving: bool,
+    /// Why not, if it does not.
+    pub problem: Option<String>,
+    /// The arbiter, if one is known.
+    pub arbiter: Option<usize>,
+    /// Whether it votes for the arbiter.
+    pub voting: bool,
+    /// The peers that it has heard from lately.
+    pub reachable: Vec<usize>,
+    /// The copies that are connected.
+    pub copies: usize,
+    /// What it has fsynced.
+    pub held: Vector,
+    /// What its copies have been shown.
+    pub visible: Vector,
+    /// The batches and rulings that a peer has shown to its copies and this server has not.
+    pub lag_batches: u64,
+    /// The server's time.
+    pub time_us: u64,
+    /// The time of the newest visible edit.
+    pub latest_us: u64,
+    /// Edits up to this time are settled, and their corrections are out.
+    pub settled_us: u64,
+    /// Whether every visible edit is settled.
+    pub settled: bool,
+    /// The last ruling that its trailing copy has worked through.
+    pub trailing_rulings: u64,
+    /// Edits that missed their cut, since the cluster began. After a rebase it is a lower bound.
+    pub overdue: u64,
+    /// How often settlement has restarted from the live layout.
+    pub rebases: u64,
+    /// The size of the log and the checkpoints.
+    pub disk_bytes: u64,
+}

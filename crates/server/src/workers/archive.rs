@@ -1,0 +1,89 @@
+//! The archive lane: whatever would hold up an fsync or an edit if it were done beside them.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use loft_store::{Handle, Position};
+use loft_wire::Vector;
+
+use super::{Failure, Finished, Task};
+use crate::CopyId;
+use crate::copies::vet;
+use crate::item::{BySource, Item};
+use crate::record::{self, Checkpoint, LIVE_BLOB, Record};
+use crate::supply::Reader;
+
+#[derive(Debug)]
+pub(crate) enum ArchiveTask {
+    /// Reads the first items in `upto` and not in `after`. None of them is before `from`.
+    Read {
+        reader: Reader,
+        from: Position,
+        after: Vector,
+        upto: Vector,
+    },
+    Save(Arc<Checkpoint>),
+    Trim {
+        first_kept: u64,
+    },
+    Vet(CopyId, Vec<Bytes>),
+}
+
+impl ArchiveTask {
+    pub(super) fn size_bytes(&self) -> usize {
+        match self {
+            ArchiveTask::Vet(_, edits) => edits.iter().map(Bytes::len).sum(),
+            _ => 0,
+        }
+    }
+}
+
+impl From<ArchiveTask> for Task {
+    fn from(task: ArchiveTask) -> Self {
+        Task::Archive(task)
+    }
+}
+
+pub(crate) struct Archive {
+    pub folder: Handle,
+    pub window_bytes: usize,
+}
+
+impl Archive {
+    pub fn run(&self, task: ArchiveTask) -> Result<Option<Finished>, Failure> {
+        Ok(Some(match task {
+            ArchiveTask::Read { reader, from, after, upto } => {
+                Finished::Read(reader, self.read(from, after, &upto)?)
+            }
+            ArchiveTask::Save(checkpoint) => {
+                self.folder.write_blob(LIVE_BLOB, &record::encode(&checkpoint))?;
+                let vector = checkpoint.ledger.vector.clone();
+                Finished::LiveSaved { vector, blob_bytes: self.folder.usage().blob_bytes }
+            }
+            ArchiveTask::Trim { first_kept } => {
+                self.folder.trim(first_kept)?;
+                return Ok(None);
+            }
+            ArchiveTask::Vet(copy, edits) => Finished::Vetted(copy, vet(edits)),
+        }))
+    }
+
+    fn read(&self, from: Position, mut have: Vector, upto: &Vector) -> Result<Vec<Arc<Item>>, Failure> {
+        let (mut items, mut size_bytes) = (Vec::new(), 0);
+        let mut lacking = upto.lead_over(&have);
+        let mut records = self.folder.records_from(from);
+        while lacking > 0 && size_bytes <= self.window_bytes {
+            let (_, bytes) = records.next().ok_or("the log lacks batches that were written to it")??;
+            if let Record::Item(item) = record::decode(&bytes)?
+                && item.extends(&have)
+                && item.is_in(upto)
+            {
+                have.raise(item.source(), item.seq());
+                size_bytes += item.size_bytes();
+                lacking -= 1;
+                items.push(item);
+            }
+        }
+        Ok(items)
+    }
+}

@@ -1,0 +1,156 @@
+//! The live lane: the layout with every visible item applied.
+//!
+//! Jobs come in the order of the feed, so each sees the layout at exactly the vector that was visible when
+//! the server gave it.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use loft_layout::{Correction, Edit, Layout, Ruling, Trailing, Verdicts};
+use loft_wire::{FeedItem, ToCopy, Vector};
+
+use super::{Failure, Finished, Task, decode_ruling};
+use crate::arbiter::Tag;
+use crate::copies::feed_item_bytes;
+use crate::ledger::Ledger;
+use crate::record::Checkpoint;
+
+/// Solving is put off until something is read, but for no more than this many edits.
+const MAX_UNSOLVED_EDITS: usize = 4_096;
+
+#[derive(Debug)]
+pub(crate) enum LiveTask {
+    Apply(Vec<FeedItem>),
+    Merge(Arc<Checkpoint>),
+    /// The visible vector, in full and compact.
+    Snapshot {
+        vector: Vector,
+        compact: Vector,
+    },
+    Checkpoint(Box<Ledger>),
+    Digest {
+        id: u64,
+    },
+    Judge(Case),
+}
+
+/// What the arbiter wants a ruling made from.
+#[derive(Debug)]
+pub(crate) struct Case {
+    pub tag: Tag,
+    /// The verdicts of rulings that are not yet visible.
+    pub in_flight: Vec<Arc<Verdicts>>,
+    pub corrections: Vec<Correction>,
+    pub retire_before_us: Option<u64>,
+    pub rebase: bool,
+}
+
+#[derive(Debug)]
+pub(crate) struct Judgement {
+    /// The encoded `Ruling`, or nothing if it is empty.
+    pub ruling: Bytes,
+    pub verdicts: Arc<Verdicts>,
+    pub retires: usize,
+    /// For a rebase, a trailing copy of the layout after this ruling.
+    pub trailing: Option<Bytes>,
+}
+
+impl LiveTask {
+    pub(super) fn size_bytes(&self) -> usize {
+        match self {
+            LiveTask::Apply(items) => items.iter().map(feed_item_bytes).sum(),
+            LiveTask::Merge(checkpoint) => checkpoint.layout.len(),
+            _ => 0,
+        }
+    }
+}
+
+impl From<LiveTask> for Task {
+    fn from(task: LiveTask) -> Self {
+        Task::Live(task)
+    }
+}
+
+pub(crate) struct Live {
+    layout: Layout,
+    unsolved_edits: usize,
+}
+
+impl Live {
+    pub fn new(layout: Layout) -> Self {
+        Self { layout, unsolved_edits: 0 }
+    }
+
+    pub fn solved(&mut self) -> &Layout {
+        self.layout.solve();
+        self.unsolved_edits = 0;
+        &self.layout
+    }
+
+    pub fn run(&mut self, task: LiveTask) -> Result<Option<Finished>, Failure> {
+        Ok(match task {
+            LiveTask::Apply(items) => {
+                items.iter().try_for_each(|item| self.apply(item))?;
+                None
+            }
+            LiveTask::Merge(checkpoint) => {
+                self.solved();
+                self.layout.merge(&checkpoint.layout)?;
+                None
+            }
+            LiveTask::Snapshot { vector, compact } => {
+                let message = ToCopy::Snapshot { vector: compact, layout: self.solved().snapshot().into() };
+                Some(Finished::Snapshot { vector, frames: loft_wire::encode(&message) })
+            }
+            LiveTask::Checkpoint(ledger) => {
+                let layout = self.solved().checkpoint().into();
+                Some(Finished::Checkpoint(Arc::new(Checkpoint { ledger: *ledger, layout })))
+            }
+            LiveTask::Digest { id } => Some(Finished::Digest { id, digest: self.solved().digest() }),
+            LiveTask::Judge(case) => Some(Finished::Judged { tag: case.tag, judgement: self.judge(case) }),
+        })
+    }
+
+    fn apply(&mut self, item: &FeedItem) -> Result<(), Failure> {
+        match item {
+            FeedItem::Batch { edits, .. } => {
+                for bytes in edits {
+                    self.layout.apply(&Edit::decode(bytes)?);
+                }
+                self.unsolved_edits += edits.len();
+                if self.unsolved_edits > MAX_UNSOLVED_EDITS {
+                    self.solved();
+                }
+            }
+            FeedItem::Ruling { ruling, .. } if ruling.is_empty() => {}
+            FeedItem::Ruling { ruling, .. } => _ = self.layout.apply_ruling(&decode_ruling(ruling)?),
+        }
+        Ok(())
+    }
+
+    fn judge(&mut self, case: Case) -> Option<Judgement> {
+        let layout = self.solved();
+        let in_flight: Vec<&Verdicts> = case.in_flight.iter().map(Arc::as_ref).collect();
+        let ruling = Ruling {
+            verdicts: layout.judge(&in_flight)?,
+            corrections: case.corrections,
+            retired: case
+                .retire_before_us
+                .map(|before_us| layout.idle_writers(before_us))
+                .unwrap_or_default(),
+        };
+        let trailing = case.rebase.then(|| {
+            let mut after = layout.clone();
+            after.apply_ruling(&ruling);
+            after.solve();
+            Trailing::rebase(after).checkpoint().into()
+        });
+        let encode = || postcard::to_stdvec(&ruling).expect("a ruling is plain data").into();
+        Some(Judgement {
+            ruling: if ruling.is_empty() { Bytes::new() } else { encode() },
+            retires: ruling.retired.len(),
+            verdicts: Arc::new(ruling.verdicts),
+            trailing,
+        })
+    }
+}

@@ -1,0 +1,180 @@
+//! The work that takes time, in four lanes that may each run on a thread of their own.
+//!
+//! A lane does its jobs in order, and gives one [`Done`] for each, or for several. Lanes share nothing
+//! but the data folder.
+
+mod archive;
+mod live;
+mod log;
+mod trailing;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use loft_layout::{Layout, Ruling};
+use loft_wire::Vector;
+
+pub(crate) use self::archive::{Archive, ArchiveTask};
+pub(crate) use self::live::{Case, Judgement, Live, LiveTask};
+pub(crate) use self::log::{Condition, Log, LogTask, Synced};
+pub(crate) use self::trailing::{Need, Progress, Settler, TrailingTask};
+use crate::CopyId;
+use crate::arbiter::Tag;
+use crate::copies::Vetted;
+use crate::item::Item;
+use crate::record::{Checkpoint, TrailingCheckpoint};
+use crate::supply::Reader;
+
+/// A queue of jobs, and the worker that does them. `lane as usize` is its index among the workers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Lane {
+    /// Appends to the log and fsyncs it. Acknowledgements wait for this lane alone.
+    Log,
+    /// Reads and trims the log, writes checkpoints, and checks large edits.
+    Archive,
+    /// Keeps the live layout: snapshots, checkpoints, digests and verdicts.
+    Live,
+    /// Keeps the trailing copy.
+    Trailing,
+}
+
+impl Lane {
+    /// Every lane, in the order of the workers.
+    pub const ALL: [Lane; 4] = [Lane::Log, Lane::Archive, Lane::Live, Lane::Trailing];
+
+    /// A name for its thread.
+    pub fn name(self) -> &'static str {
+        ["log", "archive", "live", "trailing"][self as usize]
+    }
+}
+
+#[derive(Debug)]
+pub(crate) enum Task {
+    Log(LogTask),
+    Archive(ArchiveTask),
+    Live(LiveTask),
+    Trailing(TrailingTask),
+}
+
+/// Something for a [`Worker`] to do.
+#[derive(Debug)]
+pub struct Job {
+    task: Task,
+    /// What it adds to the server's backlog.
+    size_bytes: usize,
+}
+
+impl Job {
+    pub(crate) fn new(task: Task) -> Self {
+        let size_bytes = match &task {
+            Task::Log(task) => task.size_bytes(),
+            Task::Archive(task) => task.size_bytes(),
+            Task::Live(task) => task.size_bytes(),
+            Task::Trailing(_) => 0,
+        };
+        Self { task, size_bytes }
+    }
+
+    pub(crate) fn size_bytes(&self) -> usize {
+        self.size_bytes
+    }
+
+    pub(crate) fn lane(&self) -> Lane {
+        match self.task {
+            Task::Log(_) => Lane::Log,
+            Task::Archive(_) => Lane::Archive,
+            Task::Live(_) => Lane::Live,
+            Task::Trailing(_) => Lane::Trailing,
+        }
+    }
+}
+
+/// What a [`Worker`] has done, for [`Server::handle_done`](crate::Server::handle_done).
+#[derive(Debug)]
+pub struct Done {
+    pub(crate) results: Vec<Finished>,
+    pub(crate) size_bytes: usize,
+}
+
+#[derive(Debug)]
+pub(crate) enum Finished {
+    Failed(String),
+    Synced(Synced),
+    Read(Reader, Vec<Arc<Item>>),
+    Vetted(CopyId, Result<Vec<Vetted>, String>),
+    LiveSaved { vector: Vector, blob_bytes: u64 },
+    TrailingSaved { done: Vector, blob_bytes: u64 },
+    Snapshot { vector: Vector, frames: Vec<Bytes> },
+    Checkpoint(Arc<Checkpoint>),
+    Digest { id: u64, digest: [u8; 32] },
+    Judged { tag: Tag, judgement: Option<Judgement> },
+    Progress(Progress),
+    Exported(Arc<TrailingCheckpoint>),
+}
+
+/// Why a worker cannot go on. The server stops.
+pub(crate) type Failure = Box<dyn std::error::Error>;
+
+pub(crate) enum Machine {
+    Log(Log),
+    Archive(Archive),
+    Live(Box<Live>),
+    Trailing(Box<Settler>),
+}
+
+/// Does the jobs of one [`Lane`].
+pub struct Worker {
+    /// Gone after a failure.
+    machine: Option<Machine>,
+}
+
+impl Worker {
+    pub(crate) fn new(machine: Machine) -> Self {
+        Self { machine: Some(machine) }
+    }
+
+    /// Does the jobs, blocking. Give it all that are queued: the log lane covers them with one fsync.
+    ///
+    /// # Panics
+    /// If a job is for another lane.
+    pub fn run(&mut self, jobs: Vec<Job>) -> Vec<Done> {
+        let Some(machine) = &mut self.machine else { return Vec::new() };
+        let mut done = Done { results: Vec::new(), size_bytes: jobs.iter().map(Job::size_bytes).sum() };
+        if let Err(cause) = machine.run(jobs, &mut done.results) {
+            done.results.push(Finished::Failed(cause.to_string()));
+            self.machine = None;
+        }
+        vec![done]
+    }
+
+    /// The live layout or the trailing copy's, if this worker keeps one.
+    pub fn layout(&mut self) -> Option<&Layout> {
+        match self.machine.as_mut()? {
+            Machine::Live(live) => Some(live.solved()),
+            Machine::Trailing(settler) => Some(settler.layout()),
+            Machine::Log(_) | Machine::Archive(_) => None,
+        }
+    }
+}
+
+impl Machine {
+    fn run(&mut self, jobs: Vec<Job>, results: &mut Vec<Finished>) -> Result<(), Failure> {
+        for job in jobs {
+            match (&mut *self, job.task) {
+                (Machine::Log(log), Task::Log(task)) => log.append(task)?,
+                (Machine::Archive(archive), Task::Archive(task)) => results.extend(archive.run(task)?),
+                (Machine::Live(live), Task::Live(task)) => results.extend(live.run(task)?),
+                (Machine::Trailing(settler), Task::Trailing(task)) => settler.run(task, results)?,
+                _ => panic!("a job was given to another lane's worker"),
+            }
+        }
+        if let Machine::Log(log) = self {
+            results.extend(log.sync()?.map(Finished::Synced));
+        }
+        Ok(())
+    }
+}
+
+fn decode_ruling(bytes: &[u8]) -> Result<Ruling, Failure> {
+    if bytes.is_empty() { Ok(Ruling::default()) } else { Ok(postcard::from_bytes(bytes)?) }
+}

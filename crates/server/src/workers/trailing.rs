@@ -1,0 +1,264 @@
+//! The trailing lane: working through the rulings' cuts.
+//!
+//! The result is a function of the rulings alone, however the items are handed in. A cut may span hours,
+//! so its batches are merged by time across their streams, a window at a time, and settled in steps. A
+//! batch's time is at least that of all it depends on, so each step takes in a causally closed set.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use loft_layout::{Edit, Layout, Trailing};
+use loft_store::Handle;
+use loft_wire::{StreamId, Vector};
+
+use super::{Failure, Finished, Task, decode_ruling};
+use crate::item::{BySource, Cut, Decision, Item, Source};
+use crate::record::{self, Outcome, Place, TRAILING_BLOB, TrailingCheckpoint};
+
+#[derive(Debug)]
+pub(crate) enum TrailingTask {
+    /// Rulings or batches that were asked for. Any others are ignored.
+    Take(Vec<Arc<Item>>),
+    Install(Arc<TrailingCheckpoint>),
+    Save,
+    /// Makes a checkpoint for a peer, once no cut is in hand. It alone gives no `Progress`.
+    Export,
+}
+
+impl From<TrailingTask> for Task {
+    fn from(task: TrailingTask) -> Self {
+        Task::Trailing(task)
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Progress {
+    pub place: Place,
+    /// What the cut in hand is waiting for. Without one, the next ruling is awaited.
+    pub need: Option<Need>,
+}
+
+/// There is room for the items in `upto` and not in `after`, and no going on without `starved`'s next.
+#[derive(Clone, Debug)]
+pub(crate) struct Need {
+    pub starved: Source,
+    pub after: Vector,
+    pub upto: Vector,
+}
+
+impl Need {
+    /// The part of `upto` that a log with this floor has, if that includes the starved source.
+    pub fn within(&self, floor: &Vector) -> Option<Vector> {
+        let has = |source| self.after.at(source) >= floor.at(source);
+        has(self.starved).then(|| self.upto.only(|source, _| has(source)))
+    }
+}
+
+/// One stream's batches that have been read and not yet taken in.
+#[derive(Default)]
+struct Queue {
+    batches: VecDeque<Arc<Item>>,
+    size_bytes: usize,
+}
+
+/// A cut in hand.
+struct Cutting {
+    cut: Cut,
+    outcome: Outcome,
+    /// What has been read.
+    loaded: Vector,
+    /// The streams that have more to give.
+    queues: BTreeMap<StreamId, Queue>,
+    /// The time of the last batch taken in, and the edits taken in since the last step.
+    time_us: u64,
+    step_edits: u64,
+}
+
+pub(crate) struct Settler {
+    folder: Handle,
+    window_bytes: usize,
+    trailing: Trailing,
+    place: Place,
+    cutting: Option<Cutting>,
+    /// The rulings after the one in hand.
+    rulings: VecDeque<Arc<Item>>,
+    is_export_wanted: bool,
+}
+
+impl Settler {
+    pub fn new(folder: Handle, window_bytes: usize, trailing: Trailing, place: Place) -> Self {
+        Self {
+            folder,
+            window_bytes,
+            trailing,
+            place,
+            cutting: None,
+            rulings: VecDeque::new(),
+            is_export_wanted: false,
+        }
+    }
+
+    pub fn layout(&self) -> &Layout {
+        self.trailing.layout()
+    }
+
+    pub fn run(&mut self, task: TrailingTask, results: &mut Vec<Finished>) -> Result<(), Failure> {
+        let to_save = match task {
+            TrailingTask::Export => {
+                self.is_export_wanted = true;
+                self.export(results);
+                return Ok(());
+            }
+            TrailingTask::Take(items) => {
+                items.into_iter().for_each(|item| self.take(item));
+                self.advance(results)?;
+                None
+            }
+            TrailingTask::Install(checkpoint) => {
+                // The old copy goes first, so that memory never holds both.
+                self.trailing = Trailing::new();
+                self.trailing = Trailing::load(&checkpoint.trailing)?;
+                (self.place, self.cutting) = (checkpoint.place.clone(), None);
+                self.rulings.clear();
+                self.export(results);
+                Some(checkpoint)
+            }
+            TrailingTask::Save => self.checkpoint(),
+        };
+        if let Some(checkpoint) = to_save {
+            self.folder.write_blob(TRAILING_BLOB, &record::encode(&checkpoint))?;
+            let (done, blob_bytes) = (checkpoint.place.done.clone(), self.folder.usage().blob_bytes);
+            results.push(Finished::TrailingSaved { done, blob_bytes });
+        }
+        results.push(Finished::Progress(Progress { place: self.place.clone(), need: self.need() }));
+        Ok(())
+    }
+
+    fn checkpoint(&self) -> Option<Arc<TrailingCheckpoint>> {
+        let checkpoint =
+            || TrailingCheckpoint { place: self.place.clone(), trailing: self.trailing.checkpoint().into() };
+        self.cutting.is_none().then(|| Arc::new(checkpoint()))
+    }
+
+    fn export(&mut self, results: &mut Vec<Finished>) {
+        if self.is_export_wanted
+            && let Some(checkpoint) = self.checkpoint()
+        {
+            self.is_export_wanted = false;
+            results.push(Finished::Exported(checkpoint));
+        }
+    }
+
+    fn take(&mut self, item: Arc<Item>) {
+        let next_ruling = self.place.done.rulings + self.rulings.len() as u64 + 1;
+        match (&*item, &mut self.cutting) {
+            (Item::Ruling(decision), None) if decision.number == next_ruling => self.rulings.push_back(item),
+            (Item::Batch(batch), Some(cutting)) => {
+                if item.extends(&cutting.loaded)
+                    && item.is_in(&self.place.judged)
+                    && let Some(queue) = cutting.queues.get_mut(&batch.stream)
+                {
+                    cutting.loaded.advance(batch.stream, batch.seq);
+                    queue.size_bytes += item.size_bytes();
+                    queue.batches.push_back(item);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn advance(&mut self, results: &mut Vec<Finished>) -> Result<(), Failure> {
+        loop {
+            if let Some(cutting) = &mut self.cutting {
+                cutting.take_in(&mut self.trailing, &self.place.judged)?;
+            }
+            if let Some(mut cutting) = self.cutting.take_if(|cutting| cutting.queues.is_empty()) {
+                cutting.step(&mut self.trailing, cutting.cut.bound_us);
+                self.place.done = cutting.loaded;
+                self.place.done.rulings = cutting.outcome.number;
+                self.place.outcomes.push(Arc::new(cutting.outcome));
+                self.export(results);
+            }
+            let Some(item) = self.rulings.pop_front_if(|_| self.cutting.is_none()) else { return Ok(()) };
+            match &*item {
+                Item::Ruling(decision) if !decision.rebase => self.begin(decision)?,
+                // Only a checkpoint from after a rebase gets past it.
+                _ => self.rulings.clear(),
+            }
+        }
+    }
+
+    fn begin(&mut self, decision: &Decision) -> Result<(), Failure> {
+        self.trailing.note(&decode_ruling(&decision.ruling)?);
+        self.place.judged.join(&decision.deps);
+        self.place.outcomes.retain(|outcome| outcome.number > decision.released);
+        match decision.cut {
+            None => self.place.done.rulings = decision.number,
+            Some(cut) => {
+                let streams = self.place.judged.beyond(&self.place.done);
+                self.cutting = Some(Cutting {
+                    cut,
+                    outcome: Outcome { number: decision.number, ..Outcome::default() },
+                    loaded: self.place.done.clone(),
+                    queues: streams.iter().map(|at| (at.stream, Queue::default())).collect(),
+                    time_us: 0,
+                    step_edits: 0,
+                });
+            }
+        }
+        Ok(())
+    }
+
+    fn need(&self) -> Option<Need> {
+        let Cutting { queues, loaded, .. } = self.cutting.as_ref()?;
+        let (&starved, _) = queues.iter().find(|(_, queue)| queue.batches.is_empty())?;
+        let has_room = |at: &loft_wire::Position| {
+            queues.get(&at.stream).is_some_and(|queue| queue.size_bytes <= self.window_bytes / 4)
+        };
+        let upto = self.place.judged.iter().filter(has_room).collect();
+        Some(Need { starved: Source::Stream(starved), after: loaded.clone(), upto })
+    }
+}
+
+impl Cutting {
+    /// Takes in batches, earliest first, for as long as it is known which is the earliest.
+    fn take_in(&mut self, trailing: &mut Trailing, last: &Vector) -> Result<(), Failure> {
+        let head_time = |queue: &Queue| match queue.batches.front().map(Arc::as_ref) {
+            Some(Item::Batch(batch)) => Some(batch.time_us),
+            _ => None,
+        };
+        // An empty queue sorts first, and stops the merge.
+        while let Some(queue) = self.queues.values_mut().min_by_key(|queue| head_time(queue))
+            && let Some(item) = queue.batches.pop_front()
+            && let Item::Batch(batch) = &*item
+        {
+            queue.size_bytes -= item.size_bytes();
+            if item.seq() == last.get(batch.stream) {
+                self.queues.remove(&batch.stream);
+            }
+            if self.step_edits >= self.cut.step_edits && batch.time_us > self.time_us {
+                // The last step must have a bound of its own, and bounds only rise.
+                let bound_us =
+                    self.time_us.saturating_sub(self.cut.grace_us).min(self.cut.bound_us.saturating_sub(1));
+                self.step(trailing, bound_us);
+            }
+            for edit in &batch.edits {
+                trailing.add(Edit::decode(&edit.bytes)?);
+            }
+            self.time_us = batch.time_us;
+            self.step_edits += batch.edits.len() as u64;
+        }
+        Ok(())
+    }
+
+    fn step(&mut self, trailing: &mut Trailing, bound_us: u64) {
+        self.step_edits = 0;
+        if bound_us > trailing.bound() {
+            let settlement = trailing.cut(bound_us);
+            self.outcome.corrections.extend(settlement.corrections);
+            self.outcome.overdue += settlement.overdue.len() as u64;
+        } else {
+            trailing.absorb_overdue();
+        }
+    }
+}

@@ -1,0 +1,248 @@
+//! A cluster whose messages, workers and clock are all in the test's hands.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use loft_layout::Request;
+use loft_server::{Action, Config, Job, Lane, Notice, Now, PeerMessage, Role, Server, Status, Worker};
+use loft_store::{Folder, Identity, Store};
+use loft_wire::ToServer;
+use tempfile::TempDir;
+
+use crate::copy::Copy;
+
+pub const SECOND: u64 = 1_000_000;
+const STEP_US: u64 = 5_000;
+const EPOCH_US: u64 = 1_800_000_000 * SECOND;
+
+struct Running {
+    server: Server,
+    workers: [Worker; 4],
+    jobs: [Vec<Job>; 4],
+}
+
+pub struct Node {
+    pub dir: TempDir,
+    running: Option<Running>,
+    /// While set, nothing reaches the disk.
+    pub is_disk_stalled: bool,
+    pub clock_error_us: u64,
+    pub notices: Vec<Notice>,
+}
+
+pub struct Cluster {
+    pub nodes: Vec<Node>,
+    pub copies: Vec<Copy>,
+    sites: Vec<usize>,
+    tune: fn(&mut Config),
+    starts: u64,
+    now_us: u64,
+    in_flight: VecDeque<(usize, usize, PeerMessage)>,
+    /// Pairs of sender and receiver whose messages are lost.
+    pub cut: BTreeSet<(usize, usize)>,
+}
+
+impl Cluster {
+    pub fn new(sites: usize, servers: usize) -> Self {
+        Self::tuned(sites, servers, |_| {})
+    }
+
+    /// Starts a new cluster, and waits until it serves and has an arbiter.
+    pub fn tuned(sites: usize, servers: usize, tune: fn(&mut Config)) -> Self {
+        let sites: Vec<usize> = (0..sites * servers).map(|server| server / servers).collect();
+        let node = |_| Node {
+            dir: TempDir::new().unwrap(),
+            running: None,
+            is_disk_stalled: false,
+            clock_error_us: 0,
+            notices: Vec::new(),
+        };
+        let mut cluster = Self {
+            nodes: sites.iter().map(node).collect(),
+            copies: Vec::new(),
+            sites,
+            tune,
+            starts: 0,
+            now_us: 0,
+            in_flight: VecDeque::new(),
+            cut: BTreeSet::new(),
+        };
+        cluster.servers().for_each(|server| cluster.boot(server, true));
+        cluster.until("it is ready", |it| {
+            it.servers().all(|at| it.status(at).serving) && it.arbiter().is_some()
+        });
+        cluster
+    }
+
+    pub fn servers(&self) -> std::ops::Range<usize> {
+        0..self.nodes.len()
+    }
+
+    pub fn time_us(&self) -> u64 {
+        EPOCH_US + self.now_us
+    }
+
+    pub fn status(&self, server: usize) -> Status {
+        self.nodes[server].running.as_ref().unwrap().server.status()
+    }
+
+    pub fn footprint(&self, server: usize, name: &str) -> usize {
+        let sizes = self.nodes[server].running.as_ref().unwrap().server.footprint();
+        sizes.into_iter().find(|(found, _)| *found == name).unwrap().1
+    }
+
+    pub fn arbiter(&self) -> Option<usize> {
+        self.servers().find(|&at| self.nodes[at].running.is_some() && self.status(at).role == Role::Arbiter)
+    }
+
+    pub fn noticed(&self, server: usize, is_it: fn(&Notice) -> bool) -> bool {
+        self.nodes[server].notices.iter().any(is_it)
+    }
+
+    /// Stops a server at once. What it has not fsynced is lost.
+    pub fn crash(&mut self, server: usize) {
+        self.nodes[server].running = None;
+        self.nodes[server].is_disk_stalled = false;
+        self.in_flight.retain(|(from, to, _)| *from != server && *to != server);
+    }
+
+    pub fn wipe(&mut self, server: usize) {
+        self.crash(server);
+        self.nodes[server].dir = TempDir::new().unwrap();
+    }
+
+    pub fn start(&mut self, server: usize) {
+        self.boot(server, false);
+    }
+
+    /// Cuts these servers off from all others.
+    pub fn isolate(&mut self, side: &[usize]) {
+        for outside in self.servers().filter(|server| !side.contains(server)) {
+            self.cut.extend(side.iter().flat_map(|&inside| [(inside, outside), (outside, inside)]));
+        }
+    }
+
+    /// Opens a new copy, and returns its index once it has caught up.
+    pub fn open(&mut self, server: usize) -> usize {
+        let copy = self.copies.len();
+        self.copies.push(Copy::new(copy as u64 + 1));
+        self.connect(copy, server);
+        self.until("the copy has caught up", |it| it.copies[copy].is_caught_up);
+        copy
+    }
+
+    pub fn connect(&mut self, copy: usize, server: usize) {
+        self.starts += 1;
+        let (hello, now) = (self.copies[copy].dial(server, self.starts), self.now(server));
+        self.nodes[server].running.as_mut().unwrap().server.handle_hello(now, self.starts, hello);
+    }
+
+    /// Makes an edit, which is sent at the next step if the copy is connected.
+    pub fn edit(&mut self, copy: usize, request: Request) {
+        let time_us = self.time_us();
+        self.copies[copy].author(time_us, &request);
+    }
+
+    pub fn save(&mut self, copy: usize, request: Request) {
+        self.edit(copy, request);
+        self.until("the edit is saved", |it| it.copies[copy].unsaved.is_empty());
+    }
+
+    pub fn send(&mut self, copy: usize, message: ToServer) {
+        let (server, id) = self.copies[copy].connection.unwrap();
+        let now = self.now(server);
+        if let Some(running) = &mut self.nodes[server].running {
+            running.server.handle_copy(now, id, message);
+        }
+    }
+
+    pub fn sync(&mut self, copy: usize) {
+        self.until("its edits are saved", |it| it.copies[copy].unsaved.is_empty());
+        let id = self.copies[copy].synced + 1;
+        self.send(copy, ToServer::Sync { id });
+        self.until("the copy has synced", |it| it.copies[copy].synced == id);
+    }
+
+    /// Syncs these copies, and checks that they and every running server have one layout.
+    pub fn assert_agreed(&mut self, copies: &[usize]) {
+        copies.iter().chain(copies).for_each(|&copy| self.sync(copy));
+        self.run(SECOND);
+        let mut digests: BTreeSet<_> = copies.iter().map(|&copy| self.copies[copy].layout.digest()).collect();
+        for running in self.nodes.iter_mut().filter_map(|node| node.running.as_mut()) {
+            digests.insert(running.workers[Lane::Live as usize].layout().unwrap().digest());
+        }
+        assert_eq!(digests.len(), 1);
+    }
+
+    pub fn run(&mut self, duration_us: u64) {
+        (0..duration_us / STEP_US).for_each(|_| self.step());
+    }
+
+    pub fn until(&mut self, what: &str, is_so: impl Fn(&Self) -> bool) {
+        let deadline_us = self.now_us + 60 * SECOND;
+        while !is_so(self) {
+            let statuses =
+                || self.nodes.iter().map(|node| node.running.as_ref().map(|it| it.server.status()));
+            assert!(
+                self.now_us < deadline_us,
+                "waited in vain until {what}: {:#?}",
+                statuses().collect::<Vec<_>>()
+            );
+            self.step();
+        }
+    }
+
+    fn now(&self, server: usize) -> Now {
+        Now { monotonic_us: self.now_us, wall_us: self.time_us() + self.nodes[server].clock_error_us }
+    }
+
+    fn boot(&mut self, server: usize, is_new: bool) {
+        let identity = Identity { cluster: "test".into(), layout: "main".into(), server: server.to_string() };
+        let folder = Folder::lock(self.nodes[server].dir.path()).unwrap();
+        let store = if is_new { Store::create(folder, &identity) } else { Store::open(folder, &identity) };
+        self.starts += 1;
+        let mut config = Config::new(server, self.sites.clone(), self.starts);
+        (self.tune)(&mut config);
+        let (started, workers) = loft_server::start(config, store.unwrap(), self.now(server)).unwrap();
+        self.nodes[server].running = Some(Running { server: started, workers, jobs: Default::default() });
+    }
+
+    /// Every message and job takes one step.
+    fn step(&mut self) {
+        self.now_us += STEP_US;
+        for (from, to, message) in std::mem::take(&mut self.in_flight) {
+            let now = self.now(to);
+            if let Some(running) = self.nodes[to].running.as_mut().filter(|_| !self.cut.contains(&(from, to)))
+            {
+                running.server.handle_peer(now, from, message);
+            }
+        }
+        for copy in 0..self.copies.len() {
+            if let Some(edits) = self.copies[copy].take_unsent() {
+                self.send(copy, edits);
+            }
+        }
+        self.servers().for_each(|server| self.step_server(server));
+    }
+
+    fn step_server(&mut self, at: usize) {
+        let now = self.now(at);
+        let node = &mut self.nodes[at];
+        let Some(Running { server, workers, jobs }) = &mut node.running else { return };
+        for lane in Lane::ALL.into_iter().filter(|&lane| lane != Lane::Log || !node.is_disk_stalled) {
+            let done = workers[lane as usize].run(std::mem::take(&mut jobs[lane as usize]));
+            done.into_iter().for_each(|done| server.handle_done(now, done));
+        }
+        for action in server.poll(now) {
+            match action {
+                Action::ToPeer { to, message } => self.in_flight.push_back((at, to, message)),
+                Action::ToCopy { copy, frame } => {
+                    let found = self.copies.iter_mut().find(|it| it.connection == Some((at, copy)));
+                    found.into_iter().for_each(|it| it.receive(&frame));
+                }
+                Action::Close(_) => {}
+                Action::Work(lane, job) => jobs[lane as usize].push(job),
+                Action::Notice(notice) => node.notices.push(notice),
+            }
+        }
+    }
+}

@@ -1,0 +1,148 @@
+//! The plainest copy that speaks the protocol. It never reconnects by itself.
+
+use loft_layout::{Edit, Layout, Request, Value, Verdict, Writer};
+use loft_wire::{Decoder, ErrorKind, FeedItem, Hello, ToCopy, ToServer, Vector};
+
+pub fn create(shape: &str, x: i64) -> Request {
+    Request::Create { shape: shape.into(), kind: "box".into(), values: vec![("x".into(), Value::Number(x))] }
+}
+
+pub fn set(attribute: &str, value: i64) -> Request {
+    Request::Set { values: vec![(attribute.into(), Value::Number(value))] }
+}
+
+pub fn define(constraint: &str, eq: &str) -> Request {
+    Request::Define { constraint: constraint.into(), eq: eq.into(), adjust: None, computes: None }
+}
+
+pub fn remove(constraint: &str) -> Request {
+    Request::Remove { constraint: constraint.into() }
+}
+
+pub struct Copy {
+    writer: Writer,
+    pub layout: Layout,
+    vector: Option<Vector>,
+    pub unsaved: Vec<Edit>,
+    sent_seq: u64,
+    /// The server, and the connection's id there.
+    pub connection: Option<(usize, u64)>,
+    decoder: Decoder,
+    pub is_caught_up: bool,
+    pub snapshots: usize,
+    pub edits_fed: usize,
+    pub verdicts: Vec<Verdict>,
+    pub synced: u64,
+    pub is_turned_back: bool,
+    pub is_cut_off: bool,
+    pub time_us: u64,
+    pub error: Option<ErrorKind>,
+    marked: Option<[u8; 32]>,
+    pub digests_matched: usize,
+}
+
+impl Copy {
+    pub fn new(writer: u64) -> Self {
+        Self {
+            writer: Writer::from_random(writer),
+            layout: Layout::new(),
+            vector: None,
+            unsaved: Vec::new(),
+            sent_seq: 0,
+            connection: None,
+            decoder: Decoder::default(),
+            is_caught_up: false,
+            snapshots: 0,
+            edits_fed: 0,
+            verdicts: Vec::new(),
+            synced: 0,
+            is_turned_back: false,
+            is_cut_off: false,
+            time_us: 0,
+            error: None,
+            marked: None,
+            digests_matched: 0,
+        }
+    }
+
+    pub fn get(&self, attribute: &str) -> Option<i64> {
+        match self.layout.get(attribute)? {
+            Value::Number(number) => Some(number),
+            other => panic!("{attribute} is {other:?}"),
+        }
+    }
+
+    pub fn listed_streams(&self) -> usize {
+        self.vector.as_ref().unwrap().iter().len()
+    }
+
+    pub fn author(&mut self, time_us: u64, request: &Request) {
+        self.unsaved.push(self.layout.author(self.writer, time_us, request).unwrap().edit);
+    }
+
+    pub fn dial(&mut self, server: usize, id: u64) -> Hello {
+        (self.connection, self.decoder, self.error) = (Some((server, id)), Decoder::default(), None);
+        (self.is_caught_up, self.sent_seq) = (false, 0);
+        let (writers, have) = (vec![self.writer.get()], self.vector.clone());
+        Hello { secret: String::new(), layout: "main".into(), writers, have, needs: Vector::default() }
+    }
+
+    pub fn take_unsent(&mut self) -> Option<ToServer> {
+        let last_seq = self.unsaved.last()?.seq;
+        (self.connection.is_some() && self.is_caught_up && last_seq > self.sent_seq).then(|| {
+            let sent_seq = std::mem::replace(&mut self.sent_seq, last_seq);
+            ToServer::Edits(
+                self.unsaved.iter().filter(|it| it.seq > sent_seq).map(|it| it.encode().into()).collect(),
+            )
+        })
+    }
+
+    pub fn receive(&mut self, frame: &[u8]) {
+        let Some(message) = self.decoder.push(frame).unwrap() else { return };
+        match message {
+            ToCopy::Error { kind, .. } => (self.error, self.connection) = (Some(kind), None),
+            ToCopy::Welcome { time_us, last_seqs } => {
+                self.time_us = time_us;
+                self.unsaved.retain(|edit| edit.seq > last_seqs[0]);
+            }
+            ToCopy::Snapshot { vector, layout } => {
+                (self.vector, self.layout) = (Some(vector), Layout::load(&layout).unwrap());
+                self.snapshots += 1;
+            }
+            ToCopy::Feed(items) => items.iter().for_each(|item| self.apply(item)),
+            ToCopy::CaughtUp => {
+                self.unsaved.iter().for_each(|edit| _ = self.layout.apply(edit));
+                self.is_caught_up = true;
+            }
+            ToCopy::Saved { seq, .. } => self.unsaved.retain(|edit| edit.seq > seq),
+            ToCopy::TurnedBack { .. } => self.is_turned_back = true,
+            ToCopy::Heartbeat { time_us, cut_off } => (self.time_us, self.is_cut_off) = (time_us, cut_off),
+            ToCopy::Synced { id } => self.synced = id,
+            ToCopy::Mark { .. } => self.marked = self.unsaved.is_empty().then(|| self.layout.digest()),
+            ToCopy::Digest { digest, .. } => {
+                if let Some(marked) = self.marked.take() {
+                    assert_eq!(digest, marked);
+                    self.digests_matched += 1;
+                }
+            }
+        }
+        self.layout.solve();
+    }
+
+    fn apply(&mut self, item: &FeedItem) {
+        item.advance(self.vector.as_mut().unwrap());
+        match item {
+            FeedItem::Batch { edits, .. } => {
+                for edit in edits.iter().map(|bytes| Edit::decode(bytes).unwrap()) {
+                    self.layout.apply(&edit);
+                    self.edits_fed += 1;
+                    self.unsaved.retain(|own| (own.writer, own.seq) != (edit.writer, edit.seq));
+                }
+            }
+            FeedItem::Ruling { ruling, .. } if ruling.is_empty() => {}
+            FeedItem::Ruling { ruling, .. } => {
+                self.verdicts.extend(self.layout.apply_ruling(&postcard::from_bytes(ruling).unwrap()));
+            }
+        }
+    }
+}

@@ -1,0 +1,101 @@
+//! What keeps history bounded: trimming, merging, rebasing, sealing and retirement.
+
+use loft_server::{Config, Notice};
+
+use crate::arbiter::{linked, race_a_removal};
+use crate::cluster::{Cluster, SECOND};
+use crate::copy::{create, set};
+
+const BUDGET_BYTES: u64 = 12_000;
+
+fn small_disk(config: &mut Config) {
+    (config.segment_bytes, config.checkpoint_bytes, config.index_step_bytes) = (1_000, 2_000, 200);
+    (config.disk_budget_bytes, config.recent_bytes) = (BUDGET_BYTES, 1_000);
+}
+
+fn drag(cluster: &mut Cluster, copy: usize, steps: i64) {
+    for step in 1..=steps {
+        cluster.edit(copy, set("A.x", step));
+        cluster.run(SECOND / 10);
+        assert!(cluster.status(0).disk_bytes <= BUDGET_BYTES);
+    }
+}
+
+#[test]
+fn an_absent_server_blocks_no_trimming_and_comes_back_by_merging() {
+    let mut cluster = Cluster::tuned(1, 3, small_disk);
+    let copy = cluster.open(0);
+    cluster.save(copy, create("A", 0));
+    cluster.crash(2);
+    drag(&mut cluster, copy, 300);
+    cluster.start(2);
+    cluster.until("it serves", |it| it.status(2).serving);
+    assert!(cluster.noticed(2, |it| matches!(it, Notice::Merged(_))));
+    cluster.assert_agreed(&[copy]);
+    cluster
+        .until("it has a trailing copy", |it| it.status(2).trailing_rulings == it.status(0).visible.rulings);
+    assert_eq!(cluster.status(2).rebases, 0);
+}
+
+#[test]
+fn a_server_restarts_from_its_checkpoints_and_trimmed_log() {
+    let mut cluster = Cluster::tuned(1, 1, small_disk);
+    let copy = cluster.open(0);
+    cluster.save(copy, create("A", 0));
+    drag(&mut cluster, copy, 200);
+    assert!(cluster.noticed(0, |it| matches!(it, Notice::Trimmed { forced: false })));
+    cluster.crash(0);
+    cluster.start(0);
+    cluster.until("all is settled", |it| it.status(0).serving && it.status(0).settled);
+    let reader = cluster.open(0);
+    assert_eq!((cluster.copies[reader].get("A.x"), cluster.status(0).overdue), (Some(200), 0));
+}
+
+#[test]
+fn the_disk_budget_wins_over_settlement() {
+    let (mut cluster, west, east) = linked(|config| {
+        small_disk(config);
+        config.disk_budget_bytes = 4_000;
+    });
+    race_a_removal(&mut cluster, west, east);
+    cluster.assert_agreed(&[west, east]);
+    assert!(cluster.noticed(0, |it| matches!(it, Notice::Trimmed { forced: true })));
+    assert!(cluster.status(0).rebases > 0 && cluster.status(0).overdue > 0);
+    assert_eq!(cluster.copies[west].get("A.x"), Some(7));
+}
+
+#[test]
+fn restarts_do_not_lengthen_vectors() {
+    let mut cluster = Cluster::new(1, 3);
+    let copy = cluster.open(0);
+    cluster.save(copy, create("A", 0));
+    for round in 1..=5 {
+        cluster.crash(0);
+        cluster.start(0);
+        cluster.until("it serves", |it| it.status(0).serving);
+        cluster.connect(copy, 0);
+        cluster.save(copy, set("A.x", round));
+    }
+    cluster.assert_agreed(&[copy]);
+    cluster.run(5 * SECOND);
+    assert_eq!((cluster.copies[copy].listed_streams(), cluster.footprint(1, "listed streams")), (1, 1));
+}
+
+#[test]
+fn a_retired_writer_is_still_known_to_have_been_saved() {
+    let mut cluster = Cluster::tuned(1, 1, |config| {
+        small_disk(config);
+        config.retire_after_us = 2 * SECOND;
+    });
+    let (busy, laptop) = (cluster.open(0), cluster.open(0));
+    cluster.save(busy, create("A", 0));
+    cluster.edit(laptop, create("B", 0));
+    let edit = cluster.copies[laptop].take_unsent().unwrap();
+    cluster.send(laptop, edit.clone());
+    drag(&mut cluster, busy, 50);
+    assert!(cluster.noticed(0, |it| matches!(it, Notice::Retired(1))));
+    let fed = cluster.copies[busy].edits_fed;
+    cluster.send(laptop, edit);
+    cluster.assert_agreed(&[busy, laptop]);
+    assert_eq!(cluster.copies[busy].edits_fed, fed);
+}

@@ -1,0 +1,8 @@
+//! Scripted scenarios for a whole cluster, in virtual time, on real data folders.
+
+mod arbiter;
+mod cluster;
+mod copy;
+mod history;
+mod restart;
+mod saving;

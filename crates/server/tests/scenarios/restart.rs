@@ -1,0 +1,130 @@
+//! Crashes, and disks that come back empty or old.
+
+use std::fs;
+use std::path::Path;
+
+use loft_server::{Notice, Role};
+use loft_wire::ErrorKind;
+use tempfile::TempDir;
+
+use crate::cluster::{Cluster, SECOND};
+use crate::copy::{create, set};
+
+fn copy_of(folder: &Path) -> TempDir {
+    let copy = TempDir::new().unwrap();
+    for entry in fs::read_dir(folder).unwrap().map(Result::unwrap) {
+        fs::copy(entry.path(), copy.path().join(entry.file_name())).unwrap();
+    }
+    copy
+}
+
+/// A site of three at which only servers 0 and 1 have an edit, and a backup of 1 from before it.
+fn saved_without_server_2() -> (Cluster, TempDir) {
+    let mut cluster = Cluster::new(1, 3);
+    let copy = cluster.open(0);
+    let backup = copy_of(cluster.nodes[1].dir.path());
+    cluster.isolate(&[2]);
+    cluster.save(copy, create("A", 1));
+    cluster.crash(0);
+    cluster.crash(1);
+    cluster.cut.clear();
+    (cluster, backup)
+}
+
+fn assert_waits_for_server_0(mut cluster: Cluster) {
+    cluster.start(1);
+    cluster.run(10 * SECOND);
+    assert_eq!(cluster.status(1).role, Role::CatchingUp);
+    assert!(!cluster.status(2).serving);
+    cluster.start(0);
+    cluster.until("it serves", |it| it.status(1).serving);
+    let copy = cluster.open(1);
+    cluster.sync(copy);
+    assert_eq!(cluster.copies[copy].get("A.x"), Some(1));
+}
+
+#[test]
+fn an_empty_disk_waits_for_whoever_may_have_what_it_had() {
+    let (mut cluster, _) = saved_without_server_2();
+    cluster.wipe(1);
+    assert_waits_for_server_0(cluster);
+}
+
+#[test]
+fn a_restored_disk_waits_for_whoever_may_have_what_it_had() {
+    let (mut cluster, backup) = saved_without_server_2();
+    cluster.nodes[1].dir = backup;
+    assert_waits_for_server_0(cluster);
+}
+
+#[test]
+fn an_intact_disk_goes_on_with_a_majority() {
+    let (mut cluster, _) = saved_without_server_2();
+    cluster.start(1);
+    cluster.until("they serve", |it| it.status(1).serving && it.status(2).serving);
+    let copy = cluster.open(2);
+    cluster.sync(copy);
+    assert_eq!(cluster.copies[copy].get("A.x"), Some(1));
+}
+
+#[test]
+fn losing_power_everywhere_loses_nothing_saved() {
+    let mut cluster = Cluster::new(3, 3);
+    let author = cluster.open(0);
+    cluster.save(author, create("A", 1));
+    cluster.servers().for_each(|server| cluster.crash(server));
+    cluster.servers().for_each(|server| cluster.start(server));
+    cluster.until("it serves", |it| it.status(8).serving);
+    let reader = cluster.open(8);
+    cluster.assert_agreed(&[reader]);
+    assert_eq!(cluster.copies[reader].get("A.x"), Some(1));
+}
+
+#[test]
+fn a_site_restarts_and_saves_without_the_others() {
+    let mut cluster = Cluster::new(3, 3);
+    cluster.servers().for_each(|server| cluster.crash(server));
+    (0..3).for_each(|server| cluster.start(server));
+    cluster.until("it serves", |it| it.status(0).serving);
+    let copy = cluster.open(0);
+    cluster.save(copy, create("A", 1));
+    cluster.until("the copy is told", |it| it.copies[copy].is_cut_off);
+}
+
+#[test]
+fn a_cluster_of_empty_folders_never_serves() {
+    let mut cluster = Cluster::new(1, 3);
+    cluster.servers().for_each(|server| cluster.wipe(server));
+    cluster.servers().for_each(|server| cluster.start(server));
+    cluster.run(10 * SECOND);
+    assert!(cluster.status(0).problem.unwrap().contains("no other server has the layout"));
+}
+
+#[test]
+fn a_cluster_whose_folders_were_all_moved_serves() {
+    let mut cluster = Cluster::new(2, 3);
+    let author = cluster.open(0);
+    cluster.save(author, create("A", 1));
+    for server in cluster.servers() {
+        cluster.crash(server);
+        cluster.nodes[server].dir = copy_of(cluster.nodes[server].dir.path());
+    }
+    cluster.servers().for_each(|server| cluster.start(server));
+    cluster.until("it serves", |it| it.status(5).serving && it.arbiter().is_some());
+    let reader = cluster.open(5);
+    cluster.assert_agreed(&[reader]);
+    assert_eq!(cluster.copies[reader].get("A.x"), Some(1));
+}
+
+#[test]
+fn a_disk_error_stops_the_server_and_not_its_site() {
+    let mut cluster = Cluster::tuned(1, 3, |config| config.segment_bytes = 1);
+    let copy = cluster.open(0);
+    fs::remove_dir_all(cluster.nodes[0].dir.path()).unwrap();
+    cluster.edit(copy, create("A", 1));
+    cluster.until("it stops", |it| it.status(0).role == Role::Failed);
+    assert!(cluster.noticed(0, |it| matches!(it, Notice::Failed(_))));
+    assert_eq!(cluster.copies[copy].error, Some(ErrorKind::Unavailable));
+    cluster.connect(copy, 1);
+    cluster.save(copy, set("A.x", 2));
+}

@@ -1,0 +1,145 @@
+//! The path of an edit.
+
+use loft_layout::Request;
+use loft_server::{Config, Notice};
+use loft_wire::{ErrorKind, ToServer};
+
+use crate::cluster::{Cluster, SECOND};
+use crate::copy::{create, define, set};
+
+#[test]
+fn every_shape_of_cluster_saves_judges_and_agrees() {
+    for (sites, servers) in [(1, 1), (1, 3), (1, 5), (2, 1), (2, 3), (3, 3), (3, 5), (8, 1)] {
+        let mut cluster = Cluster::new(sites, servers);
+        let (near, far) = (cluster.open(0), cluster.open(sites * servers - 1));
+        cluster.save(near, Request::Batch(vec![create("A", 1), create("B", 2), define("c", "B.x = A.x")]));
+        cluster.assert_agreed(&[near, far]);
+        assert_eq!(cluster.copies[far].get("B.x"), Some(1));
+        assert_eq!(cluster.copies[far].verdicts.len(), 1);
+    }
+}
+
+#[test]
+fn nobody_sees_an_edit_until_a_majority_of_its_site_has_fsynced_it() {
+    let mut cluster = Cluster::new(2, 3);
+    let (author, near, far) = (cluster.open(0), cluster.open(1), cluster.open(3));
+    (cluster.nodes[1].is_disk_stalled, cluster.nodes[2].is_disk_stalled) = (true, true);
+    cluster.edit(author, create("A", 1));
+    cluster.run(2 * SECOND);
+    assert_eq!(cluster.copies[author].unsaved.len(), 1);
+    assert_eq!([near, far].map(|copy| cluster.copies[copy].get("A.x")), [None, None]);
+
+    cluster.nodes[2].is_disk_stalled = false;
+    cluster.until("all have it", |it| it.copies.iter().all(|copy| copy.edits_fed == 1));
+}
+
+#[test]
+fn an_edit_sent_through_two_servers_is_fed_once() {
+    let mut cluster = Cluster::new(1, 3);
+    let (author, reader) = (cluster.open(0), cluster.open(2));
+    cluster.isolate(&[0]);
+    cluster.edit(author, create("A", 1));
+    cluster.run(SECOND / 10);
+    cluster.connect(author, 1);
+    cluster.save(author, set("A.x", 2));
+    cluster.cut.clear();
+    cluster.assert_agreed(&[author, reader]);
+    assert_eq!(cluster.status(2).visible.iter().len(), 2);
+    assert_eq!((cluster.copies[reader].edits_fed, cluster.copies[reader].get("A.x")), (2, Some(2)));
+    assert_eq!(cluster.copies[author].snapshots, 1);
+}
+
+#[test]
+fn a_third_site_relays_between_two_that_cannot_talk() {
+    let (from_memory, from_disk): (fn(&mut Config), fn(&mut Config)) = (|_| {}, |it| it.recent_bytes = 0);
+    for tune in [from_memory, from_disk] {
+        let mut cluster = Cluster::tuned(3, 1, tune);
+        let (author, reader) = (cluster.open(0), cluster.open(2));
+        cluster.cut.extend([(0, 2), (2, 0)]);
+        cluster.save(author, create("A", 1));
+        cluster.until("it is relayed", |it| it.copies[reader].get("A.x") == Some(1));
+        assert!(cluster.noticed(2, |it| matches!(it, Notice::GapFilled(_))));
+    }
+}
+
+#[test]
+fn a_server_welcomes_no_copy_that_has_seen_more_than_it_has() {
+    let mut cluster = Cluster::new(2, 1);
+    let copy = cluster.open(0);
+    cluster.isolate(&[1]);
+    cluster.save(copy, create("A", 1));
+    cluster.connect(copy, 1);
+    cluster.run(2 * SECOND);
+    assert!(!cluster.copies[copy].is_caught_up);
+    cluster.cut.clear();
+    cluster.until("it is welcomed", |it| it.copies[copy].is_caught_up);
+}
+
+#[test]
+fn a_copy_that_is_behind_the_feed_gets_a_snapshot() {
+    let mut cluster = Cluster::tuned(1, 1, |config| config.feed_bytes = 1_000);
+    let (author, absent) = (cluster.open(0), cluster.open(0));
+    cluster.copies[absent].connection = None;
+    (0..20).for_each(|index| cluster.save(author, create(&format!("S{index}"), index)));
+    cluster.connect(absent, 0);
+    cluster.until("it is back", |it| it.copies[absent].is_caught_up);
+    assert_eq!((cluster.copies[absent].snapshots, cluster.copies[absent].get("S19.x")), (2, Some(19)));
+}
+
+#[test]
+fn a_large_edit_keeps_its_place_among_small_ones() {
+    let mut cluster = Cluster::tuned(1, 3, |config| config.inline_bytes = 500);
+    let (author, reader) = (cluster.open(0), cluster.open(1));
+    cluster.edit(author, Request::Batch((0..100).map(|index| create(&format!("S{index}"), index)).collect()));
+    let large = cluster.copies[author].take_unsent().unwrap();
+    cluster.send(author, large);
+    cluster.save(author, set("S7.x", -1));
+    cluster.assert_agreed(&[author, reader]);
+    assert_eq!(cluster.copies[reader].get("S7.x"), Some(-1));
+}
+
+#[test]
+fn bad_edits_close_the_connection_and_change_nothing() {
+    let mut cluster = Cluster::new(1, 1);
+    let (garbled, gappy, stranger) = (cluster.open(0), cluster.open(0), cluster.open(0));
+    cluster.send(garbled, ToServer::Edits(vec![vec![0xff; 9].into()]));
+    cluster.edit(gappy, create("A", 1));
+    cluster.edit(gappy, create("B", 1));
+    let first = cluster.copies[gappy].unsaved.remove(0);
+    cluster.send(stranger, ToServer::Edits(vec![first.encode().into()]));
+    cluster.run(SECOND);
+    assert!(cluster.copies.iter().all(|copy| copy.error == Some(ErrorKind::Protocol)));
+    assert_eq!(cluster.status(0).visible.iter().len(), 0);
+}
+
+#[test]
+fn one_wrong_clock_moves_nobody() {
+    let mut cluster = Cluster::new(1, 3);
+    cluster.nodes[0].clock_error_us = 3_600 * SECOND;
+    let copy = cluster.open(0);
+    cluster.run(SECOND);
+    assert!(cluster.copies[copy].time_us.abs_diff(cluster.time_us()) < SECOND);
+
+    let ahead_us = cluster.time_us() + 3_600 * SECOND;
+    cluster.copies[copy].author(ahead_us, &create("A", 1));
+    cluster.until("it is turned back", |it| it.copies[copy].is_turned_back);
+    assert_eq!(cluster.status(0).latest_us, 0);
+}
+
+#[test]
+fn a_server_without_its_site_sends_copies_away() {
+    let mut cluster = Cluster::new(1, 3);
+    let copy = cluster.open(0);
+    cluster.isolate(&[0]);
+    cluster.until("it is sent away", |it| it.copies[copy].error == Some(ErrorKind::Unavailable));
+    assert!(!cluster.status(0).serving);
+}
+
+#[test]
+fn a_quiet_copy_is_offered_one_digest() {
+    let mut cluster = Cluster::new(1, 1);
+    let copy = cluster.open(0);
+    cluster.save(copy, create("A", 1));
+    cluster.run(30 * SECOND);
+    assert_eq!(cluster.copies[copy].digests_matched, 1);
+}
