@@ -34,7 +34,7 @@ pub struct Options {
     /// Opening fails once every attempt to reach a server has failed for this long.
     pub open_timeout: Duration,
     /// The least time between background digest checks.
-    pub check_interval: Option<Duration>,
+    pub check_interval: Duration,
 }
 
 impl Default for Options {
@@ -43,7 +43,7 @@ impl Default for Options {
             dir: None,
             report_applied: false,
             open_timeout: Duration::from_secs(60),
-            check_interval: None,
+            check_interval: Duration::from_micros(Config::CHECK_INTERVAL_US),
         }
     }
 }
@@ -70,9 +70,7 @@ impl Client {
         let mut config = Config::new(&cluster.layout, &cluster.secret, nodes.len(), rand::random());
         config.journal = options.dir.is_some();
         config.report_applied = options.report_applied;
-        if let Some(interval) = options.check_interval {
-            config.check_interval_us = interval.as_micros() as u64;
-        }
+        config.check_interval_us = options.check_interval.as_micros() as u64;
         let (journal, restored) = match &options.dir {
             Some(dir) => heavy(|| Journal::open(dir, cluster))
                 .await

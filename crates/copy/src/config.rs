@@ -30,6 +30,9 @@ pub struct Config {
 }
 
 impl Config {
+    /// The default of `check_interval_us`.
+    pub const CHECK_INTERVAL_US: u64 = 60_000_000;
+
     /// The default settings.
     pub fn new(layout: impl Into<String>, secret: impl Into<String>, servers: usize, seed: u64) -> Self {
         Config {
@@ -41,7 +44,7 @@ impl Config {
             report_applied: false,
             silence_us: 100_000,
             stall_us: 150_000,
-            check_interval_us: 60_000_000,
+            check_interval_us: Self::CHECK_INTERVAL_US,
             max_unsaved_edits: 1_000_000,
             max_unsaved_bytes: 256 << 20,
             max_pending_cut_off: 10_000,

@@ -33,12 +33,16 @@ pub struct Args {
     /// At the end of input, give up on unsaved edits once none has been saved for this long.
     #[arg(long, value_name = "MS", default_value_t = 10_000)]
     linger_ms: u32,
+    /// The least time between background checks of this copy's digest against a server's.
+    #[arg(long, value_name = "MS", default_value_t = Options::default().check_interval.as_millis() as u32)]
+    check_interval_ms: u32,
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
     let cluster = ClusterFile::read(&args.cluster)?;
     let unsaved = runtime()?.block_on(async {
-        let options = Options { dir: args.dir.clone(), ..Options::default() };
+        let check_interval = Duration::from_millis(args.check_interval_ms.into());
+        let options = Options { dir: args.dir.clone(), check_interval, ..Options::default() };
         let client = Client::open(&cluster, &args.site, options).await?;
         let session = Session::new(client, args.dir.is_some());
         session.run(read_input(), Duration::from_millis(args.linger_ms.into())).await
