@@ -6,6 +6,8 @@ mod client;
 mod export;
 mod generate;
 mod import;
+mod load;
+mod report;
 
 use std::process::ExitCode;
 
@@ -28,6 +30,10 @@ enum Command {
     Generate(generate::Args),
     Check(check::Args),
     Chaos(chaos::Args),
+    /// Play a workload script against a cluster, and report latencies.
+    Load(load::Args),
+    /// Merge the parts of one `load` run into one report.
+    Report(report::Args),
 }
 
 fn run(command: Command) -> anyhow::Result<ExitCode> {
@@ -38,6 +44,8 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Export(args) => export::run(args),
         Command::Import(args) => import::run(args),
         Command::Generate(args) => generate::run(args),
+        Command::Load(args) => load::run(args),
+        Command::Report(args) => report::run(args),
     }
 }
 

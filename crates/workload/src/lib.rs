@@ -1,4 +1,10 @@
-//! Workloads for Loft: generated layouts ([`ship`]) and scripts of people editing them ([`script`]).
+//! Workloads for Loft.
+//!
+//! [`ship`] generates layouts, and [`script`] people editing them. [`load`] plays a script against a cluster, and
+//! [`report`] sums up and merges what it measured. [`demo`] keeps a sample layout alive.
 
+pub mod demo;
+pub mod load;
+pub mod report;
 pub mod script;
 pub mod ship;

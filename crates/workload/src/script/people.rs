@@ -3,11 +3,14 @@
 //! Clients are numbered: those at desks, who are always online, then laptops, those away, and late joiners.
 //! Every client that is open from the start has a line at time 0, so a player knows them all before it starts.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
 use rand::Rng;
 
 use super::{Options, SECOND_US};
+
+/// Nobody edits a layout that is still opening, so a joiner's first edit comes this long after its `join`.
+const OPENING_US: u64 = 10 * SECOND_US;
 
 pub(super) struct People {
     pub desks: u32,
@@ -16,6 +19,8 @@ pub(super) struct People {
     away: (u32, u32),
     /// Clients below this have opened the layout.
     open: u32,
+    /// When each of the next clients starts work.
+    opening: VecDeque<u64>,
     offline_us: u64,
     end_us: u64,
     dragging_until_us: Vec<u64>,
@@ -44,6 +49,7 @@ impl People {
             sites: options.sites,
             away: (first_away, first_joiner),
             open: first_joiner,
+            opening: VecDeque::new(),
             offline_us,
             end_us,
             dragging_until_us: vec![0; options.clients as usize],
@@ -58,7 +64,7 @@ impl People {
         let next_us =
             if client < self.away.0 { (at_us + self.offline_us).min(self.end_us) } else { self.end_us };
         if op == "join" {
-            self.open = client + 1;
+            self.opening.push_back(at_us + OPENING_US.min(self.end_us / 6));
         } else if op == "offline" {
             self.changes.insert((next_us, client, "online"));
         } else if at_us > 0 && next_us < self.end_us {
@@ -69,6 +75,9 @@ impl People {
 
     /// Any client that has the layout open, if possible one that is not dragging, to be busy until a time.
     pub fn anyone(&mut self, random: &mut impl Rng, now_us: u64, until_us: u64) -> u32 {
+        while self.opening.pop_front_if(|ready_us| *ready_us <= now_us).is_some() {
+            self.open += 1;
+        }
         let mut client = 0;
         for _ in 0..8 {
             client = random.random_range(0..self.open);

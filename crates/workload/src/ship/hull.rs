@@ -92,7 +92,7 @@ impl Hull {
             let [aft, fore] = [pair[0].0, pair[1].0].map(|frame| Field::Low(Axis::X).of(frame));
             let (a, f) = (sheet.name(aft), sheet.name(fore));
             let (x, w) = (Field::Low(Axis::X).of(strip), Field::Size(Axis::X).of(strip));
-            sheet.compute(Tier::Structure, x, &format!("min({a}, {f})"), &[aft, fore]);
+            sheet.compute(Tier::Structure, x, &a, &[aft]);
             sheet.compute(Tier::Structure, w, &format!("abs({f} - {a})"), &[aft, fore]);
         }
         Deck { origin, centreline, bulkheads }

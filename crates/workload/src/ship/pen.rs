@@ -175,10 +175,10 @@ impl Pen<'_> {
         self.fitting(run, Kind::Valve, self.bore + 220, &ends, -20)
     }
 
-    /// A flange `back` from the end of a run.
+    /// A flange `back` from the end of a run. One at the very end blanks it off, and is never left out.
     pub fn flange(&mut self, run: Run, back: i64) {
         let flange = self.fitting(run, Kind::Flange, 50, &[run.end().on(run.heading.axis)], -back);
-        self.sheet.shapes[flange].spare = true;
+        self.sheet.shapes[flange].spare = back > 0;
     }
 
     /// A shape that rides on another, with its centre `shift` from the other's.

@@ -1,0 +1,55 @@
+//! `loft load`: plays a workload script against a cluster, and prints the report.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::Result;
+use loft_client::ClusterFile;
+use loft_workload::load::{Options, play};
+use loft_workload::report::Share;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The cluster's `cluster.json`.
+    #[arg(long, value_name = "FILE")]
+    cluster: PathBuf,
+    /// The script, or `-` for standard input.
+    #[arg(long)]
+    script: PathBuf,
+    /// Play the clients whose number is K modulo N. The N parts wait for each other to start and to finish.
+    #[arg(long, value_name = "K/N", default_value_t = Share::WHOLE)]
+    part: Share,
+    /// Write this part's result, for `loft report` to merge.
+    #[arg(long, value_name = "FILE")]
+    result: Option<PathBuf>,
+    /// Write what each client sent and got back, as JSON Lines.
+    #[arg(long, value_name = "FILE")]
+    history: Option<PathBuf>,
+    /// Write one final copy as a layout file.
+    #[arg(long, value_name = "FILE")]
+    export: Option<PathBuf>,
+    /// The longest wait for a final sync, or for the other parts.
+    #[arg(long, default_value_t = 300)]
+    timeout_seconds: u32,
+    /// The time between each copy's background digest checks [default: as for any client].
+    #[arg(long)]
+    check_seconds: Option<u32>,
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    let seconds = |seconds: u32| Duration::from_secs(seconds.into());
+    let options = Options {
+        script: args.script,
+        share: args.part,
+        history: args.history,
+        export: args.export,
+        result: args.result,
+        timeout: seconds(args.timeout_seconds),
+        check_interval: args.check_seconds.map(seconds),
+    };
+    if options.share.count > 1 && options.result.is_none() {
+        eprintln!("without --result, this part cannot be merged with the others afterwards");
+    }
+    crate::report::print(&play(&ClusterFile::read(&args.cluster)?, &options)?)
+}

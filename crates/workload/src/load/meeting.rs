@@ -1,0 +1,137 @@
+//! How the parts of a run start and finish together, with no link between them but the layout.
+//!
+//! Each part has one more copy, which is not measured, and through it a text shape that it alone writes. Part 0 shows
+//! a random number. The others, once their copies are open, repeat it with one of their own. Part 0 then shows all
+//! the numbers and a time to start. A shape left by a run that died cannot pass for any of that. A part deletes its
+//! shape when its edits are saved, part 0 last, so the layout ends without them.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, bail};
+use loft_client::{Client, ClusterFile};
+use loft_layout::{Edit, Request, Value};
+
+use crate::report::Share;
+
+/// Long enough for the start time to reach every part.
+const NOTICE_US: u64 = 2_000_000;
+const POLL: Duration = Duration::from_millis(10);
+
+pub(super) struct Meeting {
+    client: Client,
+    share: Share,
+}
+
+impl Meeting {
+    pub async fn open(cluster: &ClusterFile, share: Share) -> Result<Meeting> {
+        let sites = cluster.sites();
+        let client =
+            Client::open(cluster, sites[share.index as usize % sites.len()], Default::default()).await?;
+        Ok(Meeting { client, share })
+    }
+
+    /// Waits for the other parts. Returns the run's number and when it starts.
+    pub async fn agree_on_start(&mut self, timeout: Duration) -> Result<(u32, Instant)> {
+        let (own, deadline) = (rand::random::<u32>().to_string(), Instant::now() + timeout);
+        let mut shown = String::new();
+        loop {
+            let call = if self.share.index == 0 { own.clone() } else { self.label(0).unwrap_or_default() };
+            let words: Vec<_> = call.split(' ').collect();
+            if let [run, start_us, answers @ ..] = &words[..]
+                && answers.contains(&&*own)
+            {
+                return self.start(run, start_us.parse()?, &shown);
+            }
+            let answer = if self.share.index == 0 { own.clone() } else { format!("{} {own}", words[0]) };
+            if shown != answer {
+                self.show(&answer)?;
+                shown = answer;
+            }
+            let answer_of =
+                |part| Some(self.label(part)?.strip_prefix(&format!("{} ", words[0]))?.to_owned());
+            if self.share.index == 0
+                && let Some(answers) = self.others().map(answer_of).collect::<Option<Vec<_>>>()
+            {
+                let start_us = self.show(&own)? + NOTICE_US;
+                return self.start(&own, start_us, &format!("{own} {start_us} {}", answers.join(" ")));
+            }
+            if Instant::now() >= deadline {
+                let is_absent =
+                    |&part: &u32| if part == 0 { call.is_empty() } else { answer_of(part).is_none() };
+                let absent: Vec<_> = (0..self.share.count).filter(is_absent).collect();
+                self.edit(Request::Delete { shape: marker(self.share.index) })?;
+                self.run_for(Duration::from_secs(1)).await?;
+                bail!("the other parts were not ready in {timeout:?}; not heard from: {absent:?}");
+            }
+            self.run_for(POLL).await?;
+        }
+    }
+
+    /// Shows a label, to learn the cluster's time from that edit.
+    fn start(&mut self, run: &str, start_us: u64, label: &str) -> Result<(u32, Instant)> {
+        let wait_us = start_us.saturating_sub(self.show(label)?).min(NOTICE_US);
+        Ok((
+            run.parse().context("part 0's shape was changed")?,
+            Instant::now() + Duration::from_micros(wait_us),
+        ))
+    }
+
+    /// Keeps the copy up to date until `done`. Then says that this part has finished, and waits until all have.
+    /// Returns whether they did in time.
+    pub async fn finish_after(mut self, done: impl Future, timeout: Duration) -> Result<bool> {
+        tokio::select! {
+            result = self.run_for(Duration::MAX) => result?,
+            _ = done => {}
+        }
+        let deadline = Instant::now() + timeout;
+        let mut has_left = false;
+        while Instant::now() < deadline {
+            let others_have_left = self.others().all(|part| self.label(part).is_none());
+            if !has_left && (self.share.index > 0 || others_have_left) {
+                self.edit(Request::Delete { shape: marker(self.share.index) })?;
+                has_left = true;
+            }
+            if others_have_left && self.client.unsaved() == 0 {
+                return Ok(true);
+            }
+            self.run_for(POLL).await?;
+        }
+        Ok(false)
+    }
+
+    fn others(&self) -> impl Iterator<Item = u32> {
+        (0..self.share.count).filter(|&part| part != self.share.index)
+    }
+
+    fn label(&self, part: u32) -> Option<String> {
+        match self.client.layout().get(&format!("{}.label", marker(part)))? {
+            Value::Text(text) => Some(text),
+            _ => None,
+        }
+    }
+
+    /// Returns the cluster's time.
+    fn show(&mut self, label: &str) -> Result<u64> {
+        let (shape, label) = (marker(self.share.index), Value::Text(label.into()));
+        self.edit(match self.label(self.share.index) {
+            Some(_) => Request::Set { values: vec![(format!("{shape}.label"), label)] },
+            None => Request::Create { shape, kind: "text".into(), values: vec![("label".into(), label)] },
+        })
+    }
+
+    fn edit(&mut self, request: Request) -> Result<u64> {
+        let applied = self
+            .client
+            .edit(&request)
+            .map_err(|it| anyhow!("cannot signal the other parts: {}", it.message))?;
+        Ok(Edit::decode(&applied.edit)?.time)
+    }
+
+    async fn run_for(&mut self, duration: Duration) -> Result<()> {
+        super::run_for(&mut self.client, duration).await
+    }
+}
+
+fn marker(part: u32) -> String {
+    format!("loft_load_part_{part}")
+}

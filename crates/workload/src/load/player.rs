@@ -1,0 +1,259 @@
+//! One client of a script: a full copy with its own connection, on its own task.
+//!
+//! It takes a time once for all that one solve produced, and sends its notes in batches.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::fs::File;
+use std::io::BufWriter;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use loft_client::{Client, Event, heavy};
+use loft_formats::{FormatError, ObjectWriter, edit_json, event};
+use loft_layout::{Edit, Id, Layout, Reason, Request, WrittenBy};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::Instant;
+
+use super::note::{Clock, EditId, Final, Note, Notes};
+use super::reader::{Line, Op};
+use crate::report::hex;
+
+/// An edit that changes this many attributes is a ripple.
+const RIPPLE_ATTRIBUTES: usize = 10_000;
+const NOTES_INTERVAL: Duration = Duration::from_millis(20);
+
+pub(super) enum Command {
+    /// A line that is due now.
+    Play(Line),
+    /// Go online and sync, then answer.
+    Sync(oneshot::Sender<()>),
+    /// Note the final state, write the layout to this file if there is one, and end.
+    Finish(Option<File>),
+}
+
+/// A player's place in the run.
+pub(super) struct Seat {
+    pub number: u32,
+    pub copy: usize,
+    pub clock: Clock,
+    pub tracker: mpsc::Sender<Notes>,
+    pub keeps_history: bool,
+}
+
+pub(super) struct Player {
+    client: Client,
+    seat: Seat,
+    notes: Vec<Note>,
+    is_online: bool,
+    /// When it last came online. Edits due before then waited for that, and have no `saved_ms` or `verdict_ms`.
+    online_since_us: u64,
+    has_reloaded: bool,
+    /// Unsaved edits, by ticket, and definitions without a verdict, each with when it was due.
+    unsaved: VecDeque<(u64, EditId, u64)>,
+    unjudged: BTreeMap<Id, u64>,
+    sync: Option<(u64, oneshot::Sender<()>)>,
+}
+
+impl Player {
+    pub fn new(client: Client, seat: Seat, opened: Note) -> Player {
+        let at_us = seat.clock.now_us();
+        let loaded = Note::Loaded { held: held(client.layout()), at_us };
+        let mut player = Player {
+            client,
+            seat,
+            notes: vec![opened, loaded, Note::Online { at_us }],
+            is_online: true,
+            online_since_us: 0,
+            has_reloaded: false,
+            unsaved: VecDeque::new(),
+            unjudged: BTreeMap::new(),
+            sync: None,
+        };
+        player.log(|| event::plain("open", None));
+        player
+    }
+
+    pub async fn run(mut self, mut commands: mpsc::Receiver<Command>) -> Result<()> {
+        self.send_notes().await?;
+        let mut notes_timer = std::pin::pin!(tokio::time::sleep(NOTES_INTERVAL));
+        loop {
+            tokio::select! {
+                biased;
+                () = &mut notes_timer, if !self.notes.is_empty() => {
+                    self.send_notes().await?;
+                    notes_timer.as_mut().reset(Instant::now() + NOTES_INTERVAL);
+                }
+                command = commands.recv() => match command {
+                    Some(Command::Play(line)) => self.play(line).await?,
+                    Some(Command::Sync(answer)) => {
+                        self.set_online(true, self.seat.clock.now_us()).await?;
+                        self.sync = Some((self.client.request_sync(), answer));
+                    }
+                    Some(Command::Finish(export)) => return self.finish(export).await,
+                    None => return Ok(()),
+                },
+                event = self.client.next() => {
+                    let at_us = self.seat.clock.now_us();
+                    self.observe(event?, at_us)?;
+                    while let Some(event) = self.client.try_next() {
+                        self.observe(event, at_us)?;
+                    }
+                }
+            }
+        }
+    }
+
+    async fn send_notes(&mut self) -> Result<()> {
+        let next = Vec::with_capacity(self.notes.len().min(256));
+        let notes = Notes { copy: self.seat.copy, notes: std::mem::replace(&mut self.notes, next) };
+        self.seat.tracker.send(notes).await.ok().context("the tracker has stopped")
+    }
+
+    fn log(&mut self, line: impl FnOnce() -> ObjectWriter) {
+        if self.seat.keeps_history {
+            let line = line().field("client", &self.seat.number).field("t_us", &self.seat.clock.now_us());
+            self.notes.push(Note::History(line.finish()));
+        }
+    }
+
+    async fn play(&mut self, Line { number, at_us, op, .. }: Line) -> Result<()> {
+        match op {
+            Op::Join => Ok(()),
+            Op::Offline => self.set_online(false, at_us).await,
+            Op::Online => self.set_online(true, at_us).await,
+            Op::Edit(edit) => self.edit(number, at_us, edit),
+        }
+    }
+
+    async fn set_online(&mut self, online: bool, at_us: u64) -> Result<()> {
+        if std::mem::replace(&mut self.is_online, online) == online {
+            return Ok(());
+        }
+        self.online_since_us = at_us;
+        self.log(|| event::plain(if online { "online" } else { "offline" }, None));
+        self.notes.push(if online { Note::Online { at_us } } else { Note::Offline });
+        self.client.set_online(online);
+        // At once, so that the tracker waits for this copy before it is done with any later edit.
+        self.send_notes().await
+    }
+
+    fn edit(&mut self, line: usize, due_us: u64, request: Result<Request, FormatError>) -> Result<()> {
+        let request = match request {
+            Ok(request) => request,
+            Err(error) => {
+                self.notes.push(Note::Refused { reason: Reason::Malformed.as_str() });
+                self.log(|| event::malformed(&error, None).field("line", &line));
+                return Ok(());
+            }
+        };
+        match self.client.edit(&request) {
+            Err(refusal) => {
+                self.notes.push(Note::Refused { reason: refusal.reason.as_str() });
+                self.log(|| event::refused(&refusal, None).field("line", &line));
+            }
+            Ok(applied) => {
+                let (at_us, edit) = (self.seat.clock.now_us(), Edit::decode(&applied.edit)?);
+                let is_ripple = applied.changed >= RIPPLE_ATTRIBUTES;
+                self.notes.push(Note::Authored { edit: id_of(&edit), due_us, at_us, is_ripple });
+                self.unsaved.push_back((applied.ticket, id_of(&edit), due_us));
+                self.unjudged.extend(edit.definitions().map(|definition| (definition, due_us)));
+                self.log(|| {
+                    let line = edit_event("edit", &edit, &applied.edit).field("line", &line);
+                    line.field("changed", &applied.changed).raw("edit", &edit_json(&request))
+                });
+            }
+        }
+        Ok(())
+    }
+
+    fn observe(&mut self, event: Event, at_us: u64) -> Result<()> {
+        let since_us = self.online_since_us;
+        let unless_it_waited = |due_us: u64| (due_us >= since_us).then_some(due_us.min(at_us));
+        match event {
+            Event::Applied { writer, seq } => {
+                self.notes.push(Note::Applied { edit: (writer.get(), seq), at_us })
+            }
+            Event::Saved { writer, seq, .. } => {
+                let due_us = self.unsaved.pop_front().and_then(|(_, _, due_us)| unless_it_waited(due_us));
+                self.notes.push(Note::Saved { edit: (writer.get(), seq), due_us, at_us });
+                self.log(|| event::plain("saved", None).field("writer", &writer.get()).field("seq", &seq));
+            }
+            Event::Verdict { verdict, own: true } => {
+                let due_us = self.unjudged.remove(&verdict.id).and_then(unless_it_waited);
+                self.notes.push(Note::Verdict { accepted: verdict.rejection.is_none(), due_us, at_us });
+                let (writer, time) = (verdict.id.writer().get(), verdict.id.time());
+                self.log(|| event::verdict(&verdict).field("writer", &writer).field("time", &time));
+            }
+            Event::Reissued { ticket, edit: bytes } => self.reissued(ticket, &bytes)?,
+            Event::Reloaded => {
+                self.notes.push(Note::Loaded { held: held(self.client.layout()), at_us });
+                let is_first = !std::mem::replace(&mut self.has_reloaded, true);
+                self.notes.push(Note::Reloaded { at_us, is_first });
+                self.log(|| event::plain("reloaded", None));
+            }
+            Event::Disconnected { server, cause, .. } if self.is_online => {
+                let node = self.client.node(server).name.clone();
+                self.log(|| event::plain("disconnected", None).field("node", &node).field("cause", &cause));
+                self.notes.push(Note::Disconnected { cause, at_us });
+            }
+            Event::Checked { matched: false } => self.notes.push(Note::Mismatch),
+            Event::Synced { id } => {
+                if let Some((_, answer)) = self.sync.take_if(|(wanted, _)| *wanted <= id) {
+                    // The run may have stopped waiting for it.
+                    answer.send(()).ok();
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn reissued(&mut self, ticket: u64, bytes: &[u8]) -> Result<()> {
+        let edit = Edit::decode(bytes)?;
+        let index = self.unsaved.binary_search_by_key(&ticket, |unsaved| unsaved.0);
+        let (_, id, due_us) = &mut self.unsaved[index.ok().context("a saved edit was reissued")?];
+        let old = std::mem::replace(id, id_of(&edit));
+        self.unjudged.retain(|definition, _| definition.writer().get() != old.0);
+        self.unjudged.extend(edit.definitions().map(|definition| (definition, *due_us)));
+        self.notes.push(Note::Reissued { old, new: id_of(&edit) });
+        self.log(|| {
+            edit_event("reissued", &edit, bytes).field("old_writer", &old.0).field("old_seq", &old.1)
+        });
+        Ok(())
+    }
+
+    async fn finish(mut self, export: Option<File>) -> Result<()> {
+        self.client.set_online(false);
+        let (unsaved, is_synced) = (self.client.unsaved() as u64, self.sync.is_none());
+        let client = &mut self.client;
+        let (last, exported) = heavy(move || {
+            let layout = client.layout();
+            let (digest, violated) = (layout.digest(), layout.violated() as u64);
+            let exported = export.map(|file| loft_formats::write_layout(layout, BufWriter::new(file)));
+            (Final { digest, violated, unsaved, is_synced, held: held(layout) }, exported)
+        })
+        .await;
+        self.log(|| {
+            let line =
+                event::plain("final", None).field("digest", &hex(&last.digest)).field("synced", &is_synced);
+            line.field("violated", &last.violated).field("unsaved", &unsaved).field("last_seqs", &last.held)
+        });
+        self.notes.push(Note::Finished(last.into()));
+        self.send_notes().await?;
+        exported.transpose().map(drop).context("cannot write the export")
+    }
+}
+
+/// Each writer's last edit in a layout.
+fn held(layout: &Layout) -> BTreeMap<u64, u64> {
+    layout.idle_writers(u64::MAX).into_iter().map(|(writer, seq)| (writer.get(), seq)).collect()
+}
+
+fn id_of(edit: &Edit) -> EditId {
+    (edit.writer.get(), edit.seq)
+}
+
+fn edit_event(name: &str, edit: &Edit, encoded: &[u8]) -> ObjectWriter {
+    let line = event::plain(name, None).field("writer", &edit.writer.get()).field("seq", &edit.seq);
+    line.field("time", &edit.time).field("encoded", &hex(encoded))
+}

@@ -1,0 +1,126 @@
+//! Reports of made-up runs, whose true latencies and clocks are known.
+
+use super::part::Saved;
+use super::samples::{Class, Origin, Sample, Samples};
+use super::*;
+
+/// How long an edit takes to the first and the last copy of another part.
+fn travel_us(from: u64, to: u64, seq: u64) -> (u64, u64) {
+    let is_slow = from == 0 && to == 2 && seq % 50 == 7;
+    (40_000 + seq % 13 * 200, if is_slow { 200_000 } else { 45_000 })
+}
+
+/// Three parts of one writer each, making an edit every 10 ms. `clock` reads a true time on a part's clock.
+fn parts(edits: u64, budgets: [usize; 3], clock: impl Fn(u64, u64) -> u64) -> Vec<Part> {
+    let part = |index: u64| {
+        let mut part = Part::new(Share { index: index as u32, count: 3 });
+        part.samples = Samples::new(budgets[index as usize]);
+        part.counts = Counts { clients: 1, edits, ..Counts::default() };
+        part.digests.insert([7; 32]);
+        part.saved_seqs.insert(index, Saved { seq: edits, may_be_retired: false });
+        part.held_seqs = (0..3).map(|writer| (writer, edits)).collect();
+        for (seq, writer) in (1..=edits).flat_map(|seq| (0..3).map(move |writer| (seq, writer))) {
+            let after = |delay_us: u64| clock(index, seq * 10_000 + delay_us);
+            let (first_us, last_us) = travel_us(writer, index, seq);
+            let origin = Origin { due_us: after(0), issued_us: after(0), class: Class::Ordinary };
+            let mut sample = Sample { first_us: after(first_us), last_us: after(last_us), origin: None };
+            if writer == index {
+                sample = Sample { first_us: 0, last_us: after(1000), origin: Some(origin) };
+                part.record_visible(origin, sample.last_us);
+            }
+            part.samples.offer(writer, seq, sample);
+        }
+        Part::decode(&part.encode()).unwrap()
+    };
+    (0..3).map(part).collect()
+}
+
+fn simple_parts() -> Vec<Part> {
+    parts(100, [1000; 3], |_, time_us| time_us)
+}
+
+fn assert_near(value: f64, expected: f64, within: f64) {
+    assert!((value - expected).abs() <= within, "{value} is not within {within} of {expected}");
+}
+
+#[test]
+fn percentiles_are_those_of_the_values() {
+    let mut part = Part::new(Share::WHOLE);
+    (1..=10_000).for_each(|step| part.saved.record(step * 100));
+    let Summary { n, p50, p99, p999, max } = Report::of(&Part::decode(&part.encode()).unwrap()).saved_ms;
+    assert_eq!(n, 10_000);
+    for (value, truth) in [(p50, 500.0), (p99, 990.0), (p999, 999.0), (max, 1000.0)] {
+        assert!((truth..=truth * 1.001).contains(&value), "{value} for {truth}");
+    }
+}
+
+#[test]
+fn a_merge_finds_the_last_copy_across_unequal_clocks() {
+    let leads_us = [0, 37_000, 9_000];
+    let report =
+        Report::merge(parts(3000, [10_000; 3], |part, time_us| time_us + leads_us[part as usize])).unwrap();
+    let merged = report.merged.as_ref().unwrap();
+    assert_eq!((report.visible_ms.n, merged.one_in, merged.unmatched), (9000, 1, 0));
+    // One edit in 150 is slow.
+    assert_near(report.visible_ms.p99, 45.0, 0.1);
+    assert_near(report.visible_ms.p999, 200.0, 0.3);
+    assert_near(merged.clock_ms.offset, 37.0, 0.05);
+    assert_near(merged.clock_ms.bound, 40.0, 1.1);
+    assert_near(merged.clock_ms.residual, 0.0, 0.05);
+    assert_eq!(report.failures(), [""; 0]);
+}
+
+#[test]
+fn an_hour_is_sampled_within_its_budget_and_drift_is_followed() {
+    // 30 parts in a million make 108 ms in the hour.
+    let parts =
+        parts(360_000, [20_000, 9000, 40_000], |part, time_us| time_us + part * time_us * 15 / 1_000_000);
+    assert!(parts[1].encode().len() < 9000 * 8);
+    let report = Report::merge(parts).unwrap();
+    assert_eq!(report.merged.unwrap().one_in, 128);
+    assert_eq!(report.visible_ms.n, 3 * (360_000 / 128));
+    assert_near(report.visible_ms.p50, 45.0, 1.0);
+    assert_near(report.visible_ms.p99, 45.0, 1.0);
+}
+
+#[test]
+fn a_saved_edit_that_another_part_lacks_fails_the_run() {
+    let mut parts = simple_parts();
+    parts[2].held_seqs.insert(0, 97);
+    parts[1].held_seqs.remove(&2);
+    assert!(parts.iter().all(|part| Report::of(part).lost == 0));
+    assert_eq!(Report::merge(parts).unwrap().failures(), ["103 saved edits are missing from a final copy"]);
+}
+
+#[test]
+fn each_broken_promise_fails_the_run() {
+    let plants: [fn(&mut Part); 7] = [
+        |part| part.counts.unsaved = 1,
+        |part| part.counts.refused = 15,
+        |part| part.counts.unsynced = 1,
+        |part| part.counts.gaps = 1,
+        |part| part.counts.mismatches = 1,
+        |part| part.violated = 1,
+        |part| part.digests = [[8; 32]].into(),
+    ];
+    for plant in plants {
+        let mut parts = simple_parts();
+        plant(&mut parts[1]);
+        assert_eq!(Report::merge(parts).unwrap().failures().len(), 1);
+    }
+}
+
+#[test]
+fn parts_that_are_not_one_whole_run_are_refused() {
+    let error = |change: fn(&mut Vec<Part>)| {
+        let mut parts = simple_parts();
+        change(&mut parts);
+        Report::merge(parts).unwrap_err().to_string()
+    };
+    assert_eq!(error(|parts| parts.truncate(2)), "part 2/3 is missing");
+    assert_eq!(error(|parts| parts.push(parts[1].clone())), "part 1/3 is given 2 times");
+    assert_eq!(error(|parts| parts[1].run = 5), "parts 0/3 and 1/3 are from different runs");
+    assert_eq!(error(|parts| parts[2].script_hash[0] = 1), "parts 0/3 and 2/3 played different scripts");
+    let bytes = simple_parts()[0].encode();
+    assert!(Part::decode(&bytes[..bytes.len() - 1]).is_err());
+}
