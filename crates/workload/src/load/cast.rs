@@ -72,7 +72,8 @@ impl<'a> Cast<'a> {
         let (cluster, check_interval) = (self.cluster.clone(), self.options.check_interval);
         let play = async move {
             let (sites, began) = (cluster.sites(), Instant::now());
-            let options = loft_client::Options { report_applied: true, check_interval, ..Default::default() };
+            let mut options = loft_client::Options { report_applied: true, ..Default::default() };
+            options.check_interval = check_interval.unwrap_or(options.check_interval);
             let client = Client::open(&cluster, sites[number as usize % sites.len()], options).await?;
             let took_us =
                 joins_at_us.map_or(began.elapsed().as_micros() as u64, |at| seat.clock.now_us() - at);
