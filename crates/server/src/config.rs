@@ -14,6 +14,8 @@ pub struct Config {
     pub me: usize,
     /// The site number (0, 1, ...) of every server, in the same order on all of them.
     pub sites: Vec<usize>,
+    /// What to call each server in [`Status::problem`](crate::Status::problem).
+    pub names: Vec<String>,
     /// Fresh randomness for each start. It names the new stream.
     pub seed: u64,
 
@@ -124,6 +126,7 @@ impl Config {
     pub fn new(me: usize, sites: Vec<usize>, seed: u64) -> Self {
         Self {
             me,
+            names: (0..sites.len()).map(|server| format!("server {server}")).collect(),
             sites,
             seed,
             tick_us: 10 * MILLISECOND,
@@ -167,6 +170,9 @@ impl Config {
     pub fn check(&self) -> Result<(), String> {
         if self.me >= self.sites.len() {
             return Err(format!("there is no server {} among {}", self.me, self.sites.len()));
+        }
+        if self.names.len() != self.sites.len() {
+            return Err(format!("there are {} names for {} servers", self.names.len(), self.sites.len()));
         }
         if self.sites.iter().any(|&site| site >= MAX_SITES) {
             return Err(format!("a cluster has at most {MAX_SITES} sites"));

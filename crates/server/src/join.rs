@@ -75,11 +75,18 @@ impl Join {
             Standing::Old => "started with a data folder that may be old",
             Standing::Sound | Standing::Member => "has just started",
         };
-        let waiting: Vec<usize> = cx.config.peers().filter(|&peer| !self.has_confirmed(cx, peer)).collect();
-        if waiting.is_empty() && cx.standing == Standing::Blank {
-            format!("the server {disk}, and no other server has the layout: restore a data folder")
-        } else {
-            format!("the server {disk}, and has yet to catch up with servers {waiting:?}")
+        let unconfirmed = cx.config.peers().filter(|&peer| !self.has_confirmed(cx, peer));
+        let (near, far): (Vec<usize>, Vec<usize>) = unconfirmed.partition(|&peer| cx.config.is_near(peer));
+        let waiting = if near.is_empty() { far } else { near };
+        let names: Vec<&str> = waiting.into_iter().map(|peer| cx.config.names[peer].as_str()).collect();
+        match cx.standing {
+            _ if !names.is_empty() => {
+                format!("the server {disk}, and has yet to catch up with {}", names.join(", "))
+            }
+            Standing::Blank => {
+                format!("the server {disk}, and no other server has the layout: restore a data folder")
+            }
+            _ => format!("the server {disk}"),
         }
     }
 

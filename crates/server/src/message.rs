@@ -9,7 +9,6 @@ use crate::item::Item;
 use crate::record::{Checkpoint, TrailingCheckpoint};
 
 const SMALL_BYTES: usize = 512;
-const BULK_BYTES: usize = 256 << 10;
 
 /// A message from one server to another.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -28,12 +27,6 @@ impl PeerMessage {
                 Message::Consensus(message) => message.size_bytes(),
                 _ => 0,
             }
-    }
-
-    /// Whether it is a large answer, which other messages should be allowed to overtake.
-    pub fn is_bulk(&self) -> bool {
-        matches!(self.0, Message::Items { .. } | Message::Checkpoint(_) | Message::Trailing(_))
-            && self.size_bytes() > BULK_BYTES
     }
 }
 
