@@ -6,12 +6,20 @@ mod client;
 mod export;
 mod generate;
 mod import;
+mod init;
 mod load;
 mod report;
+mod serve;
+mod status;
+mod up;
 
+use std::io::IsTerminal;
 use std::process::ExitCode;
 
+use anyhow::Context;
 use clap::{Parser, Subcommand};
+use tracing_subscriber::EnvFilter;
+use tracing_subscriber::filter::LevelFilter;
 
 /// A replicated diagram editor with constraints.
 #[derive(Parser)]
@@ -23,6 +31,10 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    Up(up::Args),
+    Init(init::Args),
+    Serve(serve::Args),
+    Status(status::Args),
     Client(client::Args),
     Import(import::Args),
     Export(export::Args),
@@ -38,6 +50,10 @@ enum Command {
 
 fn run(command: Command) -> anyhow::Result<ExitCode> {
     match command {
+        Command::Up(args) => up::run(args),
+        Command::Init(args) => init::run(args),
+        Command::Serve(args) => serve::run(args),
+        Command::Status(args) => status::run(args),
         Command::Chaos(args) => chaos::run(args),
         Command::Check(args) => check::run(args),
         Command::Client(args) => client::run(args),
@@ -49,12 +65,25 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
     }
 }
 
+/// Logs go to standard error. `LOFT_LOG` sets the level, or a filter by crate.
+fn start_logging() -> anyhow::Result<()> {
+    let filter =
+        EnvFilter::builder().with_default_directive(LevelFilter::INFO.into()).with_env_var("LOFT_LOG");
+    tracing_subscriber::fmt()
+        .with_env_filter(filter.from_env().context("LOFT_LOG is not a log filter")?)
+        .with_writer(std::io::stderr)
+        .with_ansi(std::io::stderr().is_terminal())
+        .with_target(false)
+        // Reporting that the log cannot be written, on a full disk, would panic.
+        .log_internal_errors(false)
+        .init();
+    Ok(())
+}
+
 fn main() -> ExitCode {
-    match Cli::try_parse() {
-        Ok(cli) => run(cli.command).unwrap_or_else(|error| {
-            eprintln!("loft: {error:#}");
-            ExitCode::FAILURE
-        }),
-        Err(usage) => usage.exit(),
-    }
+    let command = Cli::parse().command;
+    start_logging().and_then(|()| run(command)).unwrap_or_else(|error| {
+        eprintln!("loft: {error:#}");
+        ExitCode::FAILURE
+    })
 }

@@ -1,0 +1,62 @@
+//! `loft serve`: one node.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use loft_cluster::ClusterFile;
+
+/// Runs one node of a cluster
+#[derive(clap::Args)]
+pub struct Args {
+    /// The cluster file, from `loft init`
+    #[arg(long, value_name = "FILE")]
+    cluster: PathBuf,
+    /// Which of the file's nodes this is
+    #[arg(long)]
+    name: String,
+    /// Its data folder. If that is missing, empty, old or damaged, the node catches up from its peers
+    #[arg(long)]
+    dir: PathBuf,
+    /// Where to listen [default: loopback, on the node's port]
+    #[arg(long, value_name = "IP:PORT")]
+    listen: Option<SocketAddr>,
+    /// Create the data folder of a new cluster. Only for the very first start: never after losing a disk
+    #[arg(long)]
+    new: bool,
+    /// Trim the log to keep the data folder under this many MiB [default: 4096]
+    #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u32).range(1..))]
+    disk_budget_mb: Option<u32>,
+    /// For fault tests: drop messages on the links that this file lists, as [["from", "to"], ...]
+    #[arg(long, value_name = "FILE")]
+    cuts: Option<PathBuf>,
+    /// Stop when standard input closes, so that the node does not outlive the program that started it
+    #[arg(long, hide = true)]
+    supervised: bool,
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    // A server with a dead thread would look alive to its peers and do nothing.
+    let report_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report_panic(panic);
+        std::process::exit(101);
+    }));
+    if args.supervised {
+        std::thread::spawn(|| {
+            _ = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
+            std::process::exit(0);
+        });
+    }
+    loft_node::run(loft_node::Options {
+        cluster: ClusterFile::read(&args.cluster)?,
+        name: args.name,
+        dir: args.dir,
+        listen: args.listen,
+        create: args.new,
+        disk_budget_bytes: args.disk_budget_mb.map(|mib| u64::from(mib) << 20),
+        cuts: args.cuts,
+    })?;
+    Ok(ExitCode::SUCCESS)
+}

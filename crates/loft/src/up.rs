@@ -1,0 +1,179 @@
+//! `loft up`: a whole cluster on this machine, each node in its own process.
+
+mod children;
+mod plan;
+
+use std::convert::Infallible;
+use std::fmt::Display;
+use std::fs;
+use std::io::{ErrorKind, Write};
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use loft_client::Import;
+use loft_cluster::ClusterFile;
+use loft_node::StatusClient;
+use loft_server::{MAX_SITE_SERVERS, MAX_SITES};
+use loft_store::Folder;
+use loft_workload::demo;
+use tokio::signal::unix::{SignalKind, signal};
+
+use self::children::Children;
+use crate::status::problem;
+
+const CLUSTER_FILE: &str = "cluster.json";
+const SAMPLE_FILE: &str = "sample.jsonl";
+const COLLEAGUES: usize = 6;
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(3);
+
+/// Runs a whole cluster on this machine until interrupted
+#[derive(clap::Args)]
+pub struct Args {
+    /// Holds the cluster's data, logs and cluster.json. A later run on it reopens the data
+    #[arg(long)]
+    dir: PathBuf,
+    /// The number of sites [default: 3]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=MAX_SITES as i64))]
+    sites: Option<u8>,
+    /// The number of servers at each site [default: 3]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=MAX_SITE_SERVERS as i64))]
+    servers: Option<u8>,
+    /// The number of relays at each site. Only 0 is supported
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    relays: usize,
+    /// The first of consecutive ports, one for each node [default: free ones, or those of the last run]
+    #[arg(long, value_name = "BASE")]
+    port: Option<u16>,
+    /// Delay the links between sites to this round trip [default: 0, or that of the last run]
+    #[arg(long, value_name = "RTT", value_parser = clap::value_parser!(u64).range(..=10_000))]
+    wan_ms: Option<u64>,
+    /// A layout file to load, unless the cluster has taken edits already
+    #[arg(long, value_name = "FILE")]
+    import: Option<PathBuf>,
+    /// Keep simulated colleagues editing the layout. A new cluster gets a sample layout, without --import
+    #[arg(long)]
+    demo: bool,
+    /// Trim each server's log to keep its data folder under this many MiB [default: 4096]
+    #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u32).range(1..))]
+    disk_budget_mb: Option<u32>,
+    /// For fault tests: drop messages on the links that DIR/cuts.json lists, as [["from", "to"], ...]
+    #[arg(long)]
+    allow_faults: bool,
+}
+
+#[tokio::main]
+pub async fn run(args: Args) -> Result<ExitCode> {
+    ensure!(
+        args.relays == 0,
+        "this release has no relays: copies connect to their site's servers; use --relays 0"
+    );
+    let import = args.import.as_deref().map(Import::read).transpose()?;
+    let dir = std::path::absolute(&args.dir)?;
+    let _lock = Folder::lock(&dir).with_context(|| format!("cannot use {}", dir.display()))?;
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let mut children = Children::default();
+    let outcome = tokio::select! {
+        // Ctrl-C reaches the nodes too, and their end is then no news.
+        biased;
+        _ = interrupt.recv() => Ok(ExitCode::SUCCESS),
+        _ = terminate.recv() => Ok(ExitCode::SUCCESS),
+        Err(error) = keep_up(&args, &dir, import, &mut children) => Err(error),
+    };
+    children.stop().await?;
+    outcome
+}
+
+async fn keep_up(
+    args: &Args,
+    dir: &Path,
+    import: Option<Import>,
+    children: &mut Children,
+) -> Result<Infallible> {
+    let mut cluster = plan::prepare(args, dir)?;
+    let cluster_file = dir.join(CLUSTER_FILE);
+    // Scripts wait for this file to appear, and must not find the last run's.
+    match fs::remove_file(&cluster_file) {
+        Err(error) if error.kind() != ErrorKind::NotFound => return Err(error.into()),
+        _ => {}
+    }
+    say(format_args!(
+        "starting {} servers; the sites are {}",
+        cluster.nodes.len(),
+        cluster.sites().join(", ")
+    ));
+    for node in &mut cluster.nodes {
+        children.start(node, dir)?;
+    }
+    tokio::select! {
+        opened = open(args, dir, &cluster, import) => opened?,
+        exit = children.next_exit() => bail!(exit?),
+    }
+    cluster.write(&cluster_file)?;
+    writeln!(std::io::stdout(), "ready {} {}", cluster_file.display(), cluster.url)?;
+
+    let report_exits = async {
+        loop {
+            say(children.next_exit().await?);
+        }
+    };
+    let colleagues = async {
+        if args.demo {
+            say(format_args!("{COLLEAGUES} simulated colleagues are at work; Ctrl-C stops everything"));
+            if let Err(error) = demo::keep_working(&cluster, COLLEAGUES).await {
+                say(format_args!("the simulated colleagues have stopped: {error:#}"));
+            }
+        }
+        std::future::pending().await
+    };
+    tokio::select! {
+        failed = report_exits => failed,
+        never = colleagues => never,
+    }
+}
+
+/// Waits for the nodes, then gives a cluster that has never taken an edit its first layout.
+async fn open(args: &Args, dir: &Path, cluster: &ClusterFile, import: Option<Import>) -> Result<()> {
+    let has_edits = wait_until_serving(cluster).await?;
+    let import = match import {
+        Some(_) if has_edits => {
+            say("the cluster has a layout already, so --import is skipped; `loft import` adds to a layout");
+            return Ok(());
+        }
+        Some(import) => import,
+        None if args.demo && !has_edits => {
+            demo::write_sample(&dir.join(SAMPLE_FILE))?;
+            Import::read(&dir.join(SAMPLE_FILE))?
+        }
+        None => return Ok(()),
+    };
+    say(import.send(cluster, cluster.sites()[0], |stage| say(stage)).await?);
+    wait_until_serving(cluster).await.map(drop)
+}
+
+/// Returns whether the cluster has ever taken an edit.
+async fn wait_until_serving(cluster: &ClusterFile) -> Result<bool> {
+    let client = StatusClient::new(cluster)?;
+    let mut last_report = Instant::now();
+    loop {
+        let answers = client.all().await;
+        let mut problems =
+            cluster.nodes.iter().zip(&answers).filter_map(|(node, it)| Some((node, problem(it)?)));
+        let Some((node, first)) = problems.next() else {
+            return Ok(answers.iter().flatten().flat_map(|status| &status.server).any(|it| it.latest_us > 0));
+        };
+        if last_report.elapsed() >= PROGRESS_INTERVAL {
+            let waiting = 1 + problems.count();
+            say(format_args!("waiting for {waiting} of {} servers ({}: {first})", answers.len(), node.name));
+            last_report = Instant::now();
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Progress, which must not end the cluster if nobody reads it any more.
+fn say(line: impl Display) {
+    _ = writeln!(std::io::stderr(), "{line}");
+}

@@ -1,0 +1,111 @@
+//! The nodes of a cluster on this machine: made on the first run, remembered for later ones.
+//!
+//! `nodes.json` is written after the data folders, and a cluster is created only where there is neither. So a
+//! wiped data folder is never taken for a new one.
+
+use std::net::{Ipv4Addr, TcpListener};
+use std::ops::Range;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use loft_cluster::ClusterFile;
+use loft_store::Folder;
+
+use super::Args;
+use crate::init::{DEFAULT_LAYOUT, new_cluster};
+
+/// What the nodes read. `cluster.json` is for clients, and exists only once the nodes have served.
+const NODES_FILE: &str = "nodes.json";
+const CUTS_FILE: &str = "cuts.json";
+const DEFAULT_SITES: u8 = 3;
+const DEFAULT_SERVERS: u8 = 3;
+/// Below the ports that systems give to outgoing connections, one of which could otherwise take the port of a
+/// node that is down.
+const FREE_PORTS: Range<u16> = 12_000..32_000;
+
+/// Creates or reopens the cluster in `dir`. Every node comes back with its `dir` and `command`.
+pub fn prepare(args: &Args, dir: &Path) -> Result<ClusterFile> {
+    let nodes_file = dir.join(NODES_FILE);
+    let is_new = !nodes_file.exists();
+    let mut cluster = if is_new { lay_out(args, dir)? } else { reopen(args, dir)? };
+    cluster.wan_ms = args.wan_ms.unwrap_or(cluster.wan_ms);
+    if let Some(base @ 1..) = args.port {
+        let ports = base..=u16::MAX;
+        ensure!(ports.len() >= cluster.nodes.len(), "--port {base} leaves too few ports for the nodes");
+        cluster.nodes.iter_mut().zip(ports).for_each(|(node, port)| node.address = loopback(port));
+    }
+    for node in &cluster.nodes {
+        TcpListener::bind(&node.address).with_context(|| {
+            format!("node {} cannot listen on {} (choose other ports with --port)", node.name, node.address)
+        })?;
+    }
+    cluster.url = loft_node::editor_url(&cluster);
+    if is_new {
+        for node in &cluster.nodes {
+            loft_node::create_folder(&cluster, &node.name, &dir.join(&node.name))?;
+        }
+    }
+    cluster.write(&nodes_file)?;
+
+    let text =
+        |path: &Path| path.to_str().map(String::from).with_context(|| format!("{path:?} is not UTF-8"));
+    let (program, nodes_file) = (text(&std::env::current_exe()?)?, text(&nodes_file)?);
+    let mut options = Vec::new();
+    if let Some(budget) = args.disk_budget_mb {
+        options.extend(["--disk-budget-mb".into(), budget.to_string()]);
+    }
+    if args.allow_faults {
+        options.extend(["--cuts".into(), text(&dir.join(CUTS_FILE))?]);
+    }
+    for node in &mut cluster.nodes {
+        let folder = text(node.dir.insert(dir.join(&node.name)))?;
+        let serve = [&program, "serve", "--cluster", &nodes_file, "--name", &node.name, "--dir", &folder];
+        node.command = serve.map(String::from).into_iter().chain(options.clone()).collect();
+    }
+    Ok(cluster)
+}
+
+fn lay_out(args: &Args, dir: &Path) -> Result<ClusterFile> {
+    ensure!(
+        !dir.join(super::CLUSTER_FILE).exists(),
+        "{} has a {} and no {NODES_FILE}, so it was not made by `loft up`; choose another --dir",
+        dir.display(),
+        super::CLUSTER_FILE
+    );
+    let servers = usize::from(args.servers.unwrap_or(DEFAULT_SERVERS));
+    let sites = ('a'..='z').take(args.sites.unwrap_or(DEFAULT_SITES).into());
+    let sites: Vec<String> = sites.flat_map(|site| vec![site.to_string(); servers]).collect();
+    let addresses = free_ports(sites.len())?.map(loopback);
+    new_cluster(DEFAULT_LAYOUT.into(), sites.into_iter().zip(addresses).collect())
+}
+
+fn reopen(args: &Args, dir: &Path) -> Result<ClusterFile> {
+    let cluster = ClusterFile::read(&dir.join(NODES_FILE))?;
+    let sites = cluster.sites().len();
+    let servers = cluster.nodes.len() / sites;
+    let agrees = |asked: Option<u8>, found| asked.is_none_or(|asked| usize::from(asked) == found);
+    ensure!(
+        agrees(args.sites, sites) && agrees(args.servers, servers),
+        "{} was made with --sites {sites} --servers {servers}, and cannot be resized; \
+         export its layout and import that into a new --dir",
+        dir.display()
+    );
+    for node in &cluster.nodes {
+        let folder = dir.join(&node.name);
+        Folder::lock(&folder).with_context(|| format!("cannot lock the data folder {}", folder.display()))?;
+    }
+    Ok(cluster)
+}
+
+fn loopback(port: u16) -> String {
+    format!("{}:{port}", Ipv4Addr::LOCALHOST)
+}
+
+fn free_ports(count: usize) -> Result<Range<u16>> {
+    let is_free = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok();
+    std::iter::repeat_with(|| rand::random_range(FREE_PORTS))
+        .take(100)
+        .map(|base| base..base + count as u16)
+        .find(|ports| ports.clone().all(is_free))
+        .context("found no free ports on loopback; choose some with --port")
+}

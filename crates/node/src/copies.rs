@@ -1,0 +1,78 @@
+//! One connection from a copy. The server hears of it only once its version, secret and layout are right.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use anyhow::{Result, anyhow};
+use axum::extract::ws::{Message, WebSocket};
+use bytes::Bytes;
+use futures_util::StreamExt;
+use futures_util::stream::{SplitSink, SplitStream};
+use loft_server::CopyId;
+use loft_wire::{ErrorKind, Hello, WireError};
+use tokio::sync::oneshot;
+
+use crate::http::Caller;
+use crate::inbox::{CopyLink, Input};
+use crate::outbox::{Drain, outbox};
+use crate::process::Node;
+use crate::socket::{self, Reader, Refusal};
+
+/// How far a copy may fall behind. All copies share the same frames, so this is not a cost for each.
+const OUTBOX_BYTES: usize = 16 << 20;
+const ALLOWANCE_BYTES: usize = 256 << 10;
+
+pub async fn serve(node: Arc<Node>, caller: Caller, layout: String, mut socket: WebSocket) {
+    let hello = match greet(&node, &layout, &mut socket).await {
+        Ok(hello) => hello,
+        Err(refusal) => {
+            node.log_refusal(&caller, &refusal);
+            return socket::refuse(socket, refusal).await;
+        }
+    };
+    let copy = node.next_copy.fetch_add(1, Ordering::Relaxed);
+    let (outbox, drain) = outbox(OUTBOX_BYTES);
+    let (abort, aborted) = oneshot::channel();
+    node.send(Input::Hello(copy, Box::new(hello), CopyLink { outbox, abort }));
+
+    let (mut sink, source) = socket.split();
+    let mut reader = Reader::new(source, ALLOWANCE_BYTES, node.large_turns.clone());
+    let outcome = tokio::select! {
+        outcome = write(&mut sink, drain) => outcome,
+        outcome = read(&node, copy, &mut reader) => outcome,
+        Ok(()) = aborted => Err(anyhow!("it fell {} MiB behind", OUTBOX_BYTES >> 20)),
+    };
+    node.send(Input::CopyClosed(copy));
+    socket::log_end(format_args!("the copy at {}", caller.address), &outcome);
+    let socket = sink.reunite(reader.source).expect("they are the halves of one socket");
+    match outcome.map_err(anyhow::Error::downcast::<WireError>) {
+        Ok(()) => socket::close(socket).await,
+        Err(Ok(malformed)) => socket::refuse(socket, malformed.into()).await,
+        Err(Err(_)) => {}
+    }
+}
+
+async fn greet(node: &Node, layout: &str, socket: &mut WebSocket) -> Result<Hello, Refusal> {
+    let hello = Hello::decode(&socket::first_frame(socket).await?)?;
+    node.admit(&hello.secret, layout)?;
+    node.admit(&hello.secret, &hello.layout)?;
+    node.outage().map_or(Ok(hello), |outage| Err(Refusal(ErrorKind::Unavailable, outage)))
+}
+
+async fn read(node: &Node, copy: CopyId, reader: &mut Reader<SplitStream<WebSocket>>) -> Result<()> {
+    while let Some((message, share)) = reader.next().await? {
+        node.send(Input::FromCopy(copy, message, share));
+    }
+    Ok(())
+}
+
+/// All that is queued goes out in one write, so a busy node makes fewer and larger ones.
+async fn write(sink: &mut SplitSink<WebSocket, Message>, mut drain: Drain<Vec<Bytes>>) -> Result<()> {
+    while let Some(mut queued) = drain.recv().await {
+        socket::feed(sink, std::mem::take(&mut queued.item)).await?;
+        if drain.is_empty() {
+            socket::flush(sink).await?;
+        }
+    }
+    Ok(())
+}

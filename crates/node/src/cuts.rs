@@ -1,0 +1,74 @@
+//! Links that a fault test has cut. Without a file to watch, none ever is.
+//!
+//! The file is a JSON list of `[from, to]` pairs, each a node's or a site's name. The receiver drops messages
+//! silently, so the sender learns no more than it would of a real partition. A missing file cuts nothing.
+
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use loft_cluster::ClusterFile;
+
+use crate::process::Node;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(25);
+
+/// For each server, whether this one is deaf to it.
+pub struct Cuts(Vec<AtomicBool>);
+
+impl Cuts {
+    pub fn none(servers: usize) -> Self {
+        Self((0..servers).map(|_| AtomicBool::new(false)).collect())
+    }
+
+    pub fn is_cut(&self, from: usize) -> bool {
+        self.0[from].load(Ordering::Relaxed)
+    }
+}
+
+/// Obeys the file now, and from now on.
+pub fn watch(node: Arc<Node>, path: PathBuf) -> Result<()> {
+    obey(&node, &path)?;
+    std::thread::Builder::new().name("cuts".into()).spawn(move || {
+        let mut was_readable = true;
+        loop {
+            std::thread::sleep(POLL_INTERVAL);
+            let outcome = obey(&node, &path);
+            if let (Err(error), true) = (&outcome, was_readable) {
+                tracing::warn!("{error:#}; the earlier cuts stay");
+            }
+            was_readable = outcome.is_ok();
+        }
+    })?;
+    Ok(())
+}
+
+fn obey(node: &Node, path: &Path) -> Result<()> {
+    let pairs = read(&node.cluster, path).with_context(|| format!("cannot use {}", path.display()))?;
+    let me = &node.cluster.nodes[node.me];
+    for (peer, flag) in node.cluster.nodes.iter().zip(&node.cuts.0) {
+        let is_cut = pairs.iter().any(|(from, to)| is_called(peer, from) && is_called(me, to));
+        if flag.swap(is_cut, Ordering::Relaxed) != is_cut {
+            tracing::warn!("the link from {} is {}", peer.name, if is_cut { "cut" } else { "mended" });
+        }
+    }
+    Ok(())
+}
+
+fn read(cluster: &ClusterFile, path: &Path) -> Result<Vec<(String, String)>> {
+    let pairs: Vec<(String, String)> = match std::fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
+        text => serde_json::from_slice(&text?)?,
+    };
+    for name in pairs.iter().flat_map(|(from, to)| [from, to]) {
+        ensure!(cluster.nodes.iter().any(|node| is_called(node, name)), "there is no node or site {name:?}");
+    }
+    Ok(pairs)
+}
+
+fn is_called(node: &loft_cluster::Node, name: &str) -> bool {
+    node.name == name || node.site == name
+}

@@ -1,0 +1,156 @@
+//! The sending end of a link between servers. It dials for ever, and drops what is sent while it is down.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use futures_util::stream::{SplitSink, SplitStream};
+use futures_util::{SinkExt, StreamExt};
+use loft_server::PeerMessage;
+use loft_wire::{Decoder, MAX_HELLO_BYTES, ToCopy};
+use tokio::net::TcpStream;
+use tokio::time::{sleep, timeout};
+use tokio_tungstenite::tungstenite::Message;
+use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
+use tokio_tungstenite::{WebSocketStream, client_async_with_config};
+
+use crate::inbox::Input;
+use crate::outbox::{Drain, Outbox, outbox};
+use crate::peers::{BEAT_INTERVAL, PeerHello, Traffic, peer_path};
+use crate::process::Node;
+use crate::socket::{self, HELLO_TIMEOUT, READ_BUFFER_BYTES};
+
+const SMALL_MESSAGE_BYTES: usize = 512 << 10;
+const SMALL_OUTBOX_BYTES: usize = 8 << 20;
+const LARGE_OUTBOX_BYTES: usize = 32 << 20;
+/// A new attempt gets through a healed network sooner than TCP's own ever later retries.
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
+const SILENCE_TIMEOUT: Duration = BEAT_INTERVAL.saturating_mul(6);
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+
+type Socket = WebSocketStream<TcpStream>;
+
+/// The engine's end of the two links to one peer.
+pub struct PeerLinks {
+    small: Outbox<PeerMessage>,
+    large: Outbox<PeerMessage>,
+}
+
+impl PeerLinks {
+    pub fn start(node: &Arc<Node>, to: usize) -> Self {
+        let start = |traffic, limit_bytes| {
+            let (outbox, drain) = outbox(limit_bytes);
+            tokio::spawn(keep_up(node.clone(), to, traffic, drain));
+            outbox
+        };
+        Self {
+            small: start(Traffic::Small, SMALL_OUTBOX_BYTES),
+            large: start(Traffic::Large, LARGE_OUTBOX_BYTES),
+        }
+    }
+
+    /// Drops the message if its link is too far behind. The peer asks for what it misses.
+    pub fn send(&mut self, message: PeerMessage) {
+        let size_bytes = message.size_bytes();
+        let outbox = if size_bytes <= SMALL_MESSAGE_BYTES { &mut self.small } else { &mut self.large };
+        outbox.push(message, size_bytes);
+    }
+}
+
+async fn keep_up(node: Arc<Node>, to: usize, traffic: Traffic, mut drain: Drain<PeerMessage>) {
+    let peer = &node.cluster.nodes[to];
+    let mut logged = String::new();
+    loop {
+        let attempt = async {
+            let (sink, source) = connect(&node, to, traffic).await?;
+            if traffic == Traffic::Small {
+                tracing::info!("connected to {}", peer.name);
+                logged.clear();
+            }
+            node.send(Input::LinkUp(to));
+            anyhow::Ok((sink, source))
+        };
+        let Err(error) = match discarding(&mut drain, attempt).await {
+            Ok((sink, source)) => tokio::select! {
+                ended = write(sink, traffic, &mut drain) => ended,
+                ended = hear_beats(source) => ended,
+            },
+            Err(error) => Err(error),
+        };
+        let cause = error.to_string();
+        if traffic == Traffic::Small && cause != logged {
+            tracing::warn!("no link to {} at {}: {cause}", peer.name, peer.address);
+            logged = cause;
+        }
+        discarding(&mut drain, sleep(RETRY_DELAY)).await;
+    }
+}
+
+async fn discarding<T>(drain: &mut Drain<PeerMessage>, wait: impl Future<Output = T>) -> T {
+    let discard = async {
+        while drain.recv().await.is_some() {}
+        std::future::pending().await
+    };
+    tokio::select! {
+        done = wait => done,
+        never = discard => never,
+    }
+}
+
+async fn connect(
+    node: &Node,
+    to: usize,
+    traffic: Traffic,
+) -> Result<(SplitSink<Socket, Message>, SplitStream<Socket>)> {
+    let address = &node.cluster.nodes[to].address;
+    let stream = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await.context("no answer")??;
+    stream.set_nodelay(true)?;
+    let url = format!("ws://{address}{}", peer_path(&node.cluster.layout));
+    let config = WebSocketConfig::default()
+        .read_buffer_size(READ_BUFFER_BYTES)
+        .max_frame_size(Some(MAX_HELLO_BYTES))
+        .max_message_size(Some(MAX_HELLO_BYTES));
+    let upgrade = client_async_with_config(url, stream, Some(config));
+    let (socket, _) = timeout(HELLO_TIMEOUT, upgrade).await.context("no answer")??;
+    let (mut sink, mut source) = socket.split();
+    sink.send(PeerHello::encode(node, to, traffic).into()).await?;
+    hear_beat(&mut source).await?;
+    Ok((sink, source))
+}
+
+async fn hear_beats(mut source: SplitStream<Socket>) -> Result<Infallible> {
+    loop {
+        hear_beat(&mut source).await?;
+    }
+}
+
+async fn hear_beat(source: &mut SplitStream<Socket>) -> Result<()> {
+    let message = timeout(SILENCE_TIMEOUT, source.next()).await.context("no answer")?;
+    let Some(Message::Binary(frame)) = message.transpose()? else { bail!("it closed the connection") };
+    if frame.is_empty() {
+        return Ok(());
+    }
+    match Decoder::default().push(&frame)? {
+        Some(ToCopy::Error { message, .. }) => bail!("it refused: {message}"),
+        _ => bail!("it does not answer as a server"),
+    }
+}
+
+async fn write(
+    mut sink: SplitSink<Socket, Message>,
+    traffic: Traffic,
+    drain: &mut Drain<PeerMessage>,
+) -> Result<Infallible> {
+    loop {
+        let Some(queued) = drain.recv().await else { return std::future::pending().await };
+        let frames = match traffic {
+            Traffic::Small => loft_wire::encode(&queued.item),
+            Traffic::Large => tokio::task::block_in_place(|| loft_wire::encode(&queued.item)),
+        };
+        socket::feed(&mut sink, frames).await?;
+        if drain.is_empty() {
+            socket::flush(&mut sink).await?;
+        }
+    }
+}

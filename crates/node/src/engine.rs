@@ -1,0 +1,155 @@
+//! The thread that owns the server. It gives it every input that is ready, polls it once, and hands out what
+//! it asks for. Inputs pile up while it works, so batches grow with the load and cost no delay without it.
+
+use std::collections::{HashMap, VecDeque};
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::thread::{self, Scope};
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::Result;
+use bytes::Bytes;
+use loft_server::{Action, Config, CopyId, Job, Lane, Notice, Now, Server, Worker};
+use loft_store::Store;
+
+use crate::dial::PeerLinks;
+use crate::inbox::{Arrival, CopyLink, Input};
+use crate::process::Node;
+
+/// However busy it is, the server is polled after this many inputs.
+const INPUTS_PER_POLL: usize = 512;
+
+pub struct Engine<'a> {
+    node: &'a Node,
+    server: Server,
+    peers: &'a mut [Option<PeerLinks>],
+    lanes: Vec<Sender<Job>>,
+    copies: HashMap<CopyId, CopyLink>,
+    /// Messages from other sites that `wan_ms` still holds back. They wait here because this thread's sleep is
+    /// exact to about 0.1 ms, and tokio's timers to 1 or 2.
+    delayed: VecDeque<Arrival>,
+    /// What this poll has for each copy.
+    frames: HashMap<CopyId, Vec<Bytes>>,
+    failure: Option<String>,
+}
+
+impl<'a> Engine<'a> {
+    /// Runs a server until it fails, and returns the cause once its workers have let go of the store.
+    pub fn run(
+        node: &'a Node,
+        config: Config,
+        store: Store,
+        inputs: &Receiver<Input>,
+        peers: &'a mut [Option<PeerLinks>],
+    ) -> Result<String> {
+        let (server, workers) = loft_server::start(config, store, now(node))?;
+        thread::scope(|scope| {
+            let lanes = Lane::ALL.into_iter().zip(workers);
+            let mut engine = Engine {
+                node,
+                server,
+                peers,
+                lanes: lanes.map(|(lane, worker)| spawn(scope, node, lane, worker)).collect::<Result<_>>()?,
+                copies: HashMap::new(),
+                delayed: VecDeque::new(),
+                frames: HashMap::new(),
+                failure: None,
+            };
+            node.outage.send_replace(None);
+            loop {
+                engine.poll();
+                if let Some(failure) = engine.failure {
+                    return Ok(failure);
+                }
+                engine.take_inputs(inputs);
+            }
+        })
+    }
+
+    fn take_inputs(&mut self, inputs: &Receiver<Input>) {
+        let timer = self.node.started + Duration::from_micros(self.server.next_deadline_us());
+        let deadline =
+            self.delayed.front().and_then(|arrival| arrival.due).map_or(timer, |due| due.min(timer));
+        let first = inputs.recv_timeout(deadline.saturating_duration_since(Instant::now()));
+        for input in first.into_iter().chain(inputs.try_iter()).take(INPUTS_PER_POLL) {
+            self.handle(input);
+        }
+        let is_due = |arrival: &mut Arrival| arrival.due <= Some(Instant::now());
+        while let Some(arrival) = self.delayed.pop_front_if(is_due) {
+            self.server.handle_peer(now(self.node), arrival.from, arrival.message);
+        }
+    }
+
+    fn handle(&mut self, input: Input) {
+        let now = now(self.node);
+        match input {
+            Input::Hello(copy, hello, link) => {
+                self.copies.insert(copy, link);
+                self.server.handle_hello(now, copy, *hello);
+            }
+            Input::FromCopy(copy, message, _share) => self.server.handle_copy(now, copy, message),
+            Input::CopyClosed(copy) => {
+                self.copies.remove(&copy);
+                self.server.handle_copy_closed(copy);
+            }
+            Input::FromPeer(arrival) if arrival.due.is_some() => self.delayed.push_back(arrival),
+            Input::FromPeer(arrival) => self.server.handle_peer(now, arrival.from, arrival.message),
+            Input::LinkUp(peer) => self.server.handle_link_up(peer),
+            Input::Done(results) => results.into_iter().for_each(|done| self.server.handle_done(now, done)),
+            Input::Status(reply) => _ = reply.send(self.server.status()),
+        }
+    }
+
+    fn poll(&mut self) {
+        let mut closed = Vec::new();
+        for action in self.server.poll(now(self.node)) {
+            match action {
+                Action::ToPeer { to, message } => {
+                    self.peers[to].as_mut().expect("a server sends nothing to itself").send(message);
+                }
+                Action::ToCopy { copy, frame } => self.frames.entry(copy).or_default().push(frame),
+                Action::Close(copy) => closed.push(copy),
+                Action::Work(lane, job) => _ = self.lanes[lane as usize].send(job),
+                Action::Notice(Notice::Failed(cause)) => self.failure = Some(cause),
+                Action::Notice(notice) if notice.is_warning() => tracing::warn!("{notice}"),
+                Action::Notice(notice) if notice.is_routine() => tracing::debug!("{notice}"),
+                Action::Notice(notice) => tracing::info!("{notice}"),
+            }
+        }
+        for (copy, frames) in self.frames.drain() {
+            let size_bytes = frames.iter().map(Bytes::len).sum();
+            if self.copies.get_mut(&copy).is_some_and(|link| !link.outbox.push(frames, size_bytes))
+                && let Some(link) = self.copies.remove(&copy)
+            {
+                _ = link.abort.send(());
+                self.server.handle_copy_closed(copy);
+            }
+        }
+        for copy in closed {
+            self.copies.remove(&copy);
+        }
+    }
+}
+
+/// Starts a worker's thread, which ends when the returned queue is dropped.
+fn spawn<'scope>(
+    scope: &'scope Scope<'scope, '_>,
+    node: &'scope Node,
+    lane: Lane,
+    mut worker: Worker,
+) -> Result<Sender<Job>> {
+    let (queue, jobs) = mpsc::channel();
+    thread::Builder::new().name(lane.name().into()).spawn_scoped(scope, move || {
+        while let Ok(first) = jobs.recv() {
+            let results = worker.run(std::iter::once(first).chain(jobs.try_iter()).collect());
+            if !results.is_empty() {
+                node.send(Input::Done(results));
+            }
+        }
+    })?;
+    Ok(queue)
+}
+
+fn now(node: &Node) -> Now {
+    let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    Now { monotonic_us: node.started.elapsed().as_micros() as u64, wall_us: wall.as_micros() as u64 }
+}

@@ -1,0 +1,41 @@
+//! All that reaches the engine.
+//!
+//! The channel has no bound of its own. Each message from a socket carries a share of its connection's
+//! allowance, the server bounds its workers' jobs, and the rest is bounded by the number of connections.
+
+use std::sync::mpsc;
+use std::time::Instant;
+
+use bytes::Bytes;
+use loft_server::{CopyId, Done, PeerMessage, Status};
+use loft_wire::{Hello, ToServer};
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
+
+use crate::outbox::Outbox;
+
+pub type Inbox = mpsc::Sender<Input>;
+
+pub enum Input {
+    Hello(CopyId, Box<Hello>, CopyLink),
+    FromCopy(CopyId, ToServer, OwnedSemaphorePermit),
+    CopyClosed(CopyId),
+    FromPeer(Arrival),
+    LinkUp(usize),
+    Done(Vec<Done>),
+    Status(oneshot::Sender<Status>),
+}
+
+/// The engine's end of a copy's connection. Dropping it closes the connection after what is queued.
+pub struct CopyLink {
+    pub outbox: Outbox<Vec<Bytes>>,
+    /// Closes it at once.
+    pub abort: oneshot::Sender<()>,
+}
+
+pub struct Arrival {
+    pub from: usize,
+    pub message: PeerMessage,
+    /// When the server may see it, if that is not at once.
+    pub due: Option<Instant>,
+    pub _share: OwnedSemaphorePermit,
+}

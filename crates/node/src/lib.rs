@@ -1,0 +1,29 @@
+//! A server as a process. This crate has the sockets, threads and clocks, and takes no decision about edits.
+//!
+//! ```text
+//! copies ── copies.rs ──┐                     ┌── log, archive, live and trailing workers, a thread each
+//! peers ─── peers.rs ───┼── inbox ── engine.rs┼── an outbox for each copy
+//! status ── http.rs ────┘         (one thread)└── two outboxes for each peer, emptied by dial.rs
+//! ```
+//!
+//! The engine never waits for a socket or a disk. Readers wait for it, each within its own allowance of bytes,
+//! and a full outbox loses its messages or its connection.
+
+mod copies;
+mod cuts;
+mod dial;
+mod engine;
+mod http;
+mod inbox;
+mod members;
+mod outbox;
+mod peers;
+mod process;
+mod socket;
+mod status;
+mod supervisor;
+
+pub use members::{check_cluster, check_name, create_folder, editor_url, port_of};
+pub use peers::peer_path;
+pub use process::{Options, run};
+pub use status::{NodeStatus, StatusClient};

@@ -1,0 +1,81 @@
+//! What a cluster file means to a server. A server's index is its place in the file, so the list of names and
+//! sites is part of the cluster's identity, on disk and between peers. Addresses may change.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use loft_cluster::{ClusterFile, Role};
+use loft_server::Config;
+use loft_store::{Folder, Identity, Store};
+
+const MAX_NAME_BYTES: usize = 64;
+const MIN_SECRET_BYTES: usize = 16;
+
+/// Checks that a layout's, site's or node's name can be part of a URL or a file's name as it is.
+pub fn check_name(name: &str) -> Result<()> {
+    let is_plain = |letter: char| letter.is_ascii_alphanumeric() || "-_".contains(letter);
+    ensure!(
+        (1..=MAX_NAME_BYTES).contains(&name.len()) && name.chars().all(is_plain) && !name.starts_with('-'),
+        "the name {name:?} must be 1 to {MAX_NAME_BYTES} letters, digits, - and _, and not start with -"
+    );
+    Ok(())
+}
+
+/// The port of a `host:port` address.
+pub fn port_of(address: &str) -> Result<u16> {
+    let authority = address.parse::<hyper::http::uri::Authority>().ok();
+    let port = authority.filter(|authority| !authority.host().is_empty()).and_then(|it| it.port_u16());
+    port.filter(|&port| port != 0).with_context(|| format!("the address {address:?} is not HOST:PORT"))
+}
+
+/// Checks that servers can run the cluster that a file describes.
+pub fn check_cluster(cluster: &ClusterFile) -> Result<()> {
+    check_name(&cluster.layout)?;
+    ensure!(cluster.secret.len() >= MIN_SECRET_BYTES, "the secret is under {MIN_SECRET_BYTES} characters");
+    for (index, node) in cluster.nodes.iter().enumerate() {
+        check_name(&node.name)?;
+        check_name(&node.site)?;
+        port_of(&node.address)?;
+        ensure!(node.role == Role::Server, "node {} is a relay, and this release has none", node.name);
+        for earlier in &cluster.nodes[..index] {
+            ensure!(earlier.name != node.name, "two nodes are called {}", node.name);
+            ensure!(earlier.address != node.address, "two nodes have the address {}", node.address);
+        }
+    }
+    if let Err(problem) = Config::new(0, site_numbers(cluster), 0).check() {
+        bail!("{problem} (sites count from 0: {})", cluster.sites().join(", "));
+    }
+    Ok(())
+}
+
+/// The layout's page at the first node. The secret is in the fragment, which browsers do not send.
+pub fn editor_url(cluster: &ClusterFile) -> String {
+    format!("http://{}/layouts/{}/#secret={}", cluster.nodes[0].address, cluster.layout, cluster.secret)
+}
+
+/// Makes the data folder of one server of a new cluster.
+pub fn create_folder(cluster: &ClusterFile, name: &str, dir: &Path) -> Result<()> {
+    let create = || anyhow::Ok(Store::create(Folder::lock(dir)?, &identity(cluster, name))?);
+    create().map(drop).with_context(|| format!("cannot start a new cluster in {}", dir.display()))
+}
+
+pub(crate) fn index_of(cluster: &ClusterFile, name: &str) -> Result<usize> {
+    cluster.nodes.iter().position(|node| node.name == name).with_context(|| {
+        let names: Vec<&str> = cluster.nodes.iter().map(|node| node.name.as_str()).collect();
+        format!("there is no node {name:?}; the nodes are {}", names.join(", "))
+    })
+}
+
+pub(crate) fn site_numbers(cluster: &ClusterFile) -> Vec<usize> {
+    let sites = cluster.sites();
+    cluster.nodes.iter().filter_map(|node| sites.iter().position(|&site| site == node.site)).collect()
+}
+
+pub(crate) fn identity(cluster: &ClusterFile, name: &str) -> Identity {
+    Identity { cluster: cluster_id(cluster), layout: cluster.layout.clone(), server: name.into() }
+}
+
+pub(crate) fn cluster_id(cluster: &ClusterFile) -> String {
+    let members: String = cluster.nodes.iter().map(|node| format!("{}@{} ", node.name, node.site)).collect();
+    format!("{} with node list {}", cluster.cluster, &blake3::hash(members.as_bytes()).to_hex()[..8])
+}

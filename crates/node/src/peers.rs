@@ -1,0 +1,117 @@
+//! The receiving end of a link between servers.
+//!
+//! A link carries messages one way. Each server dials two to each peer, one for small messages and one for
+//! large, so that a checkpoint never holds up a heartbeat. All that flows back is a beat, by which the sender
+//! knows within seconds that the link is dead, where TCP would take minutes.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use axum::extract::ws::{Message, WebSocket};
+use bytes::Bytes;
+use futures_util::stream::{SplitSink, SplitStream};
+use futures_util::{SinkExt, StreamExt};
+use loft_wire::{ErrorKind, WireError};
+use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
+
+use crate::http::Caller;
+use crate::inbox::{Arrival, Input};
+use crate::members::cluster_id;
+use crate::process::Node;
+use crate::socket::{self, Reader, Refusal};
+
+pub const BEAT_INTERVAL: Duration = Duration::from_millis(500);
+/// Enough for all that is in flight on a delayed link.
+const ALLOWANCE_BYTES: usize = 32 << 20;
+
+/// The path of the WebSocket on which a node hears its peers.
+pub fn peer_path(layout: &str) -> String {
+    format!("/layouts/{layout}/peer")
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Traffic {
+    Small,
+    Large,
+}
+
+/// The first frame on a link, after the protocol's version.
+#[derive(Serialize, Deserialize)]
+pub struct PeerHello {
+    secret: String,
+    cluster: String,
+    from: usize,
+    to: usize,
+    traffic: Traffic,
+}
+
+impl PeerHello {
+    pub fn encode(node: &Node, to: usize, traffic: Traffic) -> Bytes {
+        let (secret, cluster) = (node.cluster.secret.clone(), cluster_id(&node.cluster));
+        let hello = Self { secret, cluster, from: node.me, to, traffic };
+        postcard::to_stdvec(&(loft_wire::VERSION, hello)).expect("a hello is plain data").into()
+    }
+
+    fn decode(frame: &[u8]) -> Result<Self, WireError> {
+        let malformed = |error: postcard::Error| WireError::Malformed(error.to_string());
+        match postcard::take_from_bytes(frame).map_err(malformed)? {
+            (loft_wire::VERSION, body) => postcard::from_bytes(body).map_err(malformed),
+            (version, _) => Err(WireError::Version(version)),
+        }
+    }
+}
+
+pub async fn serve(node: Arc<Node>, caller: Caller, layout: String, mut socket: WebSocket) {
+    let PeerHello { from, traffic, .. } = match greet(&node, &layout, &mut socket).await {
+        Ok(hello) => hello,
+        Err(refusal) => {
+            node.log_refusal(&caller, &refusal);
+            return socket::refuse(socket, refusal).await;
+        }
+    };
+    // A peer dials again only when it has given up its last link, which may still look open from here.
+    let redialled = &node.redialled[from][traffic as usize];
+    redialled.send_replace(());
+    let mut redialled = redialled.subscribe();
+    let (sink, source) = socket.split();
+    let reader = Reader::new(source, ALLOWANCE_BYTES, Arc::new(Semaphore::new(1)));
+    let outcome = tokio::select! {
+        outcome = read(&node, from, reader) => outcome,
+        outcome = beat(sink) => outcome,
+        _ = redialled.changed() => Ok(()),
+    };
+    socket::log_end(&node.cluster.nodes[from].name, &outcome);
+}
+
+async fn greet(node: &Node, layout: &str, socket: &mut WebSocket) -> Result<PeerHello, Refusal> {
+    let hello = PeerHello::decode(&socket::first_frame(socket).await?)?;
+    node.admit(&hello.secret, layout)?;
+    let cluster = cluster_id(&node.cluster);
+    let is_peer = hello.from < node.cluster.nodes.len() && hello.from != node.me;
+    if hello.cluster != cluster || hello.to != node.me || !is_peer {
+        let problem = format!("the cluster files differ: this is {} of cluster {cluster}", node.name());
+        return Err(Refusal(ErrorKind::Layout, problem));
+    }
+    Ok(hello)
+}
+
+async fn read(node: &Node, from: usize, mut reader: Reader<SplitStream<WebSocket>>) -> Result<()> {
+    let is_far = node.cluster.nodes[from].site != node.cluster.nodes[node.me].site;
+    let delay = (is_far && node.cluster.wan_ms > 0).then(|| Duration::from_millis(node.cluster.wan_ms) / 2);
+    while let Some((message, share)) = reader.next().await? {
+        if !node.cuts.is_cut(from) && node.outage().is_none() {
+            let due = delay.map(|delay| Instant::now() + delay);
+            node.send(Input::FromPeer(Arrival { from, message, due, _share: share }));
+        }
+    }
+    Ok(())
+}
+
+async fn beat(mut sink: SplitSink<WebSocket, Message>) -> Result<()> {
+    loop {
+        sink.send(Message::Binary(Bytes::new())).await?;
+        tokio::time::sleep(BEAT_INTERVAL).await;
+    }
+}

@@ -1,0 +1,185 @@
+//! Starting a node, and what all its threads and tasks share.
+
+use std::fmt::Display;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, mpsc};
+use std::time::Instant;
+
+use anyhow::{Context, Result};
+use loft_cluster::ClusterFile;
+use loft_wire::ErrorKind;
+use tokio::net::TcpSocket;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::{Semaphore, oneshot, watch};
+
+use crate::cuts::{self, Cuts};
+use crate::dial::PeerLinks;
+use crate::http::{self, Caller};
+use crate::inbox::{Inbox, Input};
+use crate::members::{check_cluster, create_folder, index_of, port_of};
+use crate::socket::Refusal;
+use crate::supervisor::Supervisor;
+
+const MAX_CONNECTIONS: u64 = 8192;
+/// Descriptors that callers cannot take, so that the data folder and the links to peers never lack one.
+const RESERVED_DESCRIPTORS: u64 = 192;
+const LISTEN_BACKLOG: u32 = 4096;
+/// How many copies may be part-way through a message of many frames.
+const LARGE_MESSAGES: usize = 4;
+const MAX_SOCKET_THREADS: usize = 4;
+
+/// How to run a node.
+pub struct Options {
+    /// The cluster.
+    pub cluster: ClusterFile,
+    /// Which of its nodes this is.
+    pub name: String,
+    /// The data folder.
+    pub dir: PathBuf,
+    /// Where to listen, in place of loopback on the node's port.
+    pub listen: Option<SocketAddr>,
+    /// Whether this is the first start of a new cluster.
+    pub create: bool,
+    /// The most that the data folder may hold, in place of the server's default.
+    pub disk_budget_bytes: Option<u64>,
+    /// For fault tests, a file that lists cut links.
+    pub cuts: Option<PathBuf>,
+}
+
+pub(crate) struct Node {
+    pub cluster: ClusterFile,
+    pub me: usize,
+    pub started: Instant,
+    pub inbox: Inbox,
+    /// Why no server is running in this process, if none is.
+    pub outage: watch::Sender<Option<String>>,
+    pub cuts: Cuts,
+    pub next_copy: AtomicU64,
+    pub large_turns: Arc<Semaphore>,
+    /// Signals that a peer has dialled again, by peer and kind of traffic.
+    pub redialled: Vec<[watch::Sender<()>; 2]>,
+    last_warning_s: AtomicU64,
+}
+
+impl Node {
+    pub fn name(&self) -> &str {
+        &self.cluster.nodes[self.me].name
+    }
+
+    pub fn send(&self, input: Input) {
+        // It fails only while the process is ending.
+        _ = self.inbox.send(input);
+    }
+
+    pub fn outage(&self) -> Option<String> {
+        self.outage.borrow().clone()
+    }
+
+    pub fn admit(&self, secret: &str, layout: &str) -> Result<(), Refusal> {
+        // Hashes compare in constant time.
+        if blake3::hash(secret.as_bytes()) != blake3::hash(self.cluster.secret.as_bytes()) {
+            return Err(Refusal(ErrorKind::Secret, "the secret is wrong".into()));
+        }
+        if layout != self.cluster.layout {
+            return Err(Refusal(
+                ErrorKind::Layout,
+                format!("the only layout here is {}", self.cluster.layout),
+            ));
+        }
+        Ok(())
+    }
+
+    pub fn log_refusal(&self, caller: &Caller, Refusal(kind, problem): &Refusal) {
+        if *kind != ErrorKind::Unavailable {
+            self.warn_sparingly(format_args!("refused {}: {problem}", caller.address));
+        }
+    }
+
+    /// Logs at most one line a second, so that a stranger cannot fill the disk.
+    pub fn warn_sparingly(&self, line: impl Display) {
+        let now_s = self.started.elapsed().as_secs();
+        if self.last_warning_s.swap(now_s, Ordering::Relaxed) != now_s {
+            tracing::warn!("{line}");
+        }
+    }
+}
+
+/// Runs a node until SIGINT or SIGTERM, or until it is clear that it cannot start. The caller should then end
+/// the process: a server has nothing to finish, since all that it has promised is on disk.
+pub fn run(options: Options) -> Result<()> {
+    let threads = std::thread::available_parallelism()?.get().min(MAX_SOCKET_THREADS);
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    let runtime = builder.worker_threads(threads).thread_name("sockets").enable_all().build()?;
+    let outcome = runtime.block_on(serve(options));
+    // Tasks that saw their runtime shut down would panic, and that is not the reason to report.
+    std::mem::forget(runtime);
+    outcome
+}
+
+async fn serve(options: Options) -> Result<()> {
+    let Options { cluster, name, dir, listen, create, disk_budget_bytes, cuts } = options;
+    check_cluster(&cluster).context("the cluster file is unusable")?;
+    let me = index_of(&cluster, &name)?;
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    // With a handler, a file size limit is a failed write like any other, and not a silent death.
+    let _file_too_large = signal(SignalKind::from_raw(libc::SIGXFSZ))?;
+    let descriptors = rlimit::increase_nofile_limit(MAX_CONNECTIONS + RESERVED_DESCRIPTORS)?;
+    let max_connections = descriptors.saturating_sub(RESERVED_DESCRIPTORS).clamp(1, MAX_CONNECTIONS);
+
+    let address = &cluster.nodes[me].address;
+    let listen = listen.map_or_else(|| loopback_for(address), Ok)?;
+    let listener = bind(listen).with_context(|| format!("cannot listen on {listen}"))?;
+    if create {
+        create_folder(&cluster, &name, &dir).context("--new is for a server's very first start")?;
+    }
+    tracing::info!("{name} (version {}) listens on {listen}", env!("CARGO_PKG_VERSION"));
+
+    let (inbox, inputs) = mpsc::channel();
+    let servers = cluster.nodes.len();
+    let node = Arc::new(Node {
+        cluster,
+        me,
+        started: Instant::now(),
+        inbox,
+        outage: watch::Sender::new(Some("reading its data folder".into())),
+        cuts: Cuts::none(servers),
+        next_copy: AtomicU64::new(0),
+        large_turns: Arc::new(Semaphore::new(LARGE_MESSAGES)),
+        redialled: (0..servers).map(|_| Default::default()).collect(),
+        last_warning_s: AtomicU64::new(u64::MAX),
+    });
+    if let Some(path) = cuts {
+        cuts::watch(node.clone(), path)?;
+    }
+    let peers = (0..servers).map(|to| (to != me).then(|| PeerLinks::start(&node, to))).collect();
+    let supervisor = Supervisor { node: node.clone(), dir, disk_budget_bytes, inputs, peers };
+    let (give_up, gave_up) = oneshot::channel();
+    std::thread::Builder::new().name("engine".into()).spawn(|| give_up.send(supervisor.run()))?;
+    tokio::spawn(http::serve(node, listener, max_connections as usize));
+
+    tokio::select! {
+        error = gave_up => return Err(error?),
+        _ = interrupt.recv() => {}
+        _ = terminate.recv() => {}
+    }
+    tracing::info!("stopping");
+    Ok(())
+}
+
+fn loopback_for(address: &str) -> Result<SocketAddr> {
+    if let Some(address) = address.parse::<SocketAddr>().ok().filter(|address| address.ip().is_loopback()) {
+        return Ok(address);
+    }
+    let port = port_of(address)?;
+    tracing::warn!("other machines cannot reach {address} without --listen, such as --listen 0.0.0.0:{port}");
+    Ok((Ipv4Addr::LOCALHOST, port).into())
+}
+
+fn bind(address: SocketAddr) -> std::io::Result<tokio::net::TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(LISTEN_BACKLOG)
+}

@@ -1,0 +1,154 @@
+//! What the connections of copies and of peers have in common.
+
+use std::fmt::Display;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use axum::extract::ws::{Message, WebSocket, WebSocketUpgrade};
+use bytes::Bytes;
+use futures_util::{Sink, SinkExt, Stream, StreamExt};
+use loft_wire::{Decoder, ErrorKind, MAX_FRAME_BYTES, ToCopy, WireError};
+use serde::de::DeserializeOwned;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::timeout;
+
+pub const HELLO_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long the other end may take no bytes, or send none in the middle of a message.
+const STALL_TIMEOUT: Duration = Duration::from_secs(30);
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
+/// The library clears this much before each read.
+pub const READ_BUFFER_BYTES: usize = 8 << 10;
+const WRITE_BUFFER_BYTES: usize = 64 << 10;
+/// What a waiting message costs beyond its encoding.
+const MESSAGE_OVERHEAD_BYTES: usize = 256;
+
+/// Why a connection is turned away, as its other end is told.
+#[derive(Debug)]
+pub struct Refusal(pub ErrorKind, pub String);
+
+impl From<WireError> for Refusal {
+    fn from(error: WireError) -> Self {
+        match error {
+            WireError::Version(version) => {
+                let ours = loft_wire::VERSION;
+                Self(ErrorKind::Version, format!("the server speaks protocol version {ours}, not {version}"))
+            }
+            error => Self(ErrorKind::Protocol, error.to_string()),
+        }
+    }
+}
+
+pub fn bounded(upgrade: WebSocketUpgrade) -> WebSocketUpgrade {
+    upgrade
+        .read_buffer_size(READ_BUFFER_BYTES)
+        .write_buffer_size(WRITE_BUFFER_BYTES)
+        .max_write_buffer_size(WRITE_BUFFER_BYTES + 2 * MAX_FRAME_BYTES)
+        .max_frame_size(MAX_FRAME_BYTES)
+        .max_message_size(MAX_FRAME_BYTES)
+}
+
+/// The next binary frame, or `None` once the other end has closed the connection.
+async fn next_frame(
+    source: &mut (impl Stream<Item = Result<Message, axum::Error>> + Unpin),
+) -> Result<Option<Bytes>> {
+    loop {
+        match source.next().await.transpose()? {
+            Some(Message::Binary(frame)) => return Ok(Some(frame)),
+            Some(Message::Text(_)) => bail!("a text frame, where all are binary"),
+            Some(Message::Ping(_) | Message::Pong(_)) => {}
+            Some(Message::Close(_)) | None => return Ok(None),
+        }
+    }
+}
+
+pub async fn first_frame(socket: &mut WebSocket) -> Result<Bytes, Refusal> {
+    let frame = async { timeout(HELLO_TIMEOUT, next_frame(socket)).await??.context("the connection closed") };
+    frame.await.map_err(|error| Refusal(ErrorKind::Unavailable, format!("no hello: {error}")))
+}
+
+/// Tells the other end why, and closes. It reads on for a moment, since closing a socket with unread bytes
+/// resets it, and the reason could be lost.
+pub async fn refuse(mut socket: WebSocket, Refusal(kind, message): Refusal) {
+    let frames = loft_wire::encode(&ToCopy::Error { kind, message });
+    if timeout(CLOSE_TIMEOUT, feed(&mut socket, frames)).await.is_ok() {
+        close(socket).await;
+    }
+}
+
+pub async fn close(mut socket: WebSocket) {
+    let close = async {
+        socket.close().await?;
+        while next_frame(&mut socket).await?.is_some() {}
+        anyhow::Ok(())
+    };
+    _ = timeout(CLOSE_TIMEOUT, close).await;
+}
+
+/// Buffers frames, writing only when the buffer is full. Follow it with [`flush`].
+pub async fn feed<M: From<Bytes>>(
+    sink: &mut (impl Sink<M, Error: std::error::Error + Send + Sync + 'static> + Unpin),
+    frames: impl IntoIterator<Item = Bytes>,
+) -> Result<()> {
+    for frame in frames {
+        unless_stalled(sink.feed(frame.into())).await??;
+    }
+    Ok(())
+}
+
+pub async fn flush<M>(
+    sink: &mut (impl Sink<M, Error: std::error::Error + Send + Sync + 'static> + Unpin),
+) -> Result<()> {
+    Ok(unless_stalled(sink.flush()).await??)
+}
+
+async fn unless_stalled<T>(step: impl Future<Output = T>) -> Result<T> {
+    timeout(STALL_TIMEOUT, step).await.ok().with_context(|| format!("stalled for {STALL_TIMEOUT:?}"))
+}
+
+/// Reads whole messages, and stops reading while too many of them wait for the engine.
+pub struct Reader<S> {
+    pub source: S,
+    decoder: Decoder,
+    allowance: Arc<Semaphore>,
+    allowance_bytes: usize,
+    /// Limits how many connections put a message of many frames together at once.
+    large_turns: Arc<Semaphore>,
+}
+
+impl<S: Stream<Item = Result<Message, axum::Error>> + Unpin> Reader<S> {
+    pub fn new(source: S, allowance_bytes: usize, large_turns: Arc<Semaphore>) -> Self {
+        let allowance = Arc::new(Semaphore::new(allowance_bytes));
+        Self { source, decoder: Decoder::default(), allowance, allowance_bytes, large_turns }
+    }
+
+    /// The next message with its share of the allowance, or `None` once the connection has closed.
+    pub async fn next<T: DeserializeOwned>(&mut self) -> Result<Option<(T, OwnedSemaphorePermit)>> {
+        let Some(frame) = next_frame(&mut self.source).await? else { return Ok(None) };
+        let mut size_bytes = frame.len() + MESSAGE_OVERHEAD_BYTES;
+        let mut decoded = self.decoder.push(&frame)?;
+        let mut turn = None;
+        loop {
+            if let Some(message) = decoded {
+                let share = size_bytes.min(self.allowance_bytes) as u32;
+                return Ok(Some((message, self.allowance.clone().acquire_many_owned(share).await?)));
+            }
+            if turn.is_none() {
+                turn = Some(self.large_turns.acquire().await?);
+            }
+            let Some(frame) = unless_stalled(next_frame(&mut self.source)).await?? else { return Ok(None) };
+            size_bytes += frame.len();
+            // The last frame costs a decoding of them all, and other connections share this thread.
+            decoded = tokio::task::block_in_place(|| self.decoder.push(&frame))?;
+        }
+    }
+}
+
+/// Logs why a connection ended.
+pub fn log_end(who: impl Display, outcome: &Result<()>) {
+    match outcome {
+        Ok(()) => tracing::debug!("{who} left"),
+        Err(error) if error.is::<axum::Error>() => tracing::debug!("{who} left: {error}"),
+        Err(error) => tracing::warn!("disconnected {who}: {error:#}"),
+    }
+}

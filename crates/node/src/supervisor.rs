@@ -1,0 +1,66 @@
+//! Keeps a server running in this process.
+//!
+//! A server stops for good at its first disk error. The process stays, to say why to copies and to
+//! `loft status` (a full disk may take no log line), and tries a new server on the folder from time to time. That
+//! is a restart like any other: nothing is kept from the last server's memory.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::mpsc::Receiver;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Error, Result};
+use loft_server::Config;
+use loft_store::{Folder, Store};
+
+use crate::dial::PeerLinks;
+use crate::engine::Engine;
+use crate::inbox::Input;
+use crate::members::{identity, site_numbers};
+use crate::process::Node;
+
+const FIRST_PAUSE: Duration = Duration::from_secs(5);
+const LONGEST_PAUSE: Duration = Duration::from_secs(60);
+
+pub struct Supervisor {
+    pub node: Arc<Node>,
+    pub dir: PathBuf,
+    pub disk_budget_bytes: Option<u64>,
+    pub inputs: Receiver<Input>,
+    pub peers: Vec<Option<PeerLinks>>,
+}
+
+impl Supervisor {
+    /// Returns only if the first server cannot start.
+    pub fn run(mut self) -> Error {
+        let mut failure = match self.serve() {
+            Ok(failure) => failure,
+            Err(error) => return error,
+        };
+        let mut pause = FIRST_PAUSE;
+        loop {
+            tracing::error!("not saving edits: {failure}; trying again in {pause:?}");
+            self.node.outage.send_replace(Some(failure));
+            let resume = Instant::now() + pause;
+            while let Some(left) = resume.checked_duration_since(Instant::now()) {
+                drop(self.inputs.recv_timeout(left));
+            }
+            failure = self.serve().unwrap_or_else(|error| format!("{error:#}"));
+            pause = if resume.elapsed() > LONGEST_PAUSE { FIRST_PAUSE } else { LONGEST_PAUSE.min(pause * 2) };
+        }
+    }
+
+    /// Runs one server until it fails, and returns the cause.
+    fn serve(&mut self) -> Result<String> {
+        let node = &*self.node;
+        let context = || format!("cannot open the data folder {}", self.dir.display());
+        let folder = Folder::lock(&self.dir).with_context(context)?;
+        let store = Store::open(folder, &identity(&node.cluster, node.name())).with_context(context)?;
+        if let Some(damage) = store.damage() {
+            tracing::warn!("{damage}; the files in {} are set aside as damaged.*", self.dir.display());
+        }
+        let mut config = Config::new(node.me, site_numbers(&node.cluster), rand::random());
+        config.disk_budget_bytes = self.disk_budget_bytes.unwrap_or(config.disk_budget_bytes);
+        Engine::run(node, config, store, &self.inputs, &mut self.peers).with_context(context)
+    }
+}
