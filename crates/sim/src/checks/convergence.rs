@@ -1,0 +1,45 @@
+//! Promise 2: copies with the same edits are byte-identical, and every active constraint holds.
+
+use loft_layout::Layout;
+
+use super::{Check, Checked, Violation, ensure};
+
+/// A copy's or server's layout equals one rebuilt from the edits and rulings that it claims to have.
+pub fn equal(who: &str, layout: &Layout, rebuilt: &Layout) -> Checked {
+    ensure!(
+        layout.digest() == rebuilt.digest(),
+        Check::Convergence,
+        "{who} differs from a rebuild of its edits: {}",
+        difference(&export(layout), &export(rebuilt))
+    );
+    Ok(())
+}
+
+/// The layout passes its own check against the reference solver, and the independent checker of layout files.
+/// A constraint fails to hold only by way of an error value, which the workload provokes.
+pub fn sound(layout: &Layout) -> Checked {
+    layout.self_check().map_err(|problem| Violation::new(Check::Convergence, problem))?;
+    let file = export(layout);
+    let report = loft_check::check(file.as_bytes()).expect("reading from memory cannot fail");
+    let has_errors = file.contains(":null");
+    let excused = |problem: &&loft_check::Problem| has_errors && problem.message.contains("error value");
+    let problem = report.problems.iter().find(|problem| !excused(problem));
+    ensure!(problem.is_none(), Check::Convergence, "the independent checker says {problem:?} of\n{file}");
+    Ok(())
+}
+
+fn export(layout: &Layout) -> String {
+    let mut file = Vec::new();
+    loft_formats::write_layout(layout, &mut file).expect("writing to memory cannot fail");
+    String::from_utf8(file).expect("a layout file is UTF-8")
+}
+
+/// The lines that only one of two texts has.
+pub fn difference(found: &str, expected: &str) -> String {
+    let only_in = |text: &str, other: &str, sign: &str| -> String {
+        let lines = text.lines().filter(|line| !other.lines().any(|each| each == *line));
+        lines.flat_map(|line| ["\n  ", sign, line]).collect()
+    };
+    let lines = only_in(found, expected, "found    ") + &only_in(expected, found, "expected ");
+    if lines.is_empty() { "only in what does not show".into() } else { lines }
+}

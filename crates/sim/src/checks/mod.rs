@@ -1,0 +1,72 @@
+//! The checkers, one a file. They judge from the [`History`](crate::history::History), not from what servers say.
+
+pub mod bounded;
+pub mod convergence;
+pub mod durability;
+pub mod oracle;
+pub mod order;
+pub mod recovery;
+pub mod sync;
+pub mod verdicts;
+
+use std::fmt;
+
+/// What a run can be found to break.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Check {
+    /// Promise 1: an acknowledged edit is saved for good.
+    Durability,
+    /// Promise 2: copies with the same edits are identical, and every active constraint holds.
+    Convergence,
+    /// Promise 3: own edits show at once, and no edit shows before what it depends on.
+    Causality,
+    /// Promise 4: each definition gets one verdict, the same everywhere.
+    Verdicts,
+    /// Promise 5: a copy never loses or reorders saved edits.
+    Order,
+    /// Promise 6: a server that lost state catches up before it answers.
+    Recovery,
+    /// A `sync` ends with all that was saved when it was asked, judged and corrected.
+    Sync,
+    /// The settled layout is that of the saved edits, taken one at a time in priority order.
+    Settlement,
+    /// Once faults end, the cluster comes to rest with everything saved and settled.
+    Liveness,
+    /// What a server keeps does not grow with history.
+    Bounded,
+    /// The code panicked.
+    Panic,
+}
+
+/// The first thing that went wrong in a run.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Violation {
+    /// The checker that noticed.
+    pub check: Check,
+    /// What it saw.
+    pub message: String,
+}
+
+impl Violation {
+    pub(crate) fn new(check: Check, message: String) -> Self {
+        Self { check, message }
+    }
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:?}: {}", self.check, self.message)
+    }
+}
+
+pub type Checked<T = ()> = Result<T, Violation>;
+
+/// Ends the run with a violation unless the condition holds.
+macro_rules! ensure {
+    ($condition:expr, $check:expr, $($format:tt)*) => {
+        if !$condition {
+            return Err($crate::checks::Violation::new($check, format!($($format)*)));
+        }
+    };
+}
+pub(crate) use ensure;

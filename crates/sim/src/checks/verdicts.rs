@@ -1,0 +1,69 @@
+//! Promise 4: each definition gets one final verdict, with the same reason on every copy.
+//!
+//! That the accepted constraints have no cycle or conflict is checked with promise 2.
+
+use std::collections::BTreeMap;
+
+use loft_layout::{Id, Layout, Reason, Rejection, model};
+
+use super::{Check, Checked, ensure};
+use crate::Tally;
+use crate::copies::Desk;
+use crate::history::History;
+
+/// Every verdict, by definition. `None` is acceptance.
+pub type Verdicts<'a> = BTreeMap<Id, Option<&'a Rejection>>;
+
+/// Every saved definition was judged once, a rejection says who is responsible, and the layout at rest enforces
+/// exactly the accepted constraints that are still there.
+pub fn final_and_complete<'a>(
+    history: &'a History,
+    at_rest: &Layout,
+    tally: &mut Tally,
+) -> Checked<Verdicts<'a>> {
+    let mut verdicts = Verdicts::new();
+    for index in history.saved.ones() {
+        let edit = &history.edits[index].edit;
+        let rulings = history.rulings.iter().map(|ruled| &ruled.ruling.verdicts);
+        let judging: Vec<_> = rulings.filter(|each| each.edits.contains(&edit.priority())).collect();
+        for id in edit.definitions() {
+            ensure!(judging.len() == 1, Check::Verdicts, "edit {index} was judged {} times", judging.len());
+            verdicts.insert(id, judging[0].rejection(id));
+        }
+    }
+    let active = model::observe(at_rest).computes;
+    for (id, rejection) in &verdicts {
+        tally.work(match rejection.map(|rejection| rejection.reason) {
+            None => "definitions accepted",
+            Some(Reason::Cycle) => "definitions rejected as a cycle",
+            Some(Reason::Conflict) => "definitions rejected as a conflict",
+            Some(_) => "definitions rejected for a missing shape",
+        });
+        if let Some(rejection) = rejection {
+            let explained = rejection.with.is_empty() == (rejection.reason == Reason::Missing);
+            ensure!(explained, Check::Verdicts, "{rejection:?} names the wrong number of constraints");
+            ensure!(!active.contains_key(id), Check::Verdicts, "{rejection:?} is enforced");
+        }
+    }
+    for constraint in at_rest.constraints() {
+        let enforced = !constraint.is_pending() && constraint.computes().is_some();
+        ensure!(enforced, Check::Verdicts, "at rest, {} is pending or does not fit", constraint.name());
+    }
+    Ok(verdicts)
+}
+
+/// What a copy told its user agrees with the rulings, and an author that still runs has heard about all its own.
+pub fn reported(history: &History, verdicts: &Verdicts, copy: usize, desk: &Desk) -> Checked {
+    for told in &desk.verdicts {
+        let ruled = verdicts.get(&told.id);
+        let agrees = ruled == Some(&told.rejection.as_ref());
+        ensure!(agrees, Check::Verdicts, "c{copy} reported {told:?}, and the rejection ruled was {ruled:?}");
+    }
+    for &index in desk.own.iter().skip(desk.restored).filter(|_| desk.copy.is_some()) {
+        for id in history.edits[index].edit.definitions() {
+            let times = desk.verdicts.iter().filter(|told| told.id == id).count();
+            ensure!(times == 1, Check::Verdicts, "c{copy} reported {times} verdicts on its own edit {index}");
+        }
+    }
+    Ok(())
+}

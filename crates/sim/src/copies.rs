@@ -1,0 +1,271 @@
+//! The desks that copies run on: driving a copy as the real client does, and checking what it shows.
+
+use std::hash::Hasher;
+
+use bytes::Bytes;
+use loft_copy::{Action, Config, Event as CopyEvent, LocalCopy, Record, Store};
+use loft_layout::Verdict;
+use loft_wire::{Decoder, ToCopy, Vector};
+
+use crate::checks::{Check, Checked, convergence, durability, ensure, order, sync};
+use crate::connections::Direction;
+use crate::faults::Ambush;
+use crate::history::{Contents, Edits};
+use crate::queue::{MS, SECOND};
+use crate::world::{Event, World, note};
+
+/// One run of one copy.
+pub struct Desk {
+    pub site: usize,
+    /// `None` once it has crashed.
+    pub copy: Option<LocalCopy>,
+    /// The journal, as far as it is durable.
+    pub folder: Option<Vec<Record>>,
+    pub storing: Option<Store>,
+    /// How far its monotonic clock has jumped.
+    pub clock_ahead_us: u64,
+    /// Its own edits, by ticket.
+    pub own: Vec<usize>,
+    /// How many of those came from its folder.
+    pub restored: usize,
+    /// What it should be showing: its vector's contents, and its own edits.
+    pub holds: Contents,
+    /// The syncs that it waits for, each with what had been saved and how many edits it had made when it asked.
+    pub syncs: Vec<(u64, Edits, usize)>,
+    /// The verdicts that it has reported.
+    pub verdicts: Vec<Verdict>,
+    saved_tickets: u64,
+    vector: Vector,
+    connection: usize,
+    timer_us: u64,
+}
+
+impl Desk {
+    pub fn copy(&mut self) -> &mut LocalCopy {
+        self.copy.as_mut().expect("the copy is running")
+    }
+}
+
+impl World<'_> {
+    /// Starts a copy, with the journal of an earlier run if it has a folder. Returns its index.
+    pub fn open_copy(&mut self, site: usize, folder: Option<Vec<Record>>) -> Checked<usize> {
+        let mut config =
+            Config::new("main", "secret", self.scenario.servers_at(site).len(), self.dice.bits());
+        config.journal = folder.is_some();
+        config.check_interval_us = self.dice.pick(&[0, SECOND]);
+        config.max_pending_cut_off = self.dice.pick(&[2, config.max_pending_cut_off]);
+        let restored = folder.clone().unwrap_or_default();
+        let own = restored.iter().flat_map(|record| &record.edits).map(|bytes| self.history.index_of(bytes));
+        let own = own.collect::<Checked<Vec<_>>>()?;
+        let copy = self.desks.len();
+        note!(
+            self,
+            Story,
+            "c{copy} opens at site {site}, with edits {:?} in its folder",
+            folder.as_ref().map(|_| &own)
+        );
+        self.desks.push(Desk {
+            site,
+            copy: Some(LocalCopy::new(config, restored, self.now_us()).expect("a journal decodes")),
+            folder,
+            storing: None,
+            clock_ahead_us: 0,
+            restored: own.len(),
+            own,
+            holds: Contents::default(),
+            syncs: Vec::new(),
+            verdicts: Vec::new(),
+            saved_tickets: 0,
+            vector: Vector::default(),
+            connection: 0,
+            timer_us: u64::MAX,
+        });
+        self.advance_copy(copy)?;
+        Ok(copy)
+    }
+
+    pub fn running_copies(&self) -> Vec<usize> {
+        (0..self.desks.len()).filter(|&copy| self.desks[copy].copy.is_some()).collect()
+    }
+
+    pub fn copy_clock_us(&self, copy: usize) -> u64 {
+        self.now_us() + self.desks[copy].clock_ahead_us
+    }
+
+    pub fn set_online(&mut self, copy: usize, online: bool) -> Checked {
+        let Some(running) = &mut self.desks[copy].copy else { return Ok(()) };
+        running.set_online(online);
+        note!(self, Story, "c{copy} goes {}", if online { "online" } else { "offline" });
+        self.advance_copy(copy)
+    }
+
+    pub fn copy_receives(&mut self, connection: usize, frame: Option<Bytes>) -> Checked {
+        let (copy, link) = (self.connections[connection].copy, self.connections[connection].link);
+        if !self.connections[connection].wanted {
+            return Ok(());
+        }
+        let now_us = self.copy_clock_us(copy);
+        match frame {
+            Some(frame) => {
+                note!(self, Messages, "c{copy} < {:?}", Decoder::default().push::<ToCopy>(&frame));
+                self.fingerprint.write(&frame);
+                self.desks[copy].copy().handle_frame(now_us, link, &frame);
+            }
+            None => self.desks[copy].copy().handle_closed(link, "the connection was closed"),
+        }
+        self.advance_copy(copy)
+    }
+
+    pub fn copy_timer(&mut self, copy: usize) -> Checked {
+        let (true_us, now_us) = (self.now_us(), self.copy_clock_us(copy));
+        let desk = &mut self.desks[copy];
+        let Some(running) = desk.copy.as_mut().filter(|_| desk.timer_us <= true_us) else { return Ok(()) };
+        desk.timer_us = u64::MAX;
+        running.handle_timer(now_us);
+        self.advance_copy(copy)
+    }
+
+    pub fn copy_stored(&mut self, copy: usize) -> Checked {
+        let desk = &mut self.desks[copy];
+        let Some(running) = &mut desk.copy else { return Ok(()) };
+        running.handle_stored();
+        desk.finish_storing();
+        self.advance_copy(copy)
+    }
+
+    /// Lets a copy act on its inputs, carries out what it asks for, and checks what it shows.
+    pub fn advance_copy(&mut self, copy: usize) -> Checked {
+        let now_us = self.copy_clock_us(copy);
+        self.desks[copy].copy().advance(now_us);
+        while let Some(action) = self.desks[copy].copy().poll_action() {
+            self.carry_out(copy, action);
+        }
+        let desk = &mut self.desks[copy];
+        let due_us =
+            desk.copy().next_timer().map_or(u64::MAX, |due_us| due_us.saturating_sub(desk.clock_ahead_us));
+        if due_us < desk.timer_us {
+            desk.timer_us = due_us;
+            self.queue.at(due_us, Event::CopyTimer { copy });
+        }
+
+        let events: Vec<_> = std::iter::from_fn(|| desk.copy().poll_event()).collect();
+        let loaded = events.iter().any(|event| matches!(event, CopyEvent::Ready | CopyEvent::Reloaded));
+        let running = desk.copy.as_ref().expect("the copy is running");
+        if loaded || (running.is_ready() && *running.vector() != desk.vector) {
+            desk.vector.clone_from(running.vector());
+            self.take_stock(copy, &events)?;
+            if loaded || self.dice.percent(5) {
+                self.tally.check("a copy equals a rebuild from its edits");
+                let desk = &mut self.desks[copy];
+                let rebuilt = self.history.rebuild(&desk.holds);
+                convergence::equal(&format!("c{copy}"), desk.copy().layout(), &rebuilt)?;
+            }
+        }
+        events.into_iter().try_for_each(|event| self.copy_event(copy, event))
+    }
+
+    fn carry_out(&mut self, copy: usize, action: Action) {
+        let connection = self.desks[copy].connection;
+        match action {
+            Action::Connect { link, server, hello } => {
+                let server = self.scenario.servers_at(self.desks[copy].site)[server];
+                self.desks[copy].connection = self.connect(copy, link, server, hello);
+            }
+            Action::Send { frame, .. } => self.transmit(connection, Direction::ToServer, Some(frame)),
+            Action::Close { .. } => self.hang_up(copy),
+            Action::Store(change) => {
+                self.desks[copy].storing = Some(change);
+                let delay_us = self.dice.scale(100..=20 * MS);
+                self.queue.after(delay_us, Event::Stored { copy });
+            }
+        }
+    }
+
+    /// What the copy has already sent may still arrive, however late.
+    pub fn hang_up(&mut self, copy: usize) {
+        let connection = self.desks[copy].connection;
+        self.connections[connection].wanted = false;
+        self.transmit(connection, Direction::ToServer, None);
+    }
+
+    /// Works out what a copy holds now that its vector has moved, and checks that against what it held.
+    fn take_stock(&mut self, copy: usize, events: &[CopyEvent]) -> Checked {
+        let desk = &mut self.desks[copy];
+        let mut reissued = Vec::new();
+        for event in events {
+            if let CopyEvent::Reissued { ticket, edit } = event {
+                reissued.push((*ticket as usize - 1, edit.clone()));
+                let old = desk.own[*ticket as usize - 1];
+                desk.holds.edits.grow(old + 1);
+                desk.holds.edits.remove(old);
+            }
+        }
+        let mut holds = self.history.contents(&desk.vector);
+        holds.edits.extend(desk.own.iter().copied().take(desk.own.len() - reissued.len()));
+        for (slot, edit) in reissued {
+            self.tally.path("reissued an edit");
+            desk.own[slot] = self.history.made(edit, holds.clone(), Some(desk.own[slot]))?;
+            holds.edits.grow_and_insert(desk.own[slot]);
+        }
+        self.tally.check("a copy is causally closed and has lost nothing");
+        order::never_back(copy, &desk.holds, &holds)?;
+        order::causal(&self.history, copy, &desk.holds, &holds)?;
+        desk.holds = holds;
+        Ok(())
+    }
+
+    fn copy_event(&mut self, copy: usize, event: CopyEvent) -> Checked {
+        note!(self, Story, "c{copy} {event:?}");
+        let desk = &mut self.desks[copy];
+        match event {
+            CopyEvent::Stored { ticket } => {
+                self.history.stored.extend(desk.own[..ticket as usize].iter().copied())
+            }
+            CopyEvent::Saved { ticket, .. } => {
+                let edit = desk.own[ticket as usize - 1];
+                desk.saved_tickets += 1;
+                ensure!(
+                    ticket == desk.saved_tickets,
+                    Check::Order,
+                    "c{copy} had edit {edit} saved out of turn"
+                );
+                durability::acknowledged_is_saved(&self.history, copy, edit)?;
+                self.history.acknowledged(desk.site, edit);
+                let server = self.connections[desk.connection].server;
+                self.spring(Ambush::Acknowledgement, server);
+            }
+            CopyEvent::Verdict { verdict, .. } => desk.verdicts.push(*verdict),
+            CopyEvent::Synced { id } => {
+                for (_, mut wanted, tickets) in desk.syncs.extract_if(.., |(asked, ..)| *asked <= id) {
+                    wanted.extend(desk.own[..tickets].iter().copied());
+                    self.tally.check("a sync had all that it should");
+                    sync::answered(&self.history, copy, &wanted, &desk.holds)?;
+                }
+            }
+            CopyEvent::Checked { matched } => {
+                self.tally.check("a copy's own digest check");
+                ensure!(matched, Check::Convergence, "c{copy} found its digest to differ from its server's");
+            }
+            CopyEvent::Reloaded => self.tally.path("a copy reloaded from a snapshot"),
+            CopyEvent::Disconnected { permanent, cause, .. } => {
+                self.tally.path("a copy lost or left its server");
+                ensure!(!permanent, Check::Liveness, "c{copy} was turned away for good: {cause}");
+            }
+            CopyEvent::CutOff(true) => self.tally.path("a copy was told that its site is cut off"),
+            CopyEvent::Overridden { .. } => self.tally.path("an author was told of an override"),
+            _ => {}
+        }
+        Ok(())
+    }
+}
+
+impl Desk {
+    /// Makes the change that is under way durable.
+    pub fn finish_storing(&mut self) {
+        match (self.storing.take(), &mut self.folder) {
+            (Some(Store::Append(records)), Some(folder)) => folder.extend(records),
+            (Some(Store::Replace(records)), Some(folder)) => *folder = records,
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,180 @@
+//! The end of a run: every fault is lifted, the cluster must come to rest by itself, and the result is checked.
+//!
+//! This is also the liveness check: each wait here has a deadline in virtual time.
+
+use loft_layout::Request;
+use loft_server::{Lane, Status};
+
+use crate::checks::{Check, Checked, bounded, convergence, durability, ensure, oracle, verdicts};
+use crate::network::Network;
+use crate::queue::{MS, SECOND};
+use crate::servers::Stop;
+use crate::world::{World, note};
+
+/// The longest that a healed cluster may take over any one step. It allows for time-outs that have doubled.
+const PATIENCE_US: u64 = 60 * SECOND;
+
+impl World<'_> {
+    pub fn finish(&mut self) -> Checked {
+        self.mend()?;
+        if self.scenario.sites() > 1 && self.dice.percent(30) {
+            self.check_that_sites_save_alone()?;
+        }
+        note!(self, Story, "HEALED");
+        self.network = Network::whole(self.scenario.servers());
+        self.running_copies().into_iter().try_for_each(|copy| self.set_online(copy, true))?;
+        let site = self.dice.index(self.scenario.sites());
+        self.open_copy(site, None)?;
+        self.wait_until(Check::Liveness, Self::why_unsaved)?;
+        self.running_copies().into_iter().try_for_each(|copy| self.sync(copy))?;
+        self.wait_until(Check::Liveness, Self::why_not_at_rest)?;
+        self.wait_until(Check::Bounded, Self::why_not_shrunk)?;
+        self.wait_until(Check::Liveness, Self::why_not_at_rest)?;
+        note!(self, Story, "AT REST");
+        self.check_result()
+    }
+
+    /// Ends every fault in a machine. In half of all runs wrong clocks stay wrong.
+    fn mend(&mut self) -> Checked {
+        note!(self, Story, "THE STORM ENDS");
+        (self.storming, self.ambush) = (false, None);
+        let reset_clocks = self.dice.percent(50);
+        for server in 0..self.machines.len() {
+            let machine = &mut self.machines[server];
+            machine.slow_until_us = [0; _];
+            machine.clock_error_us *= i64::from(!reset_clocks);
+            machine.disk.set_trouble(None);
+            if machine.disk.has_failed() {
+                self.stop_server(server, Stop::Killed);
+            }
+            self.resume_server(server)?;
+            self.restart_server(server)?;
+        }
+        Ok(())
+    }
+
+    /// With every site cut off from the others, a new copy at each must be able to open and to save an edit.
+    fn check_that_sites_save_alone(&mut self) -> Checked {
+        note!(self, Story, "EACH SITE IS ALONE");
+        self.network = Network::whole(self.scenario.servers());
+        for site in 0..self.scenario.sites() {
+            self.network.cut(&self.scenario.servers_at(site), true, u64::MAX);
+        }
+        for site in 0..self.scenario.sites() {
+            let copy = self.open_copy(site, None)?;
+            self.wait_until(Check::Liveness, |world| world.why_copy_unsaved(copy))?;
+            self.edit(
+                copy,
+                &Request::Create { shape: format!("Alone{site}"), kind: "box".into(), values: vec![] },
+            )?;
+            self.wait_until(Check::Liveness, |world| world.why_copy_unsaved(copy))?;
+            self.tally.check("a site saved an edit while cut off");
+        }
+        Ok(())
+    }
+
+    fn wait_until(&mut self, check: Check, obstacle: impl Fn(&Self) -> Option<String>) -> Checked {
+        let deadline_us = self.now_us() + PATIENCE_US;
+        while let Some(obstacle) = obstacle(self) {
+            if self.now_us() >= deadline_us {
+                for server in 0..self.machines.len() {
+                    note!(self, Story, "s{server} {:?}", self.status(server));
+                }
+            }
+            ensure!(self.now_us() < deadline_us, check, "a minute after healing, {obstacle}");
+            self.run_for(50 * MS)?;
+        }
+        Ok(())
+    }
+
+    pub fn status(&self, server: usize) -> Option<Status> {
+        Some(self.machines[server].process.as_ref()?.server.status())
+    }
+
+    fn why_copy_unsaved(&self, copy: usize) -> Option<String> {
+        let running = self.desks[copy].copy.as_ref()?;
+        match (running.is_ready(), running.unsaved()) {
+            (false, _) => Some(format!("c{copy} has not opened")),
+            (true, 0) => None,
+            (true, unsaved) => Some(format!("c{copy} has {unsaved} unsaved edits")),
+        }
+    }
+
+    fn why_unsaved(&self) -> Option<String> {
+        (0..self.desks.len()).find_map(|copy| self.why_copy_unsaved(copy))
+    }
+
+    fn why_not_at_rest(&self) -> Option<String> {
+        let mut visible = None;
+        for server in 0..self.machines.len() {
+            let Some(status) = self.status(server) else { return Some(format!("s{server} is not running")) };
+            let obstacles = [
+                (!status.serving, "does not serve"),
+                (!status.voting, "does not vote"),
+                (status.arbiter.is_none(), "knows no arbiter"),
+                (status.held != status.visible, "holds more or less than it shows"),
+                (
+                    *visible.get_or_insert(status.visible.clone()) != status.visible,
+                    "shows other batches than s0",
+                ),
+                (!status.settled, "has unsettled edits"),
+                (!self.trails_fully(&status), "has a trailing copy that is behind"),
+                (!self.machines[server].process.as_ref()?.is_idle(), "has work in hand"),
+            ];
+            if let Some((_, obstacle)) = obstacles.iter().find(|(holds, _)| *holds) {
+                return Some(format!("s{server} {obstacle}"));
+            }
+        }
+        self.desks.iter().enumerate().find_map(|(copy, desk)| match desk.copy.as_ref()?.vector() {
+            _ if !desk.syncs.is_empty() => Some(format!("c{copy} is not synced")),
+            vector if Some(vector) != visible.as_ref() => {
+                Some(format!("c{copy} is not level with the servers"))
+            }
+            _ => None,
+        })
+    }
+
+    fn trails_fully(&self, status: &Status) -> bool {
+        self.history
+            .rulings
+            .iter()
+            .skip(status.trailing_rulings as usize)
+            .all(|ruled| ruled.decision.cut.is_none())
+    }
+
+    fn why_not_shrunk(&self) -> Option<String> {
+        let writers = self.history.edits.iter().filter(|made| made.edit.seq == 1).count();
+        let open = self.open_connections();
+        self.machines.iter().enumerate().find_map(|(server, machine)| {
+            let copies = open.iter().filter(|&&id| self.connections[id].server == server).count();
+            let running = &machine.process.as_ref()?.server;
+            let excess = bounded::excess(&self.scenario.server, running, &machine.disk, copies, writers)?;
+            Some(format!("s{server} still has {excess}"))
+        })
+    }
+
+    fn check_result(&mut self) -> Checked {
+        let status = self.status(0).expect("at rest, every server runs");
+        let history = &self.history;
+        durability::nothing_lost(history, &history.contents(&status.visible))?;
+        durability::folders_delivered(history, &mut self.tally)?;
+        let expected = history.rebuild(&history.everything());
+        convergence::sound(&expected)?;
+        let verdicts = verdicts::final_and_complete(history, &expected, &mut self.tally)?;
+        oracle::settled(history, &expected, &mut self.tally)?;
+        for (copy, desk) in self.desks.iter().enumerate() {
+            verdicts::reported(history, &verdicts, copy, desk)?;
+            if let Some(running) = &desk.copy {
+                convergence::equal(&format!("c{copy}"), running.layout(), &expected)?;
+            }
+        }
+        for (server, machine) in self.machines.iter_mut().enumerate() {
+            let process = machine.process.as_mut().expect("at rest, every server runs");
+            let live = process.workers[Lane::Live as usize].layout().expect("this lane has a layout");
+            convergence::equal(&format!("s{server}"), live, &expected)?;
+            let trailing = process.workers[Lane::Trailing as usize].layout().expect("this lane has a layout");
+            oracle::follows_trailing(server, trailing, &expected)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,220 @@
+//! What really happened: every edit made, what its author had seen, and every batch and ruling ever shown.
+//!
+//! It is recorded from outside, so it does not forget when servers do. It turns any version vector into the set of
+//! edits that the vector claims, which is what the checkers compare.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use bytes::Bytes;
+use fixedbitset::FixedBitSet;
+use loft_layout::{Edit, Layout, Ruling};
+use loft_server::{Batch, Decision};
+use loft_wire::{Seals, StreamId, Vector};
+
+use crate::checks::{Check, Checked, Violation, ensure};
+use crate::{Section, Tally};
+
+/// A set of edits, by their indexes in [`History::edits`].
+pub type Edits = FixedBitSet;
+
+/// Some edits and a prefix of the rulings.
+#[derive(Clone, Debug, Default)]
+pub struct Contents {
+    pub edits: Edits,
+    pub rulings: u64,
+}
+
+impl Contents {
+    pub fn join(&mut self, other: &Contents) {
+        self.edits.union_with(&other.edits);
+        self.rulings = self.rulings.max(other.rulings);
+    }
+}
+
+/// An edit as its author made it.
+pub struct Made {
+    pub edit: Edit,
+    pub bytes: Bytes,
+    /// What its author's copy held.
+    pub after: Contents,
+    /// The edit that the user made: this one, or the one that it reissues.
+    pub original: usize,
+}
+
+/// A committed ruling.
+pub struct Ruled {
+    pub decision: Decision,
+    pub ruling: Ruling,
+    /// The edits that its cut settles, if it has one.
+    pub cut: Edits,
+    /// The edits whose corrections, if they have any, are out once it is applied.
+    pub released: Edits,
+    /// How many edits had been made when it was first seen.
+    edits_before: usize,
+}
+
+impl fmt::Display for Ruled {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:?} {:?}", Decision { ruling: Bytes::new(), ..self.decision.clone() }, self.ruling)
+    }
+}
+
+/// One batch, and the edits of its stream up to it.
+struct Step {
+    edits: Vec<usize>,
+    so_far: Edits,
+}
+
+#[derive(Default)]
+pub struct History {
+    /// In the order they were made, which is a causal order.
+    pub edits: Vec<Made>,
+    pub rulings: Vec<Ruled>,
+    /// The edits that some server has shown or acknowledged.
+    pub saved: Edits,
+    /// The edits that a copy has said are in its folder.
+    pub stored: Edits,
+    acknowledged_by_site: BTreeMap<usize, Edits>,
+    by_identity: BTreeMap<(u64, u64), usize>,
+    streams: BTreeMap<StreamId, Vec<Step>>,
+    seals: Seals,
+    /// All that the rulings depend on.
+    ruled_on: Vector,
+}
+
+impl History {
+    /// Records a new edit, and returns its index.
+    pub fn made(&mut self, bytes: Bytes, after: Contents, reissues: Option<usize>) -> Checked<usize> {
+        let (index, edit) = (self.edits.len(), Edit::decode(&bytes).expect("a copy's own edit decodes"));
+        let earlier = self.by_identity.insert((edit.writer.get(), edit.seq), index);
+        ensure!(
+            earlier.is_none(),
+            Check::Order,
+            "edit {index} has the writer and number of edit {earlier:?}"
+        );
+        let original = reissues.map_or(index, |old| self.edits[old].original);
+        self.edits.push(Made { edit, bytes, after, original });
+        Ok(index)
+    }
+
+    /// The edit that has exactly these bytes.
+    pub fn index_of(&self, bytes: &Bytes) -> Checked<usize> {
+        let index =
+            Edit::decode(bytes).ok().and_then(|edit| self.by_identity.get(&(edit.writer.get(), edit.seq)));
+        let index = index.copied().filter(|&index| self.edits[index].bytes == *bytes);
+        index.ok_or_else(|| Violation::new(Check::Convergence, format!("nobody made the edit {bytes:?}")))
+    }
+
+    pub fn acknowledged(&mut self, site: usize, edit: usize) {
+        self.acknowledged_by_site.entry(site).or_default().grow_and_insert(edit);
+    }
+
+    pub fn acknowledged_at(&self, site: usize) -> Edits {
+        self.acknowledged_by_site.get(&site).cloned().unwrap_or_default()
+    }
+
+    /// Records that a server shows this batch. Returns its edits if no server has shown it before.
+    pub fn saw_batch(
+        &mut self,
+        server: usize,
+        batch: &Batch,
+        tally: &mut Tally,
+    ) -> Checked<Option<Vec<usize>>> {
+        let edits =
+            batch.edits.iter().map(|entry| self.index_of(&entry.bytes)).collect::<Checked<Vec<_>>>()?;
+        let (stream, seq) = (batch.stream, batch.seq);
+        let steps = self.streams.entry(stream).or_default();
+        if let Some(Step { edits: known, .. }) = steps.get(seq as usize - 1) {
+            ensure!(
+                *known == edits,
+                Check::Recovery,
+                "batch {stream}@{seq} was {known:?}; s{server} has {edits:?}"
+            );
+            return Ok(None);
+        }
+        ensure!(seq as usize == steps.len() + 1, Check::Order, "s{server} skipped to batch {stream}@{seq}");
+        let mut so_far = steps.last().map(|step| step.so_far.clone()).unwrap_or_default();
+        for &edit in &edits {
+            if self.saved.contains(edit) {
+                tally.path("an edit was saved again after a retry");
+            }
+            so_far.grow_and_insert(edit);
+            self.saved.grow_and_insert(edit);
+        }
+        steps.push(Step { edits: edits.clone(), so_far });
+        Ok(Some(edits))
+    }
+
+    /// Records that a server shows this ruling. Returns whether no server has shown it before.
+    pub fn saw_ruling(&mut self, server: usize, decision: &Decision, tally: &mut Tally) -> Checked<bool> {
+        let number = decision.number;
+        if let Some(known) = self.rulings.get(number as usize - 1) {
+            let same = known.decision == *decision;
+            ensure!(same, Check::Verdicts, "ruling {number} was {known}; s{server} has {decision:?}");
+            return Ok(false);
+        }
+        ensure!(
+            number as usize == self.rulings.len() + 1,
+            Check::Order,
+            "s{server} skipped to ruling {number}"
+        );
+        let ruling = match decision.ruling.is_empty() {
+            true => Ruling::default(),
+            false => postcard::from_bytes(&decision.ruling).expect("a committed ruling decodes"),
+        };
+        tally.work("rulings");
+        tally.add(Section::Path, "corrected a keep", ruling.corrections.len() as u64);
+        self.seals.record(number, &decision.sealed);
+        self.ruled_on.join(&decision.deps);
+        let in_bounds =
+            |&edit: &usize| decision.cut.is_some_and(|cut| self.edits[edit].edit.time <= cut.bound_us);
+        let cut: Edits = self.contents(&self.ruled_on).edits.ones().filter(in_bounds).collect();
+        let mut released = if decision.rebase { cut.clone() } else { Edits::new() };
+        self.rulings
+            .iter()
+            .take(decision.released as usize)
+            .for_each(|earlier| released.union_with(&earlier.cut));
+        let edits_before = self.edits.len();
+        self.rulings.push(Ruled { decision: decision.clone(), ruling, cut, released, edits_before });
+        Ok(true)
+    }
+
+    /// What a vector covers, leaving out batches that no server has shown.
+    pub fn contents(&self, vector: &Vector) -> Contents {
+        let mut edits = Edits::new();
+        for at in self.seals.expand(vector).iter() {
+            if let Some(step) =
+                self.streams.get(&at.stream).and_then(|steps| steps.iter().take(at.seq as usize).last())
+            {
+                edits.union_with(&step.so_far);
+            }
+        }
+        Contents { edits, rulings: vector.rulings }
+    }
+
+    /// All that has been saved or committed.
+    pub fn everything(&self) -> Contents {
+        Contents { edits: self.saved.clone(), rulings: self.rulings.len() as u64 }
+    }
+
+    /// A new layout with these contents, applied in the order they came about. No copy saw them in that order.
+    pub fn rebuild(&self, contents: &Contents) -> Layout {
+        let mut layout = Layout::new();
+        let mut edits = contents.edits.ones().peekable();
+        for ruled in self.rulings.iter().take(contents.rulings as usize) {
+            while let Some(edit) = edits.next_if(|&edit| edit < ruled.edits_before) {
+                layout.apply(&self.edits[edit].edit);
+            }
+            layout.apply_ruling(&ruled.ruling);
+        }
+        edits.for_each(|edit| _ = layout.apply(&self.edits[edit].edit));
+        layout.solve();
+        layout
+    }
+}
+
+/// The edits of `wanted` that `held` lacks.
+pub fn lacking(held: &Edits, wanted: &Edits) -> Vec<usize> {
+    wanted.difference(held).collect()
+}

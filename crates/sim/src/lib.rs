@@ -1,0 +1,122 @@
+//! A deterministic simulator: Loft's real servers, storage, copies and solver, on a made-up network, disks and
+//! clocks, in virtual time and on one thread.
+//!
+//! A seed decides the cluster, the edits and the faults, and gives the same run every time.
+//!
+//! ```
+//! use loft_sim::{Detail, Options, run};
+//!
+//! let outcome = run(7, &Options { detail: Detail::Story, ..Options::default() });
+//! assert_eq!(outcome.violation, None);
+//! assert!(outcome.transcript.iter().any(|line| line.contains("makes edit 0")));
+//! ```
+
+mod checks;
+mod connections;
+mod copies;
+mod dice;
+mod disk;
+mod ending;
+mod faults;
+mod history;
+mod network;
+mod notices;
+mod people;
+mod queue;
+mod scenario;
+mod servers;
+mod tally;
+mod workload;
+mod world;
+
+use std::collections::BTreeMap;
+use std::hash::Hasher;
+use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use rayon::prelude::*;
+
+pub use checks::{Check, Violation};
+pub use tally::{Section, Tally};
+
+/// How much a transcript says.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
+pub enum Detail {
+    /// No transcript.
+    #[default]
+    None,
+    /// Edits, faults, saved batches, rulings, and what servers and copies report.
+    Story,
+    /// Every message too.
+    Messages,
+}
+
+/// How to run a seed. The detail has no effect on what happens.
+#[derive(Clone, Debug, Default)]
+pub struct Options {
+    /// How much the transcript says.
+    pub detail: Detail,
+    /// A deliberate fault in every server.
+    #[cfg(feature = "planted")]
+    pub planted: Option<loft_server::Planted>,
+}
+
+/// What came of one seed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Outcome {
+    /// What went wrong, if anything. The run stopped there.
+    pub violation: Option<Violation>,
+    /// How much virtual time passed.
+    pub simulated_us: u64,
+    /// What happened, in counts.
+    pub tally: Tally,
+    /// What happened, in words.
+    pub transcript: Vec<String>,
+    /// A hash of the time of every event, and of every byte that a copy received.
+    pub fingerprint: u64,
+}
+
+/// What came of many seeds.
+#[derive(Clone, Debug, Default)]
+pub struct Summary {
+    /// The seeds that failed.
+    pub violations: BTreeMap<u64, Violation>,
+    /// How much virtual time passed in all.
+    pub simulated_us: u64,
+    /// What happened in all.
+    pub tally: Tally,
+}
+
+/// Runs one seed.
+pub fn run(seed: u64, options: &Options) -> Outcome {
+    let mut world = world::World::new(seed, options);
+    let violation = catch_unwind(AssertUnwindSafe(|| world.run().err())).unwrap_or_else(|panic| {
+        let text =
+            panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+        Some(Violation::new(Check::Panic, text.unwrap_or_default().into()))
+    });
+    world.tally.add(Section::Work, "events", world.events);
+    Outcome {
+        violation,
+        simulated_us: world.now_us(),
+        fingerprint: world.fingerprint.finish(),
+        tally: world.tally,
+        transcript: world.transcript,
+    }
+}
+
+/// Runs seeds on rayon's threads, and calls `each` as each one ends.
+pub fn run_many(seeds: Range<u64>, options: &Options, each: impl Fn(u64, &Outcome) + Sync) -> Summary {
+    let summarise = |seed| {
+        let outcome = run(seed, options);
+        each(seed, &outcome);
+        let violations = outcome.violation.map(|violation| (seed, violation)).into_iter().collect();
+        Summary { violations, simulated_us: outcome.simulated_us, tally: outcome.tally }
+    };
+    seeds.into_par_iter().map(summarise).reduce(Summary::default, |mut all, more| {
+        all.violations.extend(more.violations);
+        all.simulated_us += more.simulated_us;
+        all.tally.merge(&more.tally);
+        all
+    })
+}

@@ -1,0 +1,81 @@
+//! The links between servers. They lose, repeat and reorder messages, and can be cut in either direction.
+
+use loft_server::PeerMessage;
+
+use crate::queue::{MS, SECOND};
+use crate::world::{Event, World};
+
+/// Until when each link is cut, and how badly the others behave.
+pub struct Network {
+    /// By sender, then receiver.
+    cut_until_us: Vec<Vec<u64>>,
+    pub weather: Weather,
+}
+
+/// A spell in which every link misbehaves.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Weather {
+    pub until_us: u64,
+    pub loss_percent: u32,
+    pub repeat_percent: u32,
+    pub delay_percent: u32,
+}
+
+impl Network {
+    pub fn whole(servers: usize) -> Self {
+        Self { cut_until_us: vec![vec![0; servers]; servers], weather: Weather::default() }
+    }
+
+    /// Loses all that the servers in `from` send to the others, and with `both_ways` the reverse too.
+    pub fn cut(&mut self, from: &[usize], both_ways: bool, until_us: u64) {
+        for outside in (0..self.cut_until_us.len()).filter(|server| !from.contains(server)) {
+            for &inside in from {
+                self.cut_link(inside, outside, until_us);
+                if both_ways {
+                    self.cut_link(outside, inside, until_us);
+                }
+            }
+        }
+    }
+
+    pub fn cut_link(&mut self, from: usize, to: usize, until_us: u64) {
+        self.cut_until_us[from][to] = self.cut_until_us[from][to].max(until_us);
+    }
+}
+
+impl World<'_> {
+    /// The time that a message takes within a site.
+    pub fn lan_us(&mut self) -> u64 {
+        self.dice.within(50..=600)
+    }
+
+    pub fn send_to_peer(&mut self, from: usize, to: usize, mut message: PeerMessage) {
+        let now_us = self.now_us();
+        let weather =
+            Some(self.network.weather).filter(|weather| weather.until_us > now_us).unwrap_or_default();
+        if self.network.cut_until_us[from][to] > now_us {
+            return;
+        }
+        if self.dice.percent(weather.loss_percent) {
+            return self.tally.fault("message lost");
+        }
+        if self.scenario.encode_peer_messages {
+            let mut decoder = loft_wire::Decoder::default();
+            let decoded =
+                loft_wire::encode(&message).into_iter().find_map(|frame| decoder.push(&frame).transpose());
+            message = decoded.expect("the last frame ends a message").expect("a peer's message decodes");
+        }
+        let far = self.scenario.site_of(from) != self.scenario.site_of(to);
+        let mut delay_us = self.lan_us() + if far { self.scenario.wan_us } else { 0 };
+        if self.dice.percent(weather.repeat_percent) {
+            self.tally.fault("message repeated");
+            let again_us = delay_us + self.dice.scale(100..=2 * SECOND);
+            self.queue.after(again_us, Event::Peer { from, to, message: message.clone() });
+        }
+        if self.dice.percent(weather.delay_percent) {
+            self.tally.fault("message held back");
+            delay_us += self.dice.scale(MS..=2 * SECOND);
+        }
+        self.queue.after(delay_us, Event::Peer { from, to, message });
+    }
+}

@@ -1,0 +1,119 @@
+//! What the simulator makes of a server's notices: history, counts of rare paths, and checks.
+
+use loft_server::{Item, Notice};
+use loft_store::Condition;
+
+use crate::checks::{Check, Checked, ensure, recovery};
+use crate::faults::{Ambush, Fault};
+use crate::queue::{MS, SECOND};
+use crate::world::{Event, World, note};
+
+impl World<'_> {
+    /// Takes in the notices of one poll.
+    pub fn observe(&mut self, server: usize, notices: &[Notice]) -> Checked {
+        for notice in notices {
+            match notice {
+                Notice::Visible(item) => self.observe_item(server, item)?,
+                _ => note!(self, Story, "s{server} {notice}"),
+            }
+            if let Some(path) = path(notice) {
+                self.tally.path(path);
+            }
+            if let Some(moment) = moment(notice) {
+                self.spring(moment, server);
+            }
+        }
+        for notice in notices {
+            match notice {
+                Notice::Serving => {
+                    let process = self.machines[server].process.as_ref().expect("it was just polled");
+                    self.tally.check("a server had caught up when it began to serve");
+                    recovery::caught_up(&self.history, server, &process.server.status(), &process.owes)?;
+                }
+                Notice::Recovered(Condition::Damaged) => {
+                    let expected = self.machines[server].lost_state;
+                    ensure!(expected, Check::Recovery, "s{server} took what a crash left for damage");
+                }
+                Notice::Failed(cause) => {
+                    let expected = self.machines[server].disk.has_failed();
+                    ensure!(expected, Check::Liveness, "s{server} gave up on a sound disk: {cause}");
+                    // An operator sees the message, mends the disk and restarts the server.
+                    let fault = self.dice.pick(&[Fault::Kill, Fault::PowerCut]);
+                    let delay_us = self.dice.scale(10 * MS..=SECOND);
+                    self.queue.after(delay_us, Event::Fault { fault, server });
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn observe_item(&mut self, server: usize, item: &Item) -> Checked {
+        match item {
+            Item::Batch(batch) => {
+                if let Some(edits) = self.history.saw_batch(server, batch, &mut self.tally)? {
+                    note!(
+                        self,
+                        Story,
+                        "s{server} saved batch {}@{}: edits {edits:?}",
+                        batch.stream,
+                        batch.seq
+                    );
+                }
+            }
+            Item::Ruling(decision) => {
+                if self.history.saw_ruling(server, decision, &mut self.tally)? {
+                    note!(
+                        self,
+                        Story,
+                        "s{server} saw {}",
+                        self.history.rulings[decision.number as usize - 1]
+                    );
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+fn path(notice: &Notice) -> Option<&'static str> {
+    Some(match notice {
+        Notice::Recovered(Condition::Fresh)
+        | Notice::Serving
+        | Notice::Arbiter(false)
+        | Notice::Visible(_) => {
+            return None;
+        }
+        Notice::Recovered(Condition::Intact) => "started on an intact disk",
+        Notice::Recovered(Condition::Empty) => "started on an empty disk",
+        Notice::Recovered(Condition::Copied) => "started on a copied disk",
+        Notice::Recovered(Condition::Damaged) => "started on a damaged disk",
+        Notice::Contradicted(_) => "a peer showed a disk to be old",
+        Notice::Failed(_) => "stopped for a disk error",
+        Notice::Arbiter(true) => "became the arbiter",
+        Notice::GapFilled(_) => "filled a gap",
+        Notice::Merged(_) => "merged a peer's checkpoint",
+        Notice::FetchedTrailing(_) => "took over a peer's trailing copy",
+        Notice::ReadForTrailing(_) => "read a peer's log for settlement",
+        Notice::Checkpointed => "wrote a checkpoint",
+        Notice::Trimmed { forced: false } => "trimmed the log",
+        Notice::Trimmed { forced: true } => "trimmed the log early for the disk budget",
+        Notice::TurnedBack => "turned back an edit from the future",
+        Notice::GaveUp(_) => "gave up waiting for a site",
+        Notice::Overdue(_) => "reported overdue edits",
+        Notice::Rebased => "rebased settlement",
+        Notice::Sealed(_) => "sealed a stream",
+        Notice::Relisted(_) => "listed a sealed stream again",
+        Notice::Retired(_) => "retired writers",
+    })
+}
+
+fn moment(notice: &Notice) -> Option<Ambush> {
+    match notice {
+        Notice::Checkpointed => Some(Ambush::Checkpoint),
+        Notice::Trimmed { .. } => Some(Ambush::Trim),
+        Notice::Merged(_) | Notice::FetchedTrailing(_) | Notice::Serving => Some(Ambush::CatchUp),
+        Notice::Arbiter(true) | Notice::Sealed(_) | Notice::Rebased => Some(Ambush::Ruling),
+        _ => None,
+    }
+}

@@ -1,0 +1,134 @@
+//! What people do at their desks: edit, sync, crash, and copy their folders.
+
+use loft_layout::{Reason, Request};
+
+use crate::checks::{Checked, order};
+use crate::queue::{MS, SECOND};
+use crate::workload;
+use crate::world::{Event, World, note};
+
+/// No more folders are cloned once this many copies are running.
+const MAX_COPIES: usize = 8;
+
+impl World<'_> {
+    /// Somebody does something, and the next act is scheduled.
+    pub fn act(&mut self) -> Checked {
+        let gap_us = self.dice.within(0..=2 * self.scenario.edit_gap_us);
+        self.queue.after(gap_us, Event::Act);
+        let mut ready = self.running_copies();
+        ready.retain(|&copy| self.desks[copy].copy().is_ready());
+        let Some(&copy) = self.dice.choose(&ready) else { return Ok(()) };
+        match self.dice.index(20) {
+            0 => self.sync(copy),
+            // A burst is concurrent even where the network is quick.
+            1..=3 => (0..3).try_for_each(|_| {
+                let other = self.dice.pick(&ready);
+                self.edit_at_random(other)
+            }),
+            4 => {
+                let other = self.dice.pick(&ready);
+                self.edit_in_the_same_microsecond([copy, other])
+            }
+            _ => self.edit_at_random(copy),
+        }
+    }
+
+    fn edit_at_random(&mut self, copy: usize) -> Checked {
+        let request =
+            workload::request(&mut self.dice, &self.scenario.habits, self.desks[copy].copy().layout());
+        self.edit(copy, &request)
+    }
+
+    fn edit_in_the_same_microsecond(&mut self, copies: [usize; 2]) -> Checked {
+        let times_us = copies.map(|copy| {
+            let now_us = self.copy_clock_us(copy);
+            self.desks[copy].copy().server_time(now_us)
+        });
+        let gap_us = times_us[0].abs_diff(times_us[1]);
+        if gap_us < 10 * MS {
+            self.desks[copies[usize::from(times_us[1] < times_us[0])]].clock_ahead_us += gap_us;
+        }
+        copies.into_iter().try_for_each(|copy| self.edit_at_random(copy))
+    }
+
+    pub fn edit(&mut self, copy: usize, request: &Request) -> Checked {
+        let now_us = self.copy_clock_us(copy);
+        let desk = &mut self.desks[copy];
+        let applied = match desk.copy().edit(now_us, request) {
+            Ok(applied) => applied,
+            Err(refusal) => {
+                self.tally.work("edits refused on the spot");
+                if refusal.reason == Reason::CutOff {
+                    self.tally.path("refused a definition while cut off");
+                }
+                note!(self, Messages, "c{copy} refuses {request:?}: {}", refusal.message);
+                return Ok(());
+            }
+        };
+        order::shows_at_once(copy, desk.copy().layout(), request, &applied)?;
+        let index = self.history.made(applied.edit, desk.holds.clone(), None)?;
+        desk.own.push(index);
+        desk.holds.edits.grow_and_insert(index);
+        self.tally.work("edits made");
+        let (time_us, earlier) = (self.history.edits[index].edit.time, &self.history.edits[..index]);
+        if earlier.iter().any(|made| made.edit.time == time_us) {
+            self.tally.path("two edits had one timestamp");
+        }
+        note!(
+            self,
+            Story,
+            "c{copy} makes edit {index} ({:?} #{} at {time_us}): {request:?}",
+            applied.writer,
+            applied.seq
+        );
+        self.advance_copy(copy)
+    }
+
+    pub fn sync(&mut self, copy: usize) -> Checked {
+        let desk = &mut self.desks[copy];
+        let id = desk.copy().sync();
+        desk.syncs.push((id, self.history.saved.clone(), desk.own.len()));
+        note!(self, Story, "c{copy} asks for sync {id}");
+        self.advance_copy(copy)
+    }
+
+    /// The copy dies. After a while another opens in its place, on its folder if it had one.
+    pub fn crash_copy(&mut self, copy: usize) -> Checked {
+        self.hang_up(copy);
+        let desk = &mut self.desks[copy];
+        if self.dice.percent(50) {
+            desk.finish_storing();
+        }
+        if desk.copy.take().is_some_and(|crashed| crashed.unsaved() > 0) {
+            self.tally.path(match desk.folder {
+                Some(_) => "a copy crashed with unsaved edits and a folder",
+                None => "a copy crashed with unsaved edits and no folder",
+            });
+        }
+        self.reopen(copy)
+    }
+
+    /// Another copy opens on a duplicate of this one's folder, while this one goes on.
+    pub fn clone_folder(&mut self, copy: usize) -> Checked {
+        if self.desks[copy].folder.is_none() || self.running_copies().len() >= MAX_COPIES {
+            return Ok(());
+        }
+        if self.desks[copy].copy().unsaved() > 0 {
+            self.tally.path("a folder with unsaved edits was cloned");
+        }
+        self.reopen(copy)
+    }
+
+    /// A laptop may have travelled to another site.
+    fn reopen(&mut self, copy: usize) -> Checked {
+        let site = if self.dice.percent(20) {
+            self.dice.index(self.scenario.sites())
+        } else {
+            self.desks[copy].site
+        };
+        let copy = self.open_copy(site, self.desks[copy].folder.clone())?;
+        let delay_us = self.dice.scale(MS..=4 * SECOND);
+        self.queue.after(delay_us, Event::Online { copy });
+        self.set_online(copy, false)
+    }
+}

@@ -1,0 +1,296 @@
+//! The machines that servers run on: starting and stopping a process, and driving it as the real node does.
+//!
+//! Each of a server's workers takes a random time to start its jobs and to report them done, so a crash can fall
+//! before a write, in the middle of it, or between the write and its result.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use loft_server::{Action, Config, Job, Lane, Now, Server, Worker};
+use loft_store::{Identity, Store};
+use loft_wire::{Decoder, Hello};
+
+use crate::checks::{Check, Checked, Violation};
+use crate::connections::Direction;
+use crate::dice::Dice;
+use crate::disk::{Backup, SimDisk};
+use crate::history::Edits;
+use crate::queue::{MS, SECOND};
+use crate::world::{Event, World, note};
+
+/// The true time at the start of every run: January 2027.
+pub const EPOCH_US: u64 = 1_800_000_000 * SECOND;
+
+/// What outlives a server's process.
+pub struct Machine {
+    pub disk: SimDisk,
+    pub backups: Vec<Backup>,
+    /// How far its wall clock is ahead of the true time.
+    pub clock_error_us: i64,
+    /// Its disk has lost something, and it has not yet caught up and rejoined.
+    pub lost_state: bool,
+    /// Its workers are slow until this time, by lane.
+    pub slow_until_us: [u64; Lane::ALL.len()],
+    pub process: Option<Process>,
+    runs: u64,
+}
+
+/// One life of a server.
+pub struct Process {
+    pub server: Server,
+    pub workers: [Worker; Lane::ALL.len()],
+    /// While it is paused, what has arrived for it.
+    pub paused: Option<Vec<Event>>,
+    /// What its site had acknowledged when it started.
+    pub owes: Edits,
+    started_us: u64,
+    poll_us: u64,
+    /// The jobs that wait for each lane, or `None` if it is idle.
+    jobs: [Option<Vec<Job>>; Lane::ALL.len()],
+}
+
+impl Process {
+    /// Whether no worker has anything to do.
+    pub fn is_idle(&self) -> bool {
+        self.jobs.iter().all(Option::is_none)
+    }
+}
+
+/// How a process ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stop {
+    /// The system closes its connections and keeps its unsynced writes.
+    Killed,
+    /// Its connections go silent, and its unsynced writes are at risk.
+    PowerCut,
+}
+
+impl Machine {
+    pub fn new(dice: &mut Dice) -> Self {
+        Self {
+            disk: SimDisk::new(dice.fork()),
+            backups: Vec::new(),
+            clock_error_us: dice.signed(3 * MS as i64),
+            lost_state: false,
+            slow_until_us: [0; _],
+            process: None,
+            runs: 0,
+        }
+    }
+
+    fn now(&self, true_us: u64, started_us: u64) -> Now {
+        let wall_us = (EPOCH_US + true_us).saturating_add_signed(self.clock_error_us);
+        Now { monotonic_us: true_us - started_us, wall_us }
+    }
+}
+
+fn identity(server: usize) -> Identity {
+    Identity { cluster: "sim".into(), layout: "main".into(), server: format!("s{server}") }
+}
+
+impl World<'_> {
+    pub fn create_server(&mut self, server: usize) -> Checked {
+        let store = Store::create(Arc::new(self.machines[server].disk.clone()), &identity(server));
+        self.start_server(server, store)
+    }
+
+    pub fn restart_server(&mut self, server: usize) -> Checked {
+        if self.machines[server].process.is_some() {
+            return Ok(());
+        }
+        let disk = self.machines[server].disk.clone();
+        disk.mend();
+        disk.set_trouble(self.trouble_at_start());
+        self.start_server(server, Store::open(Arc::new(disk), &identity(server)))
+    }
+
+    fn start_server(&mut self, server: usize, store: Result<Store, loft_store::Error>) -> Checked {
+        note!(self, Story, "s{server} starts");
+        let config = Config { me: server, seed: self.dice.bits(), ..self.scenario.server.clone() };
+        #[cfg(feature = "planted")]
+        let config = Config { planted: self.options.planted, ..config };
+        let (started_us, machine) = (self.now_us(), &mut self.machines[server]);
+        let now = machine.now(started_us, started_us);
+        let started = (store.map_err(|error| error.to_string()))
+            .and_then(|store| loft_server::start(config, store, now).map_err(|error| error.to_string()));
+        if machine.disk.has_stopped() {
+            self.stop_in_mid_write(server);
+            return Ok(());
+        }
+        let (started, workers) = started
+            .map_err(|error| Violation::new(Check::Liveness, format!("s{server} cannot start: {error}")))?;
+        machine.runs += 1;
+        machine.process = Some(Process {
+            server: started,
+            workers,
+            paused: None,
+            owes: self.history.acknowledged_at(self.scenario.site_of(server)),
+            started_us,
+            poll_us: u64::MAX,
+            jobs: Default::default(),
+        });
+        self.poll_by(server, started_us);
+        Ok(())
+    }
+
+    /// Ends the process, if there is one, and has it started again after a while.
+    pub fn stop_server(&mut self, server: usize, stop: Stop) {
+        let machine = &mut self.machines[server];
+        let was_running = machine.process.take().is_some();
+        if stop == Stop::PowerCut && machine.disk.lose_power() > 1 {
+            self.tally.fault("unsynced writes lost or torn");
+        }
+        if !was_running {
+            return;
+        }
+        note!(self, Story, "s{server} stops: {stop:?}");
+        for connection in self.open_connections() {
+            match stop {
+                _ if self.connections[connection].server != server => {}
+                Stop::Killed => self.transmit(connection, Direction::ToCopy, None),
+                Stop::PowerCut => self.break_connection(connection),
+            }
+        }
+        self.schedule_start(server);
+    }
+
+    fn schedule_start(&mut self, server: usize) {
+        let down_us = if self.storming { self.dice.scale(5 * MS..=2 * SECOND) } else { 5 * MS };
+        self.queue.after(down_us, Event::Start { server });
+    }
+
+    fn stop_in_mid_write(&mut self, server: usize) {
+        self.tally.fault("crash between two steps of a disk operation");
+        if self.machines[server].process.is_none() {
+            self.schedule_start(server);
+        }
+        let stop = self.dice.pick(&[Stop::Killed, Stop::PowerCut, Stop::PowerCut]);
+        self.stop_server(server, stop);
+    }
+
+    pub fn resume_server(&mut self, server: usize) -> Checked {
+        let Some(waiting) = self.machines[server].process.as_mut().and_then(|process| process.paused.take())
+        else {
+            return Ok(());
+        };
+        note!(self, Story, "s{server} resumes");
+        waiting.into_iter().try_for_each(|event| self.dispatch(event))
+    }
+
+    /// Hands an event to a server's process, if it is for the one that is running.
+    pub fn server_event(&mut self, server: usize, event: Event) -> Checked {
+        if let Event::Peer { from, message, .. } = &event {
+            note!(self, Messages, "s{server} < s{from} {message:?}");
+        }
+        let (true_us, machine) = (self.now_us(), &mut self.machines[server]);
+        let now = machine.now(true_us, machine.process.as_ref().map_or(0, |process| process.started_us));
+        let Some(process) = &mut machine.process else {
+            if let Event::Frame { connection, frame: Some(_), .. } = event {
+                self.break_connection(connection);
+            }
+            return Ok(());
+        };
+        if let Some(waiting) = &mut process.paused {
+            waiting.push(event);
+            return Ok(());
+        }
+        match event {
+            Event::Poll { run, .. } | Event::Work { run, .. } | Event::Worked { run, .. }
+                if run != machine.runs =>
+            {
+                return Ok(());
+            }
+            Event::Poll { .. } if true_us < process.poll_us => return Ok(()),
+            Event::Poll { .. } => return self.poll(server, now),
+            Event::Work { run, lane, .. } => {
+                let jobs = process.jobs[lane as usize].replace(Vec::new()).unwrap_or_default();
+                let results = process.workers[lane as usize].run(jobs);
+                if machine.disk.has_stopped() {
+                    self.stop_in_mid_write(server);
+                } else {
+                    self.after_work_time(server, lane, Event::Worked { server, run, lane, results });
+                }
+                return Ok(());
+            }
+            Event::Worked { run, lane, results, .. } => {
+                results.into_iter().for_each(|done| process.server.handle_done(now, done));
+                if process.jobs[lane as usize].take_if(|jobs| jobs.is_empty()).is_none() {
+                    self.after_work_time(server, lane, Event::Work { server, run, lane });
+                }
+            }
+            Event::Peer { from, message, .. } => process.server.handle_peer(now, from, message),
+            Event::Frame { connection, frame, .. } => self.server_receives(server, now, connection, frame),
+            _ => unreachable!("only these events are for a server"),
+        }
+        // Inputs that arrive close together share a poll, as they do in a busy node.
+        let soon_us = true_us + self.dice.within(0..=400);
+        self.poll_by(server, soon_us);
+        Ok(())
+    }
+
+    fn server_receives(&mut self, server: usize, now: Now, id: usize, frame: Option<Bytes>) {
+        let (run, accepted_by) = (self.machines[server].runs, self.connections[id].accepted_by);
+        let copy = self.connections[id].copy;
+        match frame {
+            None => self.process(server).server.handle_copy_closed(id as u64),
+            Some(frame) if accepted_by.is_none() => {
+                self.connections[id].accepted_by = Some(run);
+                let hello = Hello::decode(&frame).expect("a copy's hello decodes");
+                note!(self, Messages, "s{server} < c{copy} {hello:?}");
+                self.process(server).server.handle_hello(now, id as u64, hello);
+            }
+            Some(frame) if accepted_by == Some(run) => {
+                let message = Decoder::default().push(&frame).expect("a copy's message decodes");
+                let message = message.expect("messages this small are one frame");
+                note!(self, Messages, "s{server} < c{copy} {message:?}");
+                self.process(server).server.handle_copy(now, id as u64, message);
+            }
+            Some(_) => self.break_connection(id),
+        }
+    }
+
+    pub fn process(&mut self, server: usize) -> &mut Process {
+        self.machines[server].process.as_mut().expect("the server is running")
+    }
+
+    fn poll_by(&mut self, server: usize, due_us: u64) {
+        let run = self.machines[server].runs;
+        if due_us < self.process(server).poll_us {
+            self.process(server).poll_us = due_us;
+            self.queue.at(due_us, Event::Poll { server, run });
+        }
+    }
+
+    fn poll(&mut self, server: usize, now: Now) -> Checked {
+        let run = self.machines[server].runs;
+        let mut notices = Vec::new();
+        for action in self.process(server).server.poll(now) {
+            match action {
+                Action::ToPeer { to, message } => self.send_to_peer(server, to, message),
+                Action::ToCopy { copy, frame } => {
+                    self.transmit(copy as usize, Direction::ToCopy, Some(frame))
+                }
+                Action::Close(copy) => self.transmit(copy as usize, Direction::ToCopy, None),
+                Action::Work(lane, job) => match &mut self.process(server).jobs[lane as usize] {
+                    Some(jobs) => jobs.push(job),
+                    idle => {
+                        *idle = Some(vec![job]);
+                        self.after_work_time(server, lane, Event::Work { server, run, lane });
+                    }
+                },
+                Action::Notice(notice) => notices.push(notice),
+            }
+        }
+        let process = self.process(server);
+        process.poll_us = u64::MAX;
+        let deadline_us = process.server.next_deadline_us().saturating_add(process.started_us);
+        self.poll_by(server, deadline_us);
+        self.observe(server, &notices)
+    }
+
+    fn after_work_time(&mut self, server: usize, lane: Lane, event: Event) {
+        let slow = self.machines[server].slow_until_us[lane as usize] > self.now_us();
+        let delay_us = self.dice.scale(if slow { 20 * MS..=500 * MS } else { 30..=self.scenario.work_us });
+        self.queue.after(delay_us, event);
+    }
+}

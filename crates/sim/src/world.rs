@@ -1,0 +1,185 @@
+//! One run: its parts, and the loop that hands each event to the part it is for.
+
+use std::hash::Hasher;
+
+use bytes::Bytes;
+use loft_server::{Done, Lane, PeerMessage};
+use rustc_hash::FxHasher;
+
+use crate::checks::{Check, Checked, ensure};
+use crate::connections::{Connection, Direction};
+use crate::copies::Desk;
+use crate::dice::Dice;
+use crate::faults::{Ambush, Fault};
+use crate::history::History;
+use crate::network::Network;
+use crate::queue::Queue;
+use crate::scenario::Scenario;
+use crate::servers::Machine;
+use crate::{Options, Tally};
+
+/// A run that takes more events than this is spinning.
+const MAX_EVENTS: u64 = 5_000_000;
+
+/// Something that is due at some time. `run` names one life of a server's process: events for another are void.
+pub enum Event {
+    Peer {
+        from: usize,
+        to: usize,
+        message: PeerMessage,
+    },
+    /// A frame arrives, or with `None` the end of the connection.
+    Frame {
+        connection: usize,
+        direction: Direction,
+        frame: Option<Bytes>,
+    },
+    Start {
+        server: usize,
+    },
+    Resume {
+        server: usize,
+    },
+    Poll {
+        server: usize,
+        run: u64,
+    },
+    Work {
+        server: usize,
+        run: u64,
+        lane: Lane,
+    },
+    Worked {
+        server: usize,
+        run: u64,
+        lane: Lane,
+        results: Vec<Done>,
+    },
+    CopyTimer {
+        copy: usize,
+    },
+    Stored {
+        copy: usize,
+    },
+    Online {
+        copy: usize,
+    },
+    /// Somebody does something, and the next one is scheduled.
+    Act,
+    /// Some fault strikes, and the next one is scheduled.
+    AnyFault,
+    Fault {
+        fault: Fault,
+        server: usize,
+    },
+}
+
+/// Everything in one run.
+pub struct World<'a> {
+    pub scenario: Scenario,
+    pub options: &'a Options,
+    pub dice: Dice,
+    pub queue: Queue<Event>,
+    pub network: Network,
+    pub machines: Vec<Machine>,
+    pub desks: Vec<Desk>,
+    pub connections: Vec<Connection>,
+    pub ambush: Option<Ambush>,
+    /// Whether edits and faults still happen.
+    pub storming: bool,
+    pub history: History,
+    pub tally: Tally,
+    pub transcript: Vec<String>,
+    pub fingerprint: FxHasher,
+    pub events: u64,
+}
+
+/// Adds a line to the transcript, if one is being kept in this much [`Detail`](crate::Detail).
+macro_rules! note {
+    ($world:expr, $detail:ident, $($format:tt)*) => {
+        if $world.options.detail >= $crate::Detail::$detail {
+            let now_us = $world.now_us();
+            let line = format!("{:>3}.{:06} {}", now_us / 1_000_000, now_us % 1_000_000, format_args!($($format)*));
+            $world.transcript.push(line);
+        }
+    };
+}
+pub(crate) use note;
+
+impl<'a> World<'a> {
+    pub fn new(seed: u64, options: &'a Options) -> Self {
+        let mut dice = Dice::new(seed);
+        let scenario = Scenario::draw(&mut dice);
+        Self {
+            machines: (0..scenario.servers()).map(|_| Machine::new(&mut dice)).collect(),
+            network: Network::whole(scenario.servers()),
+            scenario,
+            options,
+            dice,
+            queue: Queue::new(),
+            desks: Vec::new(),
+            connections: Vec::new(),
+            ambush: None,
+            storming: true,
+            history: History::default(),
+            tally: Tally::default(),
+            transcript: Vec::new(),
+            fingerprint: FxHasher::default(),
+            events: 0,
+        }
+    }
+
+    pub fn now_us(&self) -> u64 {
+        self.queue.now_us()
+    }
+
+    /// Creates the cluster, lets the storm blow, heals everything, and checks the result.
+    pub fn run(&mut self) -> Checked {
+        note!(self, Story, "{:?}", self.scenario);
+        for server in 0..self.scenario.servers() {
+            self.create_server(server)?;
+        }
+        for copy in 0..self.scenario.copies {
+            let folder = self.dice.percent(60).then(Vec::new);
+            self.open_copy(copy % self.scenario.sites(), folder)?;
+        }
+        self.queue.after(0, Event::Act);
+        self.schedule_fault();
+        self.run_for(self.scenario.storm_us)?;
+        self.finish()
+    }
+
+    pub fn run_for(&mut self, span_us: u64) -> Checked {
+        let limit_us = self.now_us() + span_us;
+        while let Some(event) = self.queue.pop_until(limit_us) {
+            self.events += 1;
+            self.fingerprint.write_u64(self.now_us());
+            ensure!(self.events < MAX_EVENTS, Check::Liveness, "the run took more than {MAX_EVENTS} events");
+            self.dispatch(event)?;
+        }
+        Ok(())
+    }
+
+    pub fn dispatch(&mut self, event: Event) -> Checked {
+        match event {
+            Event::Frame { connection, frame: Some(_), .. } if self.connections[connection].broken => Ok(()),
+            Event::Frame { connection, direction: Direction::ToCopy, frame } => {
+                self.copy_receives(connection, frame)
+            }
+            Event::Frame { connection, .. } => self.server_event(self.connections[connection].server, event),
+            Event::Peer { to: server, .. }
+            | Event::Poll { server, .. }
+            | Event::Work { server, .. }
+            | Event::Worked { server, .. } => self.server_event(server, event),
+            Event::Start { server } => self.restart_server(server),
+            Event::Resume { server } => self.resume_server(server),
+            Event::CopyTimer { copy } => self.copy_timer(copy),
+            Event::Stored { copy } => self.copy_stored(copy),
+            Event::Online { copy } => self.set_online(copy, true),
+            Event::Act | Event::AnyFault | Event::Fault { .. } if !self.storming => Ok(()),
+            Event::Act => self.act(),
+            Event::AnyFault => self.any_fault(),
+            Event::Fault { fault, server } => self.strike(fault, server),
+        }
+    }
+}

@@ -1,0 +1,42 @@
+//! The checkers can fail: each deliberate fault in the servers is caught, by the checker meant for it.
+
+use loft_server::Planted;
+use loft_sim::{Check, Options, run};
+use rayon::prelude::*;
+
+/// The search stops at the first catch, which is far earlier than this.
+const MAX_SEEDS: u64 = 20_000;
+
+fn assert_caught(planted: Planted, check: Check) {
+    let faulty = Options { planted: Some(planted), ..Options::default() };
+    let is_caught =
+        |&seed: &u64| run(seed, &faulty).violation.is_some_and(|violation| violation.check == check);
+    let seed = (0..MAX_SEEDS).into_par_iter().by_exponential_blocks().find_first(is_caught);
+    let seed = seed.unwrap_or_else(|| panic!("no seed caught {planted:?} as {check:?}"));
+    assert_eq!(run(seed, &Options::default()).violation, None, "seed {seed} fails without {planted:?} too");
+}
+
+#[test]
+fn acknowledging_before_fsync_loses_saved_edits() {
+    assert_caught(Planted::AckBeforeFsync, Check::Durability);
+}
+
+#[test]
+fn skipping_a_dependency_shows_an_edit_early() {
+    assert_caught(Planted::SkipDependency, Check::Causality);
+}
+
+#[test]
+fn voting_on_an_old_disk_gives_two_rulings_one_number() {
+    assert_caught(Planted::VoteOnOldDisk, Check::Verdicts);
+}
+
+#[test]
+fn dropping_corrections_differs_from_the_replay() {
+    assert_caught(Planted::DropCorrection, Check::Settlement);
+}
+
+#[test]
+fn trimming_too_early_loses_acknowledged_edits() {
+    assert_caught(Planted::TrimTooEarly, Check::Recovery);
+}
