@@ -70,7 +70,7 @@ impl Client {
         let mut config = Config::new(&cluster.layout, &cluster.secret, nodes.len(), rand::random());
         config.journal = options.dir.is_some();
         config.report_applied = options.report_applied;
-        config.check_interval_us = options.check_interval.as_micros() as u64;
+        config.check_interval_us = options.check_interval.as_micros().try_into().unwrap_or(u64::MAX);
         let (journal, restored) = match &options.dir {
             Some(dir) => heavy(|| Journal::open(dir, cluster))
                 .await
