@@ -15,12 +15,19 @@ use crate::Notice;
 use crate::context::Context;
 use crate::message::Standing;
 
+/// What a peer first offered to this run. It vouches only with the standing that it had then.
+#[derive(Clone)]
+struct Target {
+    run: Option<u64>,
+    standing: Standing,
+    offer: Vector,
+}
+
 pub(crate) struct Join {
     started_us: u64,
     /// What the disk had at the start.
     recovered: Vector,
-    /// For each peer, its run and what it first offered to this one.
-    targets: Vec<Option<(Option<u64>, Vector)>>,
+    targets: Vec<Option<Target>>,
 }
 
 impl Join {
@@ -45,9 +52,13 @@ impl Join {
     pub fn is_done(&mut self, cx: &Context) -> bool {
         for index in cx.config.peers() {
             let (peer, target) = (&cx.peers[index], &mut self.targets[index]);
-            target.take_if(|(run, _)| *run != peer.run);
+            target.take_if(|target| (target.run, target.standing) != (peer.run, peer.standing));
             if target.is_none() && peer.answered_us.is_some() {
-                *target = Some((peer.run, cx.offer_of(index).clone()));
+                *target = Some(Target {
+                    run: peer.run,
+                    standing: peer.standing,
+                    offer: cx.offer_of(index).clone(),
+                });
             }
         }
         let confirmed = || cx.config.peers().filter(|&peer| self.has_confirmed(cx, peer));
@@ -91,7 +102,7 @@ impl Join {
     }
 
     fn has_confirmed(&self, cx: &Context, peer: usize) -> bool {
-        self.targets[peer].as_ref().is_some_and(|(_, target)| cx.replica.held().covers(target))
+        self.targets[peer].as_ref().is_some_and(|target| cx.replica.held().covers(&target.offer))
     }
 }
 

@@ -14,7 +14,7 @@ use crate::context::Context;
 use crate::copies::{Copies, refuse};
 use crate::gaps::Gaps;
 use crate::join::Join;
-use crate::message::{Message, Purpose, Report, Standing};
+use crate::message::{Message, Purpose, Report};
 use crate::record::{Checkpoint, Place};
 use crate::settlement::Settlement;
 use crate::shelf::Shelf;
@@ -135,7 +135,6 @@ impl Server {
             Message::Held { run, held } => {
                 let peer = &mut cx.peers[from];
                 if peer.run == Some(run) {
-                    peer.standing = Standing::Member;
                     peer.take_held(&held, cx.replica.ledger());
                 }
             }
