@@ -1,0 +1,140 @@
+//! What a node does with callers that it should not serve, or that do not keep up.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+use loft_cluster::ClusterFile;
+use loft_wire::{
+    Decoder, ErrorKind, Hello, MAX_FRAME_BYTES, ToCopy, ToServer, VERSION, Vector, copy_path, encode,
+};
+use serde_json::json;
+use tungstenite::{Message, WebSocket};
+
+use crate::harness::{Cluster, PATIENCE, Process, eventually, failure_of, loft};
+
+const ONE_SERVER: [&str; 4] = ["--sites", "1", "--servers", "1"];
+
+fn connect(cluster: &Cluster) -> TcpStream {
+    let stream = TcpStream::connect(&cluster.node("a-1").address).unwrap();
+    stream.set_read_timeout(Some(PATIENCE)).unwrap();
+    stream
+}
+
+fn send(cluster: &Cluster, path: &str, frames: &[&[u8]]) -> WebSocket<TcpStream> {
+    let url = format!("ws://{}{path}", cluster.node("a-1").address);
+    let (mut socket, _) = tungstenite::client(url, connect(cluster)).unwrap();
+    // The node may hang up before it has read them.
+    _ = frames.iter().try_for_each(|frame| socket.send(Message::binary(frame.to_vec())));
+    socket
+}
+
+/// All that the node says before it hangs up.
+fn answers(mut socket: WebSocket<TcpStream>) -> Vec<ToCopy> {
+    let (mut decoder, mut answers) = (Decoder::default(), Vec::new());
+    let started = std::time::Instant::now();
+    while let Ok(Message::Binary(frame)) = socket.read() {
+        answers.extend(decoder.push(&frame).unwrap());
+        assert!(started.elapsed() < PATIENCE, "the node never hung up");
+    }
+    assert!(started.elapsed() < PATIENCE, "the node never hung up");
+    answers
+}
+
+fn hello(secret: &str, layout: &str) -> Vec<u8> {
+    let (secret, layout) = (secret.into(), layout.into());
+    Hello { secret, layout, writers: vec![1], have: None, needs: Vector::default() }.encode().into()
+}
+
+#[test]
+fn a_bad_first_frame_gets_a_refusal_and_nothing_else() {
+    let cluster = Cluster::start(&ONE_SERVER);
+    cluster.copy("a").save_box("A", 1);
+    let (copy, peer) = (&copy_path("main"), &loft_node::peer_path("main"));
+    let good = hello(&cluster.file.secret, "main");
+    let next_version = [&[VERSION as u8 + 1], &good[1..]].concat();
+    let stranger = postcard::to_stdvec(&(VERSION, "guess", "cluster", 1u8, 0u8, 0u8)).unwrap();
+    let cases = [
+        (copy, hello("guess", "main"), ErrorKind::Secret),
+        (copy, hello("", "main"), ErrorKind::Secret),
+        (copy, hello(&cluster.file.secret, "other"), ErrorKind::Layout),
+        (&copy_path("other"), good.clone(), ErrorKind::Layout),
+        (copy, next_version.clone(), ErrorKind::Version),
+        (copy, good[..9].to_vec(), ErrorKind::Protocol),
+        (copy, vec![VERSION as u8; loft_wire::MAX_HELLO_BYTES + 1], ErrorKind::Protocol),
+        (peer, stranger, ErrorKind::Secret),
+        (peer, next_version, ErrorKind::Version),
+        (peer, Vec::new(), ErrorKind::Protocol),
+    ];
+    for (path, frame, expected) in cases {
+        let answers = answers(send(&cluster, path, &[&frame]));
+        assert!(
+            matches!(answers[..], [ToCopy::Error { kind, .. }] if kind == expected),
+            "{expected:?}: {answers:?}"
+        );
+    }
+    assert_eq!(cluster.copy("a").get("A.x"), 1);
+}
+
+#[test]
+fn an_oversized_or_malformed_frame_ends_its_connection_and_changes_nothing() {
+    let cluster = Cluster::start(&ONE_SERVER);
+    let mut copy = cluster.copy("a");
+    copy.save_box("A", 1);
+    let before = copy.sync().ask(json!({"op": "digest"}), "digest")["digest"].clone();
+    let (path, hello) = (copy_path("main"), hello(&cluster.file.secret, "main"));
+    let oversized = vec![0; MAX_FRAME_BYTES + 1];
+    let not_an_edit = encode(&ToServer::Edits(vec![vec![0xff; 40].into()])).remove(0);
+    let said = answers(send(&cluster, &path, &[&oversized]));
+    assert!(said.iter().all(|answer| matches!(answer, ToCopy::Error { .. })), "{said:?}");
+    let send_once_caught_up = |frame: &[u8]| {
+        let mut socket = send(&cluster, &path, &[&hello]);
+        while socket.read().unwrap().into_data() != encode(&ToCopy::CaughtUp)[0] {}
+        _ = socket.send(Message::binary(frame.to_vec()));
+        answers(socket)
+    };
+    send_once_caught_up(&oversized);
+    for frame in [&[0xff, 0xff, 0][..], &not_an_edit] {
+        let said = send_once_caught_up(frame);
+        assert!(matches!(said.last(), Some(ToCopy::Error { kind: ErrorKind::Protocol, .. })), "{said:?}");
+    }
+    assert_eq!(copy.sync().ask(json!({"op": "digest"}), "digest")["digest"], before);
+}
+
+#[test]
+fn a_silent_caller_is_hung_up_on() {
+    let cluster = Cluster::start(&ONE_SERVER);
+    let (mut before_upgrade, before_hello) = (connect(&cluster), send(&cluster, &copy_path("main"), &[]));
+    before_upgrade.write_all(b"GET / HTTP/1.1\r\n").unwrap();
+    before_upgrade.read_to_end(&mut Vec::new()).expect("the node should have hung up");
+    assert!(matches!(answers(before_hello)[..], [ToCopy::Error { .. }]));
+}
+
+#[test]
+fn the_commands_explain_a_wrong_secret() {
+    let cluster = Cluster::start(&ONE_SERVER);
+    let path = cluster.dir().join("wrong.json");
+    ClusterFile { secret: "0".repeat(32), ..cluster.file.clone() }.write(&path).unwrap();
+    let said = failure_of(loft().args(["client", "--site", "a", "--cluster"]).arg(&path));
+    assert!(said.contains("the secret is wrong"), "{said}");
+    let mut status = Process::start(loft().args(["status", "--cluster"]).arg(&path));
+    assert!(!status.wait());
+    assert!(status.lines.iter().any(|line| line.contains("the secret is wrong")));
+}
+
+#[test]
+fn a_copy_that_stops_reading_is_dropped_while_others_go_on() {
+    let cluster = Cluster::start(&ONE_SERVER);
+    let mut copy = cluster.copy("a");
+    copy.save_box("A", 1);
+    let _stuck = send(&cluster, &copy_path("main"), &[&hello(&cluster.file.secret, "main")]);
+    eventually("both copies are connected", || cluster.status_of("a-1")["server"]["copies"] == 2);
+    let set_label = json!({"op": "set", "values": {"A.label": "x".repeat(1000)}});
+    let set_notes: serde_json::Map<_, _> =
+        (0..200).map(|number| (format!("A.note{number}"), set_label["values"]["A.label"].clone())).collect();
+    eventually("the node drops the stuck copy", || {
+        (0..10).for_each(|_| copy.save(json!({"op": "set", "values": set_notes})));
+        cluster.log("a-1").contains("MiB behind")
+    });
+    assert_eq!(cluster.status_of("a-1")["server"]["copies"], 1);
+    copy.save(set_label);
+}

@@ -1,0 +1,9 @@
+//! The `loft` program as its users run it: real processes, sockets and data folders.
+//!
+//! No test asserts how long anything takes. A wait that outlasts `harness::PATIENCE` is taken for a hang.
+
+mod commands;
+mod disks;
+mod door;
+mod editing;
+mod harness;
