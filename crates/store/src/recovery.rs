@@ -13,6 +13,8 @@ use crate::segment::{self, Reader, SEGMENT_PREFIX, segment_file};
 use crate::{Condition, Disk, Error, Identity};
 
 const SET_ASIDE_PREFIX: &str = "damaged.";
+/// Out of any real log's reach, and far enough from overflow.
+const MAX_FIRST_SEGMENT: u64 = 1 << 48;
 
 pub(crate) struct Recovered {
     pub manifest: Manifest,
@@ -83,6 +85,9 @@ fn check(disk: &dyn Disk, identity: &Identity) -> Result<Recovered, Error> {
         return Err(Error::WrongIdentity { found: found.into(), expected: identity.clone().into() });
     }
     let manifest: Manifest = sealed::read_value(disk, MANIFEST)?;
+    if manifest.first_segment > MAX_FIRST_SEGMENT {
+        return Err(Error::damaged(MANIFEST, "its segment numbers are out of range"));
+    }
     let mut sizes = Sizes::default();
     for (segment, &size_bytes) in (manifest.first_segment..).zip(&manifest.segment_sizes) {
         let mut reader = Reader::open(disk, segment, size_bytes)?;
