@@ -72,10 +72,11 @@ impl LocalCopy {
             }
             (ToCopy::Feed(items), Some(Reload { layout, vector, verdicts, .. })) => {
                 for item in &items {
-                    merge(layout, vector, item, |merged| {
-                        if let Merged::Verdict(verdict) = merged {
-                            verdicts.push(verdict);
-                        }
+                    // The snapshot may be older than the copy, which has then reported some of these.
+                    let is_news = vector.rulings >= self.vector.rulings;
+                    merge(layout, vector, item, |merged| match merged {
+                        Merged::Verdict(verdict) if is_news => verdicts.push(verdict),
+                        _ => {}
                     })?;
                 }
             }

@@ -20,6 +20,17 @@ fn an_old_snapshot_does_not_show_until_its_feed_has_caught_up() {
 }
 
 #[test]
+fn a_reload_does_not_repeat_verdicts() {
+    let mut script = Script::open(|_| {});
+    let old = script.snapshot();
+    let seen = [script.colleague(&define("seen", "B.x = A.x")), script.judge()];
+    script.receive(seen.clone());
+    let unseen = [script.colleague(&define("unseen", "B.y = A.y")), script.judge()];
+    script.receive([old].into_iter().chain(seen).chain(unseen).chain([ToCopy::CaughtUp]));
+    script.expect(&["seen: accepted", "reloaded", "unseen: accepted"]);
+}
+
+#[test]
 fn a_bad_or_unfinished_snapshot_changes_nothing() {
     let mut script = Script::open(|_| {});
     script.set("A.x", 5);
