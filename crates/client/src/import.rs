@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, anyhow};
 use loft_cluster::ClusterFile;
 use loft_formats::LayoutFile;
-use loft_layout::{Reason, Rejection, Request};
+use loft_layout::{Reason, Rejection, Request, Value};
 
 use crate::{Client, Event, Options, heavy};
 
@@ -26,17 +26,22 @@ pub struct Imported {
     pub constraints: usize,
     /// Constraints that did not hold when their turn came, and so moved their follower.
     pub moved: usize,
+    /// Attributes that the file gave as `null`, the error value.
+    pub errors: usize,
     /// Constraints that clashed with someone's concurrent edit.
     pub rejected: Vec<Rejection>,
 }
 
 impl std::fmt::Display for Imported {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let Imported { shapes, constraints, moved, rejected } = self;
+        let Imported { shapes, constraints, moved, errors, rejected } = self;
         write!(
             formatter,
             "imported {shapes} shapes and {constraints} constraints; {moved} moved their follower"
         )?;
+        if *errors > 0 {
+            write!(formatter, "; {errors} values were null, which stands for an error")?;
+        }
         if !rejected.is_empty() {
             write!(formatter, "; {} were rejected", rejected.len())?;
         }
@@ -61,6 +66,7 @@ impl Import {
     ) -> Result<Imported> {
         let LayoutFile { edits, lines, shapes } = self.file;
         let mut imported = Imported { shapes, constraints: edits.len() - shapes, ..Imported::default() };
+        imported.errors = edits.iter().map(count_errors).sum();
         progress("opening the layout");
         let mut client = Client::open(cluster, site, Options::default()).await?;
         if edits.is_empty() {
@@ -100,6 +106,11 @@ impl Import {
         }
         Ok(imported)
     }
+}
+
+fn count_errors(edit: &Request) -> usize {
+    let Request::Create { values, .. } = edit else { return 0 };
+    values.iter().filter(|(_, value)| *value == Value::Error).count()
 }
 
 fn cannot_import(path: &Path) -> String {
