@@ -2,6 +2,7 @@
 //!
 //! No test asserts how long anything takes. A wait that outlasts `harness::PATIENCE` is taken for a hang.
 
+mod client;
 mod commands;
 mod disks;
 mod door;

@@ -16,7 +16,12 @@ pub struct Copy {
 
 impl Copy {
     pub fn open(cluster: &Path, site: &str) -> Self {
-        let process = Process::start(loft().args(["client", "--site", site, "--cluster"]).arg(cluster));
+        Self::open_with(cluster, site, &[])
+    }
+
+    pub fn open_with(cluster: &Path, site: &str, options: &[&str]) -> Self {
+        let process =
+            Process::start(loft().args(["client", "--site", site, "--cluster"]).arg(cluster).args(options));
         let mut copy = Self { process, last_id: 0, unclaimed: Vec::new() };
         copy.wait_for("ready", |event| event["event"] == "ready");
         copy
