@@ -21,6 +21,9 @@ use clap::{Parser, Subcommand};
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::filter::LevelFilter;
 
+// Cargo unifies features across a build, so one that asked for the simulator's would otherwise reach this program.
+const _: () = assert!(!loft_server::PLANTED, "the `planted` feature puts deliberate faults in the server");
+
 /// A replicated diagram editor with constraints.
 #[derive(Parser)]
 #[command(name = "loft", version)]

@@ -113,6 +113,12 @@ impl World<'_> {
             }
             None => self.desks[copy].copy().handle_closed(link, "the connection was closed"),
         }
+        // A busy client takes in several frames, and perhaps an edit, before it acts on any.
+        if self.dice.percent(20) {
+            let delay_us = self.dice.scale(10..=5 * MS);
+            self.queue.after(delay_us, Event::Advance { copy });
+            return Ok(());
+        }
         self.advance_copy(copy)
     }
 

@@ -43,6 +43,7 @@ struct Folder {
     trouble: Option<Trouble>,
     stopped: bool,
     failed: bool,
+    largest_write_bytes: usize,
 }
 
 #[derive(Clone, Default)]
@@ -173,6 +174,7 @@ impl SimDisk {
             trouble: None,
             stopped: false,
             failed: false,
+            largest_write_bytes: 0,
         })))
     }
 
@@ -241,6 +243,11 @@ impl SimDisk {
         }
         folder.lose_power();
         Some(name)
+    }
+
+    /// The most that was ever written at once.
+    pub fn largest_write_bytes(&self) -> u64 {
+        self.folder().largest_write_bytes as u64
     }
 
     /// The total size of the files whose names start with `prefix`.
@@ -327,6 +334,7 @@ impl DiskFile for OpenFile {
         folder.step()?;
         let full = folder.trouble == Some(Trouble::Full);
         folder.failed |= full;
+        folder.largest_write_bytes = folder.largest_write_bytes.max(bytes.len());
         let written = if full { folder.dice.index(bytes.len() + 1) } else { bytes.len() };
         folder.change(self.inode, Change::Write { offset: offset as usize, bytes: bytes[..written].into() });
         if full { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }

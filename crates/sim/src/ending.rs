@@ -5,10 +5,10 @@
 use loft_layout::Request;
 use loft_server::{Lane, Status};
 
-use crate::checks::{Check, Checked, bounded, convergence, durability, ensure, oracle, verdicts};
+use crate::checks::{Check, Checked, bounded, clocks, convergence, durability, ensure, oracle, verdicts};
 use crate::network::Network;
 use crate::queue::{MS, SECOND};
-use crate::servers::Stop;
+use crate::servers::{EPOCH_US, Stop};
 use crate::world::{World, note};
 
 /// The longest that a healed cluster may take over any one step. It allows for time-outs that have doubled.
@@ -28,7 +28,7 @@ impl World<'_> {
         self.wait_until(Check::Liveness, Self::why_unsaved)?;
         self.running_copies().into_iter().try_for_each(|copy| self.sync(copy))?;
         self.wait_until(Check::Liveness, Self::why_not_at_rest)?;
-        self.wait_until(Check::Bounded, Self::why_not_shrunk)?;
+        self.wait_until(Check::Bounded, |world| world.why_not_shrunk().or_else(|| world.why_over_budget()))?;
         self.wait_until(Check::Liveness, Self::why_not_at_rest)?;
         note!(self, Story, "AT REST");
         self.check_result()
@@ -61,6 +61,10 @@ impl World<'_> {
             self.network.cut(&self.scenario.servers_at(site), true, u64::MAX);
         }
         for site in 0..self.scenario.sites() {
+            // A site that doubts most of its disks waits for the others.
+            if self.recovering_at(site).len() > self.minority_at(site) {
+                continue;
+            }
             let copy = self.open_copy(site, None)?;
             self.wait_until(Check::Liveness, |world| world.why_copy_unsaved(copy))?;
             self.edit(
@@ -70,7 +74,7 @@ impl World<'_> {
             self.wait_until(Check::Liveness, |world| world.why_copy_unsaved(copy))?;
             self.tally.check("a site saved an edit while cut off");
         }
-        Ok(())
+        self.wait_until(Check::Bounded, Self::why_over_budget)
     }
 
     fn wait_until(&mut self, check: Check, obstacle: impl Fn(&Self) -> Option<String>) -> Checked {
@@ -142,6 +146,19 @@ impl World<'_> {
             .all(|ruled| ruled.decision.cut.is_none())
     }
 
+    fn why_over_budget(&self) -> Option<String> {
+        self.machines.iter().enumerate().find_map(|(server, machine)| {
+            Some(format!("s{server} has {}", bounded::over_budget(&self.scenario.server, &machine.disk)?))
+        })
+    }
+
+    /// Whether the wrong clocks, if any, were always outvoted, even at a site that was cut off.
+    fn time_was_sound(&self) -> bool {
+        let jumped: Vec<_> =
+            (0..self.machines.len()).filter(|&server| self.machines[server].clock_jumped).collect();
+        jumped.len() <= 1 && jumped.iter().all(|&server| self.minority_at(self.scenario.site_of(server)) > 0)
+    }
+
     fn why_not_shrunk(&self) -> Option<String> {
         let writers = self.history.edits.iter().filter(|made| made.edit.seq == 1).count();
         let open = self.open_connections();
@@ -156,6 +173,14 @@ impl World<'_> {
     fn check_result(&mut self) -> Checked {
         let status = self.status(0).expect("at rest, every server runs");
         let history = &self.history;
+        if self.time_was_sound() {
+            self.tally.check("the cluster's time was not dragged ahead");
+            clocks::not_dragged(history, EPOCH_US + self.now_us())?;
+        }
+        if self.scenario.is_calm() {
+            self.tally.check("without faults, nothing was overdue");
+            oracle::nothing_overdue(history)?;
+        }
         durability::nothing_lost(history, &history.contents(&status.visible))?;
         durability::folders_delivered(history, &mut self.tally)?;
         let expected = history.rebuild(&history.everything());

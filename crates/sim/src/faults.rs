@@ -1,11 +1,10 @@
 //! Every kind of fault, and when it strikes.
 //!
-//! Any number of servers may stop, pause or be cut off at once. Only the loss of a disk's contents is limited: to a
-//! minority of each site, counting each server until it has caught up and votes again.
+//! Any number of servers may stop, pause or be cut off at once. Only the loss of a disk's contents is limited.
 
 use crate::checks::Checked;
 use crate::connections::Direction;
-use crate::disk::{SimDisk, Trouble};
+use crate::disk::Trouble;
 use crate::network::Weather;
 use crate::queue::{MS, SECOND};
 use crate::servers::Stop;
@@ -48,6 +47,8 @@ faults! {
     Restore: "disk restored from an old copy",
     RollBackUnseen: "disk rolled back without a trace",
     Damage: "disk damaged",
+    Defection: "partition into a bare majority and the rest",
+    MoveCluster: "every folder moved to a new machine",
     DiskFull: "disk full",
     FsyncFails: "fsync fails",
     ServerClock: "server's clock jumped",
@@ -102,8 +103,10 @@ impl World<'_> {
             Fault::Pause | Fault::Kill | Fault::StopInMidWrite | Fault::DiskFull | Fault::FsyncFails => {
                 running
             }
-            Fault::Wipe | Fault::Restore | Fault::Damage => running && self.may_lose_state(server, &site),
-            Fault::RollBackUnseen => self.scenario.allows_unseen_loss() && self.may_lose_state(server, &site),
+            Fault::Wipe | Fault::Restore | Fault::Damage => running && self.may_lose_state(server),
+            Fault::RollBackUnseen => self.scenario.allows_unseen_loss() && self.may_lose_state(server),
+            Fault::Defection => self.may_lose_state(server),
+            Fault::MoveCluster => (0..self.scenario.sites()).all(|site| self.recovering_at(site).is_empty()),
             Fault::BreakConnection | Fault::StallConnection => !self.open_connections().is_empty(),
             _ => true,
         };
@@ -156,6 +159,8 @@ impl World<'_> {
             Fault::Wipe | Fault::Restore | Fault::RollBackUnseen | Fault::Damage => {
                 self.lose_state(fault, server)
             }
+            Fault::Defection => self.begin_defection(server),
+            Fault::MoveCluster => self.move_cluster(),
             Fault::DiskFull => self.machines[server].disk.set_trouble(Some(Trouble::Full)),
             Fault::FsyncFails => self.machines[server].disk.set_trouble(Some(Trouble::FsyncFails)),
             Fault::ServerClock => {
@@ -164,6 +169,7 @@ impl World<'_> {
                 let error_us = self.dice.signed(size_us as i64);
                 note!(self, Story, "      it is now {error_us} us ahead");
                 self.machines[server].clock_error_us = error_us;
+                self.machines[server].clock_jumped = true;
             }
             Fault::BreakConnection | Fault::StallConnection => {
                 let connection = self.dice.pick(&self.open_connections());
@@ -204,34 +210,6 @@ impl World<'_> {
                 }
                 Ok(())
             }
-        }
-    }
-
-    fn may_lose_state(&mut self, server: usize, site: &[usize]) -> bool {
-        for &each in site {
-            if self.status(each).is_some_and(|status| status.serving && status.voting) {
-                self.machines[each].lost_state = false;
-            }
-        }
-        let others = site.iter().filter(|&&each| each != server && self.machines[each].lost_state).count();
-        others < (site.len() - 1) / 2
-    }
-
-    fn lose_state(&mut self, fault: Fault, server: usize) {
-        // After a power cut, damage to the last commit cannot be told from a torn write.
-        let unseen = self.scenario.allows_unseen_loss() && self.dice.percent(50);
-        self.stop_server(server, if unseen { Stop::PowerCut } else { Stop::Killed });
-        let machine = &mut self.machines[server];
-        machine.lost_state = true;
-        match (fault, self.dice.choose(&machine.backups).cloned()) {
-            (Fault::Damage, _) => {
-                let file = machine.disk.damage();
-                note!(self, Story, "      {file:?}");
-            }
-            (Fault::Restore | Fault::RollBackUnseen, Some(backup)) => {
-                machine.disk = SimDisk::restored(backup, fault == Fault::Restore, self.dice.fork());
-            }
-            _ => machine.disk = SimDisk::new(self.dice.fork()),
         }
     }
 

@@ -16,6 +16,7 @@ mod connections;
 mod copies;
 mod dice;
 mod disk;
+mod disk_loss;
 mod ending;
 mod faults;
 mod history;

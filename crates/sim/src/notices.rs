@@ -26,9 +26,17 @@ impl World<'_> {
         for notice in notices {
             match notice {
                 Notice::Serving => {
+                    let site = self.scenario.servers_at(self.scenario.site_of(server));
+                    let site: Vec<_> = site.into_iter().map(|each| self.status(each)).collect();
                     let process = self.machines[server].process.as_ref().expect("it was just polled");
                     self.tally.check("a server had caught up when it began to serve");
-                    recovery::caught_up(&self.history, server, &process.server.status(), &process.owes)?;
+                    recovery::caught_up(
+                        &self.history,
+                        server,
+                        &process.server.status(),
+                        &site,
+                        &process.owes,
+                    )?;
                 }
                 Notice::Recovered(Condition::Damaged) => {
                     let expected = self.machines[server].lost_state;

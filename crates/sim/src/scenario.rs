@@ -12,6 +12,9 @@ use crate::workload::Habits;
 /// Longer than any run.
 const NEVER_US: u64 = 1_000_000 * SECOND;
 
+/// More than any run writes.
+const ROOMY_BYTES: u64 = 1 << 30;
+
 /// The servers at each site.
 const CLUSTERS: &[&[usize]] = &[
     &[1],
@@ -58,7 +61,8 @@ impl Scenario {
     pub fn draw(dice: &mut Dice) -> Self {
         let cluster = dice.pick(CLUSTERS);
         let sites = cluster.iter().enumerate().flat_map(|(site, &servers)| [site].repeat(servers)).collect();
-        let storm_us = dice.within(2 * SECOND..=7 * SECOND);
+        let length = if dice.percent(3) { 5 } else { 1 };
+        let storm_us = length * dice.within(3 * SECOND..=9 * SECOND);
         let share = dice.pick(&[0, 10, 10, 20, 20, 20, 35, 35, 35, 60, 60, 100]);
         let faults: Vec<_> = Fault::ALL.iter().copied().filter(|_| dice.percent(share)).collect();
         let mut server = server_config(dice, sites);
@@ -70,7 +74,7 @@ impl Scenario {
             server,
             copies: dice.within(2..=5) as usize,
             storm_us,
-            edit_gap_us: storm_us / dice.within(30..=150),
+            edit_gap_us: storm_us / (length * dice.within(30..=180)),
             habits: Habits::draw(dice),
             faults,
             fault_gap_us: dice.scale(100 * MS..=SECOND),
@@ -94,6 +98,14 @@ impl Scenario {
 
     pub fn servers_at(&self, site: usize) -> Vec<usize> {
         (0..self.servers()).filter(|&server| self.site_of(server) == site).collect()
+    }
+
+    /// Whether nothing should keep an edit from its cut.
+    pub fn is_calm(&self) -> bool {
+        self.faults.is_empty()
+            && self.server.grace_us >= 300 * MS
+            && self.server.disk_budget_bytes == ROOMY_BYTES
+            && self.server.merge_after_batches > 1_000
     }
 
     /// Whether a disk may go back in time without a trace.
@@ -144,7 +156,7 @@ fn server_config(dice: &mut Dice, sites: Vec<usize>) -> Config {
         segment_bytes,
         index_step_bytes: dice.pick(&[100, 1_000]),
         checkpoint_bytes: segment_bytes * dice.within(1..=4),
-        disk_budget_bytes: if hasty { dice.pick(&[4_000, 12_000, 1 << 30]) } else { 1 << 30 },
+        disk_budget_bytes: if hasty { dice.pick(&[4_000, 12_000, ROOMY_BYTES]) } else { ROOMY_BYTES },
         observe: true,
         ..sizes
     }

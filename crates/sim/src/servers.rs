@@ -27,6 +27,7 @@ pub struct Machine {
     pub backups: Vec<Backup>,
     /// How far its wall clock is ahead of the true time.
     pub clock_error_us: i64,
+    pub clock_jumped: bool,
     /// Its disk has lost something, and it has not yet caught up and rejoined.
     pub lost_state: bool,
     /// Its workers are slow until this time, by lane.
@@ -71,6 +72,7 @@ impl Machine {
             disk: SimDisk::new(dice.fork()),
             backups: Vec::new(),
             clock_error_us: dice.signed(3 * MS as i64),
+            clock_jumped: false,
             lost_state: false,
             slow_until_us: [0; _],
             process: None,
@@ -130,6 +132,12 @@ impl World<'_> {
             jobs: Default::default(),
         });
         self.poll_by(server, started_us);
+        // A real node is told when a connection to a peer is made, but must not depend on that.
+        for peer in (0..self.machines.len()).filter(|&peer| peer != server) {
+            if let Some(process) = self.machines[peer].process.as_mut().filter(|_| self.dice.percent(50)) {
+                process.server.handle_link_up(server);
+            }
+        }
         Ok(())
     }
 

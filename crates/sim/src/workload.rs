@@ -132,7 +132,8 @@ impl Author<'_> {
         };
         let constraint = format!("c{}", self.dice.index(60));
         self.constraints.push(constraint.clone());
-        Request::Define { constraint, eq, adjust, computes: None }
+        let computes = (form <= 3 && self.dice.percent(10)).then_some(b);
+        Request::Define { constraint, eq, adjust, computes }
     }
 
     fn shape(&mut self) -> Shape {
@@ -150,7 +151,7 @@ impl Author<'_> {
             (Class::X, true) => self.dice.pick(&["x1", "x1", "x2"]),
             (Class::Y, false) => "y",
             (Class::Y, true) => "y1",
-            (Class::Size, false) => self.dice.pick(&["w", "w", "w", "h"]),
+            (Class::Size, false) => self.dice.pick(&["w", "w", "w", "w", "h", "h", "gap"]),
             (Class::Size, true) => "bore",
             (Class::Text, _) => self.dice.pick(&["label", "label", "part"]),
         }

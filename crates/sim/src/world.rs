@@ -58,6 +58,9 @@ pub enum Event {
     CopyTimer {
         copy: usize,
     },
+    Advance {
+        copy: usize,
+    },
     Stored {
         copy: usize,
     },
@@ -68,6 +71,11 @@ pub enum Event {
     Act,
     /// Some fault strikes, and the next one is scheduled.
     AnyFault,
+    /// `server` loses state, and is cut off from all but `side`.
+    Defect {
+        server: usize,
+        side: Vec<usize>,
+    },
     Fault {
         fault: Fault,
         server: usize,
@@ -175,9 +183,17 @@ impl<'a> World<'a> {
             Event::Resume { server } => self.resume_server(server),
             Event::CopyTimer { copy } => self.copy_timer(copy),
             Event::Stored { copy } => self.copy_stored(copy),
+            Event::Advance { copy } if self.desks[copy].copy.is_none() => Ok(()),
+            Event::Advance { copy } => self.advance_copy(copy),
             Event::Online { copy } => self.set_online(copy, true),
-            Event::Act | Event::AnyFault | Event::Fault { .. } if !self.storming => Ok(()),
+            Event::Act | Event::AnyFault | Event::Fault { .. } | Event::Defect { .. } if !self.storming => {
+                Ok(())
+            }
             Event::Act => self.act(),
+            Event::Defect { server, side } => {
+                self.defect(server, &side);
+                Ok(())
+            }
             Event::AnyFault => self.any_fault(),
             Event::Fault { fault, server } => self.strike(fault, server),
         }

@@ -6,8 +6,6 @@ use crate::disk::SimDisk;
 
 /// No batch or ruling is counted as less memory than this.
 const LEAST_ITEM_BYTES: usize = 96;
-/// A segment ends with a whole commit, which may hold a merged checkpoint and a backlog of batches.
-const COMMIT_BYTES: u64 = 4_000;
 
 /// Says what a server at rest holds that it should have let go of.
 pub fn excess(
@@ -18,9 +16,8 @@ pub fn excess(
     writers: usize,
 ) -> Option<String> {
     let log_bytes = disk.size_bytes("log.");
-    let slack_bytes = 2 * (config.segment_bytes + COMMIT_BYTES) + disk.size_bytes("blob.");
     let limit = |name| match name {
-        "bytes of log" => (config.checkpoint_bytes.min(config.disk_budget_bytes) + slack_bytes) as usize,
+        "bytes of log" => (config.checkpoint_bytes + slack_bytes(config, disk)) as usize,
         "index marks" => {
             (log_bytes / config.index_step_bytes + log_bytes / config.segment_bytes + 2) as usize
         }
@@ -36,4 +33,17 @@ pub fn excess(
     let mut sizes = server.footprint().into_iter().chain([("bytes of log", log_bytes as usize)]);
     let (name, size) = sizes.find(|&(name, size)| size > limit(name))?;
     Some(format!("{size} {name}, over the limit of {}", limit(name)))
+}
+
+/// Says by how much a data folder is over its budget, which holds even while its site is cut off.
+pub fn over_budget(config: &Config, disk: &SimDisk) -> Option<String> {
+    // The budget cannot be met by dropping the checkpoints themselves.
+    let limit_bytes = config.disk_budget_bytes.max(disk.size_bytes("blob.")) + slack_bytes(config, disk);
+    let size_bytes = disk.size_bytes("log.") + disk.size_bytes("blob.");
+    (size_bytes > limit_bytes).then(|| format!("{size_bytes} bytes on disk, over the limit of {limit_bytes}"))
+}
+
+/// The log is trimmed by whole segments, never the last, and a segment ends with a whole commit.
+fn slack_bytes(config: &Config, disk: &SimDisk) -> u64 {
+    2 * (config.segment_bytes + disk.largest_write_bytes())
 }

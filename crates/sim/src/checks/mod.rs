@@ -1,6 +1,7 @@
 //! The checkers, one a file. They judge from the [`History`](crate::history::History), not from what servers say.
 
 pub mod bounded;
+pub mod clocks;
 pub mod convergence;
 pub mod durability;
 pub mod oracle;
@@ -34,6 +35,8 @@ pub enum Check {
     Liveness,
     /// What a server keeps does not grow with history.
     Bounded,
+    /// One wrong clock does not drag the cluster's time far ahead.
+    Time,
     /// The code panicked.
     Panic,
 }

@@ -43,6 +43,14 @@ pub fn settled(history: &History, at_rest: &Layout, tally: &mut Tally) -> Checke
     Ok(())
 }
 
+/// Counting an edit as overdue excuses it from the exact comparison, so that must not happen without a cause.
+pub fn nothing_overdue(history: &History) -> Checked {
+    let overdue =
+        history.rulings.iter().find(|ruled| ruled.decision.overdue > 0).map(|ruled| ruled.decision.number);
+    ensure!(overdue.is_none(), Check::Settlement, "ruling {overdue:?} counts overdue edits in a calm run");
+    Ok(())
+}
+
 /// Corrections have brought the layout into line with a server's trailing copy.
 pub fn follows_trailing(server: usize, trailing: &Layout, at_rest: &Layout) -> Checked {
     equal(
