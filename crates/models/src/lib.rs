@@ -2,6 +2,7 @@
 //! out one part of its rule; the tests require a counterexample for every one of them.
 
 pub mod rejoin;
+pub mod sealing;
 
 use std::fmt::Debug;
 use std::hash::Hash;
