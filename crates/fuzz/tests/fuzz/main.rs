@@ -1,0 +1,10 @@
+//! The targets, one file for each crate that reads bytes from outside.
+
+mod consensus;
+mod edits;
+mod equations;
+mod memory_disk;
+mod sample;
+mod snapshots;
+mod store;
+mod wire;

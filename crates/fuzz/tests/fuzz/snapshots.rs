@@ -1,0 +1,75 @@
+//! Snapshots and checkpoints: as stored, and beneath the compression and the columns' lengths.
+
+use std::io::Write;
+
+use flate2::{Compression, write::ZlibEncoder};
+use loft_fuzz::{Input, Target};
+use loft_layout::{Layout, Trailing};
+
+use crate::sample::{self, END_US};
+
+/// `LOFT`, the version, and whether the rest is compressed.
+const HEADER_BYTES: usize = 6;
+
+fn fuzz(name: &str, examples: Vec<Input>, bytes_per_byte: u64, run: &dyn Fn(&Input) -> bool) {
+    Target { name, cases: 30_000, examples, words: &[], base_bytes: 1 << 20, bytes_per_byte, run }.fuzz();
+}
+
+/// Splits an uncompressed checkpoint into its start and its columns, wherever that gives the most columns.
+fn split(checkpoint: &[u8]) -> Input {
+    let split_at = |start: usize| {
+        let (mut pieces, mut rest) = (vec![checkpoint[..start].to_vec()], &checkpoint[start..]);
+        while !rest.is_empty() {
+            let (column, after) = postcard::take_from_bytes(rest).ok()?;
+            pieces.push(column);
+            rest = after;
+        }
+        Some(pieces)
+    };
+    (HEADER_BYTES..checkpoint.len()).filter_map(split_at).max_by_key(Vec::len).unwrap()
+}
+
+fn join(pieces: &Input) -> Vec<u8> {
+    let start = pieces.first().cloned().unwrap_or_default();
+    pieces.iter().skip(1).fold(start, |bytes, column| postcard::to_extend(column, bytes).unwrap())
+}
+
+#[test]
+fn checkpoints_loaded_and_merged() {
+    let history = sample::history();
+    let [earlier, latest] = [7, history.len()].map(|length| sample::replay(&history[..length]).0);
+    fuzz("checkpoints", vec![split(&earlier.checkpoint()), split(&latest.checkpoint())], 1024, &|input| {
+        let bytes = join(input);
+        let Ok(loaded) = Layout::load(&bytes) else { return false };
+        sample::exercise(loaded);
+        for mut layout in [earlier.clone(), latest.clone()] {
+            layout.merge(&bytes).unwrap();
+            sample::exercise(layout);
+        }
+        true
+    });
+}
+
+/// Deflate expands at most about a thousand times.
+#[test]
+fn compressed_snapshots() {
+    let plain = sample::replay(&sample::history()).0.snapshot();
+    let mut encoder = ZlibEncoder::new([&plain[..HEADER_BYTES - 1], &[1]].concat(), Compression::fast());
+    encoder.write_all(&plain[HEADER_BYTES..]).unwrap();
+    fuzz("snapshots", vec![vec![encoder.finish().unwrap()]], 4096, &|input| {
+        Layout::load(&input.concat()).is_ok()
+    });
+}
+
+#[test]
+fn trailing_checkpoints() {
+    let (_, mut trailing) = sample::replay(&sample::history());
+    trailing.cut(2000);
+    fuzz("trailing", vec![vec![trailing.checkpoint()]], 1024, &|input| {
+        let Ok(mut trailing) = Trailing::load(&input.concat()) else { return false };
+        trailing.absorb_overdue();
+        trailing.cut(END_US);
+        std::hint::black_box(trailing.checkpoint());
+        true
+    });
+}
