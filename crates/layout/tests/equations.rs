@@ -129,7 +129,11 @@ fn a_clash_names_the_constraints_responsible_and_no_others() {
         (&["A.w := 1", "B.w := 1", "C.w := 2"], "C.w = A.w + B.w", Reason::Conflict, &["c1", "c2", "c3"]),
     ] {
         let refusal = Author::with(active).define(eq).unwrap_err();
-        assert_eq!((refusal.reason, refusal.with), (reason, with.iter().map(|&id| id.into()).collect()), "{eq}");
+        assert_eq!(
+            (refusal.reason, refusal.with),
+            (reason, with.iter().map(|&id| id.into()).collect()),
+            "{eq}"
+        );
     }
 }
 

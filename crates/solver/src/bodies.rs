@@ -1,18 +1,17 @@
 //! Bodies: the parts of a group that rigid constraints hold together.
 //!
-//! - A node's value is its body's base plus its own offset, in wrapping arithmetic. So dragging a body from
+//! - A node's value is its own offset plus its body's base (and its carrier's: see `convoys`), in wrapping arithmetic. So dragging a body from
 //!   any node changes one number.
 //! - Flow enters a body at one node, its *entry*, and every rigid constraint computes its end further from
 //!   there. The `up` links form a tree whose root may lag behind the entry until [`reroot`] is called.
 //! - Unless a body is `wild`, its base and offsets are within [`TAME`], so their sums are exact.
 
-use rustc_hash::FxHashMap;
-
 use crate::Slab;
+use crate::convoys::Convoy;
 use crate::graph::{Graph, Node};
 use crate::slab::NONE;
 
-/// Two numbers of this magnitude add up to less than [`crate::MAX_RAW`].
+/// Three numbers of this magnitude add up to less than [`crate::MAX_RAW`].
 const TAME: u64 = 1 << 60;
 
 pub(crate) fn is_tame(number: i64) -> bool {
@@ -28,11 +27,17 @@ pub(crate) struct Body {
     /// The constraint that computes the entry, or `NONE` if the entry is a source.
     pub driver: u32,
     pub size: u32,
+    /// The body whose convoy it rides in, or `NONE`.
+    pub carrier: u32,
+    /// The convoy that it carries, or `NONE`.
+    pub convoy: u32,
+    /// It has had enough to move that it should have a convoy.
+    pub hauls: bool,
     /// It must be evaluated at the next solve.
     pub dirty: bool,
     /// It must be evaluated node by node: it is new, or it holds an error or a huge value.
     pub wild: bool,
-    /// The solve in progress has reached it.
+    /// The solve in progress has it on its agenda.
     pub scheduled: bool,
 }
 
@@ -43,28 +48,36 @@ pub(crate) struct Bodies {
     pub dirty: Vec<u32>,
     /// Rigid constraints that the offsets may not satisfy yet.
     pub strained: Vec<u32>,
-    /// For large bodies, the terms through which other bodies may depend on them.
-    pub ports: FxHashMap<u32, Vec<u32>>,
+    pub convoys: Slab<Convoy>,
 }
 
 impl Bodies {
     #[inline]
     pub fn value(&self, node: &Node) -> i64 {
-        self.slab[node.body].base.wrapping_add(node.offset)
+        let body = &self.slab[node.body];
+        self.carried(body).wrapping_add(body.base).wrapping_add(node.offset)
+    }
+
+    /// What a body's carrier adds to its values.
+    #[inline]
+    pub fn carried(&self, body: &Body) -> i64 {
+        if body.carrier == NONE { 0 } else { self.slab[body.carrier].base }
     }
 
     /// A body with no nodes yet, whose offsets are whole values.
     pub fn add_empty(&mut self, entry: u32) -> u32 {
-        let (dirty, wild, scheduled) = (false, true, false);
         self.slab.insert(Body {
             base: 0,
             newest_definition: 0,
             entry,
             driver: NONE,
             size: 0,
-            dirty,
-            wild,
-            scheduled,
+            carrier: NONE,
+            convoy: NONE,
+            hauls: false,
+            dirty: false,
+            wild: true,
+            scheduled: false,
         })
     }
 
@@ -74,23 +87,17 @@ impl Bodies {
         }
     }
 
-    pub fn forget_ports(&mut self, body: u32) {
-        if !self.ports.is_empty() {
-            self.ports.remove(&body);
-        }
-    }
-
     /// Counts one node out of a body, which is freed with its last.
     pub fn release(&mut self, body: u32) {
+        self.disband(body);
         self.slab[body].size -= 1;
         if self.slab[body].size == 0 {
             self.slab[body].dirty = false;
             self.slab.remove(body);
-            self.forget_ports(body);
         }
     }
 
-    /// Moves a node to another body without changing its value.
+    /// Moves a node to another body, which is in no convoy, without changing its value.
     pub fn transfer(&mut self, node: &mut Node, body: u32) {
         node.offset = self.value(node).wrapping_sub(self.slab[body].base);
         self.slab[body].size += 1;

@@ -87,7 +87,7 @@ impl Solver {
             self.groups.detach(&mut self.graph, con.0);
             return Err(clash(ClashKind::Conflict, with));
         }
-        self.forget_ports(con.0);
+        self.disband_convoys(con.0);
         self.plan_addition(con.0);
         Ok(())
     }
@@ -96,7 +96,7 @@ impl Solver {
     ///
     /// The two go together because a keep on the constraint's output usually leaves the rest of the plan as it is.
     pub fn deactivate(&mut self, con: Con, keep: Option<(Attr, Keep)>) {
-        self.forget_ports(con.0);
+        self.disband_convoys(con.0);
         let freed = self.is_planning(self.graph.node(con.0, 0)).then(|| self.output_and_rank(con.0));
         self.graph.unlock(con.0);
         self.groups.detach(&mut self.graph, con.0);
@@ -228,9 +228,9 @@ impl Solver {
         self.graph.nodes.remove(node);
     }
 
-    fn forget_ports(&mut self, constraint: u32) {
+    fn disband_convoys(&mut self, constraint: u32) {
         for index in 0..self.graph.constraints[constraint].terms {
-            self.bodies.forget_ports(self.graph.nodes[self.graph.node(constraint, index.into())].body);
+            self.bodies.disband(self.graph.nodes[self.graph.node(constraint, index.into())].body);
         }
     }
 }

@@ -82,6 +82,13 @@ impl Graph {
         self.terms_at(node).filter(|&(term, c)| self.constraints[c].adjusts(term)).map(|(_, c)| c)
     }
 
+    /// The constraints at a node through which another body may depend on it: all but the rigid ones that it is an end of.
+    #[inline]
+    pub fn ports_at(&self, node: u32) -> impl Iterator<Item = u32> + '_ {
+        let holds_it = |term, constraint: &Constraint| constraint.rigid && constraint.adjusts(term);
+        self.terms_at(node).filter(move |&(term, c)| !holds_it(term, &self.constraints[c])).map(|(_, c)| c)
+    }
+
     /// The nodes that a constraint may compute, the follower first.
     #[inline]
     pub fn adjustable(&self, constraint: u32) -> impl Iterator<Item = u32> + '_ {

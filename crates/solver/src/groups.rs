@@ -85,7 +85,7 @@ impl Groups {
         }
     }
 
-    fn order(&self, graph: &Graph, node: u32) -> i64 {
+    pub fn order(&self, graph: &Graph, node: u32) -> i64 {
         self.slab[graph.nodes[node].group].order
     }
 

@@ -31,11 +31,13 @@
 //! |---|---|---|
 //! | structure | `graph`, `walk`, `groups`, `locks` | does this constraint fit? |
 //! | plan | `bodies`, `plan`, `replan` | which attribute does each constraint compute? |
-//! | values | `propagate` | what is each attribute's value? |
+//! | values | `propagate`, `evaluate`, `convoys` | what is each attribute's value? |
 
 mod attributes;
 mod bodies;
 mod constraints;
+mod convoys;
+mod evaluate;
 mod fraction;
 mod graph;
 mod groups;
@@ -71,6 +73,7 @@ pub struct Solver {
     graph: graph::Graph,
     groups: groups::Groups,
     bodies: bodies::Bodies,
+    agenda: propagate::Agenda,
     /// Steps spent on incremental planning since the last solve.
     plan_steps: usize,
     /// Attributes that have changed since the last solve.

@@ -51,6 +51,7 @@ impl Solver {
             waiting.filter(|other| other.group != NONE && other.body != NONE).map(|other| other.body);
         let planning = self.is_planning(node);
         let handle = shared.filter(|_| !planning).unwrap_or_else(|| self.bodies.add_empty(node));
+        self.bodies.disband(handle);
         let (body, node) = (&mut self.bodies.slab[handle], &mut self.graph.nodes[node]);
         (node.body, node.offset) = (handle, node.offset.wrapping_sub(body.base));
         body.size += 1;

@@ -81,6 +81,14 @@ impl Relation {
         self.adjustable
     }
 
+    /// The coefficient of each term, if it is linear.
+    pub(crate) fn coefficients(&self) -> Option<&[i64]> {
+        match &self.kind {
+            Kind::Linear { coefficients, .. } => Some(coefficients),
+            Kind::Formula { .. } => None,
+        }
+    }
+
     /// Whether it holds two adjustable terms a fixed distance apart, given the terms that it only reads.
     pub(crate) fn is_rigid(&self) -> bool {
         matches!(&self.kind, Kind::Linear { coefficients, .. }

@@ -48,9 +48,11 @@ impl Run {
         if !self.random.random_ratio(self.variety, 100) {
             return linear(&[1, -1], 2);
         }
-        match self.random.random_range(0..10) {
+        match self.random.random_range(0..13) {
             0 => linear(&[1], 1),
-            1 => linear(&[1, -1, -1], 1),
+            1 | 10 => linear(&[1, -1, -1], 1),
+            11 => linear(&[2, -1, -1, 3], 1),
+            12 => linear(&[1, -1], 1),
             2 | 3 => linear(&[1, -1, -1], 2),
             4 => linear(&[-2, 2, 1, -1], 2),
             5 => linear(&[3, 1000], 2),

@@ -1,0 +1,117 @@
+//! Evaluating one body, and listing the constraints that this may upset.
+
+use crate::Solver;
+use crate::bodies::{is_tame, list_members};
+use crate::propagate::Agenda;
+use crate::slab::NONE;
+use crate::walk::Reach;
+
+/// A body has a convoy from the time that it is larger than this, or moves in a solve that is, or upsets this
+/// many constraints. Debug builds use a low number, so that tests on small layouts are full of convoys.
+const CONVOY_FROM: usize = if cfg!(debug_assertions) { 3 } else { 64 };
+
+impl Solver {
+    /// Updates a body, and returns how many values that changed.
+    pub(crate) fn evaluate(&mut self, handle: u32, agenda: &mut Agenda) -> usize {
+        let (entry, driver) = (self.bodies.slab[handle].entry, self.bodies.slab[handle].driver);
+        let wanted = match driver {
+            NONE => self.attributes.wish(self.graph.nodes[entry].attr).1,
+            _ => self.compute(driver, self.graph.constraints[driver].output.into()),
+        };
+        let mut shifted = 0;
+        if !agenda.strained.is_empty() {
+            for constraint in agenda.strained.remove(&handle).unwrap_or_default() {
+                shifted += self.shift(constraint, handle, agenda);
+            }
+        }
+        let body = &self.bodies.slab[handle];
+        let base =
+            wanted.wrapping_sub(self.graph.nodes[entry].offset).wrapping_sub(self.bodies.carried(body));
+        if body.wild || !is_tame(wanted) || !is_tame(base) {
+            shifted + self.spread(handle, wanted, agenda)
+        } else if base == body.base {
+            shifted
+        } else {
+            self.translate(handle, base, agenda)
+        }
+    }
+
+    /// The value that a constraint gives to its term number `output`.
+    #[inline]
+    fn compute(&mut self, constraint: u32, output: usize) -> i64 {
+        let (graph, bodies) = (&self.graph, &self.bodies);
+        let stored = &graph.constraints[constraint];
+        let term =
+            |index: usize| bodies.value(&graph.nodes[graph.terms[stored.first_term + index as u32].node]);
+        let relation = self.relations[stored.relation].as_ref().expect("a stored relation");
+        relation.compute(output, stored.gap, term, &mut self.texts)
+    }
+
+    /// Moves a whole body, with its convoy.
+    fn translate(&mut self, handle: u32, base: i64, agenda: &mut Agenda) -> usize {
+        let body = &mut self.bodies.slab[handle];
+        let size = body.size as usize;
+        body.hauls |= size.max(agenda.evaluations) > CONVOY_FROM;
+        if body.hauls && body.convoy == NONE && body.carrier == NONE {
+            self.form_convoy(handle, &mut agenda.members);
+        }
+        self.bodies.slab[handle].base = base;
+        let riders = self.list_ports(handle, agenda);
+        self.bodies.slab[handle].hauls |= agenda.upset.len() > CONVOY_FROM;
+        size + riders
+    }
+
+    /// Lists the constraints that moving a body would upset. Returns how many nodes would ride along.
+    pub(crate) fn list_ports(&self, handle: u32, agenda: &mut Agenda) -> usize {
+        let body = &self.bodies.slab[handle];
+        if body.convoy != NONE {
+            let convoy = &self.bodies.convoys[body.convoy];
+            agenda.upset.extend(&convoy.ports);
+            return convoy.nodes;
+        }
+        list_members(&self.graph, body.entry, &mut agenda.members);
+        agenda.members.iter().for_each(|&(node, _)| agenda.upset.extend(self.graph.ports_at(node)));
+        0
+    }
+
+    /// Satisfies a rigid constraint by shifting the offsets on its smaller side, or else leaves the body wild.
+    fn shift(&mut self, constraint: u32, handle: u32, agenda: &mut Agenda) -> usize {
+        let (first, second) = (self.graph.node(constraint, 0), self.graph.node(constraint, 1));
+        let wanted = self.compute(constraint, 0);
+        self.bodies.slab[handle].wild |= !is_tame(wanted);
+        let error = wanted.wrapping_sub(self.bodies.value(&self.graph.nodes[first]));
+        if error == 0 || self.bodies.slab[handle].wild {
+            return 0;
+        }
+        let side =
+            self.without_rigid(constraint, |solver| solver.graph.smaller_side(first, second, Reach::Body));
+        let distance = if side[0] == first { error } else { -error };
+        for &node in &side {
+            self.graph.nodes[node].offset += distance;
+            self.bodies.slab[handle].wild |= !is_tame(self.graph.nodes[node].offset);
+            agenda.upset.extend(self.graph.ports_at(node));
+        }
+        side.len()
+    }
+
+    /// Evaluates a body node by node, from its entry's value.
+    fn spread(&mut self, handle: u32, entry_value: i64, agenda: &mut Agenda) -> usize {
+        self.bodies.disband(handle);
+        let base = std::mem::take(&mut self.bodies.slab[handle].base);
+        list_members(&self.graph, self.bodies.slab[handle].entry, &mut agenda.members);
+        let (mut changed, mut wild) = (0, false);
+        for &(node, constraint) in &agenda.members {
+            let value = match constraint {
+                NONE => entry_value,
+                _ => self.compute(constraint, usize::from(self.graph.node(constraint, 1) == node)),
+            };
+            wild |= !is_tame(value);
+            if value != base.wrapping_add(std::mem::replace(&mut self.graph.nodes[node].offset, value)) {
+                changed += 1;
+                agenda.upset.extend(self.graph.ports_at(node));
+            }
+        }
+        self.bodies.slab[handle].wild = wild;
+        changed
+    }
+}
