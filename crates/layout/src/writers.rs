@@ -81,7 +81,6 @@ impl Layout {
         if let Some(progress) = self.writers.get_mut(&writer) {
             progress.retired |= progress.seq == seq;
         }
-        self.rejections.retain(|&(author, _), _| author != writer);
     }
 
     /// Whether the edit that made `id` has been applied.
