@@ -140,8 +140,8 @@ pub struct Part {
 
 impl Part {
     pub(crate) fn new(share: Share) -> Part {
-        // About 4 bytes a sample, so that all the parts' files together stay under 48 MiB.
-        let budget = if share.count == 1 { 0 } else { (8_000_000 / share.count as usize).min(500_000) };
+        // A sample takes 4 to 6 bytes, so those of all parts together stay under 48 MiB.
+        let budget = if share.count == 1 { 0 } else { (7_000_000 / share.count as usize).min(500_000) };
         Part {
             share,
             run: 0,
