@@ -3,6 +3,8 @@
 mod consensus;
 mod edits;
 mod equations;
+mod json;
+mod machines;
 mod memory_disk;
 mod sample;
 mod snapshots;
