@@ -21,7 +21,7 @@ macro_rules! faults {
         impl Fault {
             pub const ALL: &[Fault] = &[$(Fault::$fault,)*];
 
-            fn name(self) -> &'static str {
+            pub fn name(self) -> &'static str {
                 match self { $(Fault::$fault => $name,)* }
             }
         }

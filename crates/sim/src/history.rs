@@ -185,7 +185,7 @@ impl History {
         let mut edits = Edits::new();
         for at in self.seals.expand(vector).iter() {
             if let Some(step) =
-                self.streams.get(&at.stream).and_then(|steps| steps.iter().take(at.seq as usize).last())
+                self.streams.get(&at.stream).and_then(|steps| steps.iter().take(at.seq as usize).next_back())
             {
                 edits.union_with(&step.so_far);
             }

@@ -88,6 +88,11 @@ pub struct Summary {
     pub tally: Tally,
 }
 
+/// The name under which each kind of fault is counted.
+pub fn fault_names() -> impl Iterator<Item = &'static str> {
+    faults::Fault::ALL.iter().map(|fault| fault.name())
+}
+
 /// Runs one seed.
 pub fn run(seed: u64, options: &Options) -> Outcome {
     let mut world = world::World::new(seed, options);

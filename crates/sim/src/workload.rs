@@ -85,8 +85,8 @@ impl Author<'_> {
     /// Names come from a small pool, so concurrent authors often choose the same one.
     fn create(&mut self) -> Request {
         let number = self.dice.index(3 * self.habits.shapes);
-        let name = if number % 5 == 0 { format!("P-{number}'") } else { format!("S{number}") };
-        let shape = Shape { name, pipe: number % 5 == 0 };
+        let name = if number.is_multiple_of(5) { format!("P-{number}'") } else { format!("S{number}") };
+        let shape = Shape { name, pipe: number.is_multiple_of(5) };
         let values = [Class::X, Class::Y, Class::Size, Class::Text]
             .map(|class| (self.attribute_of(&shape, class).to_owned(), self.value(class)));
         let kind = if shape.pipe { "pipe" } else { "box" };

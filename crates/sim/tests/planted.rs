@@ -5,13 +5,13 @@ use loft_sim::{Check, Options, run};
 use rayon::prelude::*;
 
 /// The search stops at the first catch, which is far earlier than this.
-const MAX_SEEDS: u64 = 20_000;
+const MAX_SEEDS: u32 = 20_000;
 
 fn assert_caught(planted: Planted, check: Check) {
     let faulty = Options { planted: Some(planted), ..Options::default() };
     let is_caught =
         |&seed: &u64| run(seed, &faulty).violation.is_some_and(|violation| violation.check == check);
-    let seed = (0..MAX_SEEDS).into_par_iter().by_exponential_blocks().find_first(is_caught);
+    let seed = (0..MAX_SEEDS).into_par_iter().map(u64::from).by_exponential_blocks().find_first(is_caught);
     let seed = seed.unwrap_or_else(|| panic!("no seed caught {planted:?} as {check:?}"));
     assert_eq!(run(seed, &Options::default()).violation, None, "seed {seed} fails without {planted:?} too");
 }

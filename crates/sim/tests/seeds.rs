@@ -1,0 +1,80 @@
+//! A fixed set of seeds keeps every promise and reaches every rare path, and a seed replays exactly.
+
+use std::process::Command;
+
+use loft_sim::{Detail, Options, Section, fault_names, run, run_many};
+
+const SEEDS: u64 = 3_000;
+
+/// Passing says little about a path that no seed takes.
+const PATHS: &[&str] = &[
+    "a copy crashed with unsaved edits and a folder",
+    "a copy crashed with unsaved edits and no folder",
+    "a copy reloaded from a snapshot",
+    "a folder with unsaved edits was cloned",
+    "a peer showed a disk to be old",
+    "an edit was saved again after a retry",
+    "corrected a keep",
+    "filled a gap",
+    "gave up waiting for a site",
+    "listed a sealed stream again",
+    "merged a peer's checkpoint",
+    "read a peer's log for settlement",
+    "rebased settlement",
+    "refused a definition while cut off",
+    "reissued an edit",
+    "reported overdue edits",
+    "retired writers",
+    "sealed a stream",
+    "started on a copied disk",
+    "started on a damaged disk",
+    "started on an empty disk",
+    "stopped for a disk error",
+    "took over a peer's trailing copy",
+    "trimmed the log",
+    "trimmed the log early for the disk budget",
+    "two edits had one timestamp",
+];
+
+#[test]
+fn the_fixed_seeds_keep_every_promise_and_reach_every_path() {
+    let summary = run_many(0..SEEDS, &Options::default(), |_, _| {});
+    let failures: Vec<_> = summary.violations.iter().take(5).collect();
+    assert!(failures.is_empty(), "see `cargo run -p loft-sim -- replay SEED`: {failures:#?}");
+    for fault in fault_names() {
+        assert!(summary.tally.times(Section::Fault, fault) > 0, "no seed had the fault: {fault}");
+    }
+    for path in PATHS {
+        assert!(summary.tally.times(Section::Path, path) > 0, "no seed took the path: {path}");
+    }
+    let exact = summary.tally.times(Section::Check, "nothing overdue: equals the replay exactly");
+    assert!(exact > SEEDS / 3, "only {exact} seeds were held to the exact result");
+}
+
+#[test]
+fn a_seed_replays_exactly_with_or_without_a_transcript() {
+    let verbose = Options { detail: Detail::Messages, ..Options::default() };
+    let mut fingerprints = Vec::new();
+    for seed in 0..20 {
+        let (first, second, quiet) =
+            (run(seed, &verbose), run(seed, &verbose), run(seed, &Options::default()));
+        assert!(first == second, "seed {seed} ran differently the second time");
+        assert_eq!((first.fingerprint, &first.tally), (quiet.fingerprint, &quiet.tally), "seed {seed}");
+        assert!(!fingerprints.contains(&first.fingerprint), "seed {seed} ran as an earlier one did");
+        fingerprints.push(first.fingerprint);
+    }
+}
+
+#[test]
+fn another_process_replays_a_seed_exactly() {
+    for seed in 20..25 {
+        let here = run(seed, &Options { detail: Detail::Story, ..Options::default() });
+        let there = Command::new(env!("CARGO_BIN_EXE_loft-sim"))
+            .args(["replay", &seed.to_string()])
+            .output()
+            .unwrap();
+        let verdict = format!("seed {seed} passed, with fingerprint {:016x}", here.fingerprint);
+        let printed = String::from_utf8(there.stdout).unwrap();
+        assert!(printed == format!("{}\n{verdict}\n", here.transcript.join("\n")), "seed {seed} differs");
+    }
+}
