@@ -38,5 +38,5 @@ fn dropping_corrections_differs_from_the_replay() {
 
 #[test]
 fn trimming_too_early_loses_acknowledged_edits() {
-    assert_caught(Planted::TrimTooEarly, Check::Recovery);
+    assert_caught(Planted::TrimTooEarly, Check::Durability);
 }
