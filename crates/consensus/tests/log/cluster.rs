@@ -50,6 +50,8 @@ pub struct Cluster {
     pub cut: Vec<Vec<bool>>,
     pub planted: bool,
     in_flight: BTreeMap<(u64, u64), (usize, usize, Message)>,
+    /// The last message that each cut link dropped.
+    dropped: BTreeMap<(usize, usize), Message>,
     sent: u64,
     proposed: u64,
     pub committed: Vec<(u64, Bytes)>,
@@ -75,6 +77,7 @@ impl Cluster {
             cut: vec![vec![false; n]; n],
             planted: false,
             in_flight: BTreeMap::new(),
+            dropped: BTreeMap::new(),
             sent: 0,
             proposed: 0,
             committed: Vec::new(),
@@ -116,6 +119,17 @@ impl Cluster {
 
     pub fn heal(&mut self) {
         self.cut.iter_mut().for_each(|row| row.fill(false));
+    }
+
+    pub fn take_dropped(&mut self, from: usize, to: usize) -> Message {
+        self.dropped.remove(&(from, to)).unwrap()
+    }
+
+    pub fn deliver(&mut self, from: usize, to: usize, message: Message) {
+        if let Some(log) = &mut self.servers[to].log {
+            log.handle(from, message);
+            self.drain(to);
+        }
     }
 
     pub fn is_voting(&self, server: usize) -> bool {
@@ -210,9 +224,8 @@ impl Cluster {
             let server = &mut self.servers[to];
             if now_ms < server.paused_until_ms {
                 self.in_flight.insert((server.paused_until_ms, number), (from, to, message));
-            } else if let Some(log) = &mut server.log {
-                log.handle(from, message);
-                self.drain(to);
+            } else {
+                self.deliver(from, to, message);
             }
         }
     }
@@ -224,7 +237,11 @@ impl Cluster {
 
     fn send(&mut self, from: usize, to: usize, message: Message) {
         (self.now_ms, from, to, message.size_bytes()).hash(&mut self.transcript);
-        if self.cut[from][to] || self.rng.random_bool(self.weather.loss) {
+        if self.cut[from][to] {
+            self.dropped.insert((from, to), message);
+            return;
+        }
+        if self.rng.random_bool(self.weather.loss) {
             return;
         }
         for _ in 0..1 + usize::from(self.rng.random_bool(self.weather.duplication)) {

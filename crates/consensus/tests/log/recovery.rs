@@ -39,6 +39,66 @@ fn without_the_rule_that_entry_is_lost() {
     assert!(cluster.violation.unwrap().contains("leads without an entry"));
 }
 
+/// Lets messages pass only within `group`.
+fn connect_only(cluster: &mut Cluster, group: &[usize]) {
+    for (from, row) in cluster.cut.iter_mut().enumerate() {
+        row.iter_mut()
+            .enumerate()
+            .for_each(|(to, cut)| *cut = !group.contains(&from) || !group.contains(&to));
+    }
+}
+
+fn term(cluster: &Cluster, server: usize) -> u64 {
+    cluster.servers[server].log.as_ref().map_or(0, Consensus::term)
+}
+
+/// Five servers. A candidate has the vote of one other, which then forgets it and rejoins through the other three.
+/// Returns the candidate, that voter, and the three.
+fn lose_a_vote() -> (Cluster, usize, usize, [usize; 3]) {
+    let (mut cluster, leader) = settled(&[5], 11);
+    cluster.crash(leader);
+    cluster.start(leader, Disk::Intact);
+    let backups: Vec<_> = cluster.servers.iter().map(|server| server.disk.clone()).collect();
+    let old_term = term(&cluster, leader);
+    let has_moved_on = |cluster: &Cluster| cluster.all().find(|&server| term(cluster, server) > old_term);
+    cluster.run_until(|cluster| has_moved_on(cluster).is_some()).unwrap();
+    let candidate = has_moved_on(&cluster).unwrap();
+    let [voter, rest @ ..] = [1, 2, 3, 4].map(|step| (candidate + step) % 5);
+    connect_only(&mut cluster, &[candidate, voter]);
+    cluster.run(10);
+    assert_eq!([voter, rest[0]].map(|server| term(&cluster, server)), [old_term + 1, old_term]);
+    cluster.crash(voter);
+    cluster.servers[voter].disk = backups[voter].clone();
+    (cluster, candidate, voter, rest)
+}
+
+#[test]
+fn a_candidate_does_not_count_a_vote_that_was_forgotten() {
+    let (mut cluster, candidate, voter, rest) = lose_a_vote();
+    // The candidate's request to a third server is still on its way while the voter rejoins.
+    let late = cluster.take_dropped(candidate, rest[0]);
+    connect_only(&mut cluster, &[voter, rest[0], rest[1], rest[2]]);
+    cluster.start(voter, Disk::Intact);
+    cluster.run_until(|cluster| cluster.is_voting(voter)).unwrap();
+    connect_only(&mut cluster, &[candidate, rest[0]]);
+    cluster.deliver(candidate, rest[0], late);
+    cluster.run(10);
+    assert_eq!(term(&cluster, rest[0]), term(&cluster, candidate));
+    assert_eq!(cluster.servers[candidate].log.as_ref().unwrap().leader(), None);
+}
+
+#[test]
+fn a_server_does_not_vote_again_in_a_term_that_it_has_heard_of() {
+    let (mut cluster, candidate, voter, rest) = lose_a_vote();
+    connect_only(&mut cluster, &[voter, candidate, rest[0], rest[1]]);
+    cluster.start(voter, Disk::Intact);
+    cluster.run_until(|cluster| cluster.is_voting(voter)).unwrap();
+    connect_only(&mut cluster, &[voter, rest[0], rest[1]]);
+    let forgotten_term = term(&cluster, candidate);
+    cluster.run_until(|cluster| cluster.leader().is_some()).unwrap();
+    assert!(term(&cluster, voter) > forgotten_term);
+}
+
 #[test]
 fn power_loss_on_all_servers_needs_no_help() {
     for shape in [&[1][..], &[2], &[3], &[3, 3, 3], &[14, 13, 13]] {
