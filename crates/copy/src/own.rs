@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use loft_layout::{Edit, Id, Layout, Op, Standing, Verdict, Writer, WrittenBy};
+use loft_layout::{Edit, Id, Layout, Op, Standing, Verdict};
 
 use crate::Event;
 use crate::outbox::Unsaved;
@@ -33,24 +33,18 @@ impl Own {
     }
 
     /// Reports the verdicts that came inside a snapshot, before any unsaved edit is put on top of it.
-    ///
-    /// A retired writer's rejections are not kept. If its constraint is gone, there is no telling a
-    /// rejection from a removal, and nothing is reported.
     pub(crate) fn recover_verdicts(
         &mut self,
         layout: &Layout,
         unsaved: &[Edit],
         events: &mut VecDeque<Event>,
     ) {
-        let is_retired = |writer: Writer| layout.last_seq(writer) == 0 || layout.is_retired(writer);
         for definition in unsaved.iter().flat_map(Edit::definitions) {
             self.forget(definition);
         }
         self.definitions.retain(|&id, name| {
-            let is_gone = || layout.constraint(name).is_none_or(|constraint| constraint.id() != id);
             let rejection = match layout.standing(id) {
                 Standing::Pending => return true,
-                Standing::Accepted if is_retired(id.writer()) && is_gone() => return false,
                 Standing::Accepted => None,
                 Standing::Rejected(rejection) => Some(rejection),
             };

@@ -1,5 +1,6 @@
 //! Snapshots that replace a layout: catching up, digest mismatches, and edits that are turned back.
 
+use loft_layout::Ruling;
 use loft_wire::ToCopy;
 
 use crate::script::{HOUR_US, STREAM, Script, define, set};
@@ -48,7 +49,7 @@ fn a_bad_or_unfinished_snapshot_changes_nothing() {
 }
 
 #[test]
-fn verdicts_that_come_inside_a_snapshot_still_reach_their_author() {
+fn verdicts_that_come_inside_a_snapshot_reach_their_author_even_after_retirement() {
     let mut script = Script::open(|_| {});
     script.colleague(&define("theirs", "A.x = B.x + 1"));
     script.idle_ms(10);
@@ -56,6 +57,7 @@ fn verdicts_that_come_inside_a_snapshot_still_reach_their_author() {
     script.edit(&define("fine", "B.y = A.y + 1"));
     script.save();
     script.judge();
+    script.rule(Ruling { retired: vec![(script.copy.writer(), 2)], ..Ruling::default() });
     script.hang_up();
     script.take_transcript();
     script.serve();
