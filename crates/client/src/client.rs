@@ -142,6 +142,17 @@ impl Client {
         self.act();
     }
 
+    /// Disconnects, and leaves the client folder with every unsaved edit, or empty if there is none.
+    pub async fn close(mut self) -> Result<()> {
+        self.copy.set_online(false);
+        self.copy.tidy_journal();
+        self.has_input = true;
+        while self.has_input || self.storing.is_some() {
+            self.step().await?;
+        }
+        Ok(())
+    }
+
     /// The layout, solved.
     pub fn layout(&self) -> &Layout {
         self.copy.layout()

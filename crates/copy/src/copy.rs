@@ -1,19 +1,22 @@
-//! The copy's interface, and everything that it starts by itself: edits, connections and timers.
+//! The copy's interface, and the order in which it does its work.
 
 use std::collections::VecDeque;
 
 use bytes::Bytes;
 use loft_layout::{DecodeError, Edit, Layout, Reason, Refusal, Request, Writer};
-use loft_wire::{Hello, MAX_HELLO_WRITERS, ToCopy, ToServer, Vector};
+use loft_wire::{ToCopy, Vector};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::connection::{Connection, Failure, Phase};
+use crate::connection::Connection;
 use crate::dialer::Dialer;
 use crate::outbox::Outbox;
 use crate::own::Own;
 use crate::syncs::Syncs;
 use crate::{Action, Applied, Config, Event, Link, Record};
+
+/// A journal is emptied in a pause this long, not between the steps of a drag.
+const TIDY_AFTER_US: u64 = 1_000_000;
 
 /// One full copy of a layout. Every `now_us` is the driver's monotonic clock, from any epoch.
 pub struct LocalCopy {
@@ -42,9 +45,11 @@ pub struct LocalCopy {
     pub(crate) events: VecDeque<Event>,
     /// Empty between calls; kept for its allocation.
     pub(crate) messages: Vec<ToCopy>,
-    actions: VecDeque<Action>,
+    pub(crate) actions: VecDeque<Action>,
     online: bool,
-    links: u64,
+    pub(crate) links: u64,
+    /// From when the journal may be emptied.
+    tidy_us: u64,
     /// The server's time less the driver's, wrapping.
     clock_offset_us: u64,
 }
@@ -84,6 +89,7 @@ impl LocalCopy {
             actions: VecDeque::new(),
             online: true,
             links: 0,
+            tidy_us: now_us + TIDY_AFTER_US,
             clock_offset_us: 0,
             config,
             random,
@@ -102,6 +108,7 @@ impl LocalCopy {
         let ticket = self.outbox.push(&authored.edit, edit.clone());
         self.own.await_verdicts(&authored.edit);
         self.last_seq = authored.edit.seq;
+        self.tidy_us = now_us + TIDY_AFTER_US;
         Ok(Applied {
             ticket,
             writer: self.writer,
@@ -124,6 +131,11 @@ impl LocalCopy {
         if !online {
             self.disconnect("the copy went offline".into());
         }
+    }
+
+    /// Empties the journal without waiting for a pause, if all is saved. For the end of a run.
+    pub fn tidy_journal(&mut self) {
+        self.tidy_us = 0;
     }
 
     /// Queues a frame from a server.
@@ -157,7 +169,7 @@ impl LocalCopy {
             self.disconnect("the copy has a new writer to introduce".into());
         }
         self.own.report_overrides(now_us, &mut self.layout, &mut self.events);
-        let store = self.outbox.take_store(|| joined(&self.vector, &self.needs));
+        let store = self.outbox.take_store(now_us >= self.tidy_us, || joined(&self.vector, &self.needs));
         self.actions.extend(store.map(Action::Store));
         if self.connection.is_some() {
             self.send(now_us);
@@ -270,60 +282,9 @@ impl LocalCopy {
     fn working_connection(&mut self, link: Link) -> Option<&mut Connection> {
         self.connection.as_mut().filter(|connection| connection.link == link && connection.failure.is_none())
     }
-
-    fn deadline(&self) -> Option<(u64, &'static str)> {
-        let (patience, in_flight_bytes) = (self.dialer.patience(), self.outbox.in_flight_bytes());
-        Some(self.connection.as_ref()?.deadline(&self.config, patience, self.wants_snapshot, in_flight_bytes))
-    }
-
-    fn connect(&mut self, now_us: u64) {
-        let mut writers = self.outbox.writers();
-        writers.retain(|&writer| writer != self.writer);
-        writers.truncate(MAX_HELLO_WRITERS - 1);
-        writers.push(self.writer);
-        let hello = Hello {
-            secret: self.config.secret.clone(),
-            layout: self.config.layout.clone(),
-            writers: writers.iter().map(|writer| writer.get()).collect(),
-            have: (!self.wants_snapshot).then(|| self.vector.clone()),
-            needs: if self.wants_snapshot { joined(&self.vector, &self.needs) } else { self.needs.clone() },
-        };
-        self.links += 1;
-        let link = Link(self.links);
-        self.connection = Some(Connection::new(link, &writers, now_us));
-        self.actions.push_back(Action::Connect { link, server: self.dialer.server(), hello: hello.encode() });
-    }
-
-    fn send(&mut self, now_us: u64) {
-        let Some(connection) = &mut self.connection else { return };
-        if connection.phase != Phase::Live || connection.turned_back.is_some() {
-            return;
-        }
-        self.dialer.succeed(now_us);
-        if self.outbox.in_flight_bytes() == 0 {
-            connection.progress_us = now_us;
-        }
-        let edits = Some(self.outbox.take_sendable()).filter(|edits| !edits.is_empty()).map(ToServer::Edits);
-        let sync = self.syncs.take_due(self.outbox.saved_ticket()).map(|id| ToServer::Sync { id });
-        let frames = edits.iter().chain(&sync).flat_map(loft_wire::encode);
-        self.actions.extend(frames.map(|frame| Action::Send { link: connection.link, frame }));
-    }
-
-    fn fail_over(&mut self, now_us: u64, failure: Failure) {
-        self.disconnect(failure);
-        self.dialer.fail(now_us, &mut self.random);
-    }
-
-    fn disconnect(&mut self, Failure { cause, permanent }: Failure) {
-        let Some(connection) = self.connection.take() else { return };
-        self.outbox.disconnect();
-        self.syncs.disconnect();
-        self.actions.push_back(Action::Close { link: connection.link });
-        self.events.push_back(Event::Disconnected { server: self.dialer.server(), cause, permanent });
-    }
 }
 
-fn joined(vector: &Vector, other: &Vector) -> Vector {
+pub(crate) fn joined(vector: &Vector, other: &Vector) -> Vector {
     let mut joined = vector.clone();
     joined.join(other);
     joined

@@ -26,6 +26,7 @@ mod outbox;
 mod output;
 mod own;
 mod receive;
+mod send;
 mod syncs;
 
 pub use config::Config;

@@ -154,20 +154,23 @@ impl Outbox {
         }
     }
 
-    /// The next change to the journal, unless one is under way.
-    pub(crate) fn take_store(&mut self, needs: impl FnOnce() -> Vector) -> Option<Store> {
+    /// The next change to the journal, unless one is under way. With `tidy`, a journal that holds
+    /// only saved edits is emptied, so that the next run need not ask a server about them.
+    pub(crate) fn take_store(&mut self, tidy: bool, needs: impl FnOnce() -> Vector) -> Option<Store> {
         let journal = self.journal.as_ref().filter(|journal| journal.storing.is_none())?;
-        let rewrite = journal.outdated || journal.bytes > 2 * self.bytes + JOURNAL_SLACK_BYTES;
+        let slack_bytes = if tidy && self.queue.is_empty() { 0 } else { JOURNAL_SLACK_BYTES };
+        let rewrite = journal.outdated || journal.bytes > 2 * self.bytes + slack_bytes;
         let first = if rewrite { 0 } else { self.index_after(journal.stored_ticket) };
         let edits: Vec<Bytes> = self.queue.range(first..).map(|edit| edit.bytes.clone()).collect();
         if edits.is_empty() && !rewrite {
             return None;
         }
         let kept_bytes = if rewrite { 0 } else { journal.bytes };
+        let overhead_bytes = if edits.is_empty() { 0 } else { RECORD_OVERHEAD_BYTES };
         self.journal = Some(Journal {
             stored_ticket: journal.stored_ticket,
             storing: Some(self.last_ticket),
-            bytes: kept_bytes + RECORD_OVERHEAD_BYTES + edits.iter().map(Bytes::len).sum::<usize>(),
+            bytes: kept_bytes + overhead_bytes + edits.iter().map(Bytes::len).sum::<usize>(),
             outdated: false,
         });
         let records = if edits.is_empty() { Vec::new() } else { vec![Record { needs: needs(), edits }] };

@@ -71,3 +71,17 @@ fn the_journal_does_not_grow_with_saved_edits() {
         assert!(script.journal.len() < 7000);
     }
 }
+
+#[test]
+fn the_journal_is_emptied_once_in_a_pause() {
+    let mut script = Script::open(|config| config.journal = true);
+    script.set("A.x", 1);
+    script.stored();
+    script.save_and_feed();
+    script.idle_ms(990);
+    script.expect(&["append journal w1", "stored #1", "send w1", "saved #1"]);
+    script.idle_ms(10);
+    script.stored();
+    script.idle_ms(5000);
+    script.expect(&["rewrite journal"]);
+}

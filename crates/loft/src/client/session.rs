@@ -87,7 +87,9 @@ impl Session {
             && self.run_until(Some(linger), |session| session.client.unsaved() < unsaved).await?
         {}
         self.answers.flush()?;
-        Ok(self.client.unsaved())
+        let unsaved = self.client.unsaved();
+        self.client.close().await?;
+        Ok(unsaved)
     }
 
     /// Reports events until `done`, and says whether that came within the limit.

@@ -133,6 +133,11 @@ fn bad_lines_are_refused_in_order_and_the_end_of_input_waits_for_the_good_ones()
     ]);
     assert_eq!(brief, expected);
     assert_eq!(cluster.copy("a").get("A.x"), 0.1);
+
+    // With nothing unsaved, the folder is tied to no cluster.
+    let other =
+        run(&Cluster::start(&ONE_SERVER), &["client", "--site", "a", "--dir", folder.to_str().unwrap()], b"");
+    assert_eq!(events(&other), [json!({"event": "ready", "unsaved": 0})]);
 }
 
 #[test]

@@ -1,0 +1,62 @@
+//! Opening and ending connections, and sending on them.
+//!
+//! Nothing but the hello is sent until the copy has caught up. All that is unsaved is then sent again.
+
+use loft_wire::{Hello, MAX_HELLO_WRITERS, ToServer};
+
+use crate::connection::{Connection, Failure, Phase};
+use crate::copy::joined;
+use crate::{Action, Event, Link, LocalCopy};
+
+impl LocalCopy {
+    pub(crate) fn deadline(&self) -> Option<(u64, &'static str)> {
+        let (patience, in_flight_bytes) = (self.dialer.patience(), self.outbox.in_flight_bytes());
+        Some(self.connection.as_ref()?.deadline(&self.config, patience, self.wants_snapshot, in_flight_bytes))
+    }
+
+    pub(crate) fn connect(&mut self, now_us: u64) {
+        let mut writers = self.outbox.writers();
+        writers.retain(|&writer| writer != self.writer);
+        writers.truncate(MAX_HELLO_WRITERS - 1);
+        writers.push(self.writer);
+        let hello = Hello {
+            secret: self.config.secret.clone(),
+            layout: self.config.layout.clone(),
+            writers: writers.iter().map(|writer| writer.get()).collect(),
+            have: (!self.wants_snapshot).then(|| self.vector.clone()),
+            needs: if self.wants_snapshot { joined(&self.vector, &self.needs) } else { self.needs.clone() },
+        };
+        self.links += 1;
+        let link = Link(self.links);
+        self.connection = Some(Connection::new(link, &writers, now_us));
+        self.actions.push_back(Action::Connect { link, server: self.dialer.server(), hello: hello.encode() });
+    }
+
+    pub(crate) fn send(&mut self, now_us: u64) {
+        let Some(connection) = &mut self.connection else { return };
+        if connection.phase != Phase::Live || connection.turned_back.is_some() {
+            return;
+        }
+        self.dialer.succeed(now_us);
+        if self.outbox.in_flight_bytes() == 0 {
+            connection.progress_us = now_us;
+        }
+        let edits = Some(self.outbox.take_sendable()).filter(|edits| !edits.is_empty()).map(ToServer::Edits);
+        let sync = self.syncs.take_due(self.outbox.saved_ticket()).map(|id| ToServer::Sync { id });
+        let frames = edits.iter().chain(&sync).flat_map(loft_wire::encode);
+        self.actions.extend(frames.map(|frame| Action::Send { link: connection.link, frame }));
+    }
+
+    pub(crate) fn fail_over(&mut self, now_us: u64, failure: Failure) {
+        self.disconnect(failure);
+        self.dialer.fail(now_us, &mut self.random);
+    }
+
+    pub(crate) fn disconnect(&mut self, Failure { cause, permanent }: Failure) {
+        let Some(connection) = self.connection.take() else { return };
+        self.outbox.disconnect();
+        self.syncs.disconnect();
+        self.actions.push_back(Action::Close { link: connection.link });
+        self.events.push_back(Event::Disconnected { server: self.dialer.server(), cause, permanent });
+    }
+}
