@@ -48,7 +48,8 @@ pub(crate) struct Shelf {
     /// What the two checkpoints on disk cover.
     pub live: Vector,
     pub trailing: Vector,
-    checkpointed_at_bytes: u64,
+    /// How much of what was written the last checkpoint of the live layout covers.
+    checkpointed_bytes: u64,
 }
 
 impl Shelf {
@@ -66,8 +67,7 @@ impl Shelf {
 
     /// Where to start reading for the items in `upto` and not in `after`.
     pub fn start_of(&self, after: &Vector, upto: &Vector) -> Position {
-        let skipped = self.marks.partition_point(|mark| after.covers_both(upto, &mark.before));
-        self.marks[skipped.saturating_sub(1)].position
+        self.last_mark(|before| after.covers_both(upto, before)).position
     }
 
     pub fn index_len(&self) -> usize {
@@ -81,15 +81,19 @@ impl Shelf {
     /// Whether a checkpoint of the live layout should be made now. If so, it must be given to `save`.
     pub fn wants_checkpoint(&mut self, cx: &Context) -> bool {
         let visible = cx.replica.visible();
-        let is_due = self.written_bytes - self.checkpointed_at_bytes >= cx.config.checkpoint_bytes;
-        let would_free = |next: &Mark| !self.live.covers(&next.before) && visible.covers(&next.before);
-        let is_needed =
-            self.is_over_budget(cx, &self.marks[0]) && self.boundaries.front().is_some_and(would_free);
+        let covered_bytes = if visible.covers(cx.replica.held()) {
+            self.written_bytes
+        } else {
+            self.last_mark(|before| visible.covers(before)).written_bytes
+        };
+        let is_due = covered_bytes >= self.checkpointed_bytes + cx.config.checkpoint_bytes;
+        let is_needed = self.is_over_budget(cx, &self.marks[0])
+            && self.first_boundary_past(&self.live).is_some_and(|next| visible.covers(&next.before));
         let wanted =
             matches!(self.saving, Saving::Idle) && (is_needed || is_due && !self.live.covers(visible));
         if wanted {
             self.saving = Saving::Making;
-            self.checkpointed_at_bytes = self.written_bytes;
+            self.checkpointed_bytes = covered_bytes;
         }
         wanted
     }
@@ -118,7 +122,7 @@ impl Shelf {
 
     /// Whether a checkpoint of a trailing copy that has come to `done` would let more be trimmed.
     pub fn wants_trailing_checkpoint(&self, done: &Vector) -> bool {
-        let blocked = self.boundaries.iter().find(|next| !self.trailing.covers(&next.before));
+        let blocked = self.first_boundary_past(&self.trailing);
         blocked.is_some_and(|next| done.covers(&next.before) && self.live.covers(&next.before))
     }
 
@@ -133,16 +137,26 @@ impl Shelf {
             }
             (start, forced) = (next, forced || !is_spare);
         }
-        // Trimming writes a record itself, so it would never rest if it could be set off by its own.
-        if self.marks[0].before.covers(&start.before) {
+        // Trimming writes a record, which may end a segment. It would never rest if that alone set it off.
+        let (first, first_kept) = (&self.marks[0], start.position.segment);
+        if first.before.covers(&start.before) && first_kept - first.position.segment < 2 {
             return None;
         }
-        let first_kept = start.position.segment;
         cx.replica.raise_floor(&start.before);
         self.boundaries.retain(|mark| mark.position.segment > first_kept);
         self.marks.retain(|mark| mark.position.segment >= first_kept);
         cx.notice(Notice::Trimmed { forced });
         Some(first_kept)
+    }
+
+    /// The last mark whose earlier items pass a test, or else the first.
+    fn last_mark(&self, passes: impl Fn(&Vector) -> bool) -> &Mark {
+        &self.marks[self.marks.partition_point(|mark| passes(&mark.before)).saturating_sub(1)]
+    }
+
+    /// The end of the first segment that has something which `vector` lacks.
+    fn first_boundary_past(&self, vector: &Vector) -> Option<&Mark> {
+        self.boundaries.iter().find(|next| !vector.covers(&next.before))
     }
 
     /// Room is left for a checkpoint being replaced, and for what is written meanwhile.
