@@ -1,5 +1,6 @@
 //! `loft status`: how each node is.
 
+use std::io::{Write, stdout};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -28,7 +29,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     let nodes = cluster.nodes.iter().zip(&answers);
     if args.json {
         let nodes: Vec<Value> = nodes.map(|(node, answer)| to_json(&cluster, node, answer)).collect();
-        println!("{}", json!({ "healthy": healthy, "nodes": nodes }));
+        writeln!(stdout(), "{}", json!({ "healthy": healthy, "nodes": nodes }))?;
     } else {
         let mut table = Table::new();
         table.load_preset(presets::NOTHING);
@@ -36,7 +37,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
             "node", "arbiter", "peers", "copies", "lag", "settled", "overdue", "memory", "disk", "state",
         ]);
         table.add_rows(nodes.map(|(node, answer)| to_row(&cluster, node, answer)));
-        println!("{}", table.trim_fmt());
+        writeln!(stdout(), "{}", table.trim_fmt())?;
     }
     Ok(if healthy { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

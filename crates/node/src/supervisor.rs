@@ -21,6 +21,8 @@ use crate::process::Node;
 
 const FIRST_PAUSE: Duration = Duration::from_secs(5);
 const LONGEST_PAUSE: Duration = Duration::from_secs(60);
+/// The log is trimmed a segment at a time, so even a small disk budget must hold several.
+const MIN_SEGMENTS: u64 = 16;
 
 pub struct Supervisor {
     pub node: Arc<Node>,
@@ -62,6 +64,7 @@ impl Supervisor {
         let mut config = Config::new(node.me, site_numbers(&node.cluster), rand::random());
         config.names = node.cluster.nodes.iter().map(|peer| peer.name.clone()).collect();
         config.disk_budget_bytes = self.disk_budget_bytes.unwrap_or(config.disk_budget_bytes);
+        config.segment_bytes = config.segment_bytes.min(config.disk_budget_bytes / MIN_SEGMENTS);
         Engine::run(node, config, store, &self.inputs, &mut self.peers).with_context(context)
     }
 }

@@ -3,9 +3,13 @@
 use std::fs;
 use std::path::Path;
 
+use rand::SeedableRng;
+use rand::distr::{Alphanumeric, SampleString};
+use rand_chacha::ChaCha8Rng;
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::harness::{Cluster, eventually};
+use crate::harness::{Cluster, assert_converged, eventually};
 
 const ONE_SITE: [&str; 2] = ["--sites", "1"];
 
@@ -86,13 +90,45 @@ fn a_damaged_server_catches_up_before_it_serves() {
 fn a_cluster_moved_whole_to_another_folder_reopens() {
     let mut cluster = Cluster::start(&["--sites", "2"]);
     cluster.copy("b").save_box("A", 5);
-    cluster.stop(rustix::process::Signal::TERM);
+    cluster.stop(Signal::TERM);
     let root = tempfile::tempdir().unwrap();
     for node in &cluster.file.nodes {
         copy_folder(&cluster.folder(&node.name), &root.path().join("cluster").join(&node.name));
     }
     fs::copy(cluster.dir().join("nodes.json"), root.path().join("cluster/nodes.json")).unwrap();
     assert_eq!(Cluster::start_in(root, &[]).copy("a").sync().get("A.x"), 5);
+}
+
+#[test]
+fn the_disk_budget_holds_while_a_server_is_away_and_it_returns_by_checkpoint() {
+    const BUDGET_BYTES: u64 = 8 << 20;
+    let mut cluster = Cluster::start(&["--sites", "1", "--disk-budget-mb", "8"]);
+    cluster.kill("a-3");
+    let mut copy = cluster.copy("a");
+    (0..12).for_each(|shape| copy.save_box(&format!("S{shape}"), 1));
+    // 24 MB of edits over 1.2 MB of notes that hardly compress, so that the checkpoint is a large message.
+    let mut random = ChaCha8Rng::seed_from_u64(1);
+    for round in 0..240 {
+        let notes = (0..100).map(|note| {
+            (format!("S{}.note{note}", round % 12), Alphanumeric.sample_string(&mut random, 1000))
+        });
+        copy.save(json!({"op": "set", "values": Value::from_iter(notes)}));
+    }
+    let folder_bytes = |name| -> u64 {
+        let files = fs::read_dir(cluster.folder(name)).unwrap();
+        files.filter_map(|file| file.unwrap().metadata().ok()).map(|file| file.len()).sum()
+    };
+    eventually("both folders are within the budget", || {
+        folder_bytes("a-1").max(folder_bytes("a-2")) <= BUDGET_BYTES
+    });
+    let digest = assert_converged(&mut [copy]);
+
+    cluster.restart("a-3");
+    cluster.wait_until_healthy();
+    assert!(cluster.log("a-3").contains("merged a checkpoint"));
+    cluster.stop(Signal::TERM);
+    cluster.reopen(&[]);
+    assert_eq!(assert_converged(&mut ["a-1", "a-3"].map(|name| cluster.copy_of(name))), digest);
 }
 
 #[cfg(target_os = "linux")]

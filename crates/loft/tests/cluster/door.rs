@@ -128,13 +128,12 @@ fn a_copy_that_stops_reading_is_dropped_while_others_go_on() {
     copy.save_box("A", 1);
     let _stuck = send(&cluster, &copy_path("main"), &[&hello(&cluster.file.secret, "main")]);
     eventually("both copies are connected", || cluster.status_of("a-1")["server"]["copies"] == 2);
-    let set_label = json!({"op": "set", "values": {"A.label": "x".repeat(1000)}});
-    let set_notes: serde_json::Map<_, _> =
-        (0..200).map(|number| (format!("A.note{number}"), set_label["values"]["A.label"].clone())).collect();
+    let notes: serde_json::Map<_, _> =
+        (0..200).map(|number| (format!("A.note{number}"), "x".repeat(1000).into())).collect();
     eventually("the node drops the stuck copy", || {
-        (0..10).for_each(|_| copy.save(json!({"op": "set", "values": set_notes})));
+        (0..10).for_each(|_| copy.save(json!({"op": "set", "values": notes})));
         cluster.log("a-1").contains("MiB behind")
     });
     assert_eq!(cluster.status_of("a-1")["server"]["copies"], 1);
-    copy.save(set_label);
+    copy.save_box("B", 2);
 }
