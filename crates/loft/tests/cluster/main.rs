@@ -8,3 +8,4 @@ mod disks;
 mod door;
 mod editing;
 mod harness;
+mod load;
