@@ -1,0 +1,31 @@
+# Convoys: what a ripple really costs
+
+## Problem
+
+We built rigid groups as a base plus offsets, and expected a drag of 40,000 attributes to cost almost nothing. On the first
+generated yard layout it cost 7.1 ms, and one copy applied 1,762 edits a second where 3,000 arrive. Two guesses were wrong:
+
+- About 40% of a ripple is not in the group at all. Valves, flanges and labels hang on it one way, each a group of its own.
+- We ordered everything downstream before evaluating, and relied on a cut-off for values that did not change. But ordering
+  was the cost: a width change that moved 2 to 24 attributes took 9 ms at p99, as much as a ripple.
+
+## Options
+
+| option | verdict |
+|---|---|
+| Put one-way followers in the group's body | A dimension label reads a formula of the same body, so bodies would depend on themselves. Not built. |
+| Compile each drag to a flat tape | Any change of plan spoils it, and competing sites change the plan at every step. Not built. |
+| Convoys | Built. |
+
+A convoy is a cache beside the plan. Bodies whose one-way equation moves them exactly as far as the carrier take its base as
+their origin. Any linear constraint whose coefficients over the convoy sum to zero cannot be upset and is skipped. All others are
+evaluated as usual, which also repairs a rider that was admitted wrongly. Evaluation became change-driven, in the groups' order.
+
+Full layout, one solve per edit, on a busy machine (`loft-bench`; the first row is a 60 s script, the second its first 10 s):
+
+| | edits a second | ripple, mean | ripple, p99 | other `set`, p99 |
+|---|---|---|---|---|
+| order the cone, then evaluate | 1,762 | 7.1 ms | 15 ms | 9.1 ms |
+| convoys | 43,526 | 0.57 ms | 14 ms | 0.023 ms |
+
+The ripple's p99 is a convoy being formed again after a constraint on it changed.
