@@ -1,0 +1,58 @@
+//! `loft chaos`: a short run with every kind of fault, and its other modes.
+
+use std::path::Path;
+use std::process::Command;
+
+use loft_chaos::{Fault, LocalCluster};
+use serde_json::Value;
+
+const LOFT: &str = env!("CARGO_BIN_EXE_loft");
+
+/// Runs `loft chaos`, and returns its report and whether it passed.
+fn chaos(arguments: &[&str], dir: &Path) -> (Value, bool) {
+    let output = Command::new(LOFT).arg("chaos").args(arguments).current_dir(dir).output().unwrap();
+    eprintln!("{}", String::from_utf8_lossy(&output.stderr));
+    (serde_json::from_slice(&output.stdout).unwrap(), output.status.success())
+}
+
+#[test]
+fn every_promise_holds_under_every_kind_of_fault() {
+    let mut dir = tempfile::tempdir().unwrap();
+    // The evidence stays if an assertion fails.
+    dir.disable_cleanup(true);
+    let (report, passed) =
+        chaos(&["--dir", "test", "--seed", "1", "--seconds", "30", "--rate", "10"], dir.path());
+    assert!(passed && report["ok"] == true, "{report:#}");
+    for fault in Fault::all() {
+        assert!(report["faults"][fault.to_string()]["count"].as_u64() >= Some(1), "no {fault} in {report:#}");
+    }
+    for evidence in ["acknowledgements", "reads", "syncs", "verdicts", "clashes", "exports"] {
+        assert!(report["judged"][evidence].as_u64() >= Some(1), "no {evidence} in {report:#}");
+    }
+
+    // The same history fails once an acknowledged edit is claimed that no copy has.
+    assert_eq!(chaos(&["--judge", "test/history.jsonl"], dir.path()), (report, true));
+    let history = std::fs::read_to_string(dir.path().join("test/history.jsonl")).unwrap();
+    let lost = r#"{"at_ms":0,"event":{"sent":{"run":0,"id":0,"request":{"edit":{"number":2,"action":"mark"}}}}}
+{"at_ms":0,"event":{"got":{"run":0,"line":{"event":"applied","id":0}}}}
+{"at_ms":0,"event":{"got":{"run":0,"line":{"event":"saved","id":0}}}}
+{"at_ms":0,"event":"quiet"}"#;
+    let doctored =
+        history.lines().map(|line| if line.ends_with(r#""event":"quiet"}"#) { lost } else { line });
+    std::fs::write(dir.path().join("doctored.jsonl"), doctored.collect::<Vec<_>>().join("\n")).unwrap();
+    let (report, passed) = chaos(&["--judge", "doctored.jsonl"], dir.path());
+    assert!(!passed && report["broken"]["lost"].as_u64() >= Some(1), "{report:#}");
+    dir.disable_cleanup(false);
+}
+
+#[test]
+fn a_running_cluster_can_be_tested_again_and_again() {
+    let dir = tempfile::tempdir().unwrap();
+    let cluster = LocalCluster::start(LOFT.as_ref(), dir.path(), &["--servers", "1"]).unwrap();
+    for folder in ["first", "second"] {
+        let arguments = ["--cluster", "cluster.json", "--dir", folder, "--seconds", "2", "--clients", "1"];
+        let (report, passed) = chaos(&arguments, dir.path());
+        assert!(passed, "{report:#}");
+    }
+    cluster.check_alive().unwrap();
+}
