@@ -16,7 +16,7 @@ use crate::history::{Event, Recorder};
 use crate::inject::{Fault, Injector};
 use crate::local::{LocalCluster, Roster};
 use crate::session::{Seat, Session, Stage};
-use crate::worker::{DUEL_PERIOD, Shift, Worker};
+use crate::worker::{DUEL_PERIOD, Shift, Worker, audit};
 use crate::workload::{Action, Names};
 
 /// The layout counts as quiet when a synced copy stays the same for this long.
@@ -161,6 +161,9 @@ impl Trial {
                 scope.spawn(move || stage.recorder.unless_stuck(worker.work(session)))
             };
             let workers: Vec<_> = seated.into_iter().enumerate().map(start).collect();
+            for site in shift.sites {
+                scope.spawn(|| stage.recorder.unless_stuck(audit(shift, site)));
+            }
             if let Some(cluster) = local {
                 Injector { stage, cluster }.run(&self.faults, self.seed, end, interrupted);
             }

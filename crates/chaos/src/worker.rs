@@ -93,8 +93,8 @@ impl<'scope, 'a> Worker<'scope, 'a> {
             session.read()?;
             let action = self.choose(session);
             session.edit(action)?;
-            if self.online && self.rng.random_ratio(1, 40) {
-                session.sync(Some(self.rng.random_range(100..1000)))?;
+            if self.online && self.rng.random_ratio(1, 100) {
+                session.sync(Some(self.rng.random_range(100..2000)))?;
             } else if self.rng.random_ratio(1, 4) {
                 session.read()?;
             }
@@ -189,6 +189,16 @@ impl<'scope, 'a> Worker<'scope, 'a> {
         });
         Ok(())
     }
+}
+
+/// Syncs and reads, over and over, so that most faults find a `sync` under way.
+pub fn audit(shift: &Shift, site: &str) -> Result<()> {
+    let mut session = Session::open(shift.stage, &Seat::at(site))?;
+    while !shift.over.load(SeqCst) {
+        session.sync(None)?;
+        sleep(shift.edit_period);
+    }
+    Ok(())
 }
 
 /// Opens a client, reads, makes an edit, and waits until all is saved.

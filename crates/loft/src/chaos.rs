@@ -35,7 +35,7 @@ pub struct Args {
     /// The kinds of fault, separated by commas [default: all]
     #[arg(long, value_delimiter = ',', value_name = "KINDS")]
     faults: Option<Vec<Fault>>,
-    /// Clients at each site
+    /// Editing clients at each site. One more only reads
     #[arg(long, default_value_t = 3, value_parser = value_parser!(u16).range(1..=100))]
     clients: u16,
     /// Edits a second from each client

@@ -46,7 +46,9 @@ pub fn copy_folder(from: &Path, to: &Path) -> Result<()> {
 /// Damages one file, and says how.
 pub fn damage(folder: &Path, rng: &mut impl Rng) -> Result<String> {
     let size = |file: &PathBuf| folder.join(file).metadata().map_or(0, |metadata| metadata.len());
-    let files = files_in(folder)?;
+    let mut files = files_in(folder)?;
+    // A server never reads what it has set aside.
+    files.retain(|file| !file.to_string_lossy().starts_with("damaged."));
     let name = files.choose_weighted(rng, |file| size(file).isqrt()).context("there is nothing to damage")?;
     let (path, offset) = (folder.join(name), rng.random_range(0..size(name)));
     let file = File::options().read(true).write(true).open(&path)?;

@@ -194,6 +194,9 @@ impl<'a> Injector<'a> {
         let (chosen, mut rest) = (names(chosen), names(all));
         let has_bridges = rng.random_ratio(1, 4);
         rest.retain(|name| !(chosen.contains(name) || (has_bridges && rng.random_ratio(1, 3))));
+        if self.all().len() > 1 && (chosen.is_empty() || rest.is_empty()) {
+            return self.sides(rng);
+        }
         if rng.random() { (chosen, rest) } else { (rest, chosen) }
     }
 }

@@ -45,7 +45,11 @@ impl Judge {
                 self.compare_final("digest", run, line["digest"].to_string());
             }
             (Request::Export, "exported", _) => {}
-            (Request::Offline, "offline", _) => self.reader(run).offline = true,
+            (Request::Offline, "offline", _) => {
+                let reader = self.reader(run);
+                reader.offline = true;
+                reader.unsaved.values_mut().for_each(|(_, faults)| faults.clear());
+            }
             (Request::Online, "online", _) => self.reader(run).offline = false,
             (request, ..) => {
                 self.report.flag(Rule::WrongAnswer, format!("run {run} answered {request:?} with {line}"))

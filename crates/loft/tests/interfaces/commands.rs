@@ -77,8 +77,17 @@ fn an_unknown_site_is_an_error_that_names_it() {
     assert!(!output.status.success() && String::from_utf8_lossy(&output.stderr).contains("atlantis"));
 }
 
-fn play(yard: &Yard, script: &[Value], arguments: &[&str]) -> (bool, Value) {
+fn write_script(yard: &Yard, script: &[Value]) {
     yard.write("script.jsonl", &script.iter().map(|line| format!("{line}\n")).collect::<String>());
+}
+
+fn play(yard: &Yard, script: &[Value], arguments: &[&str]) -> (bool, Value) {
+    write_script(yard, script);
+    load(yard, arguments)
+}
+
+/// Runs `loft load`, and returns whether it passed and the last line that it printed.
+fn load(yard: &Yard, arguments: &[&str]) -> (bool, Value) {
     let output = yard.run(&[&["load", "--script", "script.jsonl"], arguments].concat());
     let last_line = String::from_utf8_lossy(&output.stdout).lines().last().map(serde_json::from_str);
     (output.status.success(), last_line.unwrap_or_else(|| panic!("{output:?}")).unwrap())
@@ -117,12 +126,20 @@ fn load_plays_a_script_and_reports_on_it() {
 }
 
 #[test]
-fn load_plays_only_its_part() {
+fn the_parts_of_a_script_share_its_clients() {
     let yard = Yard::small();
     let create = |client| json!({"at": 0, "client": client, "op": "create", "shape": format!("S{client}"), "kind": "box"});
-    let (passed, report) = play(&yard, &[0, 1, 2, 3, 4].map(create), &["--part", "1/2"]);
-    assert!(passed && report["clients"] == 2, "{report}");
-    yard.user(0).sees(json!({"S0.x": null, "S1.x": 0, "S2.x": null, "S3.x": 0, "S4.x": null}));
+    write_script(&yard, &[0, 1, 2, 3, 4].map(create));
+    std::thread::scope(|scope| {
+        for (part, clients) in [("0/2", 3), ("1/2", 2)] {
+            let yard = &yard;
+            scope.spawn(move || {
+                let (passed, report) = load(yard, &["--part", part]);
+                assert!(passed && report["clients"] == clients, "{report}");
+            });
+        }
+    });
+    assert_eq!(json_lines(&yard.export()).len(), 5);
 }
 
 #[test]

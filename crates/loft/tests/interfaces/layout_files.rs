@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use crate::harness::{LOFT, Yard, json_lines, success};
 
 const LAYOUT: &str = r#"{"shape":"V1","kind":"valve","x":0,"y":0,"w":120,"h":80,"label":"Sea chest","part":"KW-1001"}
-{"shape":"P1","kind":"pipe","x1":120,"y1":0,"x2":900,"y2":0,"bore":50}
+{"shape":"P1","kind":"pipe","x1":120,"y1":0,"x2":900,"y2":7,"bore":50}
 {"constraint":"c1","eq":"P1.x1 = V1.right"}
 {"constraint":"c2","eq":"P1.y1 = V1.cy"}
 {"constraint":"c3","eq":"P1.y2 = P1.y1"}
@@ -22,7 +22,7 @@ fn values(export: &str) -> Vec<Value> {
 fn an_import_defines_constraints_in_order_and_an_export_has_every_value() {
     let yard = Yard::spread();
     let report = success(yard.import(LAYOUT));
-    assert!(report.contains("2 moved") || report.contains("\"moved\":2"), "{report}");
+    assert!(report.contains("2 moved"), "{report}");
     let export = yard.export();
     assert_eq!(
         json_lines(&export),

@@ -7,4 +7,5 @@ mod constraints;
 mod edits;
 mod harness;
 mod layout_files;
+mod random;
 mod values;

@@ -66,16 +66,12 @@ fn further_attributes_are_sizes_or_text() {
 }
 
 #[test]
-fn a_further_attribute_that_was_left_out_is_zero_or_empty_in_an_equation() {
+fn an_equation_cannot_name_a_further_attribute_that_was_never_set() {
     let yard = Yard::small();
     let mut user = yard.user(0);
     user.boxes("A B");
-    user.set(json!({"A.label": "Inlet"}));
-    user.define("gap", "B.x = A.right + B.gap");
-    user.define("note", "B.note = A.label");
-    user.sees(json!({"B.x": 100, "B.gap": 0, "B.note": "Inlet"}));
-    user.set(json!({"B.gap": 5}));
-    user.check();
+    let answer = user.refused(definition("c", "B.x = A.rigth"));
+    assert!(answer["message"].as_str().unwrap().contains("no attribute rigth"), "{answer}");
 }
 
 #[test]
