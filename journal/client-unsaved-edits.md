@@ -35,6 +35,8 @@ old, and swaps. That costs two layouts of memory for a moment, and means that a 
 - A retired writer's rejections were dropped from the layout, and I worked around that by guessing from whether the writer was retired
   and the constraint gone. The simulator found an author told "accepted" for a rejected definition, once the writer had
   come back to life. Rejections now outlive retirement, and the guess is gone.
+- I saw, and dismissed as too rare, that a clone of a folder could be told "accepted" after the original had heard the rejection
+  and so cleared it. The simulator hit it in 1 seed of 30,000. A restored definition that is gone now gets no verdict from a snapshot.
 
 ## Known gap
 

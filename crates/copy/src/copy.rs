@@ -68,6 +68,7 @@ impl LocalCopy {
                 edits.push((Edit::decode(&bytes)?, bytes));
             }
         }
+        let outbox = Outbox::new(config.journal, edits);
         Ok(LocalCopy {
             layout: Layout::new(),
             vector: Vector::default(),
@@ -77,8 +78,8 @@ impl LocalCopy {
             wants_reissue: false,
             writer: Writer::from_random(random.random()),
             last_seq: 0,
-            outbox: Outbox::new(config.journal, edits),
-            own: Own::default(),
+            own: Own::new(outbox.writers()),
+            outbox,
             syncs: Syncs::default(),
             dialer: Dialer::new(config.servers, &mut random),
             connection: None,

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use loft_layout::{Edit, Id, Layout, Op, Standing, Verdict};
+use loft_layout::{Edit, Id, Layout, Op, Standing, Verdict, Writer, WrittenBy};
 
 use crate::Event;
 use crate::outbox::Unsaved;
@@ -12,6 +12,8 @@ const OVERRIDE_WINDOW_US: u64 = 300_000;
 
 #[derive(Debug, Default)]
 pub(crate) struct Own {
+    /// The writers of edits from the journal. A clone of the folder may be delivering them too.
+    restored: Vec<Writer>,
     /// Own definitions without a verdict, and their names.
     definitions: BTreeMap<Id, String>,
     /// Edits saved within the window, each with the time at which the window ends.
@@ -19,6 +21,10 @@ pub(crate) struct Own {
 }
 
 impl Own {
+    pub(crate) fn new(restored: Vec<Writer>) -> Self {
+        Own { restored, ..Own::default() }
+    }
+
     pub(crate) fn await_verdicts(&mut self, edit: &Edit) {
         for (id, op) in edit.parts() {
             if let Op::Define { name, .. } = op {
@@ -33,6 +39,9 @@ impl Own {
     }
 
     /// Reports the verdicts that came inside a snapshot, before any unsaved edit is put on top of it.
+    ///
+    /// A rejection is kept only until its writer has had it. So if a restored definition is gone, it
+    /// may have been rejected as well as removed, and nothing is reported.
     pub(crate) fn recover_verdicts(
         &mut self,
         layout: &Layout,
@@ -43,8 +52,10 @@ impl Own {
             self.forget(definition);
         }
         self.definitions.retain(|&id, name| {
+            let is_gone = || layout.constraint(name).is_none_or(|constraint| constraint.id() != id);
             let rejection = match layout.standing(id) {
                 Standing::Pending => return true,
+                Standing::Accepted if self.restored.contains(&id.writer()) && is_gone() => return false,
                 Standing::Accepted => None,
                 Standing::Rejected(rejection) => Some(rejection),
             };

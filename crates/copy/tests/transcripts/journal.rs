@@ -3,7 +3,7 @@
 use loft_layout::Ruling;
 use loft_wire::ToCopy;
 
-use crate::script::{STREAM, Script};
+use crate::script::{STREAM, Script, define, set};
 
 const CREATE: &str = r#"{"op":"create","shape":"C","kind":"box"}"#;
 
@@ -84,4 +84,23 @@ fn the_journal_is_emptied_once_in_a_pause() {
     script.stored();
     script.idle_ms(5000);
     script.expect(&["rewrite journal"]);
+}
+
+#[test]
+fn a_clone_is_not_told_accepted_for_a_rejection_that_only_the_original_heard() {
+    let mut script = Script::open(|config| config.journal = true);
+    let original = script.copy.writer();
+    script.colleague(&define("theirs", "A.x = B.x + 1"));
+    script.idle_ms(10);
+    script.edit(&define("clashing", "B.x = A.x + 1"));
+    script.restart(2);
+    script.serve();
+    script.save();
+    script.judge();
+    let next_edit = loft_formats::parse_edit(&set("A.y", 1)).unwrap();
+    script.saved.author(original, 0, &next_edit).unwrap();
+    script.hang_up();
+    script.take_transcript();
+    script.serve();
+    script.expect(&["saved #1", "reloaded", "connected", "rewrite journal"]);
 }
