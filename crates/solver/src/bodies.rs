@@ -89,15 +89,15 @@ impl Bodies {
 
     /// Counts one node out of a body, which is freed with its last.
     pub fn release(&mut self, body: u32) {
-        self.disband(body);
         self.slab[body].size -= 1;
         if self.slab[body].size == 0 {
+            self.disband(body);
             self.slab[body].dirty = false;
             self.slab.remove(body);
         }
     }
 
-    /// Moves a node to another body, which is in no convoy, without changing its value.
+    /// Moves a node to another body, which is not a rider, without changing its value.
     pub fn transfer(&mut self, node: &mut Node, body: u32) {
         node.offset = self.value(node).wrapping_sub(self.slab[body].base);
         self.slab[body].size += 1;

@@ -87,8 +87,12 @@ impl Solver {
             self.groups.detach(&mut self.graph, con.0);
             return Err(clash(ClashKind::Conflict, with));
         }
-        self.disband_convoys(con.0);
-        self.plan_addition(con.0);
+        if self.is_planning(self.graph.node(con.0, 0)) {
+            self.plan_addition(con.0);
+            self.add_port(con.0);
+        } else {
+            self.disband_around(con.0);
+        }
         Ok(())
     }
 
@@ -96,8 +100,11 @@ impl Solver {
     ///
     /// The two go together because a keep on the constraint's output usually leaves the rest of the plan as it is.
     pub fn deactivate(&mut self, con: Con, keep: Option<(Attr, Keep)>) {
-        self.disband_convoys(con.0);
         let freed = self.is_planning(self.graph.node(con.0, 0)).then(|| self.output_and_rank(con.0));
+        match freed {
+            Some((node, _)) => self.leave_convoy(node),
+            None => self.disband_around(con.0),
+        }
         self.graph.unlock(con.0);
         self.groups.detach(&mut self.graph, con.0);
         let on_output =
@@ -226,11 +233,5 @@ impl Solver {
         self.groups.remove_singleton(std::mem::replace(&mut self.graph.nodes[node].group, NONE));
         self.bodies.release(self.graph.nodes[node].body);
         self.graph.nodes.remove(node);
-    }
-
-    fn disband_convoys(&mut self, constraint: u32) {
-        for index in 0..self.graph.constraints[constraint].terms {
-            self.bodies.disband(self.graph.nodes[self.graph.node(constraint, index.into())].body);
-        }
     }
 }

@@ -5,39 +5,58 @@
 //! values are relative to its carrier's base, and only the constraints that the move can upset, the *ports*, are
 //! evaluated again.
 //!
-//! - A convoy is only a cache. It is disbanded when any constraint on a member is attached or detached, or a
-//!   member turns wild. It does not depend on the plan.
-//! - A rider carries nothing itself.
+//! - Every constraint on a member is among the ports, or cannot be upset by the move. Extra ports do no harm.
+//! - A rider is computed one way from other members, and carries nothing itself.
+//! - A convoy is only a cache, and does not depend on the plan. Small changes patch it. It is disbanded when the
+//!   patches add up, or a member turns wild or is planned afresh.
 
 use crate::Solver;
 use crate::bodies::{Bodies, is_tame, list_members};
 use crate::slab::NONE;
+use crate::walk::Nodes;
+
+/// A convoy is formed afresh once it has gained more ports than this, plus a share of its riders.
+const PATCH_PORTS: usize = 64;
 
 #[derive(Clone, Default)]
 pub(crate) struct Convoy {
+    /// The riders, and bodies that once were.
     riders: Vec<u32>,
     /// How many nodes the riders have.
     pub nodes: usize,
+    /// The ports, and constraints that once were.
     pub ports: Vec<u32>,
+    most_ports: usize,
 }
 
 impl Bodies {
+    /// The carrier of the convoy that a body carries or rides in, or `NONE`.
+    #[inline]
+    pub fn carrier_of(&self, member: u32) -> u32 {
+        if self.slab[member].convoy == NONE { self.slab[member].carrier } else { member }
+    }
+
     /// Disbands the convoy that a body carries or rides in, if any, without changing a value.
     #[inline]
     pub fn disband(&mut self, member: u32) {
-        let body = &self.slab[member];
-        let carrier = if body.convoy == NONE { body.carrier } else { member };
+        let carrier = self.carrier_of(member);
         if carrier == NONE {
             return;
         }
         let convoy = std::mem::replace(&mut self.slab[carrier].convoy, NONE);
-        let base = self.slab[carrier].base;
         self.convoys.remove(convoy);
         for rider in std::mem::take(&mut self.convoys[convoy]).riders {
-            let rider = &mut self.slab[rider];
-            (rider.carrier, rider.base) = (NONE, rider.base.wrapping_add(base));
-            rider.wild |= !is_tame(rider.base);
+            if self.slab[rider].carrier == carrier {
+                self.alight(rider);
+            }
         }
+    }
+
+    fn alight(&mut self, rider: u32) {
+        let carried = self.carried(&self.slab[rider]);
+        let rider = &mut self.slab[rider];
+        (rider.carrier, rider.base) = (NONE, rider.base.wrapping_add(carried));
+        rider.wild |= !is_tame(rider.base);
     }
 }
 
@@ -63,7 +82,67 @@ impl Solver {
         convoy.ports.dedup();
         convoy.ports.retain(|&constraint| self.imbalance(constraint, carrier, 0) != Some(0));
         convoy.ports.shrink_to_fit();
+        convoy.most_ports = convoy.ports.len() + PATCH_PORTS + convoy.riders.len() / 32;
         self.bodies.slab[carrier].convoy = self.bodies.convoys.insert(convoy);
+    }
+
+    /// Makes a constraint a port of the convoys of its terms.
+    pub(crate) fn add_port(&mut self, constraint: u32) {
+        let mut last = NONE;
+        for index in 0..self.graph.constraints[constraint].terms {
+            let carrier =
+                self.bodies.carrier_of(self.graph.nodes[self.graph.node(constraint, index.into())].body);
+            if carrier == NONE || std::mem::replace(&mut last, carrier) == carrier {
+                continue;
+            }
+            if self.imbalance(constraint, carrier, 0) != Some(0) {
+                let convoy = &mut self.bodies.convoys[self.bodies.slab[carrier].convoy];
+                convoy.ports.push(constraint);
+                if convoy.ports.len() > convoy.most_ports {
+                    self.bodies.disband(carrier);
+                }
+            }
+        }
+    }
+
+    /// Patches a carrier's convoy, if it has one, after these nodes have joined or left it.
+    pub(crate) fn patch_convoy(&mut self, carrier: u32, mut nodes: Nodes) {
+        if self.bodies.slab[carrier].convoy == NONE {
+            return;
+        }
+        let (mut ports, mut members) = (Vec::new(), Vec::new());
+        while let Some(node) = nodes.pop() {
+            for constraint in self.graph.ports_at(node) {
+                ports.push(constraint);
+                let follower = self.graph.nodes[self.graph.node(constraint, 0)].body;
+                let body = &self.bodies.slab[follower];
+                if body.carrier == carrier && body.driver == constraint {
+                    self.bodies.convoys[self.bodies.slab[carrier].convoy].nodes -= body.size as usize;
+                    list_members(&self.graph, body.entry, &mut members);
+                    nodes.extend(members.iter().map(|&(node, _)| node));
+                    self.bodies.alight(follower);
+                }
+            }
+        }
+        ports.sort_unstable();
+        ports.dedup();
+        ports.into_iter().for_each(|constraint| self.add_port(constraint));
+    }
+
+    /// Takes a node's body out of the convoy that it rides in, if any, with the riders that hang on it.
+    pub(crate) fn leave_convoy(&mut self, node: u32) {
+        let body = &self.bodies.slab[self.graph.nodes[node].body];
+        if body.carrier != NONE {
+            // A rider's driver is among the ports at its entry, so the patch takes the rider itself off too.
+            self.patch_convoy(body.carrier, Nodes::from_slice(&[body.entry]));
+        }
+    }
+
+    /// Disbands the convoys of all a constraint's terms.
+    pub(crate) fn disband_around(&mut self, constraint: u32) {
+        for index in 0..self.graph.constraints[constraint].terms {
+            self.bodies.disband(self.graph.nodes[self.graph.node(constraint, index.into())].body);
+        }
     }
 
     /// Makes a rider of the body that a constraint computes, if it can only ever follow the convoy exactly.

@@ -74,9 +74,6 @@ impl Solver {
     /// Plans a constraint that has just been attached, and has locked what it locks.
     pub(crate) fn plan_addition(&mut self, constraint: u32) {
         let follower = self.graph.node(constraint, 0);
-        if !self.is_planning(follower) {
-            return;
-        }
         let mut ranks = EntryRanks::default();
         let priority = self.graph.constraints[constraint].priority;
         let locked =
@@ -219,13 +216,14 @@ impl Solver {
     fn join_bodies(&mut self, constraint: u32, output: u32) {
         let input = self.graph.across(constraint, output);
         self.plan_steps += reroot(&mut self.graph, output);
+        self.without_rigid(constraint, |solver| solver.leave_convoy(input));
         let [upper, lower] =
             [input, output].map(|node| self.bodies.slab[self.graph.nodes[node].body].clone());
         let (small, large) = if lower.size <= upper.size { (output, input) } else { (input, output) };
         let handle = self.graph.nodes[large].body;
-        for node in self.without_rigid(constraint, |solver| solver.graph.reached(small, Reach::Body)) {
-            self.bodies.transfer(&mut self.graph.nodes[node], handle);
-        }
+        let moved = self.without_rigid(constraint, |solver| solver.graph.reached(small, Reach::Body));
+        self.bodies.disband(self.graph.nodes[small].body);
+        moved.iter().for_each(|&node| self.bodies.transfer(&mut self.graph.nodes[node], handle));
         self.graph.nodes[output].up = constraint;
         let defined = self.graph.constraints[constraint].priority.time();
         let body = &mut self.bodies.slab[handle];
@@ -234,25 +232,27 @@ impl Solver {
         body.wild |= upper.wild || lower.wild;
         self.bodies.mark_dirty(handle);
         self.bodies.strained.push(constraint);
+        self.patch_convoy(handle, moved);
     }
 
     /// Runs `walk` as if a rigid constraint did not hold its body together.
-    pub(crate) fn without_rigid(&mut self, constraint: u32, walk: impl FnOnce(&mut Self) -> Nodes) -> Nodes {
+    pub(crate) fn without_rigid<T>(&mut self, constraint: u32, walk: impl FnOnce(&mut Self) -> T) -> T {
         self.graph.constraints[constraint].rigid = false;
-        let nodes = walk(self);
+        let result = walk(self);
         self.graph.constraints[constraint].rigid = true;
-        nodes
+        result
     }
 
     /// Parts a body, rooted at its entry, where the constraint from `input` to `output` was.
     fn split_body(&mut self, output: u32, input: u32) {
         self.graph.nodes[output].up = NONE;
-        let whole = self.bodies.slab[self.graph.nodes[input].body].clone();
-        let dirty = whole.dirty;
-        let part = self.bodies.slab.insert(Body { size: 0, dirty: false, ..whole });
-        for node in self.graph.smaller_side(output, input, Reach::Body) {
-            self.bodies.transfer(&mut self.graph.nodes[node], part);
-        }
+        let handle = self.graph.nodes[input].body;
+        let dirty = self.bodies.slab[handle].dirty;
+        let part = Body { size: 0, convoy: NONE, dirty: false, ..self.bodies.slab[handle] };
+        let part = self.bodies.slab.insert(part);
+        let moved = self.graph.smaller_side(output, input, Reach::Body);
+        moved.iter().for_each(|&node| self.bodies.transfer(&mut self.graph.nodes[node], part));
+        self.patch_convoy(handle, moved);
         if dirty {
             self.bodies.mark_dirty(part);
         }

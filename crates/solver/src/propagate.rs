@@ -40,9 +40,7 @@ impl Solver {
         self.replan_groups();
         (agenda.group, agenda.evaluations) = (NONE, 0);
         while let Some(constraint) = self.bodies.strained.pop() {
-            if self.graph.constraints[constraint].attached != 0 {
-                self.upset(constraint, NONE, &mut agenda);
-            }
+            self.upset(constraint, NONE, &mut agenda);
         }
         while let Some(body) = self.bodies.dirty.pop() {
             if self.bodies.slab[body].dirty {
@@ -89,7 +87,7 @@ impl Solver {
 
     #[inline]
     fn upset(&mut self, constraint: u32, just_satisfied: u32, agenda: &mut Agenda) {
-        if constraint == just_satisfied {
+        if constraint == just_satisfied || self.graph.constraints[constraint].attached == 0 {
             return;
         }
         let target = self.target(constraint);
@@ -127,7 +125,11 @@ impl Solver {
             } else if !std::mem::replace(&mut self.bodies.slab[handle].scheduled, true) {
                 search.push((handle, true));
                 self.list_ports(handle, agenda);
-                let targets = agenda.upset.drain(..).map(|constraint| self.target(constraint));
+                let active = agenda
+                    .upset
+                    .drain(..)
+                    .filter(|&constraint| self.graph.constraints[constraint].attached != 0);
+                let targets = active.map(|constraint| self.target(constraint));
                 let in_group =
                     |&body: &u32| self.graph.nodes[self.bodies.slab[body].entry].group == agenda.group;
                 search.extend(targets.filter(in_group).map(|target| (target, false)));

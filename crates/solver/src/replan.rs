@@ -96,6 +96,7 @@ impl Solver {
     }
 
     fn rebuild_bodies(&mut self, members: &[Member], branches: &[Branch]) {
+        members.iter().for_each(|member| self.bodies.disband(self.graph.nodes[member.node].body));
         self.start_body(members[0].node);
         for branch in branches {
             let constraint = &self.graph.constraints[branch.constraint];
