@@ -6,6 +6,7 @@ use loft_layout::Request;
 use loft_server::{Lane, Status};
 
 use crate::checks::{Check, Checked, bounded, clocks, convergence, durability, ensure, oracle, verdicts};
+use crate::faults::Fault;
 use crate::network::Network;
 use crate::queue::{MS, SECOND};
 use crate::servers::{EPOCH_US, Stop};
@@ -182,7 +183,9 @@ impl World<'_> {
             oracle::nothing_overdue(history)?;
         }
         durability::nothing_lost(history, &history.contents(&status.visible))?;
-        durability::folders_delivered(history, &mut self.tally)?;
+        let may_repeat =
+            [Fault::CloneFolder, Fault::ServerClock].iter().any(|it| self.scenario.faults.contains(it));
+        durability::folders_delivered(history, may_repeat, &mut self.tally)?;
         let expected = history.rebuild(&history.everything());
         convergence::sound(&expected)?;
         let verdicts = verdicts::final_and_complete(history, &expected, &mut self.tally)?;

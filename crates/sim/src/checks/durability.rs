@@ -24,13 +24,19 @@ pub fn nothing_lost(history: &History, at_rest: &Contents) -> Checked {
     Ok(())
 }
 
-/// Every edit that reached a copy's folder was saved in the end, as it was or reissued.
-pub fn folders_delivered(history: &History, tally: &mut Tally) -> Checked {
+/// Every edit that reached a copy's folder was saved in the end, as it was or reissued. It is saved both ways only
+/// if `may_repeat`: when two copies hold it, or servers disagree on whether it is from the future.
+pub fn folders_delivered(history: &History, may_repeat: bool, tally: &mut Tally) -> Checked {
     let originals = |edits: &Edits| edits.ones().map(|edit| history.edits[edit].original).collect::<Edits>();
     let delivered = originals(&history.saved);
     let lost = lacking(&delivered, &originals(&history.stored));
     ensure!(lost.is_empty(), Check::Durability, "the edits {lost:?} were in a folder, and were never saved");
     let twice = history.saved.count_ones(..) - delivered.count_ones(..);
+    ensure!(
+        may_repeat || twice == 0,
+        Check::Durability,
+        "{twice} edits were saved both as made and reissued"
+    );
     tally.add(Section::Path, "an edit was saved both as it was and reissued", twice as u64);
     Ok(())
 }
