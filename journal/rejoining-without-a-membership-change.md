@@ -19,8 +19,11 @@ Four things were added to the plan while building it.
   one backup would otherwise take the same number.
 - **A server below its floor reports its own log, as unconfirmed, and does not pass the floor on.** Passing it on would let an
   uncommitted entry, lost with its only holder, block everyone for ever.
-- **Once everyone has answered, the round ends whatever they said**, unless all are empty. Otherwise one server, or a
-  cluster restored from a backup, could never start.
+- **Once everyone has answered, the round ends whatever they said**. Otherwise one server, or a cluster restored
+  from a backup, could never start. At first this had an exception: not if all logs are empty, so that no cluster is made by
+  accident. That was wrong. The whole-system simulator found clusters that saved edits but never ruled, because every server
+  had restarted on a suspect disk before the log's first record. Our own fuzzer never makes all disks suspect. Whether the
+  cluster exists is decided by the server, before it starts the log.
 
 The price is availability. After a power loss on nine servers, rulings need eight back, not five: three older disks and two
 silent servers would make a majority that nobody heard from. Edits are saved meanwhile.

@@ -70,7 +70,7 @@ impl Header {
             && self.vote <= servers as u64
             && self.incarnations.len() == servers
             && self.incarnations.iter().all(|&incarnation| incarnation < NUMBER_LIMIT)
-            && matches!(self.standing, Standing::Unconfirmed | Standing::Suspect | Standing::Empty)
+            && matches!(self.standing, Standing::Unconfirmed | Standing::Suspect)
     }
 }
 
@@ -100,7 +100,7 @@ impl Durable {
         }
         let suspect = broken || disk == Disk::Suspect;
         let Some(mut state) = found else {
-            let standing = if suspect { Standing::Empty } else { Standing::Unconfirmed };
+            let standing = if suspect { Standing::Suspect } else { Standing::Unconfirmed };
             let header = Header { term: 0, vote: 0, commit: 0, incarnations: vec![0; servers], standing };
             return Ok(Durable { number: 0, header, log: Log::default() });
         };

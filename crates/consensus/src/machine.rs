@@ -63,6 +63,8 @@ pub struct Consensus {
 impl Consensus {
     /// Starts from the records of earlier runs, in order, from any point up to the last
     /// [`Self::durable_state`]. Records that are missing or damaged make the disk count as suspect.
+    ///
+    /// The caller must know that the cluster exists: servers that all lack records begin an empty log.
     pub fn start(
         config: Config,
         disk: Disk,

@@ -23,10 +23,8 @@ pub enum Standing {
     Confirmed,
     /// It has not rejoined yet, and its disk looks right.
     Unconfirmed,
-    /// Its disk is known to be damaged or copied.
+    /// Its disk is known to be empty, damaged or copied.
     Suspect,
-    /// It has no trace of the cluster.
-    Empty,
     /// It is one of the servers of a cluster that is being created.
     New,
 }
@@ -39,11 +37,11 @@ pub enum Standing {
 pub fn enough(sites: &[usize], me: usize, heard: &[Option<Standing>], virgin: bool) -> bool {
     let unheard = heard.iter().filter(|standing| standing.is_none()).count();
     if unheard == 0 {
-        // Waiting would bring nothing more. But empty disks alone never make a cluster.
-        return heard.iter().any(|standing| *standing != Some(Standing::Empty));
+        // Waiting would bring nothing more.
+        return true;
     }
     let is_known_lost = |server: &usize| match heard[*server] {
-        Some(Standing::Suspect | Standing::Empty) => true,
+        Some(Standing::Suspect) => true,
         Some(Standing::New) => !virgin,
         _ => false,
     };
@@ -116,7 +114,6 @@ mod tests {
             'c' => Some(Standing::Confirmed),
             'u' => Some(Standing::Unconfirmed),
             's' => Some(Standing::Suspect),
-            'e' => Some(Standing::Empty),
             'n' => Some(Standing::New),
             _ => None,
         };
@@ -131,17 +128,16 @@ mod tests {
         let cases = [
             ("u", true, "a lone server restarts"),
             ("s", true, "a lone server is restored from a backup"),
-            ("e", false, "an empty disk is not a cluster"),
-            ("eee", false, "nor are three"),
+            ("ss-", false, "the silent one may be all that is left"),
             ("sss sss sss", true, "the whole cluster was copied"),
             ("uc-", false, "the silent one may share an entry with my lost state"),
             ("u c -", false, "also where no site has a minority"),
             ("ucc ccc ---", true, "a restart while a site is cut off"),
-            ("ec- cc- cc-", true, "a wiped disk while a server of each site is down"),
+            ("sc- cc- cc-", true, "a wiped disk while a server of each site is down"),
             ("ucc ucc ---", false, "two restarts while a site is cut off"),
             ("uuu uuu uu-", true, "power returns to all but one"),
             ("uuu uu- uu-", false, "three older disks and two silent servers make a majority"),
-            ("eeu uuu uu-", false, "known losses count beyond a minority"),
+            ("ssu uuu uu-", false, "known losses count beyond a minority"),
             ("nc-", false, "a new server in a cluster with a history is as good as empty"),
         ];
         for (cluster, expected, why) in cases {

@@ -131,16 +131,19 @@ fn a_floor_that_died_with_its_only_holder_is_given_up() {
     cluster.commit_everywhere().unwrap();
 }
 
+/// As when a new cluster's folders are copied before its first start.
 #[test]
-fn empty_disks_never_make_a_cluster() {
-    for shape in [&[1], &[3]] {
-        let mut cluster = Cluster::new(shape, 8);
-        cluster.all().for_each(|server| cluster.start(server, Disk::Suspect));
-        cluster.run(5000);
-        cluster.all().for_each(|server| cluster.start(server, Disk::Intact));
-        cluster.run(5000);
-        assert!(cluster.leaders.is_empty());
-    }
+fn servers_without_records_begin_a_log_only_when_all_are_there() {
+    let mut cluster = Cluster::new(&[3], 8);
+    cluster.all().for_each(|server| cluster.crash(server));
+    cluster.servers.iter_mut().for_each(|server| server.disk.clear());
+    (0..2).for_each(|server| cluster.start(server, Disk::Suspect));
+    cluster.run(5000);
+    (0..2).for_each(|server| cluster.start(server, Disk::Intact));
+    cluster.run(5000);
+    assert!(cluster.leaders.is_empty());
+    cluster.start(2, Disk::Suspect);
+    cluster.commit_everywhere().unwrap();
 }
 
 #[test]

@@ -116,7 +116,7 @@ impl Server {
     fn standing(&self) -> Standing {
         match self.phase {
             Phase::Voting => Standing::Confirmed,
-            _ if self.is_empty => Standing::Empty,
+            _ if self.is_empty => Standing::Suspect,
             _ => Standing::Unconfirmed,
         }
     }
