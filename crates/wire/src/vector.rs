@@ -43,15 +43,26 @@ pub struct Position {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Vector {
     /// How many rulings it covers. Rulings are numbered from 1.
+    #[serde(deserialize_with = "bounded_count")]
     pub rulings: u64,
     /// Sorted by stream, one entry a stream, none at 0.
     #[serde(deserialize_with = "sorted_positions")]
     streams: Vec<Position>,
 }
 
+/// No stream gets this long, so a count that was read can be added to without overflow.
+const COUNT_LIMIT: u64 = 1 << 62;
+
+fn bounded_count<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
+    let count = u64::deserialize(deserializer)?;
+    if count < COUNT_LIMIT { Ok(count) } else { Err(serde::de::Error::custom("a count is out of range")) }
+}
+
 fn sorted_positions<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Vec<Position>, D::Error> {
     let streams: Vec<Position> = bounded_list(deserializer)?;
-    if streams.is_sorted_by(|a, b| a.stream < b.stream) && streams.iter().all(|entry| entry.seq > 0) {
+    if streams.is_sorted_by(|a, b| a.stream < b.stream)
+        && streams.iter().all(|entry| (1..COUNT_LIMIT).contains(&entry.seq))
+    {
         Ok(streams)
     } else {
         Err(serde::de::Error::custom("a vector is not in canonical form"))
