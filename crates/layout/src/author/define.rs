@@ -7,6 +7,10 @@ use crate::equation::{Slotted, Statement, check_term_count, split_attribute};
 use crate::field::shorthand;
 use crate::{Field, Op, Reason, Refusal, Template, Value};
 
+/// To count the definitions that move something, a batch is solved after each, until it has changed this many
+/// attributes. The rest are counted against the values of that moment.
+const MOST_CHANGES_FOLLOWED: usize = 20_000_000;
+
 /// A definition as its author stated it.
 struct Source<'a> {
     statement: Statement<'a>,
@@ -43,7 +47,12 @@ impl Draft<'_> {
             return Err(Refusal { with: clash.with.clone(), ..Refusal::new(clash.reason, clash.message()) });
         }
         let solver = &self.layout.solver;
-        self.moved += usize::from(!solver.holds(con, solver.term(con, 0)));
+        if !solver.holds(con, solver.term(con, 0)) {
+            self.moved += 1;
+            if self.changed < MOST_CHANGES_FOLLOWED {
+                self.solve();
+            }
+        }
         Ok(())
     }
 

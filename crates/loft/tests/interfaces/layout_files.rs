@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use crate::harness::{LOFT, Yard, json_lines, success};
 
 const LAYOUT: &str = r#"{"shape":"V1","kind":"valve","x":0,"y":0,"w":120,"h":80,"label":"Sea chest","part":"KW-1001"}
-{"shape":"P1","kind":"pipe","x1":120,"y1":0,"x2":900,"y2":7,"bore":50}
+{"shape":"P1","kind":"pipe","x1":120,"y1":0,"x2":900,"y2":0,"bore":50}
 {"constraint":"c1","eq":"P1.x1 = V1.right"}
 {"constraint":"c2","eq":"P1.y1 = V1.cy"}
 {"constraint":"c3","eq":"P1.y2 = P1.y1"}
