@@ -6,6 +6,7 @@ use loft_layout::Request;
 use loft_server::{Lane, Status};
 
 use crate::checks::{Check, Checked, bounded, clocks, convergence, durability, ensure, oracle, verdicts};
+use crate::copies::Desk;
 use crate::faults::Fault;
 use crate::network::Network;
 use crate::queue::{MS, SECOND};
@@ -29,6 +30,10 @@ impl World<'_> {
         self.wait_until(Check::Liveness, Self::why_unsaved)?;
         self.running_copies().into_iter().try_for_each(|copy| self.sync(copy))?;
         self.wait_until(Check::Liveness, Self::why_not_at_rest)?;
+        if !self.scenario.faults.is_empty() && self.dice.percent(30) {
+            self.check_that_a_minority_is_not_missed()?;
+            self.wait_until(Check::Liveness, Self::why_not_at_rest)?;
+        }
         self.wait_until(Check::Bounded, |world| world.why_not_shrunk().or_else(|| world.why_over_budget()))?;
         self.wait_until(Check::Liveness, Self::why_not_at_rest)?;
         note!(self, Story, "AT REST");
@@ -78,6 +83,29 @@ impl World<'_> {
         self.wait_until(Check::Bounded, Self::why_over_budget)
     }
 
+    /// While a minority of every site is frozen, the arbiter first, edits must be saved, judged and settled.
+    fn check_that_a_minority_is_not_missed(&mut self) -> Checked {
+        let arbiter = self.status(0).and_then(|status| status.arbiter);
+        let mut frozen = Vec::new();
+        for site in 0..self.scenario.sites() {
+            let mut servers = self.scenario.servers_at(site);
+            servers.sort_by_cached_key(|&server| (Some(server) != arbiter, self.dice.bits()));
+            frozen.extend(servers.into_iter().take(self.minority_at(site)));
+        }
+        if frozen.is_empty() {
+            return Ok(());
+        }
+        note!(self, Story, "A MINORITY IS FROZEN: {frozen:?}");
+        frozen.iter().for_each(|&server| self.process(server).paused = Some(Vec::new()));
+        for copy in self.running_copies() {
+            (0..3).try_for_each(|_| self.edit_at_random(copy))?;
+            self.sync(copy)?;
+        }
+        self.wait_until(Check::Liveness, Self::why_not_synced)?;
+        self.tally.check("synced while a minority of every site was frozen");
+        frozen.into_iter().try_for_each(|server| self.resume_server(server))
+    }
+
     fn wait_until(&mut self, check: Check, obstacle: impl Fn(&Self) -> Option<String>) -> Checked {
         let deadline_us = self.now_us() + PATIENCE_US;
         while let Some(obstacle) = obstacle(self) {
@@ -109,6 +137,11 @@ impl World<'_> {
         (0..self.desks.len()).find_map(|copy| self.why_copy_unsaved(copy))
     }
 
+    fn why_not_synced(&self) -> Option<String> {
+        let waiting = self.running_copies().into_iter().find(|&copy| !self.desks[copy].syncs.is_empty())?;
+        Some(format!("c{waiting} is not synced"))
+    }
+
     fn why_not_at_rest(&self) -> Option<String> {
         let mut visible = None;
         for server in 0..self.machines.len() {
@@ -130,13 +163,10 @@ impl World<'_> {
                 return Some(format!("s{server} {obstacle}"));
             }
         }
-        self.desks.iter().enumerate().find_map(|(copy, desk)| match desk.copy.as_ref()?.vector() {
-            _ if !desk.syncs.is_empty() => Some(format!("c{copy} is not synced")),
-            vector if Some(vector) != visible.as_ref() => {
-                Some(format!("c{copy} is not level with the servers"))
-            }
-            _ => None,
-        })
+        let is_behind =
+            |desk: &Desk| desk.copy.as_ref().is_some_and(|copy| Some(copy.vector()) != visible.as_ref());
+        let behind = self.desks.iter().position(is_behind);
+        behind.map(|copy| format!("c{copy} is not level with the servers")).or_else(|| self.why_not_synced())
     }
 
     fn trails_fully(&self, status: &Status) -> bool {

@@ -33,7 +33,7 @@ impl World<'_> {
         }
     }
 
-    fn edit_at_random(&mut self, copy: usize) -> Checked {
+    pub fn edit_at_random(&mut self, copy: usize) -> Checked {
         let request =
             workload::request(&mut self.dice, &self.scenario.habits, self.desks[copy].copy().layout());
         self.edit(copy, &request)
