@@ -236,7 +236,6 @@ impl World<'_> {
                     "c{copy} had edit {edit} saved out of turn"
                 );
                 durability::acknowledged_is_saved(&self.history, copy, edit)?;
-                self.history.acknowledged(desk.site, edit);
                 let server = self.connections[desk.connection].server;
                 self.spring(Ambush::Acknowledgement, server);
             }

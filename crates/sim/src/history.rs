@@ -75,7 +75,6 @@ pub struct History {
     pub saved: Edits,
     /// The edits that a copy has said are in its folder.
     pub stored: Edits,
-    acknowledged_by_site: BTreeMap<usize, Edits>,
     by_identity: BTreeMap<(u64, u64), usize>,
     streams: BTreeMap<StreamId, Vec<Step>>,
     seals: Seals,
@@ -106,12 +105,10 @@ impl History {
         index.ok_or_else(|| Violation::new(Check::Convergence, format!("nobody made the edit {bytes:?}")))
     }
 
-    pub fn acknowledged(&mut self, site: usize, edit: usize) {
-        self.acknowledged_by_site.entry(site).or_default().grow_and_insert(edit);
-    }
-
-    pub fn acknowledged_at(&self, site: usize) -> Edits {
-        self.acknowledged_by_site.get(&site).cloned().unwrap_or_default()
+    /// The edits saved through any of these servers.
+    pub fn saved_through(&self, servers: &[usize]) -> Edits {
+        let theirs = self.streams.iter().filter(|(stream, _)| servers.contains(&stream.server.into()));
+        theirs.filter_map(|(_, steps)| steps.last()).flat_map(|step| step.so_far.ones()).collect()
     }
 
     /// Records that a server shows this batch. Returns its edits if no server has shown it before.

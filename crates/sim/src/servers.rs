@@ -42,7 +42,7 @@ pub struct Process {
     pub workers: [Worker; Lane::ALL.len()],
     /// While it is paused, what has arrived for it.
     pub paused: Option<Vec<Event>>,
-    /// What its site had acknowledged when it started.
+    /// What its site had saved when it started.
     pub owes: Edits,
     started_us: u64,
     poll_us: u64,
@@ -126,7 +126,7 @@ impl World<'_> {
             server: started,
             workers,
             paused: None,
-            owes: self.history.acknowledged_at(self.scenario.site_of(server)),
+            owes: self.history.saved_through(&self.scenario.servers_at(self.scenario.site_of(server))),
             started_us,
             poll_us: u64::MAX,
             jobs: Default::default(),

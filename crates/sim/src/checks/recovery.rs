@@ -8,7 +8,7 @@ use loft_server::Status;
 use super::{Check, Checked, ensure};
 use crate::history::{Edits, History, lacking};
 
-/// A server that begins to serve has every edit that its site had acknowledged when it started. `site` is the status
+/// A server that begins to serve has every edit that its site had saved when it started. `site` is the status
 /// of each server there that is running, and tells a server that did not catch up from an edit that is gone.
 pub fn caught_up(
     history: &History,
@@ -29,12 +29,8 @@ pub fn caught_up(
     ensure!(
         gone.is_none(),
         Check::Durability,
-        "no server at the site of s{server} has the acknowledged edit {gone:?}"
+        "no server at the site of s{server} has the saved edit {gone:?}"
     );
-    ensure!(
-        missing.is_empty(),
-        Check::Recovery,
-        "s{server} serves without the acknowledged edits {missing:?}"
-    );
+    ensure!(missing.is_empty(), Check::Recovery, "s{server} serves without the saved edits {missing:?}");
     Ok(())
 }
