@@ -42,11 +42,12 @@ impl Request {
         self.id
     }
 
-    /// Notes an answer, with its request's id if it names one.
-    pub fn answered(&mut self, peer: usize, id: Option<u64>) {
-        if self.peer == Some(peer) && id.is_none_or(|id| id == self.id) {
-            self.deadline_us = None;
-            self.failures = 0;
+    /// Notes an answer, with its request's id if it names one. Returns whether it is to the last request.
+    pub fn answered(&mut self, peer: usize, id: Option<u64>) -> bool {
+        let is_awaited = self.peer == Some(peer) && id.is_none_or(|id| id == self.id);
+        if is_awaited {
+            (self.peer, self.deadline_us, self.failures) = (None, None, 0);
         }
+        is_awaited
     }
 }

@@ -1,10 +1,13 @@
 //! Keeping this server's trailing copy supplied with rulings and batches.
 //!
-//! When the log lacks what the trailing copy needs, it is *stuck*. The arbiter's then reads from a peer's
-//! log, or takes over any trailing copy that is further on. The others wait until a peer's has passed the
-//! whole hole and take that over, so that a long cut is worked through once and not at every server.
+//! Reads run one window ahead of the trailing copy. When the log lacks what it needs, it is *stuck*. The
+//! arbiter's then reads from a peer's log, or takes over any trailing copy that is further on. The others
+//! wait until a peer's has passed the whole hole and take that over, so that a long cut is worked through
+//! once and not at every server.
 
 use std::sync::Arc;
+
+use loft_wire::Vector;
 
 use crate::Notice;
 use crate::context::Context;
@@ -18,9 +21,11 @@ use crate::workers::{Need, Progress, TrailingTask};
 
 #[derive(Default)]
 pub(crate) struct Settlement {
+    /// The lane's last word, with `need` moved on past what it has been given since.
     progress: Progress,
-    /// Jobs and local reads that will each bring a new `Progress`.
-    outstanding: usize,
+    /// Jobs that will each bring a new `Progress`.
+    working: usize,
+    is_reading: bool,
     request: Request,
     is_stuck: bool,
     /// Since when it has been stuck with no peer able to help.
@@ -49,29 +54,30 @@ impl Settlement {
         self.hopeless_us.is_some_and(|since_us| cx.since(since_us) >= cx.config.rebase_after_us)
     }
 
-    pub fn progressed(&mut self, progress: Progress) {
+    pub fn progressed(&mut self, mut progress: Progress) {
+        self.working -= 1;
+        if let (Some(new), Some(old), 1..) = (&mut progress.need, &self.progress.need, self.working) {
+            new.after.join(&old.after);
+        }
         self.progress = progress;
-        self.outstanding -= 1;
     }
 
-    /// Takes the answer to a read of this server's own disk.
+    /// Takes the answer to a read of this server's own log.
     pub fn read_here(&mut self, cx: &mut Context, items: Vec<Arc<Item>>) {
-        self.outstanding -= 1;
-        self.work(cx, TrailingTask::Take(items));
+        self.is_reading = false;
+        self.give(cx, items);
     }
 
     pub fn read_there(&mut self, cx: &mut Context, peer: usize, id: u64, items: Vec<Arc<Item>>) {
-        self.request.answered(peer, Some(id));
-        if !items.is_empty() && self.outstanding == 0 {
+        if self.request.answered(peer, Some(id)) && !items.is_empty() {
             cx.notice(Notice::ReadForTrailing(items.len()));
-            self.work(cx, TrailingTask::Take(items));
+            self.give(cx, items);
         }
     }
 
     pub fn fetched(&mut self, cx: &mut Context, peer: usize, checkpoint: Arc<TrailingCheckpoint>) {
         self.request.answered(peer, None);
-        let (theirs, ours) = (&checkpoint.place, self.place());
-        if self.is_stuck && self.outstanding == 0 && theirs.done.rulings > ours.done.rulings {
+        if self.is_stuck && self.working == 0 && checkpoint.place.done.rulings > self.place().done.rulings {
             cx.notice(Notice::FetchedTrailing(peer));
             self.install(cx, checkpoint);
         }
@@ -82,32 +88,27 @@ impl Settlement {
     }
 
     pub fn poll(&mut self, cx: &mut Context, shelf: &Shelf, supply: &mut Supply, is_arbiter: bool) {
-        if self.outstanding > 0 {
+        let is_in_cut = self.progress.need.is_some();
+        if self.working > usize::from(is_in_cut) {
             return;
         }
-        if self.progress.need.is_none() && shelf.wants_trailing_checkpoint(&self.place().done) {
+        if !is_in_cut && shelf.wants_trailing_checkpoint(&self.place().done) {
             return self.work(cx, TrailingTask::Save);
         }
-        let Some(need) = self.need(cx) else {
-            (self.is_stuck, self.hopeless_us) = (false, None);
-            return;
-        };
+        // A trailing copy from before a rebase is given nothing more.
         let is_current = self.place().epoch >= cx.replica.ledger().rulings.epoch;
-        match need.within(cx.replica.floor()).filter(|_| is_current) {
-            Some(upto) => {
-                (self.is_stuck, self.hopeless_us) = (false, None);
-                let reader = Reader { server: cx.config.me, purpose: Purpose::Trailing, id: 0 };
-                self.outstanding += 1;
-                if let Some(items) = supply.read(cx, shelf, reader, need.after, upto) {
-                    self.read_here(cx, items);
-                }
+        let mut is_stuck = !is_current;
+        if let Some(need) = self.need(cx).filter(|_| is_current) {
+            is_stuck = need.after.at(need.starved) < cx.replica.floor().at(need.starved);
+            self.read_own_log(cx, shelf, supply, &need);
+            if is_arbiter && !self.request.is_open(cx) {
+                self.read_peers_log(cx, &need);
             }
-            None => {
-                self.is_stuck = true;
-                let has_hope =
-                    self.request.is_open(cx) || self.seek_help(cx, is_current.then_some(need), is_arbiter);
-                self.hopeless_us = (is_arbiter && !has_hope).then(|| self.hopeless_us.unwrap_or(cx.now_us()));
-            }
+        }
+        if self.working == 0 {
+            self.is_stuck = is_stuck;
+            let has_hope = !is_stuck || self.request.is_open(cx) || self.fetch(cx, is_arbiter);
+            self.hopeless_us = (is_arbiter && !has_hope).then(|| self.hopeless_us.unwrap_or(cx.now_us()));
         }
     }
 
@@ -122,26 +123,41 @@ impl Settlement {
         })
     }
 
-    /// Asks a peer for what would get the trailing copy moving, and returns whether there was one to ask.
-    /// Without a `need`, the trailing copy is from before a rebase.
-    fn seek_help(&mut self, cx: &mut Context, need: Option<Need>, is_arbiter: bool) -> bool {
+    fn read_own_log(&mut self, cx: &mut Context, shelf: &Shelf, supply: &mut Supply, need: &Need) {
+        let upto = need.within(cx.replica.floor());
+        if !self.is_reading && !need.after.covers(&upto) {
+            self.is_reading = true;
+            let reader = Reader { server: cx.config.me, purpose: Purpose::Trailing, id: 0 };
+            if let Some(items) = supply.read(cx, shelf, reader, need.after.clone(), upto) {
+                self.read_here(cx, items);
+            }
+        }
+    }
+
+    fn read_peers_log(&mut self, cx: &mut Context, need: &Need) {
+        if need.after.covers_both(&need.upto, cx.replica.floor()) {
+            return;
+        }
+        let supply = |peer: usize| -> Vector {
+            let mut upto = need.within(&cx.peers[peer].floor);
+            upto.meet(cx.replica.floor());
+            upto.meet(cx.offer_of(peer));
+            upto
+        };
+        let able = cx.reachable().filter(|&peer| !need.after.covers(&supply(peer)));
+        if let Some(peer) = self.request.choose(cx, able) {
+            let (id, upto) = (self.request.open(cx, peer, WHOLE_LAYOUT), Some(supply(peer)));
+            cx.send(peer, Message::Ask { id, purpose: Purpose::Trailing, after: need.after.clone(), upto });
+        }
+    }
+
+    /// Asks for a peer's trailing copy, and returns whether anyone has one that would help.
+    fn fetch(&mut self, cx: &mut Context, is_arbiter: bool) -> bool {
         let mut wanted = Extent { epoch: cx.replica.ledger().rulings.epoch, ..Extent::default() };
         if !is_arbiter {
             wanted.done.clone_from(cx.replica.floor());
         }
         wanted.done.raise(Source::Rulings, self.place().done.rulings + 1);
-        if let Some(need) = need.filter(|_| is_arbiter) {
-            let next = need.after.at(need.starved) + 1;
-            let has_log = |&peer: &usize| {
-                need.within(&cx.peers[peer].floor).is_some() && cx.offer_of(peer).at(need.starved) >= next
-            };
-            if let Some(peer) = self.request.choose(cx, cx.reachable().filter(has_log)) {
-                let (id, upto) =
-                    (self.request.open(cx, peer, WHOLE_LAYOUT), need.within(&cx.peers[peer].floor));
-                cx.send(peer, Message::Ask { id, purpose: Purpose::Trailing, after: need.after, upto });
-                return true;
-            }
-        }
         let has_it = |&peer: &usize| cx.peers[peer].trailing.as_ref().is_some_and(|it| it.covers(&wanted));
         let Some(peer) = self.request.choose(cx, cx.reachable().filter(has_it)) else { return false };
         self.request.open(cx, peer, WHOLE_LAYOUT);
@@ -149,8 +165,19 @@ impl Settlement {
         true
     }
 
+    fn give(&mut self, cx: &mut Context, items: Vec<Arc<Item>>) {
+        if let Some(need) = &mut self.progress.need {
+            for item in &items {
+                if item.extends(&need.after) {
+                    need.after.raise(item.source(), item.seq());
+                }
+            }
+        }
+        self.work(cx, TrailingTask::Take(items));
+    }
+
     fn work(&mut self, cx: &mut Context, task: TrailingTask) {
-        self.outstanding += 1;
+        self.working += 1;
         self.hopeless_us = None;
         cx.work(task);
     }

@@ -10,6 +10,7 @@ use super::{Failure, Finished, Task};
 use crate::CopyId;
 use crate::copies::vet;
 use crate::item::{BySource, Item};
+use crate::message::Purpose;
 use crate::record::{self, Checkpoint, LIVE_BLOB, Record};
 use crate::supply::Reader;
 
@@ -53,7 +54,7 @@ impl Archive {
     pub fn run(&self, task: ArchiveTask) -> Result<Option<Finished>, Failure> {
         Ok(Some(match task {
             ArchiveTask::Read { reader, from, after, upto } => {
-                Finished::Read(reader, self.read(from, after, &upto)?)
+                Finished::Read(reader, self.read(reader.purpose, from, after, &upto)?)
             }
             ArchiveTask::Save(checkpoint) => {
                 self.folder.write_blob(LIVE_BLOB, &record::encode(&checkpoint))?;
@@ -68,16 +69,26 @@ impl Archive {
         }))
     }
 
-    fn read(&self, from: Position, mut have: Vector, upto: &Vector) -> Result<Vec<Arc<Item>>, Failure> {
+    fn read(
+        &self,
+        purpose: Purpose,
+        from: Position,
+        mut have: Vector,
+        upto: &Vector,
+    ) -> Result<Vec<Arc<Item>>, Failure> {
         let (mut items, mut size_bytes) = (Vec::new(), 0);
         let mut lacking = upto.lead_over(&have);
         let mut records = self.folder.records_from(from);
         while lacking > 0 && size_bytes <= self.window_bytes {
             let (_, bytes) = records.next().ok_or("the log lacks batches that were written to it")??;
-            if let Record::Item(item) = record::decode(&bytes)?
+            if let Record::Item(mut item) = record::decode(&bytes)?
                 && item.extends(&have)
                 && item.is_in(upto)
             {
+                // The trailing copy has no use for a batch's dependencies, which are much of its size.
+                if let (Purpose::Trailing, Some(Item::Batch(batch))) = (purpose, Arc::get_mut(&mut item)) {
+                    batch.deps = Vector::default();
+                }
                 have.raise(item.source(), item.seq());
                 size_bytes += item.size_bytes();
                 lacking -= 1;

@@ -47,10 +47,9 @@ pub(crate) struct Need {
 }
 
 impl Need {
-    /// The part of `upto` that a log with this floor has, if that includes the starved source.
-    pub fn within(&self, floor: &Vector) -> Option<Vector> {
-        let has = |source| self.after.at(source) >= floor.at(source);
-        has(self.starved).then(|| self.upto.only(|source, _| has(source)))
+    /// The part of `upto` that a log with this floor can go on with.
+    pub fn within(&self, floor: &Vector) -> Vector {
+        self.upto.only(|source, _| self.after.at(source) >= floor.at(source))
     }
 }
 
