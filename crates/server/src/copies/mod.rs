@@ -22,6 +22,7 @@ use self::intake::Intake;
 pub(crate) use self::intake::{Vetted, vet};
 use self::session::{Session, Stage, message_bytes};
 use crate::context::Context;
+use crate::item::Item;
 use crate::workers::{ArchiveTask, LiveTask};
 use crate::{Action, CopyId};
 
@@ -135,8 +136,15 @@ impl Copies {
         self.intake.poll(cx);
     }
 
-    pub fn show(&mut self, item: FeedItem, retires: bool) {
-        self.feed.push(item, retires);
+    /// Takes an item that has become visible, and the form that copies are given it in.
+    pub fn show(&mut self, cx: &mut Context, item: &Item, shown: FeedItem) {
+        self.feed.push(shown, matches!(item, Item::Ruling(decision) if decision.retires > 0));
+        // A copy that is waiting for a snapshot goes on editing, and would leave a server that said nothing.
+        if let Item::Batch(batch) = item
+            && batch.stream == cx.stream
+        {
+            self.sessions.values_mut().filter(|it| it.is_loading()).for_each(|it| it.acknowledge(cx, batch));
+        }
     }
 
     /// Starts the feed again from what is visible, after that has leapt ahead.
@@ -176,7 +184,7 @@ impl Copies {
                 self.digests.changed(cx);
             }
         }
-        if !self.is_making_snapshot && self.sessions.values().any(|it| matches!(it.stage, Stage::Loading)) {
+        if !self.is_making_snapshot && self.sessions.values().any(Session::is_loading) {
             self.send_snapshots(cx);
         }
         // A snapshot is no use without the feed since it was begun.
@@ -229,7 +237,7 @@ impl Copies {
             let compact = cx.replica.ledger().compact(visible);
             return cx.work(LiveTask::Snapshot { vector: visible.clone(), compact });
         };
-        for session in self.sessions.values_mut().filter(|it| matches!(it.stage, Stage::Loading)) {
+        for session in self.sessions.values_mut().filter(|it| it.is_loading()) {
             session.catch_up(cx, &snapshot.frames, &feed);
             session.pay(cx);
         }

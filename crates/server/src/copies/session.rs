@@ -7,12 +7,12 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use loft_wire::{HEARTBEAT_US, Hello, MAX_AHEAD_US, ToCopy, ToServer, Vector};
+use loft_wire::{HEARTBEAT_US, Hello, MAX_AHEAD_US, Position, ToCopy, ToServer, Vector};
 
 use super::intake::{Intake, Vetted};
 use super::sync::Sync;
 use crate::context::Context;
-use crate::item::ENTRY_BYTES;
+use crate::item::{Batch, ENTRY_BYTES};
 use crate::{Action, CopyId, Notice};
 
 /// A copy is told the time at least this often, however busy its feed.
@@ -77,6 +77,10 @@ impl Session {
         matches!(self.stage, Stage::Live)
     }
 
+    pub fn is_loading(&self) -> bool {
+        matches!(self.stage, Stage::Loading)
+    }
+
     /// Whether it has something to be sent as soon as the feed has been.
     pub fn is_due(&self, cx: &Context) -> bool {
         match &self.stage {
@@ -127,6 +131,15 @@ impl Session {
             if seq > 0 {
                 self.send(cx, &ToCopy::Saved { writer, seq, at: None });
             }
+        }
+    }
+
+    /// Acknowledges its edits in a batch that is now visible, without waiting for the feed.
+    pub fn acknowledge(&mut self, cx: &mut Context, batch: &Batch) {
+        let own = batch.edits.iter().filter(|edit| self.taken.contains_key(&edit.writer));
+        let at = Some(Position { stream: batch.stream, seq: batch.seq });
+        for (writer, seq) in own.map(|edit| (edit.writer, edit.seq)).collect::<BTreeMap<_, _>>() {
+            self.send(cx, &ToCopy::Saved { writer, seq, at });
         }
     }
 

@@ -94,7 +94,7 @@ impl Server {
         cx.replica.learn_saved(&saved);
         let (mut own, mut for_live) = (Vec::new(), Vec::new());
         for (item, shown) in cx.replica.promote() {
-            self.copies.show(shown.clone(), matches!(&*item, Item::Ruling(decision) if decision.retires > 0));
+            self.copies.show(cx, &item, shown.clone());
             for_live.push(shown);
             announce(cx, &item);
             own.extend((item.source() == Source::Stream(cx.stream)).then_some(item));
