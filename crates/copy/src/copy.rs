@@ -8,6 +8,7 @@ use loft_wire::{ToCopy, Vector};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use crate::clock::Clock;
 use crate::connection::Connection;
 use crate::dialer::Dialer;
 use crate::outbox::Outbox;
@@ -50,8 +51,7 @@ pub struct LocalCopy {
     pub(crate) links: u64,
     /// From when the journal may be emptied.
     tidy_us: u64,
-    /// The server's time less the driver's, wrapping.
-    clock_offset_us: u64,
+    clock: Clock,
 }
 
 impl LocalCopy {
@@ -91,7 +91,7 @@ impl LocalCopy {
             online: true,
             links: 0,
             tidy_us: now_us + TIDY_AFTER_US,
-            clock_offset_us: 0,
+            clock: Clock::default(),
             config,
             random,
         })
@@ -143,7 +143,7 @@ impl LocalCopy {
     pub fn handle_frame(&mut self, now_us: u64, link: Link, frame: &[u8]) {
         let Some(connection) = self.working_connection(link) else { return };
         match connection.receive(now_us, frame) {
-            Ok(Some(server_us)) => self.clock_offset_us = server_us.wrapping_sub(now_us),
+            Ok(Some(server_us)) => self.clock.read(now_us, link, server_us),
             Ok(None) => {}
             Err(failure) => connection.failure = Some(failure),
         }
@@ -246,7 +246,7 @@ impl LocalCopy {
 
     /// The time at this copy's server.
     pub fn server_time(&self, now_us: u64) -> u64 {
-        now_us.wrapping_add(self.clock_offset_us)
+        self.clock.time_us(now_us)
     }
 
     pub(crate) fn become_new_writer(&mut self) {

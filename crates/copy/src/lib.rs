@@ -18,6 +18,7 @@
 //! assert!(matches!(copy.poll_action(), Some(Action::Connect { .. })));
 //! ```
 
+mod clock;
 mod config;
 mod connection;
 mod copy;
