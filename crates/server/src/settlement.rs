@@ -99,7 +99,8 @@ impl Settlement {
         let is_current = self.place().epoch >= cx.replica.ledger().rulings.epoch;
         let mut is_stuck = !is_current;
         if let Some(need) = self.need(cx).filter(|_| is_current) {
-            is_stuck = need.after.at(need.starved) < cx.replica.floor().at(need.starved);
+            let logged = cx.replica.floor().at(need.starved)..cx.replica.accepted().at(need.starved);
+            is_stuck = !logged.contains(&need.after.at(need.starved));
             self.read_own_log(cx, shelf, supply, &need);
             if is_arbiter && !self.request.is_open(cx) {
                 self.read_peers_log(cx, &need);
@@ -124,7 +125,8 @@ impl Settlement {
     }
 
     fn read_own_log(&mut self, cx: &mut Context, shelf: &Shelf, supply: &mut Supply, need: &Need) {
-        let upto = need.within(cx.replica.floor());
+        let mut upto = need.within(cx.replica.floor());
+        upto.meet(cx.replica.accepted());
         if !self.is_reading && !need.after.covers(&upto) {
             self.is_reading = true;
             let reader = Reader { server: cx.config.me, purpose: Purpose::Trailing, id: 0 };

@@ -23,8 +23,8 @@ struct Running {
 pub struct Node {
     pub dir: TempDir,
     running: Option<Running>,
-    /// While set, nothing reaches the disk.
-    pub is_disk_stalled: bool,
+    /// A lane that does no work for now.
+    pub stalled: Option<Lane>,
     pub clock_error_us: u64,
     pub notices: Vec<Notice>,
 }
@@ -52,7 +52,7 @@ impl Cluster {
         let node = |_| Node {
             dir: TempDir::new().unwrap(),
             running: None,
-            is_disk_stalled: false,
+            stalled: None,
             clock_error_us: 0,
             notices: Vec::new(),
         };
@@ -101,7 +101,7 @@ impl Cluster {
     /// Stops a server at once. What it has not fsynced is lost.
     pub fn crash(&mut self, server: usize) {
         self.nodes[server].running = None;
-        self.nodes[server].is_disk_stalled = false;
+        self.nodes[server].stalled = None;
         self.in_flight.retain(|(from, to, _)| *from != server && *to != server);
     }
 
@@ -228,7 +228,7 @@ impl Cluster {
         let now = self.now(at);
         let node = &mut self.nodes[at];
         let Some(Running { server, workers, jobs }) = &mut node.running else { return };
-        for lane in Lane::ALL.into_iter().filter(|&lane| lane != Lane::Log || !node.is_disk_stalled) {
+        for lane in Lane::ALL.into_iter().filter(|&lane| Some(lane) != node.stalled) {
             let done = workers[lane as usize].run(std::mem::take(&mut jobs[lane as usize]));
             done.into_iter().for_each(|done| server.handle_done(now, done));
         }

@@ -1,7 +1,7 @@
 //! The path of an edit.
 
 use loft_layout::Request;
-use loft_server::{Config, Notice};
+use loft_server::{Config, Lane, Notice};
 use loft_wire::{ErrorKind, ToServer};
 
 use crate::cluster::{Cluster, SECOND};
@@ -23,13 +23,13 @@ fn every_shape_of_cluster_saves_judges_and_agrees() {
 fn nobody_sees_an_edit_until_a_majority_of_its_site_has_fsynced_it() {
     let mut cluster = Cluster::new(2, 3);
     let (author, near, far) = (cluster.open(0), cluster.open(1), cluster.open(3));
-    (cluster.nodes[1].is_disk_stalled, cluster.nodes[2].is_disk_stalled) = (true, true);
+    (cluster.nodes[1].stalled, cluster.nodes[2].stalled) = (Some(Lane::Log), Some(Lane::Log));
     cluster.edit(author, create("A", 1));
     cluster.run(2 * SECOND);
     assert_eq!(cluster.copies[author].unsaved.len(), 1);
     assert_eq!([near, far].map(|copy| cluster.copies[copy].get("A.x")), [None, None]);
 
-    cluster.nodes[2].is_disk_stalled = false;
+    cluster.nodes[2].stalled = None;
     cluster.until("all have it", |it| it.copies.iter().all(|copy| copy.edits_fed == 1));
 }
 
@@ -84,6 +84,23 @@ fn a_copy_that_is_behind_the_feed_gets_a_snapshot() {
     cluster.connect(absent, 0);
     cluster.until("it is back", |it| it.copies[absent].is_caught_up);
     assert_eq!((cluster.copies[absent].snapshots, cluster.copies[absent].get("S19.x")), (2, Some(19)));
+}
+
+#[test]
+fn a_copy_that_waits_for_a_snapshot_after_a_merge_goes_on_saving() {
+    let mut cluster = Cluster::tuned(2, 1, |config| config.merge_after_batches = 5);
+    let (west, east) = (cluster.open(0), cluster.open(1));
+    cluster.isolate(&[0]);
+    (0..20).for_each(|index| cluster.save(east, create(&format!("S{index}"), index)));
+    cluster.nodes[0].stalled = Some(Lane::Live);
+    cluster.cut.clear();
+    cluster.until("it has merged", |it| it.noticed(0, |notice| matches!(notice, Notice::Merged(1))));
+    cluster.save(west, create("A", 1));
+    assert_eq!(cluster.copies[west].snapshots, 1);
+
+    cluster.nodes[0].stalled = None;
+    cluster.assert_agreed(&[west, east]);
+    assert_eq!((cluster.copies[west].snapshots, cluster.copies[west].get("S19.x")), (2, Some(19)));
 }
 
 #[test]
