@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use loft_client::Import;
 use loft_cluster::ClusterFile;
-use loft_node::StatusClient;
+use loft_node::{StatusClient, once_released};
 use loft_server::{MAX_SITE_SERVERS, MAX_SITES};
 use loft_store::Folder;
 use loft_workload::demo;
@@ -72,7 +72,8 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     );
     let import = args.import.as_deref().map(Import::read).transpose()?;
     let dir = std::path::absolute(&args.dir)?;
-    let _lock = Folder::lock(&dir).with_context(|| format!("cannot use {}", dir.display()))?;
+    let _lock = once_released(dir.display(), || Folder::lock(&dir))
+        .with_context(|| format!("cannot use {}", dir.display()))?;
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     let mut children = Children::default();
     let outcome = tokio::select! {

@@ -19,6 +19,7 @@ use crate::dial::PeerLinks;
 use crate::http::{self, Caller};
 use crate::inbox::{Inbox, Input};
 use crate::members::{check_cluster, create_folder, index_of, port_of};
+use crate::release::once_released;
 use crate::socket::Refusal;
 use crate::supervisor::Supervisor;
 
@@ -130,7 +131,8 @@ async fn serve(options: Options) -> Result<()> {
 
     let address = &cluster.nodes[me].address;
     let listen = listen.map_or_else(|| loopback_for(address), Ok)?;
-    let listener = bind(listen).with_context(|| format!("cannot listen on {listen}"))?;
+    let listener =
+        once_released(listen, || bind(listen)).with_context(|| format!("cannot listen on {listen}"))?;
     if create {
         create_folder(&cluster, &name, &dir).context("--new is for a server's very first start")?;
     }

@@ -18,6 +18,7 @@ use crate::engine::Engine;
 use crate::inbox::Input;
 use crate::members::{identity, site_numbers};
 use crate::process::Node;
+use crate::release::once_released;
 
 const FIRST_PAUSE: Duration = Duration::from_secs(5);
 const LONGEST_PAUSE: Duration = Duration::from_secs(60);
@@ -56,7 +57,7 @@ impl Supervisor {
     fn serve(&mut self) -> Result<String> {
         let node = &*self.node;
         let context = || format!("cannot open the data folder {}", self.dir.display());
-        let folder = Folder::lock(&self.dir).with_context(context)?;
+        let folder = once_released(self.dir.display(), || Folder::lock(&self.dir)).with_context(context)?;
         let store = Store::open(folder, &identity(&node.cluster, node.name())).with_context(context)?;
         if let Some(damage) = store.damage() {
             tracing::warn!("{damage}; the files in {} are set aside as damaged.*", self.dir.display());

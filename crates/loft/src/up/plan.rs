@@ -9,6 +9,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use loft_cluster::ClusterFile;
+use loft_node::once_released;
 use loft_store::Folder;
 
 use super::Args;
@@ -35,7 +36,7 @@ pub fn prepare(args: &Args, dir: &Path) -> Result<ClusterFile> {
         cluster.nodes.iter_mut().zip(ports).for_each(|(node, port)| node.address = loopback(port));
     }
     for node in &cluster.nodes {
-        TcpListener::bind(&node.address).with_context(|| {
+        once_released(&node.address, || TcpListener::bind(&node.address)).with_context(|| {
             format!("node {} cannot listen on {} (choose other ports with --port)", node.name, node.address)
         })?;
     }
@@ -92,7 +93,8 @@ fn reopen(args: &Args, dir: &Path) -> Result<ClusterFile> {
     );
     for node in &cluster.nodes {
         let folder = dir.join(&node.name);
-        Folder::lock(&folder).with_context(|| format!("cannot lock the data folder {}", folder.display()))?;
+        once_released(folder.display(), || Folder::lock(&folder))
+            .with_context(|| format!("cannot lock the data folder {}", folder.display()))?;
     }
     Ok(cluster)
 }

@@ -101,6 +101,21 @@ fn up_refuses_what_it_cannot_do_and_harms_nothing() {
 }
 
 #[test]
+fn a_restarted_node_waits_for_the_port_and_folder_that_its_last_process_still_holds() {
+    let mut cluster = Cluster::start(&["--sites", "1", "--servers", "1"]);
+    cluster.kill("a-1");
+    let port = TcpListener::bind(&cluster.node("a-1").address).unwrap();
+    let folder = fs::File::open(cluster.folder("a-1")).unwrap();
+    folder.lock().unwrap();
+    cluster.restart("a-1");
+    eventually("it waits for the port", || cluster.log("a-1").matches("is in use").count() == 1);
+    drop(port);
+    eventually("it waits for the folder", || cluster.log("a-1").matches("is in use").count() == 2);
+    drop(folder);
+    cluster.wait_until_healthy();
+}
+
+#[test]
 fn the_demo_has_a_layout_and_colleagues_at_work() {
     let cluster = Cluster::start(&["--demo", "--servers", "1"]);
     let export = loft().args(["export", "--cluster"]).arg(cluster.path()).output().unwrap();

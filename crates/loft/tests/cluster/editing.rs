@@ -95,7 +95,9 @@ fn a_cut_off_site_goes_on_saving() {
         cluster.status_of("a-1")["server"]["lag_batches"].as_u64() > Some(0) || copies[0].get("B.x") == 2
     });
     copies[1].save_box("Later", 3);
-    assert_eq!(cluster.status_of("b-1")["server"]["reachable"].as_array().unwrap().len(), 5);
+    eventually("site b is in touch with site c, and not with site a", || {
+        cluster.status_of("b-1")["server"]["reachable"] == json!([4, 5, 6, 7, 8])
+    });
     assert_eq!(copies[1].get("A.x"), Value::Null);
     cluster.cut(&[]);
     assert_converged(&mut copies);
