@@ -49,7 +49,10 @@ impl Client {
 
     /// Writes one line to it.
     pub fn send(&mut self, line: &str) -> Result<()> {
-        self.input.write_all(format!("{line}\n").as_bytes()).context("the client has stopped reading")
+        if self.input.write_all(format!("{line}\n").as_bytes()).is_err() {
+            bail!("the client ended ({})", self.process.wait()?);
+        }
+        Ok(())
     }
 
     /// Sends a request, which must have an `id`, and returns its first answer.

@@ -121,7 +121,7 @@ fn story() -> Story {
     let mut story = Story { names: Names { prefix: "z".into() }, ..Story::default() };
     let drag = |token| Action::Drag { chain: 0, member: 1, token };
     let play = |duel, role| Action::Duel { duel: Duel(duel), role };
-    story.push("", Event::Began { prefix: "z".into() });
+    story.push("", Event::Began { prefix: "z".into(), any_overdue: false });
     for (run, site) in ["a", "a", "b", "b"].into_iter().enumerate() {
         story.open(run, site, None, None);
     }
@@ -303,6 +303,16 @@ fn wrong_verdicts() {
 fn a_removal_that_was_not_settled() {
     assert_breaks(Rule::Unsettled, |story| story.shape("zd1_1")["x"] = 10.into());
     assert_breaks(Rule::Unsettled, |story| story.shape("zd1_0")["y"] = 2.into());
+}
+
+#[test]
+fn an_overdue_removal_may_give_either_order_and_nothing_else() {
+    for (x, broken) in [(10, vec![]), (11, vec![Rule::Unsettled])] {
+        let mut story = story();
+        story.events[0].1 = Event::Began { prefix: "z".into(), any_overdue: true };
+        story.shape("zd1_1")["x"] = x.into();
+        assert_eq!(story.broken(), broken);
+    }
 }
 
 #[test]

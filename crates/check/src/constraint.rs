@@ -89,7 +89,7 @@ impl<'a> Form<'a> {
         }
         if let (Expr::Name(a), Expr::Name(b)) = (&equation.left, &equation.right)
             && let (Meaning::Attr(a), Meaning::Attr(b)) = (shapes.resolve(a)?, shapes.resolve(b)?)
-            && [a, b].iter().any(|&attr| shapes.class(attr) == Class::Text)
+            && (shapes.holds_text(a) || shapes.holds_text(b))
         {
             return Ok(Form::SameText(a, b));
         }

@@ -78,6 +78,18 @@ fn one_micrometre_or_one_letter_is_a_violation() {
 }
 
 #[test]
+fn two_further_attributes_may_be_the_same_text() {
+    let file = |b| {
+        format!(
+            r#"{{"shape":"A","kind":"box","a":"one","b":"{b}"}}
+{{"constraint":"c","eq":"A.a = A.b","computes":"A.a"}}"#
+        )
+    };
+    assert_eq!(found(&file("one")), []);
+    assert_finds(&file("two"), Kind::Violated, "c");
+}
+
+#[test]
 fn only_the_computed_attribute_may_be_rounded() {
     assert_finds(&changed(r#""computes":"B.h""#, r#""computes":"A.h""#), Kind::Violated, "third");
 }

@@ -35,6 +35,7 @@ pub struct Ending<'a> {
     pub ledger: &'a Ledger,
     pub verdicts: &'a HashMap<String, Value>,
     pub lines: &'a [Value],
+    pub any_overdue: bool,
 }
 
 type Judged = Result<(), (Rule, String)>;
@@ -186,11 +187,13 @@ impl Ending<'_> {
     }
 
     fn was_prompt(&self, edit: EditId) -> bool {
-        self.ledger.edit(edit).is_some_and(|made| {
-            let within =
-                |at_ms: Option<u64>, limit_ms| at_ms.is_some_and(|at_ms| at_ms <= made.sent_ms + limit_ms);
-            within(made.saved_ms, PROMPT_SAVE_MS) && within(made.travelled_ms, PROMPT_TRAVEL_MS)
-        })
+        !self.any_overdue
+            && self.ledger.edit(edit).is_some_and(|made| {
+                let within = |at_ms: Option<u64>, limit_ms| {
+                    at_ms.is_some_and(|at_ms| at_ms <= made.sent_ms + limit_ms)
+                };
+                within(made.saved_ms, PROMPT_SAVE_MS) && within(made.travelled_ms, PROMPT_TRAVEL_MS)
+            })
     }
 }
 

@@ -56,6 +56,7 @@ struct Reader {
 #[derive(Default)]
 pub struct Judge {
     names: Names,
+    any_overdue: bool,
     now_ms: u64,
     report: Report,
     ledger: Ledger,
@@ -79,7 +80,9 @@ impl Judge {
         self.now_ms = at_ms;
         self.report.line += 1;
         match event {
-            Event::Began { prefix } => self.names = Names { prefix },
+            Event::Began { prefix, any_overdue } => {
+                (self.names, self.any_overdue) = (Names { prefix }, any_overdue)
+            }
             Event::Opened { run, site, inherits, only_server } => {
                 self.opened(run, site, inherits, only_server)
             }
@@ -172,8 +175,14 @@ impl Judge {
             self.report.flag(Rule::Lost, format!("the export of run {run} lacks the saved edit {lost:?}"));
         }
         state.judge(&self.ledger, &mut self.outranks, &mut self.report);
-        Ending { state: &state, ledger: &self.ledger, verdicts: &self.verdicts, lines: &lines }
-            .judge(&mut self.report);
+        Ending {
+            state: &state,
+            ledger: &self.ledger,
+            verdicts: &self.verdicts,
+            lines: &lines,
+            any_overdue: self.any_overdue,
+        }
+        .judge(&mut self.report);
     }
 
     fn compare_final(&mut self, what: &'static str, run: Run, hash: String) {
