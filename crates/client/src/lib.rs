@@ -19,6 +19,7 @@
 mod client;
 mod import;
 mod journal;
+mod presence;
 mod socket;
 
 use std::sync::LazyLock;
@@ -37,3 +38,4 @@ pub async fn heavy<T>(work: impl FnOnce() -> T) -> T {
     let _permit = CORES.acquire().await;
     tokio::task::block_in_place(work)
 }
+pub use presence::{Presence, Seen};

@@ -33,14 +33,15 @@ pub struct Caller {
     _place: Arc<OwnedSemaphorePermit>,
 }
 
-pub async fn serve(node: Arc<Node>, listener: TcpListener, max_connections: usize) {
+pub async fn serve(node: Arc<Node>, presence: Router, listener: TcpListener, max_connections: usize) {
     let router = Router::new()
         .route(&loft_wire::copy_path("{layout}"), get(copy))
         .route(&peers::peer_path("{layout}"), get(peer))
         .route(&status_path("{layout}"), get(status))
         .route("/layouts/{layout}/", get(ABOUT))
         .route("/", get(ABOUT))
-        .with_state(node.clone());
+        .with_state(node.clone())
+        .merge(presence);
     let places = Arc::new(Semaphore::new(max_connections));
     loop {
         let (stream, address) = match listener.accept().await {

@@ -18,6 +18,7 @@ mod inbox;
 mod members;
 mod outbox;
 mod peers;
+mod presence;
 mod process;
 mod release;
 mod socket;

@@ -159,7 +159,8 @@ async fn serve(options: Options) -> Result<()> {
     let supervisor = Supervisor { node: node.clone(), dir, disk_budget_bytes, inputs, peers };
     let (give_up, gave_up) = oneshot::channel();
     std::thread::Builder::new().name("engine".into()).spawn(|| give_up.send(supervisor.run()))?;
-    tokio::spawn(http::serve(node, listener, max_connections as usize));
+    let presence = crate::presence::start(&node)?;
+    tokio::spawn(http::serve(node, presence, listener, max_connections as usize));
 
     tokio::select! {
         error = gave_up => return Err(error?),

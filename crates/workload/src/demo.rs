@@ -9,8 +9,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use loft_client::{Client, ClusterFile};
-use loft_layout::{Layout, Request, Value};
+use loft_client::{Client, ClusterFile, Presence};
+use loft_layout::{Layout, Request, Value, attribute_name};
+use loft_presence::{Point, Rect, Selection};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -23,6 +24,9 @@ use crate::ship::Ship;
 const SAMPLE_SHAPES: usize = 1200;
 const STEP: Duration = Duration::from_millis(33);
 const DRAG_STEPS: i64 = 60;
+const APPROACH_STEPS: i32 = 30;
+const HALF_VIEW_MM: Point = [6000, 3750];
+const NAMES: [&str; 6] = ["Ingrid", "Tomasz", "Mei", "Kofi", "Lucía", "Arjun"];
 
 /// Writes the sample layout.
 pub fn write_sample(path: &Path) -> Result<()> {
@@ -43,9 +47,11 @@ pub async fn keep_working(cluster: &ClusterFile, colleagues: usize) -> Result<()
         let (cluster, turn) = (cluster.clone(), turn.clone());
         tasks.spawn(async move {
             let sites = cluster.sites();
-            let client = Client::open(&cluster, sites[index % sites.len()], Default::default()).await?;
+            let site = sites[index % sites.len()];
+            let client = Client::open(&cluster, site, Default::default()).await?;
+            let presence = Presence::join(&cluster, site, &format!("{} (demo)", NAMES[index % NAMES.len()]))?;
             let random = ChaCha8Rng::seed_from_u64(rand::random());
-            Colleague { client, random, index, colleagues }.work(&turn).await
+            Colleague { client, presence, random, index, colleagues }.work(&turn).await
         });
     }
     tasks.join_next().await.unwrap_or(Ok(Ok(())))?
@@ -53,6 +59,7 @@ pub async fn keep_working(cluster: &ClusterFile, colleagues: usize) -> Result<()
 
 struct Colleague {
     client: Client,
+    presence: Presence,
     random: ChaCha8Rng,
     index: usize,
     colleagues: usize,
@@ -68,7 +75,7 @@ impl Colleague {
             }
             let axis = if self.random.random() { "x" } else { "y" };
             match (self.random.random_range(0..6), turn.try_acquire().ok()) {
-                (0, _) => self.renumber(),
+                (0, _) => self.renumber().await?,
                 (_, Some(_turn)) => {
                     self.drag(&["tank", "pump", "exchanger"], axis, 260_000).await?;
                     // Time for the last step to reach the colleague whose turn is next.
@@ -79,15 +86,46 @@ impl Colleague {
         }
     }
 
-    /// An attribute of one of this colleague's shapes of the given kinds, with its value.
-    fn pick(&mut self, kinds: &[&str], attribute: &str) -> Option<(String, Value)> {
+    /// One of this colleague's shapes of the given kinds that has the attribute. Of a few, it is the nearest.
+    fn pick(&mut self, kinds: &[&str], attribute: &str) -> Option<String> {
         let layout: &Layout = self.client.layout();
         let own =
             layout.shapes().filter(|it| kinds.contains(&it.kind())).skip(self.index).step_by(self.colleagues);
-        let names: Vec<_> =
-            own.map(|it| format!("'{}'.{attribute}", it.name().replace('\'', "''"))).collect();
-        let mut tries = names.choose_multiple(&mut self.random, 8);
-        tries.find_map(|name| Some((name.clone(), layout.get(name)?)))
+        let names: Vec<_> = own.filter(|it| it.value(attribute).is_some()).map(|it| it.name()).collect();
+        let [x, y] = self.presence.pose.borrow().cursor.unwrap_or_default();
+        let distance = |it: Rect| it[0].abs_diff(x).max(it[1].abs_diff(y));
+        let few = names.choose_multiple(&mut self.random, 3);
+        few.min_by_key(|name| bounds(layout, name).map(distance)).map(|name| name.to_string())
+    }
+
+    /// Glides to a shape and selects it. Returns the attribute's name and its value by then.
+    async fn approach(&mut self, shape: &str, attribute: &str) -> Result<Option<(String, Value)>> {
+        let Some(to) = bounds(self.client.layout(), shape).map(middle) else { return Ok(None) };
+        let from = self.presence.pose.borrow().cursor.unwrap_or(to);
+        for step in 1..=APPROACH_STEPS {
+            let time = f64::from(step) / f64::from(APPROACH_STEPS);
+            let eased = time * time * (3.0 - 2.0 * time);
+            let [x, y] = [0, 1]
+                .map(|axis| (f64::from(from[axis]) * (1.0 - eased) + f64::from(to[axis]) * eased) as i32);
+            let view = [x - HALF_VIEW_MM[0], y - HALF_VIEW_MM[1], x + HALF_VIEW_MM[0], y + HALF_VIEW_MM[1]];
+            self.presence.pose.send_modify(|pose| {
+                (pose.cursor, pose.view, pose.selection) = (Some([x, y]), Some(view), None);
+            });
+            run_for(&mut self.client, STEP).await?;
+        }
+        self.hold(shape);
+        let name = attribute_name(shape, attribute);
+        Ok(self.client.layout().get(&name).map(|value| (name, value)))
+    }
+
+    /// Shows the shape as selected, with the cursor on it.
+    fn hold(&self, shape: &str) {
+        let Some(bounds) = bounds(self.client.layout(), shape) else { return };
+        let ids = Some(shape.to_owned()).filter(|id| id.len() <= loft_presence::MAX_SELECTION_BYTES);
+        let selection = Arc::new(Selection { ids: Vec::from_iter(ids), bounds });
+        self.presence.pose.send_modify(|pose| {
+            (pose.cursor, pose.selection) = (Some(middle(bounds)), Some(selection));
+        });
     }
 
     /// Returns whether the copy took it. A person may have locked or deleted the shape.
@@ -97,13 +135,17 @@ impl Colleague {
 
     /// Out and back along a parabola. It lets go if somebody else moves the shape meanwhile.
     async fn drag(&mut self, kinds: &[&str], attribute: &str, reach_um: i64) -> Result<()> {
-        let Some((name, Value::Number(home))) = self.pick(kinds, attribute) else { return Ok(()) };
+        let Some(shape) = self.pick(kinds, attribute) else { return Ok(()) };
+        let Some((name, Value::Number(home))) = self.approach(&shape, attribute).await? else {
+            return Ok(());
+        };
         let reach_um = if self.random.random() { reach_um } else { -reach_um };
         for step in 1..=DRAG_STEPS {
             let value = home + reach_um * 4 * step * (DRAG_STEPS - step) / DRAG_STEPS.pow(2) / 1000 * 1000;
             if !self.set(&name, Value::Number(value)) {
                 break;
             }
+            self.hold(&shape);
             run_for(&mut self.client, STEP).await?;
             if self.client.layout().get(&name) != Some(Value::Number(value)) {
                 break;
@@ -112,13 +154,29 @@ impl Colleague {
         Ok(())
     }
 
-    fn renumber(&mut self) {
-        if let Some((name, Value::Text(part))) = self.pick(&["valve", "pump", "tank"], "part")
+    async fn renumber(&mut self) -> Result<()> {
+        if let Some(shape) = self.pick(&["valve", "pump", "tank"], "part")
+            && let Some((name, Value::Text(part))) = self.approach(&shape, "part").await?
             && let Some((system, number)) = part.split_once('-')
             && number.parse::<u32>().is_ok()
         {
             let part = format!("{system}-{}", self.random.random_range(1000..10_000));
             self.set(&name, Value::Text(part));
         }
+        Ok(())
     }
+}
+
+/// In whole millimetres. A place and a size are each within 10^9, so their sum fits.
+fn bounds(layout: &Layout, shape: &str) -> Option<Rect> {
+    let shape = layout.shape(shape)?;
+    let [x, y, w, h] = ["x", "y", "w", "h"].map(|name| match shape.value(name) {
+        Some(Value::Number(length_um)) => (length_um / 1000) as i32,
+        _ => 0,
+    });
+    Some([x.min(x + w), y.min(y + h), x.max(x + w), y.max(y + h)])
+}
+
+fn middle([left, top, right, bottom]: Rect) -> Point {
+    [left.midpoint(right), top.midpoint(bottom)]
 }

@@ -9,3 +9,4 @@ mod door;
 mod editing;
 mod harness;
 mod load;
+mod presence;

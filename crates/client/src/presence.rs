@@ -1,0 +1,110 @@
+//! Being seen in a layout, and seeing others. It has its own task and connection, apart from any copy.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures_util::{SinkExt, StreamExt};
+use loft_cluster::ClusterFile;
+use loft_presence::{
+    BEAT_INTERVAL, Guest, Hello, News, PersonId, Pose, Room, SEND_INTERVAL, SILENCE_TIMEOUT, VERSION, encode,
+    presence_path,
+};
+use tokio::sync::watch;
+use tokio::task::JoinHandle;
+use tokio::time::{Instant, sleep, timeout};
+
+const RETRY_DELAY: Duration = Duration::from_millis(300);
+
+/// What a person has been told.
+#[derive(Debug, Default)]
+pub struct Seen {
+    /// Everybody else. It is empty between connections.
+    pub room: Room,
+    /// The bytes of all frames so far.
+    pub received_bytes: usize,
+    /// Why the last connection ended, until another one works.
+    pub problem: Option<String>,
+}
+
+/// One person, present until this is dropped. A dead server is left for another of the site.
+pub struct Presence {
+    /// What others follow this person by.
+    pub id: PersonId,
+    /// What to show others.
+    pub pose: watch::Sender<Pose>,
+    /// What others show.
+    pub seen: watch::Receiver<Seen>,
+    task: JoinHandle<()>,
+}
+
+impl Presence {
+    /// Starts to connect, and returns at once.
+    pub fn join(cluster: &ClusterFile, site: &str, name: &str) -> Result<Self> {
+        let nodes = cluster.nodes.iter().filter(|node| node.site == site);
+        let path = presence_path(&cluster.layout);
+        let urls: Vec<String> = nodes.map(|node| format!("ws://{}{path}", node.address)).collect();
+        ensure!(!urls.is_empty(), "there is no site {site:?}");
+        let (id, name, secret) = (rand::random(), name.to_owned(), cluster.secret.clone());
+        let ((pose, shown), (told, seen)) =
+            (watch::channel(Pose::default()), watch::channel(Seen::default()));
+        let task = tokio::spawn(async move {
+            for (visit, url) in (1..).zip(urls.iter().cycle().skip(id as usize % urls.len())) {
+                let guest = Guest::Person { id, visit, name: name.clone() };
+                let hello = Hello { version: VERSION, secret: secret.clone(), guest };
+                let Err(error) = converse(url, &hello, &shown, &told).await;
+                told.send_modify(|seen| {
+                    (seen.room, seen.problem) = (Room::default(), Some(error.to_string()))
+                });
+                sleep(RETRY_DELAY).await;
+            }
+        });
+        Ok(Self { id, pose, seen, task })
+    }
+}
+
+impl Drop for Presence {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+async fn converse(
+    url: &str,
+    hello: &Hello,
+    pose: &watch::Receiver<Pose>,
+    seen: &watch::Sender<Seen>,
+) -> Result<Infallible> {
+    let dial = tokio_tungstenite::connect_async_with_config(url, None, true);
+    let (mut sink, mut source) = timeout(SILENCE_TIMEOUT, dial).await??.0.split();
+    sink.send(encode(hello).into()).await?;
+    let write = async {
+        let (mut sent, mut beat_due) = (Pose::default(), Instant::now());
+        loop {
+            let now = pose.borrow().clone();
+            if now != sent || Instant::now() >= beat_due {
+                sink.send(encode(&now.reports_since(&sent)).into()).await?;
+                (sent, beat_due) = (now, Instant::now() + BEAT_INTERVAL);
+            }
+            sleep(SEND_INTERVAL).await;
+        }
+    };
+    let read = async {
+        loop {
+            let frame = timeout(SILENCE_TIMEOUT, source.next()).await?.context("the connection closed")??;
+            let news: News = serde_json::from_str(frame.to_text()?)?;
+            if let Some(reason) = news.refused {
+                bail!("the server refused: {reason}");
+            }
+            seen.send_modify(|seen| {
+                seen.room.apply(news);
+                seen.received_bytes += frame.len();
+                seen.problem = None;
+            });
+        }
+    };
+    tokio::select! {
+        ended = write => ended,
+        ended = read => ended,
+    }
+}

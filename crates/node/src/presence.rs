@@ -1,0 +1,177 @@
+//! The sockets of presence. They have their own thread and their own connections, and share no lock or queue
+//! with edits, so no amount of presence can hold one up.
+
+use std::convert::Infallible;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use anyhow::{Context, Error, Result, anyhow, bail, ensure};
+use axum::extract::ws::{Message, WebSocket};
+use axum::extract::{Path, State, WebSocketUpgrade};
+use axum::response::Response;
+use axum::{Extension, Router, routing};
+use futures_util::stream::{SplitSink, SplitStream};
+use futures_util::{SinkExt, Stream, StreamExt};
+use loft_presence::{
+    BEAT_INTERVAL, Card, Connection, Guest, Hello, Hub, MAX_NEWS_BYTES, MAX_REPORT_BYTES, News,
+    READ_INTERVAL, SEND_INTERVAL, SILENCE_TIMEOUT, VERSION, encode, presence_path,
+};
+use tokio::runtime::{Builder, Handle};
+use tokio::time::{Instant, sleep, timeout};
+use tokio_tungstenite::connect_async_with_config;
+use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
+
+use crate::http::Caller;
+use crate::members::index_of;
+use crate::process::Node;
+use crate::socket::{self, HELLO_TIMEOUT, READ_BUFFER_BYTES};
+
+const RETRY_DELAY: Duration = Duration::from_millis(500);
+
+struct Presence {
+    node: Arc<Node>,
+    /// Locked only on the presence thread.
+    hub: Mutex<Hub>,
+    thread: Handle,
+}
+
+/// Starts the presence thread, and returns the route that leads to it.
+pub fn start(node: &Arc<Node>) -> Result<Router> {
+    let runtime = Builder::new_current_thread().enable_all().build()?;
+    let presence =
+        Arc::new(Presence { node: node.clone(), hub: Mutex::default(), thread: runtime.handle().clone() });
+    for server in (0..node.cluster.nodes.len()).filter(|&server| server != node.me) {
+        runtime.spawn(presence.clone().keep_watching(server));
+    }
+    let run = move || runtime.block_on(std::future::pending::<()>());
+    std::thread::Builder::new().name("presence".into()).spawn(run)?;
+    Ok(Router::new().route(&presence_path("{layout}"), routing::get(upgrade)).with_state(presence))
+}
+
+async fn upgrade(
+    State(presence): State<Arc<Presence>>,
+    Extension(caller): Extension<Caller>,
+    Path(layout): Path<String>,
+    upgrade: WebSocketUpgrade,
+) -> Response {
+    let bounded = upgrade
+        .read_buffer_size(READ_BUFFER_BYTES)
+        .max_write_buffer_size(2 * MAX_NEWS_BYTES)
+        .max_frame_size(MAX_REPORT_BYTES)
+        .max_message_size(MAX_REPORT_BYTES);
+    bounded.on_upgrade(|socket| async move {
+        presence.thread.spawn(presence.clone().serve(caller, layout, socket));
+    })
+}
+
+impl Presence {
+    fn hub(&self) -> MutexGuard<'_, Hub> {
+        self.hub.lock().expect("a panic ends the process")
+    }
+
+    async fn serve(self: Arc<Self>, caller: Caller, layout: String, socket: WebSocket) {
+        let (mut sink, mut source) = socket.split();
+        let error = match self.greet(&layout, &mut source).await {
+            Ok(connection) => {
+                let Err(error) = tokio::select! {
+                    ended = self.write(connection, &mut sink) => ended,
+                    ended = self.read(connection, &mut source) => ended,
+                };
+                self.hub().close(connection);
+                error
+            }
+            Err(error) => error,
+        };
+        tracing::debug!("presence from {} ended: {error}", caller.address);
+        let farewell = encode(&News { refused: Some(error.to_string()), ..News::default() });
+        if let Ok(Ok(())) = timeout(HELLO_TIMEOUT, sink.send(farewell.into())).await {
+            socket::close(sink.reunite(source).expect("they are the halves of one socket")).await;
+        }
+    }
+
+    async fn greet(&self, layout: &str, source: &mut SplitStream<WebSocket>) -> Result<Connection> {
+        let cluster = &self.node.cluster;
+        let hello = Hello::decode(next(source, HELLO_TIMEOUT).await?.to_text()?).map_err(Error::msg)?;
+        self.node.admit(&hello.secret, layout).map_err(|refusal| anyhow!(refusal.1))?;
+        match hello.guest {
+            Guest::Server(name) => Ok(self.hub().admit_server(index_of(cluster, &name)?)),
+            Guest::Person { id, visit, name } => {
+                let site = cluster.nodes[self.node.me].site.clone();
+                self.hub().admit_person(Card { id, visit, name, site }).map_err(Error::msg)
+            }
+        }
+    }
+
+    async fn read(&self, connection: Connection, source: &mut SplitStream<WebSocket>) -> Result<Infallible> {
+        loop {
+            match next(source, SILENCE_TIMEOUT).await? {
+                Message::Text(frame) => {
+                    self.hub().report(connection, serde_json::from_str(&frame)?).map_err(Error::msg)?;
+                }
+                Message::Ping(_) | Message::Pong(_) => {}
+                Message::Binary(_) => bail!("a binary frame, where all are text"),
+                Message::Close(_) => bail!("the connection closed"),
+            }
+            sleep(READ_INTERVAL).await;
+        }
+    }
+
+    async fn write(
+        &self,
+        connection: Connection,
+        sink: &mut SplitSink<WebSocket, Message>,
+    ) -> Result<Infallible> {
+        let mut beat_due = Instant::now();
+        loop {
+            let news = self.hub().news(connection).map_err(Error::msg)?;
+            if !news.is_empty() || Instant::now() >= beat_due {
+                timeout(SILENCE_TIMEOUT, sink.send(encode(&news).into())).await??;
+                beat_due = Instant::now() + BEAT_INTERVAL;
+            }
+            sleep(SEND_INTERVAL).await;
+        }
+    }
+
+    async fn keep_watching(self: Arc<Self>, server: usize) {
+        loop {
+            let Err(error) = self.watch(server).await;
+            tracing::debug!("no presence from {}: {error}", self.node.cluster.nodes[server].name);
+            self.hub().forget(server);
+            sleep(RETRY_DELAY).await;
+        }
+    }
+
+    /// Hears of another server's people until the connection fails.
+    async fn watch(&self, server: usize) -> Result<Infallible> {
+        let cluster = &self.node.cluster;
+        let url = format!("ws://{}{}", cluster.nodes[server].address, presence_path(&cluster.layout));
+        let config = WebSocketConfig::default()
+            .read_buffer_size(READ_BUFFER_BYTES)
+            .max_frame_size(Some(MAX_NEWS_BYTES))
+            .max_message_size(Some(MAX_NEWS_BYTES));
+        let dial = connect_async_with_config(url, Some(config), true);
+        let (mut socket, _) = timeout(HELLO_TIMEOUT, dial).await??;
+        let guest = Guest::Server(self.node.name().into());
+        let mut frame = encode(&Hello { version: VERSION, secret: cluster.secret.clone(), guest });
+        loop {
+            timeout(SILENCE_TIMEOUT, socket.send(frame.into())).await??;
+            let beat_due = Instant::now() + BEAT_INTERVAL;
+            while Instant::now() < beat_due {
+                let news: News = serde_json::from_str(next(&mut socket, SILENCE_TIMEOUT).await?.to_text()?)?;
+                ensure!(!self.node.cuts.is_cut(server), "the link is cut");
+                if let Some(reason) = news.refused {
+                    bail!("it refused: {reason}");
+                }
+                self.hub().hear(server, news).map_err(Error::msg)?;
+            }
+            frame = "[]".into();
+        }
+    }
+}
+
+async fn next<M, E: std::error::Error + Send + Sync + 'static>(
+    source: &mut (impl Stream<Item = Result<M, E>> + Unpin),
+    patience: Duration,
+) -> Result<M> {
+    Ok(timeout(patience, source.next()).await.context("silence")?.context("the connection closed")??)
+}
