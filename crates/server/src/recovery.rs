@@ -87,12 +87,11 @@ pub fn start(config: Config, store: Store, now: Now) -> Result<(Server, [Worker;
         actions: replay.actions,
         config,
     };
-    let window_bytes = cx.config.window_bytes;
     let machines = [
-        Machine::Log(Log::new(store, cx.config.segment_bytes)),
-        Machine::Archive(Archive { folder: folder.clone(), window_bytes }),
+        Machine::Log(Box::new(Log::new(store, cx.config.segment_bytes))),
+        Machine::Archive(Archive { folder: folder.clone() }),
         Machine::Live(replay.live),
-        Machine::Trailing(Box::new(Settler::new(folder, window_bytes, trailing, place.clone()))),
+        Machine::Trailing(Box::new(Settler::new(folder, cx.config.window_bytes, trailing, place.clone()))),
     ];
     let server = Server::new(cx, shelf, place, replay.consensus, condition == Condition::Fresh);
     Ok((server, machines.map(Worker::new)))

@@ -8,12 +8,13 @@ use std::sync::Arc;
 
 use loft_wire::Vector;
 
+use crate::Config;
 use crate::context::Context;
 use crate::item::{BySource, Item};
 use crate::message::{Extent, Message, Purpose, Stock};
 use crate::record::{Checkpoint, TrailingCheckpoint};
 use crate::shelf::Shelf;
-use crate::workers::{ArchiveTask, LiveTask, TrailingTask};
+use crate::workers::{ArchiveTask, LiveTask, Read, TrailingTask};
 
 /// Who a read is for. `server` may be this one.
 #[derive(Clone, Copy, Debug)]
@@ -21,6 +22,16 @@ pub(crate) struct Reader {
     pub server: usize,
     pub purpose: Purpose,
     pub id: u64,
+}
+
+impl Reader {
+    /// Items that fill a gap are taken in between one edit and the next, so they come in smaller windows.
+    pub fn window_bytes(&self, config: &Config) -> usize {
+        match self.purpose {
+            Purpose::Gap => config.window_bytes / 4,
+            Purpose::Trailing => config.window_bytes,
+        }
+    }
 }
 
 /// Something costly that several peers may ask for at about the same time.
@@ -78,10 +89,17 @@ impl Supply {
         after: Vector,
         mut upto: Vector,
     ) -> Option<Vec<Arc<Item>>> {
-        let items = cx.replica.recent.read(&after, &upto, cx.config.window_bytes);
+        let window_bytes = reader.window_bytes(&cx.config);
+        let items = cx.replica.recent.read(&after, &upto, window_bytes);
         if items.is_none() && self.reading.insert((reader.server, reader.purpose)) {
             upto.meet(cx.replica.held());
-            cx.work(ArchiveTask::Read { reader, from: shelf.start_of(&after, &upto), after, upto });
+            cx.work(ArchiveTask::Read(Read {
+                reader,
+                from: shelf.start_of(&after, &upto),
+                after,
+                upto,
+                window_bytes,
+            }));
         }
         items
     }

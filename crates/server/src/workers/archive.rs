@@ -16,18 +16,20 @@ use crate::supply::Reader;
 
 #[derive(Debug)]
 pub(crate) enum ArchiveTask {
-    /// Reads the first items in `upto` and not in `after`. None of them is before `from`.
-    Read {
-        reader: Reader,
-        from: Position,
-        after: Vector,
-        upto: Vector,
-    },
+    Read(Read),
     Save(Arc<Checkpoint>),
-    Trim {
-        first_kept: u64,
-    },
+    Trim { first_kept: u64 },
     Vet(CopyId, Vec<Bytes>),
+}
+
+/// Asks for the first items in `upto` and not in `after`. None of them is before `from`.
+#[derive(Debug)]
+pub(crate) struct Read {
+    pub reader: Reader,
+    pub from: Position,
+    pub after: Vector,
+    pub upto: Vector,
+    pub window_bytes: usize,
 }
 
 impl ArchiveTask {
@@ -47,15 +49,12 @@ impl From<ArchiveTask> for Task {
 
 pub(crate) struct Archive {
     pub folder: Handle,
-    pub window_bytes: usize,
 }
 
 impl Archive {
     pub fn run(&self, task: ArchiveTask) -> Result<Option<Finished>, Failure> {
         Ok(Some(match task {
-            ArchiveTask::Read { reader, from, after, upto } => {
-                Finished::Read(reader, self.read(reader.purpose, from, after, &upto)?)
-            }
+            ArchiveTask::Read(read) => Finished::Read(read.reader, self.read(read)?),
             ArchiveTask::Save(checkpoint) => {
                 self.folder.write_blob(LIVE_BLOB, &record::encode(&checkpoint))?;
                 let vector = checkpoint.ledger.vector.clone();
@@ -69,24 +68,21 @@ impl Archive {
         }))
     }
 
-    fn read(
-        &self,
-        purpose: Purpose,
-        from: Position,
-        mut have: Vector,
-        upto: &Vector,
-    ) -> Result<Vec<Arc<Item>>, Failure> {
+    fn read(&self, read: Read) -> Result<Vec<Arc<Item>>, Failure> {
+        let Read { reader, from, after: mut have, upto, window_bytes } = read;
         let (mut items, mut size_bytes) = (Vec::new(), 0);
         let mut lacking = upto.lead_over(&have);
         let mut records = self.folder.records_from(from);
-        while lacking > 0 && size_bytes <= self.window_bytes {
+        while lacking > 0 && size_bytes <= window_bytes {
             let (_, bytes) = records.next().ok_or("the log lacks batches that were written to it")??;
             if let Record::Item(mut item) = record::decode(&bytes)?
                 && item.extends(&have)
-                && item.is_in(upto)
+                && item.is_in(&upto)
             {
                 // The trailing copy has no use for a batch's dependencies, which are much of its size.
-                if let (Purpose::Trailing, Some(Item::Batch(batch))) = (purpose, Arc::get_mut(&mut item)) {
+                if let (Purpose::Trailing, Some(Item::Batch(batch))) =
+                    (reader.purpose, Arc::get_mut(&mut item))
+                {
                     batch.deps = Vector::default();
                 }
                 have.raise(item.source(), item.seq());

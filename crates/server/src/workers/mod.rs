@@ -14,7 +14,7 @@ use bytes::Bytes;
 use loft_layout::{Layout, Ruling};
 use loft_wire::Vector;
 
-pub(crate) use self::archive::{Archive, ArchiveTask};
+pub(crate) use self::archive::{Archive, ArchiveTask, Read};
 pub(crate) use self::live::{Case, Judgement, Live, LiveTask};
 pub(crate) use self::log::{Condition, Log, LogTask, Synced};
 pub(crate) use self::trailing::{Need, Progress, Settler, TrailingTask};
@@ -116,7 +116,7 @@ pub(crate) enum Finished {
 pub(crate) type Failure = Box<dyn std::error::Error>;
 
 pub(crate) enum Machine {
-    Log(Log),
+    Log(Box<Log>),
     Archive(Archive),
     Live(Box<Live>),
     Trailing(Box<Settler>),

@@ -51,8 +51,8 @@ fn an_edit_sent_through_two_servers_is_fed_once() {
 
 #[test]
 fn a_third_site_relays_between_two_that_cannot_talk() {
-    let (from_memory, from_disk): (fn(&mut Config), fn(&mut Config)) = (|_| {}, |it| it.recent_bytes = 0);
-    for tune in [from_memory, from_disk] {
+    let from_memory_then_disk: [fn(&mut Config); 2] = [|_| {}, |config| config.recent_bytes = 0];
+    for tune in from_memory_then_disk {
         let mut cluster = Cluster::tuned(3, 1, tune);
         let (author, reader) = (cluster.open(0), cluster.open(2));
         cluster.cut.extend([(0, 2), (2, 0)]);
