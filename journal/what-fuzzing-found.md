@@ -1,0 +1,20 @@
+# What fuzzing found
+
+The fuzzer is a seeded mutator in an ordinary test, and not `cargo fuzz`, so that it runs on the stable toolchain with every
+`cargo test`. It has no coverage feedback. To make up for that, inputs are lists of pieces (columns, records, messages), so that
+one change does not spoil a length or checksum and end the run at the first check. Between 5% and 92% of mutants are accepted,
+depending on the target.
+
+One run of 74 million mutants, and some shorter ones before it, found:
+
+| finding | needs | fix |
+|---|---|---|
+| A manifest whose first segment is near 2^64 overflowed when the folder was opened | wrong contents under a right checksum | counts as damage |
+| A vector with 2^64 - 1 rulings overflowed, once in a copy and once in a server | a corrupt server | refused when decoded |
+| A trailing checkpoint that names batches nobody has made a server read its own log without end | a corrupt server | counts as stuck |
+
+Nothing that a user or a copy can send broke anything.
+
+One failure was the test's own. An equation of 40 KB with 8,000 terms peaked at 11.5 MB, over a budget of 1 MiB and 256 bytes
+a byte. That budget was a guess, the test holds four layouts at once, and equations stop at 64 KiB. It was raised to the
+1,024 that the other layout targets have, and the input is kept.
