@@ -41,6 +41,7 @@ impl Record {
             serde_json::from_slice(line).map_err(|e| format!("not a JSON object: {e}"))?;
         if fields.contains_key("shape") {
             let (id, kind) = (take_text(&mut fields, "shape")?, take_text(&mut fields, "kind")?);
+            fields.remove("null_texts");
             let values = fields.into_iter().map(|(name, raw)| match parse_value(raw.get()) {
                 Ok(value) => Ok((name, value)),
                 Err(cause) => Err(format!("{id}.{name}: {cause}")),

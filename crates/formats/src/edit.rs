@@ -69,11 +69,13 @@ fn without_errors(request: Request) -> Result<Request, FormatError> {
 }
 
 pub(crate) fn read_shape(mut object: Object) -> Result<Request, FormatError> {
-    Ok(Request::Create {
-        shape: object.require("shape", Object::take_str)?,
-        kind: object.require("kind", Object::take_str)?,
-        values: object.into_values()?,
-    })
+    let (shape, kind) =
+        (object.require("shape", Object::take_str)?, object.require("kind", Object::take_str)?);
+    // Writing an empty text first gives the attribute its type, which the `null` after it does not say.
+    let texts = object.take_strs("null_texts")?.into_iter().flatten();
+    let mut values: Vec<_> = texts.map(|name| (name, Value::Text(String::new()))).collect();
+    values.append(&mut object.into_values()?);
+    Ok(Request::Create { shape, kind, values })
 }
 
 pub(crate) fn read_constraint(mut object: Object) -> Result<Request, FormatError> {

@@ -48,7 +48,8 @@ fn read_line(text: &str) -> Result<Request, FormatError> {
 pub fn write_layout(layout: &Layout, mut output: impl Write) -> io::Result<()> {
     for shape in layout.shapes() {
         let object = ObjectWriter::default().field("shape", &shape.name()).field("kind", &shape.kind());
-        writeln!(output, "{}", object.values(&shape.values()).finish())?;
+        let null_texts = Some(shape.failed_texts()).filter(|names| !names.is_empty());
+        writeln!(output, "{}", object.values(&shape.values()).optional("null_texts", null_texts).finish())?;
     }
     for constraint in layout.constraints() {
         let Some(computes) = constraint.computes() else { continue };

@@ -86,7 +86,7 @@ impl Field {
             && (1..=crate::MAX_NAME_BYTES).contains(&name.len())
             && *self == Self::named(name, self.is_text())
             && shorthand(name).is_none()
-            && !["shape", "kind", "constraint", "op", "id", "at", "client"].contains(&name)
+            && !["shape", "kind", "constraint", "op", "id", "at", "client", "null_texts"].contains(&name)
     }
 }
 

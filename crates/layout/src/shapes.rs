@@ -119,10 +119,20 @@ impl Shapes {
         self.attrs(shape).find(|(other, _)| *other == field).map(|(_, attr)| attr)
     }
 
-    /// The attribute that a name means. If concurrent edits gave a shape both a number and a text of one name,
-    /// that is the number.
+    /// The name that one of a shape's fields shows. Concurrent edits can give a shape both a number and a text of
+    /// one name, and the text then shows a derived one.
+    pub fn field_name<'a>(&self, shape: u32, field: &'a Field) -> Cow<'a, str> {
+        let rival =
+            |(other, _): (&Field, Attr)| matches!(other, Field::Number(name) if **name == *field.name());
+        match field {
+            Field::Text(name) if self.attrs(shape).any(rival) => format!("{name}~text").into(),
+            _ => field.name().into(),
+        }
+    }
+
+    /// The attribute that shows a name.
     pub fn attr_named(&self, shape: u32, name: &str) -> Option<(&Field, Attr)> {
-        self.attrs(shape).find(|(field, _)| field.name() == name)
+        self.attrs(shape).find(|(field, _)| self.field_name(shape, field) == name)
     }
 
     /// Points the list past `previous`, or its start, at `next`. Returns what it pointed at before.

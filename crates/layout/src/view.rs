@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use loft_solver::{Attr, Con, Rank};
+use loft_solver::{Attr, Con, ERROR, Rank};
 
 use crate::equation::{Slotted, split_attribute};
 use crate::field::shorthand;
@@ -32,15 +32,22 @@ impl<'a> ShapeView<'a> {
     }
 
     /// Its attributes' names and solved values: the standard ones first.
-    pub fn values(&self) -> Vec<(&'a str, Value)> {
-        let mut values: Vec<(&str, Value)> = Vec::with_capacity(10);
-        for (field, attr) in self.layout.shapes.attrs(self.shape) {
-            // A text that shares its name with a number is hidden behind it.
-            if !matches!(field, Field::Text(_)) || values.iter().all(|(name, _)| *name != field.name()) {
-                values.push((field.name(), self.layout.shown(attr)));
-            }
-        }
-        values
+    pub fn values(&self) -> Vec<(Cow<'a, str>, Value)> {
+        let shapes = &self.layout.shapes;
+        let value = |(field, attr)| (shapes.field_name(self.shape, field), self.layout.shown(attr));
+        shapes.attrs(self.shape).map(value).collect()
+    }
+
+    /// The further attributes that hold text and are in error, whose type their value does not show.
+    pub fn failed_texts(&self) -> Vec<Cow<'a, str>> {
+        let Layout { shapes, solver, .. } = self.layout;
+        let failed =
+            |&(field, attr): &(&Field, Attr)| matches!(field, Field::Text(_)) && solver.value(attr) == ERROR;
+        shapes
+            .attrs(self.shape)
+            .filter(failed)
+            .map(|(field, _)| shapes.field_name(self.shape, field))
+            .collect()
     }
 
     /// The solved value of one attribute, or of a shorthand such as `right`.
@@ -77,21 +84,33 @@ impl<'a> ConstraintView<'a> {
         self.layout.constraint_name(self.con)
     }
 
-    fn shape_names(&self) -> Vec<Cow<'a, str>> {
-        self.layout.shapes_of(self.con).map(|shape| self.layout.shapes.name(shape)).collect()
+    /// A function that gives the id of a template's shape, and the name that its field shows if that is derived.
+    fn names(&self) -> impl Fn(usize, &str) -> (Cow<'a, str>, Option<String>) + use<'a> {
+        let layout = self.layout;
+        let template = layout.forms.template(layout.solver.equation(self.con).0);
+        let shapes: Vec<u32> = layout.shapes_of(self.con).collect();
+        move |slot, field| {
+            let (_, typed) = template.term(slot, field);
+            let shown = layout.shapes.field_name(shapes[slot], &typed);
+            (layout.shapes.name(shapes[slot]), (shown != field).then(|| shown.into_owned()))
+        }
     }
 
     /// Its equation as its author wrote it, with the ids that its shapes show now.
     pub fn eq(&self) -> String {
         let (relation, gap) = self.layout.solver.equation(self.con);
-        self.layout.forms.template(relation).fill(&self.shape_names(), gap)
+        self.layout.forms.template(relation).fill(self.names(), gap)
     }
 
     /// The adjustable attributes, if its author listed them.
     pub fn adjust(&self) -> Option<Vec<String>> {
         let list = self.layout.forms.template(self.layout.solver.equation(self.con).0).adjust.as_ref()?;
-        let shapes = self.shape_names();
-        Some(list.iter().map(|Slotted(slot, field)| attribute_name(&shapes[*slot], field)).collect())
+        let names = self.names();
+        let name = |Slotted(slot, field): &Slotted| {
+            let (shape, derived) = names(*slot, field);
+            attribute_name(&shape, derived.as_ref().unwrap_or(field))
+        };
+        Some(list.iter().map(name).collect())
     }
 
     /// The attribute that it computes now, or `None` if it is pending and does not fit.
@@ -119,7 +138,7 @@ impl Layout {
 
     pub(crate) fn attr_name(&self, attr: Attr) -> String {
         let (shape, field) = self.place(attr);
-        attribute_name(&self.shapes.name(shape), field.name())
+        attribute_name(&self.shapes.name(shape), &self.shapes.field_name(shape, field))
     }
 
     /// The solved value of an attribute named like `V1.x`, or `None` if there is no such attribute.

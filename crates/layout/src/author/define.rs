@@ -102,10 +102,12 @@ impl Draft<'_> {
         let shape = self.shape(name)?;
         let position = shorthand(field).map(|(position, ..)| position);
         let found = self.layout.shapes.attr_named(shape, position.as_ref().map_or(field, Field::name));
-        found.map(|(field, _)| field.is_text()).ok_or_else(|| {
-            let kind = self.layout.shapes.kind(shape);
-            Refusal::new(Reason::Unknown, format!("{name}, a {kind}, has no attribute {field:.80}"))
-        })
+        let problem = match found {
+            Some((found, _)) if position.is_some() || found.name() == field => return Ok(found.is_text()),
+            Some(_) => format!("{name}.{field} is a derived name, which a new equation cannot use"),
+            None => format!("{name}, a {}, has no attribute {field:.80}", self.layout.shapes.kind(shape)),
+        };
+        Err(Refusal::new(Reason::Unknown, problem))
     }
 
     /// Makes the template over these shapes, and adds it to the edit if it is not there yet.

@@ -33,18 +33,18 @@ pub(crate) fn slot_of(placeholder: &str) -> Option<usize> {
     placeholder.strip_prefix('_')?.parse().ok().filter(|&slot| slot < Relation::MAX_TERMS)
 }
 
-/// `source` up to `end`, with each attribute rewritten from its shape's id and the text after that id.
+/// `source` up to `end`, with each attribute rewritten from its shape's id, its field, and the text after the id.
 fn rewrite(
     source: &str,
     tokens: &[Token],
     end: usize,
-    mut attribute: impl FnMut(&mut String, &str, &str),
+    mut attribute: impl FnMut(&mut String, &str, &str, &str),
 ) -> String {
     let (mut output, mut done) = (String::with_capacity(end + 16), 0);
     for token in tokens {
-        if let Kind::Attribute { shape, shape_end, .. } = &token.kind {
+        if let Kind::Attribute { shape, shape_end, field } = &token.kind {
             output += &source[done..token.span.start];
-            attribute(&mut output, shape, &source[*shape_end..token.span.end]);
+            attribute(&mut output, shape, field, &source[*shape_end..token.span.end]);
             done = token.span.end;
         }
     }
@@ -61,12 +61,20 @@ impl Template {
         self.adjust.iter().flatten().chain(&self.computes).map(|Slotted(slot, field)| self.term(*slot, field))
     }
 
-    /// The equation for a template that compiles, given its shapes' ids and its gap.
-    pub(crate) fn fill<S: AsRef<str>>(&self, shapes: &[S], gap: i64) -> String {
+    /// The equation for a template that compiles. `names` gives a shape's id, and any new name for its field.
+    pub(crate) fn fill<S: AsRef<str>>(
+        &self,
+        names: impl Fn(usize, &str) -> (S, Option<String>),
+        gap: i64,
+    ) -> String {
         let tokens = tokens(&self.text).expect("the template compiled");
-        let text = rewrite(&self.text, &tokens, self.text.len(), |output, shape, field| {
-            *output += &quoted(shapes[slot_of(shape).expect("the template compiled")].as_ref());
-            *output += field;
+        let text = rewrite(&self.text, &tokens, self.text.len(), |output, shape, field, typed| {
+            let (shape, renamed) = names(slot_of(shape).expect("the template compiled"), field);
+            *output += &quoted(shape.as_ref());
+            match renamed {
+                Some(field) => output.extend([".", &quoted(&field)]),
+                None => *output += typed,
+            }
         });
         match text.strip_suffix(BARE_GAP) {
             _ if gap == 0 => text,
@@ -117,7 +125,7 @@ impl<'a> Statement<'a> {
     /// The template's text and the gap. A shape that is not in `shapes` has its attributes replaced by 0.
     pub fn template_text(&self, shapes: &[&str], numeric: bool) -> (String, i64) {
         let (end, ending, gap) = self.gap().filter(|_| numeric).unwrap_or((self.source.len(), "", 0));
-        let text = rewrite(self.source, &self.tokens, end, |output, shape, field| {
+        let text = rewrite(self.source, &self.tokens, end, |output, shape, _, field| {
             match shapes.iter().position(|&known| known == shape) {
                 Some(slot) => write!(output, "_{slot}{field}").expect("a string takes any text"),
                 None => output.push('0'),

@@ -1,0 +1,57 @@
+//! States that are awkward to write down still come back from an export with the same values.
+
+use loft_formats::{parse_edit, read_layout, write_layout};
+use loft_layout::{Edit, Layout, Request, Writer};
+
+fn author(layout: &mut Layout, writer: u64, edits: &[&str]) -> Edit {
+    let batch = Request::Batch(edits.iter().map(|edit| parse_edit(edit).unwrap()).collect());
+    layout.author(Writer::from_random(writer), 1, &batch).unwrap().edit
+}
+
+fn two_boxes() -> Layout {
+    let mut layout = Layout::new();
+    let [a, b] = ["A", "B"].map(|id| format!(r#"{{"op":"create","shape":"{id}","kind":"box"}}"#));
+    author(&mut layout, 1, &[&a, &b]);
+    layout
+}
+
+/// The layout's export, once it is seen to import to the same export.
+fn round_trip(layout: &Layout) -> String {
+    let export = |layout: &Layout| {
+        let mut file = Vec::new();
+        write_layout(layout, &mut file).unwrap();
+        String::from_utf8(file).unwrap()
+    };
+    let (first, mut imported) = (export(layout), Layout::new());
+    let batch = Request::Batch(read_layout(first.as_bytes()).unwrap().edits);
+    imported.author(Writer::from_random(9), 1, &batch).unwrap();
+    assert_eq!(export(&imported), first);
+    first
+}
+
+#[test]
+fn a_number_and_a_text_of_one_name_both_show() {
+    let mut mine = two_boxes();
+    let mut theirs = mine.clone();
+    let number =
+        [r#"{"op":"set","values":{"A.foo":7}}"#, r#"{"op":"define","constraint":"n","eq":"B.w = A.foo"}"#];
+    let text = [
+        r#"{"op":"set","values":{"A.foo":"t"}}"#,
+        r#"{"op":"define","constraint":"t","eq":"B.label = A.foo"}"#,
+    ];
+    author(&mut mine, 2, &number);
+    mine.apply(&author(&mut theirs, 3, &text));
+    author(&mut mine, 2, &[r#"{"op":"set","values":{"A.'foo~text'":"u"}}"#]);
+    let export = round_trip(&mine);
+    assert!(
+        export.contains(r#""foo":7,"foo~text":"u""#) && export.contains("B.label = A.'foo~text'"),
+        "{export}"
+    );
+}
+
+#[test]
+fn a_text_in_error_stays_a_text() {
+    let mut layout = two_boxes();
+    author(&mut layout, 1, &[r#"{"op":"define","constraint":"c","eq":"B.u := \"\" & 1 / A.x"}"#]);
+    assert!(round_trip(&layout).contains(r#""u":null,"null_texts":["u"]"#));
+}
