@@ -115,7 +115,9 @@ impl World<'_> {
                 }
             }
             ensure!(self.now_us() < deadline_us, check, "a minute after healing, {obstacle}");
-            self.run_for(50 * MS)?;
+            // A fixed step could fall in with a server's periodic work, and never find it idle.
+            let step_us = self.dice.within(30 * MS..=70 * MS);
+            self.run_for(step_us)?;
         }
         Ok(())
     }

@@ -4,9 +4,9 @@
 //! A seed decides the cluster, the edits and the faults, and gives the same run every time.
 //!
 //! ```
-//! use loft_sim::{Detail, Options, run};
+//! use loft_sim::{Detail, run};
 //!
-//! let outcome = run(7, &Options { detail: Detail::Story, ..Options::default() });
+//! let outcome = run(7, &Detail::Story.into());
 //! assert_eq!(outcome.violation, None);
 //! assert!(outcome.transcript.iter().any(|line| line.contains("makes edit 0")));
 //! ```
@@ -60,6 +60,16 @@ pub struct Options {
     /// A deliberate fault in every server.
     #[cfg(feature = "planted")]
     pub planted: Option<loft_server::Planted>,
+}
+
+impl From<Detail> for Options {
+    fn from(detail: Detail) -> Self {
+        Self {
+            detail,
+            #[cfg(feature = "planted")]
+            planted: None,
+        }
+    }
 }
 
 /// What came of one seed.

@@ -53,7 +53,7 @@ fn the_fixed_seeds_keep_every_promise_and_reach_every_path() {
 
 #[test]
 fn a_seed_replays_exactly_with_or_without_a_transcript() {
-    let verbose = Options { detail: Detail::Messages, ..Options::default() };
+    let verbose = Options::from(Detail::Messages);
     let mut fingerprints = Vec::new();
     for seed in 0..20 {
         let (first, second, quiet) =
@@ -68,7 +68,7 @@ fn a_seed_replays_exactly_with_or_without_a_transcript() {
 #[test]
 fn another_process_replays_a_seed_exactly() {
     for seed in 20..25 {
-        let here = run(seed, &Options { detail: Detail::Story, ..Options::default() });
+        let here = run(seed, &Detail::Story.into());
         let there = Command::new(env!("CARGO_BIN_EXE_loft-sim"))
             .args(["replay", &seed.to_string()])
             .output()
