@@ -132,10 +132,10 @@ impl Trial {
         };
         let sessions = self.work(&shift, seated, local, interrupted);
         eprintln!("The faults are over; comparing the copies");
+        ensure!(!interrupted.load(SeqCst), "the test was interrupted");
         if let Some(load) = load {
             load.finish(stage)?;
         }
-        ensure!(!interrupted.load(SeqCst), "the test was interrupted");
         self.compare(stage, sites, sessions)?;
         if let Some(cluster) = local {
             // What all copies agree on must be on disk too.
@@ -216,9 +216,16 @@ impl Load {
         let status = self.process.wait()?;
         let output = fs::read_to_string(&self.output)?;
         let report = serde_json::from_str(output.lines().last().unwrap_or_default())
-            .with_context(|| format!("the load ended without a report ({status})"))?;
+            .with_context(|| format!("the load ended without a report ({status}); see load.log"))?;
         stage.recorder.record(Event::Load { report });
         Ok(())
+    }
+}
+
+impl Drop for Load {
+    fn drop(&mut self) {
+        let _ = self.process.kill();
+        let _ = self.process.wait();
     }
 }
 

@@ -59,6 +59,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
     if let Some(history) = &args.judge {
         return judge(history);
     }
+    for file in args.cluster.iter().chain(&args.load) {
+        fs::metadata(file).with_context(|| format!("cannot read {}", file.display()))?;
+    }
     let is_temporary = args.dir.is_none();
     let dir = match &args.dir {
         Some(dir) => std::path::absolute(dir)?,

@@ -42,6 +42,8 @@ pub struct Author {
     pub acknowledged: usize,
     /// The highest number that a client at another site has shown.
     pub travelled: usize,
+    /// The highest number that a copy of its folder took to another site, which may be the one that saved it.
+    pub taken_away: usize,
     /// The edits of earlier runs that its folder may hold unsaved.
     pub inherited: Vec<EditId>,
 }

@@ -65,7 +65,7 @@ pub struct Judge {
     outranks: HashSet<(EditId, EditId)>,
     /// The first verdict that any copy printed on each constraint.
     verdicts: HashMap<String, Value>,
-    /// For each server, what its site had acknowledged when it was last started again.
+    /// For each server, what its site had saved and acknowledged when it was last started again.
     owed_by_server: HashMap<String, Vector>,
     faults_in_force: Vec<String>,
     quiet: bool,
@@ -106,7 +106,9 @@ impl Judge {
             Event::Restarted { server, site } => {
                 let mut owed = Vector::new();
                 for (&run, author) in self.ledger.authors.iter().filter(|(_, author)| author.site == site) {
-                    raise(&mut owed, (run, author.acknowledged));
+                    if author.acknowledged > author.taken_away {
+                        raise(&mut owed, (run, author.acknowledged));
+                    }
                 }
                 self.owed_by_server.insert(server, owed);
             }
@@ -140,8 +142,12 @@ impl Judge {
     fn opened(&mut self, run: Run, site: String, inherits: Option<EditId>, only_server: Option<String>) {
         self.report.count("client_runs");
         let mut inherited = Vec::from_iter(inherits);
-        if let Some((parent, _)) = inherits {
-            inherited.extend(&self.ledger.author(parent).inherited);
+        if let Some((parent, edits)) = inherits {
+            let parent = self.ledger.author(parent);
+            inherited.extend(&parent.inherited);
+            if parent.site != site {
+                parent.taken_away = parent.taken_away.max(edits);
+            }
         }
         let author = self.ledger.author(run);
         (author.site, author.inherited) = (site, inherited);

@@ -2,7 +2,7 @@
 
 use serde_json::json;
 
-use crate::harness::{Yard, converge};
+use crate::harness::{Yard, converge, definition};
 
 #[test]
 fn every_answer_repeats_the_id_of_its_request() {
@@ -86,6 +86,25 @@ fn an_offline_copy_takes_edits_and_exchanges_nothing() {
     assert!(laptop.client.unclaimed.iter().all(|line| line["event"] != "saved"));
     converge(&mut [&mut laptop, &mut desk]);
     desk.sees(json!({"A.x": 0, "B.x": 0}));
+}
+
+#[test]
+fn an_offline_copy_refuses_definitions_past_its_limit_and_takes_other_edits() {
+    let yard = Yard::small();
+    let mut user = yard.user(0);
+    user.boxes("A");
+    user.go("offline");
+    let locked = |index| {
+        let create = json!({"op": "create", "shape": format!("S{index}"), "kind": "box"});
+        [create, definition(&format!("c{index}"), &format!("S{index}.x := {index}"))]
+    };
+    user.edit(json!({"op": "batch", "edits": (0..10_000).flat_map(locked).collect::<Vec<_>>()}));
+    assert_eq!(user.answered(definition("more", "A.x := 1"), "refused")["reason"], "cut_off");
+    user.set(json!({"A.y": 1}));
+    user.go("online");
+    user.sync();
+    user.define("more", "A.x := 1");
+    assert_eq!(user.constraints().len(), 10_001);
 }
 
 #[test]
