@@ -53,10 +53,11 @@ pub use field::Field;
 pub use loft_solver::{MAX_LENGTH, MAX_TEXT_BYTES, Priority, format_mm};
 pub use request::{Reason, Refusal, Request};
 pub use ruling::{Correction, Rejection, Ruling, Standing, Verdict, Verdicts};
+pub use shapes::outline::Outline;
 pub use snapshot::SNAPSHOT_VERSION;
 pub use trailing::{Settlement, Trailing};
 pub use value::{Value, parse_mm};
-pub use view::{ConstraintView, ShapeView};
+pub use view::{AttributeView, ConstraintView, Reach, ShapeView, attributes_in, rename_shapes};
 pub use writers::{Writer, WrittenBy};
 
 /// The identity of a shape or constraint: the priority of the part of the edit that made it.

@@ -1,5 +1,7 @@
 //! Shapes and their attributes. The standard attributes lie side by side in the solver, and the rest in a list.
 
+pub(crate) mod outline;
+
 use std::borrow::Cow;
 use std::hash::Hash;
 

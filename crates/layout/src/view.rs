@@ -1,9 +1,14 @@
 //! Reading a solved layout.
 
+mod inspect;
+mod trace;
+
 use std::borrow::Cow;
 
 use loft_solver::{Attr, Con, ERROR, Rank};
 
+pub use self::inspect::{AttributeView, attributes_in, rename_shapes};
+pub use self::trace::Reach;
 use crate::equation::{Slotted, split_attribute};
 use crate::field::shorthand;
 use crate::{Edit, Field, Id, Layout, Op, Value, WrittenBy, attribute_name};

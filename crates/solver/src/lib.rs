@@ -38,6 +38,7 @@ mod bodies;
 mod constraints;
 mod convoys;
 mod evaluate;
+mod flow;
 mod fraction;
 mod graph;
 mod groups;
@@ -56,6 +57,7 @@ mod walk;
 
 pub use attributes::{Attr, Keep};
 pub use constraints::{Clash, ClashKind, Con, RelationId};
+pub use flow::Flow;
 pub use fraction::Fraction;
 pub use number::{ERROR, MAX_LENGTH, MAX_RAW, MAX_TEXT_BYTES, format_mm, in_range};
 pub use priority::{Priority, Rank};

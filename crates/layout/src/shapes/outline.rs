@@ -1,0 +1,52 @@
+//! Reading shapes by slot, fast enough to draw from.
+//!
+//! A slot is a small number that a shape keeps until it is deleted or the layout is loaded anew.
+
+use crate::{Field, Layout};
+
+/// What it takes to draw a shape. Numbers are raw: one that is out of range shows as an error.
+#[derive(Clone, Copy, Debug)]
+pub struct Outline<'a> {
+    /// Its kind.
+    pub kind: &'a str,
+    /// `x`, `y`, `w` and `h`, or a pipe's `x1`, `y1`, `x2` and `y2`.
+    pub numbers: [i64; 4],
+    /// A pipe's bore, or else 0.
+    pub bore: i64,
+    /// The further text attribute that was asked for, or nothing.
+    pub tag: &'a str,
+}
+
+impl Layout {
+    /// One more than the highest slot that a shape can be in.
+    pub fn shape_slots(&self) -> u32 {
+        self.shapes.slab.slots().len() as u32
+    }
+
+    /// The attributes of a freed slot belong to owner 0 or to another shape, so only slot 0 needs looking up.
+    #[inline]
+    pub(crate) fn is_occupied(&self, slot: u32) -> bool {
+        self.shapes.slab.slots().get(slot as usize).is_some_and(|shape| {
+            self.solver.owner(shape.first) == slot && (slot != 0 || self.shapes.find(shape.id) == Some(0))
+        })
+    }
+
+    /// A reader of outlines by slot, which also reads the further text attribute called `tag`.
+    pub fn outlines<'a>(&'a self, tag: &str) -> impl Fn(u32) -> Option<Outline<'a>> + use<'a> {
+        let shapes = &self.shapes;
+        let tag = shapes.fields.index.get(&Field::named(tag, true)).copied();
+        let pipe = shapes.kinds.index.get("pipe").copied();
+        move |slot| {
+            let shape = self.is_occupied(slot).then(|| &shapes.slab[slot])?;
+            let number = |index| self.solver.value(shape.first.nth(index));
+            let mut further = shapes.further_slots(slot).map(|slot| &shapes.further[slot]);
+            let tag = further.find(|further| Some(further.field) == tag);
+            Some(Outline {
+                kind: shapes.kind(slot),
+                numbers: [number(0), number(1), number(2), number(3)],
+                bore: if Some(shape.kind) == pipe { number(4) } else { 0 },
+                tag: tag.and_then(|tag| self.solver.texts.get(self.solver.value(tag.attr))).unwrap_or(""),
+            })
+        }
+    }
+}

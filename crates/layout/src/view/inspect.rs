@@ -1,0 +1,179 @@
+//! Views for an editor: single attributes, and the parts of constraints.
+
+use loft_solver::{Attr, Con, Flow, Texts};
+
+use super::{ConstraintView, ShapeView};
+use crate::equation::{Statement, split_attribute};
+use crate::field::shorthand;
+use crate::{Field, Id, Layout, Priority, Refusal, Template, Value};
+
+/// One attribute of one shape.
+#[derive(Clone, Copy)]
+pub struct AttributeView<'a> {
+    pub(super) layout: &'a Layout,
+    pub(super) attr: Attr,
+}
+
+impl PartialEq for AttributeView<'_> {
+    fn eq(&self, other: &Self) -> bool {
+        self.attr == other.attr
+    }
+}
+
+impl<'a> AttributeView<'a> {
+    /// Its shape.
+    pub fn shape(&self) -> ShapeView<'a> {
+        ShapeView { layout: self.layout, shape: self.layout.solver.owner(self.attr) }
+    }
+
+    /// Which of its shape's attributes it is.
+    pub fn field(&self) -> &'a Field {
+        self.layout.place(self.attr).1
+    }
+
+    /// Its full name, like `V1.x`.
+    pub fn name(&self) -> String {
+        self.layout.attr_name(self.attr)
+    }
+
+    /// Its solved value.
+    pub fn value(&self) -> Value {
+        self.layout.shown(self.attr)
+    }
+
+    /// Its solved value, if that is a text.
+    pub fn text(&self) -> Option<&'a str> {
+        let solver = &self.layout.solver;
+        solver.is_text(self.attr).then(|| solver.texts.get(solver.value(self.attr)))?
+    }
+
+    /// Whether no write can change it.
+    pub fn is_locked(&self) -> bool {
+        self.layout.solver.is_locked(self.attr)
+    }
+
+    /// The priority of its latest write.
+    pub fn written(&self) -> Priority {
+        self.layout.solver.written(self.attr).1
+    }
+
+    /// The removal whose keep outranks that write, if one does.
+    pub fn kept(&self) -> Option<Priority> {
+        let keep = self.layout.solver.keep(self.attr)?;
+        (keep.rank > self.written().into()).then_some(keep.rank.lift)
+    }
+}
+
+impl<'a> ShapeView<'a> {
+    /// Its slot: see [`Layout::outlines`].
+    pub fn slot(&self) -> u32 {
+        self.shape
+    }
+
+    /// Its attributes, the standard ones first.
+    pub fn attributes(&self) -> impl Iterator<Item = AttributeView<'a>> + use<'a> {
+        let layout = self.layout;
+        layout.shapes.attrs(self.shape).map(move |(_, attr)| AttributeView { layout, attr })
+    }
+
+    /// One attribute. A shorthand such as `right` gives its position.
+    pub fn attribute(&self, name: &str) -> Option<AttributeView<'a>> {
+        let position = shorthand(name).map(|(position, ..)| position);
+        let (_, attr) =
+            self.layout.shapes.attr_named(self.shape, position.as_ref().map_or(name, Field::name))?;
+        Some(AttributeView { layout: self.layout, attr })
+    }
+
+    /// The constraints that name it, oldest first.
+    pub fn constraints(&self) -> impl ExactSizeIterator<Item = ConstraintView<'a>> + use<'a> {
+        let (layout, mut flow) = (self.layout, self.layout.solver.flow());
+        layout.constraints_on(self.shape).into_iter().map(move |con| layout.view_of(con, &mut flow))
+    }
+}
+
+impl<'a> ConstraintView<'a> {
+    /// Its attributes: the follower, the other adjustable ones, and then those that it only reads.
+    pub fn terms(&self) -> impl Iterator<Item = AttributeView<'a>> + use<'a> {
+        let layout = self.layout;
+        layout.solver.terms(self.con).map(move |attr| AttributeView { layout, attr })
+    }
+
+    /// How many of its terms are adjustable.
+    pub fn adjustable(&self) -> usize {
+        self.layout.adjustable(self.con)
+    }
+
+    /// The attribute that it computes now.
+    pub fn output(&self) -> Option<AttributeView<'a>> {
+        self.output.map(|attr| AttributeView { layout: self.layout, attr })
+    }
+
+    /// The constant that its equation ends with, or 0.
+    pub fn gap(&self) -> i64 {
+        self.layout.solver.equation(self.con).1
+    }
+
+    /// Its equation with another last constant.
+    pub fn eq_with_gap(&self, gap: i64) -> String {
+        self.layout.forms.template(self.layout.solver.equation(self.con).0).fill(&self.shape_names(), gap)
+    }
+
+    /// How far its numeric output would move if one of its other terms alone moved by `distance`.
+    pub fn response(&self, term: AttributeView, distance: i64) -> Option<i64> {
+        let solver = &self.layout.solver;
+        let output = self.output.filter(|&output| !solver.is_text(output))?;
+        let (relation, gap) = solver.equation(self.con);
+        let value = |index| {
+            let attr = solver.term(self.con, index);
+            solver.value(attr).saturating_add(if attr == term.attr { distance } else { 0 })
+        };
+        let index = solver.terms(self.con).position(|attr| attr == output)?;
+        let moved = self.layout.forms.form(relation).relation.compute(index, gap, value, &mut Texts::default());
+        moved.checked_sub(solver.value(output))
+    }
+}
+
+impl Layout {
+    /// The shape in a slot.
+    pub fn shape_at(&self, slot: u32) -> Option<ShapeView<'_>> {
+        self.is_occupied(slot).then_some(ShapeView { layout: self, shape: slot })
+    }
+
+    /// The shape with an identity.
+    pub fn shape_with(&self, id: Id) -> Option<ShapeView<'_>> {
+        self.shapes.find(id).map(|shape| ShapeView { layout: self, shape })
+    }
+
+    /// The attribute named like `V1.x`. A shorthand gives its position.
+    pub fn attribute(&self, name: &str) -> Option<AttributeView<'_>> {
+        let (shape, field) = split_attribute(name).ok()?;
+        self.shape(&shape)?.attribute(&field)
+    }
+
+    pub(super) fn adjustable(&self, con: Con) -> usize {
+        self.forms.form(self.solver.equation(con).0).relation.adjustable()
+    }
+
+    pub(super) fn view_of(&self, con: Con, flow: &mut Flow) -> ConstraintView<'_> {
+        ConstraintView { layout: self, con, output: self.solver.is_active(con).then(|| flow.output(con)) }
+    }
+}
+
+/// The attributes that an equation names, as (shape, field), in order and as typed.
+pub fn attributes_in(eq: &str) -> Result<Vec<(String, String)>, Refusal> {
+    Ok(Statement::new(eq)?.attributes().map(|(shape, field)| (shape.into(), field.into())).collect())
+}
+
+/// An equation, or an attribute's name, with other ids for its shapes. `None` if `rename` lacks one.
+pub fn rename_shapes(text: &str, rename: impl Fn(&str) -> Option<String>) -> Option<String> {
+    let statement = Statement::new(text).ok()?;
+    let mut names: Vec<&str> = statement.attributes().map(|(shape, _)| shape).collect();
+    names.sort_unstable();
+    names.dedup();
+    if names.len() > loft_solver::Relation::MAX_TERMS {
+        return None;
+    }
+    let renamed: Vec<String> = names.iter().map(|name| rename(name)).collect::<Option<_>>()?;
+    let template = Template { text: statement.template_text(&names, false).0, ..Template::default() };
+    Some(template.fill(&renamed, 0))
+}

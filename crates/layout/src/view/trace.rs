@@ -1,0 +1,125 @@
+//! Following the plan: back from a value to its source, and onwards to all that a write would move.
+
+use loft_solver::{Attr, Con, Flow};
+
+use super::{AttributeView, ConstraintView};
+use crate::Layout;
+
+/// A set of small numbers.
+#[derive(Default)]
+struct Bits(Vec<u64>);
+
+impl Bits {
+    fn contains(&self, index: usize) -> bool {
+        self.0.get(index / 64).is_some_and(|word| word >> (index % 64) & 1 == 1)
+    }
+
+    /// Returns whether it is new.
+    fn insert(&mut self, index: usize) -> bool {
+        let new = !self.contains(index);
+        self.0.resize(self.0.len().max(index / 64 + 1), 0);
+        self.0[index / 64] |= 1 << (index % 64);
+        new
+    }
+}
+
+/// All that would change if some attributes were written.
+///
+/// It is exact but for two things. Of several attributes that could give way it estimates which is weakest, and
+/// it counts a formula's result even where the change would cancel out.
+pub struct Reach<'a> {
+    layout: &'a Layout,
+    flow: Flow<'a>,
+    attributes: Bits,
+    constraints: Bits,
+    shapes: Bits,
+    slots: Vec<u32>,
+}
+
+impl Reach<'_> {
+    /// Adds a write, and all that follows from it. Returns `false` if the attribute was reached already.
+    pub fn add(&mut self, attribute: AttributeView) -> bool {
+        let new = self.note(attribute.attr);
+        self.add_dependants(attribute);
+        new
+    }
+
+    /// Adds all that would follow from a change in an attribute, without the attribute itself.
+    pub fn add_dependants(&mut self, attribute: AttributeView) {
+        let layout = self.layout;
+        let mut stack = vec![attribute.attr];
+        while let Some(attr) = stack.pop() {
+            for con in layout.solver.constraints_at(attr) {
+                if !self.constraints.contains(con.0 as usize)
+                    && let Some(next) = self.gives_way(con, attr)
+                {
+                    self.constraints.insert(con.0 as usize);
+                    if self.note(next) {
+                        stack.push(next);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Whether an attribute would change.
+    pub fn contains(&self, attribute: AttributeView) -> bool {
+        self.attributes.contains(attribute.attr.index())
+    }
+
+    /// The slots of the shapes that would change.
+    pub fn slots(&self) -> &[u32] {
+        &self.slots
+    }
+
+    fn note(&mut self, attr: Attr) -> bool {
+        let shape = self.layout.solver.owner(attr);
+        if self.shapes.insert(shape as usize) {
+            self.slots.push(shape);
+        }
+        self.attributes.insert(attr.index())
+    }
+
+    /// The attribute that a constraint changes when another of its terms does.
+    fn gives_way(&mut self, con: Con, changed: Attr) -> Option<Attr> {
+        let (solver, count) = (&self.layout.solver, self.layout.adjustable(con));
+        let mut others = solver.terms(con).take(count).filter(|&attr| attr != changed);
+        if count == 2 && solver.terms(con).take(2).any(|attr| attr == changed) {
+            return others.next().filter(|&other| !solver.is_locked(other) || self.flow.output(con) == other);
+        }
+        let output = self.flow.output(con);
+        if output != changed {
+            return Some(output);
+        }
+        others.filter(|&attr| !solver.is_locked(attr)).min_by_key(|&attr| self.flow.strength(attr))
+    }
+}
+
+impl Layout {
+    /// An empty reach, to add writes to.
+    pub fn reach(&self) -> Reach<'_> {
+        let (attributes, constraints, shapes, slots) = Default::default();
+        Reach { layout: self, flow: self.solver.flow(), attributes, constraints, shapes, slots }
+    }
+}
+
+impl<'a> AttributeView<'a> {
+    /// The way back to its source: the constraint that computes it and the input followed there, then the one
+    /// that computes that input, and so on. It ends at a source, or at a lock, which has no input.
+    ///
+    /// Of several inputs it follows an adjustable one, or else one on another shape.
+    pub fn derivation(&self) -> impl Iterator<Item = (ConstraintView<'a>, Option<Self>)> + use<'a> {
+        let (layout, solver) = (self.layout, &self.layout.solver);
+        let (mut flow, mut next) = (solver.flow(), Some(self.attr));
+        std::iter::from_fn(move || {
+            let attr = next.take().filter(|&attr| !solver.is_source(attr))?;
+            let con = solver.constraints_at(attr).find(|&con| flow.output(con) == attr)?;
+            let inputs = solver.terms(con).enumerate().filter(|&(_, input)| input != attr);
+            let remoteness = |&(index, input): &(usize, Attr)| {
+                (index >= layout.adjustable(con), solver.owner(input) == solver.owner(attr))
+            };
+            next = inputs.min_by_key(remoteness).map(|(_, input)| input);
+            Some((layout.view_of(con, &mut flow), next.map(|attr| Self { layout, attr })))
+        })
+    }
+}

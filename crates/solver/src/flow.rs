@@ -1,0 +1,40 @@
+//! Following the plan from constraint to constraint, for those who explain it.
+
+use rustc_hash::FxHashSet;
+
+use crate::bodies::towards_root;
+use crate::{Attr, Con, Rank, Solver};
+
+/// Gives [`Solver::output`] for many constraints, paying for the depth of each rigid group once.
+pub struct Flow<'a> {
+    solver: &'a Solver,
+    /// The bodies whose turned constraints are listed.
+    bodies: FxHashSet<u32>,
+    turned: FxHashSet<u32>,
+}
+
+impl Solver {
+    /// A reader of the plan as of the last solve.
+    pub fn flow(&self) -> Flow<'_> {
+        Flow { solver: self, bodies: FxHashSet::default(), turned: FxHashSet::default() }
+    }
+}
+
+impl Flow<'_> {
+    /// The attribute that an active constraint computes.
+    pub fn output(&mut self, con: Con) -> Attr {
+        let Solver { graph, bodies, .. } = self.solver;
+        let body = graph.nodes[graph.node(con.0, 0)].body;
+        if graph.constraints[con.0].rigid && self.bodies.insert(body) {
+            self.turned.extend(towards_root(graph, bodies.slab[body].entry).map(|(_, up)| up));
+        }
+        graph.nodes[self.solver.output_node(con.0, self.turned.contains(&con.0))].attr
+    }
+
+    /// The wish where flow enters the attribute's rigid group: a cheap estimate of [`Solver::rank_of`].
+    pub fn strength(&self, attr: Attr) -> Rank {
+        let Solver { graph, bodies, attributes, .. } = self.solver;
+        let entry = |node| graph.nodes[bodies.slab[graph.nodes[node].body].entry].attr;
+        attributes.wish(self.solver.node_of(attr).map_or(attr, entry)).0
+    }
+}
