@@ -52,6 +52,17 @@ impl<'a> AttributeView<'a> {
         self.layout.solver.is_locked(self.attr)
     }
 
+    /// Whether it shows its own write or keep.
+    pub fn is_source(&self) -> bool {
+        self.layout.solver.is_source(self.attr)
+    }
+
+    /// Whether a constraint names it and nothing else.
+    pub fn has_lock(&self) -> bool {
+        let solver = &self.layout.solver;
+        self.is_locked() && solver.constraints_at(self.attr).any(|con| solver.terms(con).count() == 1)
+    }
+
     /// The priority of its latest write.
     pub fn written(&self) -> Priority {
         self.layout.solver.written(self.attr).1
@@ -68,6 +79,11 @@ impl<'a> ShapeView<'a> {
     /// Its slot: see [`Layout::outlines`].
     pub fn slot(&self) -> u32 {
         self.shape
+    }
+
+    /// The id that its author gave it, which is quicker to read than [`name`](Self::name).
+    pub fn given_name(&self) -> &'a str {
+        self.layout.shapes.given_name(self.shape)
     }
 
     /// Its attributes, the standard ones first.
@@ -148,6 +164,15 @@ impl Layout {
     pub fn attribute(&self, name: &str) -> Option<AttributeView<'_>> {
         let (shape, field) = split_attribute(name).ok()?;
         self.shape(&shape)?.attribute(&field)
+    }
+
+    /// Those of some constraints that exist.
+    pub fn constraints_named(
+        &self,
+        names: impl Iterator<Item = impl AsRef<str>>,
+    ) -> impl Iterator<Item = ConstraintView<'_>> {
+        let mut flow = self.solver.flow();
+        names.filter_map(move |name| Some(self.view_of(self.constraint_named(name.as_ref())?, &mut flow)))
     }
 
     pub(super) fn adjustable(&self, con: Con) -> usize {

@@ -44,14 +44,26 @@ impl Reach<'_> {
         new
     }
 
+    /// Adds an attribute, and only those that it decides alone and that decide it in turn. Returns `false` if it
+    /// was reached already.
+    pub fn add_tied(&mut self, attribute: AttributeView) -> bool {
+        let new = self.note(attribute.attr);
+        self.spread(attribute.attr, |reach, con, attr| reach.partner(con, attr));
+        new
+    }
+
     /// Adds all that would follow from a change in an attribute, without the attribute itself.
     pub fn add_dependants(&mut self, attribute: AttributeView) {
+        self.spread(attribute.attr, Self::gives_way);
+    }
+
+    fn spread(&mut self, start: Attr, across: impl Fn(&mut Self, Con, Attr) -> Option<Attr>) {
         let layout = self.layout;
-        let mut stack = vec![attribute.attr];
+        let mut stack = vec![start];
         while let Some(attr) = stack.pop() {
             for con in layout.solver.constraints_at(attr) {
                 if !self.constraints.contains(con.0 as usize)
-                    && let Some(next) = self.gives_way(con, attr)
+                    && let Some(next) = across(self, con, attr)
                 {
                     self.constraints.insert(con.0 as usize);
                     if self.note(next) {
@@ -80,18 +92,24 @@ impl Reach<'_> {
         self.attributes.insert(attr.index())
     }
 
+    /// The other one, if `attr` is one of just two attributes that a constraint may adjust.
+    fn partner(&self, con: Con, attr: Attr) -> Option<Attr> {
+        let pair = (self.layout.adjustable(con) == 2).then(|| [0, 1].map(|at| self.layout.solver.term(con, at)))?;
+        pair.iter().position(|&term| term == attr).map(|at| pair[1 - at])
+    }
+
     /// The attribute that a constraint changes when another of its terms does.
     fn gives_way(&mut self, con: Con, changed: Attr) -> Option<Attr> {
         let (solver, count) = (&self.layout.solver, self.layout.adjustable(con));
-        let mut others = solver.terms(con).take(count).filter(|&attr| attr != changed);
-        if count == 2 && solver.terms(con).take(2).any(|attr| attr == changed) {
-            return others.next().filter(|&other| !solver.is_locked(other) || self.flow.output(con) == other);
+        if let Some(other) = self.partner(con, changed) {
+            return (!solver.is_locked(other) || self.flow.output(con) == other).then_some(other);
         }
         let output = self.flow.output(con);
         if output != changed {
             return Some(output);
         }
-        others.filter(|&attr| !solver.is_locked(attr)).min_by_key(|&attr| self.flow.strength(attr))
+        let others = solver.terms(con).take(count).filter(|&attr| attr != changed && !solver.is_locked(attr));
+        others.min_by_key(|&attr| self.flow.strength(attr))
     }
 }
 

@@ -1,0 +1,148 @@
+//! The editor's interface as JSON calls and answers. Points are `[x, y]` in millimetres.
+//!
+//! `web/src/model/calls.ts` states the same calls as TypeScript types.
+
+use loft_layout::Request;
+use serde::Deserialize;
+use serde_json::{Value as Json, json};
+
+use crate::commands::parse_length;
+use crate::explain::why;
+use crate::figure::Symbol;
+use crate::geometry::{Axis, Point, Rect};
+use crate::gesture::Handle;
+use crate::history::Way;
+use crate::recipes::Recipe;
+use crate::search::{Found, search};
+use crate::selection::Mode;
+use crate::ties::Tie;
+use crate::{Editor, Host};
+
+/// One thing to do or to find out.
+#[derive(Debug, Deserialize)]
+#[serde(transparent)]
+pub struct Call(Op);
+
+#[derive(Debug, Deserialize)]
+#[serde(tag = "op", rename_all = "camelCase")]
+enum Op {
+    // Looking.
+    Overlay,
+    Panel,
+    Extent { exact: bool },
+    Shapes { names: Vec<String> },
+    Search { query: String },
+    Complete { typed: String },
+    Why { attribute: String },
+    DragReach,
+    // Pointing things out.
+    Hover { at: Option<Point> },
+    PointAt { constraints: Vec<String> },
+    PreviewDrag { axis: Option<Axis> },
+    PreviewRecipe { recipe: Recipe, gap: String },
+    PreviewEquation { eq: String },
+    Dismiss,
+    // Selecting.
+    Select { names: Vec<String>, mode: Mode },
+    SelectArea { from: Point, to: Point, mode: Mode },
+    // Gestures.
+    BeginDrag { handle: Option<Handle> },
+    DragTo { delta: Point, snap: bool },
+    Drop,
+    CancelDrag,
+    Nudge { delta: Point, repeat: bool },
+    Placement { kind: Symbol, from: Point, to: Point },
+    Place { kind: Symbol, from: Point, to: Point, #[serde(default)] system: String },
+    Route { points: Vec<Point> },
+    DrawPipe { points: Vec<Point>, #[serde(default)] system: String },
+    // Commands.
+    SetValue { shape: String, field: String, typed: String },
+    SetSystem { system: String },
+    Delete,
+    Copy,
+    Paste { text: String, at: Point },
+    Duplicate,
+    Constrain { recipe: Recipe, #[serde(default)] gap: String },
+    Define { eq: String },
+    SetGap { constraint: String, typed: String },
+    Remove { constraint: String },
+    Fix { index: usize },
+    Undo,
+    Redo,
+}
+
+impl Editor {
+    /// Carries out a call. A command answers whether it was done: if not, the panel's problem says why.
+    pub fn call(&mut self, host: &mut impl Host, Call(op): Call) -> Json {
+        let layout = host.layout();
+        match op {
+            Op::Overlay => json!(self.overlay(layout)),
+            Op::Panel => json!(self.panel(layout)),
+            Op::Extent { exact } => {
+                if exact {
+                    self.scene.settle(layout);
+                }
+                json!(self.scene.extent())
+            }
+            Op::Shapes { names } => {
+                let shapes = names.iter().filter_map(|name| layout.shape(name));
+                json!(shapes.map(|shape| Found::of(layout, shape)).collect::<Vec<_>>())
+            }
+            Op::Search { query } => json!(search(layout, &query)),
+            Op::Complete { typed } => json!(self.complete(layout, &typed)),
+            Op::Why { attribute } => json!(why(layout, &attribute, &self.writers)),
+            Op::DragReach => json!(self.drag_reach(layout).map(|slots| slots.len())),
+
+            Op::Hover { at } => {
+                let shape = at.and_then(|at| self.hit(layout, at));
+                self.hovered = shape.map(|shape| shape.id());
+                json!(shape.map(|it| json!({"name": it.name(), "selected": self.selection.contains(it.slot())})))
+            }
+            Op::PointAt { constraints } => {
+                self.focus.pointed = constraints;
+                json!(self.focus.invalidate())
+            }
+            Op::PreviewDrag { axis } => {
+                let slots = axis.map(|axis| std::mem::take(&mut self.drag_reach(layout)[axis as usize]));
+                json!(self.drag.is_none().then(|| self.focus.show_moving(slots.unwrap_or_default())))
+            }
+            Op::PreviewRecipe { recipe, gap } => json!(self.preview_recipe(layout, recipe, parse_length(&gap).ok())),
+            Op::PreviewEquation { eq } => json!(self.preview(layout, vec![Tie { eq, ..Tie::default() }])),
+            Op::Dismiss => {
+                self.focus.invalidate();
+                json!(self.trouble.problem.take().is_some())
+            }
+
+            Op::Select { names, mode } => {
+                json!(self.selection.pick(mode, names.iter().filter_map(|name| layout.shape(name))))
+            }
+            Op::SelectArea { from, to, mode } => {
+                json!(self.selection.pick(mode, Self::enclosed(&self.scene, layout, Rect::between(from, to))))
+            }
+
+            Op::BeginDrag { handle } => json!(self.begin_drag(host, handle)),
+            Op::DragTo { delta, snap } => json!(self.drag_to(host, delta, snap)),
+            Op::Drop => json!(self.drop_drag(host)),
+            Op::CancelDrag => json!(self.cancel_drag(host)),
+            Op::Nudge { delta, repeat } => json!(self.nudge(host, delta, repeat)),
+            Op::Placement { kind, from, to } => json!(self.placement(layout, kind, [from, to]).0),
+            Op::Place { kind, from, to, system } => json!(self.place(host, kind, [from, to], &system)),
+            Op::Route { points } => json!(self.route(layout, &points)),
+            Op::DrawPipe { points, system } => json!(self.draw_pipe(host, &points, &system)),
+
+            Op::SetValue { shape, field, typed } => json!(self.set_value(host, &shape, &field, &typed)),
+            Op::SetSystem { system } => json!(self.set_system(host, &system)),
+            Op::Delete => json!(self.delete(host)),
+            Op::Copy => json!(self.copy(layout)),
+            Op::Paste { text, at } => json!(self.paste(host, &text, at)),
+            Op::Duplicate => json!(self.duplicate(host)),
+            Op::Constrain { recipe, gap } => json!(self.apply_recipe(host, recipe, parse_length(&gap).ok())),
+            Op::Define { eq } => json!(self.define(host, &eq)),
+            Op::SetGap { constraint, typed } => json!(self.set_gap(host, &constraint, &typed)),
+            Op::Remove { constraint } => json!(self.commit(host, "Remove constraint", &Request::Remove { constraint })),
+            Op::Fix { index } => json!(self.fix(host, index)),
+            Op::Undo => json!(self.travel(host, Way::Undo)),
+            Op::Redo => json!(self.travel(host, Way::Redo)),
+        }
+    }
+}

@@ -1,0 +1,110 @@
+//! Copy and paste. The clipboard holds an ordinary `batch` edit, so it can go between layouts and into scripts.
+
+use std::collections::BTreeMap;
+
+use loft_layout::{Layout, Request, Value, rename_shapes};
+use rustc_hash::FxHashMap;
+
+use crate::explain::Problem;
+use crate::figure::{Symbol, axis_of};
+use crate::geometry::{AXES, Point, Rect};
+use crate::history::{definition_of, shape_request};
+use crate::selection::MAX_SELECTED;
+use crate::{Editor, Host, count, items};
+
+impl Editor {
+    /// The selected shapes, and the constraints that name no others. A locked position is left out, since it
+    /// would pin the copy on top of the original.
+    fn clip(&self, layout: &Layout) -> Request {
+        let shapes = self.selection.shapes(layout);
+        let mut constraints = BTreeMap::new();
+        for constraint in shapes.iter().flat_map(|shape| shape.constraints()) {
+            let inside = constraint.terms().all(|term| self.selection.contains(term.shape().slot()));
+            let positions = constraint.terms().filter(|term| axis_of(term.field().name()).is_some()).count();
+            if inside && positions != 1 {
+                constraints.entry(constraint.id()).or_insert_with(|| definition_of(&constraint));
+            }
+        }
+        let mut requests: Vec<Request> = shapes.into_iter().map(shape_request).collect();
+        for request in &mut requests {
+            if let Request::Create { values, .. } = request {
+                values.retain(|(_, value)| *value != Value::Error);
+            }
+        }
+        Request::Batch(requests.into_iter().chain(constraints.into_values()).collect())
+    }
+
+    pub(crate) fn copy(&self, layout: &Layout) -> Option<String> {
+        (self.selection.len() > 0).then(|| loft_formats::edit_json(&self.clip(layout)))
+    }
+
+    /// Pastes with its centre at a point.
+    pub(crate) fn paste(&mut self, host: &mut impl Host, text: &str, at: Point) -> bool {
+        let clip = loft_formats::parse_edit(text).ok();
+        let Some((clip, bounds)) = clip.as_ref().and_then(|clip| Some((clip, bounds(clip)?))) else {
+            self.trouble.problem = Some(Problem::malformed("the clipboard holds no shapes".into()));
+            return false;
+        };
+        let shift = Point::from_fn(|axis| self.camera.round(at[axis] - bounds.centre()[axis]));
+        self.insert(host, "Paste", clip, shift)
+    }
+
+    /// Copies the selection to a little below and to the right of itself.
+    pub(crate) fn duplicate(&mut self, host: &mut impl Host) -> bool {
+        let shift = Point([self.camera.round(self.camera.length(24.0)); 2]);
+        self.selection.len() > 0 && self.insert(host, "Duplicate", &self.clip(host.layout()), shift)
+    }
+
+    fn insert(&mut self, host: &mut impl Host, label: &str, clip: &Request, shift: Point) -> bool {
+        let layout = host.layout();
+        let (mut renamed, mut names, mut requests) = (FxHashMap::default(), Vec::new(), Vec::new());
+        for item in items(clip) {
+            match item {
+                Request::Create { shape, kind, values } => {
+                    let name = self.names.fresh(layout, Symbol::of(kind).catalogue().1);
+                    let shifted = |(field, value): &(String, Value)| match (axis_of(field), value) {
+                        (Some(axis), Value::Number(number)) => (field.clone(), Value::Number(number + shift[axis])),
+                        _ => (field.clone(), value.clone()),
+                    };
+                    let values = values.iter().map(shifted).collect();
+                    requests.push(Request::Create { shape: name.clone(), kind: kind.clone(), values });
+                    renamed.insert(shape.as_str(), name.clone());
+                    names.push(name);
+                }
+                Request::Define { eq, adjust, computes, .. } => {
+                    let rename = |text: &String| rename_shapes(text, |shape| renamed.get(shape).cloned());
+                    let Some(eq) = rename(eq) else { continue };
+                    let adjust = adjust.as_ref().map(|list| list.iter().filter_map(rename).collect());
+                    let (constraint, computes) = (self.names.fresh(layout, "c"), computes.as_ref().and_then(rename));
+                    requests.push(Request::Define { constraint, eq, adjust, computes });
+                }
+                _ => {}
+            }
+        }
+        if names.len() > MAX_SELECTED {
+            let message = format!("at most {} can be pasted at once", count(MAX_SELECTED, "shape"));
+            self.trouble.problem = Some(Problem::malformed(message));
+            return false;
+        }
+        let pasted = self.commit(host, label, &Request::Batch(requests));
+        self.select_named(host.layout(), &names);
+        pasted
+    }
+}
+
+/// The bounds of the shapes in a clip.
+fn bounds(clip: &Request) -> Option<Rect> {
+    let shapes = items(clip).iter().filter_map(|item| {
+        let Request::Create { kind, values, .. } = item else { return None };
+        let number = |name: &str| match values.iter().find(|(field, _)| field == name) {
+            Some((_, Value::Number(number))) => *number,
+            _ => 0,
+        };
+        let point = |x, y| Point(AXES.map(|axis| number(axis.pick(x, y))));
+        Some(match Symbol::of(kind) {
+            Symbol::Pipe => Rect::between(point("x1", "y1"), point("x2", "y2")),
+            _ => Rect::between(point("x", "y"), point("x", "y") + point("w", "h")),
+        })
+    });
+    shapes.reduce(Rect::union)
+}

@@ -1,0 +1,85 @@
+//! Edits that are typed or clicked in a panel.
+
+use loft_layout::{Layout, Request, Value, attribute_name, parse_mm};
+
+use crate::explain::{Problem, describe, gap_sign};
+use crate::figure::{SYSTEM, number, term};
+use crate::geometry::MM;
+use crate::gesture::offset_of;
+use crate::history::definition_of;
+use crate::selection::Mode;
+use crate::ties::Tie;
+use crate::{Editor, Host};
+
+/// Reads a length as it is typed, with or without its unit.
+pub fn parse_length(typed: &str) -> Result<i64, String> {
+    parse_mm(typed.trim().trim_end_matches("mm").trim_end().trim_start_matches('+'))
+}
+
+impl Editor {
+    /// Selects those of some shapes that exist, if any do.
+    pub(crate) fn select_named(&mut self, layout: &Layout, names: &[String]) {
+        let shapes: Vec<_> = names.iter().filter_map(|name| layout.shape(name)).collect();
+        if !shapes.is_empty() {
+            self.scene.freshen(layout, shapes.iter().map(|shape| shape.slot()));
+            self.selection.pick(Mode::Replace, shapes);
+        }
+    }
+
+    fn commit_parsed(&mut self, host: &mut impl Host, label: &str, request: Result<Request, String>) -> bool {
+        match request {
+            Ok(request) => return self.commit(host, label, &request),
+            Err(message) => self.trouble.problem = Some(Problem::malformed(message)),
+        }
+        false
+    }
+
+    /// Sets an attribute from what was typed. A new one holds a length if that is what was typed, and else text.
+    pub(crate) fn set_value(&mut self, host: &mut impl Host, shape: &str, field: &str, typed: &str) -> bool {
+        let attribute = host.layout().shape(shape).and_then(|shape| shape.attribute(field));
+        let (mut name, length) = (attribute_name(shape, field), parse_length(typed));
+        let is_text = attribute.map_or(length.is_err() || field == SYSTEM, |it| it.field().is_text());
+        let mut value = if is_text { Ok(Value::Text(typed.into())) } else { length.map(Value::Number) };
+        if let (Some(position), Ok(Value::Number(wanted))) = (attribute.filter(|it| it.is_locked()), &value)
+            && let Some((offset, response)) = offset_of(position)
+        {
+            let distance = (wanted - number(position.shape(), field)) * MM / response;
+            name = offset.name();
+            value = Ok(Value::Number(number(offset.shape(), offset.field().name()) + distance));
+        }
+        let request = value.map(|value| Request::Set { values: vec![(name, value)] });
+        self.commit_parsed(host, &format!("Change {field}"), request)
+    }
+
+    pub(crate) fn set_system(&mut self, host: &mut impl Host, system: &str) -> bool {
+        let shapes = self.selection.shapes(host.layout());
+        let values: Vec<_> = shapes.into_iter().map(|it| (term(it, SYSTEM), Value::Text(system.into()))).collect();
+        !values.is_empty() && self.commit(host, "Change system", &Request::Set { values })
+    }
+
+    pub(crate) fn delete(&mut self, host: &mut impl Host) -> bool {
+        let shapes = self.selection.shapes(host.layout());
+        let requests: Vec<_> = shapes.iter().map(|shape| Request::Delete { shape: shape.name().into() }).collect();
+        !requests.is_empty() && self.commit(host, "Delete", &Request::Batch(requests))
+    }
+
+    pub(crate) fn define(&mut self, host: &mut impl Host, eq: &str) -> bool {
+        let request = self.define_all(host.layout(), vec![Tie { eq: eq.trim().into(), ..Tie::default() }]);
+        self.focus.show_moving(Vec::new());
+        self.commit(host, "Add constraint", &request)
+    }
+
+    /// Replaces a constraint with one that has the same id and follower, and another gap.
+    pub(crate) fn set_gap(&mut self, host: &mut impl Host, name: &str, typed: &str) -> bool {
+        let constraint = host.layout().constraint(name).ok_or_else(|| format!("{name} has been removed"));
+        let request = constraint.and_then(|constraint| {
+            let (described, mut definition) = (describe(&constraint), definition_of(&constraint));
+            if let Request::Define { eq, .. } = &mut definition {
+                let sign = gap_sign(&constraint, described.family, &described.named);
+                *eq = constraint.eq_with_gap(parse_length(typed)? * sign);
+            }
+            Ok(Request::Batch(vec![Request::Remove { constraint: name.into() }, definition]))
+        });
+        self.commit_parsed(host, "Change gap", request)
+    }
+}

@@ -1,0 +1,128 @@
+//! What is drawn over the shapes: the selection's handles, and constraints as links between places.
+
+use loft_layout::{ConstraintView, Id, Layout};
+use rustc_hash::FxHashSet;
+use serde::Serialize;
+
+use super::describe::{Family, describe};
+use crate::Editor;
+use crate::figure::{Figure, axis_of};
+use crate::geometry::{Axis, Point, Rect};
+use crate::gesture::Handle;
+
+/// The most constraints that are drawn for a selection, and for a problem or a path.
+const MOST_LINKS: usize = 60;
+const MOST_HIGHLIGHTED: usize = 300;
+/// A larger selection does not show its constraints.
+const MOST_SHAPES: usize = 12;
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Tone {
+    Plain,
+    Pending,
+    Pointed,
+    Problem,
+    /// The constraint that was turned down.
+    Refused,
+}
+
+/// A constraint between two places. It is worked out rarely, and its places are read at every frame.
+#[derive(Clone, Serialize)]
+pub struct Link {
+    name: String,
+    family: Family,
+    tone: Tone,
+    axis: Option<Axis>,
+    gap: Option<String>,
+    /// The place that it computes from, and the place that it computes.
+    #[serde(skip)]
+    ends: [(Id, String); 2],
+}
+
+#[derive(Serialize)]
+struct Placed {
+    #[serde(flatten)]
+    link: Link,
+    from: Point,
+    to: Point,
+}
+
+#[derive(Serialize)]
+struct PlacedHandle {
+    handle: Handle,
+    at: Point,
+}
+
+#[derive(Serialize)]
+pub struct Overlay {
+    /// The selection's bounds, and how many shapes it has.
+    bounds: Option<Rect>,
+    selected: usize,
+    handles: Vec<PlacedHandle>,
+    links: Vec<Placed>,
+}
+
+impl Link {
+    fn of(layout: &Layout, constraint: &ConstraintView, tone: Tone) -> Option<Self> {
+        let described = describe(constraint);
+        let tone = if described.pending && tone == Tone::Plain { Tone::Pending } else { tone };
+        let is_output = |(shape, field): &(String, String)| {
+            layout.shape(shape).and_then(|shape| shape.attribute(field)) == constraint.output()
+        };
+        let output = described.named.iter().position(is_output).unwrap_or(0);
+        let link = Self::between(layout, &described.named, output, tone)?;
+        Some(Self { name: described.name, family: described.family, gap: described.gap, ..link })
+    }
+
+    /// A link to one of the attributes that an equation names, from the first on another shape.
+    pub(super) fn between(layout: &Layout, named: &[(String, String)], output: usize, tone: Tone) -> Option<Self> {
+        let to = named.get(output)?;
+        let from = named.iter().find(|it| it.0 != to.0).or(named.iter().find(|it| *it != to)).unwrap_or(to);
+        let end = |(shape, field): &(String, String)| Some((layout.shape(shape)?.id(), field.clone()));
+        let family = if named.len() == 1 { Family::Lock } else { Family::Formula };
+        Some(Self { name: String::new(), family, tone, axis: axis_of(&to.1), gap: None, ends: [end(from)?, end(to)?] })
+    }
+
+    fn place(&self, layout: &Layout) -> Option<Placed> {
+        let spot = |(id, field): &(Id, String)| Some(Figure::of(layout, layout.shape_with(*id)?).spot(field));
+        Some(Placed { link: self.clone(), from: spot(&self.ends[0])?, to: spot(&self.ends[1])? })
+    }
+}
+
+impl Editor {
+    fn links(&self, layout: &Layout) -> Vec<Link> {
+        let named = |names: &[String], tone| -> Vec<Link> {
+            let constraints = layout.constraints_named(names.iter().take(MOST_HIGHLIGHTED));
+            constraints.filter_map(|constraint| Link::of(layout, &constraint, tone)).collect()
+        };
+        let mut links = named(&self.focus.pointed, Tone::Pointed);
+        if let Some(problem) = &self.trouble.problem {
+            links.extend(named(&problem.with, Tone::Problem));
+            links.extend(Link::between(layout, &problem.named, 0, Tone::Refused));
+        } else if self.selection.len() <= MOST_SHAPES {
+            let constraints = self.selection.shapes(layout).into_iter().flat_map(|shape| shape.constraints());
+            links.extend(constraints.take(MOST_LINKS).filter_map(|it| Link::of(layout, &it, Tone::Plain)));
+        }
+        let mut seen = FxHashSet::default();
+        links.retain(|link| seen.insert(link.name.clone()));
+        links
+    }
+
+    pub(crate) fn overlay(&mut self, layout: &Layout) -> Overlay {
+        if self.focus.version != self.selection.version || self.focus.links.is_none() {
+            self.focus.version = self.selection.version;
+            self.focus.links = Some(self.links(layout));
+        }
+        let figure = self.selection.only(layout).map(|shape| Figure::of(layout, shape));
+        let handles = figure.iter().flat_map(|figure| {
+            Handle::all(figure).into_iter().map(|handle| PlacedHandle { handle, at: handle.on(figure) })
+        });
+        Overlay {
+            bounds: self.selection.bounds(layout),
+            selected: self.selection.len(),
+            handles: handles.collect(),
+            links: self.focus.links.iter().flatten().filter_map(|link| link.place(layout)).collect(),
+        }
+    }
+}

@@ -1,0 +1,44 @@
+//! Making constraints understandable: in words, on the canvas, and when one is turned down.
+
+mod describe;
+mod links;
+mod problem;
+mod why;
+
+use rustc_hash::FxHashSet;
+
+pub use self::describe::{Described, describe, gap_sign};
+pub use self::problem::{Problem, Trouble};
+pub use self::why::why;
+
+/// What is being pointed out on the canvas.
+#[derive(Default)]
+pub struct Focus {
+    /// The slots of the shapes that a drag or a constraint moves, or would move.
+    moving: FxHashSet<u32>,
+    /// The constraints that the pointer is on in a panel.
+    pub pointed: Vec<String>,
+    /// The selection's constraints, as last worked out.
+    links: Option<Vec<links::Link>>,
+    /// The version of the selection that they are for.
+    version: u64,
+}
+
+impl Focus {
+    pub fn show_moving(&mut self, slots: Vec<u32>) {
+        self.moving = slots.into_iter().collect();
+    }
+
+    pub fn follows(&self, slot: u32) -> bool {
+        self.moving.contains(&slot)
+    }
+
+    pub fn moving(&self) -> usize {
+        self.moving.len()
+    }
+
+    /// Says that the selection's constraints, or the way they flow, may have changed.
+    pub fn invalidate(&mut self) {
+        self.links = None;
+    }
+}

@@ -1,0 +1,220 @@
+//! A refusal or rejection in plain words, with what to highlight and the ways out.
+
+use std::collections::VecDeque;
+
+use loft_layout::{ConstraintView, Layout, Reason, Refusal, Request, Verdict, attributes_in};
+use rustc_hash::FxHashSet;
+use serde::Serialize;
+
+use super::describe::{describe, noun};
+use crate::figure::Figure;
+use crate::geometry::Rect;
+use crate::{Editor, Host, count, items};
+
+const MOST_FIXES: usize = 3;
+/// The most constraints whose shapes are marked.
+const MOST_MARKED: usize = 300;
+/// The most own definitions that are remembered while they are pending, so that a rejection can offer a fix.
+const MOST_AWAITED: usize = 1000;
+
+#[derive(Serialize)]
+pub struct Problem {
+    reason: &'static str,
+    title: String,
+    message: String,
+    /// The equation that was turned down.
+    eq: Option<String>,
+    /// The constraints responsible.
+    #[serde(skip)]
+    pub(super) with: Vec<String>,
+    /// The attributes that the equation names.
+    #[serde(skip)]
+    pub(super) named: Vec<(String, String)>,
+    #[serde(skip)]
+    shapes: Vec<String>,
+    /// Where it all is.
+    bounds: Option<Rect>,
+    fixes: Vec<Fix>,
+}
+
+/// A constraint to remove, after which the edit is tried again.
+#[derive(Serialize)]
+struct Fix {
+    label: String,
+    constraint: String,
+    eq: String,
+    #[serde(skip)]
+    request: Request,
+}
+
+#[derive(Default)]
+pub struct Trouble {
+    pub problem: Option<Problem>,
+    awaited: VecDeque<Request>,
+}
+
+impl Trouble {
+    pub fn await_verdicts(&mut self, request: &Request) {
+        let definitions = items(request).iter().filter(|item| matches!(item, Request::Define { .. }));
+        self.awaited.extend(definitions.take(MOST_AWAITED).cloned());
+        self.awaited.drain(..self.awaited.len().saturating_sub(MOST_AWAITED));
+    }
+
+    /// The slots of the shapes that the problem involves.
+    pub fn slots(&self, layout: &Layout) -> FxHashSet<u32> {
+        let shapes = self.problem.iter().flat_map(|problem| &problem.shapes);
+        shapes.filter_map(|name| Some(layout.shape(name)?.slot())).collect()
+    }
+}
+
+fn definition<'a>(request: &'a Request, name: &str) -> Option<&'a String> {
+    items(request).iter().find_map(|item| match item {
+        Request::Define { constraint, eq, .. } if constraint == name => Some(eq),
+        _ => None,
+    })
+}
+
+impl Problem {
+    fn new(reason: Reason, title: &str, message: String) -> Self {
+        let (with, named, shapes, fixes) = Default::default();
+        Self { reason: reason.as_str(), title: title.into(), message, eq: None, with, named, shapes, bounds: None, fixes }
+    }
+
+    /// Input that makes no sense.
+    pub fn malformed(message: String) -> Self {
+        Self::new(Reason::Malformed, "That did not work", sentence(&message))
+    }
+
+    /// An edit that this copy has turned down.
+    pub fn refused(layout: &Layout, request: &Request, refusal: &Refusal) -> Self {
+        let item = refusal.item.and_then(|item| items(request).get(item)).unwrap_or(request);
+        let explained = match (refusal.reason, item) {
+            (Reason::Cycle | Reason::Conflict, Request::Define { eq, .. }) => {
+                Some(Self::clash(layout, refusal.reason, Some((eq, request)), &refusal.with))
+            }
+            (Reason::Locked, Request::Set { values }) => values.first().and_then(|it| Self::locked(layout, &it.0)),
+            _ => None,
+        };
+        explained.unwrap_or_else(|| Self::new(refusal.reason, "That did not work", sentence(&refusal.message)))
+    }
+
+    /// An attribute that cannot be written.
+    pub fn locked(layout: &Layout, name: &str) -> Option<Self> {
+        let attribute = layout.attribute(name)?;
+        let mut path = Vec::new();
+        for (constraint, _) in attribute.derivation() {
+            path.push(constraint);
+            if constraint.adjustable() == 1 {
+                break;
+            }
+        }
+        let (holder, shape) = (path.last()?, attribute.shape().name());
+        let through = if path.len() > 1 { format!(", through {}", count(path.len() - 1, "constraint")) } else { String::new() };
+        let message = format!("Its {} is held{through}: {}.", noun(attribute.field().name()), describe(holder).title);
+        let mut problem = Self::new(Reason::Locked, &format!("{shape} is held in place"), message);
+        if attribute.field().is_text() || crate::figure::axis_of(attribute.field().name()).is_none() {
+            problem.title = format!("{name} is computed");
+        }
+        problem.add_fix(holder, &Request::Batch(Vec::new()));
+        problem.involve(layout, &path);
+        Some(problem)
+    }
+
+    /// A cycle or a conflict. `tried` is the equation and the edit that it was in, if they are known.
+    fn clash(layout: &Layout, reason: Reason, tried: Option<(&String, &Request)>, with: &[String]) -> Self {
+        let mut others: Vec<ConstraintView> = layout.constraints_named(with.iter()).collect();
+        let named = tried.and_then(|(eq, _)| attributes_in(eq).ok()).unwrap_or_default();
+        let mut shapes: Vec<&str> = named.iter().map(|it| &*it.0).collect();
+        shapes.dedup();
+        let subject = if shapes.is_empty() { "Its shapes".into() } else { shapes[..shapes.len().min(2)].join(" and ") };
+        let locks = others.iter().filter(|it| it.adjustable() == 1).count();
+        let mut problem = match reason {
+            Reason::Conflict => {
+                let holders = if locks == 1 { "another constraint".into() } else { count(locks, "other constraint") };
+                let message = format!("Nothing is left for it to move: all that it could adjust is held by {holders}.");
+                Self::new(reason, "That competes with a lock", message)
+            }
+            _ if with.is_empty() => {
+                Self::new(reason, "That would close a loop", "It would make a value depend on itself.".into())
+            }
+            _ => {
+                let are = if shapes.len() == 1 { "is" } else { "are" };
+                let tied = count(with.len(), "constraint");
+                let message = format!("{subject} {are} already tied by {tied}, so a value would depend on itself.");
+                Self::new(reason, "That would close a loop", message)
+            }
+        };
+        (problem.eq, problem.shapes) = (tried.map(|(eq, _)| eq.clone()), shapes.iter().map(|&it| it.into()).collect());
+        problem.involve(layout, &others);
+
+        // A lock is the thing to let go of in a conflict. In a loop any constraint will do, so offer the nearest.
+        let is_near = |it: &ConstraintView| it.terms().any(|term| shapes.contains(&&*term.shape().name()));
+        others.retain(|it| reason == Reason::Cycle || it.adjustable() == 1);
+        others.sort_by_cached_key(|it| (!is_near(it), std::cmp::Reverse(it.id())));
+        for (other, (_, request)) in others.iter().take(MOST_FIXES).filter_map(|other| Some((other, tried?))) {
+            problem.add_fix(other, request);
+        }
+        Self { named, ..problem }
+    }
+
+    fn add_fix(&mut self, remove: &ConstraintView, retry: &Request) {
+        let described = describe(remove);
+        let verb = if items(retry).is_empty() { "Remove" } else { "Replace" };
+        let removal = Request::Remove { constraint: described.name.clone() };
+        let request = Request::Batch([&[removal], items(retry)].concat());
+        let label = format!("{verb} “{}”", described.title);
+        self.fixes.push(Fix { label, constraint: described.name, eq: described.eq, request });
+    }
+
+    fn involve(&mut self, layout: &Layout, constraints: &[ConstraintView]) {
+        self.with = constraints.iter().map(|constraint| constraint.name().into()).collect();
+        let terms = constraints.iter().take(MOST_MARKED).flat_map(ConstraintView::terms);
+        self.shapes.extend(terms.map(|term| term.shape().name().into()));
+        self.shapes.sort_unstable();
+        self.shapes.dedup();
+        let shapes = self.shapes.iter().filter_map(|name| layout.shape(name));
+        self.bounds = shapes.map(|shape| Figure::of(layout, shape).bounds()).reduce(Rect::union);
+    }
+}
+
+fn sentence(message: &str) -> String {
+    let mut chars = message.chars();
+    let starts_with_word = message.split(' ').next().is_some_and(|word| word.chars().all(char::is_alphabetic));
+    let first = chars.next().map(|first| if starts_with_word { first.to_ascii_uppercase() } else { first });
+    first.into_iter().chain(chars).chain(['.']).collect()
+}
+
+impl Editor {
+    /// Takes the verdict on one of this person's definitions. A rejection becomes the problem on show.
+    pub fn hear(&mut self, layout: &Layout, verdict: &Verdict) {
+        self.focus.invalidate();
+        let awaited = &mut self.trouble.awaited;
+        let index = awaited.iter().position(|request| definition(request, &verdict.constraint).is_some());
+        let request = index.and_then(|index| awaited.remove(index));
+        let Some(rejection) = &verdict.rejection else { return };
+        let tried = request.as_ref().and_then(|it| Some((definition(it, &verdict.constraint)?, it)));
+        let mut problem = match rejection.reason {
+            Reason::Missing => {
+                let message = "A colleague deleted one of its shapes at the same time.".into();
+                Problem { eq: tried.map(|(eq, _)| eq.clone()), ..Problem::new(Reason::Missing, "", message) }
+            }
+            reason => {
+                let clash = Problem::clash(layout, reason, tried, &rejection.with);
+                Problem { message: format!("A colleague’s change came first. {}", clash.message), ..clash }
+            }
+        };
+        problem.title = match rejection.reason {
+            Reason::Cycle => "Your constraint was rejected: it closes a loop",
+            Reason::Conflict => "Your constraint was rejected: it competes with a lock",
+            _ => "Your constraint was rejected: a shape is gone",
+        }
+        .into();
+        self.trouble.problem = Some(problem);
+    }
+
+    /// Applies one of the fixes on offer.
+    pub(crate) fn fix(&mut self, host: &mut impl Host, index: usize) -> bool {
+        let fix = self.trouble.problem.as_ref().and_then(|problem| problem.fixes.get(index));
+        fix.map(|fix| fix.request.clone()).is_some_and(|request| self.commit(host, "Replace constraint", &request))
+    }
+}

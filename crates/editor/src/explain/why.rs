@@ -1,0 +1,72 @@
+//! Why a value is what it is: the path to its source, and who set that.
+
+use loft_layout::{AttributeView, Layout, Priority, Writer, WrittenBy};
+use serde::Serialize;
+
+use super::describe::{Described, describe};
+use crate::panel::shown;
+
+/// A long path is given by so many steps at each end.
+const STEPS_AT_EACH_END: usize = 4;
+const MOST_NAMES: usize = 300;
+
+#[derive(Serialize)]
+pub struct Why {
+    /// The constraints from the attribute towards its source. `skipped` more lie in the middle.
+    steps: Vec<Described>,
+    skipped: usize,
+    source: Source,
+    /// The ids of the constraints on the path, as many as can be drawn.
+    path: Vec<String>,
+}
+
+#[derive(Serialize)]
+#[serde(rename_all = "camelCase")]
+struct Source {
+    attribute: String,
+    shape: String,
+    value: String,
+    how: How,
+    /// The writer's number, in hexadecimal.
+    writer: String,
+    own: bool,
+    time_ms: u64,
+}
+
+#[derive(Serialize)]
+#[serde(rename_all = "lowercase")]
+enum How {
+    Created,
+    Set,
+    /// It stayed where it was when a constraint was removed.
+    Kept,
+    Locked,
+}
+
+pub fn why(layout: &Layout, name: &str, own: &[Writer]) -> Option<Why> {
+    let attribute = layout.attribute(name)?;
+    let path: Vec<_> = attribute.derivation().collect();
+    let source: AttributeView = path.iter().rev().find_map(|(_, input)| *input).unwrap_or(attribute);
+    let (how, at): (How, Priority) = match (path.last(), source.kept()) {
+        (Some((lock, None)), _) => (How::Locked, lock.id()),
+        (_, Some(removal)) => (How::Kept, removal),
+        _ if source.written().with_part(0) == source.shape().id().with_part(0) => (How::Created, source.written()),
+        _ => (How::Set, source.written()),
+    };
+    let skipped = path.len().saturating_sub(2 * STEPS_AT_EACH_END);
+    let is_listed = |index: usize| !(STEPS_AT_EACH_END..STEPS_AT_EACH_END + skipped).contains(&index);
+    Some(Why {
+        steps: path.iter().enumerate().filter(|step| is_listed(step.0)).map(|(_, step)| describe(&step.0)).collect(),
+        skipped,
+        path: path.iter().take(MOST_NAMES).map(|step| step.0.name().into()).collect(),
+        source: Source {
+            attribute: source.name(),
+            shape: source.shape().name().into(),
+            value: shown(&source.value()),
+            how,
+            writer: format!("{:x}", at.writer().get()),
+            own: own.contains(&at.writer()),
+            time_ms: at.time() / 1000,
+        },
+    })
+}

@@ -1,0 +1,145 @@
+//! Gestures, as edits. A drag makes an edit at every step, so colleagues see it, and is one step of the history.
+
+mod place;
+mod ports;
+mod resize;
+mod route;
+mod snap;
+mod translate;
+
+use loft_layout::Request;
+use serde::Serialize;
+
+pub use self::ports::{Port, ports_of};
+pub use self::resize::Handle;
+use self::resize::Resize;
+use self::snap::{Guide, Snapper};
+pub use self::translate::{Translation, offset_of};
+use crate::explain::Problem;
+use crate::geometry::{AXES, Point};
+use crate::{Editor, Host};
+
+/// A drag in progress.
+pub(crate) struct Drag {
+    motion: Motion,
+    snapper: Snapper,
+    /// How far it had gone at its last edit.
+    made: Point,
+}
+
+enum Motion {
+    Translate(Translation),
+    Resize(Resize),
+}
+
+/// What to show of a drag.
+#[derive(Default, Serialize)]
+pub struct Progress {
+    guides: Vec<Guide>,
+    /// How far it has gone.
+    delta: Point,
+    /// How many shapes it is moving.
+    moving: usize,
+    /// Where the pipe end being dragged would attach.
+    port: Option<Point>,
+}
+
+impl Editor {
+    /// Starts to move the selection, or to drag one of its handles.
+    pub(crate) fn begin_drag(&mut self, host: &mut impl Host, handle: Option<Handle>) -> bool {
+        self.end_drag();
+        let layout = host.layout();
+        let planned = match handle {
+            None => Translation::plan(layout, &self.selection.shapes(layout), &AXES)
+                .map(|(translation, slots)| (Motion::Translate(translation), slots)),
+            Some(handle) => (self.selection.only(layout))
+                .map(|shape| Resize::plan(layout, shape, handle))
+                .map(|(resize, slots)| (Motion::Resize(resize), slots)),
+        };
+        let Some((motion, moving)) = planned else { return false };
+        self.focus.show_moving(moving);
+        let snapper = Snapper::new(self, layout);
+        self.drag = Some(Drag { motion, snapper, made: Point::default() });
+        self.trouble.problem = None;
+        true
+    }
+
+    /// Goes on with the drag, which is now `delta` from where it began.
+    pub(crate) fn drag_to(&mut self, host: &mut impl Host, delta: Point, snap: bool) -> Progress {
+        let Some(drag) = &self.drag else { return Progress::default() };
+        let (free, held) = match &drag.motion {
+            Motion::Translate(translation) => (translation.free(), translation.snapping()),
+            Motion::Resize(resize) => (resize.free(), resize.snapping()),
+        };
+        let wanted = delta;
+        let (mut delta, mut guides) = drag.snapper.snap(&self.camera, held, delta, free, snap);
+        let port = match &drag.motion {
+            Motion::Resize(resize) if snap => self.port_for_end(host.layout(), resize, wanted),
+            _ => None,
+        };
+        if let Some(port) = &port {
+            (delta, guides) = (port.at - held.0.min, Vec::new());
+        }
+        self.step_drag(host, delta, wanted);
+        Progress { guides, delta, moving: self.focus.moving(), port: port.map(|port| port.at) }
+    }
+
+    /// Makes the edit that takes the drag to `delta`. If it is stuck, says what holds it back from `wanted`.
+    fn step_drag(&mut self, host: &mut impl Host, delta: Point, wanted: Point) {
+        let Some(drag) = &mut self.drag else { return };
+        let (layout, made) = (host.layout(), std::mem::replace(&mut drag.made, delta));
+        let (mut values, stuck) = match &drag.motion {
+            Motion::Translate(translation) => (translation.writes(made, delta), translation.stuck(wanted)),
+            Motion::Resize(resize) => (resize.writes(made, delta), resize.stuck(wanted)),
+        };
+        // A colleague may have deleted or locked part of what is being dragged.
+        values.retain(|(name, _)| layout.attribute(name).is_some_and(|attribute| !attribute.is_locked()));
+        if values.is_empty() {
+            if let Some(name) = stuck.filter(|_| !self.history.is_open() && self.trouble.problem.is_none()) {
+                self.trouble.problem = Problem::locked(layout, name);
+            }
+            return;
+        }
+        let request = Request::Set { values };
+        let refusal = self.edit(host, &request).err();
+        self.trouble.problem = refusal.map(|refusal| Problem::refused(host.layout(), &request, &refusal));
+    }
+
+    /// Lets go. A loose pipe end that is on a port is attached there.
+    pub(crate) fn drop_drag(&mut self, host: &mut impl Host) {
+        if let Some(Drag { motion: Motion::Resize(resize), made, .. }) = &self.drag
+            && let Some(port) = self.port_for_end(host.layout(), resize, *made)
+            && port.at == resize.snapping().0.min + *made
+        {
+            let ties = resize.ties_to(&port);
+            let request = self.define_all(host.layout(), ties);
+            let refusal = self.edit(host, &request).err();
+            self.trouble.problem = refusal.map(|refusal| Problem::refused(host.layout(), &request, &refusal));
+        }
+        self.end_drag();
+    }
+
+    /// Takes the drag back.
+    pub(crate) fn cancel_drag(&mut self, host: &mut impl Host) {
+        self.step_drag(host, Point::default(), Point::default());
+        self.end_drag();
+    }
+
+    pub(crate) fn end_drag(&mut self) {
+        if let Some(drag) = self.drag.take() {
+            self.history.close(if matches!(drag.motion, Motion::Resize(_)) { "Resize" } else { "Move" });
+            self.focus.show_moving(Vec::new());
+        }
+    }
+
+    /// Moves the selection by an exact distance. With `repeat`, that is part of the nudge before it.
+    pub(crate) fn nudge(&mut self, host: &mut impl Host, delta: Point, repeat: bool) {
+        if self.begin_drag(host, None) {
+            if repeat {
+                self.history.reopen("Move");
+            }
+            self.step_drag(host, delta, delta);
+            self.end_drag();
+        }
+    }
+}

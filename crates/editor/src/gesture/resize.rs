@@ -1,0 +1,125 @@
+//! Dragging a box's handle or a pipe's end.
+
+use loft_layout::{Layout, ShapeView, Value};
+use serde::{Deserialize, Serialize};
+
+use super::Port;
+use super::snap::Held;
+use crate::Editor;
+use crate::figure::{Figure, Symbol, end_field, number, term};
+use crate::geometry::{AXES, Axis, Point, Rect, Side};
+use crate::ties::Tie;
+
+/// A handle's place on each axis. `Low` is at `x` or `y`, or a pipe's start.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Handle(pub [Side; 2]);
+
+impl Handle {
+    /// The handles of a figure.
+    pub fn all(figure: &Figure) -> Vec<Self> {
+        use Side::{High, Low, Middle};
+        let sides: &[[Side; 2]] = match (figure.symbol, figure.heading()) {
+            (Symbol::Frame, Some(Axis::X)) => &[[Low, Middle], [High, Middle]],
+            (Symbol::Frame, Some(Axis::Y)) => &[[Middle, Low], [Middle, High]],
+            (Symbol::Pipe | Symbol::Frame, _) => &[[Low, Low], [High, High]],
+            _ => &[
+                [Low, Low],
+                [High, Low],
+                [Low, High],
+                [High, High],
+                [Middle, Low],
+                [Middle, High],
+                [Low, Middle],
+                [High, Middle],
+            ],
+        };
+        sides.iter().copied().map(Self).collect()
+    }
+
+    pub fn on(self, figure: &Figure) -> Point {
+        Point::from_fn(|axis| [figure.from, figure.bounds().centre(), figure.to][self.0[axis as usize] as usize][axis])
+    }
+}
+
+/// An attribute that is written as its start plus a multiple of the distance dragged.
+struct Lever {
+    name: String,
+    axis: Axis,
+    start: i64,
+    factor: i64,
+}
+
+pub struct Resize {
+    levers: Vec<Lever>,
+    at: Point,
+    locked: [Option<String>; 2],
+    /// The pipe and the coordinates of its end, if that end is attached to nothing.
+    loose_end: Option<(loft_layout::Id, [String; 2])>,
+}
+
+impl Resize {
+    /// The plan, and the slots of all that it moves.
+    pub fn plan(layout: &Layout, shape: ShapeView, handle: Handle) -> (Self, Vec<u32>) {
+        let figure = Figure::of(layout, shape);
+        let mut plan = Self { levers: Vec::new(), at: handle.on(&figure), locked: [None, None], loose_end: None };
+        let mut reach = layout.reach();
+        for axis in AXES.into_iter().filter(|&axis| handle.0[axis as usize] != Side::Middle) {
+            let high = handle.0[axis as usize] == Side::High;
+            let (position, size) = axis.pick(("x", "w"), ("y", "h"));
+            let main = if figure.symbol == Symbol::Pipe { end_field(axis, high) } else { size };
+            let Some(attribute) = shape.attribute(main) else { continue };
+            if attribute.is_locked() {
+                plan.locked[axis as usize] = Some(attribute.name());
+                continue;
+            }
+            reach.add(attribute);
+            let mut add = |field, factor| {
+                plan.levers.push(Lever { name: term(shape, field), axis, start: number(shape, field), factor });
+            };
+            add(main, if high || figure.symbol == Symbol::Pipe { 1 } else { -1 });
+            // The position is written only if the edge that is not being dragged would otherwise shift.
+            if let Some(attribute) = shape.attribute(position).filter(|attribute| !attribute.is_locked())
+                && (!high || reach.contains(attribute))
+            {
+                reach.add(attribute);
+                add(position, i64::from(!high));
+            }
+        }
+        if figure.symbol == Symbol::Pipe {
+            let fields = AXES.map(|axis| end_field(axis, handle.0[0] == Side::High));
+            if super::ports::is_loose(shape, fields) {
+                plan.loose_end = Some((shape.id(), fields.map(|field| term(shape, field))));
+            }
+        }
+        (plan, reach.slots().to_vec())
+    }
+
+    pub fn free(&self) -> [bool; 2] {
+        AXES.map(|axis| self.levers.iter().any(|lever| lever.axis == axis))
+    }
+
+    pub fn snapping(&self) -> Held {
+        (Rect::around(self.at, 0), [&[Side::Low], &[Side::Low]])
+    }
+
+    pub fn writes(&self, made: Point, delta: Point) -> Vec<(String, Value)> {
+        let moved = self.levers.iter().filter(|lever| delta[lever.axis] != made[lever.axis]);
+        moved.map(|lever| (lever.name.clone(), Value::Number(lever.start + lever.factor * delta[lever.axis]))).collect()
+    }
+
+    pub fn stuck(&self, wanted: Point) -> Option<&str> {
+        self.locked[wanted.major_axis() as usize].as_deref().filter(|_| wanted != Point::default())
+    }
+
+    pub fn ties_to(&self, port: &Port) -> Vec<Tie> {
+        self.loose_end.iter().flat_map(|(_, end)| port.ties(end)).collect()
+    }
+}
+
+impl Editor {
+    /// The port that a loose pipe end would attach to, `delta` from where it began.
+    pub(super) fn port_for_end(&self, layout: &Layout, resize: &Resize, delta: Point) -> Option<Port> {
+        resize.loose_end.as_ref()?;
+        self.port_near(layout, resize.at + delta, |shape| !self.focus.follows(shape.slot()))
+    }
+}

@@ -1,0 +1,129 @@
+//! What one gesture changed. Things are held by id, so a shape that is deleted and brought back is still found.
+
+use std::collections::BTreeMap;
+
+use loft_layout::{ConstraintView, Id, Layout, Request, ShapeView, Value, attribute_name, attributes_in};
+
+use crate::items;
+
+/// An attribute that a step wrote, or that one of its constraints names.
+pub(super) struct Change {
+    pub shape: String,
+    /// `None` if the step added the attribute.
+    pub before: Option<Value>,
+    pub after: Option<Value>,
+}
+
+pub(super) struct Removed {
+    pub definition: Request,
+    /// Its attributes' names, with the adjustable ones first.
+    pub terms: Vec<String>,
+    pub adjustable: usize,
+}
+
+#[derive(Default)]
+pub struct Step {
+    pub(super) label: String,
+    /// Its author has been told that a colleague's work is in its way.
+    pub(super) blocked: bool,
+    pub(super) values: BTreeMap<String, Change>,
+    /// The shapes that it made, as the requests that would make them as it left them.
+    pub(super) created: Vec<Request>,
+    pub(super) deleted: Vec<Request>,
+    /// The constraints that it defined, with their equations.
+    pub(super) defined: BTreeMap<String, String>,
+    pub(super) removed: BTreeMap<Id, Removed>,
+}
+
+/// The request that would make a shape as it is now.
+pub fn shape_request(shape: ShapeView) -> Request {
+    let values = shape.values().into_iter().map(|(field, value)| (field.into(), value)).collect();
+    Request::Create { shape: shape.name().into(), kind: shape.kind().into(), values }
+}
+
+/// The request that would define a constraint as it is, with the same follower.
+pub fn definition_of(constraint: &ConstraintView) -> Request {
+    let follower = constraint.terms().next().filter(|_| constraint.adjustable() > 1);
+    Request::Define {
+        constraint: constraint.name().into(),
+        eq: constraint.eq(),
+        adjust: constraint.adjust(),
+        computes: follower.map(|follower| follower.name()),
+    }
+}
+
+impl Step {
+    /// Notes all that a request is about to change.
+    pub fn before(layout: &Layout, request: &Request) -> Self {
+        let mut step = Self::default();
+        for item in items(request) {
+            match item {
+                Request::Create { .. } => step.created.push(item.clone()),
+                Request::Set { values } => values.iter().for_each(|(name, _)| step.watch(layout, name)),
+                Request::Define { constraint, eq, .. } => {
+                    step.defined.insert(constraint.clone(), String::new());
+                    for (shape, field) in attributes_in(eq).unwrap_or_default() {
+                        let attribute = layout.shape(&shape).and_then(|shape| shape.attribute(&field));
+                        step.watch(layout, &attribute.map_or(attribute_name(&shape, &field), |it| it.name()));
+                    }
+                }
+                Request::Remove { constraint } => {
+                    layout.constraint(constraint).into_iter().for_each(|it| step.note_removal(layout, it));
+                }
+                Request::Delete { shape } => {
+                    let Some(shape) = layout.shape(shape) else { continue };
+                    step.deleted.push(shape_request(shape));
+                    shape.constraints().for_each(|constraint| step.note_removal(layout, constraint));
+                }
+                Request::Move { .. } | Request::Batch(_) => unreachable!("the editor makes flat batches of sets"),
+            }
+        }
+        step
+    }
+
+    fn watch(&mut self, layout: &Layout, name: &str) {
+        let Some((shape, _)) = attributes_in(name).ok().and_then(|mut named| named.pop()) else { return };
+        if layout.shape(&shape).is_some() {
+            self.values.entry(name.into()).or_insert(Change { shape, before: layout.get(name), after: None });
+        }
+    }
+
+    fn note_removal(&mut self, layout: &Layout, constraint: ConstraintView) {
+        if !self.removed.contains_key(&constraint.id()) {
+            let terms: Vec<String> = constraint.terms().map(|term| term.name()).collect();
+            terms.iter().for_each(|term| self.watch(layout, term));
+            let (definition, adjustable) = (definition_of(&constraint), constraint.adjustable());
+            self.removed.insert(constraint.id(), Removed { definition, terms, adjustable });
+        }
+    }
+
+    /// Takes in the notes on an edit that has now been made.
+    pub(super) fn absorb(&mut self, edit: Self, layout: &Layout) {
+        for (name, change) in edit.values {
+            let after = layout.get(&name);
+            self.values.entry(name).or_insert(change).after = after;
+        }
+        let created = edit.created.iter().filter_map(|request| layout.shape(shape_name(request)));
+        self.created.extend(created.map(shape_request));
+        let defined = edit.defined.into_keys().filter_map(|name| Some((layout.constraint(&name)?.eq(), name)));
+        self.defined.extend(defined.map(|(eq, name)| (name, eq)));
+        self.deleted.extend(edit.deleted);
+        self.removed.extend(edit.removed);
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.records() == self.values.values().filter(|change| change.before == change.after).count()
+    }
+
+    pub(super) fn records(&self) -> usize {
+        self.values.len() + self.created.len() + self.deleted.len() + self.defined.len() + self.removed.len()
+    }
+}
+
+/// The id in a request that makes a shape.
+pub(super) fn shape_name(request: &Request) -> &str {
+    match request {
+        Request::Create { shape, .. } => shape,
+        _ => unreachable!("only creations are recorded as shapes"),
+    }
+}

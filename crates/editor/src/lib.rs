@@ -1,0 +1,134 @@
+//! The editor's model, with no browser in it: what is in view, what a gesture means as edits, one-click
+//! constraints, explanations, and undo.
+//!
+//! The layout belongs to a [`Host`], and may change between any two calls. So the editor holds shapes by identity
+//! or by id, and treats each as possibly gone. All that it changes goes through [`Host::edit`] as an ordinary
+//! request. Floats describe the view, and are rounded before they reach a request.
+//!
+//! ```
+//! use loft_editor::{Editor, Solo};
+//! use serde_json::json;
+//!
+//! let (mut host, mut editor) = (Solo::new(7), Editor::new(7));
+//! let mut call = |call| editor.call(&mut host, serde_json::from_value(call).unwrap());
+//! call(json!({"op": "place", "kind": "valve", "from": [0, 0], "to": [0, 0]}));
+//! assert_eq!(call(json!({"op": "panel"}))["shape"]["kind"], "valve");
+//! call(json!({"op": "undo"}));
+//! assert_eq!(host.layout.shape_count(), 0);
+//! ```
+
+mod call;
+mod clipboard;
+mod commands;
+mod explain;
+mod figure;
+mod geometry;
+mod gesture;
+mod history;
+mod host;
+mod names;
+mod panel;
+mod recipes;
+mod scene;
+mod search;
+mod selection;
+mod ties;
+
+use loft_layout::{Refusal, Request, Writer};
+
+pub use call::Call;
+pub use geometry::Camera;
+pub use host::{Host, Solo};
+pub use scene::{Palette, Picture, Raster, Surface};
+
+/// One person's view of a layout, and their work in progress.
+pub struct Editor {
+    camera: Camera,
+    scene: scene::Scene,
+    selection: selection::Selection,
+    hovered: Option<loft_layout::Id>,
+    drag: Option<gesture::Drag>,
+    history: history::History,
+    names: names::Names,
+    /// The writers that this editor's edits have had.
+    writers: Vec<Writer>,
+    focus: explain::Focus,
+    trouble: explain::Trouble,
+}
+
+impl Editor {
+    /// An editor with nothing selected. `seed` makes its new ids differ from those of other editors.
+    pub fn new(seed: u64) -> Self {
+        Self {
+            camera: Camera::default(),
+            scene: scene::Scene::default(),
+            selection: selection::Selection::default(),
+            hovered: None,
+            drag: None,
+            history: history::History::default(),
+            names: names::Names::new(seed),
+            writers: Vec::new(),
+            focus: explain::Focus::default(),
+            trouble: explain::Trouble::default(),
+        }
+    }
+
+    /// Says what is in view.
+    pub fn look(&mut self, camera: Camera) {
+        self.camera = camera;
+    }
+
+    /// Says that the layout has changed, other than through this editor.
+    pub fn layout_changed(&mut self, layout: &loft_layout::Layout) {
+        self.scene.invalidate();
+        self.selection.revalidate(layout);
+    }
+
+    /// Says that the layout has been replaced, so that no slot means what it did.
+    pub fn layout_reloaded(&mut self, layout: &loft_layout::Layout) {
+        self.focus = explain::Focus::default();
+        self.layout_changed(layout);
+        self.scene.settle(layout);
+    }
+
+    /// Makes an edit as part of the open step of the history.
+    fn edit(&mut self, host: &mut impl Host, request: &Request) -> Result<(), Refusal> {
+        let before = history::Step::before(host.layout(), request);
+        let writer = host.edit(request)?;
+        if !self.writers.contains(&writer) {
+            self.writers.push(writer);
+        }
+        self.history.record(before, host.layout());
+        self.trouble.await_verdicts(request);
+        self.layout_changed(host.layout());
+        Ok(())
+    }
+
+    /// Makes an edit as one step of the history. A refusal becomes the problem on show.
+    fn commit(&mut self, host: &mut impl Host, label: &str, request: &Request) -> bool {
+        self.end_drag();
+        let outcome = self.edit(host, request);
+        self.history.close(label);
+        self.focus.invalidate();
+        self.trouble.problem =
+            outcome.err().map(|refusal| explain::Problem::refused(host.layout(), request, &refusal));
+        self.trouble.problem.is_none()
+    }
+}
+
+/// The requests in a batch, or a single one.
+fn items(request: &Request) -> &[Request] {
+    match request {
+        Request::Batch(items) => items,
+        single => std::slice::from_ref(single),
+    }
+}
+
+/// Such as "1 shape" or "12,000 shapes".
+fn count(number: usize, noun: &str) -> String {
+    let mut digits = number.to_string();
+    for place in (1..digits.len()).rev().skip(2).step_by(3) {
+        digits.insert(place, ',');
+    }
+    format!("{digits} {noun}{}", if number == 1 { "" } else { "s" })
+}

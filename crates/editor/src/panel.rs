@@ -1,0 +1,126 @@
+//! What the panels show.
+
+use loft_layout::{AttributeView, Layout, ShapeView, Value, format_mm};
+use serde::Serialize;
+
+use crate::Editor;
+use crate::explain::{Described, Problem, describe};
+use crate::figure::{Figure, SYSTEM, Symbol, text};
+use crate::geometry::{AXES, Rect};
+use crate::gesture::{Translation, offset_of};
+use crate::history::Way;
+use crate::recipes::Recipe;
+
+const MOST_CONSTRAINTS: usize = 40;
+const MOST_NAMES: usize = 50;
+
+#[derive(Serialize)]
+pub struct Panel<'a> {
+    selected: usize,
+    /// The ids of the first of the selected shapes.
+    names: Vec<String>,
+    /// Their system, if they agree on one.
+    system: Option<String>,
+    shape: Option<Shape>,
+    recipes: Vec<Recipe>,
+    undo: Option<&'a str>,
+    redo: Option<&'a str>,
+    problem: Option<&'a Problem>,
+}
+
+#[derive(Serialize)]
+#[serde(rename_all = "camelCase")]
+struct Shape {
+    name: String,
+    kind: String,
+    symbol: Symbol,
+    bounds: Rect,
+    attributes: Vec<Attribute>,
+    constraints: Vec<Described>,
+    constraint_count: usize,
+}
+
+#[derive(Serialize)]
+struct Attribute {
+    /// Its full name.
+    name: String,
+    field: String,
+    value: String,
+    text: bool,
+    error: bool,
+    state: State,
+}
+
+#[derive(Serialize)]
+#[serde(rename_all = "lowercase")]
+enum State {
+    /// It shows what was last written to it.
+    Source,
+    /// A constraint computes it, and would turn round if it were written.
+    Follows,
+    /// It is one-way, and writing it changes its offset.
+    Rides,
+    Locked,
+}
+
+/// A value as it is typed.
+pub fn shown(value: &Value) -> String {
+    match value {
+        Value::Number(number) => format_mm(*number),
+        Value::Text(text) => text.clone(),
+        Value::Error => "#error".into(),
+    }
+}
+
+impl Attribute {
+    fn of(attribute: AttributeView) -> Self {
+        let state = match attribute.is_locked() {
+            true if offset_of(attribute).is_some() => State::Rides,
+            true => State::Locked,
+            false if attribute.is_source() => State::Source,
+            false => State::Follows,
+        };
+        let (value, field) = (attribute.value(), attribute.field());
+        let (name, text, error) = (attribute.name(), field.is_text(), value == Value::Error);
+        Self { name, field: field.name().into(), value: shown(&value), text, error, state }
+    }
+}
+
+impl Shape {
+    fn of(layout: &Layout, shape: ShapeView) -> Self {
+        let (figure, constraints) = (Figure::of(layout, shape), shape.constraints());
+        Self {
+            name: shape.name().into(),
+            kind: shape.kind().into(),
+            symbol: figure.symbol,
+            bounds: figure.bounds(),
+            attributes: shape.attributes().map(Attribute::of).collect(),
+            constraint_count: constraints.len(),
+            constraints: constraints.take(MOST_CONSTRAINTS).map(|constraint| describe(&constraint)).collect(),
+        }
+    }
+}
+
+impl Editor {
+    pub(crate) fn panel(&mut self, layout: &Layout) -> Panel<'_> {
+        self.focus.invalidate();
+        let shapes = self.selection.shapes(layout);
+        let system = shapes.first().map(|&shape| text(shape, SYSTEM));
+        Panel {
+            selected: shapes.len(),
+            names: shapes.iter().take(MOST_NAMES).map(|shape| shape.name().into()).collect(),
+            system: system.filter(|&it| shapes.iter().all(|&shape| text(shape, SYSTEM) == it)).map(Into::into),
+            shape: self.selection.only(layout).map(|shape| Shape::of(layout, shape)),
+            recipes: self.recipes(layout),
+            undo: self.history.next(Way::Undo),
+            redo: self.history.next(Way::Redo),
+            problem: self.trouble.problem.as_ref(),
+        }
+    }
+
+    /// The slots of the shapes that dragging the selection would move, along each axis.
+    pub(crate) fn drag_reach(&self, layout: &Layout) -> [Vec<u32>; 2] {
+        let shapes = self.selection.shapes(layout);
+        AXES.map(|axis| Translation::plan(layout, &shapes, &[axis]).map(|(_, slots)| slots).unwrap_or_default())
+    }
+}

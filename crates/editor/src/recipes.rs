@@ -1,0 +1,233 @@
+//! One-click constraints. The shape that was picked first stays where it is, and the others follow.
+
+use loft_layout::{Layout, Request, ShapeView, format_mm};
+use serde::{Deserialize, Serialize};
+
+use crate::figure::{Figure, Symbol, axis_of, end_field, number, term};
+use crate::geometry::{AXES, Axis, MM, Side};
+use crate::gesture::ports_of;
+use crate::ties::{Tie, ride};
+use crate::{Editor, Host, items};
+
+/// The gap that shapes get if they overlap or are the wrong way round.
+const USUAL_GAP: i64 = 200 * MM;
+/// The most shapes that one click constrains.
+const MOST_SHAPES: usize = 1000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Recipe {
+    RightOf,
+    LeftOf,
+    Above,
+    Below,
+    AlignLeft,
+    AlignCentre,
+    AlignRight,
+    AlignTop,
+    AlignMiddle,
+    AlignBottom,
+    SameSize,
+    DistributeAcross,
+    DistributeDown,
+    AttachPipe,
+    AttachLabel,
+    LabelMatchesPart,
+    Lock,
+    Unlock,
+}
+
+type Placed<'a> = (ShapeView<'a>, Figure);
+
+/// What a recipe would do.
+#[derive(Serialize)]
+pub struct Preview {
+    equations: Vec<String>,
+    /// About how many shapes would move.
+    moving: usize,
+}
+
+impl Recipe {
+    const ALL: [Self; 18] = [
+        Self::RightOf,
+        Self::LeftOf,
+        Self::Above,
+        Self::Below,
+        Self::AlignLeft,
+        Self::AlignCentre,
+        Self::AlignRight,
+        Self::AlignTop,
+        Self::AlignMiddle,
+        Self::AlignBottom,
+        Self::SameSize,
+        Self::DistributeAcross,
+        Self::DistributeDown,
+        Self::AttachPipe,
+        Self::AttachLabel,
+        Self::LabelMatchesPart,
+        Self::Lock,
+        Self::Unlock,
+    ];
+
+    /// The constraints that it would define. None if it does not apply to these shapes.
+    fn ties(self, layout: &Layout, shapes: &[Placed], gap: Option<i64>) -> Vec<Tie> {
+        match self {
+            Self::RightOf => beside(shapes, Axis::X, Side::High, gap),
+            Self::LeftOf => beside(shapes, Axis::X, Side::Low, gap),
+            Self::Above => beside(shapes, Axis::Y, Side::Low, gap),
+            Self::Below => beside(shapes, Axis::Y, Side::High, gap),
+            Self::AlignLeft => align(shapes, Axis::X, Side::Low),
+            Self::AlignCentre => align(shapes, Axis::X, Side::Middle),
+            Self::AlignRight => align(shapes, Axis::X, Side::High),
+            Self::AlignTop => align(shapes, Axis::Y, Side::Low),
+            Self::AlignMiddle => align(shapes, Axis::Y, Side::Middle),
+            Self::AlignBottom => align(shapes, Axis::Y, Side::High),
+            Self::SameSize => same_size(shapes),
+            Self::DistributeAcross => distribute(shapes, Axis::X),
+            Self::DistributeDown => distribute(shapes, Axis::Y),
+            Self::AttachPipe => pair(shapes, Symbol::Pipe).map(attach_pipe).unwrap_or_default(),
+            Self::AttachLabel => pair(shapes, Symbol::Text)
+                .map(|[(label, figure), owner]| AXES.map(|axis| ride(&label.name(), &figure, owner.0, &owner.1, axis)).into())
+                .unwrap_or_default(),
+            Self::LabelMatchesPart => {
+                let pair = pair(shapes, Symbol::Text).or(<[Placed; 1]>::try_from(shapes).ok().map(|[it]| [it, it]));
+                let tie = |[label, owner]: [Placed; 2]| Tie::equal(term(label.0, "label"), &term(owner.0, "part"), 0);
+                pair.map(tie).into_iter().collect()
+            }
+            Self::Lock => lock(layout, shapes),
+            Self::Unlock => Vec::new(),
+        }
+    }
+}
+
+fn side_term((shape, figure): &Placed, axis: Axis, side: Side) -> String {
+    term(*shape, figure.field(axis, side))
+}
+
+/// Puts each shape beyond the one before it, on its `side`.
+fn beside(shapes: &[Placed], axis: Axis, side: Side, gap: Option<i64>) -> Vec<Tie> {
+    let (facing, sign) = if side == Side::High { (Side::Low, 1) } else { (Side::High, -1) };
+    let tie = |pair: &[Placed]| {
+        let now = sign * (pair[1].1.bounds().at(axis, facing) - pair[0].1.bounds().at(axis, side));
+        let gap = gap.unwrap_or(if now >= 0 { now } else { USUAL_GAP });
+        Tie::equal(side_term(&pair[1], axis, facing), &side_term(&pair[0], axis, side), sign * gap)
+    };
+    shapes.windows(2).map(tie).collect()
+}
+
+fn align(shapes: &[Placed], axis: Axis, side: Side) -> Vec<Tie> {
+    let tie = |shape| Tie::equal(side_term(shape, axis, side), &side_term(&shapes[0], axis, side), 0);
+    shapes.iter().skip(1).map(tie).collect()
+}
+
+fn same_size(shapes: &[Placed]) -> Vec<Tie> {
+    let fields: &[&str] = match shapes.iter().filter(|shape| shape.1.symbol == Symbol::Pipe).count() {
+        0 => &["w", "h"],
+        pipes if pipes == shapes.len() => &["bore"],
+        _ => &[],
+    };
+    let ties = |shape: ShapeView<'_>| -> Vec<Tie> {
+        fields.iter().map(|field| Tie::equal(term(shape, field), &term(shapes[0].0, field), 0)).collect()
+    };
+    shapes.iter().skip(1).flat_map(|shape| ties(shape.0)).collect()
+}
+
+/// Spaces centres evenly between the outermost two. It is one-way, since two-way ties among them would be cycles.
+fn distribute(shapes: &[Placed], axis: Axis) -> Vec<Tie> {
+    let mut shapes = shapes.to_vec();
+    shapes.sort_by_key(|shape| shape.1.bounds().centre()[axis]);
+    let [first, inner @ .., last] = &shapes[..] else { return Vec::new() };
+    let [first, last] = [first, last].map(|shape| side_term(shape, axis, Side::Middle));
+    let tie = |(shape, place): (&Placed, usize)| {
+        let own = side_term(shape, axis, Side::Middle);
+        let position = shape.0.attribute(shape.1.field(axis, Side::Middle)).map(|position| position.name());
+        let eq = format!("{own} = {first} + ({last} - {first}) * {place} / {}", inner.len() + 1);
+        Tie { eq, adjust: position, ..Tie::default() }
+    };
+    inner.iter().zip(1..).map(tie).collect()
+}
+
+/// Of two shapes, the last that has a symbol, and the other.
+fn pair<'a>(shapes: &[Placed<'a>], symbol: Symbol) -> Option<[Placed<'a>; 2]> {
+    let &[first, second] = shapes else { return None };
+    [[second, first], [first, second]].into_iter().find(|pair| pair[0].1.symbol == symbol)
+}
+
+/// Ties the end of a pipe to the port of another shape that is nearest to it.
+fn attach_pipe([(pipe, line), (shape, figure)]: [Placed; 2]) -> Vec<Tie> {
+    let ends = [(line.from, false), (line.to, true)].into_iter();
+    let choices = ends.flat_map(|(at, end)| ports_of(shape, &figure, at).into_iter().map(move |port| (at, end, port)));
+    let nearest = choices.min_by_key(|(at, _, port)| port.at.distance(*at));
+    nearest.map(|(_, end, port)| port.ties(&AXES.map(|axis| term(pipe, end_field(axis, end))))).unwrap_or_default()
+}
+
+/// Locks the positions that are free. One lock holds all that is tied to it, and a second would be a conflict.
+fn lock(layout: &Layout, shapes: &[Placed]) -> Vec<Tie> {
+    let mut reach = layout.reach();
+    let positions = shapes.iter().flat_map(|shape| shape.0.attributes());
+    let free = positions.filter(|it| axis_of(it.field().name()).is_some() && !it.is_locked() && reach.add_tied(*it));
+    let eq = |it: loft_layout::AttributeView| format!("{} := {}", it.name(), format_mm(number(it.shape(), it.field().name())));
+    free.map(|position| Tie { eq: eq(position), holds: true, ..Tie::default() }).collect()
+}
+
+/// Removes the constraints that hold one attribute of these shapes and name no other.
+fn unlock(shapes: &[Placed]) -> Vec<Request> {
+    let locks = shapes.iter().flat_map(|shape| shape.0.constraints()).filter(|it| it.terms().count() == 1);
+    locks.map(|lock| Request::Remove { constraint: lock.name().into() }).collect()
+}
+
+impl Editor {
+    fn placed<'a>(&self, layout: &'a Layout) -> Vec<Placed<'a>> {
+        let shapes = if self.selection.len() <= MOST_SHAPES { self.selection.shapes(layout) } else { Vec::new() };
+        shapes.into_iter().map(|shape| (shape, Figure::of(layout, shape))).collect()
+    }
+
+    fn ties_for(&self, layout: &Layout, recipe: Recipe, gap: Option<i64>) -> Vec<Tie> {
+        recipe.ties(layout, &self.placed(layout), gap)
+    }
+
+    /// The recipes that apply to the selection.
+    pub(crate) fn recipes(&self, layout: &Layout) -> Vec<Recipe> {
+        // Three shapes are enough to tell, except for locks.
+        let shapes = self.placed(layout);
+        let positions = || shapes.iter().flat_map(|shape| shape.0.attributes()).filter(|it| axis_of(it.field().name()).is_some());
+        let applies = |recipe: &Recipe| match recipe {
+            Recipe::Lock => positions().any(|position| !position.is_locked()),
+            Recipe::Unlock => shapes.iter().any(|shape| shape.0.attributes().any(|it| it.has_lock())),
+            _ => !recipe.ties(layout, &shapes[..shapes.len().min(3)], None).is_empty(),
+        };
+        Recipe::ALL.into_iter().filter(applies).collect()
+    }
+
+    /// Says what a recipe would define, and marks what it would move.
+    pub(crate) fn preview_recipe(&mut self, layout: &Layout, recipe: Recipe, gap: Option<i64>) -> Preview {
+        let ties = self.ties_for(layout, recipe, gap);
+        self.preview(layout, ties)
+    }
+
+    /// Says what some constraints would move, and marks it.
+    pub(crate) fn preview(&mut self, layout: &Layout, ties: Vec<Tie>) -> Preview {
+        let mut reach = layout.reach();
+        for tie in ties.iter().filter(|tie| !tie.is_satisfied(layout)) {
+            let named = loft_layout::attributes_in(&tie.eq).unwrap_or_default();
+            let named = named.iter().filter_map(|(shape, field)| layout.shape(shape)?.attribute(field));
+            let candidates = if tie.adjust.is_some() || tie.eq.contains(":=") { 1 } else { usize::MAX };
+            if let Some(follower) = named.take(candidates).find(|attribute| !attribute.is_locked()) {
+                reach.add(follower);
+            }
+        }
+        self.focus.show_moving(reach.slots().to_vec());
+        Preview { equations: ties.into_iter().map(|tie| tie.eq).collect(), moving: self.focus.moving() }
+    }
+
+    pub(crate) fn apply_recipe(&mut self, host: &mut impl Host, recipe: Recipe, gap: Option<i64>) -> bool {
+        let layout = host.layout();
+        let (label, request) = match recipe {
+            Recipe::Unlock => ("Unlock", Request::Batch(unlock(&self.placed(layout)))),
+            Recipe::Lock => ("Lock", self.define_all(layout, self.ties_for(layout, recipe, gap))),
+            _ => ("Add constraint", self.define_all(layout, self.ties_for(layout, recipe, gap))),
+        };
+        self.focus.show_moving(Vec::new());
+        !items(&request).is_empty() && self.commit(host, label, &request)
+    }
+}

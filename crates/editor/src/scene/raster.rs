@@ -1,0 +1,140 @@
+//! Small shapes as pixels, for crowded views and the minimap.
+//!
+//! A raster is painted in passes, a slice at a time, each pass with the camera that it started with. Whoever
+//! shows it keeps the last finished pass, so a frame never waits for a whole one.
+
+use loft_layout::Layout;
+
+use super::picture::LARGE_PX;
+use super::{Cell, SLICE_CHUNKS, corners, meet};
+use crate::Editor;
+use crate::figure::{COLOURS, Symbol, figures};
+use crate::geometry::{Camera, MM};
+
+const MOST_PIXELS_A_SIDE: f64 = 4096.0;
+
+/// Colours as `0xAABBGGRR`, which is RGBA in memory.
+#[derive(Clone, Copy, Default, PartialEq, Eq, serde::Deserialize)]
+pub struct Palette {
+    /// The background.
+    pub paper: u32,
+    /// One for each colour that a shape can have.
+    pub inks: [u32; COLOURS],
+}
+
+/// What a raster is for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Surface {
+    /// It lies under the symbols, so it leaves large shapes to them, and reads what it paints afresh.
+    View,
+    /// It shows every shape as last read.
+    Minimap,
+}
+
+/// An image, and the progress of the pass over it.
+pub struct Raster {
+    /// The pixels, row by row. They are whole only just after a pass has finished.
+    pub pixels: Vec<u32>,
+    /// The camera of the latest pass.
+    pub camera: Camera,
+    surface: Surface,
+    palette: Palette,
+    /// The epoch in which the latest pass began.
+    epoch: Option<u64>,
+    /// The next chunk to paint, while a pass is under way.
+    cursor: Option<usize>,
+}
+
+impl Raster {
+    /// A raster that has never been painted.
+    pub fn new(surface: Surface) -> Self {
+        let (pixels, camera, palette) = Default::default();
+        Self { pixels, camera, surface, palette, epoch: None, cursor: None }
+    }
+
+    /// Its width and height.
+    pub fn size(&self) -> [usize; 2] {
+        [self.camera.width, self.camera.height].map(|side| side.ceil().clamp(1.0, MOST_PIXELS_A_SIDE) as usize)
+    }
+
+    fn paint(&mut self, cell: &Cell, [x, y, scale]: [f32; 3]) {
+        let [left, top, right, bottom] = cell.bounds.map(|mm| mm as f32);
+        let area = [(left - x) * scale, (top - y) * scale, (right - x) * scale, (bottom - y) * scale];
+        let (ink, [width, height]) = (self.palette.inks[cell.colour as usize], [area[2] - area[0], area[3] - area[1]]);
+        let (thinnest, longest) = (width.min(height), width.max(height));
+        match cell.symbol {
+            Symbol::Pipe if thinnest > 1.0 => self.fill(area, ink, 0.6 / thinnest),
+            Symbol::Pipe => self.fill(area, ink, (f32::from(cell.bore_mm) * scale).max(0.42) * longest.min(1.0)),
+            Symbol::Frame => self.fill(area, ink, 0.2),
+            Symbol::Text => self.fill(area, self.palette.inks[0], 0.14 * thinnest.min(1.0)),
+            _ if thinnest < 4.0 => self.fill(area, ink, 0.5 * (width * height).min(1.0)),
+            _ => {
+                let [left, top, right, bottom] = area;
+                let sides = [[left, top, right, top], [left, bottom, right, bottom]];
+                let ends = [[left, top, left, bottom], [right, top, right, bottom]];
+                sides.into_iter().chain(ends).for_each(|edge| self.fill(edge, ink, 0.55));
+            }
+        }
+    }
+
+    /// Blends ink into the pixels that an area covers, and into one at least.
+    #[inline]
+    fn fill(&mut self, [left, top, right, bottom]: [f32; 4], ink: u32, opacity: f32) {
+        let ([width, height], alpha) = (self.size(), (opacity.min(1.0) * 256.0) as u32);
+        if alpha < 4 || right < 0.0 || bottom < 0.0 {
+            return;
+        }
+        let span = |low: f32, high: f32, limit: usize| {
+            let (low, high) = (low as usize, (high + 0.5) as usize);
+            low.min(limit)..high.max(low.saturating_add(1)).min(limit)
+        };
+        let blend = |paper: u32, mask: u32| (((paper & mask) * (256 - alpha) + (ink & mask) * alpha) >> 8) & mask;
+        let columns = span(left, right, width);
+        for row in span(top, bottom, height) {
+            for pixel in &mut self.pixels[row * width..][columns.clone()] {
+                *pixel = 0xff00_0000 | blend(*pixel, 0x00ff_00ff) | blend(*pixel, 0x0000_ff00);
+            }
+        }
+    }
+}
+
+impl Editor {
+    /// Whether a raster has a pass under way, or its last one is out of date.
+    pub fn is_stale(&self, raster: &Raster, camera: Camera, palette: &Palette) -> bool {
+        raster.cursor.is_some()
+            || (raster.epoch, raster.camera, raster.palette) != (Some(self.scene.epoch), camera, *palette)
+    }
+
+    /// Paints one slice of a raster, starting a pass if none is under way. Returns whether that finished the pass.
+    pub fn paint(&mut self, layout: &Layout, raster: &mut Raster, camera: Camera, palette: &Palette) -> bool {
+        let scene = &mut self.scene;
+        let Some(first) = raster.cursor else {
+            (raster.camera, raster.palette, raster.cursor) = (camera, *palette, Some(0));
+            // While the sweep goes on, it may yet find shapes that belong in the image.
+            raster.epoch = Some(scene.epoch).filter(|_| scene.unswept == 0);
+            raster.pixels.clear();
+            raster.pixels.resize(raster.size().iter().product(), palette.paper);
+            return false;
+        };
+        let (camera, figure, for_view) = (raster.camera, figures(layout), raster.surface == Surface::View);
+        let area = corners(camera.view().min, camera.view().max);
+        let large_mm = if for_view { (camera.length(LARGE_PX) / MM) as u32 } else { u32::MAX };
+        let transform = [camera.x, camera.y, camera.scale].map(|number| number as f32);
+        let mut painted = 0;
+        raster.cursor = (first..scene.chunks.len()).find(|&chunk| {
+            if painted < SLICE_CHUNKS && meet(scene.chunks[chunk].bounds, area) {
+                if for_view {
+                    scene.refresh(chunk, &figure);
+                }
+                let cells = scene.cells[scene.slots_of(chunk)].iter();
+                cells
+                    .filter(|cell| meet(cell.bounds, area) && cell.girth_mm() < large_mm)
+                    .for_each(|cell| raster.paint(cell, transform));
+                painted += 1;
+                return false;
+            }
+            painted == SLICE_CHUNKS
+        });
+        raster.cursor.is_none()
+    }
+}

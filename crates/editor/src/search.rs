@@ -1,0 +1,104 @@
+//! Finding shapes by id, label or part number, and completing equations.
+
+use loft_layout::{Layout, ShapeView, attribute_name};
+use serde::Serialize;
+
+use crate::Editor;
+use crate::figure::{Figure, Symbol, text};
+use crate::geometry::Rect;
+use crate::panel::shown;
+
+const MOST_FOUND: usize = 30;
+const MOST_COMPLETIONS: usize = 8;
+
+#[derive(Serialize)]
+pub struct Found {
+    pub name: String,
+    #[serde(flatten)]
+    figure: Figure,
+    label: String,
+    part: String,
+    bounds: Rect,
+}
+
+impl Found {
+    pub fn of(layout: &Layout, shape: ShapeView) -> Self {
+        let (figure, [label, part]) = (Figure::of(layout, shape), ["label", "part"].map(|it| text(shape, it).into()));
+        Self { name: shape.name().into(), figure, label, part, bounds: figure.bounds() }
+    }
+}
+
+#[derive(Serialize)]
+pub struct Matches {
+    found: Vec<Found>,
+    total: usize,
+}
+
+fn all(layout: &Layout) -> impl Iterator<Item = ShapeView<'_>> {
+    (0..layout.shape_slots()).filter_map(|slot| layout.shape_at(slot))
+}
+
+/// How well a text matches, ignoring the case of ASCII letters: 0 if wholly, 1 at its start, and else 2.
+fn fit(text: &str, query: &str) -> Option<u8> {
+    let at = text.as_bytes().windows(query.len()).position(|part| part.eq_ignore_ascii_case(query.as_bytes()))?;
+    Some(u8::from(text.len() > query.len()) + u8::from(at > 0))
+}
+
+/// The shapes that match best, and how many match at all.
+pub fn search(layout: &Layout, query: &str) -> Matches {
+    let query = query.trim();
+    let rank = |shape: ShapeView| {
+        let texts = [shape.given_name(), text(shape, "part"), text(shape, "label")];
+        texts.into_iter().zip(0u8..).filter_map(|(text, place)| Some((fit(text, query)?, place))).min()
+    };
+    let shapes = all(layout).take_while(|_| !query.is_empty());
+    let mut ranked: Vec<_> = shapes.filter_map(|shape| Some((rank(shape)?, shape.slot()))).collect();
+    ranked.sort_unstable();
+    let best = ranked.iter().take(MOST_FOUND).filter_map(|&(_, slot)| layout.shape_at(slot));
+    Matches { found: best.map(|shape| Found::of(layout, shape)).collect(), total: ranked.len() }
+}
+
+#[derive(Serialize)]
+pub struct Completion {
+    /// The whole text before the caret, with the completion made.
+    text: String,
+    label: String,
+    detail: String,
+}
+
+impl Editor {
+    /// Ways to finish the shape's id or attribute that the text before the caret ends with.
+    pub(crate) fn complete(&self, layout: &Layout, typed: &str) -> Vec<Completion> {
+        let mut quoted = false;
+        let ends_word = |&(_, char): &(usize, char)| {
+            quoted ^= char == '\'';
+            !(quoted || char.is_alphanumeric() || "_.'".contains(char))
+        };
+        let start = typed.char_indices().filter(ends_word).last().map_or(0, |(at, char)| at + char.len_utf8());
+        let (before, word) = typed.split_at(start);
+        let offer = |label: String, detail: String| Completion { text: format!("{before}{label}"), label, detail };
+        let unquoted = |name: &str| name.trim_matches('\'').replace("''", "'");
+        if word.starts_with(|char: char| char.is_ascii_digit()) || before.matches('"').count() % 2 == 1 {
+            return Vec::new();
+        }
+        if let Some((shape, field)) = word.rsplit_once('.').and_then(|(id, it)| Some((layout.shape(&unquoted(id))?, it))) {
+            let shorthand = ["left", "right", "top", "bottom", "cx", "cy"].into_iter();
+            let is_box = Figure::of(layout, shape).symbol != Symbol::Pipe;
+            let fields = shape.attributes().map(|it| it.field().name()).chain(shorthand.filter(|_| is_box));
+            let fields = fields.filter(|name| name.starts_with(field) && *name != field);
+            let value = |name| shape.value(name).as_ref().map(shown).unwrap_or_default();
+            return fields.map(|name| offer(attribute_name(&shape.name(), name), value(name))).collect();
+        }
+        let prefix = unquoted(word);
+        let fits = |shape: &ShapeView| prefix.is_empty() || fit(shape.given_name(), &prefix).is_some_and(|fit| fit < 2);
+        let others = all(layout).take_while(|_| !prefix.is_empty()).filter(|it| !self.selection.contains(it.slot()));
+        let exact = layout.shape(&prefix).filter(|it| !self.selection.contains(it.slot()));
+        let others = exact.into_iter().chain(others.filter(|it| it.given_name() != prefix));
+        let shapes = self.selection.shapes(layout).into_iter().chain(others).filter(fits);
+        let offer_shape = |shape: ShapeView| {
+            let name = attribute_name(&shape.name(), "x");
+            offer(name[..name.len() - 1].into(), format!("{} {}", shape.kind(), text(shape, "label")))
+        };
+        shapes.take(MOST_COMPLETIONS).map(offer_shape).collect()
+    }
+}

@@ -1,0 +1,85 @@
+//! The selected shapes, in the order that they were picked.
+
+use loft_layout::{Id, Layout, ShapeView};
+use rustc_hash::FxHashSet;
+use serde::Deserialize;
+
+use crate::figure::figures;
+use crate::geometry::Rect;
+
+/// The most shapes that can be selected at once.
+pub const MAX_SELECTED: usize = 20_000;
+
+/// What picking shapes does to the selection.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Mode {
+    #[default]
+    Replace,
+    Add,
+    Toggle,
+}
+
+#[derive(Default)]
+pub struct Selection {
+    /// Each shape's slot as of the last [`revalidate`](Self::revalidate), and its identity.
+    shapes: Vec<(u32, Id)>,
+    slots: FxHashSet<u32>,
+    /// Counts changes.
+    pub version: u64,
+}
+
+impl Selection {
+    /// Returns whether all of them fitted.
+    pub fn pick<'a>(&mut self, mode: Mode, shapes: impl IntoIterator<Item = ShapeView<'a>>) -> bool {
+        self.version += 1;
+        if mode == Mode::Replace {
+            self.shapes.clear();
+            self.slots.clear();
+        }
+        for shape in shapes {
+            if mode == Mode::Toggle && self.slots.remove(&shape.slot()) {
+                self.shapes.retain(|&(slot, _)| slot != shape.slot());
+            } else if self.shapes.len() == MAX_SELECTED {
+                return false;
+            } else if self.slots.insert(shape.slot()) {
+                self.shapes.push((shape.slot(), shape.id()));
+            }
+        }
+        true
+    }
+
+    /// Drops the shapes that are gone, and finds those that have changed slots.
+    pub fn revalidate(&mut self, layout: &Layout) {
+        let in_place = |&(slot, id): &(u32, Id)| layout.shape_at(slot).is_some_and(|shape| shape.id() == id);
+        if !self.shapes.iter().all(in_place) {
+            let shapes = std::mem::take(&mut self.shapes);
+            self.pick(Mode::Replace, shapes.into_iter().filter_map(|(_, id)| layout.shape_with(id)));
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.shapes.len()
+    }
+
+    pub fn contains(&self, slot: u32) -> bool {
+        self.slots.contains(&slot)
+    }
+
+    pub fn slots(&self) -> impl Iterator<Item = u32> + '_ {
+        self.shapes.iter().map(|&(slot, _)| slot)
+    }
+
+    pub fn shapes<'a>(&self, layout: &'a Layout) -> Vec<ShapeView<'a>> {
+        self.slots().filter_map(|slot| layout.shape_at(slot)).collect()
+    }
+
+    /// The selected shape, if there is just one.
+    pub fn only<'a>(&self, layout: &'a Layout) -> Option<ShapeView<'a>> {
+        self.slots().next().filter(|_| self.len() == 1).and_then(|slot| layout.shape_at(slot))
+    }
+
+    pub fn bounds(&self, layout: &Layout) -> Option<Rect> {
+        self.slots().filter_map(figures(layout)).map(|figure| figure.bounds()).reduce(Rect::union)
+    }
+}
