@@ -1,0 +1,72 @@
+//! The browser editor, embedded in the binary and served by every node.
+//!
+//! The page and its files are public, and hold nothing of the cluster. The list of nodes takes the secret.
+
+use axum::http::header::{self, HeaderName};
+use axum::http::{HeaderMap, StatusCode};
+use axum::response::{IntoResponse, Redirect, Response};
+use axum::routing::get;
+use axum::{Json, Router};
+use loft_cluster::ClusterFile;
+use serde_json::json;
+
+/// Only the editor's own files may run, so that nothing in a layout can.
+const POLICY: &str = "default-src 'none'; script-src 'self' 'wasm-unsafe-eval'; style-src 'self'; img-src 'self'; \
+                      connect-src 'self' ws: wss:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+
+macro_rules! embedded {
+    ($name:literal) => {
+        include_bytes!(concat!(env!("OUT_DIR"), "/site/", $name))
+    };
+}
+
+/// Each file's path under the layout's, its type and its bytes.
+const FILES: [(&str, &str, &[u8]); 6] = [
+    ("", "text/html; charset=utf-8", embedded!("index.html")),
+    ("icon.svg", "image/svg+xml", embedded!("icon.svg")),
+    ("style.css", "text/css", embedded!("style.css")),
+    ("page.js", "text/javascript", embedded!("page.js")),
+    ("worker.js", "text/javascript", embedded!("worker.js")),
+    ("loft.wasm", "application/wasm", embedded!("loft_bg.wasm")),
+];
+
+/// The routes of the editor at the node called `node`: `/`, and `/layouts/<layout>/` with its files.
+pub fn router<S: Clone + Send + Sync + 'static>(cluster: &ClusterFile, node: &str) -> Router<S> {
+    let home = format!("/layouts/{}/", cluster.layout);
+    let redirect = Redirect::temporary(&home);
+    let redirect = get(async move || redirect);
+    let mut router = Router::new().route("/", redirect.clone()).route(home.trim_end_matches('/'), redirect);
+    for (path, kind, bytes) in FILES {
+        let tag = format!("\"{}\"", blake3::hash(bytes));
+        router = router.route(&format!("{home}{path}"), get(async move |headers| file(&headers, &tag, kind, bytes)));
+    }
+
+    let describe = |node: &loft_cluster::Node| {
+        json!({"name": node.name, "site": node.site, "role": node.role, "address": node.address})
+    };
+    let nodes: Vec<_> = cluster.nodes.iter().map(describe).collect();
+    let nodes = Json(json!({"cluster": cluster.cluster, "node": node, "nodes": nodes}));
+    // Hashes are compared in constant time.
+    let wanted = blake3::hash(format!("Bearer {}", cluster.secret).as_bytes());
+    let list = async move |headers: HeaderMap| match headers.get(header::AUTHORIZATION) {
+        Some(given) if blake3::hash(given.as_bytes()) == wanted => nodes.into_response(),
+        _ => (StatusCode::FORBIDDEN, "That is not this cluster's secret.\n").into_response(),
+    };
+    router.route(&format!("{home}nodes"), get(list))
+}
+
+fn file(request: &HeaderMap, tag: &str, kind: &str, bytes: &'static [u8]) -> Response {
+    let headers = [
+        (header::CONTENT_TYPE, kind),
+        (header::ETAG, tag),
+        (header::CACHE_CONTROL, "no-cache"),
+        (header::CONTENT_SECURITY_POLICY, POLICY),
+        (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+        (header::REFERRER_POLICY, "no-referrer"),
+        (HeaderName::from_static("cross-origin-opener-policy"), "same-origin"),
+    ];
+    if request.get(header::IF_NONE_MATCH).is_some_and(|known| known == tag) {
+        return (StatusCode::NOT_MODIFIED, headers).into_response();
+    }
+    (headers, bytes).into_response()
+}

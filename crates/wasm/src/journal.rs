@@ -1,0 +1,78 @@
+//! Unsaved edits as the browser stores them: a version byte, and then some records.
+//!
+//! All the tabs of one browser share a store, and a new tab delivers whatever it finds there, since a resent edit
+//! does no harm. So entries may repeat edits and come in any order, and are put in order of priority here.
+
+use std::collections::BTreeMap;
+
+use loft_copy::Record;
+use loft_layout::{Edit, Priority};
+use wasm_bindgen::prelude::*;
+
+const VERSION: u8 = 1;
+
+pub fn encode(records: &[Record]) -> Vec<u8> {
+    postcard::to_extend(records, vec![VERSION]).expect("a vector takes any bytes")
+}
+
+/// The edits that earlier runs left.
+#[wasm_bindgen]
+#[derive(Default)]
+pub struct Journal {
+    edits: BTreeMap<Priority, Record>,
+}
+
+#[wasm_bindgen]
+impl Journal {
+    /// An empty journal.
+    #[wasm_bindgen(constructor)]
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Takes in one stored entry, or none of it.
+    pub fn add(&mut self, entry: &[u8]) -> Result<(), JsError> {
+        self.read(entry).map_err(|error| JsError::new(&error.to_string()))
+    }
+}
+
+impl Journal {
+    fn read(&mut self, entry: &[u8]) -> Result<(), Box<dyn std::error::Error>> {
+        let [VERSION, records @ ..] = entry else { return Err("it is from another release of Loft".into()) };
+        let mut edits = Vec::new();
+        for Record { needs, edits: encoded } in postcard::from_bytes::<Vec<Record>>(records)? {
+            for edit in encoded {
+                edits.push((Edit::decode(&edit)?.priority(), Record { needs: needs.clone(), edits: vec![edit] }));
+            }
+        }
+        self.edits.extend(edits);
+        Ok(())
+    }
+
+    pub(crate) fn into_records(self) -> Vec<Record> {
+        self.edits.into_values().collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use loft_layout::{Layout, Request, Writer};
+
+    use super::*;
+
+    #[test]
+    fn entries_from_several_tabs_are_ordered_and_deduplicated() {
+        let mut layout = Layout::new();
+        let records = ["A", "B", "C"].map(|name| {
+            let request = Request::Create { shape: name.into(), kind: "box".into(), values: Vec::new() };
+            let edit = layout.author(Writer::from_random(7), 0, &request).unwrap().edit;
+            Record { needs: Default::default(), edits: vec![edit.encode().into()] }
+        });
+        let mut journal = Journal::new();
+        journal.read(&encode(&records[1..])).unwrap();
+        journal.read(&encode(&records[..2])).unwrap();
+        assert!(journal.read(&[VERSION + 1, 0]).is_err());
+        assert!(journal.read(&encode(&records)[..20]).is_err());
+        assert_eq!(journal.into_records(), records);
+    }
+}

@@ -1,0 +1,114 @@
+//! A full copy and the editor's model, bound for JavaScript. `web/src/worker/loft-wasm.d.ts` declares the same.
+//!
+//! Every `now` is the page's monotonic clock, in milliseconds.
+
+mod canvas;
+mod journal;
+mod network;
+
+use loft_copy::{Config, LocalCopy};
+use loft_editor::{Editor, Host, Raster, Surface};
+use loft_layout::{Layout, Refusal, Request, Writer};
+use wasm_bindgen::prelude::*;
+
+pub use crate::journal::Journal;
+
+/// A page shares its machine with drawing and garbage collection, so it is more patient than a native copy.
+const SILENCE_US: u64 = 400_000;
+const STALL_US: u64 = 600_000;
+/// A digest of the full layout stops drawing for a good part of a second.
+const CHECK_INTERVAL_US: u64 = 600_000_000;
+
+#[wasm_bindgen]
+extern "C" {
+    #[wasm_bindgen(js_namespace = console, js_name = error)]
+    fn log_error(message: &str);
+}
+
+/// One tab's copy, and its editor.
+#[wasm_bindgen]
+pub struct Session {
+    copy: Timed,
+    editor: Editor,
+    rasters: [Raster; 2],
+    palette: loft_editor::Palette,
+    /// The vector when the editor was last told of a change, encoded.
+    seen: Vec<u8>,
+}
+
+/// A copy, with the time at which it was last called.
+struct Timed {
+    copy: LocalCopy,
+    now_us: u64,
+}
+
+impl Timed {
+    fn at(&mut self, now: f64) -> (&mut LocalCopy, u64) {
+        self.now_us = self.now_us.max((now * 1000.0) as u64);
+        (&mut self.copy, self.now_us)
+    }
+}
+
+impl Host for Timed {
+    fn layout(&self) -> &Layout {
+        self.copy.layout()
+    }
+
+    fn edit(&mut self, request: &Request) -> Result<Writer, Refusal> {
+        Ok(self.copy.edit(self.now_us, request)?.writer)
+    }
+}
+
+#[wasm_bindgen]
+impl Session {
+    /// A copy that will open `layout` through one of so many servers, and deliver the edits in `journal`.
+    #[wasm_bindgen(constructor)]
+    pub fn new(layout: &str, secret: &str, servers: usize, seed: u64, journal: Journal) -> Result<Self, JsError> {
+        std::panic::set_hook(Box::new(|panic| log_error(&panic.to_string())));
+        let config = Config {
+            journal: true,
+            silence_us: SILENCE_US,
+            stall_us: STALL_US,
+            check_interval_us: CHECK_INTERVAL_US,
+            ..Config::new(layout, secret, servers.max(1), seed)
+        };
+        Ok(Self {
+            copy: Timed { copy: LocalCopy::new(config, journal.into_records(), 0)?, now_us: 0 },
+            editor: Editor::new(seed),
+            rasters: [Surface::View, Surface::Minimap].map(Raster::new),
+            palette: loft_editor::Palette::default(),
+            seen: Vec::new(),
+        })
+    }
+
+    /// Carries out one of the editor's calls. Both it and its answer are JSON.
+    pub fn call(&mut self, now: f64, call: &str) -> Result<String, JsError> {
+        self.copy.at(now);
+        Ok(self.editor.call(&mut self.copy, serde_json::from_str(call)?).to_string())
+    }
+
+    /// The hash of this copy's whole state, in hexadecimal.
+    pub fn digest(&self) -> String {
+        self.copy.layout().digest().iter().map(|byte| format!("{byte:02x}")).collect()
+    }
+
+    /// The solved value of an attribute, as JSON: millimetres, text, or `null`.
+    pub fn get(&self, attribute: &str) -> String {
+        match self.copy.layout().get(attribute) {
+            Some(loft_layout::Value::Number(number)) => loft_layout::format_mm(number),
+            Some(loft_layout::Value::Text(text)) => serde_json::Value::from(text).to_string(),
+            _ => "null".into(),
+        }
+    }
+
+    /// How many shapes and constraints there are, and how many own edits are unsaved.
+    pub fn counts(&self) -> Vec<u32> {
+        let (copy, layout) = (&self.copy.copy, self.copy.layout());
+        [layout.shape_count(), layout.constraint_count(), copy.unsaved()].map(|count| count as u32).into()
+    }
+
+    /// The number of the writer of own edits, in hexadecimal.
+    pub fn writer(&self) -> String {
+        format!("{:x}", self.copy.copy.writer().get())
+    }
+}

@@ -1,0 +1,111 @@
+//! Driving the copy: frames and time in, actions and events out.
+
+use loft_copy::{Action, Event, Link, Store};
+use serde_json::{Value as Json, json};
+use wasm_bindgen::prelude::*;
+
+use crate::{Host, Session, journal};
+
+/// Something for the page to do.
+#[wasm_bindgen(getter_with_clone)]
+#[derive(Default)]
+pub struct Task {
+    /// `connect`, `send`, `close`, `append` or `replace`.
+    pub kind: String,
+    /// The connection.
+    pub link: f64,
+    /// The index of the server to connect to.
+    pub server: usize,
+    /// The frame to send, or the entry to store. Empty if the journal is to be replaced with nothing.
+    pub bytes: Vec<u8>,
+}
+
+#[wasm_bindgen]
+impl Session {
+    /// Queues a frame from a server.
+    pub fn receive(&mut self, now: f64, link: f64, frame: &[u8]) {
+        let (copy, now_us) = self.copy.at(now);
+        copy.handle_frame(now_us, Link(link as u64), frame);
+    }
+
+    /// Queues the end of a connection.
+    pub fn closed(&mut self, link: f64, cause: &str) {
+        self.copy.copy.handle_closed(Link(link as u64), cause);
+    }
+
+    /// Says that the last change to the journal is stored.
+    pub fn stored(&mut self) {
+        self.copy.copy.handle_stored();
+    }
+
+    /// Goes offline on purpose, or comes back.
+    #[wasm_bindgen(js_name = setOnline)]
+    pub fn set_online(&mut self, online: bool) {
+        self.copy.copy.set_online(online);
+    }
+
+    /// Asks for a `synced` event with the id returned.
+    pub fn sync(&mut self) -> f64 {
+        self.copy.copy.sync() as f64
+    }
+
+    /// When to call `advance` at the latest.
+    #[wasm_bindgen(js_name = nextTimer)]
+    pub fn next_timer(&self) -> Option<f64> {
+        self.copy.copy.next_timer().map(|time_us| time_us as f64 / 1000.0)
+    }
+
+    /// Merges and solves all that is queued, and returns the events for the page as a JSON list.
+    pub fn advance(&mut self, now: f64) -> String {
+        let (copy, now_us) = self.copy.at(now);
+        copy.handle_timer(now_us);
+        let mut events = Vec::new();
+        let seen = postcard::to_stdvec(copy.vector()).expect("a vector takes any bytes");
+        if seen != self.seen {
+            self.seen = seen;
+            self.editor.layout_changed(self.copy.layout());
+            events.push(json!({"type": "changed"}));
+        }
+        while let Some(event) = self.copy.copy.poll_event() {
+            events.extend(self.translate(event));
+        }
+        Json::from(events).to_string()
+    }
+
+    /// The next thing for the page to do.
+    #[wasm_bindgen(js_name = nextTask)]
+    pub fn next_task(&mut self) -> Option<Task> {
+        let task = |kind: &str, link: Link, bytes| Task { kind: kind.into(), link: link.0 as f64, server: 0, bytes };
+        Some(match self.copy.copy.poll_action()? {
+            Action::Connect { link, server, hello } => Task { server, ..task("connect", link, hello.into()) },
+            Action::Send { link, frame } => task("send", link, frame.into()),
+            Action::Close { link } => task("close", link, Vec::new()),
+            Action::Store(Store::Append(records)) => task("append", Link(0), journal::encode(&records)),
+            Action::Store(Store::Replace(records)) if records.is_empty() => task("replace", Link(0), Vec::new()),
+            Action::Store(Store::Replace(records)) => task("replace", Link(0), journal::encode(&records)),
+        })
+    }
+
+    fn translate(&mut self, event: Event) -> Option<Json> {
+        let layout = self.copy.layout();
+        Some(match event {
+            Event::Ready | Event::Reloaded => {
+                self.editor.layout_reloaded(layout);
+                json!({"type": if event == Event::Ready { "ready" } else { "changed" }})
+            }
+            Event::Verdict { verdict, own: true } => {
+                self.editor.hear(layout, &verdict);
+                return None;
+            }
+            Event::Overridden { attributes, .. } => json!({"type": "overridden", "attributes": attributes}),
+            Event::Synced { id } => json!({"type": "synced", "id": id}),
+            Event::Checked { matched: false } => json!({"type": "mismatch"}),
+            Event::Connected { server } => json!({"type": "connected", "server": server}),
+            Event::Disconnected { cause, permanent, .. } => {
+                json!({"type": "disconnected", "cause": cause, "permanent": permanent})
+            }
+            Event::CutOff(cut_off) => json!({"type": "cutOff", "cutOff": cut_off}),
+            _ => return None,
+        })
+    }
+}

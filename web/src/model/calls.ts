@@ -1,0 +1,204 @@
+/** The calls that the Rust model takes, and its answers. `crates/editor/src/call.rs` is the other side. */
+
+/** Millimetres in the layout, unless a name says pixels. */
+export type Point = [number, number];
+export type Rect = { min: Point; max: Point };
+export type Axis = "x" | "y";
+export type Side = "low" | "middle" | "high";
+export type Handle = [Side, Side];
+export type Mode = "replace" | "add" | "toggle";
+
+/** In the model's order, which is the order of drawing. */
+export const KINDS = [
+  "frame",
+  "box",
+  "tank",
+  "pipe",
+  "exchanger",
+  "ellipse",
+  "pump",
+  "tee",
+  "flange",
+  "valve",
+  "text",
+] as const;
+export type Kind = (typeof KINDS)[number];
+
+/** The systems that have a colour of their own, in the model's order. */
+export const SYSTEMS = [
+  "",
+  "hull",
+  "fire main",
+  "sea water",
+  "ballast",
+  "bilge",
+  "fresh water",
+  "fuel",
+] as const;
+
+export type Recipe =
+  | "right-of"
+  | "left-of"
+  | "above"
+  | "below"
+  | `align-${"left" | "centre" | "right" | "top" | "middle" | "bottom"}`
+  | "same-size"
+  | "distribute-across"
+  | "distribute-down"
+  | "attach-pipe"
+  | "attach-label"
+  | "label-matches-part"
+  | "lock"
+  | "unlock";
+
+export type Family = "lock" | "gap" | "align" | "joint" | "square" | "size" | "text" | "ride" | "formula";
+export type Figure = { symbol: Kind; from: Point; to: Point };
+export type Found = Figure & { name: string; label: string; part: string; bounds: Rect };
+
+export type Constraint = {
+  name: string;
+  eq: string;
+  title: string;
+  family: Family;
+  computes: string | null;
+  from: string | null;
+  follower: string | null;
+  oneWay: boolean;
+  pending: boolean;
+  broken: boolean;
+  gap: string | null;
+};
+
+export type Attribute = {
+  name: string;
+  field: string;
+  value: string;
+  text: boolean;
+  error: boolean;
+  state: "source" | "follows" | "rides" | "locked";
+};
+
+export type Shape = {
+  name: string;
+  kind: string;
+  symbol: Kind;
+  bounds: Rect;
+  attributes: Attribute[];
+  constraints: Constraint[];
+  constraintCount: number;
+};
+
+export type Problem = {
+  reason: string;
+  title: string;
+  message: string;
+  eq: string | null;
+  bounds: Rect | null;
+  fixes: { label: string; constraint: string; eq: string }[];
+};
+
+export type Panel = {
+  selected: number;
+  names: string[];
+  system: string | null;
+  shape: Shape | null;
+  recipes: Recipe[];
+  undo: string | null;
+  redo: string | null;
+  problem: Problem | null;
+};
+
+export type Why = {
+  steps: Constraint[];
+  skipped: number;
+  path: string[];
+  source: {
+    attribute: string;
+    shape: string;
+    value: string;
+    how: "created" | "set" | "kept" | "locked";
+    writer: string;
+    own: boolean;
+    timeMs: number;
+  };
+};
+
+export type Link = {
+  name: string;
+  family: Family;
+  tone: "plain" | "pending" | "pointed" | "problem" | "refused";
+  axis: Axis | null;
+  gap: string | null;
+  from: Point;
+  to: Point;
+};
+
+export type Overlay = {
+  bounds: Rect | null;
+  selected: number;
+  handles: { handle: Handle; at: Point }[];
+  links: Link[];
+};
+
+export type Progress = {
+  guides: { from: Point; to: Point }[];
+  delta: Point;
+  moving: number;
+  port: Point | null;
+};
+export type Route = { corners: Point[]; ports: Point[]; closed: boolean };
+export type Preview = { equations: string[]; moving: number };
+export type Completion = { text: string; label: string; detail: string };
+
+type None = Record<string, never>;
+
+/** Each call's arguments and answer. A command answers whether it was done. */
+export type Calls = {
+  overlay: [None, Overlay];
+  panel: [None, Panel];
+  extent: [{ exact: boolean }, Rect | null];
+  shapes: [{ names: string[] }, Found[]];
+  search: [{ query: string }, { found: Found[]; total: number }];
+  complete: [{ typed: string }, Completion[]];
+  why: [{ attribute: string }, Why | null];
+  dragReach: [None, [number, number]];
+
+  hover: [{ at: Point | null }, { name: string; selected: boolean } | null];
+  pointAt: [{ constraints: string[] }, null];
+  previewDrag: [{ axis: Axis | null }, null];
+  previewRecipe: [{ recipe: Recipe; gap: string }, Preview];
+  previewEquation: [{ eq: string }, Preview];
+  dismiss: [None, boolean];
+
+  select: [{ names: string[]; mode: Mode }, boolean];
+  selectArea: [{ from: Point; to: Point; mode: Mode }, boolean];
+
+  beginDrag: [{ handle: Handle | null }, boolean];
+  dragTo: [{ delta: Point; snap: boolean }, Progress];
+  drop: [None, null];
+  cancelDrag: [None, null];
+  nudge: [{ delta: Point; repeat: boolean }, null];
+  placement: [{ kind: Kind; from: Point; to: Point }, Figure];
+  place: [{ kind: Kind; from: Point; to: Point; system: string }, boolean];
+  route: [{ points: Point[] }, Route];
+  drawPipe: [{ points: Point[]; system: string }, boolean];
+
+  setValue: [{ shape: string; field: string; typed: string }, boolean];
+  setSystem: [{ system: string }, boolean];
+  delete: [None, boolean];
+  copy: [None, string | null];
+  paste: [{ text: string; at: Point }, boolean];
+  duplicate: [None, boolean];
+  constrain: [{ recipe: Recipe; gap: string }, boolean];
+  define: [{ eq: string }, boolean];
+  setGap: [{ constraint: string; typed: string }, boolean];
+  remove: [{ constraint: string }, boolean];
+  fix: [{ index: number }, boolean];
+  /** These two answer what there is to say, if anything. */
+  undo: [None, string | null];
+  redo: [None, string | null];
+};
+
+export type Op = keyof Calls;
+export type Args<O extends Op> = Calls[O][0];
+export type Answer<O extends Op> = Calls[O][1];

@@ -1,0 +1,108 @@
+/** What the page and its worker say to each other. The worker holds the copy, the gestures and the canvas. */
+
+import type { Answer, Args, Kind, Op, Panel, Point, Rect } from "./calls";
+import type { Camera, Insets } from "./camera";
+
+export type Tool = "select" | "hand" | Kind;
+
+/** `at` is in pixels from the canvas's corner. */
+export type Pointer = { at: Point; button: number; shift: boolean; alt: boolean; pan: boolean };
+
+export type Node = { name: string; site: string; role: "server" | "relay"; address: string };
+
+export const THEME_COLOURS = [
+  "paper",
+  "grid",
+  "ink",
+  "accent",
+  "follow",
+  "danger",
+  "pending",
+  "guide",
+  "link",
+  "surface",
+] as const;
+export type Theme = Record<(typeof THEME_COLOURS)[number], string> & { systems: string[]; font: string };
+
+export type Start = {
+  canvas: OffscreenCanvas;
+  minimap: OffscreenCanvas;
+  cluster: string;
+  layout: string;
+  secret: string;
+  /** The site's nodes, each with the address of its WebSockets, such as `ws://host:port`. */
+  nodes: (Node & { origin: string })[];
+};
+
+export type Status = {
+  state: "opening" | "saved" | "saving" | "offline" | "cut-off" | "refused";
+  unsaved: number;
+  /** Whether the user has chosen to be offline. */
+  paused: boolean;
+  /** Whether some edits are neither saved nor stored in this browser yet. */
+  volatile: boolean;
+  node: string | null;
+  cause: string;
+  shapes: number;
+  constraints: number;
+};
+
+/** A text box to show over the canvas, centred on `at`, in pixels. */
+export type Prompt = { at: Point; value: string } & ({ shape: string } | { constraint: string });
+
+export type Notice = { key: string; text: string; tone?: "warning"; shape?: string };
+
+/** What the worker tells the page. */
+export type News = {
+  ready: null;
+  status: Status;
+  panel: Panel;
+  camera: Camera;
+  tool: Tool;
+  cursor: string;
+  hint: string;
+  prompt: Prompt;
+  notice: Notice;
+  crash: string;
+};
+
+/** What the page asks of the worker. */
+export type Requests = {
+  start(start: Start): Promise<void>;
+  call<O extends Op>(op: O, args: Args<O>): Answer<O>;
+
+  resize(width: number, height: number, pixelRatio: number, insets: Insets): void;
+  setTheme(theme: Theme): void;
+  setTool(tool: Tool, system: string): void;
+  setOnline(online: boolean): void;
+
+  pointer(phase: "down" | "move" | "up" | "double" | "leave", pointer: Pointer): void;
+  /** Escape and Enter. */
+  cancel(): void;
+  confirm(): void;
+  nudge(direction: Point, large: boolean, repeat: boolean): void;
+  paste(text: string): void;
+  selectAll(): void;
+
+  pan(pixels: Point): void;
+  zoom(factor: number, at: Point | null): void;
+  show(what: "all" | "selection" | Rect, animate: boolean): void;
+  /** Shows exactly an area, whatever the panels cover. */
+  setView(area: Rect): void;
+  /** Selects a shape and shows it. Answers whether it exists. */
+  goTo(shape: string, animate: boolean): boolean;
+  /** Centres the view on a pixel of the minimap. */
+  jump(at: Point): void;
+
+  digest(): string;
+  values(attributes: string[]): (number | string | null)[];
+  sync(): Promise<void>;
+  writer(): string;
+  /** The script time of each recent frame, and the time between frames, in milliseconds. Asking clears them. */
+  frames(): { scriptMs: number[]; intervalMs: number[]; wasmBytes: number };
+};
+
+export type ToWorker = { id: number; name: keyof Requests; args: unknown[] };
+export type ToPage =
+  | { id: number; answer?: unknown; error?: string }
+  | { [Name in keyof News]: { news: Name; value: News[Name] } }[keyof News];

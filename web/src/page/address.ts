@@ -1,0 +1,56 @@
+/**
+ * The page's address. Its fragment, which browsers never send, can hold `secret`, `shape` and `view`.
+ * The secret is moved into this browser's storage at once, so that a link copied from the page does not give it away.
+ */
+
+import type { Rect } from "../model/calls";
+import { type Camera, viewOf } from "../model/camera";
+import type { Node } from "../model/messages";
+
+export const layout = decodeURIComponent(location.pathname.split("/").at(-2) ?? "");
+
+const SECRET_KEY = `loft/${layout}/secret`;
+
+function fragment(): URLSearchParams {
+  return new URLSearchParams(location.hash.slice(1));
+}
+
+export function rememberSecret(secret: string): void {
+  localStorage.setItem(SECRET_KEY, secret);
+}
+
+export function takeSecret(): string {
+  const rest = fragment();
+  const given = rest.get("secret");
+  if (given) {
+    rememberSecret(given);
+    rest.delete("secret");
+    history.replaceState(null, "", `#${rest}`);
+  }
+  return localStorage.getItem(SECRET_KEY) ?? "";
+}
+
+/** What the address asks to be shown. */
+export function destination(): { shape: string | null; view: Rect | null } {
+  const numbers = fragment().get("view")?.split(",").map(Number) ?? [];
+  const [left, top, right, bottom] = numbers;
+  const valid = numbers.length === 4 && numbers.every(Number.isFinite) && right > left && bottom > top;
+  return { shape: fragment().get("shape"), view: valid ? { min: [left, top], max: [right, bottom] } : null };
+}
+
+export function viewLink(camera: Camera): string {
+  const { min, max } = viewOf(camera);
+  const digits = camera.scale > 1 ? 3 : 0;
+  return new URL(`#view=${[...min, ...max].map((mm) => Number(mm.toFixed(digits)))}`, location.href).href;
+}
+
+export function shapeLink(shape: string): string {
+  return new URL(`#${new URLSearchParams({ shape })}`, location.href).href;
+}
+
+/** The same view through another node, signed in. */
+export function linkThrough(node: Node): string {
+  const rest = fragment();
+  rest.set("secret", takeSecret());
+  return `${location.protocol}//${node.address}${location.pathname}#${rest}`;
+}

@@ -1,0 +1,75 @@
+/** The canvas element: passes its size, pointer and wheel to the worker. */
+
+import type { Point } from "../model/calls";
+import type { Insets } from "../model/camera";
+import type { Pointer } from "../model/messages";
+import { h, isTyping } from "./dom";
+import { on, send } from "./worker";
+
+/** What the panels cover, with a margin. */
+const INSETS: Insets = { top: 76, right: 40, bottom: 92, left: 40 };
+const LINE_PX = 16;
+
+export const canvas = h("canvas", {
+  class: "stage",
+  testid: "canvas",
+  tabindex: 0,
+  "aria-label": "The layout",
+});
+
+let spaceHeld = false;
+
+function pointerOf(event: MouseEvent): Pointer {
+  return {
+    at: [event.clientX, event.clientY],
+    button: event.button,
+    shift: event.shiftKey,
+    alt: event.altKey,
+    pan: spaceHeld,
+  };
+}
+
+export function sendSize(): void {
+  send("resize", canvas.clientWidth, canvas.clientHeight, devicePixelRatio, INSETS);
+}
+
+export function listenToCanvas(): void {
+  canvas.onpointerdown = (event) => {
+    if (!event.isPrimary) return;
+    canvas.focus();
+    canvas.setPointerCapture(event.pointerId);
+    send("pointer", "down", pointerOf(event));
+  };
+  canvas.onpointermove = (event) => event.isPrimary && send("pointer", "move", pointerOf(event));
+  canvas.onpointerup = (event) => event.isPrimary && send("pointer", "up", pointerOf(event));
+  canvas.onpointerleave = (event) => send("pointer", "leave", pointerOf(event));
+  canvas.ondblclick = (event) => send("pointer", "double", pointerOf(event));
+  canvas.onpointercancel = () => send("cancel");
+  canvas.oncontextmenu = (event) => event.preventDefault();
+  canvas.addEventListener("wheel", wheel, { passive: false });
+  addEventListener("resize", sendSize);
+
+  const holdSpace = (held: boolean) => {
+    spaceHeld = held;
+    canvas.classList.toggle("grab", held);
+  };
+  addEventListener(
+    "keydown",
+    (event) => event.code === "Space" && !isTyping(event.target) && holdSpace(true),
+  );
+  addEventListener("keyup", (event) => event.code === "Space" && holdSpace(false));
+  addEventListener("blur", () => holdSpace(false));
+  on("cursor", (cursor) => canvas.style.setProperty("--cursor", cursor));
+}
+
+/** Scrolling pans. With Ctrl, which is also how a pinch arrives, it zooms. */
+function wheel(event: WheelEvent): void {
+  event.preventDefault();
+  const unit = event.deltaMode === WheelEvent.DOM_DELTA_PIXEL ? 1 : LINE_PX;
+  const delta: Point = [event.deltaX * unit, event.deltaY * unit];
+  if (event.ctrlKey || event.metaKey) {
+    send("zoom", Math.exp(-Math.min(Math.max(delta[1], -30), 30) / 100), [event.clientX, event.clientY]);
+  } else {
+    send("pan", event.shiftKey && delta[0] === 0 ? [delta[1], 0] : delta);
+  }
+}

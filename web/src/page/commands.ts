@@ -1,0 +1,95 @@
+/** Every keyboard shortcut. The help sheet is made from the same list. */
+
+import type { Point } from "../model/calls";
+import { copySelection } from "./clipboard";
+import { IS_MAC, isTyping } from "./dom";
+import { focusEquation } from "./panels/equation";
+import { showHelp } from "./panels/help";
+import { openSearch } from "./panels/search";
+import { toast } from "./panels/toasts";
+import { chooseTool, TOOLS } from "./panels/toolbar";
+import { call, latest, send } from "./worker";
+
+/** One with no `run` is a pointer gesture, or is carried out by the browser. */
+export type Command = { label: string; keys: string[]; run?: () => unknown };
+
+export async function travel(way: "undo" | "redo"): Promise<void> {
+  const text = await call(way, {});
+  if (text) toast({ key: "history", text });
+}
+
+function toggleLock(): unknown {
+  return call("constrain", { recipe: latest.panel?.recipes.includes("unlock") ? "unlock" : "lock", gap: "" });
+}
+
+export function commands(): Record<string, Command[]> {
+  return {
+    Tools: TOOLS.map(({ tool, label, key }) => ({ label, keys: [key], run: () => chooseTool(tool) })),
+    Edit: [
+      { label: "Undo", keys: ["Mod+Z"], run: () => travel("undo") },
+      { label: "Redo", keys: ["Mod+Shift+Z", "Mod+Y"], run: () => travel("redo") },
+      { label: "Copy", keys: ["Mod+C"], run: () => copySelection(false) },
+      { label: "Cut", keys: ["Mod+X"], run: () => copySelection(true) },
+      { label: "Paste at the pointer", keys: ["Mod+V"] },
+      { label: "Duplicate", keys: ["Mod+D"], run: () => call("duplicate", {}) },
+      { label: "Delete", keys: ["Delete", "Backspace"], run: () => call("delete", {}) },
+      { label: "Relabel", keys: ["Enter", "F2"], run: () => send("confirm") },
+      { label: "Nudge", keys: ["Arrows"] },
+      { label: "Nudge ten times as far", keys: ["Shift+Arrows"] },
+      { label: "Drag without snapping", keys: ["Alt+drag"] },
+      { label: "Lock or unlock", keys: ["Mod+Shift+L"], run: toggleLock },
+      { label: "Type an equation", keys: ["="], run: focusEquation },
+    ],
+    "Select and view": [
+      { label: "Add to the selection", keys: ["Shift+click"] },
+      { label: "Select all", keys: ["Mod+A"], run: () => send("selectAll") },
+      { label: "Cancel or deselect", keys: ["Escape"], run: () => send("cancel") },
+      { label: "Search", keys: ["Mod+F", "Mod+K", "/"], run: openSearch },
+      { label: "Pan", keys: ["Space+drag"] },
+      { label: "Zoom", keys: ["Mod+scroll"] },
+      { label: "Zoom in", keys: ["+", "Mod+="], run: () => send("zoom", 1.5, null) },
+      { label: "Zoom out", keys: ["-", "Mod+-"], run: () => send("zoom", 1 / 1.5, null) },
+      { label: "Fit everything", keys: ["Shift+1"], run: () => send("show", "all", true) },
+      { label: "Fit the selection", keys: ["Shift+2"], run: () => send("show", "selection", true) },
+      { label: "This sheet", keys: ["?"], run: () => showHelp(commands()) },
+    ],
+  };
+}
+
+const ARROWS: Record<string, Point> = {
+  ArrowLeft: [-1, 0],
+  ArrowRight: [1, 0],
+  ArrowUp: [0, -1],
+  ArrowDown: [0, 1],
+};
+
+/** The ways to name a key press, the more literal first. Shift is part of a sign such as `?`. */
+function namesOf(event: KeyboardEvent): string[] {
+  const mod = (IS_MAC ? event.metaKey : event.ctrlKey) ? "Mod+" : "";
+  const key = event.key.length === 1 ? event.key.toUpperCase() : event.key;
+  const shift = event.shiftKey && /^\w/.test(key) ? "Shift+" : "";
+  const digit =
+    event.shiftKey && event.code.startsWith("Digit") ? [`${mod}Shift+${event.code.slice(5)}`] : [];
+  return [mod + shift + key, ...digit];
+}
+
+export function listenToKeys(): void {
+  const runnable = Object.values(commands())
+    .flat()
+    .filter((command) => command.run);
+  addEventListener("keydown", (event) => {
+    const onButton = event.target instanceof HTMLButtonElement && event.key === "Enter";
+    if (
+      isTyping(event.target) ||
+      onButton ||
+      event.altKey ||
+      document.querySelector("dialog[open], :popover-open")
+    )
+      return;
+    const command = namesOf(event).flatMap((name) => runnable.filter(({ keys }) => keys.includes(name)))[0];
+    if (event.key in ARROWS) send("nudge", ARROWS[event.key], event.shiftKey, event.repeat);
+    else if (command) command.run?.();
+    else return;
+    event.preventDefault();
+  });
+}

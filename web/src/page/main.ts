@@ -1,0 +1,75 @@
+/** The page: signs in, starts the worker, and puts the panels around the canvas. */
+
+import "./probe";
+import type { Node } from "../model/messages";
+import { destination, layout, takeSecret, viewLink } from "./address";
+import { canvas, listenToCanvas, sendSize } from "./canvas";
+import { listenToPaste } from "./clipboard";
+import { listenToKeys } from "./commands";
+import { h } from "./dom";
+import { cover, hideCover, showFailure, showSignIn } from "./panels/cover";
+import { emptyState } from "./panels/empty";
+import { header } from "./panels/header";
+import { inspector } from "./panels/inspector";
+import { minimapCanvas, navigator } from "./panels/navigator";
+import { problemCard } from "./panels/problem";
+import { listenToPrompts } from "./panels/prompt";
+import { toast, toasts } from "./panels/toasts";
+import { toolbar } from "./panels/toolbar";
+import { canvasTheme, watchTheme } from "./theme";
+import { ask, latest, on, send } from "./worker";
+
+const ADDRESS_DELAY_MS = 300;
+
+/** Shows what the address asks for, or else everything. */
+async function followAddress(animate: boolean): Promise<void> {
+  const { shape, view } = destination();
+  if (shape && (await ask("goTo", shape, animate))) return;
+  if (shape)
+    toast({ key: "link", tone: "warning", text: `There is no shape ${shape}. It may have been deleted.` });
+  await (view ? ask("setView", view) : ask("show", "all", animate));
+}
+
+async function open(): Promise<void> {
+  const secret = takeSecret();
+  if (!/^[\x20-\x7e]+$/.test(secret)) return showSignIn(secret !== "");
+  const answer = await fetch("nodes", { headers: { authorization: `Bearer ${secret}` } });
+  if (answer.status === 403) return showSignIn(true);
+  const { cluster, node, nodes }: { cluster: string; node: string; nodes: Node[] } = await answer.json();
+
+  // This node is reached the way that the page was, which may be through a proxy or a tunnel.
+  const here = nodes.find(({ name }) => name === node) as Node;
+  const scheme = location.protocol.replace("http", "ws");
+  const neighbours = nodes
+    .filter(({ site, role }) => site === here.site && (role === here.role || role === "server"))
+    .map((it) => ({ ...it, origin: `${scheme}//${it === here ? location.host : it.address}` }));
+
+  const bottom = h("div", { class: "bottom" }, toasts, toolbar());
+  cover.before(canvas, emptyState(), ...header(here, nodes), navigator(), inspector(), problemCard(), bottom);
+  const ready = new Promise((resolve) => on("ready", resolve));
+  const [main, minimap] = [canvas, minimapCanvas].map((element) => element.transferControlToOffscreen());
+  await ask("start", { canvas: main, minimap, cluster, layout, secret, nodes: neighbours });
+  watchTheme(() => send("setTheme", canvasTheme()));
+  sendSize();
+  await ready;
+  await followAddress(false);
+
+  listenToCanvas();
+  listenToKeys();
+  listenToPaste();
+  listenToPrompts();
+  addEventListener("hashchange", () => followAddress(true));
+  addEventListener("beforeunload", (event) => latest.status?.volatile && event.preventDefault());
+  let timer = 0;
+  on("camera", (camera) => {
+    clearTimeout(timer);
+    timer = setTimeout(() => history.replaceState(null, "", viewLink(camera)), ADDRESS_DELAY_MS);
+  });
+  hideCover();
+  canvas.focus();
+}
+
+document.title = `${layout} · Loft`;
+document.body.append(cover);
+on("crash", showFailure);
+open().catch((error) => showFailure(String(error)));

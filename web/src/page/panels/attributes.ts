@@ -1,0 +1,125 @@
+/** A shape's exact values. The mark beside each says what decides it, and opens the reason why. */
+
+import type { Attribute, Shape } from "../../model/calls";
+import { fill, h } from "../dom";
+import { type Icon, icon, iconButton } from "../icons";
+import { call, on } from "../worker";
+import { field } from "./field";
+import { whyBox } from "./why";
+
+const NAMES: Record<string, string> = {
+  x: "X",
+  y: "Y",
+  w: "W",
+  h: "H",
+  x1: "X1",
+  y1: "Y1",
+  x2: "X2",
+  y2: "Y2",
+  bore: "Bore",
+  label: "Label",
+  part: "Part",
+};
+const MARKS: Record<Attribute["state"], [Icon, string]> = {
+  source: ["source", "Set directly. By whom?"],
+  follows: ["link", "Follows a constraint. Why?"],
+  rides: ["attach-label", "Rides on a shape. Why?"],
+  locked: ["lock", "Locked or computed. Why?"],
+};
+
+function row(shape: string, attribute: Attribute, explain: (attribute: string) => void) {
+  const name = Object.hasOwn(NAMES, attribute.field) ? NAMES[attribute.field] : attribute.field;
+  const options = {
+    testid: `attr-${attribute.field}`,
+    "aria-label": attribute.text ? name : `${name} in millimetres`,
+  };
+  const { input, show } = field(options, (typed) =>
+    call("setValue", { shape, field: attribute.field, typed }),
+  );
+  const mark = iconButton("source", "", () => explain(attribute.name), { testid: `why-${attribute.field}` });
+  const wide = attribute.text || name.length > 2;
+  const element = h(
+    "div",
+    { class: wide ? "field wide" : "field" },
+    h("label", {}, h("span", { title: name }, name), input),
+    mark,
+  );
+  return {
+    element,
+    show({ value, state, error }: Attribute): void {
+      show(value);
+      input.ariaInvalid = String(error);
+      if (element.dataset.state === state) return;
+      element.dataset.state = state;
+      fill(mark, icon(MARKS[state][0]));
+      mark.ariaLabel = MARKS[state][1];
+    },
+  };
+}
+
+function adder(shape: string): HTMLElement {
+  const name = h("input", {
+    placeholder: "Name",
+    testid: "attr-new-name",
+    required: true,
+    "aria-label": "Name",
+  });
+  const value = h("input", {
+    placeholder: "Text or millimetres",
+    testid: "attr-new-value",
+    "aria-label": "Value",
+  });
+  const submit = (event: Event) => {
+    event.preventDefault();
+    void call("setValue", { shape, field: name.value.trim(), typed: value.value });
+  };
+  const form = h(
+    "form",
+    { class: "adder", on: { submit } },
+    name,
+    value,
+    h("button", { class: "button" }, "Add"),
+  );
+  const click = () => {
+    button.replaceWith(form);
+    name.focus();
+  };
+  const button = h(
+    "button",
+    { type: "button", class: "link", testid: "attr-add", on: { click } },
+    "Add an attribute",
+  );
+  return button;
+}
+
+export function attributesSection(): HTMLElement {
+  const [grid, why] = [h("div", { class: "fields" }), whyBox()];
+  const section = h(
+    "section",
+    { hidden: true },
+    h("h3", {}, "Attributes", h("span", {}, "mm")),
+    grid,
+    why.element,
+  );
+  let [key, rows] = ["", [] as ReturnType<typeof row>[]];
+
+  function show({ name, attributes: all }: Shape): void {
+    const attributes = all.filter((attribute) => attribute.field !== "system" || !attribute.text);
+    const wanted = JSON.stringify([name, attributes.map((attribute) => attribute.field)]);
+    if (wanted !== key) {
+      [key, rows] = [wanted, attributes.map((attribute) => row(name, attribute, why.toggle))];
+      fill(grid, ...rows.map(({ element }) => element), adder(name));
+      why.toggle(null);
+    }
+    for (const [index, attribute] of attributes.entries()) rows[index].show(attribute);
+    why.refresh();
+  }
+
+  on("panel", ({ shape }) => {
+    section.hidden = !shape;
+    if (shape) return show(shape);
+    key = "";
+    why.toggle(null);
+  });
+  return section;
+}

@@ -1,0 +1,72 @@
+/** The selected shape's constraints, and which way each flows now. */
+
+import type { Constraint, Family } from "../../model/calls";
+import { count } from "../../model/words";
+import { h, whenChanged } from "../dom";
+import { type Icon, icon, iconButton } from "../icons";
+import { call, on } from "../worker";
+import { field } from "./field";
+
+const ICONS: Record<Family, Icon> = {
+  lock: "lock",
+  gap: "gap",
+  align: "align-left",
+  joint: "attach-pipe",
+  square: "square",
+  size: "same-size",
+  text: "label-matches-part",
+  ride: "attach-label",
+  formula: "formula",
+};
+
+/** Listeners that pick constraints out on the canvas while the pointer is on an element. */
+export function pointing(constraints: string[]) {
+  return {
+    pointerenter: () => call("pointAt", { constraints }),
+    pointerleave: () => call("pointAt", { constraints: [] }),
+  };
+}
+
+function flow({ computes, from, oneWay, eq }: Constraint): string {
+  if (!computes) return "Waiting: another constraint is in its way";
+  return from ? `${from} → ${computes}${oneWay ? " · one-way" : ""}` : eq;
+}
+
+function row(constraint: Constraint): HTMLElement {
+  const { name, title, family, pending, broken, gap, eq } = constraint;
+  const gapField = field({ testid: "constraint-gap", "aria-label": "Gap in millimetres" }, (typed) =>
+    call("setGap", { constraint: name, typed }),
+  );
+  gapField.show(gap ?? "");
+  const remove = () => call("pointAt", { constraints: [] }).then(() => call("remove", { constraint: name }));
+  return h(
+    "li",
+    { testid: "constraint", "data-name": name, "data-pending": String(pending), on: pointing([name]) },
+    icon(ICONS[family]),
+    h(
+      "div",
+      { title: `${name}: ${eq}` },
+      h("span", {}, title, pending && h("em", {}, "Pending"), broken && h("em", { class: "error" }, "Error")),
+      h("code", { testid: "constraint-flow" }, flow(constraint)),
+    ),
+    gap !== null && gapField.input,
+    iconButton("close", "Remove", remove, { testid: "constraint-remove" }),
+  );
+}
+
+export function constraintsSection(): HTMLElement {
+  const section = h("section", { hidden: true });
+  const show = whenChanged(section, ([constraints, total]: [Constraint[], number]) => [
+    h("h3", {}, "Constraints", h("span", {}, total.toLocaleString("en"))),
+    h("ul", { class: "constraints" }, ...constraints.map(row)),
+    total > constraints.length &&
+      h("p", { class: "note" }, `and ${count(total - constraints.length, "newer one")}`),
+  ]);
+  on("panel", ({ shape }) => {
+    section.hidden = !shape?.constraintCount;
+    const typing =
+      document.activeElement instanceof HTMLInputElement && section.contains(document.activeElement);
+    if (shape && !typing) show([shape.constraints, shape.constraintCount]);
+  });
+  return section;
+}

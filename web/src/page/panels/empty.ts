@@ -1,0 +1,21 @@
+/** What an empty layout shows. */
+
+import { h } from "../dom";
+import { on } from "../worker";
+
+export function emptyState(): HTMLElement {
+  const element = h(
+    "div",
+    { class: "empty", testid: "empty", hidden: true },
+    h("h2", {}, "Nothing here yet"),
+    h(
+      "p",
+      {},
+      "Pick a symbol below and click to place it, or load a file with ",
+      h("code", {}, "loft import"),
+      ".",
+    ),
+  );
+  on("status", ({ shapes }) => element.toggleAttribute("hidden", shapes > 0));
+  return element;
+}

@@ -1,0 +1,80 @@
+/** The box for typing any constraint, with completion of ids and attributes. */
+
+import type { Completion } from "../../model/calls";
+import { canvas } from "../canvas";
+import { fill, h } from "../dom";
+import { icon } from "../icons";
+import { call } from "../worker";
+import { Choices } from "./choices";
+
+const input = h("input", {
+  testid: "equation",
+  placeholder: "B.x = A.right + 50",
+  "aria-label": "Equation",
+  spellcheck: "false",
+  autocomplete: "off",
+});
+
+export function focusEquation(): void {
+  input.closest("aside")?.classList.add("typing");
+  input.focus();
+}
+
+export function equationBox(): HTMLElement {
+  const caret = () => input.selectionStart ?? input.value.length;
+  const preview = h("p", { class: "note", testid: "equation-preview" });
+  const choices = new Choices<Completion>(
+    "completion",
+    ({ label, detail }) => [h("code", {}, label), h("span", {}, detail)],
+    ({ text }) => {
+      input.setRangeText(text, 0, caret(), "end");
+      void suggest();
+    },
+  );
+
+  async function suggest(): Promise<void> {
+    const eq = input.value;
+    const isWhole = /=\s*\S/.test(eq);
+    const [completions, { moving }] = await Promise.all([
+      call("complete", { typed: eq.slice(0, caret()) }),
+      call("previewEquation", { eq: isWhole ? eq : "" }),
+    ]);
+    if (eq !== input.value || document.activeElement !== input) return;
+    choices.show(completions);
+    const effect =
+      moving > 0 ? `May move up to ${moving.toLocaleString("en")} shape${moving === 1 ? "" : "s"}` : "";
+    fill(
+      preview,
+      isWhole
+        ? `${effect}${effect && " · "}Enter adds it`
+        : "Tab completes · = pulls both ways · := is one-way",
+    );
+  }
+
+  async function define(): Promise<void> {
+    if (input.value.trim() && (await call("define", { eq: input.value }))) {
+      input.value = "";
+      canvas.focus();
+    }
+  }
+
+  input.oninput = input.onfocus = suggest;
+  input.onblur = () => {
+    choices.show([]);
+    fill(preview);
+    input.closest("aside")?.classList.remove("typing");
+    void call("previewDrag", { axis: null });
+  };
+  input.onkeydown = (event) => {
+    if (choices.press(event, ["Tab"])) return;
+    if (event.key === "Enter") void define();
+    if (event.key === "Escape") canvas.focus();
+  };
+  return h(
+    "footer",
+    { class: "equation" },
+    h("label", { class: "field" }, icon("formula"), input),
+    choices.element,
+    preview,
+  );
+}

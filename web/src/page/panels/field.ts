@@ -1,0 +1,35 @@
+/** A text box on a value that colleagues may change too. */
+
+import { canvas } from "../canvas";
+import { h, type Options } from "../dom";
+
+/** Enter or leaving it commits what was typed, and Escape takes it back. News never overwrites typing. */
+export function field(options: Options, commit: (typed: string) => unknown) {
+  let [value, edited] = ["", false];
+  const finish = () => {
+    const typed = input.value;
+    // What is committed comes back as news, unless it is refused.
+    input.value = value;
+    if (edited && typed !== value) commit(typed);
+    edited = false;
+  };
+  const keydown = (event: KeyboardEvent) => {
+    if (event.key === "Escape") edited = false;
+    if ((event.key === "Escape" || event.key === "Enter") && !event.isComposing) canvas.focus();
+  };
+  const on = {
+    input: () => (edited = true),
+    focus: () => input.select(),
+    blur: finish,
+    keydown,
+    ...options.on,
+  };
+  const input: HTMLInputElement = h("input", { spellcheck: "false", autocomplete: "off", ...options, on });
+  return {
+    input,
+    show(latest: string): void {
+      value = latest;
+      if (!edited && input.value !== latest) input.value = latest;
+    },
+  };
+}

@@ -1,0 +1,54 @@
+/** The two bars at the top: the layout and its state on the left, and people and utilities on the right. */
+
+import type { Camera } from "../../model/camera";
+import type { Node } from "../../model/messages";
+import { layout, viewLink } from "../address";
+import { copyLink } from "../clipboard";
+import { commands, travel } from "../commands";
+import { fill, h } from "../dom";
+import { icon, iconButton } from "../icons";
+import { isDark, toggleTheme, watchTheme } from "../theme";
+import { latest, on } from "../worker";
+import { showHelp } from "./help";
+import { openSearch } from "./search";
+import { status } from "./status";
+
+/** Where the people who are here are shown. */
+export const peopleSlot = h("div", { class: "people", testid: "people" });
+
+function historyButton(way: "undo" | "redo", verb: string): HTMLElement {
+  const button = iconButton(way, verb, () => travel(way), { testid: way, disabled: true });
+  on("panel", (panel) => {
+    button.disabled = panel[way] === null;
+    button.ariaLabel = panel[way] ? `${verb} ${panel[way].toLowerCase()}` : verb;
+  });
+  return button;
+}
+
+export function header(here: Node, nodes: Node[]): HTMLElement[] {
+  const theme = iconButton("dark", "Light or dark", toggleTheme, { testid: "theme" });
+  watchTheme(() => fill(theme, icon(isDark() ? "light" : "dark")));
+  return [
+    h(
+      "header",
+      { class: "bar top-left" },
+      h("img", { src: "icon.svg", alt: "Loft" }),
+      h("h1", {}, layout),
+      ...status(here, nodes),
+      h("hr"),
+      historyButton("undo", "Undo"),
+      historyButton("redo", "Redo"),
+    ),
+    h(
+      "div",
+      { class: "bar top-right" },
+      peopleSlot,
+      iconButton("search", "Search", openSearch, { testid: "search-open" }),
+      iconButton("link", "Copy a link to this view", () => copyLink(viewLink(latest.camera as Camera)), {
+        testid: "link-view",
+      }),
+      theme,
+      iconButton("help", "Shortcuts", () => showHelp(commands()), { testid: "help-open" }),
+    ),
+  ];
+}

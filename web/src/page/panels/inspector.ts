@@ -1,0 +1,62 @@
+/** The panel on the selection. Its sections are in their own files. */
+
+import type { Panel } from "../../model/calls";
+import { count } from "../../model/words";
+import { shapeLink } from "../address";
+import { copyLink } from "../clipboard";
+import { h, whenChanged } from "../dom";
+import { icon, iconButton } from "../icons";
+import { call, on } from "../worker";
+import { attributesSection } from "./attributes";
+import { constraintsSection } from "./constraints";
+import { equationBox } from "./equation";
+import { reachSection } from "./reach";
+import { recipesSection } from "./recipes";
+import { swatches } from "./swatches";
+import { TOOLS } from "./toolbar";
+
+type Heading = [Pick<NonNullable<Panel["shape"]>, "name" | "kind" | "symbol"> | null, number, string];
+
+function heading([shape, selected, first]: Heading) {
+  const kind = TOOLS.find(({ tool }) => tool === shape?.kind && tool !== "pipe")?.label ?? shape?.kind;
+  return [
+    h("span", { class: "emblem" }, icon(shape?.symbol ?? "duplicate")),
+    h(
+      "div",
+      {},
+      h("h2", { testid: "selection-title" }, shape?.name ?? count(selected, "shape")),
+      h("p", { class: shape ? "kind" : "" }, kind ?? `${first} leads`),
+    ),
+    shape &&
+      iconButton("link", "Copy a link to it", () => copyLink(shapeLink(shape.name)), {
+        testid: "link-shape",
+      }),
+    iconButton("duplicate", "Duplicate", () => call("duplicate", {}), { testid: "duplicate" }),
+    iconButton("delete", "Delete", () => call("delete", {}), { testid: "delete" }),
+  ];
+}
+
+export function inspector(): HTMLElement {
+  const header = h("header");
+  const showHeading = whenChanged(header, heading);
+  const systems = swatches("system", (system) => call("setSystem", { system }));
+  const systemName = h("span");
+  const system = h("section", { class: "system" }, h("h3", {}, "System", systemName), systems.element);
+  const sections = [attributesSection(), system, reachSection(), constraintsSection(), recipesSection()];
+  const equation = equationBox();
+  const element = h(
+    "aside",
+    { class: "card inspector", testid: "inspector" },
+    header,
+    h("div", { class: "sections" }, ...sections),
+    equation,
+  );
+  element.dataset.selected = "0";
+  on("panel", ({ shape, selected, names, system }) => {
+    element.dataset.selected = String(selected);
+    showHeading([shape && { name: shape.name, kind: shape.kind, symbol: shape.symbol }, selected, names[0]]);
+    systems.show(system);
+    systemName.textContent = system === null ? "mixed" : system || "none";
+  });
+  return element;
+}

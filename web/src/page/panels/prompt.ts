@@ -1,0 +1,27 @@
+/** Editing a label or a gap where it is on the canvas. */
+
+import { canvas } from "../canvas";
+import { call, on } from "../worker";
+import { field } from "./field";
+
+export function listenToPrompts(): void {
+  on("prompt", (prompt) => {
+    const isLabel = "shape" in prompt;
+    const options = {
+      class: isLabel ? "prompt" : "prompt short",
+      testid: "prompt",
+      "aria-label": isLabel ? "Label" : "Gap in millimetres",
+    };
+    const { input, show } = field(options, (typed) =>
+      isLabel
+        ? call("setValue", { shape: prompt.shape, field: "label", typed })
+        : call("setGap", { constraint: prompt.constraint, typed }),
+    );
+    show(prompt.value);
+    input.style.left = `${Math.min(Math.max(prompt.at[0], 120), innerWidth - 120)}px`;
+    input.style.top = `${Math.min(Math.max(prompt.at[1], 80), innerHeight - 80)}px`;
+    input.addEventListener("blur", () => setTimeout(() => input.remove()));
+    canvas.after(input);
+    input.focus();
+  });
+}

@@ -1,0 +1,85 @@
+/** One-click constraints. Pointing at one says what it would define, and shows what would move. */
+
+import type { Preview, Recipe } from "../../model/calls";
+import { count } from "../../model/words";
+import { type Child, fill, h } from "../dom";
+import { icon } from "../icons";
+import { call, on } from "../worker";
+
+const PLACE: [Recipe, string][] = [
+  ["right-of", "Right of"],
+  ["left-of", "Left of"],
+  ["above", "Above"],
+  ["below", "Below"],
+];
+const ALIGN: [Recipe, string][] = [
+  ["align-left", "Align left edges"],
+  ["align-centre", "Align centres"],
+  ["align-right", "Align right edges"],
+  ["align-top", "Align tops"],
+  ["align-middle", "Align middles"],
+  ["align-bottom", "Align bottoms"],
+];
+const OTHERS: [Recipe, string][] = [
+  ["attach-pipe", "Attach pipe end"],
+  ["attach-label", "Attach label"],
+  ["same-size", "Same size"],
+  ["label-matches-part", "Label = part"],
+  ["distribute-across", "Distribute across"],
+  ["distribute-down", "Distribute down"],
+  ["lock", "Lock"],
+  ["unlock", "Unlock"],
+];
+const MOST_EQUATIONS = 2;
+
+export function movement({ moving }: Preview): string {
+  return moving === 0 ? "Nothing will move" : `Will move ${count(moving, "shape")}`;
+}
+
+export function recipesSection(): HTMLElement {
+  const gap = h("input", { testid: "recipe-gap", placeholder: "as now", "aria-label": "Gap in millimetres" });
+  const preview = h("div", { class: "preview", testid: "recipe-preview" });
+  const buttons = new Map<Recipe, HTMLElement>();
+
+  async function describe(recipe: Recipe, label: string): Promise<void> {
+    const answer = await call("previewRecipe", { recipe, gap: gap.value });
+    const more = answer.equations.length - MOST_EQUATIONS;
+    const equations = answer.equations.slice(0, MOST_EQUATIONS).map((eq) => h("code", {}, eq));
+    fill(
+      preview,
+      h("b", {}, `${label} · ${movement(answer).toLowerCase()}`),
+      ...equations,
+      more > 0 && h("code", {}, `and ${more} more`),
+    );
+  }
+
+  function button([recipe, label]: [Recipe, string], ...text: Child[]): HTMLElement {
+    const clear = () => call("previewDrag", { axis: null }).then(() => fill(preview));
+    const click = () => call("constrain", { recipe, gap: gap.value }).then(clear);
+    const on = { click, pointerenter: () => describe(recipe, label), pointerleave: clear };
+    const element = h(
+      "button",
+      { type: "button", class: "button", testid: `recipe-${recipe}`, "aria-label": label, on },
+      icon(recipe as "lock"),
+      ...text,
+    );
+    buttons.set(recipe, element);
+    return element;
+  }
+
+  const place = h(
+    "div",
+    { class: "recipes" },
+    ...PLACE.map((it) => button(it)),
+    h("label", { class: "field" }, h("span", {}, "Gap"), gap),
+  );
+  const align = h("div", { class: "recipes" }, ...ALIGN.map((it) => button(it)));
+  const others = h("div", { class: "recipes named" }, ...OTHERS.map((it) => button(it, it[1])));
+  const note = h("p", { class: "note" }, "Shift-click another shape to make it follow this one.");
+  on("panel", ({ recipes, selected }) => {
+    for (const [recipe, element] of buttons) element.hidden = !recipes.includes(recipe);
+    place.hidden = align.hidden = !recipes.includes("right-of");
+    note.hidden = selected !== 1;
+  });
+  return h("section", { class: "constrain" }, h("h3", {}, "Constrain"), place, align, others, note, preview);
+}

@@ -1,0 +1,89 @@
+/** Whether the work is safe: always in view, with the details a click away. */
+
+import type { Node, Status } from "../../model/messages";
+import { count } from "../../model/words";
+import { linkThrough } from "../address";
+import { fill, h, whenChanged } from "../dom";
+import { latest, on, send } from "../worker";
+
+const LABELS: Record<Status["state"], string> = {
+  opening: "Opening",
+  saved: "Saved",
+  saving: "Saving",
+  offline: "Offline",
+  "cut-off": "Site cut off",
+  refused: "Signed out",
+};
+
+function explanation({ state, paused, cause }: Status): string {
+  const kept = "You can go on editing. Your edits are kept in this browser, and are sent when you are back.";
+  if (state === "offline") return paused ? kept : `No server at this site answers. ${kept}`;
+  if (state === "refused")
+    return `The server refused this tab: ${cause}. Your unsaved edits are kept in this browser.`;
+  if (state === "cut-off") {
+    return "Your edits are being saved at this site. Other sites will get them, and new constraints their verdicts, when the link is back.";
+  }
+  return "An edit counts as saved once most of this site’s servers have it on disk.";
+}
+
+export function status(here: Node, nodes: Node[]): HTMLElement[] {
+  const button = h("button", {
+    type: "button",
+    class: "status",
+    testid: "status",
+    popovertarget: "status-menu",
+  });
+  const label = h("span", { role: "status" });
+  button.append(h("i"), label);
+
+  const details = h("div");
+  const showDetails = whenChanged(
+    details,
+    ([text, node, shapes, constraints]: [string, string | null, number, number]) => [
+      h("p", {}, text),
+      h(
+        "dl",
+        {},
+        h("dt", {}, "Site"),
+        h("dd", {}, here.site),
+        h("dt", {}, "Server"),
+        h("dd", { testid: "status-node" }, node ?? "none"),
+        h("dt", {}, "Layout"),
+        h("dd", {}, `${count(shapes, "shape")}, ${count(constraints, "constraint")}`),
+      ),
+    ],
+  );
+  const toggle = h("button", {
+    type: "button",
+    class: "button",
+    testid: "offline-toggle",
+    popovertarget: "status-menu",
+    on: { click: () => send("setOnline", latest.status?.paused ?? true) },
+  });
+  const others = nodes.filter(
+    (node) => node.site !== here.site && node === nodes.find(({ site }) => site === node.site),
+  );
+  const visit = (node: Node) =>
+    h(
+      "button",
+      { type: "button", class: "button", on: { click: () => open(linkThrough(node), "_blank", "noopener") } },
+      `Open at ${node.site}`,
+    );
+  const menu = h(
+    "div",
+    { id: "status-menu", class: "card menu", popover: true },
+    details,
+    h("footer", {}, toggle, ...others.map(visit)),
+  );
+
+  on("status", (status) => {
+    const { state, unsaved } = status;
+    const waiting = unsaved > 0 && (state === "offline" || state === "refused");
+    button.dataset.state = state;
+    button.dataset.unsaved = String(unsaved);
+    fill(label, LABELS[state], waiting && ` · ${count(unsaved, "unsaved edit")}`);
+    fill(toggle, status.paused ? "Go online" : "Work offline");
+    showDetails([explanation(status), status.node, status.shapes, status.constraints]);
+  });
+  return [button, menu];
+}

@@ -1,0 +1,84 @@
+/** Why a value is what it is: the path to its source, and who set that. */
+
+import type { Why } from "../../model/calls";
+import { count } from "../../model/words";
+import { h, whenChanged } from "../dom";
+import { iconButton } from "../icons";
+import { writerNames } from "../people";
+import { call, send } from "../worker";
+
+/** A long path takes a while to follow, so a value that keeps changing is explained no more often than this. */
+const REFRESH_MS = 600;
+
+function when(timeMs: number): string {
+  const time = new Date(timeMs);
+  const today = time.toDateString() === new Date().toDateString();
+  const clock = time.toLocaleTimeString([], { timeStyle: "short" });
+  return today ? `at ${clock}` : `on ${time.toLocaleDateString([], { dateStyle: "medium" })} at ${clock}`;
+}
+
+function origin({ how, own, writer, timeMs }: Why["source"]): string {
+  const who = own ? "you" : (writerNames.get(writer) ?? `someone else (${writer.slice(-4)})`);
+  const act = {
+    created: `Created by ${who}`,
+    set: `Set by ${who}`,
+    locked: `Locked by ${who}`,
+    kept: `Left here when ${who} removed a constraint`,
+  };
+  return `${act[how]} ${when(timeMs)}`;
+}
+
+export function whyBox() {
+  const element = h("div", { class: "why", testid: "why", hidden: true });
+  let [attribute, timer]: [string | null, number] = [null, 0];
+
+  const show = whenChanged(element, ([name, { steps, skipped, source }]: [string, Why]) => {
+    const rows = steps.map(({ title, eq }) =>
+      h("li", { testid: "why-step" }, h("span", {}, title), h("code", {}, eq)),
+    );
+    if (skipped > 0)
+      rows.splice(rows.length / 2, 0, h("li", { class: "skipped" }, `${count(skipped, "more constraint")}`));
+    const goTo = { type: "button", class: "link", on: { click: () => send("goTo", source.shape, true) } };
+    return [
+      h(
+        "header",
+        {},
+        h("h4", {}, `Why ${name}?`),
+        iconButton("close", "Close", () => toggle(null)),
+      ),
+      h(
+        "ol",
+        {},
+        ...rows,
+        h(
+          "li",
+          { class: "source", testid: "why-source" },
+          h("span", {}, h("button", goTo, source.attribute), ` is ${source.value || "empty"}`),
+          h("p", {}, origin(source)),
+        ),
+      ),
+    ];
+  });
+
+  async function explain(): Promise<void> {
+    const name = attribute;
+    const why = name === null ? null : await call("why", { attribute: name });
+    if (name !== attribute) return;
+    element.hidden = !why;
+    if (name && why) show([name, why]);
+    await call("pointAt", { constraints: why?.path ?? [] });
+  }
+
+  function toggle(name: string | null): void {
+    if (name === null && attribute === null) return;
+    attribute = name === attribute ? null : name;
+    void explain();
+  }
+
+  function refresh(): void {
+    if (attribute === null || timer) return;
+    timer = setTimeout(() => explain().finally(() => (timer = 0)), REFRESH_MS);
+  }
+
+  return { element, toggle, refresh };
+}

@@ -1,0 +1,53 @@
+/** The page's side of its conversation with the worker. */
+
+import type { Answer, Args, Op } from "../model/calls";
+import type { News, Requests, ToPage, ToWorker } from "../model/messages";
+
+const worker = new Worker("worker.js", { type: "module" });
+const awaited = new Map<number, { resolve: (answer: never) => void; reject: (error: Error) => void }>();
+const listeners = new Map<keyof News, ((value: never) => void)[]>();
+let lastId = 0;
+
+/** The latest of each kind of news. */
+export const latest: Partial<News> = {};
+
+function hear<Name extends keyof News>(news: Name, value: News[Name]): void {
+  latest[news] = value;
+  for (const listener of listeners.get(news) ?? []) listener(value as never);
+}
+
+worker.onerror = (event) => {
+  if (!latest.status) hear("crash", event.message ?? "The editor’s worker could not be loaded.");
+};
+
+worker.onmessage = ({ data }: MessageEvent<ToPage>) => {
+  if ("news" in data) return hear(data.news, data.value);
+  const waiter = awaited.get(data.id);
+  awaited.delete(data.id);
+  if (data.error) waiter?.reject(new Error(data.error));
+  else waiter?.resolve(data.answer as never);
+};
+
+export function on<Name extends keyof News>(news: Name, listener: (value: News[Name]) => void): void {
+  listeners.set(news, [...(listeners.get(news) ?? []), listener]);
+}
+
+/** Asks for something whose answer does not matter. */
+export function send<Name extends keyof Requests>(name: Name, ...args: Parameters<Requests[Name]>): void {
+  worker.postMessage({ id: 0, name, args } satisfies ToWorker);
+}
+
+export function ask<Name extends keyof Requests>(
+  name: Name,
+  ...args: Parameters<Requests[Name]>
+): Promise<Awaited<ReturnType<Requests[Name]>>> {
+  const canvases =
+    name === "start" ? Object.values(args[0] as object).filter((it) => it instanceof OffscreenCanvas) : [];
+  worker.postMessage({ id: ++lastId, name, args } satisfies ToWorker, canvases);
+  return new Promise((resolve, reject) => awaited.set(lastId, { resolve, reject }));
+}
+
+/** Makes one of the model's calls. */
+export function call<O extends Op>(op: O, args: Args<O>): Promise<Answer<O>> {
+  return ask("call", op, args) as Promise<Answer<O>>;
+}

@@ -1,0 +1,173 @@
+/** Drives the copy: its sockets, its timer and its store. Which server to use, and when, is the copy's business. */
+
+import type { Session, Task } from "loft-wasm";
+import type { Start, Status } from "../model/messages";
+import { publish, tell } from "./page";
+import type { Store } from "./store";
+
+export type CopyEvent =
+  | { type: "ready" | "changed" | "mismatch" }
+  | { type: "overridden"; attributes: string[] }
+  | { type: "synced"; id: number }
+  | { type: "connected"; server: number }
+  | { type: "disconnected"; cause: string; permanent: boolean }
+  | { type: "cutOff"; cutOff: boolean };
+
+/** Frames are merged once for each drawn frame, or after this long in a tab that is not being drawn. */
+const MERGE_MS = 30;
+/** A change of server is quicker than this, and is not worth a word. */
+const OFFLINE_AFTER_MS = 1000;
+
+export class Connection {
+  /** The index of the node that serves this copy, if one does. */
+  server: number | null = null;
+  /** Called when something has arrived that the next frame should merge. */
+  onArrival = () => {};
+  onEvent = (_event: CopyEvent) => {};
+
+  private readonly sockets = new Map<number, WebSocket>();
+  private readonly syncs = new Map<number, () => void>();
+  private timer = { id: 0, at: Number.POSITIVE_INFINITY };
+  private lostAt = performance.now();
+  private ready = false;
+  private paused = false;
+  private cutOff = false;
+  private refused = false;
+  private storing = false;
+  private storeFailed = false;
+  private cause = "";
+
+  constructor(
+    private readonly session: Session,
+    private readonly start: Start,
+    private readonly store: Store | null,
+  ) {}
+
+  /** Merges what has arrived, and does what the copy asks. */
+  advance(): void {
+    const events: CopyEvent[] = JSON.parse(this.session.advance(performance.now()));
+    for (let task = this.session.nextTask(); task; task = this.session.nextTask()) {
+      this.carryOut(task);
+      task.free();
+    }
+    for (const event of events) {
+      this.note(event);
+      this.onEvent(event);
+    }
+    publish("status", this.status());
+    clearTimeout(this.timer.id);
+    this.timer.at = Number.POSITIVE_INFINITY;
+    this.advanceBy(
+      Math.min(this.session.nextTimer() ?? Number.MAX_VALUE, performance.now() + OFFLINE_AFTER_MS / 4),
+    );
+  }
+
+  /** Advances as soon as the work in hand is done. */
+  flush(): void {
+    this.advanceBy(performance.now());
+  }
+
+  setOnline(online: boolean): void {
+    this.paused = !online;
+    this.session.setOnline(online);
+    this.advance();
+  }
+
+  /** Waits until own edits are saved, and this copy has all that any site had saved. */
+  sync(): Promise<void> {
+    this.flush();
+    return new Promise((resolve) => this.syncs.set(this.session.sync(), resolve));
+  }
+
+  private advanceBy(at: number): void {
+    if (at < this.timer.at) {
+      clearTimeout(this.timer.id);
+      this.timer = { id: setTimeout(() => this.advance(), at - performance.now()), at };
+    }
+  }
+
+  private carryOut({ kind, link, server, bytes }: Task): void {
+    if (kind === "connect") this.connect(link, server, bytes);
+    else if (kind === "send") this.send(link, bytes);
+    else if (kind === "close") this.close(link);
+    else void this.keep(bytes, kind === "replace");
+  }
+
+  private connect(link: number, server: number, hello: Uint8Array<ArrayBuffer>): void {
+    const { origin, name } = this.start.nodes[server];
+    const socket = new WebSocket(`${origin}/layouts/${this.start.layout}/copy`);
+    socket.binaryType = "arraybuffer";
+    socket.onopen = () => socket.send(hello);
+    socket.onmessage = ({ data }) => {
+      this.session.receive(performance.now(), link, new Uint8Array(data));
+      this.advanceBy(performance.now() + (this.ready ? MERGE_MS : 0));
+      this.onArrival();
+    };
+    socket.onclose = () => {
+      this.session.closed(link, `${name} cannot be reached`);
+      this.flush();
+    };
+    this.sockets.set(link, socket);
+  }
+
+  private send(link: number, frame: Uint8Array<ArrayBuffer>): void {
+    const socket = this.sockets.get(link);
+    if (socket?.readyState === WebSocket.OPEN) socket.send(frame);
+  }
+
+  private close(link: number): void {
+    const socket = this.sockets.get(link);
+    this.sockets.delete(link);
+    if (socket) {
+      socket.onopen = socket.onmessage = socket.onclose = null;
+      socket.close();
+    }
+  }
+
+  /** An edit that cannot be stored is still sent: saving it at a server is all the more urgent. */
+  private async keep(entry: Uint8Array, replace: boolean): Promise<void> {
+    this.storing = true;
+    try {
+      await this.store?.write(entry, replace);
+      if (replace) this.storeFailed = false;
+    } catch (error) {
+      this.storeFailed = true;
+      const text = `This browser could not store your unsaved edits (${error}). Keep the tab open until they are saved.`;
+      tell("notice", { key: "store", tone: "warning", text });
+    }
+    this.storing = false;
+    this.session.stored();
+    this.advance();
+  }
+
+  private note(event: CopyEvent): void {
+    if (event.type === "ready") {
+      this.ready = true;
+    } else if (event.type === "cutOff") {
+      this.cutOff = event.cutOff;
+    } else if (event.type === "connected") {
+      [this.server, this.refused, this.cause] = [event.server, false, ""];
+    } else if (event.type === "disconnected") {
+      if (this.server !== null) this.lostAt = performance.now();
+      this.server = null;
+      if (event.permanent || !this.refused) [this.cause, this.refused] = [event.cause, event.permanent];
+    } else if (event.type === "synced") {
+      for (const [id, resolve] of this.syncs) {
+        if (id <= event.id && this.syncs.delete(id)) resolve();
+      }
+    }
+  }
+
+  private status(): Status {
+    const [shapes, constraints, unsaved] = this.session.counts();
+    const lost = this.server === null && performance.now() - this.lostAt > OFFLINE_AFTER_MS;
+    let state: Status["state"] = unsaved > 0 ? "saving" : "saved";
+    if (this.refused) state = "refused";
+    else if (!this.ready) state = "opening";
+    else if (this.paused || lost) state = "offline";
+    else if (this.cutOff) state = "cut-off";
+    const volatile = unsaved > 0 && (this.storing || this.storeFailed || !this.store);
+    const node = this.server === null ? null : this.start.nodes[this.server].name;
+    return { state, unsaved, paused: this.paused, volatile, node, cause: this.cause, shapes, constraints };
+  }
+}

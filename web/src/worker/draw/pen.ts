@@ -1,0 +1,55 @@
+/** Small marks that several layers draw. All in pixels. */
+
+import type { Point } from "../../model/calls";
+import type { Theme } from "../../model/messages";
+import type { Context } from "../stage";
+
+export function line(context: Context, points: Point[]): void {
+  context.beginPath();
+  for (const [x, y] of points) context.lineTo(x, y);
+  context.stroke();
+}
+
+export function ring(context: Context, theme: Theme, [x, y]: Point, colour: string, radius: number): void {
+  context.beginPath();
+  context.arc(x, y, radius, 0, 2 * Math.PI);
+  context.fillStyle = theme.surface;
+  context.fill();
+  context.strokeStyle = colour;
+  context.lineWidth = 2;
+  context.stroke();
+}
+
+/** An arrowhead at `tip`, pointing away from `tail`, in the fill colour. */
+export function arrowhead(context: Context, tail: Point, tip: Point): void {
+  const angle = Math.atan2(tip[1] - tail[1], tip[0] - tail[0]);
+  context.beginPath();
+  context.moveTo(...tip);
+  for (const turn of [-0.42, 0.42]) {
+    context.lineTo(tip[0] - 9 * Math.cos(angle + turn), tip[1] - 9 * Math.sin(angle + turn));
+  }
+  context.fill();
+}
+
+/** Text on a rounded patch of colour. Returns its width. */
+export function pill(
+  context: Context,
+  theme: Theme,
+  text: string,
+  [x, y]: Point,
+  colour: string,
+  align: "left" | "centre" = "centre",
+): number {
+  context.font = `600 11px ${theme.font}`;
+  const width = Math.ceil(context.measureText(text).width) + 12;
+  const left = Math.round(align === "left" ? x : x - width / 2);
+  context.beginPath();
+  context.roundRect(left, Math.round(y) - 9, width, 18, 5);
+  context.fillStyle = colour;
+  context.fill();
+  context.fillStyle = theme.surface;
+  context.textAlign = "left";
+  context.textBaseline = "middle";
+  context.fillText(text, left + 6, Math.round(y) + 0.5);
+  return width;
+}

@@ -1,0 +1,159 @@
+/**
+ * The frame loop. Each frame takes the latest pointer move, merges what has arrived, spends what is left of its
+ * budget on the index and the rasters, and draws. A frame in which nothing has changed draws nothing.
+ */
+
+import type { Pointer } from "../model/messages";
+import type { Connection } from "./connection";
+import { drawGrid } from "./draw/grid";
+import { drawLinks } from "./draw/links";
+import type { Minimap } from "./draw/minimap";
+import type { Raster } from "./draw/raster";
+import { drawSelection } from "./draw/selection";
+import { drawPicture } from "./draw/shapes";
+import { publish } from "./page";
+import type { Context, Stage } from "./stage";
+
+/** Background work stops this long after a frame's start, though each kind always gets one slice. */
+const SWEEP_UNTIL_MS = 2.5;
+const PAINT_UNTIL_MS = 4.5;
+/** How often the panels follow changes that the user did not just ask for. */
+const PANEL_MS = 200;
+const MOST_TIMINGS = 20_000;
+
+export class Frames {
+  ready = false;
+  /** The move that the next frame will act on. */
+  private move: Pointer | null = null;
+  private requested = false;
+  private dirty = false;
+  private crowded = false;
+  private panelAt = 0;
+  private wake = { id: 0, at: Number.POSITIVE_INFINITY };
+  private lastStart = 0;
+  private timings = { scriptMs: [] as number[], intervalMs: [] as number[] };
+
+  constructor(
+    private readonly stage: Stage,
+    private readonly connection: Connection,
+    private readonly context: Context,
+    private readonly raster: Raster,
+    private readonly minimap: Minimap,
+  ) {}
+
+  request(): void {
+    if (!this.requested && this.ready) requestAnimationFrame(() => this.frame());
+    this.requested = this.ready;
+  }
+
+  redraw(): void {
+    this.dirty = true;
+    this.request();
+  }
+
+  queueMove(pointer: Pointer): void {
+    this.move = pointer;
+    this.redraw();
+  }
+
+  /** Acts on the waiting move now, so that what comes after it is in order. */
+  flushMove(): void {
+    const { move } = this;
+    this.move = null;
+    if (move) this.stage.gesture.move?.(move);
+  }
+
+  publishPanel(): void {
+    this.panelAt = performance.now();
+    publish("panel", this.stage.call("panel", {}));
+  }
+
+  takeTimings() {
+    const { timings } = this;
+    this.timings = { scriptMs: [], intervalMs: [] };
+    return timings;
+  }
+
+  private frame(): void {
+    const { stage } = this;
+    const start = performance.now();
+    this.flushMove();
+    this.connection.advance();
+    const changed = this.dirty;
+    this.requested = this.dirty = false;
+    stage.fly();
+
+    let sweeping = stage.session.sweep();
+    while (sweeping && performance.now() < start + SWEEP_UNTIL_MS) sweeping = stage.session.sweep();
+    if (sweeping) this.redraw();
+    if (changed) this.draw(start + PAINT_UNTIL_MS);
+    const wait = this.minimap.work(start + SWEEP_UNTIL_MS);
+    if (wait !== null) this.requestIn(wait);
+    this.minimap.draw();
+
+    publish("camera", stage.camera);
+    publish("cursor", stage.gesture.cursor);
+    publish("hint", stage.gesture.hint ?? "");
+    if (start - this.panelAt >= PANEL_MS) this.publishPanel();
+    else if (changed) this.requestIn(this.panelAt + PANEL_MS - start);
+
+    if (changed && this.timings.scriptMs.length < MOST_TIMINGS) {
+      this.timings.scriptMs.push(performance.now() - start);
+      this.timings.intervalMs.push(start - this.lastStart);
+    }
+    this.lastStart = start;
+  }
+
+  private requestIn(delayMs: number): void {
+    const at = performance.now() + delayMs;
+    if (delayMs <= 0) {
+      this.request();
+    } else if (at < this.wake.at) {
+      clearTimeout(this.wake.id);
+      const id = setTimeout(() => {
+        this.wake.at = Number.POSITIVE_INFINITY;
+        this.request();
+      }, delayMs);
+      this.wake = { id, at };
+    }
+  }
+
+  private draw(deadline: number): void {
+    const { stage, context, raster } = this;
+    const { camera, pixelRatio } = stage;
+    const held = stage.session.picture();
+    const picture = { shapes: held.shapes, labels: held.labels, texts: held.texts, crowded: held.crowded };
+    held.free();
+    if (picture.crowded && !this.crowded) raster.forget();
+    if (picture.crowded && raster.isStale(camera)) {
+      // The first pass of a crowded view is finished at once, as there is no earlier one to show.
+      raster.paint(camera, this.crowded ? deadline : Number.POSITIVE_INFINITY);
+      if (raster.isStale(camera)) this.redraw();
+    }
+    this.crowded = picture.crowded;
+
+    const [width, height] = [Math.round(camera.width * pixelRatio), Math.round(camera.height * pixelRatio)];
+    if (context.canvas.width !== width || context.canvas.height !== height) {
+      Object.assign(context.canvas, { width, height });
+    }
+    context.setTransform(pixelRatio, 0, 0, pixelRatio, 0, 0);
+    context.fillStyle = stage.theme.paper;
+    context.fillRect(0, 0, camera.width, camera.height);
+    if (picture.crowded) raster.draw(context, camera);
+    else drawGrid(context, stage);
+
+    stage.overlay = stage.call("overlay", {});
+    const layers = [
+      () => drawPicture(context, stage, picture),
+      ...stage.layers,
+      () => drawLinks(context, stage),
+      () => drawSelection(context, stage),
+      () => stage.gesture.draw?.(context),
+    ];
+    for (const layer of layers) {
+      context.save();
+      layer(context);
+      context.restore();
+    }
+  }
+}

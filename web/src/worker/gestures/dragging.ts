@@ -1,0 +1,55 @@
+/** Moving the selection, or dragging one of its handles. */
+
+import type { Handle, Point, Progress } from "../../model/calls";
+import type { Pointer } from "../../model/messages";
+import { count, millimetres } from "../../model/words";
+import { line, pill, ring } from "../draw/pen";
+import type { Context, Gesture, Stage } from "../stage";
+
+export class Dragging implements Gesture {
+  readonly busy = true;
+  readonly hint = "Shift keeps to one axis · Alt turns snapping off · Esc cancels";
+  private progress: Progress | null = null;
+
+  private constructor(
+    private readonly stage: Stage,
+    private readonly origin: Point,
+    readonly cursor: string,
+  ) {}
+
+  static begin(stage: Stage, start: Pointer, handle: Handle | null, cursor: string): Dragging | null {
+    stage.call("hover", { at: null });
+    return stage.call("beginDrag", { handle }) ? new Dragging(stage, stage.world(start.at), cursor) : null;
+  }
+
+  move(pointer: Pointer): void {
+    const [x, y] = this.stage.world(pointer.at);
+    const delta: Point = [x - this.origin[0], y - this.origin[1]];
+    if (pointer.shift) delta[Math.abs(delta[0]) >= Math.abs(delta[1]) ? 1 : 0] = 0;
+    this.progress = this.stage.call("dragTo", { delta, snap: !pointer.alt });
+  }
+
+  up(): void {
+    this.stage.call("drop", {});
+    this.stage.rest();
+  }
+
+  cancel(): void {
+    this.stage.call("cancelDrag", {});
+    this.stage.rest();
+  }
+
+  draw(context: Context): void {
+    const { stage, progress } = this;
+    if (!progress || !stage.pointer) return;
+    context.strokeStyle = stage.theme.guide;
+    context.lineWidth = 1;
+    for (const { from, to } of progress.guides) line(context, [stage.screen(from), stage.screen(to)]);
+    if (progress.port) ring(context, stage.theme, stage.screen(progress.port), stage.theme.accent, 6);
+    const others = progress.moving - stage.overlay.selected;
+    const distance = `${progress.delta.map(millimetres).join(", ")} mm`;
+    const text = others > 0 ? `${distance} · moves ${count(others, "other shape")}` : distance;
+    const [x, y] = stage.pointer.at;
+    if (progress.moving > 0) pill(context, stage.theme, text, [x + 14, y + 26], stage.theme.link, "left");
+  }
+}

@@ -1,0 +1,49 @@
+/** The bindings that `crates/wasm` exports, where each is described. */
+declare module "loft-wasm" {
+  export default function init(options: { module_or_path: string }): Promise<{ memory: WebAssembly.Memory }>;
+
+  export class Journal {
+    add(entry: Uint8Array): void;
+  }
+
+  export class Task {
+    kind: "connect" | "send" | "close" | "append" | "replace";
+    link: number;
+    server: number;
+    bytes: Uint8Array<ArrayBuffer>;
+    free(): void;
+  }
+
+  export class Picture {
+    shapes: Float64Array;
+    labels: Float64Array;
+    texts: string;
+    crowded: boolean;
+    free(): void;
+  }
+
+  export class Session {
+    constructor(layout: string, secret: string, servers: number, seed: bigint, journal: Journal);
+    call(now: number, call: string): string;
+    digest(): string;
+    get(attribute: string): string;
+    counts(): Uint32Array;
+    writer(): string;
+
+    receive(now: number, link: number, frame: Uint8Array): void;
+    closed(link: number, cause: string): void;
+    stored(): void;
+    setOnline(online: boolean): void;
+    sync(): number;
+    nextTimer(): number | undefined;
+    advance(now: number): string;
+    nextTask(): Task | undefined;
+
+    look(camera: Float64Array): void;
+    picture(): Picture;
+    sweep(): boolean;
+    setPalette(palette: string): void;
+    isStale(surface: number, camera: Float64Array): boolean;
+    paint(surface: number, camera: Float64Array): Float64Array | undefined;
+  }
+}

@@ -1,0 +1,90 @@
+/** The worker: a full copy, the gestures and the canvas, all off the page's main thread. */
+
+import init, { Journal, Session } from "loft-wasm";
+import type { Requests, Start, ToPage, ToWorker } from "../model/messages";
+import { Connection } from "./connection";
+import { Minimap } from "./draw/minimap";
+import { Raster, SURFACES } from "./draw/raster";
+import { Frames } from "./frames";
+import { Idle } from "./gestures/idle";
+import { Piping } from "./gestures/piping";
+import { Placing } from "./gestures/placing";
+import { announce } from "./notices";
+import { tell } from "./page";
+import { requests } from "./requests";
+import { type Context, Stage } from "./stage";
+import { Store } from "./store";
+
+const wasm = init({ module_or_path: "loft.wasm" });
+const handlers: Partial<Requests> = { start };
+
+async function openStore(setup: Start, journal: Journal): Promise<Store | null> {
+  const warn = (text: string) => tell("notice", { key: "store", tone: "warning", text });
+  try {
+    const store = await Store.open(`loft/${setup.cluster}/${setup.layout}`);
+    await store.restore(journal, (error) =>
+      warn(`Some edits that this browser had stored cannot be read (${error}).`),
+    );
+    return store;
+  } catch (error) {
+    warn(`This browser cannot store edits (${error}), so unsaved ones last only as long as this tab.`);
+    return null;
+  }
+}
+
+async function start(setup: Start): Promise<void> {
+  const { memory } = await wasm;
+  const journal = new Journal();
+  const store = await openStore(setup, journal);
+  const [seed] = crypto.getRandomValues(new BigUint64Array(1));
+  const session = new Session(setup.layout, setup.secret, setup.nodes.length, seed, journal);
+
+  const stage = new Stage(session);
+  const connection = new Connection(session, setup, store);
+  const surface = (canvas: OffscreenCanvas) => canvas.getContext("2d", { alpha: false }) as Context;
+  const minimap = new Minimap(stage, surface(setup.minimap), new Raster(session, memory, SURFACES.minimap));
+  const frames = new Frames(
+    stage,
+    connection,
+    surface(setup.canvas),
+    new Raster(session, memory, SURFACES.view),
+    minimap,
+  );
+
+  stage.redraw = () => frames.redraw();
+  stage.restFor = (tool) => {
+    if (tool === "select") return new Idle(stage);
+    if (tool === "hand") return { cursor: "grab", cancel: () => stage.rest("select") };
+    return tool === "pipe" ? new Piping(stage) : new Placing(stage, tool);
+  };
+  connection.onArrival = () => frames.request();
+  connection.onEvent = (event) => {
+    announce(event);
+    if (event.type === "ready") {
+      frames.ready = true;
+      tell("ready", null);
+    }
+    if (event.type === "ready" || event.type === "changed") frames.redraw();
+  };
+  Object.assign(handlers, requests({ stage, frames, connection, minimap, memory }));
+  stage.rest();
+  connection.advance();
+}
+
+addEventListener("message", async ({ data: { id, name, args } }: MessageEvent<ToWorker>) => {
+  try {
+    const answer = await (handlers[name] as (...args: unknown[]) => unknown)(...args);
+    if (id > 0) postMessage({ id, answer } satisfies ToPage);
+  } catch (error) {
+    postMessage({ id, error: String(error) } satisfies ToPage);
+    reportError(error);
+  }
+});
+
+// A trap may have left the copy half changed, so it must not go on.
+addEventListener("error", ({ error }) => {
+  if (error instanceof WebAssembly.RuntimeError) {
+    tell("crash", String(error));
+    close();
+  }
+});

@@ -1,0 +1,128 @@
+/** What the page can ask of an open editor. */
+
+import type { Point, Rect } from "../model/calls";
+import { fitted, pinned, zoomed } from "../model/camera";
+import type { Requests } from "../model/messages";
+import type { Connection } from "./connection";
+import type { Minimap } from "./draw/minimap";
+import { pixelOf } from "./draw/raster";
+import type { Frames } from "./frames";
+import { selectArea } from "./gestures/brushing";
+import { Panning } from "./gestures/panning";
+import type { Stage } from "./stage";
+
+export type Parts = {
+  stage: Stage;
+  frames: Frames;
+  connection: Connection;
+  minimap: Minimap;
+  memory: WebAssembly.Memory;
+};
+
+/** A shape that is gone to is shown with this many times its own size around it. */
+const SURROUNDINGS = 5;
+const EVERYWHERE = 1e9;
+
+export function requests({ stage, frames, connection, minimap, memory }: Parts): Omit<Requests, "start"> {
+  const middle = (): Point => [stage.camera.width / 2, stage.camera.height / 2];
+
+  /** Wraps what may edit or select, so that the result is shown and sent at once. */
+  function acting<Args extends unknown[], Result>(action: (...args: Args) => Result) {
+    return (...args: Args): Result => {
+      frames.flushMove();
+      const result = action(...args);
+      frames.publishPanel();
+      frames.redraw();
+      connection.flush();
+      return result;
+    };
+  }
+
+  function show(area: Rect | null, animate: boolean, margin = 0): void {
+    if (!area) return;
+    const size = Math.max(area.max[0] - area.min[0], area.max[1] - area.min[1]);
+    const closest = margin > 0 ? stage.camera.height / (size * margin) : undefined;
+    stage.look(fitted(stage.camera, area, stage.insets, closest), animate);
+  }
+
+  const press: Requests["pointer"] = acting((phase, pointer) => {
+    const pans = pointer.pan || pointer.button !== 0 || stage.tool === "hand";
+    if (phase === "down" && pans) stage.enter(new Panning(stage, pointer));
+    else if (phase === "down" || phase === "up" || phase === "double") stage.gesture[phase]?.(pointer);
+  });
+
+  /** A drag goes on when the view moves under it. */
+  function follow(): void {
+    if (stage.pointer) frames.queueMove(stage.pointer);
+  }
+
+  return {
+    call: acting((op, args) => stage.call(op, args)) as Requests["call"],
+
+    resize(width, height, pixelRatio, insets) {
+      Object.assign(stage, { pixelRatio, insets });
+      stage.look({ ...stage.camera, width, height });
+    },
+    setTheme(theme) {
+      stage.theme = theme;
+      stage.session.setPalette(
+        JSON.stringify({ paper: pixelOf(theme.paper), inks: theme.systems.map(pixelOf) }),
+      );
+      minimap.hurry();
+      stage.redraw();
+    },
+    setTool(tool, system) {
+      stage.system = system;
+      if (!stage.gesture.busy) stage.rest(tool);
+    },
+    setOnline: (online) => connection.setOnline(online),
+
+    pointer(phase, pointer) {
+      stage.pointer = phase === "leave" ? null : pointer;
+      if (phase === "move") return frames.queueMove(pointer);
+      if (phase !== "leave") return press(phase, pointer);
+      frames.flushMove();
+      stage.call("hover", { at: null });
+      stage.redraw();
+    },
+    cancel: acting(() => stage.gesture.cancel?.()),
+    confirm: acting(() => stage.gesture.confirm?.()),
+    nudge: acting(([x, y], large, repeat) => {
+      const step = 10 ** Math.ceil(Math.log10(0.5 / stage.camera.scale)) * (large ? 10 : 1);
+      if (!stage.gesture.busy) stage.call("nudge", { delta: [x * step, y * step], repeat });
+    }),
+    paste: acting(
+      (text) => void stage.call("paste", { text, at: stage.world(stage.pointer?.at ?? middle()) }),
+    ),
+    selectAll: acting(() => selectArea(stage, [-EVERYWHERE, -EVERYWHERE], [EVERYWHERE, EVERYWHERE], false)),
+
+    pan([x, y]) {
+      stage.look(pinned(stage.camera, stage.world([x, y]), [0, 0]));
+      follow();
+    },
+    zoom(factor, at) {
+      stage.look(zoomed(stage.camera, factor, at ?? middle()));
+      follow();
+    },
+    show(what, animate) {
+      if (what === "all") show(stage.call("extent", { exact: true }), animate);
+      else show(what === "selection" ? stage.call("overlay", {}).bounds : what, animate, 1.5);
+    },
+    setView: (area) => stage.look(fitted(stage.camera, area, { top: 0, right: 0, bottom: 0, left: 0 })),
+    goTo: acting((name, animate) => {
+      const [shape] = stage.call("shapes", { names: [name] });
+      if (!shape) return false;
+      stage.call("select", { names: [name], mode: "replace" });
+      const small = ["valve", "flange", "tee", "text", "ellipse", "pump"].includes(shape.symbol);
+      show(shape.bounds, animate, SURROUNDINGS * (small ? 3 : 1));
+      return true;
+    }),
+    jump: (at) => stage.look(pinned(stage.camera, minimap.world(at), middle())),
+
+    digest: () => stage.session.digest(),
+    values: (attributes) => attributes.map((attribute) => JSON.parse(stage.session.get(attribute))),
+    sync: () => connection.sync(),
+    writer: () => stage.session.writer(),
+    frames: () => ({ ...frames.takeTimings(), wasmBytes: memory.buffer.byteLength }),
+  };
+}
