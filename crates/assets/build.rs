@@ -22,7 +22,10 @@ fn main() -> Result<()> {
     println!("cargo::rerun-if-env-changed={WITHOUT_EDITOR}");
     if std::env::var_os(WITHOUT_EDITOR).is_some() {
         SITE_FILES.iter().try_for_each(|name| fs::write(site.join(name), ""))?;
-        return Ok(fs::write(site.join("index.html"), format!("This Loft was built with {WITHOUT_EDITOR}.\n"))?);
+        return Ok(fs::write(
+            site.join("index.html"),
+            format!("This Loft was built with {WITHOUT_EDITOR}.\n"),
+        )?);
     }
 
     // OUT_DIR is <target>/<profile>/build/<crate>/out.
@@ -49,7 +52,8 @@ fn build_wasm(root: &Path, shared: &Path) -> Result<PathBuf> {
     let mut cargo = Command::new(root.join("scripts/wasm-cargo"));
     cargo.args(["build", "--package", "loft-wasm", "--profile", "wasm", "--target", TARGET, "--target-dir"]);
     // Flags and wrappers that are meant for the native build, such as clippy's, would spoil this one.
-    for variable in ["CARGO_ENCODED_RUSTFLAGS", "RUSTFLAGS", "RUSTC_WORKSPACE_WRAPPER", "CARGO_BUILD_TARGET"] {
+    for variable in ["CARGO_ENCODED_RUSTFLAGS", "RUSTFLAGS", "RUSTC_WORKSPACE_WRAPPER", "CARGO_BUILD_TARGET"]
+    {
         cargo.env_remove(variable);
     }
     run(cargo.arg(shared).current_dir(root), &format!("Rust's {TARGET} target"))?;
@@ -77,7 +81,10 @@ fn bundle(web: &Path, shared: &Path, bindings: &Path, site: &Path) -> Result<()>
         for name in ["package.json", "package-lock.json", ".npmrc"] {
             fs::copy(web.join(name), shared.join(name))?;
         }
-        run(Command::new("npm").args(["ci", "--omit=dev", "--ignore-scripts"]).current_dir(shared), "Node and npm")?;
+        run(
+            Command::new("npm").args(["ci", "--omit=dev", "--ignore-scripts"]).current_dir(shared),
+            "Node and npm",
+        )?;
         fs::write(installed, packages)?;
     }
     for name in ["index.html", "icon.svg"] {

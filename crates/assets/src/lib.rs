@@ -38,12 +38,11 @@ pub fn router<S: Clone + Send + Sync + 'static>(cluster: &ClusterFile, node: &st
     let mut router = Router::new().route("/", redirect.clone()).route(home.trim_end_matches('/'), redirect);
     for (path, kind, bytes) in FILES {
         let tag = format!("\"{}\"", blake3::hash(bytes));
-        router = router.route(&format!("{home}{path}"), get(async move |headers| file(&headers, &tag, kind, bytes)));
+        router = router
+            .route(&format!("{home}{path}"), get(async move |headers| file(&headers, &tag, kind, bytes)));
     }
 
-    let describe = |node: &loft_cluster::Node| {
-        json!({"name": node.name, "site": node.site, "role": node.role, "address": node.address})
-    };
+    let describe = |node: &loft_cluster::Node| json!({"name": node.name, "site": node.site, "role": node.role, "address": node.address});
     let nodes: Vec<_> = cluster.nodes.iter().map(describe).collect();
     let nodes = Json(json!({"cluster": cluster.cluster, "node": node, "nodes": nodes}));
     // Hashes are compared in constant time.

@@ -29,44 +29,118 @@ enum Op {
     // Looking.
     Overlay,
     Panel,
-    Extent { exact: bool },
-    Shapes { names: Vec<String> },
-    Search { query: String },
-    Complete { typed: String },
-    Why { attribute: String },
+    Extent {
+        exact: bool,
+    },
+    Shapes {
+        names: Vec<String>,
+    },
+    Search {
+        query: String,
+    },
+    Complete {
+        typed: String,
+    },
+    Why {
+        attribute: String,
+    },
     DragReach,
     // Pointing things out.
-    Hover { at: Option<Point> },
-    PointAt { constraints: Vec<String> },
-    PreviewDrag { axis: Option<Axis> },
-    PreviewRecipe { recipe: Recipe, gap: String },
-    PreviewEquation { eq: String },
+    Hover {
+        at: Option<Point>,
+    },
+    PointAt {
+        constraints: Vec<String>,
+    },
+    PreviewDrag {
+        axis: Option<Axis>,
+    },
+    PreviewRecipe {
+        recipe: Recipe,
+        gap: String,
+    },
+    PreviewEquation {
+        eq: String,
+    },
     Dismiss,
     // Selecting.
-    Select { names: Vec<String>, mode: Mode },
-    SelectArea { from: Point, to: Point, mode: Mode },
+    Select {
+        names: Vec<String>,
+        mode: Mode,
+    },
+    SelectArea {
+        from: Point,
+        to: Point,
+        mode: Mode,
+    },
     // Gestures.
-    BeginDrag { handle: Option<Handle> },
-    DragTo { delta: Point, snap: bool },
+    BeginDrag {
+        handle: Option<Handle>,
+    },
+    DragTo {
+        delta: Point,
+        snap: bool,
+    },
     Drop,
     CancelDrag,
-    Nudge { delta: Point, repeat: bool },
-    Placement { kind: Symbol, from: Point, to: Point },
-    Place { kind: Symbol, from: Point, to: Point, #[serde(default)] system: String },
-    Route { points: Vec<Point> },
-    DrawPipe { points: Vec<Point>, #[serde(default)] system: String },
+    Nudge {
+        delta: Point,
+        repeat: bool,
+    },
+    Placement {
+        kind: Symbol,
+        from: Point,
+        to: Point,
+    },
+    Place {
+        kind: Symbol,
+        from: Point,
+        to: Point,
+        #[serde(default)]
+        system: String,
+    },
+    Route {
+        points: Vec<Point>,
+    },
+    DrawPipe {
+        points: Vec<Point>,
+        #[serde(default)]
+        system: String,
+    },
     // Commands.
-    SetValue { shape: String, field: String, typed: String },
-    SetSystem { system: String },
+    SetValue {
+        shape: String,
+        field: String,
+        typed: String,
+    },
+    SetSystem {
+        system: String,
+    },
     Delete,
     Copy,
-    Paste { text: String, at: Point },
+    Paste {
+        text: String,
+        at: Point,
+    },
     Duplicate,
-    Constrain { recipe: Recipe, #[serde(default)] gap: String },
-    Define { eq: String },
-    SetGap { constraint: String, typed: String },
-    Remove { constraint: String },
-    Fix { index: usize },
+    Constrain {
+        recipe: Recipe,
+        #[serde(default)]
+        gap: String,
+    },
+    Define {
+        eq: String,
+    },
+    SetGap {
+        constraint: String,
+        typed: String,
+    },
+    Remove {
+        constraint: String,
+    },
+    Fix {
+        index: usize,
+    },
     Undo,
     Redo,
 }
@@ -96,7 +170,10 @@ impl Editor {
             Op::Hover { at } => {
                 let shape = at.and_then(|at| self.hit(layout, at));
                 self.hovered = shape.map(|shape| shape.id());
-                json!(shape.map(|it| json!({"name": it.name(), "selected": self.selection.contains(it.slot())})))
+                json!(
+                    shape
+                        .map(|it| json!({"name": it.name(), "selected": self.selection.contains(it.slot())}))
+                )
             }
             Op::PointAt { constraints } => {
                 self.focus.pointed = constraints;
@@ -106,7 +183,9 @@ impl Editor {
                 let slots = axis.map(|axis| std::mem::take(&mut self.drag_reach(layout)[axis as usize]));
                 json!(self.drag.is_none().then(|| self.focus.show_moving(slots.unwrap_or_default())))
             }
-            Op::PreviewRecipe { recipe, gap } => json!(self.preview_recipe(layout, recipe, parse_length(&gap).ok())),
+            Op::PreviewRecipe { recipe, gap } => {
+                json!(self.preview_recipe(layout, recipe, parse_length(&gap).ok()))
+            }
             Op::PreviewEquation { eq } => json!(self.preview(layout, vec![Tie { eq, ..Tie::default() }])),
             Op::Dismiss => {
                 self.focus.invalidate();
@@ -139,7 +218,9 @@ impl Editor {
             Op::Constrain { recipe, gap } => json!(self.apply_recipe(host, recipe, parse_length(&gap).ok())),
             Op::Define { eq } => json!(self.define(host, &eq)),
             Op::SetGap { constraint, typed } => json!(self.set_gap(host, &constraint, &typed)),
-            Op::Remove { constraint } => json!(self.commit(host, "Remove constraint", &Request::Remove { constraint })),
+            Op::Remove { constraint } => {
+                json!(self.commit(host, "Remove constraint", &Request::Remove { constraint }))
+            }
             Op::Fix { index } => json!(self.fix(host, index)),
             Op::Undo => json!(self.travel(host, Way::Undo)),
             Op::Redo => json!(self.travel(host, Way::Redo)),

@@ -63,7 +63,9 @@ impl Editor {
                 Request::Create { shape, kind, values } => {
                     let name = self.names.fresh(layout, Symbol::of(kind).catalogue().1);
                     let shifted = |(field, value): &(String, Value)| match (axis_of(field), value) {
-                        (Some(axis), Value::Number(number)) => (field.clone(), Value::Number(number + shift[axis])),
+                        (Some(axis), Value::Number(number)) => {
+                            (field.clone(), Value::Number(number + shift[axis]))
+                        }
                         _ => (field.clone(), value.clone()),
                     };
                     let values = values.iter().map(shifted).collect();
@@ -75,7 +77,8 @@ impl Editor {
                     let rename = |text: &String| rename_shapes(text, |shape| renamed.get(shape).cloned());
                     let Some(eq) = rename(eq) else { continue };
                     let adjust = adjust.as_ref().map(|list| list.iter().filter_map(rename).collect());
-                    let (constraint, computes) = (self.names.fresh(layout, "c"), computes.as_ref().and_then(rename));
+                    let (constraint, computes) =
+                        (self.names.fresh(layout, "c"), computes.as_ref().and_then(rename));
                     requests.push(Request::Define { constraint, eq, adjust, computes });
                 }
                 _ => {}

@@ -53,13 +53,15 @@ impl Editor {
 
     pub(crate) fn set_system(&mut self, host: &mut impl Host, system: &str) -> bool {
         let shapes = self.selection.shapes(host.layout());
-        let values: Vec<_> = shapes.into_iter().map(|it| (term(it, SYSTEM), Value::Text(system.into()))).collect();
+        let values: Vec<_> =
+            shapes.into_iter().map(|it| (term(it, SYSTEM), Value::Text(system.into()))).collect();
         !values.is_empty() && self.commit(host, "Change system", &Request::Set { values })
     }
 
     pub(crate) fn delete(&mut self, host: &mut impl Host) -> bool {
         let shapes = self.selection.shapes(host.layout());
-        let requests: Vec<_> = shapes.iter().map(|shape| Request::Delete { shape: shape.name().into() }).collect();
+        let requests: Vec<_> =
+            shapes.iter().map(|shape| Request::Delete { shape: shape.name().into() }).collect();
         !requests.is_empty() && self.commit(host, "Delete", &Request::Batch(requests))
     }
 

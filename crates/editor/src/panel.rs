@@ -109,7 +109,9 @@ impl Editor {
         Panel {
             selected: shapes.len(),
             names: shapes.iter().take(MOST_NAMES).map(|shape| shape.name().into()).collect(),
-            system: system.filter(|&it| shapes.iter().all(|&shape| text(shape, SYSTEM) == it)).map(Into::into),
+            system: system
+                .filter(|&it| shapes.iter().all(|&shape| text(shape, SYSTEM) == it))
+                .map(Into::into),
             shape: self.selection.only(layout).map(|shape| Shape::of(layout, shape)),
             recipes: self.recipes(layout),
             undo: self.history.next(Way::Undo),
@@ -121,6 +123,8 @@ impl Editor {
     /// The slots of the shapes that dragging the selection would move, along each axis.
     pub(crate) fn drag_reach(&self, layout: &Layout) -> [Vec<u32>; 2] {
         let shapes = self.selection.shapes(layout);
-        AXES.map(|axis| Translation::plan(layout, &shapes, &[axis]).map(|(_, slots)| slots).unwrap_or_default())
+        AXES.map(|axis| {
+            Translation::plan(layout, &shapes, &[axis]).map(|(_, slots)| slots).unwrap_or_default()
+        })
     }
 }

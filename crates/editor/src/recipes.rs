@@ -87,11 +87,16 @@ impl Recipe {
             Self::DistributeDown => distribute(shapes, Axis::Y),
             Self::AttachPipe => pair(shapes, Symbol::Pipe).map(attach_pipe).unwrap_or_default(),
             Self::AttachLabel => pair(shapes, Symbol::Text)
-                .map(|[(label, figure), owner]| AXES.map(|axis| ride(&label.name(), &figure, owner.0, &owner.1, axis)).into())
+                .map(|[(label, figure), owner]| {
+                    AXES.map(|axis| ride(&label.name(), &figure, owner.0, &owner.1, axis)).into()
+                })
                 .unwrap_or_default(),
             Self::LabelMatchesPart => {
-                let pair = pair(shapes, Symbol::Text).or(<[Placed; 1]>::try_from(shapes).ok().map(|[it]| [it, it]));
-                let tie = |[label, owner]: [Placed; 2]| Tie::equal(term(label.0, "label"), &term(owner.0, "part"), 0);
+                let pair =
+                    pair(shapes, Symbol::Text).or(<[Placed; 1]>::try_from(shapes).ok().map(|[it]| [it, it]));
+                let tie = |[label, owner]: [Placed; 2]| {
+                    Tie::equal(term(label.0, "label"), &term(owner.0, "part"), 0)
+                };
                 pair.map(tie).into_iter().collect()
             }
             Self::Lock => lock(layout, shapes),
@@ -156,17 +161,23 @@ fn pair<'a>(shapes: &[Placed<'a>], symbol: Symbol) -> Option<[Placed<'a>; 2]> {
 /// Ties the end of a pipe to the port of another shape that is nearest to it.
 fn attach_pipe([(pipe, line), (shape, figure)]: [Placed; 2]) -> Vec<Tie> {
     let ends = [(line.from, false), (line.to, true)].into_iter();
-    let choices = ends.flat_map(|(at, end)| ports_of(shape, &figure, at).into_iter().map(move |port| (at, end, port)));
+    let choices =
+        ends.flat_map(|(at, end)| ports_of(shape, &figure, at).into_iter().map(move |port| (at, end, port)));
     let nearest = choices.min_by_key(|(at, _, port)| port.at.distance(*at));
-    nearest.map(|(_, end, port)| port.ties(&AXES.map(|axis| term(pipe, end_field(axis, end))))).unwrap_or_default()
+    nearest
+        .map(|(_, end, port)| port.ties(&AXES.map(|axis| term(pipe, end_field(axis, end)))))
+        .unwrap_or_default()
 }
 
 /// Locks the positions that are free. One lock holds all that is tied to it, and a second would be a conflict.
 fn lock(layout: &Layout, shapes: &[Placed]) -> Vec<Tie> {
     let mut reach = layout.reach();
     let positions = shapes.iter().flat_map(|shape| shape.0.attributes());
-    let free = positions.filter(|it| axis_of(it.field().name()).is_some() && !it.is_locked() && reach.add_tied(*it));
-    let eq = |it: loft_layout::AttributeView| format!("{} := {}", it.name(), format_mm(number(it.shape(), it.field().name())));
+    let free =
+        positions.filter(|it| axis_of(it.field().name()).is_some() && !it.is_locked() && reach.add_tied(*it));
+    let eq = |it: loft_layout::AttributeView| {
+        format!("{} := {}", it.name(), format_mm(number(it.shape(), it.field().name())))
+    };
     free.map(|position| Tie { eq: eq(position), holds: true, ..Tie::default() }).collect()
 }
 
@@ -178,7 +189,8 @@ fn unlock(shapes: &[Placed]) -> Vec<Request> {
 
 impl Editor {
     fn placed<'a>(&self, layout: &'a Layout) -> Vec<Placed<'a>> {
-        let shapes = if self.selection.len() <= MOST_SHAPES { self.selection.shapes(layout) } else { Vec::new() };
+        let shapes =
+            if self.selection.len() <= MOST_SHAPES { self.selection.shapes(layout) } else { Vec::new() };
         shapes.into_iter().map(|shape| (shape, Figure::of(layout, shape))).collect()
     }
 
@@ -190,7 +202,12 @@ impl Editor {
     pub(crate) fn recipes(&self, layout: &Layout) -> Vec<Recipe> {
         // Three shapes are enough to tell, except for locks.
         let shapes = self.placed(layout);
-        let positions = || shapes.iter().flat_map(|shape| shape.0.attributes()).filter(|it| axis_of(it.field().name()).is_some());
+        let positions = || {
+            shapes
+                .iter()
+                .flat_map(|shape| shape.0.attributes())
+                .filter(|it| axis_of(it.field().name()).is_some())
+        };
         let applies = |recipe: &Recipe| match recipe {
             Recipe::Lock => positions().any(|position| !position.is_locked()),
             Recipe::Unlock => shapes.iter().any(|shape| shape.0.attributes().any(|it| it.has_lock())),

@@ -23,7 +23,8 @@ pub struct Found {
 
 impl Found {
     pub fn of(layout: &Layout, shape: ShapeView) -> Self {
-        let (figure, [label, part]) = (Figure::of(layout, shape), ["label", "part"].map(|it| text(shape, it).into()));
+        let (figure, [label, part]) =
+            (Figure::of(layout, shape), ["label", "part"].map(|it| text(shape, it).into()));
         Self { name: shape.name().into(), figure, label, part, bounds: figure.bounds() }
     }
 }
@@ -40,7 +41,8 @@ fn all(layout: &Layout) -> impl Iterator<Item = ShapeView<'_>> {
 
 /// How well a text matches, ignoring the case of ASCII letters: 0 if wholly, 1 at its start, and else 2.
 fn fit(text: &str, query: &str) -> Option<u8> {
-    let at = text.as_bytes().windows(query.len()).position(|part| part.eq_ignore_ascii_case(query.as_bytes()))?;
+    let at =
+        text.as_bytes().windows(query.len()).position(|part| part.eq_ignore_ascii_case(query.as_bytes()))?;
     Some(u8::from(text.len() > query.len()) + u8::from(at > 0))
 }
 
@@ -74,14 +76,18 @@ impl Editor {
             quoted ^= char == '\'';
             !(quoted || char.is_alphanumeric() || "_.'".contains(char))
         };
-        let start = typed.char_indices().filter(ends_word).last().map_or(0, |(at, char)| at + char.len_utf8());
+        let start =
+            typed.char_indices().filter(ends_word).last().map_or(0, |(at, char)| at + char.len_utf8());
         let (before, word) = typed.split_at(start);
-        let offer = |label: String, detail: String| Completion { text: format!("{before}{label}"), label, detail };
+        let offer =
+            |label: String, detail: String| Completion { text: format!("{before}{label}"), label, detail };
         let unquoted = |name: &str| name.trim_matches('\'').replace("''", "'");
         if word.starts_with(|char: char| char.is_ascii_digit()) || before.matches('"').count() % 2 == 1 {
             return Vec::new();
         }
-        if let Some((shape, field)) = word.rsplit_once('.').and_then(|(id, it)| Some((layout.shape(&unquoted(id))?, it))) {
+        if let Some((shape, field)) =
+            word.rsplit_once('.').and_then(|(id, it)| Some((layout.shape(&unquoted(id))?, it)))
+        {
             let shorthand = ["left", "right", "top", "bottom", "cx", "cy"].into_iter();
             let is_box = Figure::of(layout, shape).symbol != Symbol::Pipe;
             let fields = shape.attributes().map(|it| it.field().name()).chain(shorthand.filter(|_| is_box));
@@ -90,8 +96,11 @@ impl Editor {
             return fields.map(|name| offer(attribute_name(&shape.name(), name), value(name))).collect();
         }
         let prefix = unquoted(word);
-        let fits = |shape: &ShapeView| prefix.is_empty() || fit(shape.given_name(), &prefix).is_some_and(|fit| fit < 2);
-        let others = all(layout).take_while(|_| !prefix.is_empty()).filter(|it| !self.selection.contains(it.slot()));
+        let fits = |shape: &ShapeView| {
+            prefix.is_empty() || fit(shape.given_name(), &prefix).is_some_and(|fit| fit < 2)
+        };
+        let others =
+            all(layout).take_while(|_| !prefix.is_empty()).filter(|it| !self.selection.contains(it.slot()));
         let exact = layout.shape(&prefix).filter(|it| !self.selection.contains(it.slot()));
         let others = exact.into_iter().chain(others.filter(|it| it.given_name() != prefix));
         let shapes = self.selection.shapes(layout).into_iter().chain(others).filter(fits);

@@ -25,7 +25,9 @@ impl Tie {
     pub fn equal(follower: String, leader: &str, gap: i64) -> Self {
         let eq = match gap {
             0 => format!("{follower} = {leader}"),
-            _ => format!("{follower} = {leader} {} {}", if gap < 0 { '-' } else { '+' }, format_mm(gap.abs())),
+            _ => {
+                format!("{follower} = {leader} {} {}", if gap < 0 { '-' } else { '+' }, format_mm(gap.abs()))
+            }
         };
         Self { eq, sides: Some((follower, leader.into(), gap)), ..Self::default() }
     }
@@ -37,14 +39,21 @@ impl Tie {
     /// Whether defining it would leave everything where it is.
     pub fn is_satisfied(&self, layout: &Layout) -> bool {
         self.holds
-            || self.sides.as_ref().is_some_and(|(left, right, gap)| match (layout.get(left), layout.get(right)) {
-                (Some(Value::Number(left)), Some(Value::Number(right))) => left == right + gap,
-                (left, right) => left == right,
+            || self.sides.as_ref().is_some_and(|(left, right, gap)| {
+                match (layout.get(left), layout.get(right)) {
+                    (Some(Value::Number(left)), Some(Value::Number(right))) => left == right + gap,
+                    (left, right) => left == right,
+                }
             })
     }
 
     pub fn request(self, constraint: String) -> Request {
-        Request::Define { constraint, eq: self.eq, adjust: self.adjust.map(|only| vec![only]), computes: None }
+        Request::Define {
+            constraint,
+            eq: self.eq,
+            adjust: self.adjust.map(|only| vec![only]),
+            computes: None,
+        }
     }
 }
 
@@ -58,8 +67,9 @@ pub fn ride(rider: &str, figure: &Figure, owner: ShapeView, owner_figure: &Figur
         }
         _ => term(owner, owner_figure.field(axis, Side::Middle)),
     };
-    let [middle, position, offset] = [figure.field(axis, Side::Middle), figure.field(axis, Side::Low), axis.pick("dx", "dy")]
-        .map(|field| attribute_name(rider, field));
+    let [middle, position, offset] =
+        [figure.field(axis, Side::Middle), figure.field(axis, Side::Low), axis.pick("dx", "dy")]
+            .map(|field| attribute_name(rider, field));
     let distance = (figure.bounds().centre() - owner_figure.bounds().centre())[axis];
     let eq = format!("{middle} = {anchor} + {offset}");
     Tie { eq, adjust: Some(position), offset: Some((offset, distance)), sides: None, holds: true }

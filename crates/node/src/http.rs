@@ -24,7 +24,6 @@ use crate::{copies, peers};
 
 const MAX_HEADER_BYTES: usize = 32 << 10;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
-const ABOUT: &str = "This is a Loft server. It has no browser editor: use `loft client` or `loft status`.\n";
 
 /// The other end of a connection, which counts as open until every clone of this is dropped.
 #[derive(Clone)]
@@ -38,8 +37,7 @@ pub async fn serve(node: Arc<Node>, presence: Router, listener: TcpListener, max
         .route(&loft_wire::copy_path("{layout}"), get(copy))
         .route(&peers::peer_path("{layout}"), get(peer))
         .route(&status_path("{layout}"), get(status))
-        .route("/layouts/{layout}/", get(ABOUT))
-        .route("/", get(ABOUT))
+        .merge(loft_assets::router(&node.cluster, node.name()))
         .with_state(node.clone())
         .merge(presence);
     let places = Arc::new(Semaphore::new(max_connections));

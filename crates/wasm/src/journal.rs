@@ -42,7 +42,10 @@ impl Journal {
         let mut edits = Vec::new();
         for Record { needs, edits: encoded } in postcard::from_bytes::<Vec<Record>>(records)? {
             for edit in encoded {
-                edits.push((Edit::decode(&edit)?.priority(), Record { needs: needs.clone(), edits: vec![edit] }));
+                edits.push((
+                    Edit::decode(&edit)?.priority(),
+                    Record { needs: needs.clone(), edits: vec![edit] },
+                ));
             }
         }
         self.edits.extend(edits);

@@ -63,7 +63,13 @@ impl Host for Timed {
 impl Session {
     /// A copy that will open `layout` through one of so many servers, and deliver the edits in `journal`.
     #[wasm_bindgen(constructor)]
-    pub fn new(layout: &str, secret: &str, servers: usize, seed: u64, journal: Journal) -> Result<Self, JsError> {
+    pub fn new(
+        layout: &str,
+        secret: &str,
+        servers: usize,
+        seed: u64,
+        journal: Journal,
+    ) -> Result<Self, JsError> {
         std::panic::set_hook(Box::new(|panic| log_error(&panic.to_string())));
         let config = Config {
             journal: true,

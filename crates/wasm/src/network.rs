@@ -75,13 +75,16 @@ impl Session {
     /// The next thing for the page to do.
     #[wasm_bindgen(js_name = nextTask)]
     pub fn next_task(&mut self) -> Option<Task> {
-        let task = |kind: &str, link: Link, bytes| Task { kind: kind.into(), link: link.0 as f64, server: 0, bytes };
+        let task =
+            |kind: &str, link: Link, bytes| Task { kind: kind.into(), link: link.0 as f64, server: 0, bytes };
         Some(match self.copy.copy.poll_action()? {
             Action::Connect { link, server, hello } => Task { server, ..task("connect", link, hello.into()) },
             Action::Send { link, frame } => task("send", link, frame.into()),
             Action::Close { link } => task("close", link, Vec::new()),
             Action::Store(Store::Append(records)) => task("append", Link(0), journal::encode(&records)),
-            Action::Store(Store::Replace(records)) if records.is_empty() => task("replace", Link(0), Vec::new()),
+            Action::Store(Store::Replace(records)) if records.is_empty() => {
+                task("replace", Link(0), Vec::new())
+            }
             Action::Store(Store::Replace(records)) => task("replace", Link(0), journal::encode(&records)),
         })
     }

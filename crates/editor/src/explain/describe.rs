@@ -55,7 +55,12 @@ pub fn describe(constraint: &ConstraintView) -> Described {
         title,
         family,
         computes: output.map(|output| output.name()),
-        from: inputs().take(constraint.adjustable() - 1).next().or(elsewhere).or(inputs().next()).map(|it| it.name()),
+        from: inputs()
+            .take(constraint.adjustable() - 1)
+            .next()
+            .or(elsewhere)
+            .or(inputs().next())
+            .map(|it| it.name()),
         follower: output.map(|output| output.shape().name().into()),
         one_way: constraint.adjustable() == 1,
         pending: constraint.is_pending(),
@@ -80,7 +85,11 @@ fn title(constraint: &ConstraintView, eq: &str, named: &[(String, String)]) -> (
     let others = || {
         let mut others: Vec<&str> = named.iter().map(|it| &*it.0).filter(|it| *it != named[0].0).collect();
         others.dedup();
-        if others.is_empty() { "its own attributes".into() } else { others[..others.len().min(3)].join(" and ") }
+        if others.is_empty() {
+            "its own attributes".into()
+        } else {
+            others[..others.len().min(3)].join(" and ")
+        }
     };
     let is_plain = !eq.contains(['*', '/', '(', '&']);
     match named {
@@ -92,7 +101,9 @@ fn title(constraint: &ConstraintView, eq: &str, named: &[(String, String)]) -> (
         [(shape, field), ..] if axis_of(field).is_some() && named.len() > 2 && !eq.contains(":=") => {
             (Family::Formula, format!("{shape} stays between {}", others()))
         }
-        [(shape, field), ..] => (Family::Formula, format!("{shape}’s {} comes from {}", noun(field), others())),
+        [(shape, field), ..] => {
+            (Family::Formula, format!("{shape}’s {} comes from {}", noun(field), others()))
+        }
         [] => (Family::Formula, eq.into()),
     }
 }
@@ -112,7 +123,9 @@ fn pair_title([a, b]: [&str; 2], [first, second]: [&str; 2], gap: i64) -> (Famil
         _ if a == b && gap != 0 => (Family::Gap, format!("{a} keeps its length")),
         Axis::X if a == b => (Family::Square, format!("{a} stays vertical")),
         Axis::Y if a == b => (Family::Square, format!("{a} stays horizontal")),
-        _ if gap == 0 && (is_end(first) || is_end(second)) => (Family::Joint, format!("{a} is joined to {b}")),
+        _ if gap == 0 && (is_end(first) || is_end(second)) => {
+            (Family::Joint, format!("{a} is joined to {b}"))
+        }
         _ if gap == 0 && same => (Family::Align, format!("{a} and {b} line up at the {}", facing[0])),
         _ => {
             let place = axis.pick(["right of", "left of"], ["below", "above"])[usize::from(backwards)];

@@ -76,12 +76,24 @@ impl Link {
     }
 
     /// A link to one of the attributes that an equation names, from the first on another shape.
-    pub(super) fn between(layout: &Layout, named: &[(String, String)], output: usize, tone: Tone) -> Option<Self> {
+    pub(super) fn between(
+        layout: &Layout,
+        named: &[(String, String)],
+        output: usize,
+        tone: Tone,
+    ) -> Option<Self> {
         let to = named.get(output)?;
         let from = named.iter().find(|it| it.0 != to.0).or(named.iter().find(|it| *it != to)).unwrap_or(to);
         let end = |(shape, field): &(String, String)| Some((layout.shape(shape)?.id(), field.clone()));
         let family = if named.len() == 1 { Family::Lock } else { Family::Formula };
-        Some(Self { name: String::new(), family, tone, axis: axis_of(&to.1), gap: None, ends: [end(from)?, end(to)?] })
+        Some(Self {
+            name: String::new(),
+            family,
+            tone,
+            axis: axis_of(&to.1),
+            gap: None,
+            ends: [end(from)?, end(to)?],
+        })
     }
 
     fn place(&self, layout: &Layout) -> Option<Placed> {

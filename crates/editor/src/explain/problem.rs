@@ -77,7 +77,17 @@ fn definition<'a>(request: &'a Request, name: &str) -> Option<&'a String> {
 impl Problem {
     fn new(reason: Reason, title: &str, message: String) -> Self {
         let (with, named, shapes, fixes) = Default::default();
-        Self { reason: reason.as_str(), title: title.into(), message, eq: None, with, named, shapes, bounds: None, fixes }
+        Self {
+            reason: reason.as_str(),
+            title: title.into(),
+            message,
+            eq: None,
+            with,
+            named,
+            shapes,
+            bounds: None,
+            fixes,
+        }
     }
 
     /// Input that makes no sense.
@@ -92,10 +102,13 @@ impl Problem {
             (Reason::Cycle | Reason::Conflict, Request::Define { eq, .. }) => {
                 Some(Self::clash(layout, refusal.reason, Some((eq, request)), &refusal.with))
             }
-            (Reason::Locked, Request::Set { values }) => values.first().and_then(|it| Self::locked(layout, &it.0)),
+            (Reason::Locked, Request::Set { values }) => {
+                values.first().and_then(|it| Self::locked(layout, &it.0))
+            }
             _ => None,
         };
-        explained.unwrap_or_else(|| Self::new(refusal.reason, "That did not work", sentence(&refusal.message)))
+        explained
+            .unwrap_or_else(|| Self::new(refusal.reason, "That did not work", sentence(&refusal.message)))
     }
 
     /// An attribute that cannot be written.
@@ -109,8 +122,13 @@ impl Problem {
             }
         }
         let (holder, shape) = (path.last()?, attribute.shape().name());
-        let through = if path.len() > 1 { format!(", through {}", count(path.len() - 1, "constraint")) } else { String::new() };
-        let message = format!("Its {} is held{through}: {}.", noun(attribute.field().name()), describe(holder).title);
+        let through = if path.len() > 1 {
+            format!(", through {}", count(path.len() - 1, "constraint"))
+        } else {
+            String::new()
+        };
+        let message =
+            format!("Its {} is held{through}: {}.", noun(attribute.field().name()), describe(holder).title);
         let mut problem = Self::new(Reason::Locked, &format!("{shape} is held in place"), message);
         if attribute.field().is_text() || crate::figure::axis_of(attribute.field().name()).is_none() {
             problem.title = format!("{name} is computed");
@@ -126,12 +144,15 @@ impl Problem {
         let named = tried.and_then(|(eq, _)| attributes_in(eq).ok()).unwrap_or_default();
         let mut shapes: Vec<&str> = named.iter().map(|it| &*it.0).collect();
         shapes.dedup();
-        let subject = if shapes.is_empty() { "Its shapes".into() } else { shapes[..shapes.len().min(2)].join(" and ") };
+        let subject =
+            if shapes.is_empty() { "Its shapes".into() } else { shapes[..shapes.len().min(2)].join(" and ") };
         let locks = others.iter().filter(|it| it.adjustable() == 1).count();
         let mut problem = match reason {
             Reason::Conflict => {
-                let holders = if locks == 1 { "another constraint".into() } else { count(locks, "other constraint") };
-                let message = format!("Nothing is left for it to move: all that it could adjust is held by {holders}.");
+                let holders =
+                    if locks == 1 { "another constraint".into() } else { count(locks, "other constraint") };
+                let message =
+                    format!("Nothing is left for it to move: all that it could adjust is held by {holders}.");
                 Self::new(reason, "That competes with a lock", message)
             }
             _ if with.is_empty() => {
@@ -140,18 +161,21 @@ impl Problem {
             _ => {
                 let are = if shapes.len() == 1 { "is" } else { "are" };
                 let tied = count(with.len(), "constraint");
-                let message = format!("{subject} {are} already tied by {tied}, so a value would depend on itself.");
+                let message =
+                    format!("{subject} {are} already tied by {tied}, so a value would depend on itself.");
                 Self::new(reason, "That would close a loop", message)
             }
         };
-        (problem.eq, problem.shapes) = (tried.map(|(eq, _)| eq.clone()), shapes.iter().map(|&it| it.into()).collect());
+        (problem.eq, problem.shapes) =
+            (tried.map(|(eq, _)| eq.clone()), shapes.iter().map(|&it| it.into()).collect());
         problem.involve(layout, &others);
 
         // A lock is the thing to let go of in a conflict. In a loop any constraint will do, so offer the nearest.
         let is_near = |it: &ConstraintView| it.terms().any(|term| shapes.contains(&&*term.shape().name()));
         others.retain(|it| reason == Reason::Cycle || it.adjustable() == 1);
         others.sort_by_cached_key(|it| (!is_near(it), std::cmp::Reverse(it.id())));
-        for (other, (_, request)) in others.iter().take(MOST_FIXES).filter_map(|other| Some((other, tried?))) {
+        for (other, (_, request)) in others.iter().take(MOST_FIXES).filter_map(|other| Some((other, tried?)))
+        {
             problem.add_fix(other, request);
         }
         Self { named, ..problem }
@@ -179,7 +203,8 @@ impl Problem {
 
 fn sentence(message: &str) -> String {
     let mut chars = message.chars();
-    let starts_with_word = message.split(' ').next().is_some_and(|word| word.chars().all(char::is_alphabetic));
+    let starts_with_word =
+        message.split(' ').next().is_some_and(|word| word.chars().all(char::is_alphabetic));
     let first = chars.next().map(|first| if starts_with_word { first.to_ascii_uppercase() } else { first });
     first.into_iter().chain(chars).chain(['.']).collect()
 }
@@ -215,6 +240,7 @@ impl Editor {
     /// Applies one of the fixes on offer.
     pub(crate) fn fix(&mut self, host: &mut impl Host, index: usize) -> bool {
         let fix = self.trouble.problem.as_ref().and_then(|problem| problem.fixes.get(index));
-        fix.map(|fix| fix.request.clone()).is_some_and(|request| self.commit(host, "Replace constraint", &request))
+        fix.map(|fix| fix.request.clone())
+            .is_some_and(|request| self.commit(host, "Replace constraint", &request))
     }
 }

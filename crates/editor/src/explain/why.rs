@@ -50,13 +50,20 @@ pub fn why(layout: &Layout, name: &str, own: &[Writer]) -> Option<Why> {
     let (how, at): (How, Priority) = match (path.last(), source.kept()) {
         (Some((lock, None)), _) => (How::Locked, lock.id()),
         (_, Some(removal)) => (How::Kept, removal),
-        _ if source.written().with_part(0) == source.shape().id().with_part(0) => (How::Created, source.written()),
+        _ if source.written().with_part(0) == source.shape().id().with_part(0) => {
+            (How::Created, source.written())
+        }
         _ => (How::Set, source.written()),
     };
     let skipped = path.len().saturating_sub(2 * STEPS_AT_EACH_END);
     let is_listed = |index: usize| !(STEPS_AT_EACH_END..STEPS_AT_EACH_END + skipped).contains(&index);
     Some(Why {
-        steps: path.iter().enumerate().filter(|step| is_listed(step.0)).map(|(_, step)| describe(&step.0)).collect(),
+        steps: path
+            .iter()
+            .enumerate()
+            .filter(|step| is_listed(step.0))
+            .map(|(_, step)| describe(&step.0))
+            .collect(),
         skipped,
         path: path.iter().take(MOST_NAMES).map(|step| step.0.name().into()).collect(),
         source: Source {

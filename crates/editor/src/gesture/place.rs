@@ -19,7 +19,8 @@ impl Editor {
         [from, to]: [Point; 2],
     ) -> (Figure, Option<(loft_layout::ShapeView<'a>, Axis)>) {
         let round = |point: Point| Point::from_fn(|axis| self.camera.round(point[axis]));
-        let figure = |Rect { min, max }| Figure { symbol, colour: 0, from: min, to: max, bore: 0, broken: false };
+        let figure =
+            |Rect { min, max }| Figure { symbol, colour: 0, from: min, to: max, bore: 0, broken: false };
         if from != to {
             let across = (to - from).major_axis().other();
             let to = if symbol == Symbol::Frame { to.with(across, from[across]) } else { to };
@@ -40,14 +41,22 @@ impl Editor {
     }
 
     /// Makes the shape and selects it. A fitting on a pipe rides on that pipe, and takes its system.
-    pub(crate) fn place(&mut self, host: &mut impl Host, symbol: Symbol, points: [Point; 2], system: &str) -> bool {
+    pub(crate) fn place(
+        &mut self,
+        host: &mut impl Host,
+        symbol: Symbol,
+        points: [Point; 2],
+        system: &str,
+    ) -> bool {
         let layout = host.layout();
         let (figure, pipe) = self.placement(layout, symbol, points);
         let (kind, prefix, _) = symbol.catalogue();
         let name = self.names.fresh(layout, prefix);
         let system = pipe.map_or(system, |(pipe, _)| text(pipe, SYSTEM));
-        let numbers = ["x", "y", "w", "h"].into_iter().zip([figure.from.0, figure.bounds().size().0].concat());
-        let mut values: Vec<_> = numbers.map(|(field, number)| (field.into(), Value::Number(number))).collect();
+        let numbers =
+            ["x", "y", "w", "h"].into_iter().zip([figure.from.0, figure.bounds().size().0].concat());
+        let mut values: Vec<_> =
+            numbers.map(|(field, number)| (field.into(), Value::Number(number))).collect();
         values.extend((!system.is_empty()).then(|| (SYSTEM.into(), Value::Text(system.into()))));
         values.extend((symbol == Symbol::Text).then(|| ("label".into(), Value::Text("Text".into()))));
 

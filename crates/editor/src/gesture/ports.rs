@@ -67,21 +67,29 @@ pub fn ports_of(shape: ShapeView, figure: &Figure, near: Point) -> Vec<Port> {
 /// Whether no constraint ties either of these fields of a pipe to another shape that may move it.
 pub fn is_loose(pipe: ShapeView, fields: [&str; 2]) -> bool {
     !pipe.constraints().any(|constraint| {
-        let (own, others): (Vec<_>, Vec<_>) = constraint.terms().partition(|term| term.shape().slot() == pipe.slot());
+        let (own, others): (Vec<_>, Vec<_>) =
+            constraint.terms().partition(|term| term.shape().slot() == pipe.slot());
         let adjusts = |term| constraint.terms().take(constraint.adjustable()).any(|other| other == term);
-        !others.is_empty() && own.into_iter().any(|term| fields.contains(&term.field().name()) && adjusts(term))
+        !others.is_empty()
+            && own.into_iter().any(|term| fields.contains(&term.field().name()) && adjusts(term))
     })
 }
 
 impl Editor {
     /// The port that a point means, among the shapes that `allowed` accepts.
-    pub(crate) fn port_near(&self, layout: &Layout, point: Point, allowed: impl Fn(ShapeView) -> bool) -> Option<Port> {
+    pub(crate) fn port_near(
+        &self,
+        layout: &Layout,
+        point: Point,
+        allowed: impl Fn(ShapeView) -> bool,
+    ) -> Option<Port> {
         let margin = self.camera.length(PORT_PX);
         let rounded = Point::from_fn(|axis| self.camera.round(point[axis]));
         let shapes = self.shapes_near(layout, point, margin).into_iter().filter(|&(shape, _)| allowed(shape));
         let ports = shapes.flat_map(|(shape, figure)| {
             // A shape too large to be equipment, such as a room, only counts near a port.
-            let range = margin.max(self.camera.length(PORT_PX * 12.0).min(figure.bounds().size().0.iter().sum()));
+            let range =
+                margin.max(self.camera.length(PORT_PX * 12.0).min(figure.bounds().size().0.iter().sum()));
             let ports = ports_of(shape, &figure, rounded).into_iter();
             ports.filter(move |port| port.at.distance(point) <= range).map(move |port| (port, figure.symbol))
         });

@@ -37,7 +37,9 @@ impl Handle {
     }
 
     pub fn on(self, figure: &Figure) -> Point {
-        Point::from_fn(|axis| [figure.from, figure.bounds().centre(), figure.to][self.0[axis as usize] as usize][axis])
+        Point::from_fn(|axis| {
+            [figure.from, figure.bounds().centre(), figure.to][self.0[axis as usize] as usize][axis]
+        })
     }
 }
 
@@ -61,7 +63,8 @@ impl Resize {
     /// The plan, and the slots of all that it moves.
     pub fn plan(layout: &Layout, shape: ShapeView, handle: Handle) -> (Self, Vec<u32>) {
         let figure = Figure::of(layout, shape);
-        let mut plan = Self { levers: Vec::new(), at: handle.on(&figure), locked: [None, None], loose_end: None };
+        let mut plan =
+            Self { levers: Vec::new(), at: handle.on(&figure), locked: [None, None], loose_end: None };
         let mut reach = layout.reach();
         for axis in AXES.into_iter().filter(|&axis| handle.0[axis as usize] != Side::Middle) {
             let high = handle.0[axis as usize] == Side::High;
@@ -74,7 +77,12 @@ impl Resize {
             }
             reach.add(attribute);
             let mut add = |field, factor| {
-                plan.levers.push(Lever { name: term(shape, field), axis, start: number(shape, field), factor });
+                plan.levers.push(Lever {
+                    name: term(shape, field),
+                    axis,
+                    start: number(shape, field),
+                    factor,
+                });
             };
             add(main, if high || figure.symbol == Symbol::Pipe { 1 } else { -1 });
             // The position is written only if the edge that is not being dragged would otherwise shift.
@@ -104,7 +112,9 @@ impl Resize {
 
     pub fn writes(&self, made: Point, delta: Point) -> Vec<(String, Value)> {
         let moved = self.levers.iter().filter(|lever| delta[lever.axis] != made[lever.axis]);
-        moved.map(|lever| (lever.name.clone(), Value::Number(lever.start + lever.factor * delta[lever.axis]))).collect()
+        moved
+            .map(|lever| (lever.name.clone(), Value::Number(lever.start + lever.factor * delta[lever.axis])))
+            .collect()
     }
 
     pub fn stuck(&self, wanted: Point) -> Option<&str> {

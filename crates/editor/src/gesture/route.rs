@@ -47,10 +47,14 @@ impl Editor {
         let last = last.filter(|last| first.as_ref().is_none_or(|first| first.at != last.at));
         let mut corners: Vec<Point> = Vec::new();
         for (index, &point) in points.iter().enumerate() {
-            let port = if index == 0 { first.as_ref() } else { last.as_ref().filter(|_| index == points.len() - 1) };
+            let port =
+                if index == 0 { first.as_ref() } else { last.as_ref().filter(|_| index == points.len() - 1) };
             let mut to = port.map_or(Point::from_fn(|axis| self.camera.round(point[axis])), |port| port.at);
             if let Some(&from) = corners.last() {
-                for axis in AXES.into_iter().filter(|&axis| port.is_none_or(|port| port.terms[axis as usize].is_none())) {
+                for axis in AXES
+                    .into_iter()
+                    .filter(|&axis| port.is_none_or(|port| port.terms[axis as usize].is_none()))
+                {
                     if (to[axis] - from[axis]).abs() <= self.camera.length(STRAIGHTEN_PX) {
                         to[axis] = from[axis];
                     }
@@ -79,10 +83,17 @@ impl Editor {
         let (mut requests, mut joints, mut squares) = (Vec::new(), Vec::new(), Vec::new());
         joints.extend(ends[0].iter().flat_map(|port| port.ties(&end(first, false))));
         for (index, (name, pair)) in names.iter().zip(corners.windows(2)).enumerate() {
-            let numbers = ["x1", "y1", "x2", "y2", "bore"].into_iter().zip([&pair[0].0[..], &pair[1].0, &[bore]].concat());
-            let mut values: Vec<_> = numbers.map(|(field, number)| (field.into(), Value::Number(number))).collect();
+            let numbers = ["x1", "y1", "x2", "y2", "bore"]
+                .into_iter()
+                .zip([&pair[0].0[..], &pair[1].0, &[bore]].concat());
+            let mut values: Vec<_> =
+                numbers.map(|(field, number)| (field.into(), Value::Number(number))).collect();
             values.extend((!system.is_empty()).then(|| (SYSTEM.into(), Value::Text(system.into()))));
-            requests.push(Request::Create { shape: name.clone(), kind: Symbol::Pipe.catalogue().0.into(), values });
+            requests.push(Request::Create {
+                shape: name.clone(),
+                kind: Symbol::Pipe.catalogue().0.into(),
+                values,
+            });
             if let Some(before) = index.checked_sub(1) {
                 let pairs = end(name, false).into_iter().zip(end(&names[before], true));
                 joints.extend(pairs.map(|(start, before)| Tie::equal(start, &before, 0)));
@@ -92,7 +103,8 @@ impl Editor {
         }
         joints.extend(ends[1].iter().flat_map(|port| port.ties(&end(last, true))));
         let essential = requests.len() + joints.len();
-        requests.extend(joints.into_iter().chain(squares).map(|tie| tie.request(self.names.fresh(layout, "c"))));
+        requests
+            .extend(joints.into_iter().chain(squares).map(|tie| tie.request(self.names.fresh(layout, "c"))));
 
         // Where its two ends are in line through other constraints already, squaring a pipe would say so twice.
         self.end_drag();
@@ -100,7 +112,9 @@ impl Editor {
             let request = Request::Batch(requests.clone());
             let Err(refusal) = self.edit(host, &request) else { break None };
             match refusal.item.filter(|&item| item >= essential) {
-                Some(item) if matches!(refusal.reason, Reason::Cycle | Reason::Conflict) => drop(requests.remove(item)),
+                Some(item) if matches!(refusal.reason, Reason::Cycle | Reason::Conflict) => {
+                    drop(requests.remove(item))
+                }
                 _ => break Some(Problem::refused(host.layout(), &request, &refusal)),
             }
         };

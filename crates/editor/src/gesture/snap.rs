@@ -38,7 +38,14 @@ impl Snapper {
 
     /// The distance to go instead of `wanted`: none on an axis that is not free, and else a round one or one that
     /// puts it in line with something.
-    pub fn snap(&self, camera: &Camera, held: Held, wanted: Point, free: [bool; 2], on: bool) -> (Point, Vec<Guide>) {
+    pub fn snap(
+        &self,
+        camera: &Camera,
+        held: Held,
+        wanted: Point,
+        free: [bool; 2],
+        on: bool,
+    ) -> (Point, Vec<Guide>) {
         let (reach, (start, sides)) = (camera.length(SNAP_PX), held);
         let wanted = Point::from_fn(|axis| if free[axis as usize] { wanted[axis] } else { 0 });
         let mut delta = Point::from_fn(|axis| camera.round(wanted[axis]));
@@ -62,7 +69,13 @@ impl Snapper {
     }
 
     /// The least shift along an axis that lines a side up with a target, where that is, and the target.
-    fn nearest(&self, camera: &Camera, moved: Rect, axis: Axis, sides: [&[Side]; 2]) -> Option<(i64, i64, Rect)> {
+    fn nearest(
+        &self,
+        camera: &Camera,
+        moved: Rect,
+        axis: Axis,
+        sides: [&[Side]; 2],
+    ) -> Option<(i64, i64, Rect)> {
         let around = moved.grown(camera.length(NEIGHBOUR_PX));
         let lines = self.targets.iter().filter(|target| target.meets(around));
         let lines = lines.flat_map(|&target| SIDES.map(|side| (target.at(axis, side), target)));

@@ -29,7 +29,9 @@ pub struct Translation {
 pub fn offset_of(position: AttributeView) -> Option<(AttributeView, i64)> {
     let (constraint, _) = position.derivation().next().filter(|(first, _)| first.adjustable() == 1)?;
     let offset = constraint.terms().find(|term| {
-        term.shape().slot() == position.shape().slot() && matches!(term.field(), Field::Number(_)) && !term.is_locked()
+        term.shape().slot() == position.shape().slot()
+            && matches!(term.field(), Field::Number(_))
+            && !term.is_locked()
     })?;
     Some((offset, constraint.response(offset, MM).filter(|&response| response != 0)?))
 }

@@ -65,7 +65,8 @@ impl History {
         step.label = label.into();
         let stack = &mut self.stacks[way as usize];
         stack.push_back(step);
-        let too_heavy = |stack: &VecDeque<Step>| stack.iter().map(Step::records).sum::<usize>() > MOST_RECORDS;
+        let too_heavy =
+            |stack: &VecDeque<Step>| stack.iter().map(Step::records).sum::<usize>() > MOST_RECORDS;
         while stack.len() > MOST_STEPS || (stack.len() > 1 && too_heavy(stack)) {
             stack.pop_front();
         }
@@ -81,7 +82,8 @@ impl Editor {
         let (verb, opposite) = if way == Way::Undo { ("undo", Way::Redo) } else { ("redo", Way::Undo) };
         for index in (0..self.history.stacks[way as usize].len()).rev() {
             let step = &self.history.stacks[way as usize][index];
-            let revert::Reversal { mut requests, mut left, shapes } = step.reversal(host.layout(), &self.writers);
+            let revert::Reversal { mut requests, mut left, shapes } =
+                step.reversal(host.layout(), &self.writers);
             while !requests.is_empty() {
                 let Err(refusal) = self.edit(host, &Request::Batch(requests.clone())) else { break };
                 let Some(item) = refusal.item.filter(|_| left.len() < MOST_REFUSALS) else {
@@ -101,7 +103,8 @@ impl Editor {
                 if !shapes.is_empty() {
                     self.select_named(host.layout(), &shapes);
                 }
-                return subject(&left).map(|it| format!("Left {it} alone, to keep a colleague’s later work."));
+                return subject(&left)
+                    .map(|it| format!("Left {it} alone, to keep a colleague’s later work."));
             };
             if !std::mem::replace(&mut stack[index].blocked, true) {
                 return Some(format!("Did not {verb} that: a colleague has changed {subject} since."));

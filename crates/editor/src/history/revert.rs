@@ -38,7 +38,9 @@ impl Step {
         }
         for made in &self.created {
             match layout.shape(shape_name(made)) {
-                Some(shape) if has_work_of_others(shape, made, own) => reversal.left.push(shape.name().into()),
+                Some(shape) if has_work_of_others(shape, made, own) => {
+                    reversal.left.push(shape.name().into())
+                }
                 Some(shape) => reversal.requests.push(Request::Delete { shape: shape.name().into() }),
                 None => {}
             }
@@ -52,7 +54,11 @@ impl Step {
             match (&change.after, layout.get(name)) {
                 (None, _) => {}
                 (Some(after), Some(now)) if now == *after => {
-                    let blank = if let Value::Text(_) = after { Value::Text(String::new()) } else { Value::Number(0) };
+                    let blank = if let Value::Text(_) = after {
+                        Value::Text(String::new())
+                    } else {
+                        Value::Number(0)
+                    };
                     values.push((name.clone(), change.before.clone().unwrap_or(blank)));
                 }
                 (_, now) if now == change.before => {}
@@ -65,7 +71,8 @@ impl Step {
         for removed in self.removed.values() {
             let Request::Define { constraint: name, .. } = &removed.definition else { continue };
             let replaced = undefined.contains(name.as_str());
-            if replaced || (layout.constraint(name).is_none() && self.still_fits(layout, removed, &restored)) {
+            if replaced || (layout.constraint(name).is_none() && self.still_fits(layout, removed, &restored))
+            {
                 reversal.requests.push(removed.definition.clone());
             } else if layout.constraint(name).is_none() {
                 reversal.left.push(name.clone());
@@ -76,7 +83,8 @@ impl Step {
 
     /// Whether a removed constraint can come back without moving anything that has been moved since.
     fn still_fits(&self, layout: &Layout, removed: &Removed, restored: &FxHashSet<&str>) -> bool {
-        let is_restored = |term: &String| self.values.get(term).is_some_and(|it| restored.contains(&*it.shape));
+        let is_restored =
+            |term: &String| self.values.get(term).is_some_and(|it| restored.contains(&*it.shape));
         let is_as_left = |term: &String| self.values.get(term).is_some_and(|it| it.after == layout.get(term));
         removed.terms.iter().all(|term| is_restored(term) || layout.get(term).is_some())
             && (removed.terms[..removed.adjustable].iter().all(is_restored)
@@ -86,7 +94,10 @@ impl Step {
 
 fn has_work_of_others(shape: ShapeView, made: &Request, own: &[Writer]) -> bool {
     let Request::Create { values, .. } = made else { return false };
-    let is_as_made = |it: &loft_layout::AttributeView| values.contains(&(it.field().name().into(), it.value()));
-    shape.attributes().any(|attribute| !own.contains(&attribute.written().writer()) && !is_as_made(&attribute))
+    let is_as_made =
+        |it: &loft_layout::AttributeView| values.contains(&(it.field().name().into(), it.value()));
+    shape
+        .attributes()
+        .any(|attribute| !own.contains(&attribute.written().writer()) && !is_as_made(&attribute))
         || shape.constraints().any(|constraint| !own.contains(&constraint.id().writer()))
 }

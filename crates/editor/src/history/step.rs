@@ -75,7 +75,9 @@ impl Step {
                     step.deleted.push(shape_request(shape));
                     shape.constraints().for_each(|constraint| step.note_removal(layout, constraint));
                 }
-                Request::Move { .. } | Request::Batch(_) => unreachable!("the editor makes flat batches of sets"),
+                Request::Move { .. } | Request::Batch(_) => {
+                    unreachable!("the editor makes flat batches of sets")
+                }
             }
         }
         step
@@ -105,7 +107,8 @@ impl Step {
         }
         let created = edit.created.iter().filter_map(|request| layout.shape(shape_name(request)));
         self.created.extend(created.map(shape_request));
-        let defined = edit.defined.into_keys().filter_map(|name| Some((layout.constraint(&name)?.eq(), name)));
+        let defined =
+            edit.defined.into_keys().filter_map(|name| Some((layout.constraint(&name)?.eq(), name)));
         self.defined.extend(defined.map(|(eq, name)| (name, eq)));
         self.deleted.extend(edit.deleted);
         self.removed.extend(edit.removed);

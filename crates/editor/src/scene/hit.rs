@@ -25,7 +25,8 @@ impl Editor {
         near.filter(|(_, figure)| figure.distance(point) <= margin).collect()
     }
 
-    /// The shape that a click means. Small things win, since a large one can be hit elsewhere.
+    /// The shape that a click means. Small things win, since a large one can be hit elsewhere. In a crowded
+    /// view, where many share a pixel, the selection wins.
     pub(crate) fn hit<'a>(&self, layout: &'a Layout, point: Point) -> Option<ShapeView<'a>> {
         let margin = self.camera.length(HIT_PX);
         let size = |figure: &Figure| {
@@ -37,7 +38,13 @@ impl Editor {
         let near = self.shapes_near(layout, point, margin).into_iter();
         let best = near.min_by_key(|(shape, figure)| {
             let outside = !figure.symbol.is_line() && figure.distance(point) > 0;
-            (size(figure) << u8::from(outside), figure.distance(point), std::cmp::Reverse(shape.id()))
+            let passed_over = self.scene.crowded && !self.selection.contains(shape.slot());
+            (
+                passed_over,
+                size(figure) << u8::from(outside),
+                figure.distance(point),
+                std::cmp::Reverse(shape.id()),
+            )
         });
         best.map(|(shape, _)| shape)
     }

@@ -161,7 +161,9 @@ impl Scene {
         chunks
             .filter(move |(_, chunk)| chunk.greatest_girth_mm >= girth_mm && meet(chunk.bounds, area))
             .flat_map(|(index, _)| self.slots_of(index))
-            .filter(move |&slot| meet(self.cells[slot].bounds, area) && self.cells[slot].girth_mm() >= girth_mm)
+            .filter(move |&slot| {
+                meet(self.cells[slot].bounds, area) && self.cells[slot].girth_mm() >= girth_mm
+            })
             .map(|slot| slot as u32)
     }
 

@@ -44,7 +44,8 @@ impl Picture {
         let Some((centre, font, width)) = label_place(camera, figure, label.chars().count()) else { return };
         let colour = if figure.symbol == Symbol::Text && figure.colour == 1 { 1 } else { 0 };
         self.labels.extend([colour.into(), centre[0], centre[1], font, width]);
-        let flat = label.chars().take(MOST_LABEL_CHARS).map(|char| if char.is_control() { ' ' } else { char });
+        let flat =
+            label.chars().take(MOST_LABEL_CHARS).map(|char| if char.is_control() { ' ' } else { char });
         self.texts.extend(flat.chain(['\n']));
     }
 }
@@ -52,7 +53,8 @@ impl Picture {
 /// Where a label of so many characters goes: its centre, font size and greatest width. `None` if unreadable.
 fn label_place(camera: &Camera, figure: &Figure, chars: usize) -> Option<([f64; 2], f64, f64)> {
     let bounds = figure.bounds();
-    let ([x, y], [width, height]) = (camera.screen(bounds.centre()), bounds.size().0.map(|side| camera.pixels(side)));
+    let ([x, y], [width, height]) =
+        (camera.screen(bounds.centre()), bounds.size().0.map(|side| camera.pixels(side)));
     let usual = camera.pixels(140 * MM);
     let fitted = |font: f64, room: f64| font.min(room / (0.52 * chars as f64));
     let (y, font, room) = match figure.symbol {

@@ -54,17 +54,21 @@ impl Raster {
 
     /// Its width and height.
     pub fn size(&self) -> [usize; 2] {
-        [self.camera.width, self.camera.height].map(|side| side.ceil().clamp(1.0, MOST_PIXELS_A_SIDE) as usize)
+        [self.camera.width, self.camera.height]
+            .map(|side| side.ceil().clamp(1.0, MOST_PIXELS_A_SIDE) as usize)
     }
 
     fn paint(&mut self, cell: &Cell, [x, y, scale]: [f32; 3]) {
         let [left, top, right, bottom] = cell.bounds.map(|mm| mm as f32);
         let area = [(left - x) * scale, (top - y) * scale, (right - x) * scale, (bottom - y) * scale];
-        let (ink, [width, height]) = (self.palette.inks[cell.colour as usize], [area[2] - area[0], area[3] - area[1]]);
+        let (ink, [width, height]) =
+            (self.palette.inks[cell.colour as usize], [area[2] - area[0], area[3] - area[1]]);
         let (thinnest, longest) = (width.min(height), width.max(height));
         match cell.symbol {
             Symbol::Pipe if thinnest > 1.0 => self.fill(area, ink, 0.6 / thinnest),
-            Symbol::Pipe => self.fill(area, ink, (f32::from(cell.bore_mm) * scale).max(0.42) * longest.min(1.0)),
+            Symbol::Pipe => {
+                self.fill(area, ink, (f32::from(cell.bore_mm) * scale).max(0.42) * longest.min(1.0))
+            }
             Symbol::Frame => self.fill(area, ink, 0.2),
             Symbol::Text => self.fill(area, self.palette.inks[0], 0.14 * thinnest.min(1.0)),
             _ if thinnest < 4.0 => self.fill(area, ink, 0.5 * (width * height).min(1.0)),
@@ -88,7 +92,8 @@ impl Raster {
             let (low, high) = (low as usize, (high + 0.5) as usize);
             low.min(limit)..high.max(low.saturating_add(1)).min(limit)
         };
-        let blend = |paper: u32, mask: u32| (((paper & mask) * (256 - alpha) + (ink & mask) * alpha) >> 8) & mask;
+        let blend =
+            |paper: u32, mask: u32| (((paper & mask) * (256 - alpha) + (ink & mask) * alpha) >> 8) & mask;
         let columns = span(left, right, width);
         for row in span(top, bottom, height) {
             for pixel in &mut self.pixels[row * width..][columns.clone()] {

@@ -131,7 +131,7 @@ impl<'a> ConstraintView<'a> {
 
     /// Its equation with another last constant.
     pub fn eq_with_gap(&self, gap: i64) -> String {
-        self.layout.forms.template(self.layout.solver.equation(self.con).0).fill(&self.shape_names(), gap)
+        self.layout.forms.template(self.layout.solver.equation(self.con).0).fill(self.names(), gap)
     }
 
     /// How far its numeric output would move if one of its other terms alone moved by `distance`.
@@ -144,7 +144,8 @@ impl<'a> ConstraintView<'a> {
             solver.value(attr).saturating_add(if attr == term.attr { distance } else { 0 })
         };
         let index = solver.terms(self.con).position(|attr| attr == output)?;
-        let moved = self.layout.forms.form(relation).relation.compute(index, gap, value, &mut Texts::default());
+        let moved =
+            self.layout.forms.form(relation).relation.compute(index, gap, value, &mut Texts::default());
         moved.checked_sub(solver.value(output))
     }
 }
@@ -200,5 +201,5 @@ pub fn rename_shapes(text: &str, rename: impl Fn(&str) -> Option<String>) -> Opt
     }
     let renamed: Vec<String> = names.iter().map(|name| rename(name)).collect::<Option<_>>()?;
     let template = Template { text: statement.template_text(&names, false).0, ..Template::default() };
-    Some(template.fill(&renamed, 0))
+    Some(template.fill(|slot, _| (&renamed[slot], None), 0))
 }

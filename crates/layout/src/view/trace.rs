@@ -94,7 +94,8 @@ impl Reach<'_> {
 
     /// The other one, if `attr` is one of just two attributes that a constraint may adjust.
     fn partner(&self, con: Con, attr: Attr) -> Option<Attr> {
-        let pair = (self.layout.adjustable(con) == 2).then(|| [0, 1].map(|at| self.layout.solver.term(con, at)))?;
+        let pair =
+            (self.layout.adjustable(con) == 2).then(|| [0, 1].map(|at| self.layout.solver.term(con, at)))?;
         pair.iter().position(|&term| term == attr).map(|at| pair[1 - at])
     }
 
