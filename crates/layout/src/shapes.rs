@@ -71,6 +71,7 @@ impl Shapes {
     }
 
     pub fn reserve(&mut self, more: usize) {
+        self.slab.reserve(more);
         self.registry.reserve(more, |slot| self.slab[slot].id);
     }
 

@@ -244,7 +244,9 @@ impl<'a> Loader<'a> {
             shapes.saturating_add(constraints) <= self.column(Col::Names).rest.len() / 2,
             "a count is too high",
         )?;
+        let attributes = self.column(Col::Flags).rest.len();
         let layout = &mut self.layout;
+        layout.solver.reserve(attributes, constraints);
         layout.solver.defer_planning();
         layout.shapes.reserve(shapes);
         layout.constraints.reserve(constraints, |slot| layout.solver.priority(Con(slot)));

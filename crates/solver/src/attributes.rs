@@ -4,6 +4,7 @@
 
 use rustc_hash::FxHashMap;
 
+use crate::graph::PASSIVE;
 use crate::slab::NONE;
 use crate::{Priority, Rank, Slab, Solver};
 
@@ -145,8 +146,9 @@ impl Solver {
         let after = self.attributes.wish(attr);
         match self.attributes.slab[attr.0].node {
             NONE => self.changed += usize::from(after.1 != before.1),
-            node if after != before => self.plan_wish(node, before.0, after.0),
-            _ => {}
+            _ if after == before => {}
+            node if self.graph.nodes[node].group == PASSIVE => self.set_passive(node, after.1),
+            node => self.plan_wish(node, before.0, after.0),
         }
     }
 

@@ -8,7 +8,7 @@
 
 use crate::Slab;
 use crate::convoys::Convoy;
-use crate::graph::{Graph, Node};
+use crate::graph::{Graph, Node, PASSIVE};
 use crate::slab::NONE;
 
 /// Three numbers of this magnitude add up to less than [`crate::MAX_RAW`].
@@ -41,14 +41,24 @@ pub(crate) struct Body {
     pub scheduled: bool,
 }
 
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub(crate) struct Bodies {
     pub slab: Slab<Body>,
     /// Every dirty body, and perhaps some slots that no longer are.
     pub dirty: Vec<u32>,
-    /// Rigid constraints that the offsets may not satisfy yet.
-    pub strained: Vec<u32>,
+    /// Constraints that the values may not satisfy yet.
+    pub upset: Vec<u32>,
     pub convoys: Slab<Convoy>,
+}
+
+impl Default for Bodies {
+    fn default() -> Self {
+        let (slab, dirty, upset, convoys) = Default::default();
+        let mut bodies = Self { slab, dirty, upset, convoys };
+        let passive = bodies.add_empty(NONE);
+        debug_assert_eq!(passive, PASSIVE);
+        bodies
+    }
 }
 
 impl Bodies {
@@ -89,6 +99,9 @@ impl Bodies {
 
     /// Counts one node out of a body, which is freed with its last.
     pub fn release(&mut self, body: u32) {
+        if body == PASSIVE {
+            return;
+        }
         self.slab[body].size -= 1;
         if self.slab[body].size == 0 {
             self.disband(body);

@@ -1,7 +1,7 @@
 //! Adding, activating and removing constraints, and asking about them.
 
 use crate::bodies::towards_root;
-use crate::graph::{Constraint, Node, Term};
+use crate::graph::{Constraint, Node, PASSIVE, Term};
 use crate::slab::NONE;
 use crate::walk::Nodes;
 use crate::{Attr, Keep, Priority, Rank, Relation, Solver};
@@ -55,14 +55,20 @@ impl Solver {
         let nodes: Nodes = attrs.iter().map(|&attr| self.node_for(attr)).collect();
         let (adjustable, rigid) =
             (self.relation(relation.0).adjustable(), self.relation(relation.0).is_rigid());
+        for &node in &nodes[..adjustable] {
+            if self.graph.nodes[node].group == PASSIVE {
+                self.enlist(node);
+            }
+        }
         let constraint = self.graph.constraints.insert(Constraint {
             priority,
             gap,
             relation: relation.0,
             first_term: NONE,
-            terms: attrs.len() as u16,
-            adjustable: adjustable as u16,
+            terms: attrs.len() as u8,
+            adjustable: adjustable as u8,
             attached: 0,
+            locks: None,
             output: 0,
             rigid,
         });
@@ -148,7 +154,7 @@ impl Solver {
 
     /// The active constraints that name an attribute.
     pub fn constraints_at(&self, attr: Attr) -> impl Iterator<Item = Con> + '_ {
-        self.node_of(attr).into_iter().flat_map(|node| self.graph.terms_at(node)).map(|(_, c)| Con(c))
+        self.any_node_of(attr).into_iter().flat_map(|node| self.graph.terms_at(node)).map(|(_, c)| Con(c))
     }
 
     /// Whether no write can take the attribute.
@@ -205,33 +211,42 @@ impl Solver {
         self.relations[relation].as_ref().expect("a stored relation")
     }
 
-    pub(crate) fn node_of(&self, attr: Attr) -> Option<u32> {
+    fn any_node_of(&self, attr: Attr) -> Option<u32> {
         Some(self.attributes.slab[attr.0].node).filter(|&node| node != NONE)
     }
 
+    /// The attribute's node, if it has one that takes part in planning.
+    pub(crate) fn node_of(&self, attr: Attr) -> Option<u32> {
+        self.any_node_of(attr).filter(|&node| self.graph.nodes[node].group != PASSIVE)
+    }
+
     fn node_for(&mut self, attr: Attr) -> u32 {
-        self.node_of(attr).unwrap_or_else(|| {
-            let (offset, group) = (self.value(attr), self.groups.add_singleton());
-            let node = Node {
-                offset,
-                body: NONE,
-                attr,
-                first_term: NONE,
-                group,
-                up: NONE,
-                locked_by: NONE,
-                mark: 0,
-            };
-            let node = self.graph.nodes.insert(node);
-            self.attributes.slab[attr.0].node = node;
-            self.plan_node(node);
-            node
+        self.any_node_of(attr).unwrap_or_else(|| {
+            let offset = self.value(attr);
+            let node =
+                Node { offset, body: PASSIVE, attr, first_term: NONE, group: PASSIVE, up: NONE, mark: 0 };
+            self.attributes.slab[attr.0].node = self.graph.nodes.insert(node);
+            self.attributes.slab[attr.0].node
         })
     }
 
     pub(crate) fn remove_node(&mut self, node: u32) {
-        self.groups.remove_singleton(std::mem::replace(&mut self.graph.nodes[node].group, NONE));
+        let group = std::mem::replace(&mut self.graph.nodes[node].group, PASSIVE);
+        if group != PASSIVE {
+            self.groups.remove_singleton(group);
+        }
         self.bodies.release(self.graph.nodes[node].body);
         self.graph.nodes.remove(node);
+    }
+
+    /// Makes room for a layout of about this size, so that its arrays need not be moved as they fill.
+    pub fn reserve(&mut self, attributes: usize, constraints: usize) {
+        let nodes = attributes.min(constraints * 3);
+        self.attributes.slab.reserve(attributes);
+        self.graph.constraints.reserve(constraints);
+        self.graph.terms.reserve(constraints * 7 / 2);
+        self.graph.nodes.reserve(nodes);
+        self.groups.reserve(nodes.min(constraints));
+        self.bodies.slab.reserve(nodes.min(constraints));
     }
 }

@@ -36,6 +36,19 @@ impl Solver {
         }
     }
 
+    /// Changes a passive node. One that many constraints read is given a body instead, so that it can have a convoy.
+    pub(crate) fn set_passive(&mut self, node: u32, value: i64) {
+        if self.graph.terms_at(node).nth(CONVOY_FROM).is_some() {
+            self.enlist(node);
+            if self.is_planning(node) {
+                self.bodies.mark_dirty(self.graph.nodes[node].body);
+            }
+        } else if std::mem::replace(&mut self.graph.nodes[node].offset, value) != value {
+            self.changed += 1;
+            self.bodies.upset.extend(self.graph.ports_at(node));
+        }
+    }
+
     /// The value that a constraint gives to its term number `output`.
     #[inline]
     fn compute(&mut self, constraint: u32, output: usize) -> i64 {

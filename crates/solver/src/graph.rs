@@ -9,6 +9,14 @@ use std::ops::Range;
 use crate::slab::NONE;
 use crate::{Attr, Priority, Slab};
 
+/// The group, and the body, of every node that constraints have only ever read. Such a node just holds its wish.
+///
+/// Nodes that wait to be planned for the first time are in this body too.
+pub(crate) const PASSIVE: u32 = 0;
+
+/// A node's mark has this bit set if the node is locked.
+pub(crate) const LOCKED: u32 = 1 << 31;
+
 /// An attribute that some constraint has named.
 #[derive(Clone)]
 pub(crate) struct Node {
@@ -17,14 +25,22 @@ pub(crate) struct Node {
     pub body: u32,
     pub attr: Attr,
     pub first_term: u32,
-    /// `NONE` in a free slot.
+    /// `PASSIVE` in a free slot too.
     pub group: u32,
     /// The rigid constraint that leads towards the root of the body.
     pub up: u32,
-    /// The constraint that takes this node before any wish.
-    pub locked_by: u32,
-    /// The last walk that reached it.
+    /// The last walk that reached it, and the `LOCKED` bit.
     pub mark: u32,
+}
+
+impl Node {
+    /// Marks the node, and returns its last mark.
+    #[inline]
+    pub fn remark(&mut self, mark: u32) -> u32 {
+        let last = self.mark & !LOCKED;
+        self.mark = self.mark & LOCKED | mark;
+        last
+    }
 }
 
 #[derive(Clone)]
@@ -41,16 +57,18 @@ pub(crate) struct Constraint {
     pub gap: i64,
     pub relation: u32,
     pub first_term: u32,
-    pub terms: u16,
-    pub adjustable: u16,
-    pub attached: u16,
+    pub terms: u8,
+    pub adjustable: u8,
+    pub attached: u8,
+    /// The term that it takes before any wish, if it has no choice.
+    pub locks: Option<u8>,
     /// The term that it computes. Unused if it is rigid, when its body's entry decides.
     pub output: u8,
     pub rigid: bool,
 }
 
 impl Constraint {
-    pub fn leading(&self, count: u16) -> Range<u32> {
+    pub fn leading(&self, count: u8) -> Range<u32> {
         self.first_term..self.first_term + u32::from(count)
     }
 
@@ -137,8 +155,8 @@ impl Graph {
 
     /// Two marks that no node has: the one returned, and the one before it.
     pub fn fresh_marks(&mut self) -> u32 {
-        if self.last_mark > u32::MAX - 2 {
-            self.nodes.slots_mut().iter_mut().for_each(|node| node.mark = 0);
+        if self.last_mark > LOCKED - 3 {
+            self.nodes.slots_mut().iter_mut().for_each(|node| node.mark &= LOCKED);
             self.last_mark = 0;
         }
         self.last_mark += 2;

@@ -4,8 +4,11 @@
 //! - A group's `order` is above that of every group that it reads. So groups never depend on themselves,
 //!   and most constraints are seen to fit without a search.
 
+use smallvec::smallvec;
+
 use crate::Slab;
-use crate::graph::Graph;
+use crate::graph::{Graph, PASSIVE};
+use crate::slab::NONE;
 use crate::walk::{Finish, Reach};
 
 #[derive(Clone)]
@@ -15,7 +18,7 @@ struct Group {
     unplanned: bool,
 }
 
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub(crate) struct Groups {
     slab: Slab<Group>,
     /// No order is further from zero than this.
@@ -27,16 +30,35 @@ pub(crate) struct Groups {
 /// The second node depends on the first, or is in its group.
 struct Loop(u32, u32);
 
+impl Default for Groups {
+    fn default() -> Self {
+        let mut slab = Slab::default();
+        let passive = slab.insert(Group { order: i64::MIN, size: 0, unplanned: false });
+        debug_assert_eq!(passive, PASSIVE);
+        Self { slab, extent: 0, unplanned: Vec::new() }
+    }
+}
+
 impl Groups {
-    pub fn add_singleton(&mut self) -> u32 {
-        self.slab.insert(Group { order: 0, size: 1, unplanned: false })
+    /// A group for one node, which others may read already.
+    pub fn add_singleton(&mut self, read: bool) -> u32 {
+        self.extent += 1;
+        self.slab.insert(Group {
+            order: if read { -self.extent } else { self.extent },
+            size: 1,
+            unplanned: false,
+        })
+    }
+
+    pub fn reserve(&mut self, more: usize) {
+        self.slab.reserve(more);
     }
 
     pub fn remove_singleton(&mut self, group: u32) {
         self.slab.remove(group);
     }
 
-    pub fn size(&self, graph: &Graph, node: u32) -> usize {
+    fn size(&self, graph: &Graph, node: u32) -> usize {
         self.slab[graph.nodes[node].group].size as usize
     }
 
@@ -60,7 +82,7 @@ impl Groups {
         for index in 1..terms {
             let node = graph.node(constraint, index.into());
             let fits = if index < adjustable {
-                self.join(graph, follower, node)
+                self.join(graph, constraint, follower, node)
             } else {
                 self.read(graph, follower, node)
             };
@@ -96,17 +118,24 @@ impl Groups {
         self.put_after(graph, reader, input).map(drop)
     }
 
-    fn join(&mut self, graph: &mut Graph, a: u32, b: u32) -> Result<(), Loop> {
+    fn join(&mut self, graph: &mut Graph, constraint: u32, a: u32, b: u32) -> Result<(), Loop> {
         let (low, high) = if self.order(graph, a) <= self.order(graph, b) { (a, b) } else { (b, a) };
         let level = self.order(graph, low) == self.order(graph, high);
-        let order = if level && graph.nodes[a].group != graph.nodes[b].group {
-            self.order(graph, low)
+        let order = if graph.nodes[a].group == graph.nodes[b].group {
+            return Err(Loop(a, b));
+        } else if graph.nodes[b].first_term == NONE {
+            self.order(graph, a)
+        } else if level || self.size(graph, a) == 1 && graph.terms_at(a).all(|(_, other)| other == constraint)
+        {
+            self.order(graph, b)
         } else {
             self.put_after(graph, low, high)?
         };
         let (small, large) = if self.size(graph, a) <= self.size(graph, b) { (a, b) } else { (b, a) };
         let (gone, kept) = (graph.nodes[small].group, graph.nodes[large].group);
-        graph.reached(small, Reach::Group).into_iter().for_each(|node| graph.nodes[node].group = kept);
+        let nodes =
+            if self.slab[gone].size == 1 { smallvec![small] } else { graph.reached(small, Reach::Group) };
+        nodes.into_iter().for_each(|node| graph.nodes[node].group = kept);
         let Group { size, unplanned, .. } = self.slab[gone];
         self.slab.remove(gone);
         let group = &mut self.slab[kept];
@@ -129,6 +158,7 @@ impl Groups {
             };
         let mut moved = nodes;
         moved.iter_mut().for_each(|node| *node = graph.nodes[*node].group);
+        moved.retain(|group| *group != PASSIVE);
         moved.dedup();
         moved.sort_unstable_by_key(|&group| (self.slab[group].order * direction, group));
         for group in moved {

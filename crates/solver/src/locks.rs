@@ -5,13 +5,17 @@
 
 use smallvec::smallvec;
 
-use crate::graph::Graph;
-use crate::slab::NONE;
+use crate::graph::{Graph, LOCKED};
 use crate::walk::Nodes;
 
 impl Graph {
     pub fn is_locked(&self, node: u32) -> bool {
-        self.nodes[node].locked_by != NONE
+        self.nodes[node].mark & LOCKED != 0
+    }
+
+    /// The node that a constraint locks, if any.
+    pub fn locked_by(&self, constraint: u32) -> Option<u32> {
+        self.constraints[constraint].locks.map(|index| self.node(constraint, index.into()))
     }
 
     /// Locks what a newly attached constraint leaves no choice about, or gives the constraints that it conflicts with.
@@ -21,10 +25,12 @@ impl Graph {
         }
         let mut queue: Nodes = smallvec![new];
         while let Some(constraint) = queue.pop() {
-            let free: Nodes =
-                self.adjustable(constraint).filter(|&node| !self.is_locked(node)).take(2).collect();
-            if let [node] = free[..] {
-                self.nodes[node].locked_by = constraint;
+            let mut free = self.adjustable(constraint).zip(0u8..).filter(|&(node, _)| !self.is_locked(node));
+            let only = free.next().filter(|_| free.next().is_none());
+            drop(free);
+            if let Some((node, index)) = only {
+                self.constraints[constraint].locks = Some(index);
+                self.nodes[node].mark |= LOCKED;
                 queue.extend(self.adjusters(node).filter(|&other| other != constraint));
             }
         }
@@ -35,9 +41,9 @@ impl Graph {
     pub fn unlock(&mut self, removed: u32) {
         let mut queue: Nodes = smallvec![removed];
         while let Some(constraint) = queue.pop() {
-            let locked = self.adjustable(constraint).find(|&node| self.nodes[node].locked_by == constraint);
-            if let Some(node) = locked {
-                self.nodes[node].locked_by = NONE;
+            if let Some(node) = self.locked_by(constraint) {
+                self.constraints[constraint].locks = None;
+                self.nodes[node].mark &= !LOCKED;
                 queue.extend(self.adjusters(node).filter(|&other| other != constraint));
             }
         }
@@ -48,8 +54,10 @@ impl Graph {
         let mut found = vec![start];
         let mut done = 0;
         while let Some(&constraint) = found.get(done) {
-            let lockers = self.adjustable(constraint).map(|node| self.nodes[node].locked_by);
-            found.extend(lockers.filter(|&other| other != constraint));
+            let inputs = self.adjustable(constraint).filter(|&node| self.locked_by(constraint) != Some(node));
+            found.extend(
+                inputs.filter_map(|node| self.adjusters(node).find(|&c| self.locked_by(c) == Some(node))),
+            );
             done += 1;
         }
         found.split_off(1)

@@ -9,7 +9,7 @@
 
 use rustc_hash::FxHashMap;
 
-use crate::bodies::{Body, is_tame, reroot, towards_root};
+use crate::bodies::{Body, reroot, towards_root};
 use crate::slab::NONE;
 use crate::walk::{Nodes, Reach};
 use crate::{Rank, Solver};
@@ -44,18 +44,14 @@ impl Solver {
         self.attributes.wish(self.graph.nodes[node].attr).0
     }
 
-    /// Gives a new node a body. Nodes that wait for planning share one, which saves memory in a large batch.
-    pub(crate) fn plan_node(&mut self, node: u32) {
-        let waiting = self.groups.unplanned.last().map(|&other| &self.graph.nodes[other]);
-        let shared =
-            waiting.filter(|other| other.group != NONE && other.body != NONE).map(|other| other.body);
-        let planning = self.is_planning(node);
-        let handle = shared.filter(|_| !planning).unwrap_or_else(|| self.bodies.add_empty(node));
-        self.bodies.disband(handle);
-        let (body, node) = (&mut self.bodies.slab[handle], &mut self.graph.nodes[node]);
-        (node.body, node.offset) = (handle, node.offset.wrapping_sub(body.base));
-        body.size += 1;
-        body.wild = !planning || !is_tame(node.offset);
+    /// Gives a passive node a group and a body of its own.
+    pub(crate) fn enlist(&mut self, node: u32) {
+        self.graph.nodes[node].group = self.groups.add_singleton(self.graph.nodes[node].first_term != NONE);
+        if self.is_planning(node) {
+            let body = self.bodies.add_empty(node);
+            self.bodies.slab[body].wild = false;
+            self.bodies.transfer(&mut self.graph.nodes[node], body);
+        }
     }
 
     pub(crate) fn plan_wish(&mut self, node: u32, before: Rank, after: Rank) {
@@ -76,9 +72,7 @@ impl Solver {
         let follower = self.graph.node(constraint, 0);
         let mut ranks = EntryRanks::default();
         let priority = self.graph.constraints[constraint].priority;
-        let locked =
-            self.graph.adjustable(constraint).find(|&node| self.graph.nodes[node].locked_by == constraint);
-        let output = match locked {
+        let output = match self.graph.locked_by(constraint) {
             Some(node) => node,
             None if Rank::from(priority) > self.rank(follower, &mut ranks) => follower,
             None => self.weakest(constraint, NONE, &mut ranks),
@@ -231,7 +225,7 @@ impl Solver {
         body.newest_definition = defined.max(upper.newest_definition).max(lower.newest_definition);
         body.wild |= upper.wild || lower.wild;
         self.bodies.mark_dirty(handle);
-        self.bodies.strained.push(constraint);
+        self.bodies.upset.push(constraint);
         self.patch_convoy(handle, moved);
     }
 

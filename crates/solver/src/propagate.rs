@@ -18,11 +18,15 @@ const MOST_UNSORTED: usize = 4;
 /// With more strained constraints than this, one pass over a body beats shifting a side for each.
 const MOST_SHIFTS: usize = 8;
 
+/// A body's place in the order of evaluation: its group's order, its group, and itself.
+type Place = (i64, u32, u32);
+
 /// The work of the solve in progress. It is kept between solves only for its buffers.
 #[derive(Clone, Default)]
 pub(crate) struct Agenda {
-    /// Bodies of later groups, as (order, group, body).
-    later: BinaryHeap<Reverse<(i64, u32, u32)>>,
+    /// Bodies of later groups: those that were dirty at the start, the next one last, and those found since.
+    first: Vec<Reverse<Place>>,
+    later: BinaryHeap<Reverse<Place>>,
     /// The group in hand, and its bodies, the next one last.
     group: u32,
     stack: Vec<u32>,
@@ -39,7 +43,7 @@ impl Solver {
         let mut agenda = std::mem::take(&mut self.agenda);
         self.replan_groups();
         (agenda.group, agenda.evaluations) = (NONE, 0);
-        while let Some(constraint) = self.bodies.strained.pop() {
+        while let Some(constraint) = self.bodies.upset.pop() {
             self.upset(constraint, NONE, &mut agenda);
         }
         while let Some(body) = self.bodies.dirty.pop() {
@@ -47,8 +51,15 @@ impl Solver {
                 self.schedule(body, &mut agenda);
             }
         }
-        while let Some(&Reverse((_, group, _))) = agenda.later.peek() {
+        // Sorting is several times quicker than emptying a heap, which shows when a whole layout is dirty.
+        agenda.first =
+            std::mem::replace(&mut agenda.later, std::mem::take(&mut agenda.first).into()).into_vec();
+        agenda.first.sort_unstable();
+        while let Some(&Reverse((_, group, _))) = agenda.first.last().max(agenda.later.peek()) {
             agenda.group = group;
+            while let Some(Reverse((.., body))) = agenda.first.pop_if(|next| next.0.1 == group) {
+                agenda.stack.push(body);
+            }
             while agenda.later.peek().is_some_and(|next| next.0.1 == group) {
                 agenda.stack.extend(agenda.later.pop().map(|next| next.0.2));
             }
@@ -60,7 +71,7 @@ impl Solver {
         if agenda.evaluations < 1 << 16 {
             self.agenda = agenda;
         } else {
-            (self.bodies.dirty, self.bodies.strained) = Default::default();
+            (self.bodies.dirty, self.bodies.upset) = Default::default();
         }
         self.sweep_texts();
         std::mem::take(&mut self.changed)

@@ -60,7 +60,7 @@ enum Outcome {
 
 impl Relation {
     /// The most terms in a relation.
-    pub const MAX_TERMS: usize = 256;
+    pub const MAX_TERMS: usize = 255;
     /// The largest coefficient or gap scale, chosen so that no sum of terms overflows 128 bits.
     pub const MAX_COEFFICIENT: i64 = 1 << 54;
 

@@ -27,7 +27,7 @@ impl Solver {
     pub(crate) fn replan_groups(&mut self) {
         let (mut members, mut branches) = (Vec::new(), Vec::new());
         for node in std::mem::take(&mut self.groups.unplanned) {
-            if self.graph.nodes[node].group != NONE && self.groups.is_unplanned(&self.graph, node) {
+            if self.groups.is_unplanned(&self.graph, node) {
                 self.groups.set_unplanned(&self.graph, node, false);
                 self.hang(node, &mut members, &mut branches);
                 self.choose_takers(&mut members, &branches);

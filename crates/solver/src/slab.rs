@@ -26,6 +26,11 @@ impl<T> Slab<T> {
         self.free.get(1).and_then(|free| free.last().copied()).unwrap_or(self.items.len() as u32)
     }
 
+    /// Makes room for more items, and a few beyond.
+    pub fn reserve(&mut self, more: usize) {
+        self.items.reserve_exact(more + more / 16);
+    }
+
     /// Stores one item.
     pub fn insert(&mut self, item: T) -> u32 {
         self.insert_run(std::iter::once(item))

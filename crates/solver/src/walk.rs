@@ -5,7 +5,7 @@
 
 use smallvec::{SmallVec, smallvec};
 
-use crate::graph::Graph;
+use crate::graph::{Graph, LOCKED};
 use crate::slab::NONE;
 
 pub(crate) type Nodes = SmallVec<[u32; 16]>;
@@ -45,7 +45,7 @@ struct Walk {
 
 impl Walk {
     fn new(graph: &mut Graph, start: u32, reach: Reach, mark: u32) -> Self {
-        graph.nodes[start].mark = mark;
+        graph.nodes[start].remark(mark);
         Self { reach, mark, nodes: smallvec![start], started: 0, term: NONE, met: false }
     }
 
@@ -67,7 +67,7 @@ impl Walk {
         };
         for other in constraint.leading(count.min(constraint.attached)).filter(|&other| other != term) {
             let node = graph.terms[other].node;
-            let mark = std::mem::replace(&mut graph.nodes[node].mark, self.mark);
+            let mark = graph.nodes[node].remark(self.mark);
             if mark != self.mark {
                 self.met |= mark == rival;
                 self.nodes.push(node);
@@ -116,7 +116,7 @@ impl Graph {
         let mut walk = Walk::new(self, from, Reach::Dependants, mark);
         // For each node reached: the index of the node before it, and the constraint between them.
         let mut came_by = vec![(0, NONE)];
-        while self.nodes[to].mark != mark {
+        while self.nodes[to].mark & !LOCKED != mark {
             let constraint = walk.step(self, mark).expect("the path exists");
             came_by.resize(walk.nodes.len(), (walk.started - 1, constraint));
         }

@@ -8,7 +8,7 @@ use crate::field::shorthand;
 use crate::{Field, Op, Reason, Refusal, Value, attribute_name};
 
 /// The most attributes that an author may give one shape.
-const MAX_ATTRIBUTES: usize = 256;
+const MAX_ATTRIBUTES: usize = 255;
 
 type Write = (u32, Field, Value);
 
