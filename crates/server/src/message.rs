@@ -109,7 +109,7 @@ pub(crate) enum Standing {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Stock {
     pub run: u64,
-    /// Its log has only the items after these.
+    /// Of the items that it offers the receiver, its log has only those after these.
     pub floor: Vector,
     /// Its trailing copy, unless that is stuck in the middle of a cut.
     pub trailing: Option<Extent>,

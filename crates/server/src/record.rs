@@ -8,11 +8,11 @@ use loft_wire::Vector;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::item::Item;
+use crate::item::{BySource, Item};
 use crate::ledger::Ledger;
 use crate::message::Extent;
 
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 
 /// The blob that holds a [`Checkpoint`].
 pub(crate) const LIVE_BLOB: &str = "live";
@@ -35,6 +35,18 @@ pub(crate) enum Record {
 pub(crate) struct Checkpoint {
     pub ledger: Ledger,
     pub layout: Bytes,
+    /// What was accepted and not yet visible, in log order. Without it, one batch that its site cannot save
+    /// would keep the log from being trimmed. Other sites must ignore it.
+    pub pending: Vec<Arc<Item>>,
+}
+
+impl Checkpoint {
+    /// Everything in it.
+    pub fn covered(&self) -> Vector {
+        let mut covered = self.ledger.vector.clone();
+        self.pending.iter().for_each(|item| covered.raise(item.source(), item.seq()));
+        covered
+    }
 }
 
 /// A trailing copy between two cuts.

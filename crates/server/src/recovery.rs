@@ -11,7 +11,6 @@ use serde::de::DeserializeOwned;
 
 use crate::context::Context;
 use crate::item::BySource;
-use crate::ledger::Ledger;
 use crate::message::Standing;
 use crate::peers::Peer;
 use crate::record::{self, Checkpoint, LIVE_BLOB, Place, Record, TRAILING_BLOB, TrailingCheckpoint};
@@ -48,11 +47,13 @@ fn unusable(part: impl ToString, cause: impl ToString) -> StartError {
 pub fn start(config: Config, store: Store, now: Now) -> Result<(Server, [Worker; 4]), StartError> {
     config.check().map_err(StartError::Config)?;
     let folder = store.handle().clone();
-    let (ledger, layout) = match read_blob::<Checkpoint>(&folder, LIVE_BLOB)? {
+    let (replica, layout) = match read_blob::<Checkpoint>(&folder, LIVE_BLOB)? {
         Some(it) => {
-            (it.ledger, Layout::load(&it.layout).map_err(|cause| unusable("the live layout", cause))?)
+            let mut replica = Replica::at_checkpoint(it.ledger);
+            replica.offer(&config, it.pending);
+            (replica, Layout::load(&it.layout).map_err(|cause| unusable("the live layout", cause))?)
         }
-        None => (Ledger::default(), Layout::new()),
+        None => (Replica::default(), Layout::new()),
     };
     let (place, trailing) = match read_blob::<TrailingCheckpoint>(&folder, TRAILING_BLOB)? {
         Some(it) => {
@@ -61,10 +62,10 @@ pub fn start(config: Config, store: Store, now: Now) -> Result<(Server, [Worker;
         None => (Place::default(), Trailing::new()),
     };
     let mut shelf = Shelf::default();
-    (shelf.live, shelf.trailing) = (ledger.vector.clone(), place.done.clone());
+    (shelf.live, shelf.trailing) = (replica.accepted().clone(), place.done.clone());
     shelf.blob_bytes = folder.usage().blob_bytes;
     let mut replay = Replay {
-        replica: Replica::at_checkpoint(ledger),
+        replica,
         live: Box::new(Live::new(layout)),
         logged: Vector::default(),
         consensus: Vec::new(),

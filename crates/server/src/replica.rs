@@ -68,6 +68,10 @@ impl Replica {
         &self.floor
     }
 
+    pub fn pending(&self) -> &[Arc<Item>] {
+        &self.pending
+    }
+
     pub fn pending_bytes(&self) -> usize {
         self.pending_bytes
     }

@@ -12,9 +12,12 @@ use loft_wire::Vector;
 use crate::Notice;
 use crate::config::planted;
 use crate::context::Context;
-use crate::item::BySource;
+use crate::item::{BySource, Item};
 use crate::record::Checkpoint;
 use crate::workers::ArchiveTask;
+
+/// A batch is large if this many of them would make a checkpoint due.
+const LARGE_SHARE: u64 = 16;
 
 /// A place in the log.
 #[derive(Clone, Default)]
@@ -50,6 +53,8 @@ pub(crate) struct Shelf {
     pub trailing: Vector,
     /// How much of what was written the last checkpoint of the live layout covers.
     checkpointed_bytes: u64,
+    /// A batch, such as an import, that would be slow to replay. It is checkpointed once it has its verdicts.
+    large: Option<loft_wire::Position>,
 }
 
 impl Shelf {
@@ -67,7 +72,8 @@ impl Shelf {
 
     /// Where to start reading for the items in `upto` and not in `after`.
     pub fn start_of(&self, after: &Vector, upto: &Vector) -> Position {
-        self.last_mark(|before| after.covers_both(upto, before)).position
+        let skipped = self.marks.partition_point(|mark| after.covers_both(upto, &mark.before));
+        self.marks[skipped.saturating_sub(1)].position
     }
 
     pub fn index_len(&self) -> usize {
@@ -78,22 +84,30 @@ impl Shelf {
         self.written_bytes - self.marks[0].written_bytes + self.blob_bytes
     }
 
+    /// Takes an item that has become visible.
+    pub fn note(&mut self, cx: &Context, item: &Item) {
+        if let Item::Batch(batch) = item
+            && batch.settles
+            && item.size_bytes() as u64 > cx.config.checkpoint_bytes / LARGE_SHARE
+        {
+            self.large = Some(loft_wire::Position { stream: batch.stream, seq: batch.seq });
+        }
+    }
+
     /// Whether a checkpoint of the live layout should be made now. If so, it must be given to `save`.
     pub fn wants_checkpoint(&mut self, cx: &Context) -> bool {
-        let visible = cx.replica.visible();
-        let covered_bytes = if visible.covers(cx.replica.held()) {
-            self.written_bytes
-        } else {
-            self.last_mark(|before| visible.covers(before)).written_bytes
-        };
-        let is_due = covered_bytes >= self.checkpointed_bytes + cx.config.checkpoint_bytes;
-        let is_needed = self.is_over_budget(cx, &self.marks[0])
-            && self.first_boundary_past(&self.live).is_some_and(|next| visible.covers(&next.before));
-        let wanted =
-            matches!(self.saving, Saving::Idle) && (is_needed || is_due && !self.live.covers(visible));
+        let is_judged =
+            |at: &loft_wire::Position| cx.replica.ledger().rulings.judged.get(at.stream) >= at.seq;
+        let is_due = self.written_bytes >= self.checkpointed_bytes + cx.config.checkpoint_bytes
+            || self.large.as_ref().is_some_and(is_judged);
+        let is_needed =
+            self.is_over_budget(cx, &self.marks[0]) && self.first_boundary_past(&self.live).is_some();
+        let wanted = matches!(self.saving, Saving::Idle)
+            && (is_needed || is_due && !self.live.covers(cx.replica.accepted()));
         if wanted {
             self.saving = Saving::Making;
-            self.checkpointed_bytes = covered_bytes;
+            self.checkpointed_bytes = self.written_bytes;
+            self.large.take_if(|at| is_judged(at));
         }
         wanted
     }
@@ -107,7 +121,7 @@ impl Shelf {
 
     pub fn poll_saving(&mut self, cx: &mut Context) {
         if let Saving::AwaitingLog(checkpoint) = &self.saving
-            && cx.replica.held().covers(&checkpoint.ledger.vector)
+            && cx.replica.held().covers(&checkpoint.covered())
         {
             cx.work(ArchiveTask::Save(checkpoint.clone()));
             self.saving = Saving::Writing;
@@ -147,11 +161,6 @@ impl Shelf {
         self.marks.retain(|mark| mark.position.segment >= first_kept);
         cx.notice(Notice::Trimmed { forced });
         Some(first_kept)
-    }
-
-    /// The last mark whose earlier items pass a test, or else the first.
-    fn last_mark(&self, passes: impl Fn(&Vector) -> bool) -> &Mark {
-        &self.marks[self.marks.partition_point(|mark| passes(&mark.before)).saturating_sub(1)]
     }
 
     /// The end of the first segment that has something which `vector` lacks.

@@ -130,8 +130,8 @@ impl Supply {
 
     pub fn ask_checkpoint(&mut self, cx: &mut Context, peer: usize) {
         let is_fresh = |made: &Checkpoint| {
-            let vector = &made.ledger.vector;
-            vector.covers(cx.replica.floor())
+            let vector = &if cx.config.is_near(peer) { made.covered() } else { made.ledger.vector.clone() };
+            vector.covers_both(cx.replica.floor(), cx.offer_to(peer))
                 && !cx.peers[peer].accepted.covers(vector)
                 && cx.replica.visible().lead_over(vector) <= cx.config.merge_after_batches / 2
         };
@@ -146,7 +146,10 @@ impl Supply {
 
     pub fn make_checkpoint(&mut self, cx: &mut Context) {
         if self.live.start() {
-            cx.work(LiveTask::Checkpoint(Box::new(cx.replica.ledger().clone())));
+            cx.work(LiveTask::Checkpoint(
+                Box::new(cx.replica.ledger().clone()),
+                cx.replica.pending().to_vec(),
+            ));
         }
     }
 
@@ -181,6 +184,7 @@ pub(crate) fn send_items(cx: &mut Context, reader: Reader, items: Vec<Arc<Item>>
 }
 
 pub(crate) fn send_stock(cx: &mut Context, peer: usize, trailing: Option<Extent>) {
-    let stock = Stock { run: cx.stream.run, floor: cx.replica.floor().clone(), trailing };
+    let mut stock = Stock { run: cx.stream.run, floor: cx.replica.floor().clone(), trailing };
+    stock.floor.meet(cx.offer_to(peer));
     cx.send(peer, Message::Stock(stock));
 }

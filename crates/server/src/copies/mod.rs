@@ -239,7 +239,6 @@ impl Copies {
         };
         for session in self.sessions.values_mut().filter(|it| it.is_loading()) {
             session.catch_up(cx, &snapshot.frames, &feed);
-            session.pay(cx);
         }
         self.digests.changed(cx);
     }

@@ -117,11 +117,14 @@ impl Session {
     pub fn catch_up(&mut self, cx: &mut Context, snapshot: &[Bytes], feed: &[Bytes]) {
         self.send_frames(cx, snapshot);
         self.send_frames(cx, feed);
-        self.send(cx, &ToCopy::CaughtUp);
-        self.stage = Stage::Live;
+        // At `CaughtUp` the copy puts its unsaved edits back on top, and a snapshot cannot tell it which of a
+        // retired writer's are in there already.
         if !snapshot.is_empty() {
             self.owed.clone_from(&self.writers);
+            self.pay(cx);
         }
+        self.send(cx, &ToCopy::CaughtUp);
+        self.stage = Stage::Live;
     }
 
     /// Acknowledges edits that were saved without passing through this feed. The feed must be sent first.

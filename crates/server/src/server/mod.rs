@@ -239,12 +239,18 @@ impl Server {
     fn merge(&mut self, from: usize, checkpoint: Arc<Checkpoint>) {
         let cx = &mut self.cx;
         self.gaps.checkpoint_came(from);
-        if !cx.is_backlogged() && !cx.replica.accepted().covers(&checkpoint.ledger.vector) {
+        if cx.is_backlogged() {
+            return;
+        }
+        if !cx.replica.accepted().covers(&checkpoint.ledger.vector) {
             cx.replica.merge(&cx.config, checkpoint.clone());
-            cx.work(LiveTask::Merge(checkpoint));
+            cx.work(LiveTask::Merge(checkpoint.clone()));
             cx.notice(Notice::Merged(from));
             self.copies.restart_feed(cx);
             self.is_answered = true;
+        }
+        if cx.config.is_near(from) {
+            cx.replica.offer(&cx.config, checkpoint.pending.iter().cloned());
         }
     }
 

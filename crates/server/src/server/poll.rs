@@ -96,6 +96,7 @@ impl Server {
         for (item, shown) in cx.replica.promote() {
             self.copies.show(cx, &item, shown.clone());
             for_live.push(shown);
+            self.shelf.note(cx, &item);
             announce(cx, &item);
             own.extend((item.source() == Source::Stream(cx.stream)).then_some(item));
         }

@@ -57,8 +57,10 @@ impl Archive {
             ArchiveTask::Read(read) => Finished::Read(read.reader, self.read(read)?),
             ArchiveTask::Save(checkpoint) => {
                 self.folder.write_blob(LIVE_BLOB, &record::encode(&checkpoint))?;
-                let vector = checkpoint.ledger.vector.clone();
-                Finished::LiveSaved { vector, blob_bytes: self.folder.usage().blob_bytes }
+                Finished::LiveSaved {
+                    vector: checkpoint.covered(),
+                    blob_bytes: self.folder.usage().blob_bytes,
+                }
             }
             ArchiveTask::Trim { first_kept } => {
                 self.folder.trim(first_kept)?;

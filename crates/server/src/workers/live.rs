@@ -12,6 +12,7 @@ use loft_wire::{FeedItem, ToCopy, Vector};
 use super::{Failure, Finished, Task, decode_ruling};
 use crate::arbiter::Tag;
 use crate::copies::feed_item_bytes;
+use crate::item::Item;
 use crate::ledger::Ledger;
 use crate::record::Checkpoint;
 
@@ -27,7 +28,7 @@ pub(crate) enum LiveTask {
         vector: Vector,
         compact: Vector,
     },
-    Checkpoint(Box<Ledger>),
+    Checkpoint(Box<Ledger>, Vec<Arc<Item>>),
     Digest {
         id: u64,
     },
@@ -102,9 +103,9 @@ impl Live {
                 let message = ToCopy::Snapshot { vector: compact, layout: self.solved().snapshot().into() };
                 Some(Finished::Snapshot { vector, frames: loft_wire::encode(&message) })
             }
-            LiveTask::Checkpoint(ledger) => {
+            LiveTask::Checkpoint(ledger, pending) => {
                 let layout = self.solved().checkpoint().into();
-                Some(Finished::Checkpoint(Arc::new(Checkpoint { ledger: *ledger, layout })))
+                Some(Finished::Checkpoint(Arc::new(Checkpoint { ledger: *ledger, layout, pending })))
             }
             LiveTask::Digest { id } => Some(Finished::Digest { id, digest: self.solved().digest() }),
             LiveTask::Judge(case) => Some(Finished::Judged { tag: case.tag, judgement: self.judge(case) }),

@@ -65,6 +65,21 @@ fn the_disk_budget_wins_over_settlement() {
 }
 
 #[test]
+fn a_batch_that_its_site_cannot_save_does_not_pin_the_log_and_is_not_lost() {
+    let mut cluster = Cluster::tuned(3, 3, small_disk);
+    let (stranded, busy) = (cluster.open(0), cluster.open(3));
+    cluster.crash(1);
+    cluster.crash(2);
+    cluster.edit(stranded, create("B", 5));
+    cluster.save(busy, create("A", 0));
+    drag(&mut cluster, busy, 300);
+    assert_eq!(cluster.copies[busy].get("B.x"), None);
+    cluster.crash(0);
+    (0..3).for_each(|server| cluster.start(server));
+    cluster.until("it is saved after all", |it| it.copies[busy].get("B.x") == Some(5));
+}
+
+#[test]
 fn restarts_do_not_lengthen_vectors() {
     let mut cluster = Cluster::new(1, 3);
     let copy = cluster.open(0);
