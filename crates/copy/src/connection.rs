@@ -1,7 +1,7 @@
 //! One connection to a server: what has arrived on it, and by when more must.
 
 use loft_layout::Writer;
-use loft_wire::{Decoder, MAX_MESSAGE_BYTES, ToCopy};
+use loft_wire::{Decoder, FeedItem, MAX_MESSAGE_BYTES, ToCopy, Unpacker};
 
 use crate::{Config, Link};
 
@@ -52,10 +52,19 @@ pub(crate) struct Connection {
     pub(crate) progress_us: u64,
     heard_us: u64,
     decoder: Decoder,
+    unpacker: Unpacker,
     inbox: Vec<ToCopy>,
     inbox_bytes: usize,
     /// Where in the inbox a snapshot starts that has no `CaughtUp` yet. From there on, all is held.
     held_from: Option<usize>,
+}
+
+/// What unpacking an item has added to the memory that its frame stood for.
+fn unpacked_bytes(item: &FeedItem) -> usize {
+    match item {
+        FeedItem::Batch { edits, .. } => edits.iter().map(|edit| edit.len().min(u8::MAX.into())).sum(),
+        FeedItem::Ruling { .. } => 0,
+    }
 }
 
 impl Connection {
@@ -70,6 +79,7 @@ impl Connection {
             progress_us: now_us,
             heard_us: now_us,
             decoder: Decoder::default(),
+            unpacker: Unpacker::default(),
             inbox: Vec::new(),
             inbox_bytes: 0,
             held_from: None,
@@ -88,10 +98,15 @@ impl Connection {
         if self.inbox_bytes > MAX_HELD_BYTES {
             return Err("the server sent too much without letting the copy catch up".into());
         }
-        let Some(message) = self.decoder.push(frame)? else {
+        let Some(mut message) = self.decoder.push(frame)? else {
             self.progress_us = now_us;
             return Ok(None);
         };
+        if let ToCopy::Packed(packed) = &message {
+            let items = self.unpacker.unpack(packed)?;
+            self.inbox_bytes += items.iter().map(unpacked_bytes).sum::<usize>();
+            message = ToCopy::Feed(items);
+        }
         let mut server_us = None;
         match &message {
             ToCopy::Error { kind, message } => {

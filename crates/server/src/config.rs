@@ -23,7 +23,10 @@ pub struct Config {
     pub tick_us: u64,
     /// The least time between two batches. An edit that arrives after a pause does not wait.
     pub batch_interval_us: u64,
-    /// The least time between two sends of the feed. A batch that arrives after a pause does not wait.
+    /// Two sends of the feed are this far apart for each copy, since each is a packet for each copy. A batch
+    /// that arrives after a pause does not wait.
+    pub feed_interval_per_copy_us: u64,
+    /// But the feed never waits longer than this.
     pub feed_interval_us: u64,
     /// How often each peer is sent a report.
     pub report_interval_us: u64,
@@ -131,7 +134,8 @@ impl Config {
             seed,
             tick_us: 10 * MILLISECOND,
             batch_interval_us: MILLISECOND,
-            feed_interval_us: 2 * MILLISECOND,
+            feed_interval_per_copy_us: 100,
+            feed_interval_us: 8 * MILLISECOND,
             report_interval_us: 20 * MILLISECOND,
             gap_us: 20 * MILLISECOND,
             request_timeout_us: 300 * MILLISECOND,
@@ -149,7 +153,7 @@ impl Config {
             digest_period_us: 3_600 * SECOND,
             max_copies: 4_096,
             recent_bytes: 8 << 20,
-            feed_bytes: 16 << 20,
+            feed_bytes: 24 << 20,
             early_bytes: 8 << 20,
             backlog_bytes: 64 << 20,
             window_bytes: 8 << 20,

@@ -89,6 +89,7 @@ pub(crate) struct Report {
     pub mark_us: u64,
     /// Its trailing copy is stuck, so it would like a `Stock` with each report.
     pub stuck: bool,
+    pub copies: usize,
 }
 
 /// How far a server's word can be taken. Within a run it moves only to `Old` or `Member`.

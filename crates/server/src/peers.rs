@@ -29,6 +29,7 @@ pub(crate) struct Peer {
     pub seen: Vector,
     pub mark_us: u64,
     pub stuck: bool,
+    pub copies: usize,
     /// A lower bound on its log's floor.
     pub floor: Vector,
     pub trailing: Option<Extent>,
@@ -47,7 +48,7 @@ impl Peer {
         if report.sent_us >= self.sent_us {
             self.sent_us = report.sent_us;
             self.offset_us = Some(i128::from(report.wall_us) - i128::from(now_us));
-            self.stuck = report.stuck;
+            (self.stuck, self.copies) = (report.stuck, report.copies);
             if !self.is_member() {
                 self.standing = report.standing;
             }

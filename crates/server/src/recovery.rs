@@ -10,6 +10,7 @@ use loft_wire::{StreamId, Vector};
 use serde::de::DeserializeOwned;
 
 use crate::context::Context;
+use crate::copies::Feed;
 use crate::item::BySource;
 use crate::message::Standing;
 use crate::peers::Peer;
@@ -65,6 +66,7 @@ pub fn start(config: Config, store: Store, now: Now) -> Result<(Server, [Worker;
     (shelf.live, shelf.trailing) = (replica.accepted().clone(), place.done.clone());
     shelf.blob_bytes = folder.usage().blob_bytes;
     let mut replay = Replay {
+        feed: Feed::starting_at(replica.visible().clone()),
         replica,
         live: Box::new(Live::new(layout)),
         logged: Vector::default(),
@@ -94,7 +96,7 @@ pub fn start(config: Config, store: Store, now: Now) -> Result<(Server, [Worker;
         Machine::Live(replay.live),
         Machine::Trailing(Box::new(Settler::new(folder, cx.config.window_bytes, trailing, place.clone()))),
     ];
-    let server = Server::new(cx, shelf, place, replay.consensus, condition == Condition::Fresh);
+    let server = Server::new(cx, shelf, replay.feed, place, replay.consensus, condition == Condition::Fresh);
     Ok((server, machines.map(Worker::new)))
 }
 
@@ -108,6 +110,7 @@ fn read_blob<T: DeserializeOwned>(folder: &Handle, name: &str) -> Result<Option<
 struct Replay {
     replica: Replica,
     live: Box<Live>,
+    feed: Feed,
     /// The last item of each source that the log has shown so far.
     logged: Vector,
     consensus: Vec<Bytes>,
@@ -147,6 +150,7 @@ impl Replay {
                 self.skip_to(&checkpoint.ledger.vector);
                 if !self.replica.visible().covers(&checkpoint.ledger.vector) {
                     self.replica.merge(config, checkpoint.clone());
+                    self.feed = Feed::starting_at(self.replica.visible().clone());
                     self.live.run(LiveTask::Merge(checkpoint))?;
                 }
             }
@@ -171,9 +175,12 @@ impl Replay {
             self.replica.learn_saved(&self.logged);
         }
         for (item, shown) in self.replica.promote() {
+            self.feed.push(&item, shown.clone());
             self.actions.extend(config.observe.then_some(Action::Notice(Notice::Visible(item))));
             self.live.run(LiveTask::Apply(vec![shown]))?;
         }
+        self.feed.take_unsent(false);
+        self.feed.shrink(config.feed_bytes);
         Ok(())
     }
 

@@ -2,7 +2,7 @@
 //!
 //! Edits, rulings and snapshots are opaque bytes here: this crate knows nothing of layouts, sockets
 //! or clocks. Times are microseconds since 1970. No decoder panics, and none allocates more than a
-//! small multiple of the bytes that it was given.
+//! fixed multiple of the bytes that it was given.
 //!
 //! ```
 //! use loft_wire::{Decoder, ToServer, encode};
@@ -14,14 +14,16 @@
 
 mod frame;
 mod message;
+mod pack;
 mod vector;
 
 pub use frame::{Decoder, WireError, encode};
 pub use message::{ErrorKind, FeedItem, Hello, ToCopy, ToServer};
+pub use pack::{Packer, Unpacker};
 pub use vector::{Position, Seals, StreamId, Vector};
 
 /// The version of this protocol. It leads the first frame of every connection.
-pub const VERSION: u32 = 1;
+pub const VERSION: u32 = 2;
 /// The longest first frame that a server reads.
 pub const MAX_HELLO_BYTES: usize = 64 << 10;
 /// The longest frame (one binary WebSocket message). Longer messages span several frames.

@@ -150,6 +150,8 @@ pub enum ToCopy {
         /// The digest.
         digest: [u8; 32],
     },
+    /// A `Feed` in compact form, for the connection's [`Unpacker`](crate::Unpacker).
+    Packed(Bytes),
 }
 
 /// One step of the feed.

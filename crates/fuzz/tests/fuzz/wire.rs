@@ -62,6 +62,34 @@ fn frames_to_a_copy() {
 }
 
 #[test]
+fn packed_feed() {
+    let batch = |seq, edit: &'static [u8]| FeedItem::Batch {
+        stream: position(1, 1).stream,
+        seq,
+        edits: vec![edit.into(); 2],
+    };
+    let ruling = FeedItem::Ruling { number: 2, ruling: Bytes::new(), sealed: vec![position(0, 5)] };
+    let feed =
+        [batch(1, b"a writer's first edit"), batch(2, b"a writer's other edit"), ruling, batch(3, b"tiny")];
+    let mut packer = loft_wire::Packer::default();
+    let examples = vec![feed.chunks(2).map(|items| packer.pack(items).into()).collect()];
+    let run = |input: &Input| {
+        let mut unpacker = loft_wire::Unpacker::default();
+        input.iter().all(|message| unpacker.unpack(message).is_ok())
+    };
+    Target {
+        name: "packed",
+        cases: 100_000,
+        examples,
+        words: &[],
+        base_bytes: 4096,
+        bytes_per_byte: 256,
+        run: &run,
+    }
+    .fuzz();
+}
+
+#[test]
 fn hello() {
     let (secret, layout) = ("secret".into(), "main".into());
     let hello = Hello { secret, layout, writers: vec![1, 1 << 40], have: Some(vector()), needs: vector() };

@@ -1,19 +1,20 @@
 //! The recent feed, from which a copy is brought up to date without a snapshot.
 //!
-//! It has every visible item after `base`, in the order in which they became visible.
+//! It has every visible item after `base`, in the order in which they became visible. All but the newest
+//! are kept as frames that are ready to send, in chunks that each stand alone, so minutes of feed take
+//! little memory, and sending them costs almost nothing.
 
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use loft_wire::{FeedItem, MAX_LIST_ITEMS, ToCopy, Vector};
+use loft_wire::{Decoder, FeedItem, Packer, ToCopy, Unpacker, Vector};
 
-use crate::item::{BySource, ENTRY_BYTES, Source};
+use crate::item::{BySource, ENTRY_BYTES, Item, Source};
 
 /// What an item takes in memory besides its contents, roughly.
 const ITEM_BYTES: usize = 96;
-/// A long stretch of feed is sent as messages of about this size.
-const MESSAGE_BYTES: usize = 512 << 10;
-const _: () = assert!(MESSAGE_BYTES / ITEM_BYTES < MAX_LIST_ITEMS);
+/// A chunk, and a message, holds items that take about this much memory when they are not packed.
+const CHUNK_BYTES: usize = 1 << 20;
 
 pub(crate) fn feed_item_bytes(item: &FeedItem) -> usize {
     ITEM_BYTES
@@ -30,85 +31,130 @@ fn place(item: &FeedItem) -> (Source, u64) {
     }
 }
 
+struct Chunk {
+    frames: Vec<Bytes>,
+    /// What is visible at its end.
+    end: Vector,
+}
+
+impl Chunk {
+    fn size_bytes(&self) -> usize {
+        self.frames.iter().map(|frame| ITEM_BYTES + frame.len()).sum()
+    }
+
+    fn items(&self) -> Vec<FeedItem> {
+        let (mut decoder, mut unpacker, mut items) = (Decoder::default(), Unpacker::default(), Vec::new());
+        for frame in &self.frames {
+            if let Ok(Some(ToCopy::Packed(message))) = decoder.push(frame) {
+                items.extend(unpacker.unpack(&message).expect("it was packed here"));
+            }
+        }
+        items
+    }
+}
+
 #[derive(Default)]
-pub(super) struct Feed {
+pub(crate) struct Feed {
     base: Vector,
-    /// Each item, and whether it retires writers.
-    items: VecDeque<(FeedItem, bool)>,
-    size_bytes: usize,
-    /// How many at the end have not been sent.
-    unsent: usize,
+    chunks: VecDeque<Chunk>,
+    chunk_bytes: usize,
+    /// The items after the last chunk, and what is visible after them.
+    open: Vec<FeedItem>,
+    open_bytes: usize,
+    end: Vector,
+    /// How many of those have been sent.
+    sent: usize,
+    packer: Packer,
+    /// The rulings that retire writers, each with what was visible before it.
+    retirements: VecDeque<(u64, Vector)>,
 }
 
 impl Feed {
     pub fn starting_at(base: Vector) -> Self {
-        Self { base, ..Self::default() }
+        Self { end: base.clone(), base, ..Self::default() }
     }
 
-    pub fn len(&self) -> usize {
-        self.items.len()
+    pub fn size_bytes(&self) -> usize {
+        self.chunk_bytes + self.open_bytes
     }
 
     pub fn has_unsent(&self) -> bool {
-        self.unsent > 0
+        self.sent < self.open.len()
     }
 
-    pub fn push(&mut self, item: FeedItem, retires: bool) {
-        self.size_bytes += feed_item_bytes(&item);
-        self.items.push_back((item, retires));
-        self.unsent += 1;
-    }
-
-    /// The frames for what has not been sent. They are made only if `wanted`.
-    pub fn take_unsent(&mut self, wanted: bool) -> Vec<Bytes> {
-        let unsent = self.items.range(self.items.len() - std::mem::take(&mut self.unsent)..);
-        if wanted { frames(unsent.map(|(item, _)| item)) } else { Vec::new() }
-    }
-
-    pub fn shrink(&mut self, limit_bytes: usize) {
-        while self.size_bytes > limit_bytes
-            && self.items.len() > self.unsent
-            && let Some((item, _)) = self.items.pop_front()
-        {
-            let (source, seq) = place(&item);
-            self.base.raise(source, seq);
-            self.size_bytes -= feed_item_bytes(&item);
+    /// Takes an item that has become visible, and the form that copies are given it in.
+    pub fn push(&mut self, item: &Item, shown: FeedItem) {
+        if matches!(item, Item::Ruling(decision) if decision.retires > 0) {
+            self.retirements.push_back((item.seq(), self.end.clone()));
         }
+        self.end.raise(item.source(), item.seq());
+        self.open_bytes += feed_item_bytes(&shown);
+        self.open.push(shown);
     }
 
-    /// The frames that take a copy from `have` (in full) to `visible`, if the feed can do that.
-    pub fn since(&self, have: &Vector, visible: &Vector) -> Option<Vec<Bytes>> {
-        if !have.covers(&self.base) {
+    /// The frames for what has not been sent. They continue from the last ones, and are made only if `wanted`.
+    pub fn take_unsent(&mut self, wanted: bool) -> Vec<Bytes> {
+        let unsent = &self.open[std::mem::replace(&mut self.sent, self.open.len())..];
+        if wanted { frames(&mut self.packer, unsent.iter()) } else { Vec::new() }
+    }
+
+    /// Packs and drops old items, once all have been sent.
+    pub fn shrink(&mut self, limit_bytes: usize) {
+        let open_limit_bytes = CHUNK_BYTES.min(limit_bytes / 4);
+        if self.has_unsent() || self.open_bytes <= open_limit_bytes {
+            return;
+        }
+        if self.open.iter().any(|item| feed_item_bytes(item) > limit_bytes) {
+            // It would only be packed to be dropped.
+            return *self = Self::starting_at(self.end.clone());
+        }
+        let open = std::mem::take(&mut self.open);
+        let chunk = Chunk { frames: frames(&mut Packer::default(), open.iter()), end: self.end.clone() };
+        (self.open_bytes, self.sent) = (0, 0);
+        self.chunk_bytes += chunk.size_bytes();
+        self.chunks.push_back(chunk);
+        while let Some(chunk) =
+            self.chunks.pop_front_if(|_| self.chunk_bytes > limit_bytes - open_limit_bytes)
+        {
+            self.chunk_bytes -= chunk.size_bytes();
+            self.base = chunk.end;
+        }
+        self.retirements.retain(|(number, _)| *number > self.base.rulings);
+    }
+
+    /// The frames that bring a copy with `have` (in full) up to date, if the feed can do that. The next
+    /// frames from `take_unsent` will stand alone, so that it can follow them.
+    pub fn since(&mut self, have: &Vector) -> Option<Vec<Bytes>> {
+        // A copy that had things in another order may have forgotten a writer whose edit is in an earlier
+        // batch here, as well as in one that it has.
+        let forgot_early = |(number, before): &(u64, Vector)| have.rulings >= *number && !have.covers(before);
+        if !have.covers(&self.base) || self.retirements.iter().any(forgot_early) {
             return None;
         }
-        let count = visible.lead_over(have) as usize;
-        let mut lacking = Vec::with_capacity(count);
-        let mut items = self.items.iter().rev();
-        while lacking.len() < count {
-            let (item, retires) = items.next()?;
-            let (source, seq) = place(item);
-            if seq > have.at(source) {
-                lacking.push(item);
-            } else if *retires {
-                // The copy had these in another order, and may have forgotten a writer whose edit is
-                // in an earlier batch here as well as in one that it has.
-                return None;
+        let lacks = |item: &&FeedItem| place(item).1 > have.at(place(item).0);
+        let (mut lacking, mut start) = (Vec::new(), &self.base);
+        for chunk in &self.chunks {
+            if start.covers_both(have, &chunk.end) {
+                lacking.extend_from_slice(&chunk.frames);
+            } else if !have.covers(&chunk.end) {
+                lacking.extend(frames(&mut Packer::default(), chunk.items().iter().filter(lacks)));
             }
+            start = &chunk.end;
         }
-        Some(frames(lacking.into_iter().rev()))
+        lacking.extend(frames(&mut Packer::default(), self.open.iter().filter(lacks)));
+        self.packer = Packer::default();
+        Some(lacking)
     }
 }
 
-fn frames<'a>(items: impl Iterator<Item = &'a FeedItem>) -> Vec<Bytes> {
-    let (mut frames, mut message, mut size_bytes) = (Vec::new(), Vec::new(), 0);
-    let mut items = items.peekable();
-    while let Some(item) = items.next() {
-        size_bytes += feed_item_bytes(item);
-        message.push(item.clone());
-        if size_bytes >= MESSAGE_BYTES || items.peek().is_none() {
-            frames.extend(loft_wire::encode(&ToCopy::Feed(std::mem::take(&mut message))));
-            size_bytes = 0;
-        }
+fn frames<'a>(packer: &mut Packer, items: impl Iterator<Item = &'a FeedItem>) -> Vec<Bytes> {
+    let (mut frames, mut items) = (Vec::new(), items.peekable());
+    while items.peek().is_some() {
+        let mut size_bytes = 0;
+        let message = std::iter::from_fn(|| {
+            items.next_if(|_| size_bytes < CHUNK_BYTES).inspect(|item| size_bytes += feed_item_bytes(item))
+        });
+        frames.extend(loft_wire::encode(&ToCopy::Packed(packer.pack(message))));
     }
     frames
 }

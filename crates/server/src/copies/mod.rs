@@ -8,6 +8,7 @@ mod digests;
 mod feed;
 mod intake;
 mod session;
+mod spread;
 mod sync;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -16,11 +17,11 @@ use bytes::Bytes;
 use loft_wire::{ErrorKind, FeedItem, Hello, ToCopy, ToServer, Vector};
 
 use self::digests::Digests;
-use self::feed::Feed;
-pub(crate) use self::feed::feed_item_bytes;
+pub(crate) use self::feed::{Feed, feed_item_bytes};
 use self::intake::Intake;
 pub(crate) use self::intake::{Vetted, vet};
 use self::session::{Session, Stage, message_bytes};
+use self::spread::Spread;
 use crate::context::Context;
 use crate::item::Item;
 use crate::workers::{ArchiveTask, LiveTask};
@@ -42,6 +43,7 @@ pub(crate) struct Copies {
     snapshot: Option<Snapshot>,
     is_making_snapshot: bool,
     digests: Digests,
+    spread: Spread,
 }
 
 /// Tells a copy why, and closes its connection.
@@ -52,12 +54,16 @@ pub(crate) fn refuse(cx: &mut Context, copy: CopyId, kind: ErrorKind, message: S
 }
 
 impl Copies {
+    pub fn new(feed: Feed) -> Self {
+        Self { feed, ..Self::default() }
+    }
+
     pub fn len(&self) -> usize {
         self.sessions.len()
     }
 
-    pub fn feed_len(&self) -> usize {
-        self.feed.len()
+    pub fn feed_bytes(&self) -> usize {
+        self.feed.size_bytes()
     }
 
     pub fn deadline_us(&self) -> Option<u64> {
@@ -138,12 +144,14 @@ impl Copies {
 
     /// Takes an item that has become visible, and the form that copies are given it in.
     pub fn show(&mut self, cx: &mut Context, item: &Item, shown: FeedItem) {
-        self.feed.push(shown, matches!(item, Item::Ruling(decision) if decision.retires > 0));
-        // A copy that is waiting for a snapshot goes on editing, and would leave a server that said nothing.
+        self.feed.push(item, shown);
+        // An author takes its edit in the feed as saved, so it needs telling only if the feed must wait.
         if let Item::Batch(batch) = item
             && batch.stream == cx.stream
         {
-            self.sessions.values_mut().filter(|it| it.is_loading()).for_each(|it| it.acknowledge(cx, batch));
+            let is_held = cx.now_us() < self.next_feed_us;
+            let waiting = self.sessions.values_mut().filter(|it| it.is_loading() || it.is_live() && is_held);
+            waiting.for_each(|session| session.acknowledge(cx, batch));
         }
     }
 
@@ -178,7 +186,7 @@ impl Copies {
             if session.is_live() {
                 session.pay(cx);
             } else if let Some(have) = session.welcome(cx, time_us)
-                && let Some(feed) = self.feed.since(&have, cx.replica.visible())
+                && let Some(feed) = self.feed.since(&have)
             {
                 session.catch_up(cx, &[], &feed);
                 self.digests.changed(cx);
@@ -207,15 +215,27 @@ impl Copies {
             self.send_live(cx, &loft_wire::encode(&ToCopy::Mark { id }));
             cx.work(LiveTask::Digest { id });
         }
+        if self.spread.should_shed(cx, self.sessions.len())
+            && let Some((&copy, _)) = self.sessions.iter().find(|(_, session)| session.is_at_rest(cx))
+        {
+            self.close(
+                cx,
+                copy,
+                ErrorKind::Unavailable,
+                "another server of this site has fewer copies".into(),
+            );
+        }
         let heartbeat = ToCopy::Heartbeat { time_us, cut_off };
         self.sessions.values_mut().for_each(|session| session.keep_alive(cx, &heartbeat));
     }
 
     fn send_feed(&mut self, cx: &mut Context) {
         if self.feed.has_unsent() {
-            let frames = self.feed.take_unsent(self.sessions.values().any(Session::is_live));
+            let live = self.sessions.values().filter(|it| it.is_live()).count() as u64;
+            let frames = self.feed.take_unsent(live > 0);
             self.send_live(cx, &frames);
-            self.next_feed_us = cx.now_us() + cx.config.feed_interval_us;
+            self.next_feed_us =
+                cx.now_us() + cx.config.feed_interval_us.min(live * cx.config.feed_interval_per_copy_us);
             self.digests.changed(cx);
         }
     }
@@ -231,7 +251,7 @@ impl Copies {
     fn send_snapshots(&mut self, cx: &mut Context) {
         self.send_feed(cx);
         let visible = cx.replica.visible();
-        let usable = self.snapshot.as_ref().and_then(|it| Some((it, self.feed.since(&it.vector, visible)?)));
+        let usable = self.snapshot.as_ref().and_then(|it| Some((it, self.feed.since(&it.vector)?)));
         let Some((snapshot, feed)) = usable else {
             (self.snapshot, self.is_making_snapshot) = (None, true);
             let compact = cx.replica.ledger().compact(visible);

@@ -81,6 +81,12 @@ impl Session {
         matches!(self.stage, Stage::Loading)
     }
 
+    /// Whether it could move to another server without anything having to be done again.
+    pub fn is_at_rest(&self, cx: &Context) -> bool {
+        let is_saved = |(&writer, &seq): (&u64, &u64)| seq <= cx.replica.ledger().last_seq(writer);
+        self.is_live() && self.sync.is_none() && self.held_up.is_none() && self.taken.iter().all(is_saved)
+    }
+
     /// Whether it has something to be sent as soon as the feed has been.
     pub fn is_due(&self, cx: &Context) -> bool {
         match &self.stage {

@@ -50,7 +50,7 @@ impl Server {
     pub fn footprint(&self) -> Vec<(&'static str, usize)> {
         let mut sizes = self.cx.replica.footprint().to_vec();
         sizes.extend([
-            ("feed items", self.copies.feed_len()),
+            ("feed bytes", self.copies.feed_bytes()),
             ("copies", self.copies.len()),
             ("index marks", self.shelf.index_len()),
             ("rulings in the consensus log", self.chain.len()),

@@ -11,7 +11,7 @@ use loft_wire::{ErrorKind, Hello, ToServer, Vector};
 use crate::arbiter::{Chain, Marks, Office};
 use crate::clock::Clock;
 use crate::context::Context;
-use crate::copies::{Copies, refuse};
+use crate::copies::{Copies, Feed, refuse};
 use crate::gaps::Gaps;
 use crate::join::Join;
 use crate::message::{Message, Purpose, Report};
@@ -60,18 +60,17 @@ impl Server {
     pub(crate) fn new(
         cx: Context,
         shelf: Shelf,
+        feed: Feed,
         place: Place,
         consensus: Vec<Bytes>,
         is_founder: bool,
     ) -> Self {
-        let mut copies = Copies::default();
-        copies.restart_feed(&cx);
         Self {
             clock: Clock::new(&cx),
             join: Some(Join::new(&cx)),
             is_founder,
             failure: None,
-            copies,
+            copies: Copies::new(feed),
             gaps: Gaps::default(),
             supply: Supply::default(),
             shelf,

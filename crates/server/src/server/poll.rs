@@ -122,7 +122,7 @@ impl Server {
         }
         if arbiter.is_some() {
             self.told_arbiter.clone_from(held);
-            self.next_tell_us = cx.now_us() + cx.config.feed_interval_us;
+            self.next_tell_us = cx.now_us() + cx.config.report_interval_us / 4;
         }
         if site_waits || arbiter.is_some() {
             let message = Message::Held { run: cx.stream.run, held: cx.replica.ledger().compact(held) };
@@ -221,6 +221,7 @@ impl Server {
             seen: Vector::default(),
             mark_us: self.marks.own_mark_us(cx),
             stuck: self.settlement.is_stuck(),
+            copies: self.copies.len(),
         };
         for to in cx.config.peers().collect::<Vec<_>>() {
             let peer = &cx.peers[to];

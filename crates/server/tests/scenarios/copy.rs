@@ -1,7 +1,7 @@
 //! The plainest copy that speaks the protocol. It never reconnects by itself.
 
 use loft_layout::{Edit, Layout, Request, Value, Verdict, Writer};
-use loft_wire::{Decoder, ErrorKind, FeedItem, Hello, ToCopy, ToServer, Vector};
+use loft_wire::{Decoder, ErrorKind, FeedItem, Hello, ToCopy, ToServer, Unpacker, Vector};
 
 pub fn create(shape: &str, x: i64) -> Request {
     Request::Create { shape: shape.into(), kind: "box".into(), values: vec![("x".into(), Value::Number(x))] }
@@ -28,6 +28,7 @@ pub struct Copy {
     /// The server, and the connection's id there.
     pub connection: Option<(usize, u64)>,
     decoder: Decoder,
+    unpacker: Unpacker,
     pub is_caught_up: bool,
     pub snapshots: usize,
     pub edits_fed: usize,
@@ -51,6 +52,7 @@ impl Copy {
             sent_seq: 0,
             connection: None,
             decoder: Decoder::default(),
+            unpacker: Unpacker::default(),
             is_caught_up: false,
             snapshots: 0,
             edits_fed: 0,
@@ -108,6 +110,9 @@ impl Copy {
             ToCopy::Snapshot { vector, layout } => {
                 (self.vector, self.layout) = (Some(vector), Layout::load(&layout).unwrap());
                 self.snapshots += 1;
+            }
+            ToCopy::Packed(packed) => {
+                self.unpacker.unpack(&packed).unwrap().iter().for_each(|item| self.apply(item))
             }
             ToCopy::Feed(items) => items.iter().for_each(|item| self.apply(item)),
             ToCopy::CaughtUp => {

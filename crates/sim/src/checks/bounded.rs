@@ -23,7 +23,7 @@ pub fn excess(
         }
         "recent items" => config.recent_bytes / LEAST_ITEM_BYTES + 1,
         "early items" => config.early_bytes / LEAST_ITEM_BYTES + 1,
-        "feed items" => config.feed_bytes / LEAST_ITEM_BYTES + 1,
+        "feed bytes" => config.feed_bytes,
         "listed streams" => config.sites.len(),
         "copies" => copies,
         "writers" => writers,

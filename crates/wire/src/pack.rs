@@ -1,0 +1,185 @@
+//! The feed's compact form, in which each edit is written as its difference from an earlier one.
+//!
+//! An edit starts with its writer, and one writer's edits differ little from one to the next. So both ends
+//! keep a table of the last edit that started in each way, and of where each stream has got to. A packed
+//! message either continues from the one before it on its connection, or empties the tables first.
+//!
+//! ```text
+//! message = fresh:u8 item*
+//! item    = 0 FeedItem                          anything that does not fit what follows
+//!         | 1+(stream*2+many) [Position] [count] edit*    a Position if the stream is new; a count unless it is 1
+//! edit    = slot length:u8 run*
+//! run     = same:5,changed:3 byte*              or 0, and then all the remaining bytes
+//! ```
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{FeedItem, MAX_LIST_ITEMS, Position, StreamId, WireError};
+
+/// Edits are alike if this many of their first bytes are.
+const KEY_BYTES: usize = 7;
+const MAX_EDIT_SLOTS: usize = 4_096;
+const MAX_STREAM_SLOTS: usize = 256;
+const MAX_SAME: usize = 31;
+const MAX_CHANGED: usize = 7;
+
+/// Packs the feed for one connection, or for many that are all sent the same.
+#[derive(Debug, Default)]
+pub struct Packer {
+    is_continuing: bool,
+    /// Each stream's slot and last batch.
+    streams: BTreeMap<StreamId, (usize, u64)>,
+    edits: BTreeMap<[u8; KEY_BYTES], (usize, Vec<u8>)>,
+}
+
+fn put(out: &mut Vec<u8>, value: &impl Serialize) {
+    postcard::to_io(value, out).expect("a vector takes any bytes");
+}
+
+impl Packer {
+    /// The next message, for [`ToCopy::Packed`](crate::ToCopy::Packed). It may hold up to
+    /// [`MAX_LIST_ITEMS`] items and as many edits. A new packer's first message stands alone.
+    pub fn pack<'a>(&mut self, items: impl IntoIterator<Item = &'a FeedItem>) -> Bytes {
+        if self.edits.len() > MAX_EDIT_SLOTS / 2 || self.streams.len() > MAX_STREAM_SLOTS / 2 {
+            *self = Self::default();
+        }
+        let mut out = vec![u8::from(!std::mem::replace(&mut self.is_continuing, true))];
+        for item in items {
+            match item {
+                &FeedItem::Batch { stream, seq, ref edits } if self.fits(stream, seq, edits) => {
+                    self.pack_header(&mut out, Position { stream, seq }, edits.len());
+                    edits.iter().for_each(|edit| self.pack_edit(&mut out, edit));
+                }
+                _ => {
+                    put(&mut out, &(0u8, item));
+                    if let FeedItem::Batch { stream, seq, .. } = item {
+                        self.streams.entry(*stream).and_modify(|(_, last)| *last = *seq);
+                    }
+                }
+            }
+        }
+        out.into()
+    }
+
+    fn fits(&self, stream: StreamId, seq: u64, edits: &[Bytes]) -> bool {
+        let has_slot = match self.streams.get(&stream) {
+            Some(&(_, last)) => last.checked_add(1) == Some(seq),
+            None => self.streams.len() < MAX_STREAM_SLOTS,
+        };
+        has_slot
+            && self.edits.len() + edits.len() <= MAX_EDIT_SLOTS
+            && edits.iter().all(|edit| (KEY_BYTES..=u8::MAX.into()).contains(&edit.len()))
+    }
+
+    fn pack_header(&mut self, out: &mut Vec<u8>, at: Position, count: usize) {
+        let new_slot = self.streams.len();
+        let (slot, last) = self.streams.entry(at.stream).or_insert((new_slot, 0));
+        *last = at.seq;
+        put(out, &(1 + *slot * 2 + usize::from(count != 1)));
+        if *slot == new_slot {
+            put(out, &at);
+        }
+        if count != 1 {
+            put(out, &count);
+        }
+    }
+
+    fn pack_edit(&mut self, out: &mut Vec<u8>, edit: &[u8]) {
+        let (key, new_slot) = (*edit.first_chunk().expect("its length was checked"), self.edits.len());
+        let (slot, last) = self.edits.entry(key).or_insert((new_slot, Vec::new()));
+        put(out, &(*slot, edit.len() as u8));
+        let is_same = |at: usize| at < edit.len() && last.get(at) == Some(&edit[at]);
+        let mut at = 0;
+        while at < edit.len().min(last.len()) {
+            let same = (at..at + MAX_SAME).take_while(|&at| is_same(at)).count();
+            let from = at + same;
+            let changed = (from..edit.len().min(from + MAX_CHANGED)).take_while(|&at| !is_same(at)).count();
+            out.push((same << 3 | changed) as u8);
+            out.extend_from_slice(&edit[from..from + changed]);
+            at = from + changed;
+        }
+        if at < edit.len() {
+            out.push(0);
+            out.extend_from_slice(&edit[at..]);
+        }
+        edit.clone_into(last);
+    }
+}
+
+/// Reads the packed messages of one connection, in order.
+#[derive(Clone, Debug, Default)]
+pub struct Unpacker {
+    streams: Vec<Position>,
+    edits: Vec<Vec<u8>>,
+}
+
+fn take<'a, T: Deserialize<'a>>(input: &mut &'a [u8]) -> Option<T> {
+    let (value, rest) = postcard::take_from_bytes(input).ok()?;
+    *input = rest;
+    Some(value)
+}
+
+impl Unpacker {
+    /// The items of the next message. After an error the connection must be closed.
+    pub fn unpack(&mut self, message: &[u8]) -> Result<Vec<FeedItem>, WireError> {
+        self.items(message).ok_or_else(|| WireError::Malformed("a packed feed is garbled".into()))
+    }
+
+    fn items(&mut self, mut input: &[u8]) -> Option<Vec<FeedItem>> {
+        if take::<bool>(&mut input)? {
+            *self = Self::default();
+        }
+        let (mut items, mut spare_edits) = (Vec::new(), MAX_LIST_ITEMS);
+        while !input.is_empty() && items.len() < MAX_LIST_ITEMS {
+            items.push(match take::<usize>(&mut input)?.checked_sub(1) {
+                Some(code) => self.batch(&mut input, code, &mut spare_edits)?,
+                None => self.plain(&mut input, &mut spare_edits)?,
+            });
+        }
+        input.is_empty().then_some(items)
+    }
+
+    fn plain(&mut self, input: &mut &[u8], spare_edits: &mut usize) -> Option<FeedItem> {
+        let item = take(input)?;
+        if let FeedItem::Batch { stream, seq, edits } = &item {
+            *spare_edits = spare_edits.checked_sub(edits.len())?;
+            self.streams.iter_mut().filter(|at| at.stream == *stream).for_each(|at| at.seq = *seq);
+        }
+        Some(item)
+    }
+
+    fn batch(&mut self, input: &mut &[u8], code: usize, spare_edits: &mut usize) -> Option<FeedItem> {
+        let slot = code / 2;
+        if slot == self.streams.len() && slot < MAX_STREAM_SLOTS {
+            self.streams.push(take(input)?);
+        } else {
+            let at = self.streams.get_mut(slot)?;
+            at.seq = at.seq.checked_add(1)?;
+        }
+        let count = if code % 2 == 1 { take(input)? } else { 1 };
+        *spare_edits = spare_edits.checked_sub(count)?;
+        let edits = (0..count).map(|_| self.edit(input)).collect::<Option<_>>()?;
+        let Position { stream, seq } = self.streams[slot];
+        Some(FeedItem::Batch { stream, seq, edits })
+    }
+
+    fn edit(&mut self, input: &mut &[u8]) -> Option<Bytes> {
+        let (slot, length): (usize, u8) = take(input)?;
+        if slot == self.edits.len() && slot < MAX_EDIT_SLOTS {
+            self.edits.push(Vec::new());
+        }
+        let edit = self.edits.get_mut(slot)?;
+        edit.resize(length.into(), 0);
+        let mut at = 0;
+        while at < edit.len() {
+            let run = usize::from(take::<u8>(input)?);
+            let (same, changed) = if run == 0 { (0, edit.len() - at) } else { (run >> 3, run & MAX_CHANGED) };
+            at += same + changed;
+            edit.get_mut(at - changed..at)?.copy_from_slice(input.split_off(..changed)?);
+        }
+        Some(Bytes::copy_from_slice(edit))
+    }
+}
