@@ -1,0 +1,57 @@
+//! Edits as a store that solves nothing would record them.
+
+use loft_layout::{Layout, Request, Value};
+
+/// One change to a map of shapes, each a map of attributes, or to a map of constraints, each an opaque record.
+#[expect(missing_docs, reason = "the fields are named as in a request")]
+pub enum Change {
+    /// Makes an empty shape.
+    Create { shape: String },
+    /// Writes one attribute.
+    Write { shape: String, field: String, value: Value },
+    /// Deletes a shape. Its constraints are left dangling.
+    Delete { shape: String },
+    /// Stores a constraint.
+    Define { constraint: String, record: String },
+    /// Removes a constraint.
+    Remove { constraint: String },
+}
+
+/// What a request writes, given the layout that has just taken it.
+pub fn changes(request: &Request, layout: &Layout) -> Vec<Change> {
+    let write =
+        |shape: &str, field: &str, value| Change::Write { shape: shape.into(), field: field.into(), value };
+    match request {
+        Request::Create { shape, kind, values } => {
+            let start =
+                [Change::Create { shape: shape.clone() }, write(shape, "kind", Value::Text(kind.clone()))];
+            start
+                .into_iter()
+                .chain(values.iter().map(|(field, value)| write(shape, field, value.clone())))
+                .collect()
+        }
+        Request::Set { values } => {
+            let set = |(name, value): &(String, Value)| {
+                let (shape, field) = name.split_once('.').expect("an attribute's name");
+                write(shape, field, value.clone())
+            };
+            values.iter().map(set).collect()
+        }
+        Request::Move { shapes, dx, dy } => {
+            let fields = [("x", dx), ("x1", dx), ("x2", dx), ("y", dy), ("y1", dy), ("y2", dy)];
+            let moved = fields.iter().filter(|field| *field.1 != 0).flat_map(|&(field, _)| {
+                shapes
+                    .iter()
+                    .filter_map(move |shape| Some(write(shape, field, layout.shape(shape)?.value(field)?)))
+            });
+            moved.collect()
+        }
+        Request::Define { constraint, eq, adjust, .. } => {
+            let record = adjust.iter().flatten().fold(eq.clone(), |record, name| record + ";" + name);
+            vec![Change::Define { constraint: constraint.clone(), record }]
+        }
+        Request::Remove { constraint } => vec![Change::Remove { constraint: constraint.clone() }],
+        Request::Delete { shape } => vec![Change::Delete { shape: shape.clone() }],
+        Request::Batch(requests) => requests.iter().flat_map(|request| changes(request, layout)).collect(),
+    }
+}
