@@ -29,3 +29,24 @@ Full layout, one solve per edit, on a busy machine (`loft-bench`; the first row 
 | convoys | 43,526 | 0.57 ms | 14 ms | 0.023 ms |
 
 The ripple's p99 is a convoy being formed again after a constraint on it changed.
+
+## Patching
+
+Forming a convoy again took 14 ms, after about one ripple in fifteen. Extra ports are harmless, so a small change now only adds
+ports, and takes off the riders that hung on what left. That gave 101,000 edits a second, with a ripple's p99 at 0.6 ms. Cutting a
+block in two, or joining it again, still costs 5 to 20 ms.
+
+## Tapes after all
+
+Against DeltaBlue, groups with no rigid part lost badly, most of all trees, where every body is a string of cache misses. We had
+also given each of their 40,000 one-node bodies a convoy of its own. A group that is moved twice running from one body now
+records a flat tape. Microseconds for a drag step of 40,000 attributes, on a busy machine:
+
+| links | before | with a tape | DeltaBlue |
+|---|---|---|---|
+| scaled, chain | 1,612 | 303 | 275 |
+| scaled, tree | 28,787 | 391 | 522 |
+| sums, chain | 1,288 | 157 | 219 |
+| sums, tree | 39,182 | 111 | 214 |
+
+Our objection to tapes stands: drags from competing ends spoil one at every step, and take the slow path.

@@ -88,6 +88,7 @@ impl Solver {
     /// Enforces an inactive constraint, if it fits with the active ones.
     pub fn activate(&mut self, con: Con) -> Result<(), Clash> {
         let clash = |kind, with: Vec<u32>| Clash { kind, with: with.into_iter().map(Con).collect() };
+        self.spoil_tapes(con.0);
         self.groups.attach(&mut self.graph, con.0).map_err(|with| clash(ClashKind::Cycle, with))?;
         if let Err(with) = self.graph.lock(con.0) {
             self.groups.detach(&mut self.graph, con.0);
@@ -106,6 +107,7 @@ impl Solver {
     ///
     /// The two go together because a keep on the constraint's output usually leaves the rest of the plan as it is.
     pub fn deactivate(&mut self, con: Con, keep: Option<(Attr, Keep)>) {
+        self.spoil_tapes(con.0);
         let freed = self.is_planning(self.graph.node(con.0, 0)).then(|| self.output_and_rank(con.0));
         match freed {
             Some((node, _)) => self.leave_convoy(node),

@@ -156,6 +156,7 @@ impl Solver {
         let free = handle != carrier && body.carrier == NONE && !body.wild && is_tame(base);
         (free && self.imbalance(constraint, carrier, 1) == Some(0)).then(|| {
             self.bodies.disband(handle);
+            self.spoil_tape(self.graph.node(constraint, 0));
             (self.bodies.slab[handle].carrier, self.bodies.slab[handle].base) = (carrier, base);
             handle
         })

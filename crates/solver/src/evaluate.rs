@@ -6,18 +6,14 @@ use crate::propagate::Agenda;
 use crate::slab::NONE;
 use crate::walk::Reach;
 
-/// A body has a convoy from the time that it is larger than this, or moves in a solve that is, or upsets this
-/// many constraints. Debug builds use a low number, so that tests on small layouts are full of convoys.
+/// A body has a convoy from the time that it is larger than this, or has followers and moves in a solve that is.
+/// Debug builds use a low number, so that tests on small layouts are full of convoys.
 const CONVOY_FROM: usize = if cfg!(debug_assertions) { 3 } else { 64 };
 
 impl Solver {
     /// Updates a body, and returns how many values that changed.
     pub(crate) fn evaluate(&mut self, handle: u32, agenda: &mut Agenda) -> usize {
-        let (entry, driver) = (self.bodies.slab[handle].entry, self.bodies.slab[handle].driver);
-        let wanted = match driver {
-            NONE => self.attributes.wish(self.graph.nodes[entry].attr).1,
-            _ => self.compute(driver, self.graph.constraints[driver].output.into()),
-        };
+        let (entry, wanted) = (self.bodies.slab[handle].entry, self.entry_value(handle));
         let mut shifted = 0;
         if !agenda.strained.is_empty() {
             for constraint in agenda.strained.remove(&handle).unwrap_or_default() {
@@ -33,6 +29,15 @@ impl Solver {
             shifted
         } else {
             self.translate(handle, base, agenda)
+        }
+    }
+
+    /// The value that a body's entry should have.
+    #[inline]
+    pub(crate) fn entry_value(&mut self, handle: u32) -> i64 {
+        match self.bodies.slab[handle].driver {
+            NONE => self.attributes.wish(self.graph.nodes[self.bodies.slab[handle].entry].attr).1,
+            driver => self.compute(driver, self.graph.constraints[driver].output.into()),
         }
     }
 
@@ -64,13 +69,16 @@ impl Solver {
     fn translate(&mut self, handle: u32, base: i64, agenda: &mut Agenda) -> usize {
         let body = &mut self.bodies.slab[handle];
         let size = body.size as usize;
-        body.hauls |= size.max(agenda.evaluations) > CONVOY_FROM;
+        body.hauls |= size > CONVOY_FROM;
         if body.hauls && body.convoy == NONE && body.carrier == NONE {
             self.form_convoy(handle, &mut agenda.members);
         }
         self.bodies.slab[handle].base = base;
         let riders = self.list_ports(handle, agenda);
-        self.bodies.slab[handle].hauls |= agenda.upset.len() > CONVOY_FROM;
+        let followed = || agenda.upset.iter().any(|&port| self.graph.constraints[port].adjustable == 1);
+        if agenda.upset.len().max(agenda.evaluations) > CONVOY_FROM && (size > 1 || followed()) {
+            self.bodies.slab[handle].hauls = true;
+        }
         size + riders
     }
 
@@ -81,6 +89,10 @@ impl Solver {
             let convoy = &self.bodies.convoys[body.convoy];
             agenda.upset.extend(&convoy.ports);
             return convoy.nodes;
+        }
+        if body.size == 1 {
+            agenda.upset.extend(self.graph.ports_at(body.entry));
+            return 0;
         }
         list_members(&self.graph, body.entry, &mut agenda.members);
         agenda.members.iter().for_each(|&(node, _)| agenda.upset.extend(self.graph.ports_at(node)));

@@ -31,7 +31,7 @@
 //! |---|---|---|
 //! | structure | `graph`, `walk`, `groups`, `locks` | does this constraint fit? |
 //! | plan | `bodies`, `plan`, `replan` | which attribute does each constraint compute? |
-//! | values | `propagate`, `evaluate`, `convoys` | what is each attribute's value? |
+//! | values | `propagate`, `evaluate`, `convoys`, `tapes` | what is each attribute's value? |
 
 mod attributes;
 mod bodies;
@@ -53,6 +53,7 @@ mod replan;
 mod self_check;
 mod slab;
 mod strings;
+mod tapes;
 mod walk;
 
 pub use attributes::{Attr, Keep};
@@ -76,6 +77,8 @@ pub struct Solver {
     groups: groups::Groups,
     bodies: bodies::Bodies,
     agenda: propagate::Agenda,
+    /// By group.
+    tapes: rustc_hash::FxHashMap<u32, tapes::Tape>,
     /// Steps spent on incremental planning since the last solve.
     plan_steps: usize,
     /// Attributes that have changed since the last solve.

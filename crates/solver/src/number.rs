@@ -33,6 +33,10 @@ pub(crate) fn round(numerator: i128, denominator: i128) -> i128 {
     match denominator {
         1 => numerator,
         2 => (numerator >> 1) + (numerator & 1),
+        // A 128-bit division is many times slower than a 64-bit one, and is rarely needed.
+        _ if (numerator.abs() | denominator) < 1 << 62 => {
+            ((numerator + denominator / 2) as i64).div_euclid(denominator as i64).into()
+        }
         _ => {
             let rest = numerator.rem_euclid(denominator);
             numerator.div_euclid(denominator) + i128::from(rest >= denominator - rest)

@@ -132,6 +132,7 @@ impl Solver {
             if driver == NONE {
                 return;
             }
+            self.spoil_tape(node);
             node = self.weakest(driver, entry, ranks);
         }
     }

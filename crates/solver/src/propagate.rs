@@ -28,12 +28,13 @@ pub(crate) struct Agenda {
     first: Vec<Reverse<Place>>,
     later: BinaryHeap<Reverse<Place>>,
     /// The group in hand, and its bodies, the next one last.
-    group: u32,
+    pub group: u32,
     stack: Vec<u32>,
     pub strained: FxHashMap<u32, SmallVec<[u32; 4]>>,
     /// The constraints that the last evaluation may have upset.
     pub upset: Vec<u32>,
     pub members: Vec<(u32, u32)>,
+    pub bases: Vec<i64>,
     pub evaluations: usize,
 }
 
@@ -63,12 +64,9 @@ impl Solver {
             while agenda.later.peek().is_some_and(|next| next.0.1 == group) {
                 agenda.stack.extend(agenda.later.pop().map(|next| next.0.2));
             }
-            if agenda.stack.len() > MOST_UNSORTED {
-                self.sort_group(&mut agenda);
-            }
             self.solve_group(&mut agenda);
         }
-        if agenda.evaluations < 1 << 16 {
+        if agenda.evaluations < 1 << 18 {
             self.agenda = agenda;
         } else {
             (self.bodies.dirty, self.bodies.upset) = Default::default();
@@ -78,21 +76,39 @@ impl Solver {
     }
 
     fn solve_group(&mut self, agenda: &mut Agenda) {
+        let root = agenda.stack.first().copied().filter(|_| agenda.stack.len() == 1);
+        if let (Some(()), Some(root)) = (self.play_tape(root, agenda), root) {
+            agenda.stack.clear();
+            (self.bodies.slab[root].scheduled, self.bodies.slab[root].dirty) = (false, false);
+            return self.schedule_upset(NONE, agenda);
+        }
+        if agenda.stack.len() > MOST_UNSORTED {
+            self.sort_group(agenda);
+        }
+        let before = agenda.evaluations;
         while let Some(body) = agenda.stack.pop() {
             self.bodies.slab[body].scheduled = false;
             if std::mem::take(&mut self.bodies.slab[body].dirty) {
                 agenda.evaluations += 1;
                 self.changed += self.evaluate(body, agenda);
-                while let Some(constraint) = agenda.upset.pop() {
-                    self.upset(constraint, self.bodies.slab[body].driver, agenda);
-                }
+                self.schedule_upset(self.bodies.slab[body].driver, agenda);
             }
+        }
+        if let Some(root) = root {
+            self.suggest_tape(root, agenda.evaluations - before, agenda);
+        }
+    }
+
+    #[inline]
+    fn schedule_upset(&mut self, just_satisfied: u32, agenda: &mut Agenda) {
+        while let Some(constraint) = agenda.upset.pop() {
+            self.upset(constraint, just_satisfied, agenda);
         }
     }
 
     /// The body that must be evaluated to satisfy a constraint.
     #[inline]
-    fn target(&self, constraint: u32) -> u32 {
+    pub(crate) fn target(&self, constraint: u32) -> u32 {
         self.graph.nodes[self.graph.node(constraint, self.graph.constraints[constraint].output.into())].body
     }
 
@@ -125,8 +141,20 @@ impl Solver {
         }
     }
 
-    /// Puts all the bodies downstream of the dirty ones on the stack, each above those that depend on it.
+    /// Whether the constraint that computes a body takes an input from a dirty body of the same group.
+    fn follows_dirty(&self, handle: u32) -> bool {
+        let driver = self.bodies.slab[handle].driver;
+        let dirty = |body| body != handle && self.bodies.slab[body].dirty;
+        driver != NONE && self.graph.adjustable(driver).any(|node| dirty(self.graph.nodes[node].body))
+    }
+
+    /// Orders the stack so that each body is above those that depend on it.
+    ///
+    /// Turning the plan round leaves one run of dirty bodies, and ordering that is enough. Many separate runs are
+    /// ordered together with everything downstream of them.
     fn sort_group(&mut self, agenda: &mut Agenda) {
+        let scattered =
+            agenda.stack.iter().filter(|&&body| !self.follows_dirty(body)).nth(MOST_UNSORTED).is_some();
         // A depth-first search that lists each body on leaving it. `true` marks a body that has been entered.
         let mut search: Vec<(u32, bool)> = agenda.stack.drain(..).map(|body| (body, false)).collect();
         search.iter().for_each(|&(body, _)| self.bodies.slab[body].scheduled = false);
@@ -141,8 +169,10 @@ impl Solver {
                     .drain(..)
                     .filter(|&constraint| self.graph.constraints[constraint].attached != 0);
                 let targets = active.map(|constraint| self.target(constraint));
-                let in_group =
-                    |&body: &u32| self.graph.nodes[self.bodies.slab[body].entry].group == agenda.group;
+                let in_group = |&handle: &u32| {
+                    let body = &self.bodies.slab[handle];
+                    (scattered || body.dirty) && self.graph.nodes[body.entry].group == agenda.group
+                };
                 search.extend(targets.filter(in_group).map(|target| (target, false)));
             }
         }

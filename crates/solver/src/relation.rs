@@ -89,6 +89,17 @@ impl Relation {
         }
     }
 
+    /// What its terms, times their coefficients, add up to, if it is linear.
+    #[inline]
+    pub(crate) fn right_side(&self, gap: i64) -> Option<i128> {
+        match &self.kind {
+            Kind::Linear { constant, gap_scale, .. } => {
+                Some(i128::from(*gap_scale) * i128::from(gap) - constant)
+            }
+            Kind::Formula { .. } => None,
+        }
+    }
+
     /// Whether it holds two adjustable terms a fixed distance apart, given the terms that it only reads.
     pub(crate) fn is_rigid(&self) -> bool {
         matches!(&self.kind, Kind::Linear { coefficients, .. }
@@ -126,8 +137,8 @@ impl Relation {
     ) -> Option<Outcome> {
         match &self.kind {
             Kind::Formula { steps, text } => run(steps, *text, gap, term, texts),
-            Kind::Linear { coefficients, constant, gap_scale } => {
-                let mut rest = i128::from(*gap_scale) * i128::from(gap) - constant;
+            Kind::Linear { coefficients, .. } => {
+                let mut rest = self.right_side(gap)?;
                 for (index, &coefficient) in coefficients.iter().enumerate().filter(|&(i, _)| i != output) {
                     let value = term(index);
                     if value == ERROR {

@@ -29,6 +29,7 @@ impl Solver {
         for node in std::mem::take(&mut self.groups.unplanned) {
             if self.groups.is_unplanned(&self.graph, node) {
                 self.groups.set_unplanned(&self.graph, node, false);
+                self.spoil_tape(node);
                 self.hang(node, &mut members, &mut branches);
                 self.choose_takers(&mut members, &branches);
                 self.rebuild_bodies(&members, &branches);

@@ -5,7 +5,7 @@
 
 use smallvec::{SmallVec, smallvec};
 
-use crate::graph::{Graph, LOCKED};
+use crate::graph::Graph;
 use crate::slab::NONE;
 
 pub(crate) type Nodes = SmallVec<[u32; 16]>;
@@ -110,20 +110,37 @@ impl Graph {
         }
     }
 
-    /// The constraints on a shortest path by which `to` depends on `from`, or is in its group.
+    /// The constraints on a path by which `to` depends on `from`, or is in its group.
     pub fn path(&mut self, from: u32, to: u32) -> Vec<u32> {
-        let mark = self.fresh_marks();
-        let mut walk = Walk::new(self, from, Reach::Dependants, mark);
-        // For each node reached: the index of the node before it, and the constraint between them.
-        let mut came_by = vec![(0, NONE)];
-        while self.nodes[to].mark & !LOCKED != mark {
-            let constraint = walk.step(self, mark).expect("the path exists");
-            came_by.resize(walk.nodes.len(), (walk.started - 1, constraint));
+        if from == to {
+            return Vec::new();
         }
-        let end = walk.nodes.iter().rposition(|&node| node == to);
-        std::iter::successors(end, |&index| Some(came_by[index].0))
-            .take_while(|&index| index != 0)
-            .map(|index| came_by[index].1)
-            .collect()
+        let mark = self.fresh_marks();
+        let mut walks =
+            [Walk::new(self, from, Reach::Dependants, mark - 1), Walk::new(self, to, Reach::Inputs, mark)];
+        // For each node that each walk has reached: the index of the node before it, and the constraint between them.
+        let mut came_by = [vec![(0, NONE)], vec![(0, NONE)]];
+        let mut side = 0;
+        let meeting = loop {
+            let (known, rival) = (walks[side].nodes.len(), walks[1 - side].mark);
+            let constraint = walks[side].step(self, rival).expect("the path exists");
+            came_by[side].resize(walks[side].nodes.len(), (walks[side].started - 1, constraint));
+            if walks[side].met {
+                let shared =
+                    walks[side].nodes[known..].iter().find(|node| walks[1 - side].nodes.contains(node));
+                break *shared.expect("the walks have met");
+            }
+            side = 1 - side;
+        };
+        let mut path = Vec::new();
+        for (walk, came_by) in walks.iter().zip(&came_by) {
+            let end = walk.nodes.iter().rposition(|&node| node == meeting);
+            let back =
+                std::iter::successors(end, |&index| Some(came_by[index].0)).take_while(|&index| index != 0);
+            path.extend(back.map(|index| came_by[index].1));
+        }
+        path.sort_unstable();
+        path.dedup();
+        path
     }
 }

@@ -149,6 +149,14 @@ impl Run {
                 self.solver.set_keep(attr, keep);
             }
             (47, _) => self.replace_attribute(),
+            (49..55, _) => {
+                for _ in 0..4 {
+                    self.clock += 1;
+                    let value = self.value();
+                    self.solver.write(attr, value, Priority::new(self.clock, self.clock, 0));
+                    self.solve_and_compare();
+                }
+            }
             (48, _) => self.solver.defer_planning(),
             _ => {
                 let (value, priority) = (self.value(), self.priority());
