@@ -19,6 +19,9 @@ const PATIENCE_US: u64 = 60 * SECOND;
 impl World<'_> {
     pub fn finish(&mut self) -> Checked {
         self.mend()?;
+        // The disk budget holds however the network is split.
+        self.network.prolong(self.now_us());
+        self.wait_until(Check::Bounded, Self::why_over_budget)?;
         if self.scenario.sites() > 1 && self.dice.percent(30) {
             self.check_that_sites_save_alone()?;
         }
@@ -114,7 +117,7 @@ impl World<'_> {
                     note!(self, Story, "s{server} {:?}", self.status(server));
                 }
             }
-            ensure!(self.now_us() < deadline_us, check, "a minute after healing, {obstacle}");
+            ensure!(self.now_us() < deadline_us, check, "after a minute without new faults, {obstacle}");
             // A fixed step could fall in with a server's periodic work, and never find it idle.
             let step_us = self.dice.within(30 * MS..=70 * MS);
             self.run_for(step_us)?;

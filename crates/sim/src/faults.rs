@@ -32,6 +32,7 @@ faults! {
     BadWeather: "spell of loss, repeats and delays",
     CutSite: "site cut off",
     CutServer: "server cut off",
+    CutFromSite: "server cut off from its own site only",
     Partition: "two-way partition",
     OneWayPartition: "one-way partition",
     CutLink: "one link cut",
@@ -99,6 +100,7 @@ impl World<'_> {
         let running = self.machines[server].process.is_some();
         let possible = match fault {
             Fault::CutSite => self.scenario.sites() > 1,
+            Fault::CutFromSite => self.scenario.sites() > 1 && site.len() > 1,
             Fault::CutServer | Fault::Partition | Fault::OneWayPartition | Fault::CutLink => servers > 1,
             Fault::Pause | Fault::Kill | Fault::StopInMidWrite | Fault::DiskFull | Fault::FsyncFails => {
                 running
@@ -122,6 +124,9 @@ impl World<'_> {
                 self.network.weather = Weather { until_us, loss_percent, repeat_percent, delay_percent };
             }
             Fault::CutSite => self.network.cut(&site, true, until_us),
+            Fault::CutFromSite => {
+                site.iter().for_each(|&other| self.network.cut_between(server, other, until_us))
+            }
             Fault::CutServer => self.network.cut(&[server], true, until_us),
             Fault::Partition | Fault::OneWayPartition => {
                 let other = (server + 1 + self.dice.index(servers - 1)) % servers;
@@ -134,8 +139,7 @@ impl World<'_> {
             Fault::CutLink => {
                 let other = (server + 1 + self.dice.index(servers - 1)) % servers;
                 note!(self, Story, "      to s{other}");
-                self.network.cut_link(server, other, until_us);
-                self.network.cut_link(other, server, until_us);
+                self.network.cut_between(server, other, until_us);
             }
             Fault::Pause => {
                 self.process(server).paused.get_or_insert_default();

@@ -38,7 +38,21 @@ impl Network {
         }
     }
 
-    pub fn cut_link(&mut self, from: usize, to: usize, until_us: u64) {
+    pub fn cut_between(&mut self, one: usize, other: usize, until_us: u64) {
+        self.cut_link(one, other, until_us);
+        self.cut_link(other, one, until_us);
+    }
+
+    /// Makes every link that is cut now stay cut.
+    pub fn prolong(&mut self, now_us: u64) {
+        self.cut_until_us
+            .iter_mut()
+            .flatten()
+            .filter(|until_us| **until_us > now_us)
+            .for_each(|it| *it = u64::MAX);
+    }
+
+    fn cut_link(&mut self, from: usize, to: usize, until_us: u64) {
         self.cut_until_us[from][to] = self.cut_until_us[from][to].max(until_us);
     }
 }
