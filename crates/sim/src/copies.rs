@@ -46,6 +46,10 @@ impl Desk {
     }
 }
 
+fn is_load(event: &CopyEvent) -> bool {
+    matches!(event, CopyEvent::Ready | CopyEvent::Reloaded)
+}
+
 impl World<'_> {
     /// Starts a copy, with the journal of an earlier run if it has a folder. Returns its index.
     pub fn open_copy(&mut self, site: usize, folder: Option<Vec<Record>>) -> Checked<usize> {
@@ -155,7 +159,7 @@ impl World<'_> {
         }
 
         let events: Vec<_> = std::iter::from_fn(|| desk.copy().poll_event()).collect();
-        let loaded = events.iter().any(|event| matches!(event, CopyEvent::Ready | CopyEvent::Reloaded));
+        let loaded = events.iter().any(is_load);
         let running = desk.copy.as_ref().expect("the copy is running");
         if loaded || (running.is_ready() && *running.vector() != desk.vector) {
             desk.vector.clone_from(running.vector());
@@ -207,6 +211,10 @@ impl World<'_> {
             }
         }
         let mut holds = self.history.contents(&desk.vector);
+        if events.iter().any(is_load) {
+            let saved = desk.own.len() - desk.copy().unsaved();
+            convergence::applied_once(copy, &holds.edits, &desk.own[saved..])?;
+        }
         holds.edits.extend(desk.own.iter().copied().take(desk.own.len() - reissued.len()));
         for (slot, edit) in reissued {
             self.tally.path("reissued an edit");

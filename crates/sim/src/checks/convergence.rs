@@ -3,6 +3,7 @@
 use loft_layout::Layout;
 
 use super::{Check, Checked, Violation, ensure};
+use crate::history::Edits;
 
 /// A copy's or server's layout equals one rebuilt from the edits and rulings that it claims to have.
 pub fn equal(who: &str, layout: &Layout, rebuilt: &Layout) -> Checked {
@@ -12,6 +13,14 @@ pub fn equal(who: &str, layout: &Layout, rebuilt: &Layout) -> Checked {
         "{who} differs from a rebuild of its edits: {}",
         difference(&export(layout), &export(rebuilt))
     );
+    Ok(())
+}
+
+/// A copy that has loaded a snapshot puts its unsaved edits back on top, so none of them may be in it already.
+/// Most edits do no visible harm when applied twice, and this does not wait for one that does.
+pub fn applied_once(copy: usize, loaded: &Edits, unsaved: &[usize]) -> Checked {
+    let twice = unsaved.iter().find(|&&edit| loaded.contains(edit));
+    ensure!(twice.is_none(), Check::Convergence, "c{copy} loaded edit {twice:?}, and takes it for unsaved");
     Ok(())
 }
 
