@@ -21,7 +21,7 @@ async fn main() -> Result<()> {
     let path = std::env::args().nth(1).context("name a cluster.json")?;
     let cluster = ClusterFile::read(path.as_ref())?;
     let sites = cluster.sites();
-    let join = |index| Presence::join(&cluster, sites[index % sites.len()], &format!("Person {index}"));
+    let join = |index| Presence::join(&cluster, sites[index % sites.len()], &format!("Person {index}"), 0);
     let people = (0..PEOPLE).map(join).collect::<Result<Vec<_>>>()?;
 
     let [width, height] = WORKING_VIEW_MM;

@@ -39,8 +39,8 @@ pub struct Presence {
 }
 
 impl Presence {
-    /// Starts to connect, and returns at once.
-    pub fn join(cluster: &ClusterFile, site: &str, name: &str) -> Result<Self> {
+    /// Starts to connect, and returns at once. `writer` is that of the person's copy.
+    pub fn join(cluster: &ClusterFile, site: &str, name: &str, writer: u64) -> Result<Self> {
         let nodes = cluster.nodes.iter().filter(|node| node.site == site);
         let path = presence_path(&cluster.layout);
         let urls: Vec<String> = nodes.map(|node| format!("ws://{}{path}", node.address)).collect();
@@ -50,7 +50,7 @@ impl Presence {
             (watch::channel(Pose::default()), watch::channel(Seen::default()));
         let task = tokio::spawn(async move {
             for (visit, url) in (1..).zip(urls.iter().cycle().skip(id as usize % urls.len())) {
-                let guest = Guest::Person { id, visit, name: name.clone() };
+                let guest = Guest::Person { id, visit, name: name.clone(), writer };
                 let hello = Hello { version: VERSION, secret: secret.clone(), guest };
                 let Err(error) = converse(url, &hello, &shown, &told).await;
                 told.send_modify(|seen| {

@@ -95,9 +95,9 @@ impl Presence {
         self.node.admit(&hello.secret, layout).map_err(|refusal| anyhow!(refusal.1))?;
         match hello.guest {
             Guest::Server(name) => Ok(self.hub().admit_server(index_of(cluster, &name)?)),
-            Guest::Person { id, visit, name } => {
+            Guest::Person { id, visit, name, writer } => {
                 let site = cluster.nodes[self.node.me].site.clone();
-                self.hub().admit_person(Card { id, visit, name, site }).map_err(Error::msg)
+                self.hub().admit_person(Card { id, visit, name, writer, site }).map_err(Error::msg)
             }
         }
     }

@@ -8,7 +8,7 @@
 //! ```
 //! use loft_presence::{Card, Hub, Report};
 //!
-//! let card = |id, name: &str| Card { id, visit: 1, name: name.into(), site: "oslo".into() };
+//! let card = |id, name: &str| Card { id, visit: 1, name: name.into(), writer: 0, site: "oslo".into() };
 //! let mut hub = Hub::default();
 //! let (ada, bo) = (hub.admit_person(card(1, "Ada"))?, hub.admit_person(card(2, "Bo"))?);
 //! hub.report(ada, vec![Report::Cursor(Some([40, 30]))])?;

@@ -33,7 +33,7 @@ pub struct Hello {
 #[expect(missing_docs, reason = "the fields are those of a card")]
 pub enum Guest {
     /// Somebody with the layout open. Their site is the server's.
-    Person { id: PersonId, visit: u32, name: String },
+    Person { id: PersonId, visit: u32, name: String, writer: u64 },
     /// Another server, by name, which wants to hear of all this server's people.
     Server(String),
 }
@@ -47,6 +47,8 @@ pub struct Card {
     pub visit: u32,
     /// Plain text, of the person's own choosing.
     pub name: String,
+    /// The writer of their edits, so that others can put a name to a value.
+    pub writer: u64,
     /// Where they are connected.
     pub site: String,
 }

@@ -49,7 +49,8 @@ pub async fn keep_working(cluster: &ClusterFile, colleagues: usize) -> Result<()
             let sites = cluster.sites();
             let site = sites[index % sites.len()];
             let client = Client::open(&cluster, site, Default::default()).await?;
-            let presence = Presence::join(&cluster, site, &format!("{} (demo)", NAMES[index % NAMES.len()]))?;
+            let name = format!("{} (demo)", NAMES[index % NAMES.len()]);
+            let presence = Presence::join(&cluster, site, &name, client.writer().get())?;
             let random = ChaCha8Rng::seed_from_u64(rand::random());
             Colleague { client, presence, random, index, colleagues }.work(&turn).await
         });

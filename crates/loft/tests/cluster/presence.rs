@@ -17,8 +17,8 @@ async fn people_see_and_follow_each_other_across_sites_and_faults() {
     let mut cluster = Cluster::start(&["--sites", "2", "--servers", "3", "--allow-faults"]);
     let file = cluster.file.clone();
     let [here, there] = file.sites()[..] else { panic!("there are two sites") };
-    let ada = Presence::join(&file, here, "Ada").unwrap();
-    let bo = Presence::join(&file, there, "Bo").unwrap();
+    let ada = Presence::join(&file, here, "Ada", 1).unwrap();
+    let bo = Presence::join(&file, there, "Bo", 2).unwrap();
     ada.pose.send_modify(|pose| pose.view = Some([0, 0, 100, 100]));
     bo.pose.send_modify(|pose| (pose.cursor, pose.view) = (Some([5, 6]), Some([0, 0, 900, 900])));
     let is_at = |cursor| pose_of("Bo", &ada).is_some_and(|pose| pose.cursor == cursor);
@@ -47,7 +47,7 @@ async fn people_see_and_follow_each_other_across_sites_and_faults() {
 #[tokio::test(flavor = "multi_thread")]
 async fn simulated_colleagues_show_where_they_work() {
     let cluster = Cluster::start(&["--sites", "1", "--servers", "1", "--demo"]);
-    let visitor = Presence::join(&cluster.file, cluster.file.sites()[0], "Visitor").unwrap();
+    let visitor = Presence::join(&cluster.file, cluster.file.sites()[0], "Visitor", 1).unwrap();
     visitor.pose.send_modify(|pose| pose.view = Some([i32::MIN, i32::MIN, i32::MAX, i32::MAX]));
     eventually("a colleague holds a shape", || {
         pose_of("Ingrid (demo)", &visitor)
@@ -62,7 +62,7 @@ fn greet(file: &ClusterFile, secret: &str, name: &str) -> WebSocket<TcpStream> {
     stream.set_read_timeout(Some(PATIENCE)).unwrap();
     let url = format!("ws://{address}{}", presence_path(&file.layout));
     let mut socket = tungstenite::client(url, stream).unwrap().0;
-    let guest = Guest::Person { id: rand::random(), visit: 1, name: name.into() };
+    let guest = Guest::Person { id: rand::random(), visit: 1, name: name.into(), writer: 1 };
     socket.send(encode(&Hello { version: VERSION, secret: secret.into(), guest }).into()).unwrap();
     socket
 }
