@@ -52,11 +52,16 @@ export type Prompt = { at: Point; value: string } & ({ shape: string } | { const
 
 export type Notice = { key: string; text: string; tone?: "warning"; shape?: string };
 
+/** A colleague's selection. With no ids, its bounds stand for it. */
+export type Outline = { ids: string[]; bounds: Rect; colour: string };
+
 /** What the worker tells the page. */
 export type News = {
   ready: null;
   status: Status;
   panel: Panel;
+  /** What encloses the selection. */
+  bounds: Rect | null;
   camera: Camera;
   tool: Tool;
   cursor: string;
@@ -75,6 +80,7 @@ export type Requests = {
   setTheme(theme: Theme): void;
   setTool(tool: Tool, system: string): void;
   setOnline(online: boolean): void;
+  showColleagues(outlines: Outline[]): void;
 
   pointer(phase: "down" | "move" | "up" | "double" | "leave", pointer: Pointer): void;
   /** Escape and Enter. */
@@ -88,7 +94,7 @@ export type Requests = {
   zoom(factor: number, at: Point | null): void;
   show(what: "all" | "selection" | Rect, animate: boolean): void;
   /** Shows exactly an area, whatever the panels cover. */
-  setView(area: Rect): void;
+  setView(area: Rect, animate?: boolean): void;
   /** Selects a shape and shows it. Answers whether it exists. */
   goTo(shape: string, animate: boolean): boolean;
   /** Centres the view on a pixel of the minimap. */

@@ -16,6 +16,7 @@ import { problemCard } from "./panels/problem";
 import { listenToPrompts } from "./panels/prompt";
 import { toast, toasts } from "./panels/toasts";
 import { toolbar } from "./panels/toolbar";
+import { startPresence } from "./presence";
 import { canvasTheme, watchTheme } from "./theme";
 import { ask, latest, on, send } from "./worker";
 
@@ -58,6 +59,10 @@ async function open(): Promise<void> {
   listenToKeys();
   listenToPaste();
   listenToPrompts();
+  startPresence(
+    neighbours.map(({ origin }) => origin),
+    secret,
+  );
   addEventListener("hashchange", () => followAddress(true));
   addEventListener("beforeunload", (event) => latest.status?.volatile && event.preventDefault());
   let timer = 0;

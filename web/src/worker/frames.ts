@@ -5,6 +5,7 @@
 
 import type { Pointer } from "../model/messages";
 import type { Connection } from "./connection";
+import { drawColleagues } from "./draw/colleagues";
 import { drawGrid } from "./draw/grid";
 import { drawLinks } from "./draw/links";
 import type { Minimap } from "./draw/minimap";
@@ -42,8 +43,10 @@ export class Frames {
   ) {}
 
   request(): void {
-    if (!this.requested && this.ready) requestAnimationFrame(() => this.frame());
-    this.requested = this.ready;
+    // A small layout can open before the page has sent its colours.
+    if (this.requested || !this.ready || !this.stage.theme) return;
+    this.requested = true;
+    requestAnimationFrame(() => this.frame());
   }
 
   redraw(): void {
@@ -66,6 +69,7 @@ export class Frames {
   publishPanel(): void {
     this.panelAt = performance.now();
     publish("panel", this.stage.call("panel", {}));
+    publish("bounds", this.stage.overlay.bounds);
   }
 
   takeTimings() {
@@ -145,14 +149,14 @@ export class Frames {
     stage.overlay = stage.call("overlay", {});
     const layers = [
       () => drawPicture(context, stage, picture),
-      ...stage.layers,
+      () => drawColleagues(context, stage),
       () => drawLinks(context, stage),
       () => drawSelection(context, stage),
       () => stage.gesture.draw?.(context),
     ];
     for (const layer of layers) {
       context.save();
-      layer(context);
+      layer();
       context.restore();
     }
   }

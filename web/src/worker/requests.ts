@@ -76,6 +76,10 @@ export function requests({ stage, frames, connection, minimap, memory }: Parts):
       if (!stage.gesture.busy) stage.rest(tool);
     },
     setOnline: (online) => connection.setOnline(online),
+    showColleagues(outlines) {
+      stage.colleagues = outlines;
+      stage.redraw();
+    },
 
     pointer(phase, pointer) {
       stage.pointer = phase === "leave" ? null : pointer;
@@ -108,7 +112,8 @@ export function requests({ stage, frames, connection, minimap, memory }: Parts):
       if (what === "all") show(stage.call("extent", { exact: true }), animate);
       else show(what === "selection" ? stage.call("overlay", {}).bounds : what, animate, 1.5);
     },
-    setView: (area) => stage.look(fitted(stage.camera, area, { top: 0, right: 0, bottom: 0, left: 0 })),
+    setView: (area, animate) =>
+      stage.look(fitted(stage.camera, area, { top: 0, right: 0, bottom: 0, left: 0 }), animate),
     goTo: acting((name, animate) => {
       const [shape] = stage.call("shapes", { names: [name] });
       if (!shape) return false;

@@ -12,7 +12,7 @@ import {
   toWorld,
   viewOf,
 } from "../model/camera";
-import type { Pointer, Theme, Tool } from "../model/messages";
+import type { Outline, Pointer, Theme, Tool } from "../model/messages";
 import { publish } from "./page";
 
 export type Context = OffscreenCanvasRenderingContext2D;
@@ -50,8 +50,8 @@ export class Stage {
   overlay: Overlay = { bounds: null, selected: 0, handles: [], links: [] };
   /** The gaps that the last frame showed, which can be clicked. */
   gaps: { constraint: string; value: string; at: Point; width: number }[] = [];
-  /** Further things to draw, over the shapes and under the selection. */
-  readonly layers: ((context: Context) => void)[] = [];
+  /** What colleagues in view have selected. */
+  colleagues: Outline[] = [];
   /** Asks for a frame. */
   redraw = () => {};
   /** Makes the gesture that a tool rests in. */

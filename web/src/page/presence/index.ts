@@ -1,0 +1,87 @@
+/** Presence: shows this person to colleagues, and colleagues to this person. It touches no edit. */
+
+import { toWorld, viewOf } from "../../model/camera";
+import { layout } from "../address";
+import { canvas } from "../canvas";
+import { peopleSlot } from "../panels/header";
+import { writerNames } from "../people";
+import { ask, latest, on, send } from "../worker";
+import { Cursors } from "./cursors";
+import { Following } from "./following";
+import { Link } from "./link";
+import { colourOf } from "./looks";
+import { areaOf, type Card, rectOf, rounded, selectionOf } from "./protocol";
+import { Roster } from "./roster";
+
+const MOST_WRITERS = 10_000;
+
+/** `origins` are the addresses of the site's WebSockets. */
+export function startPresence(origins: string[], secret: string): void {
+  const urls = origins.map((origin) => `${origin}/layouts/${layout}/presence`);
+  const link = new Link(urls, secret);
+  const [cursors, following] = [new Cursors(), new Following(link)];
+  const roster = new Roster(link, (person) => following.follow(person), appear);
+  canvas.after(cursors.element, following.element);
+  peopleSlot.append(roster.button, roster.menu);
+
+  async function appear(): Promise<void> {
+    const writer = Number.parseInt(await ask("writer"), 16);
+    link.appearAs(latest.status?.paused ? null : { name: roster.name, writer });
+  }
+  let connection = "";
+  on("status", ({ node, paused }) => {
+    if (connection !== `${node} ${paused}`) void appear();
+    connection = `${node} ${paused}`;
+  });
+  void appear();
+  reportPose(link);
+
+  on("camera", () => cursors.show(link.people.values(), false));
+  link.onNews = ({ joined, left, selections }) => {
+    joined?.forEach(rememberWriter);
+    if (joined || left) roster.refresh();
+    if (joined || left || selections) showSelections(link);
+    cursors.show(link.people.values(), true);
+    following.refresh();
+  };
+}
+
+function reportPose(link: Link): void {
+  let pointer: PointerEvent | null = null;
+  function look(): void {
+    const { camera } = latest;
+    if (!camera) return;
+    const cursor = pointer && rounded(toWorld(camera, [pointer.clientX, pointer.clientY]));
+    link.show({ cursor, view: areaOf(viewOf(camera)) });
+  }
+  function point(event: PointerEvent): void {
+    pointer = event.type === "pointermove" ? event : null;
+    look();
+  }
+  function select(): void {
+    const { panel, bounds } = latest;
+    link.show({
+      selection: panel?.selected && bounds ? selectionOf(panel.names, panel.selected, bounds) : null,
+    });
+  }
+  canvas.addEventListener("pointermove", point);
+  canvas.addEventListener("pointerleave", point);
+  on("camera", look);
+  on("panel", select);
+  on("bounds", select);
+  look();
+  select();
+}
+
+function showSelections(link: Link): void {
+  const selections = [...link.people.values()].flatMap(({ id, selection }) =>
+    selection ? [{ ids: selection.ids, bounds: rectOf(selection.bounds), colour: colourOf(id) }] : [],
+  );
+  send("showColleagues", selections);
+}
+
+function rememberWriter({ writer, name }: Card): void {
+  writerNames.set(writer.toString(16), name);
+  const [oldest] = writerNames.keys();
+  if (writerNames.size > MOST_WRITERS) writerNames.delete(oldest);
+}
