@@ -29,18 +29,19 @@ struct Args {
     #[arg(long, default_value_t = scene::FULL_SHAPES)]
     shapes: usize,
     /// The length of the script, at 3,000 edits a second.
-    #[arg(long, default_value_t = 10)]
+    #[arg(long, default_value_t = 30)]
     seconds: u64,
     /// Chooses the layout and the script.
     #[arg(long, default_value_t = 1)]
     seed: u64,
 }
 
-const MEASURES: [&str; 12] = [
+const MEASURES: [&str; 13] = [
     "file, MB",
     "open, s",
     "open and read every shape, s",
     "heap then, MB",
+    "once edits arrive, MB",
     "peak heap, MB",
     "bytes an edit",
     "edits a second, singly",
@@ -55,35 +56,32 @@ fn mean_bytes(edits: &[Vec<u8>]) -> f64 {
     edits.iter().map(Vec::len).sum::<usize>() as f64 / edits.len() as f64
 }
 
-fn edits_a_second<S: Store>(
-    store: &mut S,
-    (edits, answer): &(Vec<Vec<u8>>, u64),
-    batch: usize,
-) -> Result<(f64, f64)> {
-    let before = HEAP.current_usage() as f64;
-    let (merged, seconds) = timed(|| edits.chunks(batch).try_for_each(|edits| store.merge(edits)));
-    let growth = HEAP.current_usage() as f64 - before;
-    merged?;
-    ensure!(store.fingerprint() == *answer, "{} is wrong after the script", S::NAME);
-    Ok((edits.len() as f64 / seconds, growth / edits.len() as f64))
-}
-
 /// A column of the table: the store's name, and a figure for each of the measures.
+///
+/// The first third of the script is not timed, so that whatever a store put off when it opened is done by then.
 fn measure<S: Store>(session: &Session) -> Result<Vec<String>> {
     eprintln!("Timing {}", S::NAME);
     let before = HEAP.current_usage();
+    let heap = || (HEAP.current_usage() - before) as f64;
     HEAP.reset_peak_usage();
     let (store, open_s) = timed(|| S::open(&session.file));
     let mut store = store?;
     let read_s = timed(|| black_box(store.read_shapes())).1;
-    let heap_mb = (HEAP.current_usage() - before) as f64 / 1e6;
-    let (singly, growth) = edits_a_second(&mut store, &session.script, 1)?;
-    drop(store);
-    let peak_mb = (HEAP.peak_usage() - before) as f64 / 1e6;
+    let opened = heap();
 
-    let mut store = S::open(&session.file)?;
-    black_box(store.read_shapes());
-    let batched = edits_a_second(&mut store, &session.script, BATCH_EDITS)?.0;
+    let (edits, answer) = &session.script;
+    let (warming, rest) = edits.split_at(edits.len() / 3);
+    let (single, batches) = rest.split_at(rest.len() / 2);
+    let mut edits_a_second = |edits: &[Vec<u8>], batch| {
+        let (merged, seconds) = timed(|| edits.chunks(batch).try_for_each(|edits| store.merge(edits)));
+        merged.map(|()| edits.len() as f64 / seconds)
+    };
+    edits_a_second(warming, 1)?;
+    let warm = heap();
+    let (singly, batched) = (edits_a_second(single, 1)?, edits_a_second(batches, BATCH_EDITS)?);
+    let (growth, peak) = ((heap() - warm) / rest.len() as f64, HEAP.peak_usage() - before);
+    ensure!(store.fingerprint() == *answer, "{} is wrong after the script", S::NAME);
+
     let (merged, times): (Vec<_>, Vec<_>) =
         session.ripples.0.chunks(1).map(|edit| timed(|| store.merge(edit))).unzip();
     merged.into_iter().collect::<Result<()>>()?;
@@ -94,8 +92,9 @@ fn measure<S: Store>(session: &Session) -> Result<Vec<String>> {
         session.file.len() as f64 / 1e6,
         open_s,
         open_s + read_s,
-        heap_mb,
-        peak_mb,
+        opened / 1e6,
+        warm / 1e6,
+        peak as f64 / 1e6,
         mean_bytes(&session.script.0),
         singly,
         batched,
