@@ -93,7 +93,7 @@ impl Editor {
 
     /// Makes an edit as part of the open step of the history.
     fn edit(&mut self, host: &mut impl Host, request: &Request) -> Result<(), Refusal> {
-        let before = history::Step::before(host.layout(), request);
+        let before = self.history.before(host.layout(), request);
         let writer = host.edit(request)?;
         if !self.writers.contains(&writer) {
             self.writers.push(writer);
@@ -104,15 +104,21 @@ impl Editor {
         Ok(())
     }
 
-    /// Makes an edit as one step of the history. A refusal becomes the problem on show.
+    /// The same, but a refusal becomes the problem on show.
+    fn attempt(&mut self, host: &mut impl Host, request: &Request) -> bool {
+        let refusal = self.edit(host, request).err();
+        self.trouble.problem =
+            refusal.map(|refusal| explain::Problem::refused(host.layout(), request, &refusal));
+        self.trouble.problem.is_none()
+    }
+
+    /// Attempts an edit as one step of the history.
     fn commit(&mut self, host: &mut impl Host, label: &str, request: &Request) -> bool {
         self.end_drag();
-        let outcome = self.edit(host, request);
+        let done = self.attempt(host, request);
         self.history.close(label);
         self.focus.invalidate();
-        self.trouble.problem =
-            outcome.err().map(|refusal| explain::Problem::refused(host.layout(), request, &refusal));
-        self.trouble.problem.is_none()
+        done
     }
 }
 

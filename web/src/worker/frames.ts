@@ -9,6 +9,7 @@ import { drawColleagues } from "./draw/colleagues";
 import { drawGrid } from "./draw/grid";
 import { drawLinks } from "./draw/links";
 import type { Minimap } from "./draw/minimap";
+import { sizeCanvas } from "./draw/pen";
 import type { Raster } from "./draw/raster";
 import { drawSelection } from "./draw/selection";
 import { drawPicture } from "./draw/shapes";
@@ -16,8 +17,8 @@ import { publish } from "./page";
 import type { Context, Stage } from "./stage";
 
 /** Background work stops this long after a frame's start, though each kind always gets one slice. */
-const SWEEP_UNTIL_MS = 2.5;
-const PAINT_UNTIL_MS = 4.5;
+const SWEEP_UNTIL_MS = 4;
+const PAINT_UNTIL_MS = 2.8;
 /** How often the panels follow changes that the user did not just ask for. */
 const PANEL_MS = 200;
 const MOST_TIMINGS = 20_000;
@@ -29,6 +30,7 @@ export class Frames {
   private requested = false;
   private dirty = false;
   private crowded = false;
+  private sweeping = false;
   private panelAt = 0;
   private wake = { id: 0, at: Number.POSITIVE_INFINITY };
   private lastStart = 0;
@@ -87,10 +89,12 @@ export class Frames {
     this.requested = this.dirty = false;
     stage.fly();
 
-    let sweeping = stage.session.sweep();
-    while (sweeping && performance.now() < start + SWEEP_UNTIL_MS) sweeping = stage.session.sweep();
-    if (sweeping) this.redraw();
-    if (changed) this.draw(start + PAINT_UNTIL_MS);
+    // One slice covers a small layout whole. In a large one, what the sweep finds later is drawn at its end.
+    const swept = !stage.session.sweep();
+    if (changed || (swept && this.sweeping)) this.draw(start + PAINT_UNTIL_MS);
+    this.sweeping = !swept;
+    while (!swept && stage.session.sweep() && performance.now() < start + SWEEP_UNTIL_MS);
+    if (!swept) this.request();
     const wait = this.minimap.work(start + SWEEP_UNTIL_MS);
     if (wait !== null) this.requestIn(wait);
     this.minimap.draw();
@@ -136,11 +140,7 @@ export class Frames {
     }
     this.crowded = picture.crowded;
 
-    const [width, height] = [Math.round(camera.width * pixelRatio), Math.round(camera.height * pixelRatio)];
-    if (context.canvas.width !== width || context.canvas.height !== height) {
-      Object.assign(context.canvas, { width, height });
-    }
-    context.setTransform(pixelRatio, 0, 0, pixelRatio, 0, 0);
+    sizeCanvas(context, camera, pixelRatio);
     context.fillStyle = stage.theme.paper;
     context.fillRect(0, 0, camera.width, camera.height);
     if (picture.crowded) raster.draw(context, camera);

@@ -95,7 +95,8 @@ fn title(constraint: &ConstraintView, eq: &str, named: &[(String, String)]) -> (
     match named {
         [(shape, field)] => (Family::Lock, format!("{shape}’s {} is locked", noun(field))),
         [(shape, field), ..] if constraint.adjustable() == 1 && axis_of(field).is_some() && has_offset => {
-            (Family::Ride, format!("{shape} rides on {}", others()))
+            let axis = if axis_of(field) == Some(Axis::X) { "x" } else { "y" };
+            (Family::Ride, format!("{shape} rides on {} in {axis}", others()))
         }
         [(a, first), (b, second)] if is_plain => pair_title([a, b], [first, second], constraint.gap()),
         [(shape, field), ..] if axis_of(field).is_some() && named.len() > 2 && !eq.contains(":=") => {
@@ -124,7 +125,7 @@ fn pair_title([a, b]: [&str; 2], [first, second]: [&str; 2], gap: i64) -> (Famil
         Axis::X if a == b => (Family::Square, format!("{a} stays vertical")),
         Axis::Y if a == b => (Family::Square, format!("{a} stays horizontal")),
         _ if gap == 0 && (is_end(first) || is_end(second)) => {
-            (Family::Joint, format!("{a} is joined to {b}"))
+            (Family::Joint, format!("{a} is joined to {b} in {}", axis.pick("x", "y")))
         }
         _ if gap == 0 && same => (Family::Align, format!("{a} and {b} line up at the {}", facing[0])),
         _ => {

@@ -6,7 +6,7 @@ use serde::Serialize;
 
 use super::describe::{Family, describe};
 use crate::Editor;
-use crate::figure::{Figure, axis_of};
+use crate::figure::{Figure, Symbol, axis_of};
 use crate::geometry::{Axis, Point, Rect};
 use crate::gesture::Handle;
 
@@ -64,8 +64,12 @@ pub struct Overlay {
 }
 
 impl Link {
-    fn of(layout: &Layout, constraint: &ConstraintView, tone: Tone) -> Option<Self> {
-        let described = describe(constraint);
+    /// Of several inputs, it starts at one whose shape is selected.
+    fn of(editor: &Editor, layout: &Layout, constraint: &ConstraintView, tone: Tone) -> Option<Self> {
+        let mut described = describe(constraint);
+        let is_selected =
+            |name: &str| layout.shape(name).is_some_and(|it| editor.selection.contains(it.slot()));
+        described.named.sort_by_key(|(shape, _)| !is_selected(shape));
         let tone = if described.pending && tone == Tone::Plain { Tone::Pending } else { tone };
         let is_output = |(shape, field): &(String, String)| {
             layout.shape(shape).and_then(|shape| shape.attribute(field)) == constraint.output()
@@ -97,8 +101,18 @@ impl Link {
     }
 
     fn place(&self, layout: &Layout) -> Option<Placed> {
-        let spot = |(id, field): &(Id, String)| Some(Figure::of(layout, layout.shape_with(*id)?).spot(field));
-        Some(Placed { link: self.clone(), from: spot(&self.ends[0])?, to: spot(&self.ends[1])? })
+        let figure = |(id, _): &(Id, String)| Some(Figure::of(layout, layout.shape_with(*id)?));
+        let (source, target) = (figure(&self.ends[0])?, figure(&self.ends[1])?);
+        let (mut from, mut to) = (source.spot(&self.ends[0].1), target.spot(&self.ends[1].1));
+        match self.family {
+            // A joint is at the pipe's end, and the other shape only lends it a coordinate.
+            Family::Joint if target.symbol == Symbol::Pipe => from = source.bounds().nearest(to),
+            Family::Joint => to = target.bounds().nearest(from),
+            Family::Lock | Family::Gap | Family::Align | Family::Square => {}
+            _ if source.bounds().meets(target.bounds()) => {}
+            _ => (from, to) = (source.bounds().nearest(to), target.bounds().nearest(from)),
+        }
+        Some(Placed { link: self.clone(), from, to })
     }
 }
 
@@ -106,7 +120,7 @@ impl Editor {
     fn links(&self, layout: &Layout) -> Vec<Link> {
         let named = |names: &[String], tone| -> Vec<Link> {
             let constraints = layout.constraints_named(names.iter().take(MOST_HIGHLIGHTED));
-            constraints.filter_map(|constraint| Link::of(layout, &constraint, tone)).collect()
+            constraints.filter_map(|constraint| Link::of(self, layout, &constraint, tone)).collect()
         };
         let mut links = named(&self.focus.pointed, Tone::Pointed);
         if let Some(problem) = &self.trouble.problem {
@@ -114,7 +128,9 @@ impl Editor {
             links.extend(Link::between(layout, &problem.named, 0, Tone::Refused));
         } else if self.selection.len() <= MOST_SHAPES {
             let constraints = self.selection.shapes(layout).into_iter().flat_map(|shape| shape.constraints());
-            links.extend(constraints.take(MOST_LINKS).filter_map(|it| Link::of(layout, &it, Tone::Plain)));
+            links.extend(
+                constraints.take(MOST_LINKS).filter_map(|it| Link::of(self, layout, &it, Tone::Plain)),
+            );
         }
         let mut seen = FxHashSet::default();
         links.retain(|link| seen.insert(link.name.clone()));

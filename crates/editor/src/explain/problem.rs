@@ -102,6 +102,13 @@ impl Problem {
             (Reason::Cycle | Reason::Conflict, Request::Define { eq, .. }) => {
                 Some(Self::clash(layout, refusal.reason, Some((eq, request)), &refusal.with))
             }
+            (_, Request::Define { constraint, eq, .. }) => {
+                // The id that the editor made up for it would mean nothing to the user.
+                let place = format!("in {constraint}, `{eq:.120}`: ");
+                let cause = refusal.message.strip_prefix(&place).unwrap_or(&refusal.message);
+                let problem = Self::new(refusal.reason, "That constraint cannot be added", sentence(cause));
+                Some(Self { eq: Some(eq.clone()), ..problem })
+            }
             (Reason::Locked, Request::Set { values }) => {
                 values.first().and_then(|it| Self::locked(layout, &it.0))
             }

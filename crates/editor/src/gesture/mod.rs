@@ -57,6 +57,7 @@ impl Editor {
                 .map(|(resize, slots)| (Motion::Resize(resize), slots)),
         };
         let Some((motion, moving)) = planned else { return false };
+        self.scene.expect_movement(&moving);
         self.focus.show_moving(moving);
         let snapper = Snapper::new(self, layout);
         self.drag = Some(Drag { motion, snapper, made: Point::default() });
@@ -101,8 +102,7 @@ impl Editor {
             return;
         }
         let request = Request::Set { values };
-        let refusal = self.edit(host, &request).err();
-        self.trouble.problem = refusal.map(|refusal| Problem::refused(host.layout(), &request, &refusal));
+        self.attempt(host, &request);
     }
 
     /// Lets go. A loose pipe end that is on a port is attached there.
@@ -113,8 +113,7 @@ impl Editor {
         {
             let ties = resize.ties_to(&port);
             let request = self.define_all(host.layout(), ties);
-            let refusal = self.edit(host, &request).err();
-            self.trouble.problem = refusal.map(|refusal| Problem::refused(host.layout(), &request, &refusal));
+            self.attempt(host, &request);
         }
         self.end_drag();
     }

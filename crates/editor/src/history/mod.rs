@@ -9,7 +9,7 @@ mod step;
 
 use std::collections::VecDeque;
 
-use loft_layout::{Layout, Request};
+use loft_layout::{Layout, Request, Value};
 
 pub use self::step::{Step, definition_of, shape_request};
 use crate::{Editor, Host, count};
@@ -34,6 +34,11 @@ pub struct History {
 }
 
 impl History {
+    /// Notes what an edit is about to change, for [`record`](Self::record).
+    pub fn before(&self, layout: &Layout, request: &Request) -> Step {
+        Step::before(layout, request, self.open.as_ref())
+    }
+
     /// Adds an edit, which has just been made, to the open step.
     pub fn record(&mut self, before: Step, layout: &Layout) {
         self.open.get_or_insert_default().absorb(before, layout);
@@ -82,7 +87,7 @@ impl Editor {
         let (verb, opposite) = if way == Way::Undo { ("undo", Way::Redo) } else { ("redo", Way::Undo) };
         for index in (0..self.history.stacks[way as usize].len()).rev() {
             let step = &self.history.stacks[way as usize][index];
-            let revert::Reversal { mut requests, mut left, shapes } =
+            let revert::Reversal { mut requests, mut left, shapes, anchors } =
                 step.reversal(host.layout(), &self.writers);
             while !requests.is_empty() {
                 let Err(refusal) = self.edit(host, &Request::Batch(requests.clone())) else { break };
@@ -92,6 +97,9 @@ impl Editor {
                 if let Request::Define { constraint, .. } = requests.remove(item) {
                     left.push(constraint);
                 }
+            }
+            if left.is_empty() && !requests.is_empty() {
+                self.restore_anchors(host, anchors);
             }
             let stack = &mut self.history.stacks[way as usize];
             let Some(subject) = subject(&left).filter(|_| requests.is_empty()) else {
@@ -111,6 +119,14 @@ impl Editor {
             }
         }
         Some(format!("Nothing to {verb}."))
+    }
+
+    fn restore_anchors(&mut self, host: &mut impl Host, mut values: Vec<(String, Value)>) {
+        let layout = host.layout();
+        values.retain(|(name, _)| layout.attribute(name).is_some_and(|attribute| !attribute.is_locked()));
+        if values.iter().any(|(name, value)| layout.get(name).as_ref() != Some(value)) {
+            self.attempt(host, &Request::Set { values });
+        }
     }
 }
 

@@ -20,6 +20,8 @@ pub struct Reversal {
     pub left: Vec<String>,
     /// The shapes that it brings back.
     pub shapes: Vec<String>,
+    /// Values that should hold afterwards. None, if anything near the step has changed since.
+    pub anchors: Vec<(String, Value)>,
 }
 
 impl Step {
@@ -77,6 +79,15 @@ impl Step {
             } else if layout.constraint(name).is_none() {
                 reversal.left.push(name.clone());
             }
+        }
+
+        let watched =
+            self.values.iter().filter_map(|(name, it)| Some((name, it.before.as_ref()?, it.after.as_ref()?)));
+        let anchors = watched.chain(self.anchors.iter().map(|(name, [before, after])| (name, before, after)));
+        if reversal.left.is_empty()
+            && anchors.clone().all(|(name, _, after)| layout.get(name).as_ref() == Some(after))
+        {
+            reversal.anchors = anchors.map(|(name, before, _)| (name.clone(), before.clone())).collect();
         }
         reversal
     }

@@ -6,6 +6,8 @@ use loft_layout::{ConstraintView, Id, Layout, Request, ShapeView, Value, attribu
 
 use crate::items;
 
+const MOST_ANCHORS: usize = 256;
+
 /// An attribute that a step wrote, or that one of its constraints names.
 pub(super) struct Change {
     pub shape: String,
@@ -27,6 +29,9 @@ pub struct Step {
     /// Its author has been told that a colleague's work is in its way.
     pub(super) blocked: bool,
     pub(super) values: BTreeMap<String, Change>,
+    /// The values, before and after, of attributes that it did not write, where its ripple had a choice of what to
+    /// move. Writing the old values back may make another choice, and these put that right.
+    pub(super) anchors: BTreeMap<String, [Value; 2]>,
     /// The shapes that it made, as the requests that would make them as it left them.
     pub(super) created: Vec<Request>,
     pub(super) deleted: Vec<Request>,
@@ -53,8 +58,8 @@ pub fn definition_of(constraint: &ConstraintView) -> Request {
 }
 
 impl Step {
-    /// Notes all that a request is about to change.
-    pub fn before(layout: &Layout, request: &Request) -> Self {
+    /// Notes all that a request is about to change, as part of the `open` step.
+    pub(super) fn before(layout: &Layout, request: &Request, open: Option<&Self>) -> Self {
         let mut step = Self::default();
         for item in items(request) {
             match item {
@@ -80,6 +85,14 @@ impl Step {
                 }
             }
         }
+        if items(request).iter().any(|item| matches!(item, Request::Set { .. } | Request::Define { .. })) {
+            let mut reach = layout.reach();
+            let new =
+                step.values.keys().filter(|name| open.is_none_or(|open| !open.values.contains_key(*name)));
+            new.filter_map(|name| layout.attribute(name)).for_each(|attribute| _ = reach.add(attribute));
+            step.anchors =
+                reach.choices().take(MOST_ANCHORS).map(|it| (it.name(), [it.value(), it.value()])).collect();
+        }
         step
     }
 
@@ -101,10 +114,19 @@ impl Step {
 
     /// Takes in the notes on an edit that has now been made.
     pub(super) fn absorb(&mut self, edit: Self, layout: &Layout) {
-        for (name, change) in edit.values {
+        for (name, mut change) in edit.values {
             let after = layout.get(&name);
+            if let Some([before, _]) = self.anchors.remove(&name) {
+                change.before = Some(before);
+            }
             self.values.entry(name).or_insert(change).after = after;
         }
+        for (name, values) in edit.anchors {
+            if !self.values.contains_key(&name) {
+                self.anchors.entry(name).or_insert(values);
+            }
+        }
+        self.anchors.retain(|name, [_, after]| layout.get(name).map(|now| *after = now).is_some());
         let created = edit.created.iter().filter_map(|request| layout.shape(shape_name(request)));
         self.created.extend(created.map(shape_request));
         let defined =

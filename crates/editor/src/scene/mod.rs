@@ -22,7 +22,9 @@ use crate::geometry::{MM, Point, Rect};
 
 const CHUNK_SLOTS: usize = 64;
 /// One slice of background work covers this many chunks, and takes a few tenths of a millisecond.
-const SLICE_CHUNKS: usize = 64;
+const SLICE_CHUNKS: usize = 32;
+/// A chunk is *lively* until it has been read this many times with no change.
+const LIVELY_READS: u8 = 4;
 
 /// Left, top, right and bottom, or the two ends of a line, in whole millimetres.
 type Corners = [i32; 4];
@@ -42,30 +44,34 @@ fn union(a: Corners, b: Corners) -> Corners {
     [a[0].min(b[0]), a[1].min(b[1]), a[2].max(b[2]), a[3].max(b[3])]
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 struct Cell {
     /// [`NOWHERE`] in an empty slot.
     bounds: Corners,
     symbol: Symbol,
     colour: u8,
-    bore_mm: u16,
+    bore_mm: u8,
+    /// A slanting line runs from its bottom left corner, not its top left.
+    rising: bool,
 }
 
 impl Cell {
-    const EMPTY: Self = Self { bounds: NOWHERE, symbol: Symbol::Box, colour: 0, bore_mm: 0 };
+    const EMPTY: Self = Self { bounds: NOWHERE, symbol: Symbol::Box, colour: 0, bore_mm: 0, rising: false };
 
     #[inline]
     fn of(figure: Figure) -> Self {
-        let (Rect { min, max }, bore_mm) = (figure.bounds(), (figure.bore / MM).min(u16::MAX.into()) as u16);
-        Self { bounds: corners(min, max), symbol: figure.symbol, colour: figure.colour, bore_mm }
+        let (Rect { min, max }, bore_mm) = (figure.bounds(), (figure.bore / MM).min(u8::MAX.into()) as u8);
+        let rising = figure.from != min && figure.from != max;
+        Self { bounds: corners(min, max), symbol: figure.symbol, colour: figure.colour, bore_mm, rising }
     }
 
-    /// Its smaller dimension. A frame line counts as large, so that it is always drawn as a symbol.
+    /// Its smaller dimension. Text counts double, and a frame line as large, since they read badly as pixels.
     fn girth_mm(&self) -> u32 {
         let [left, top, right, bottom] = self.bounds;
         match self.symbol {
             _ if left > right => 0,
             Symbol::Frame => u32::MAX,
+            Symbol::Text => bottom.abs_diff(top).saturating_mul(2),
             _ => right.abs_diff(left).min(bottom.abs_diff(top)),
         }
     }
@@ -77,6 +83,8 @@ struct Chunk {
     greatest_girth_mm: u32,
     /// The epoch in which it was last read.
     epoch: u64,
+    /// For how many more reads it is lively.
+    lively: u8,
 }
 
 #[derive(Default)]
@@ -120,7 +128,7 @@ impl Scene {
         let (known, slots) = (self.cells.len(), layout.shape_slots() as usize);
         if slots != known {
             self.cells.resize(slots, Cell::EMPTY);
-            let empty = Chunk { bounds: NOWHERE, greatest_girth_mm: 0, epoch: u64::MAX };
+            let empty = Chunk { bounds: NOWHERE, greatest_girth_mm: 0, epoch: u64::MAX, lively: 0 };
             self.chunks.resize(slots.div_ceil(CHUNK_SLOTS), empty);
             let figure = figures(layout);
             (known / CHUNK_SLOTS..self.chunks.len()).for_each(|chunk| self.refresh(chunk, &figure));
@@ -134,6 +142,15 @@ impl Scene {
         slots.for_each(|slot| self.refresh(slot as usize / CHUNK_SLOTS, &figure));
     }
 
+    /// Says that some shapes are about to move, which the sweep would take a while to find out.
+    pub fn expect_movement(&mut self, slots: &[u32]) {
+        for &slot in slots {
+            if let Some(chunk) = self.chunks.get_mut(slot as usize / CHUNK_SLOTS) {
+                chunk.lively = LIVELY_READS;
+            }
+        }
+    }
+
     fn slots_of(&self, chunk: usize) -> Range<usize> {
         chunk * CHUNK_SLOTS..self.cells.len().min((chunk + 1) * CHUNK_SLOTS)
     }
@@ -143,12 +160,16 @@ impl Scene {
         if self.chunks[index].epoch == self.epoch {
             return;
         }
-        let mut chunk = Chunk { bounds: NOWHERE, greatest_girth_mm: 0, epoch: self.epoch };
+        let lively = self.chunks[index].lively.saturating_sub(1);
+        let mut chunk = Chunk { bounds: NOWHERE, greatest_girth_mm: 0, epoch: self.epoch, lively };
         for slot in self.slots_of(index) {
             let cell = figure(slot as u32).map_or(Cell::EMPTY, Cell::of);
             chunk.bounds = union(chunk.bounds, cell.bounds);
             chunk.greatest_girth_mm = chunk.greatest_girth_mm.max(cell.girth_mm());
-            self.cells[slot] = cell;
+            let before = std::mem::replace(&mut self.cells[slot], cell);
+            if before != cell && before != Cell::EMPTY {
+                chunk.lively = LIVELY_READS;
+            }
         }
         self.chunks[index] = chunk;
     }

@@ -12,6 +12,8 @@ use crate::figure::{COLOURS, Symbol, figures};
 use crate::geometry::{Camera, MM};
 
 const MOST_PIXELS_A_SIDE: f64 = 4096.0;
+/// With more chunks than this in view, a pass reads only the lively ones afresh, and leaves the rest to the sweep.
+const MOST_READ_CHUNKS: usize = 200;
 
 /// Colours as `0xAABBGGRR`, which is RGBA in memory.
 #[derive(Clone, Copy, Default, PartialEq, Eq, serde::Deserialize)]
@@ -25,7 +27,7 @@ pub struct Palette {
 /// What a raster is for.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Surface {
-    /// It lies under the symbols, so it leaves large shapes to them, and reads what it paints afresh.
+    /// It lies under the symbols, so it leaves large shapes to them, and reads what is moving afresh.
     View,
     /// It shows every shape as last read.
     Minimap,
@@ -43,19 +45,21 @@ pub struct Raster {
     epoch: Option<u64>,
     /// The next chunk to paint, while a pass is under way.
     cursor: Option<usize>,
+    size: [usize; 2],
+    /// Whether the pass reads every chunk afresh.
+    thorough: bool,
 }
 
 impl Raster {
     /// A raster that has never been painted.
     pub fn new(surface: Surface) -> Self {
-        let (pixels, camera, palette) = Default::default();
-        Self { pixels, camera, surface, palette, epoch: None, cursor: None }
+        let (pixels, camera, palette, size) = Default::default();
+        Self { pixels, camera, size, surface, palette, epoch: None, cursor: None, thorough: false }
     }
 
     /// Its width and height.
     pub fn size(&self) -> [usize; 2] {
-        [self.camera.width, self.camera.height]
-            .map(|side| side.ceil().clamp(1.0, MOST_PIXELS_A_SIDE) as usize)
+        self.size
     }
 
     fn paint(&mut self, cell: &Cell, [x, y, scale]: [f32; 3]) {
@@ -65,7 +69,14 @@ impl Raster {
             (self.palette.inks[cell.colour as usize], [area[2] - area[0], area[3] - area[1]]);
         let (thinnest, longest) = (width.min(height), width.max(height));
         match cell.symbol {
-            Symbol::Pipe if thinnest > 1.0 => self.fill(area, ink, 0.6 / thinnest),
+            Symbol::Pipe if thinnest > 1.0 => {
+                let steps = longest.min(MOST_PIXELS_A_SIDE as f32).ceil();
+                for along in (0..steps as u32).map(|step| step as f32 / steps) {
+                    let down = if cell.rising { 1.0 - along } else { along };
+                    let (x, y) = (area[0] + width * along, area[1] + height * down);
+                    self.fill([x, y, x, y], ink, 0.5);
+                }
+            }
             Symbol::Pipe => {
                 self.fill(area, ink, (f32::from(cell.bore_mm) * scale).max(0.42) * longest.min(1.0))
             }
@@ -117,6 +128,11 @@ impl Editor {
             (raster.camera, raster.palette, raster.cursor) = (camera, *palette, Some(0));
             // While the sweep goes on, it may yet find shapes that belong in the image.
             raster.epoch = Some(scene.epoch).filter(|_| scene.unswept == 0);
+            let area = corners(camera.view().min, camera.view().max);
+            raster.thorough =
+                scene.chunks.iter().filter(|chunk| meet(chunk.bounds, area)).count() <= MOST_READ_CHUNKS;
+            raster.size =
+                [camera.width, camera.height].map(|side| side.ceil().clamp(1.0, MOST_PIXELS_A_SIDE) as usize);
             raster.pixels.clear();
             raster.pixels.resize(raster.size().iter().product(), palette.paper);
             return false;
@@ -128,7 +144,7 @@ impl Editor {
         let mut painted = 0;
         raster.cursor = (first..scene.chunks.len()).find(|&chunk| {
             if painted < SLICE_CHUNKS && meet(scene.chunks[chunk].bounds, area) {
-                if for_view {
+                if for_view && (raster.thorough || scene.chunks[chunk].lively > 0) {
                     scene.refresh(chunk, &figure);
                 }
                 let cells = scene.cells[scene.slots_of(chunk)].iter();

@@ -34,9 +34,11 @@ pub struct Reach<'a> {
     constraints: Bits,
     shapes: Bits,
     slots: Vec<u32>,
+    /// The constraints crossed at which something else could have given way.
+    forks: Vec<Con>,
 }
 
-impl Reach<'_> {
+impl<'a> Reach<'a> {
     /// Adds a write, and all that follows from it. Returns `false` if the attribute was reached already.
     pub fn add(&mut self, attribute: AttributeView) -> bool {
         let new = self.note(attribute.attr);
@@ -84,6 +86,13 @@ impl Reach<'_> {
         &self.slots
     }
 
+    /// The attributes between which the plan chooses on the way. With other priorities, others of them would move.
+    pub fn choices(&self) -> impl Iterator<Item = AttributeView<'a>> + '_ {
+        let layout = self.layout;
+        let adjustable = move |&con| layout.solver.terms(con).take(layout.adjustable(con));
+        self.forks.iter().flat_map(adjustable).map(move |attr| AttributeView { layout, attr })
+    }
+
     fn note(&mut self, attr: Attr) -> bool {
         let shape = self.layout.solver.owner(attr);
         if self.shapes.insert(shape as usize) {
@@ -105,6 +114,7 @@ impl Reach<'_> {
         if let Some(other) = self.partner(con, changed) {
             return (!solver.is_locked(other) || self.flow.output(con) == other).then_some(other);
         }
+        self.forks.extend((count > 1).then_some(con));
         let output = self.flow.output(con);
         if output != changed {
             return Some(output);
@@ -117,8 +127,8 @@ impl Reach<'_> {
 impl Layout {
     /// An empty reach, to add writes to.
     pub fn reach(&self) -> Reach<'_> {
-        let (attributes, constraints, shapes, slots) = Default::default();
-        Reach { layout: self, flow: self.solver.flow(), attributes, constraints, shapes, slots }
+        let (attributes, constraints, shapes, slots, forks) = Default::default();
+        Reach { layout: self, flow: self.solver.flow(), attributes, constraints, shapes, slots, forks }
     }
 }
 

@@ -42,7 +42,7 @@ export function inspector(): HTMLElement {
   const systems = swatches("system", (system) => call("setSystem", { system }));
   const systemName = h("span");
   const system = h("section", { class: "system" }, h("h3", {}, "System", systemName), systems.element);
-  const sections = [attributesSection(), system, reachSection(), constraintsSection(), recipesSection()];
+  const sections = [attributesSection(), system, reachSection(), recipesSection(), constraintsSection()];
   const equation = equationBox();
   const element = h(
     "aside",

@@ -20,11 +20,14 @@ export function drawLinks(context: Context, stage: Stage): void {
   stage.gaps = [];
   const drawn = new Set<string>();
   const labels: (() => void)[] = [];
+  const { bounds } = stage.overlay;
+  const tiny = !bounds || distance(bounds.min, bounds.max) * stage.camera.scale < SHORTEST_PX * 1.5;
   for (const link of stage.overlay.links.toSorted((a, b) => TONES.indexOf(a.tone) - TONES.indexOf(b.tone))) {
     const [from, to] = [stage.screen(link.from), stage.screen(link.to)];
     const key = [link.family === "gap" ? link.name : link.family, link.tone, ...from, ...to].join();
     const quiet = link.tone === "plain";
-    if (drawn.has(key) || (quiet && link.family === "square")) continue;
+    const minor = link.family === "square" || (link.family !== "gap" && (stage.gesture.busy || tiny));
+    if (drawn.has(key) || (quiet && minor && link.family !== "lock")) continue;
     drawn.add(key);
 
     const colour = colourOf(stage.theme, link.tone);

@@ -3,6 +3,7 @@
 import type { Point } from "../../model/calls";
 import { type Camera, fitted, toScreen, toWorld, viewOf } from "../../model/camera";
 import type { Context, Stage } from "../stage";
+import { sizeCanvas } from "./pen";
 import type { Raster } from "./raster";
 
 /** The page gives its canvas the same size. */
@@ -68,8 +69,7 @@ export class Minimap {
     if (key === this.shown) return;
     this.shown = key;
 
-    Object.assign(context.canvas, { width: SIZE.width * pixelRatio, height: SIZE.height * pixelRatio });
-    context.scale(pixelRatio, pixelRatio);
+    sizeCanvas(context, SIZE, pixelRatio);
     context.fillStyle = theme.paper;
     context.fillRect(0, 0, SIZE.width, SIZE.height);
     this.raster.draw(context, camera);

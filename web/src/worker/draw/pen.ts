@@ -4,6 +4,19 @@ import type { Point } from "../../model/calls";
 import type { Theme } from "../../model/messages";
 import type { Context } from "../stage";
 
+/** Gives a canvas a size in pixels of the page, and makes those its units. */
+export function sizeCanvas(
+  context: Context,
+  size: { width: number; height: number },
+  pixelRatio: number,
+): void {
+  const [width, height] = [Math.round(size.width * pixelRatio), Math.round(size.height * pixelRatio)];
+  if (context.canvas.width !== width || context.canvas.height !== height) {
+    Object.assign(context.canvas, { width, height });
+  }
+  context.setTransform(pixelRatio, 0, 0, pixelRatio, 0, 0);
+}
+
 export function line(context: Context, points: Point[]): void {
   context.beginPath();
   for (const [x, y] of points) context.lineTo(x, y);

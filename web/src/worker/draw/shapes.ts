@@ -93,7 +93,7 @@ function drawLabels(context: Context, { theme }: Stage, { labels, texts }: Pictu
     if (size(index) !== font) {
       font = size(index);
       context.font = `500 ${font}px ${theme.font}`;
-      context.globalAlpha = Math.min(0.25 + (font - 5) / 4, 1);
+      context.globalAlpha = Math.min(0.55 + (font - 5) / 6, 1);
     }
     const at = index * LABEL_STRIDE;
     context.fillText(

@@ -96,7 +96,7 @@ const DRAW: Record<Kind, Draw> = {
     const [left, top, right, bottom] = [x1, y1, x2, y2].map((at) => Math.min(Math.max(at, -500), 8000));
     context.lineWidth = 1;
     context.globalAlpha *= 0.55;
-    if (Math.abs(right - left) + Math.abs(bottom - top) > 200) context.setLineDash([14, 4, 2, 4]);
+    if (Math.abs(right - left) + Math.abs(bottom - top) > 60) context.setLineDash([14, 4, 2, 4]);
     context.beginPath();
     if (x1 === x2 || y1 === y2) {
       context.moveTo(Math.round(left) + 0.5, Math.round(top) + 0.5);

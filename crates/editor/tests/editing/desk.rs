@@ -1,0 +1,157 @@
+//! One person's editor and copy, with shorthand for scripting them. A pixel is a millimetre.
+
+use loft_editor::{Editor, Host, Solo};
+use loft_layout::{Ruling, Value};
+use serde_json::{Value as Json, json};
+
+pub struct Desk {
+    pub host: Solo,
+    pub editor: Editor,
+}
+
+impl Desk {
+    /// Someone who has made these shapes and constraints, given as the lines of a layout file.
+    pub fn new(lines: &[&str]) -> Self {
+        let mut desk = Self { host: Solo::new(1), editor: Editor::new(1) };
+        let file = loft_formats::read_layout(lines.join("\n").as_bytes()).unwrap();
+        desk.host.edit(&loft_layout::Request::Batch(file.edits)).unwrap();
+        desk.host.edits.clear();
+        desk.judge();
+        desk.editor.layout_reloaded(&desk.host.layout);
+        desk
+    }
+
+    /// Boxes of 100 by 60 called A, B, C and so on, at these places, with these equations as c1, c2 and so on.
+    pub fn boxes(places: &[(i64, i64)], equations: &[&str]) -> Self {
+        let shapes = places.iter().zip('A'..).map(|((x, y), name)| {
+            json!({"shape": name, "kind": "box", "x": x, "y": y, "w": 100, "h": 60}).to_string()
+        });
+        let constraints =
+            equations.iter().zip(1..).map(|(eq, n)| json!({"constraint": format!("c{n}"), "eq": eq}));
+        let lines: Vec<String> = shapes.chain(constraints.map(|line| line.to_string())).collect();
+        Self::new(&lines.iter().map(String::as_str).collect::<Vec<_>>())
+    }
+
+    /// A colleague with the same layout.
+    pub fn colleague(&self) -> Self {
+        let mut desk = Self { host: Solo::new(2), editor: Editor::new(2) };
+        desk.host.layout = self.host.layout.clone();
+        desk.editor.layout_reloaded(&desk.host.layout);
+        desk
+    }
+
+    /// Gives each the other's edits.
+    pub fn exchange(&mut self, other: &mut Self) {
+        let (mine, theirs) = (std::mem::take(&mut self.host.edits), std::mem::take(&mut other.host.edits));
+        for (desk, edits) in [(&mut *self, theirs), (&mut *other, mine)] {
+            edits.iter().for_each(|edit| assert!(desk.host.layout.apply(edit)));
+            desk.host.layout.solve();
+            desk.editor.layout_changed(&desk.host.layout);
+        }
+        assert_eq!(self.host.layout.digest(), other.host.layout.digest());
+    }
+
+    /// Gives every pending definition its verdict.
+    pub fn judge(&mut self) {
+        let layout = &mut self.host.layout;
+        let ruling = Ruling { verdicts: layout.judge(&[]).unwrap(), ..Ruling::default() };
+        let verdicts = layout.apply_ruling(&ruling);
+        layout.solve();
+        self.editor.layout_changed(layout);
+        verdicts.iter().for_each(|verdict| self.editor.hear(layout, verdict));
+    }
+
+    /// Makes a call, after the frame that would have come before it.
+    pub fn call(&mut self, op: &str, mut args: Json) -> Json {
+        while self.editor.sweep(&self.host.layout) {}
+        args["op"] = op.into();
+        self.editor.call(&mut self.host, serde_json::from_value(args).unwrap())
+    }
+
+    pub fn run(&mut self, op: &str) -> Json {
+        self.call(op, json!({}))
+    }
+
+    pub fn select(&mut self, names: &[&str]) {
+        self.call("select", json!({"names": names, "mode": "replace"}));
+    }
+
+    pub fn selected(&mut self) -> Vec<String> {
+        serde_json::from_value(self.run("panel")["names"].take()).unwrap()
+    }
+
+    /// Drags a handle of the selection, or with `null` all of it, in ten steps.
+    pub fn drag_handle(&mut self, handle: Json, [dx, dy]: [f64; 2], snap: bool) {
+        assert_eq!(self.call("beginDrag", json!({"handle": handle})), true);
+        for step in (1..=10).map(|step| f64::from(step) / 10.0) {
+            self.call("dragTo", json!({"delta": [dx * step, dy * step], "snap": snap}));
+        }
+        self.run("drop");
+    }
+
+    pub fn drag(&mut self, names: &[&str], delta: [f64; 2]) {
+        self.select(names);
+        self.drag_handle(Json::Null, delta, false);
+    }
+
+    pub fn constrain(&mut self, names: &[&str], recipe: &str) -> bool {
+        self.select(names);
+        self.call("constrain", json!({"recipe": recipe})) == true
+    }
+
+    pub fn set(&mut self, shape: &str, field: &str, typed: &str) -> bool {
+        self.call("setValue", json!({"shape": shape, "field": field, "typed": typed})) == true
+    }
+
+    pub fn define(&mut self, eq: &str) -> bool {
+        self.call("define", json!({"eq": eq})) == true
+    }
+
+    pub fn problem(&mut self) -> Json {
+        self.run("panel")["problem"].take()
+    }
+
+    /// Numbers in millimetres.
+    pub fn mm<const N: usize>(&self, names: [&str; N]) -> [f64; N] {
+        names.map(|name| match self.host.layout.get(name) {
+            Some(Value::Number(number)) => number as f64 / 1000.0,
+            other => panic!("{name} is {other:?}"),
+        })
+    }
+
+    pub fn text(&self, name: &str) -> String {
+        match self.host.layout.get(name) {
+            Some(Value::Text(text)) => text,
+            other => panic!("{name} is {other:?}"),
+        }
+    }
+
+    pub fn equations(&self) -> Vec<String> {
+        self.host.layout.constraints().map(|constraint| constraint.eq()).collect()
+    }
+
+    /// The fields that the edits since the last call of this wrote, each once.
+    pub fn written(&mut self) -> Vec<String> {
+        let ops = self.host.edits.drain(..).flat_map(|edit| edit.ops);
+        let fields = ops.filter_map(|op| match op {
+            loft_layout::Op::Write { field, .. } => Some(field.name().to_owned()),
+            _ => None,
+        });
+        fields.collect::<std::collections::BTreeSet<_>>().into_iter().collect()
+    }
+}
+
+/// A tank, a level pipe from it with a valve on it, and a label on the valve.
+pub const RUN: [&str; 11] = [
+    r#"{"shape":"T","kind":"tank","x":0,"y":0,"w":200,"h":200,"part":"TK-1","system":"fuel"}"#,
+    r#"{"shape":"P","kind":"pipe","x1":200,"y1":100,"x2":800,"y2":100,"bore":10}"#,
+    r#"{"shape":"V","kind":"valve","x":470,"y":80,"w":60,"h":40,"dx":0,"part":"V-7"}"#,
+    r#"{"shape":"L","kind":"text","x":450,"y":20,"w":100,"h":20,"dx":0,"dy":-70,"label":"Inlet"}"#,
+    r#"{"constraint":"c1","eq":"P.x1 = T.right"}"#,
+    r#"{"constraint":"c2","eq":"P.y1 = T.cy"}"#,
+    r#"{"constraint":"c3","eq":"P.y2 = P.y1"}"#,
+    r#"{"constraint":"c4","eq":"V.cx = (P.x1 + P.x2) / 2 + V.dx","adjust":["V.x"]}"#,
+    r#"{"constraint":"c5","eq":"V.cy = P.y2","adjust":["V.y"]}"#,
+    r#"{"constraint":"c6","eq":"L.cx = V.cx + L.dx","adjust":["L.x"]}"#,
+    r#"{"constraint":"c7","eq":"L.cy = V.cy + L.dy","adjust":["L.y"]}"#,
+];

@@ -1,0 +1,71 @@
+use loft_editor::{Camera, Palette, Picture, Raster, Surface};
+use serde_json::json;
+
+use crate::desk::{Desk, RUN};
+
+const PALETTE: Palette = Palette { paper: 0xffff_ffff, inks: [0xff00_0000; 12] };
+
+fn hit(desk: &mut Desk, at: [i64; 2]) -> Option<String> {
+    desk.call("hover", json!({"at": at}))["name"].as_str().map(Into::into)
+}
+
+#[test]
+fn a_click_means_the_smallest_thing_under_it() {
+    let mut desk = Desk::new(
+        &[&RUN[..], &[r#"{"shape":"Room","kind":"box","x":-50,"y":-50,"w":900,"h":400}"#]].concat(),
+    );
+    let hits = [[500, 100], [300, 103], [100, 100], [300, 200], [300, 900]].map(|at| hit(&mut desk, at));
+    assert_eq!(hits.each_ref().map(Option::as_deref), [Some("V"), Some("P"), Some("T"), Some("Room"), None]);
+    desk.call("selectArea", json!({"from": [600, 150], "to": [400, 0], "mode": "replace"}));
+    desk.call("select", json!({"names": ["L", "T"], "mode": "toggle"}));
+    assert_eq!(desk.selected(), ["V", "T"]);
+}
+
+#[test]
+fn the_picture_follows_ripples_deletions_and_reused_slots() {
+    let mut ana = Desk::new(&RUN);
+    let mut ben = ana.colleague();
+    ben.drag(&["T"], [0.0, 5000.0]);
+    ben.run("delete");
+    ben.call("place", json!({"kind": "ellipse", "from": [10, 20], "to": [110, 220]}));
+    ana.select(&["T"]);
+    ana.exchange(&mut ben);
+    assert_eq!((hit(&mut ana, [500, 5100]), ana.selected()), (Some("V".into()), vec![]));
+    assert_eq!(ana.editor.picture(&ana.host.layout).shapes, [5.0, 0.0, 0.0, 10.0, 20.0, 110.0, 220.0, 0.0]);
+}
+
+#[test]
+fn an_error_value_is_marked_and_labels_keep_to_one_line() {
+    let mut desk = Desk::boxes(&[(0, 0), (300, 0)], &["A.w := 1 / B.y"]);
+    desk.set("B", "label", "<b>two\nlines</b>");
+    desk.set("B", "w", "400");
+    let picture = desk.editor.picture(&desk.host.layout);
+    assert_eq!((picture.shapes[2], &*picture.texts), (Picture::TROUBLED.into(), "<b>two lines</b>\n"));
+}
+
+#[test]
+fn a_crowded_view_is_a_raster_that_catches_up_with_a_ripple() {
+    // 30,000 small boxes in 200 columns, all at heights that follow the first.
+    let lines = (0..30_000).flat_map(|n| {
+        let shape = json!({"shape": format!("S{n}"), "kind": "box", "x": n % 200 * 5, "w": 2, "h": 2});
+        let link = json!({"constraint": format!("c{n}"), "eq": format!("S{n}.y = S0.y + {}", n / 200 * 3)});
+        [shape.to_string()].into_iter().chain((n > 0).then(|| link.to_string()))
+    });
+    let mut desk = Desk::new(&lines.collect::<Vec<_>>().iter().map(String::as_str).collect::<Vec<_>>());
+    let (camera, mut raster) = (Camera::default(), Raster::new(Surface::View));
+    let mut inked_rows = |desk: &mut Desk| {
+        let Desk { editor, host } = desk;
+        while editor.sweep(&host.layout) | editor.is_stale(&raster, camera, &PALETTE) {
+            editor.paint(&host.layout, &mut raster, camera, &PALETTE);
+        }
+        let rows = raster.pixels.chunks(1000).enumerate();
+        let inked: Vec<usize> =
+            rows.filter(|(_, row)| row.iter().any(|&it| it != PALETTE.paper)).map(|it| it.0).collect();
+        (inked[0], inked[inked.len() - 1])
+    };
+    let picture = desk.editor.picture(&desk.host.layout);
+    assert!(picture.crowded && picture.shapes.is_empty());
+    assert_eq!(inked_rows(&mut desk), (0, 448));
+    desk.set("S0", "y", "300");
+    assert_eq!(inked_rows(&mut desk), (300, 748));
+}
