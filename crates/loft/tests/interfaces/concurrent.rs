@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 
-use crate::harness::{User, Yard, blamed, converge, definition};
+use crate::harness::{User, Yard, blamed, converge, definition, success};
 
 /// Users at three sites who all have what `prepare` made, and are then offline.
 fn apart(yard: &Yard, prepare: impl FnOnce(&mut User)) -> [User; 3] {
@@ -115,6 +115,20 @@ fn shapes_and_constraints_that_were_given_one_id_all_stay() {
     users[0].delete("V");
     users[0].check();
     assert_eq!(users[0].constraints().len(), 2);
+}
+
+#[test]
+fn a_number_and_a_text_that_were_given_one_name_both_stay() {
+    let yard = Yard::spread();
+    let mut users = apart(&yard, |user| user.boxes("A B"));
+    users[0].set(json!({"A.size": 7}));
+    users[0].define("number", "B.w = A.size");
+    users[1].set(json!({"A.size": "large"}));
+    users[1].define("text", "B.label = A.size");
+    converge(&mut users.each_mut());
+    let other = Yard::small();
+    success(other.import(&users[2].export()));
+    other.user(0).sees(json!({"B.w": 7, "B.label": "large"}));
 }
 
 #[test]

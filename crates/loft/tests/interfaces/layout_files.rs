@@ -50,6 +50,7 @@ fn importing_an_export_gives_exactly_the_same_values() {
         json!({"op": "define", "constraint": "stretch", "eq": "E.x = D.right", "adjust": ["D.x", "E.x"]}),
     );
     user.define("broken", "E.h := 1 / A.y");
+    user.define("broken_text", r#"E.size := "about " & E.h"#);
     user.define("tag", "E.label = C.part");
     user.set(json!({"B.w": 100, "E.x": 0.001, "E.label": "new", "E.note": "further"}));
     user.sync();

@@ -1,0 +1,69 @@
+# Checking the promises from outside
+
+## Problem
+
+The usual end-to-end check is that all digests agree. That passes when every copy has lost the same edit, and says nothing
+about the states in between. We wanted a judge that knows the right answer without sharing any code with the system, and
+that sees only what `loft client` prints. It and `loft check` were written by a model that did not read the solver or the layout.
+
+## Options
+
+| option | verdict |
+|---|---|
+| Compare digests, and look for each acknowledged edit at the end | Misses reordering, stale reads and anything that heals before the end. |
+| Replay the history in a second implementation | Needs each edit's priority, which a client does not print. The simulator does this from inside. |
+| A general consistency checker over reads and writes | It has to search for an order, and knows nothing of constraints or verdicts. Not built. |
+| Make every read describe itself | Built. |
+
+Each edit sets its client's counter and creates a shape of its own. The counters in one `get` are then a version vector,
+and the judge needs one pass and no search. Priority is hidden, but where it matters both rivals also write one witness
+attribute, and its final value shows who was later.
+
+## Results
+
+26 runs of 80 to 150 s, on clusters of 3x3, 3x1, 2x3, 2x4, 4x2 and 1x5 (sites by servers), on a machine with a load average of 40 to 120:
+467,367 edits, 620,842 reads, 7,394 syncs, 2,258 clashes, 965 removals held to their exact order, 4,147 exports and 3,822 faults.
+19 passed. **None showed a lost, reordered or revived edit, a difference between copies or a wrong verdict.** The other seven:
+
+- Six runs with a 1 MB disk budget reported `unsettled`. We had assumed that an edit saved within 100 ms cannot be overdue. In
+  all six the servers had logged a rebase: the disk budget had won over settlement, as designed. We matched the times in
+  one of them. The judge was wrong, and a client cannot see a rebase, so the strict rule stays the default and
+  `--any-overdue` lifts it. Three later runs with it passed. The test in `scripts/test` does not use it.
+- One client died while paused. The shell that had started the test in the background ended at that moment. A paused
+  `sleep` treated the same way dies of SIGHUP, so we put it down to that.
+
+Two more runs, with `--cluster`, restarted single servers or whole sites with clocks from 10 s to 400 days wrong, either way,
+and passed (with `--any-overdue`). One restored every server from a backup in mid-run, and the judge reported `lost` although
+the new copies agreed.
+
+`loft check` takes 6.4 s and 576 MB for an export of 250,000 shapes and 700,000 constraints, on the same busy machine.
+
+## What the first version of the test missed
+
+- Syncs had timeouts under 1 s, and with a partition in force half the time most ran out (389 of 537 in one run). Few reads were
+  checked for staleness. Now one client at each site does nothing but sync and read.
+- Damage often fell on files that the server had already set aside, and so tested nothing.
+- It held a site to every edit acknowledged there. A cloned folder can have delivered that edit at another site. This never
+  fired; the simulator's checker had the same mistake.
+- `loft check` took `A.s = B.s` for numbers when both were further attributes that held text.
+
+## Findings
+
+All came from odd inputs and from going past the covered faults, none from the random runs. 40 seeds of random edits,
+held against our own rules for cycles, conflicts, locks, blame and round trips, found nothing either.
+
+| | finding | state |
+|---|---|---|
+| 1 | An import counted the constraints that failed at the file's values, not those that moved a follower in file order. | fixed; tested |
+| 2 | A copy that has seen an edit which the cluster has since lost (every folder restored from a backup) can never save again, and says nothing. | open; the behaviour is in `docs/promises.md` |
+| 3 | A node started just after `kill -9` exited, because the old process was still in `fsync` and held the port. | it now waits 8 s; not checked again |
+| 4 | When concurrent edits gave one further attribute a number and a text, the export showed a constraint that did not hold, and could not be imported. | fixed; tested |
+| 5 | An export with an error value in a further text attribute could not be imported. | fixed; tested |
+| 6 | A value computed through an out-of-range one becomes `null` on import. | documented |
+| 7 | After a power cut that leaves one server of each site dead, verdicts never resume, though six intact disks are up. | by design: a rolled-back disk looks intact |
+| 8 | With only the link between two sites cut, edits and verdicts go round through the third, but `sync` waits. | documented |
+
+## Not tested from outside
+
+Power loss, which needs separate machines; a rollback that leaves no trace on the disk; cuts between a client and its
+server; and faults at the full layout size (the largest run had 20,000 shapes and 500 background edits a second).
