@@ -1,0 +1,148 @@
+/** Edits are not lost, whatever happens to the network, the tab or the servers. */
+
+import assert from "node:assert/strict";
+import { box, scenario } from "./harness/scenario";
+import { becomes, eventually } from "./harness/wait";
+
+const layout = [box("A", 450, 150), box("B", 700, 300)];
+
+scenario("offline edits show at once, and merge on return", { layout }, async ({ ann, bob }) => {
+  await ann.is("saved");
+  await ann.setOnline(false);
+  await ann.move("A", [50, 0]);
+  await ann.enter("attr-label", "Offline");
+  await ann.has({ "A.x": 500, "A.label": "Offline" });
+  await ann.says("status", /Offline · \d+ unsaved edits/);
+  await bob.constrain("right-of", "A", "B");
+  await bob.sync();
+  await bob.has({ "A.x": 450, "A.label": "" });
+  await ann.setOnline(true);
+  await ann.is("saved");
+  await bob.has({ "A.x": 500, "A.label": "Offline", "B.x": 750 });
+});
+
+scenario("unsaved edits survive a reload", { layout }, async ({ ann, bob }) => {
+  await ann.setOnline(false);
+  await ann.move("A", [50, 0]);
+  await ann.constrain("align-top", "A", "B");
+  await ann.has({ "B.y": 150 });
+  await ann.stored();
+  await ann.page.reload();
+  await ann.opened();
+  await bob.has({ "A.x": 500, "B.y": 150 });
+
+  // They are delivered once only.
+  await bob.move("A", [50, 0]);
+  await bob.sync();
+  await ann.page.reload();
+  await ann.opened();
+  await ann.sync();
+  await ann.has({ "A.x": 550 });
+});
+
+scenario(
+  "unsaved edits survive closed tabs and a dead site",
+  { layout },
+  async ({ ann, bob, cluster, openTab }) => {
+    const second = await openTab(0);
+    const [{ name }] = cluster.at(0);
+    await cluster.kill(name);
+    for (const [tab, shape] of [
+      [ann, "A"],
+      [second, "B"],
+    ] as const) {
+      await tab.is("offline");
+      await tab.move(shape, [50, 0]);
+      await tab.stored();
+      await tab.page.close();
+    }
+    await cluster.restart(name);
+    await openTab(0);
+    await bob.has({ "A.x": 500, "B.x": 750 });
+  },
+);
+
+scenario(
+  "a moment without an answer loses no edit, even in mid-drag",
+  { layout },
+  async ({ ann, bob, cluster }) => {
+    const [{ name }] = cluster.at(0);
+    await ann.drag("A", [30, 40], async () => {
+      await bob.has({ "A.x": 480 });
+      cluster.signal(name, "SIGSTOP");
+      await ann.pointAt([590, 260], 5);
+    });
+    await ann.enter("attr-label", "Last words");
+    await ann.has({ "A.x": 550, "A.label": "Last words" });
+    await ann.says("status", /Saving|Offline/);
+    // What was on its way dies with the server.
+    await cluster.kill(name);
+    await cluster.restart(name);
+    await bob.has({ "A.x": 550, "A.y": 230, "A.label": "Last words" });
+    await ann.is("saved");
+  },
+);
+
+scenario(
+  "a killed or frozen server is left for another",
+  { layout, options: [] },
+  async ({ ann, bob, cluster }) => {
+    const server = () =>
+      eventually(async () => (await ann.latest("status")).node ?? assert.fail("no server"));
+    const killed = await server();
+    await ann.drag("A", [30, 40], async () => {
+      await cluster.kill(killed);
+      await ann.pointAt([590, 260], 5);
+    });
+    await bob.has({ "A.x": 550, "A.y": 230 });
+    await ann.is("saved");
+    assert.notEqual(await server(), killed);
+
+    await cluster.restart(killed);
+    const frozen = await server();
+    cluster.signal(frozen, "SIGSTOP");
+    try {
+      await ann.move("B", [50, 0]);
+      await bob.has({ "B.x": 750 });
+      await ann.is("saved");
+    } finally {
+      cluster.signal(frozen, "SIGCONT");
+    }
+  },
+);
+
+scenario(
+  "an edit that only one server has stays Saving",
+  { layout, options: [] },
+  async ({ ann, bob, cluster }) => {
+    const [, ...others] = cluster.at(0);
+    for (const { name } of others) await cluster.kill(name);
+    await ann.move("A", [50, 0]);
+    await ann.has({ "A.x": 500 });
+    await ann.says("status", /Saving|Offline/);
+    await bob.has({ "A.x": 450 });
+    for (const { name } of others) await cluster.restart(name);
+    await ann.is("saved");
+    await bob.has({ "A.x": 500 });
+  },
+);
+
+scenario(
+  "a site that is cut off says so, saves, and waits for verdicts",
+  { layout },
+  async ({ ann, bob, cluster }) => {
+    cluster.isolate(0);
+    await ann.is("cut-off");
+    await ann.constrain("align-top", "A", "B");
+    await ann.select("B");
+    await ann.says("constraint", /Pending/);
+    await becomes(() => ann.the("status").getAttribute("data-unsaved"), "0");
+    await bob.move("A", [50, 0]);
+    await bob.has({ "A.x": 500, "B.y": 300 });
+
+    cluster.isolate();
+    await ann.is("saved");
+    await becomes(() => ann.the("constraint").getAttribute("data-pending"), "false");
+    await ann.has({ "A.x": 500, "B.y": 150 });
+  },
+);

@@ -1,0 +1,175 @@
+/** Undo, deletion and colleagues: where shared editors usually go wrong. */
+
+import assert from "node:assert/strict";
+import { box, scenario, tie } from "./harness/scenario";
+import { becomes } from "./harness/wait";
+
+const layout = [box("A", 450, 150), box("B", 700, 300)];
+
+for (const first of ["link", "deletion"]) {
+  scenario(
+    `linking to a shape as it is deleted leaves no link: ${first} first`,
+    { layout },
+    async (scene) => {
+      const { ann, bob, cluster } = scene;
+      const late = first === "link" ? bob : ann;
+      await late.setOnline(false);
+      await ann.constrain("align-top", "A", "B");
+      await ann.has({ "B.y": 150 });
+      await bob.select("A");
+      await bob.press("Delete");
+      await (late === ann ? bob : ann).sync();
+      await late.setOnline(true);
+      await ann.has({ "A.x": null });
+      if (late === ann) await ann.says("problem", /A colleague deleted one of its shapes/);
+      await ann.sync();
+
+      await ann.select("B");
+      assert.equal(await ann.page.locator("[data-testid=constraint]:visible").count(), 0);
+      await ann.move("B", [50, 0]);
+      await bob.has({ "B.x": 750 });
+      assert.deepEqual(
+        (await (await cluster.native(2)).export()).map((line) => line.shape),
+        ["B"],
+      );
+    },
+  );
+}
+
+scenario("a shape can be deleted under a colleague's drag", { layout }, async ({ ann, bob }) => {
+  await bob.select("A");
+  await ann.drag("A", [40, 100], async () => {
+    await bob.press("Delete");
+    await ann.has({ "A.x": null });
+    await ann.pointAt([600, 400], 5);
+  });
+  await ann.undo();
+  await ann.move("B", [50, 0]);
+  await bob.has({ "A.x": null, "B.x": 750 });
+});
+
+const linked = [...layout, tie("gap", "B.x = A.right + 170")];
+
+scenario(
+  "undo brings back no link to a shape that is gone",
+  { layout: linked },
+  async ({ ann, bob, cluster }) => {
+    await ann.select("B");
+    await ann.press("Delete");
+    await bob.has({ "B.x": null });
+    await bob.select("A");
+    await bob.press("Delete");
+    await ann.has({ "A.x": null });
+    await ann.undo();
+    await bob.has({ "A.x": null, "B.x": 700 });
+    assert.deepEqual(
+      (await (await cluster.native(2)).export()).map((line) => line.shape),
+      ["B"],
+    );
+  },
+);
+
+scenario("undo takes back only one's own work", { layout }, async ({ ann, bob }) => {
+  await ann.move("A", [50, 0]);
+  await bob.has({ "A.x": 500 });
+  await bob.move("A", [0, 70]);
+  await bob.enter("attr-label", "Bob’s");
+  await ann.has({ "A.label": "Bob’s" });
+  await ann.undo();
+  await bob.has({ "A.x": 450, "A.y": 220, "A.label": "Bob’s" });
+  await ann.redo();
+  await bob.has({ "A.x": 500, "A.y": 220 });
+
+  await ann.press("r");
+  await ann.drag([450, 450], [80, 60]);
+  const [made] = await ann.selection();
+  await bob.has({ [`${made}.x`]: 450 });
+  await bob.select(made);
+  await bob.enter("attr-part", "KW-5");
+  await ann.has({ [`${made}.part`]: "KW-5" });
+  await ann.undo();
+  await ann.wasTold(/a colleague has changed/);
+  await ann.has({ [`${made}.part`]: "KW-5" });
+});
+
+scenario("two who drag one shape in turn can both undo", { layout }, async ({ ann, bob }) => {
+  await ann.move("A", [50, 0]);
+  await bob.has({ "A.x": 500 });
+  await bob.move("A", [70, 0]);
+  await ann.has({ "A.x": 570 });
+  await ann.undo();
+  await ann.wasTold(/a colleague has changed A since/);
+  await ann.has({ "A.x": 570 });
+  await bob.undo();
+  await ann.has({ "A.x": 500 });
+  await ann.undo();
+  await bob.has({ "A.x": 450 });
+});
+
+scenario(
+  "undo does not pull back a group that a colleague has moved",
+  { layout: linked },
+  async ({ ann, bob }) => {
+    await ann.move("A", [50, 0]);
+    await bob.has({ "B.x": 750 });
+    await bob.move("B", [70, 0]);
+    await ann.has({ "A.x": 570 });
+    await ann.undo();
+    await ann.wasTold(/a colleague has changed/);
+    await ann.has({ "A.x": 570, "B.x": 820 });
+  },
+);
+
+scenario("a drag of many edits is one step", { layout }, async ({ ann, bob }) => {
+  await ann.holding("Alt", () =>
+    ann.drag("A", [10, 0], async () => {
+      for (let x = 470; x <= 850; x += 10) {
+        await ann.pointAt([x + 40, 180]);
+        await ann.has({ "A.x": x });
+      }
+    }),
+  );
+  await ann.the("undo").click();
+  await bob.has({ "A.x": 450 });
+  await becomes(() => ann.the("undo").isDisabled(), true);
+  await ann.the("redo").click();
+  await bob.has({ "A.x": 850 });
+  await becomes(() => ann.the("redo").isDisabled(), true);
+});
+
+const piped = [
+  box("TK", 450, 300),
+  { shape: "P", kind: "pipe", x1: 530, y1: 330, x2: 850, y2: 330, bore: 10 },
+  tie("across", "P.x1 = TK.right"),
+  tie("down", "P.y1 = TK.cy"),
+  tie("level", "P.y2 = P.y1"),
+];
+
+scenario("a redone deletion frees a pipe where the first did", { layout: piped }, async ({ ann, bob }) => {
+  const pipe = { "P.x1": 570, "P.y1": 430, "P.x2": 850, "P.y2": 430 };
+  await bob.move("TK", [40, 100]);
+  await ann.has(pipe);
+  await ann.select("TK");
+  await ann.press("Delete");
+  for (const travel of ["undo", "redo", "undo"] as const) {
+    await bob.has({ ...pipe, "TK.x": travel === "undo" ? null : 490 });
+    await ann[travel]();
+  }
+  await bob.has({ ...pipe, "TK.x": 490 });
+  await bob.move("TK", [0, -50]);
+  await ann.has({ "P.y1": 380, "P.y2": 380 });
+});
+
+scenario("an author whose edit is overridden is told", { layout }, async ({ ann, bob }) => {
+  await ann.setOnline(false);
+  await ann.move("A", [50, 0]);
+  await ann.has({ "A.x": 500 });
+  // Which is later depends on two clocks, so either may win.
+  await bob.move("A", [150, 0]);
+  await bob.sync();
+  await ann.setOnline(true);
+  await ann.sync();
+  const [x] = await ann.values("A.x");
+  await bob.has({ "A.x": x });
+  await (x === 600 ? ann : bob).wasTold(/A colleague changed A at the same time/);
+});
