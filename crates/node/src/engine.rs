@@ -18,6 +18,9 @@ use crate::process::Node;
 /// However busy it is, the server is polled after this many inputs.
 const INPUTS_PER_POLL: usize = 512;
 
+/// A job that takes this long has worked on a whole layout, and may have freed hundreds of megabytes.
+const LONG_JOB: Duration = Duration::from_millis(200);
+
 pub struct Engine<'a> {
     node: &'a Node,
     server: Server,
@@ -140,13 +143,26 @@ fn spawn<'scope>(
     let (queue, jobs) = mpsc::channel();
     thread::Builder::new().name(lane.name().into()).spawn_scoped(scope, move || {
         while let Ok(first) = jobs.recv() {
+            let started = Instant::now();
             let results = worker.run(std::iter::once(first).chain(jobs.try_iter()).collect());
             if !results.is_empty() {
                 node.send(Input::Done(results));
             }
+            if lane != Lane::Log && started.elapsed() > LONG_JOB {
+                return_freed_memory();
+            }
         }
     })?;
     Ok(queue)
+}
+
+/// glibc keeps what is freed in the middle of a heap until it is asked for it.
+fn return_freed_memory() {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    #[expect(unsafe_code, reason = "malloc_trim has no preconditions, and may be called from any thread")]
+    unsafe {
+        libc::malloc_trim(0);
+    }
 }
 
 fn now(node: &Node) -> Now {
