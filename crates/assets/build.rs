@@ -63,6 +63,7 @@ fn build_wasm(root: &Path, shared: &Path) -> Result<PathBuf> {
     for source in sources.split_whitespace().skip(1) {
         println!("cargo::rerun-if-changed={}", source.replace('\0', " "));
     }
+    println!("cargo::rerun-if-changed={}", root.join("Cargo.toml").display());
     let bindings = shared.join("bindings");
     let modified = |path: &Path| fs::metadata(path).and_then(|metadata| metadata.modified()).ok();
     if modified(&bindings.join("loft.js")) < modified(&module) {

@@ -1,6 +1,6 @@
 //! Edits that are typed or clicked in a panel.
 
-use loft_layout::{Layout, Request, Value, attribute_name, parse_mm};
+use loft_layout::{ConstraintView, Layout, Request, ShapeView, Value, attribute_name, parse_mm};
 
 use crate::explain::{Problem, describe, gap_sign};
 use crate::figure::{SYSTEM, number, term};
@@ -14,6 +14,23 @@ use crate::{Editor, Host};
 /// Reads a length as it is typed, with or without its unit.
 pub fn parse_length(typed: &str) -> Result<i64, String> {
     parse_mm(typed.trim().trim_end_matches("mm").trim_end().trim_start_matches('+'))
+}
+
+/// The writes that widen a text about its centre to hold a label, unless that would move anything else.
+fn room_for(shape: ShapeView, label: &str) -> Vec<(String, Value)> {
+    let wanted = number(shape, "h").saturating_mul(label.chars().count() as i64) / 2;
+    let growth = wanted - number(shape, "w");
+    let is_placed_by_centre = |constraint: ConstraintView| {
+        let has = |field| constraint.terms().any(|term| Some(term) == shape.attribute(field));
+        !(has("x") || has("w"))
+            || (constraint.adjustable() == 1 && constraint.output() == shape.attribute("x"))
+    };
+    if shape.kind() != "text" || growth <= 0 || !shape.constraints().all(is_placed_by_centre) {
+        return Vec::new();
+    }
+    let writes = [("w", wanted), ("x", number(shape, "x") - growth / 2)].into_iter();
+    let writes = writes.filter(|(field, _)| shape.attribute(field).is_some_and(|it| !it.is_locked()));
+    writes.map(|(field, number)| (term(shape, field), Value::Number(number))).collect()
 }
 
 impl Editor {
@@ -47,7 +64,9 @@ impl Editor {
             name = offset.name();
             value = Ok(Value::Number(number(offset.shape(), offset.field().name()) + distance));
         }
-        let request = value.map(|value| Request::Set { values: vec![(name, value)] });
+        let label = attribute.filter(|it| field == "label" && !it.is_locked());
+        let room = label.map(|label| room_for(label.shape(), typed)).unwrap_or_default();
+        let request = value.map(|value| Request::Set { values: [vec![(name, value)], room].concat() });
         self.commit_parsed(host, &format!("Change {field}"), request)
     }
 

@@ -21,6 +21,9 @@ export type Parts = {
 
 /** A shape that is gone to is shown with this many times its own size around it. */
 const SURROUNDINGS = 5;
+/** How much of the view's width these panels cover while they are shown. */
+const INSPECTOR_PX = 300;
+const PROBLEM_PX = 372;
 const EVERYWHERE = 1e9;
 
 export function requests({ stage, frames, connection, minimap, memory }: Parts): Omit<Requests, "start"> {
@@ -42,7 +45,14 @@ export function requests({ stage, frames, connection, minimap, memory }: Parts):
     if (!area) return;
     const size = Math.max(area.max[0] - area.min[0], area.max[1] - area.min[1]);
     const closest = margin > 0 ? stage.camera.height / (size * margin) : undefined;
-    stage.look(fitted(stage.camera, area, stage.insets, closest), animate);
+    const { selected, problem } = stage.call("panel", {});
+    const { insets } = stage;
+    const clear = {
+      ...insets,
+      right: insets.right + (selected > 0 ? INSPECTOR_PX : 0),
+      left: insets.left + (problem ? PROBLEM_PX : 0),
+    };
+    stage.look(fitted(stage.camera, area, clear, closest), animate);
   }
 
   const press: Requests["pointer"] = acting((phase, pointer) => {
@@ -65,15 +75,16 @@ export function requests({ stage, frames, connection, minimap, memory }: Parts):
     },
     setTheme(theme) {
       stage.theme = theme;
-      stage.session.setPalette(
-        JSON.stringify({ paper: pixelOf(theme.paper), inks: theme.systems.map(pixelOf) }),
-      );
+      const [paper, follow, ...inks] = [theme.paper, theme.follow, ...theme.systems].map(pixelOf);
+      stage.session.setPalette(JSON.stringify({ paper, follow, inks }));
       minimap.hurry();
       stage.redraw();
     },
     setTool(tool, system) {
       stage.system = system;
-      if (!stage.gesture.busy) stage.rest(tool);
+      if (stage.gesture.busy) return;
+      if (tool !== "select" && tool !== "hand") stage.call("select", { names: [], mode: "replace" });
+      stage.rest(tool);
     },
     setOnline: (online) => connection.setOnline(online),
     showColleagues(outlines) {

@@ -91,7 +91,8 @@ fn title(constraint: &ConstraintView, eq: &str, named: &[(String, String)]) -> (
             others[..others.len().min(3)].join(" and ")
         }
     };
-    let is_plain = !eq.contains(['*', '/', '(', '&']);
+    // Every other piece between quotes is an id, which may hold any sign.
+    let is_plain = !eq.split('\'').step_by(2).any(|piece| piece.contains(['*', '/', '(', '&']));
     match named {
         [(shape, field)] => (Family::Lock, format!("{shape}’s {} is locked", noun(field))),
         [(shape, field), ..] if constraint.adjustable() == 1 && axis_of(field).is_some() && has_offset => {

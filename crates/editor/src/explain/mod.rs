@@ -5,8 +5,6 @@ mod links;
 mod problem;
 mod why;
 
-use rustc_hash::FxHashSet;
-
 pub use self::describe::{Described, describe, gap_sign};
 pub use self::problem::{Problem, Trouble};
 pub use self::why::why;
@@ -14,8 +12,9 @@ pub use self::why::why;
 /// What is being pointed out on the canvas.
 #[derive(Default)]
 pub struct Focus {
-    /// The slots of the shapes that a drag or a constraint moves, or would move.
-    moving: FxHashSet<u32>,
+    /// By slot, the shapes that a drag or a constraint moves, or would move, and how many they are.
+    follows: Vec<bool>,
+    moving: usize,
     /// The constraints that the pointer is on in a panel.
     pub pointed: Vec<String>,
     /// The selection's constraints, as last worked out.
@@ -26,15 +25,17 @@ pub struct Focus {
 
 impl Focus {
     pub fn show_moving(&mut self, slots: Vec<u32>) {
-        self.moving = slots.into_iter().collect();
+        self.follows = vec![false; slots.iter().max().map_or(0, |&last| last as usize + 1)];
+        slots.iter().for_each(|&slot| self.follows[slot as usize] = true);
+        self.moving = slots.len();
     }
 
     pub fn follows(&self, slot: u32) -> bool {
-        self.moving.contains(&slot)
+        self.follows.get(slot as usize) == Some(&true)
     }
 
     pub fn moving(&self) -> usize {
-        self.moving.len()
+        self.moving
     }
 
     /// Says that the selection's constraints, or the way they flow, may have changed.

@@ -6,7 +6,7 @@ use loft_layout::{ConstraintView, Layout, Reason, Refusal, Request, Verdict, att
 use rustc_hash::FxHashSet;
 use serde::Serialize;
 
-use super::describe::{describe, noun};
+use super::describe::{Family, describe, noun};
 use crate::figure::Figure;
 use crate::geometry::Rect;
 use crate::{Editor, Host, count, items};
@@ -177,10 +177,14 @@ impl Problem {
             (tried.map(|(eq, _)| eq.clone()), shapes.iter().map(|&it| it.into()).collect());
         problem.involve(layout, &others);
 
-        // A lock is the thing to let go of in a conflict. In a loop any constraint will do, so offer the nearest.
+        // A lock is the thing to let go of in a conflict. In a loop any constraint will do, so offer the nearest
+        // of those that leave the piping joined and square.
         let is_near = |it: &ConstraintView| it.terms().any(|term| shapes.contains(&&*term.shape().name()));
+        let is_piping = |it: &ConstraintView| matches!(describe(it).family, Family::Joint | Family::Square);
         others.retain(|it| reason == Reason::Cycle || it.adjustable() == 1);
         others.sort_by_cached_key(|it| (!is_near(it), std::cmp::Reverse(it.id())));
+        others.truncate(MOST_MARKED);
+        others.sort_by_cached_key(is_piping);
         for (other, (_, request)) in others.iter().take(MOST_FIXES).filter_map(|other| Some((other, tried?)))
         {
             problem.add_fix(other, request);

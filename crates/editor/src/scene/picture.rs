@@ -1,5 +1,7 @@
 //! The list of symbols and labels to draw in one frame.
 
+use std::cmp::Reverse;
+
 use loft_layout::{Layout, Value};
 
 use crate::Editor;
@@ -20,7 +22,7 @@ const MARGIN_PX: f64 = 80.0;
 /// What to draw, in pixels from the view's corner.
 #[derive(Default)]
 pub struct Picture {
-    /// For each shape: symbol, colour, marks, two corners (or ends), and bore. Sorted by symbol and colour.
+    /// For each shape: symbol, colour, marks, two corners (or ends), and bore. In the order of drawing.
     pub shapes: Vec<f64>,
     /// For each label: colour, centre, font size and greatest width.
     pub labels: Vec<f64>,
@@ -101,7 +103,10 @@ impl Editor {
             .into_iter()
             .filter_map(|slot| Some((slot, figure(slot).filter(|figure| figure.bounds().meets(area))?)))
             .collect();
-        shown.sort_unstable_by_key(|(slot, figure)| (figure.symbol, figure.colour, *slot));
+        // Boxes are filled, so a large one goes under the small ones in it.
+        let girth =
+            |it: &Figure| if it.symbol == Symbol::Box { it.bounds().size().0.iter().sum() } else { 0 };
+        shown.sort_unstable_by_key(|(slot, it)| (it.symbol, Reverse::<i64>(girth(it)), it.colour, *slot));
 
         let mut picture = Picture { crowded: self.scene.crowded, ..Picture::default() };
         picture.shapes.reserve(shown.len() * 8);

@@ -20,6 +20,8 @@ const MOST_READ_CHUNKS: usize = 200;
 pub struct Palette {
     /// The background.
     pub paper: u32,
+    /// What lies behind the shapes that would move.
+    pub follow: u32,
     /// One for each colour that a shape can have.
     pub inks: [u32; COLOURS],
 }
@@ -41,8 +43,8 @@ pub struct Raster {
     pub camera: Camera,
     surface: Surface,
     palette: Palette,
-    /// The epoch in which the latest pass began.
-    epoch: Option<u64>,
+    /// The epoch in which the latest pass began, and how many shapes were marked as moving.
+    epoch: Option<(u64, usize)>,
     /// The next chunk to paint, while a pass is under way.
     cursor: Option<usize>,
     size: [usize; 2],
@@ -62,12 +64,15 @@ impl Raster {
         self.size
     }
 
-    fn paint(&mut self, cell: &Cell, [x, y, scale]: [f32; 3]) {
+    fn paint(&mut self, cell: &Cell, [x, y, scale]: [f32; 3], follows: bool) {
         let [left, top, right, bottom] = cell.bounds.map(|mm| mm as f32);
         let area = [(left - x) * scale, (top - y) * scale, (right - x) * scale, (bottom - y) * scale];
         let (ink, [width, height]) =
             (self.palette.inks[cell.colour as usize], [area[2] - area[0], area[3] - area[1]]);
         let (thinnest, longest) = (width.min(height), width.max(height));
+        if follows && cell.symbol != Symbol::Flange && cell.symbol != Symbol::Tee {
+            self.fill([area[0] - 1.0, area[1] - 1.0, area[2] + 2.0, area[3] + 2.0], self.palette.follow, 0.7);
+        }
         match cell.symbol {
             Symbol::Pipe if thinnest > 1.0 => {
                 let steps = longest.min(MOST_PIXELS_A_SIDE as f32).ceil();
@@ -118,16 +123,17 @@ impl Editor {
     /// Whether a raster has a pass under way, or its last one is out of date.
     pub fn is_stale(&self, raster: &Raster, camera: Camera, palette: &Palette) -> bool {
         raster.cursor.is_some()
-            || (raster.epoch, raster.camera, raster.palette) != (Some(self.scene.epoch), camera, *palette)
+            || (raster.epoch, raster.camera, raster.palette)
+                != (Some((self.scene.epoch, self.focus.moving())), camera, *palette)
     }
 
     /// Paints one slice of a raster, starting a pass if none is under way. Returns whether that finished the pass.
     pub fn paint(&mut self, layout: &Layout, raster: &mut Raster, camera: Camera, palette: &Palette) -> bool {
-        let scene = &mut self.scene;
+        let (scene, focus) = (&mut self.scene, &self.focus);
         let Some(first) = raster.cursor else {
             (raster.camera, raster.palette, raster.cursor) = (camera, *palette, Some(0));
             // While the sweep goes on, it may yet find shapes that belong in the image.
-            raster.epoch = Some(scene.epoch).filter(|_| scene.unswept == 0);
+            raster.epoch = Some((scene.epoch, focus.moving())).filter(|_| scene.unswept == 0);
             let area = corners(camera.view().min, camera.view().max);
             raster.thorough =
                 scene.chunks.iter().filter(|chunk| meet(chunk.bounds, area)).count() <= MOST_READ_CHUNKS;
@@ -147,10 +153,12 @@ impl Editor {
                 if for_view && (raster.thorough || scene.chunks[chunk].lively > 0) {
                     scene.refresh(chunk, &figure);
                 }
-                let cells = scene.cells[scene.slots_of(chunk)].iter();
-                cells
-                    .filter(|cell| meet(cell.bounds, area) && cell.girth_mm() < large_mm)
-                    .for_each(|cell| raster.paint(cell, transform));
+                for slot in scene.slots_of(chunk) {
+                    let cell = &scene.cells[slot];
+                    if meet(cell.bounds, area) && cell.girth_mm() < large_mm {
+                        raster.paint(cell, transform, for_view && focus.follows(slot as u32));
+                    }
+                }
                 painted += 1;
                 return false;
             }

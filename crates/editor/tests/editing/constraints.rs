@@ -131,3 +131,19 @@ fn search_and_completion_find_ids_labels_parts_and_fields() {
     assert_eq!(completed("'P-1'.c"), "'P-1'.cx");
     assert_eq!(completed("V.x = 1."), json!(null));
 }
+
+#[test]
+fn signs_in_an_id_are_not_taken_for_arithmetic() {
+    let mut desk = Desk::new(&[RUN[0], r#"{"shape":"P/1 (a)","kind":"box","y":200}"#]);
+    assert!(desk.constrain(&["T", "P/1 (a)"], "below"));
+    assert_eq!(desk.run("overlay")["links"][0]["gap"], "0");
+}
+
+#[test]
+fn a_text_grows_about_its_centre_to_hold_its_label() {
+    for lines in [&RUN[..4], &RUN] {
+        let mut desk = Desk::new(lines);
+        desk.set("L", "label", "Sea chest inlet, port");
+        assert_eq!(desk.mm(["L.cx", "L.w", "V.x"]), [500.0, 210.0, 470.0]);
+    }
+}

@@ -3,7 +3,7 @@ use serde_json::json;
 
 use crate::desk::{Desk, RUN};
 
-const PALETTE: Palette = Palette { paper: 0xffff_ffff, inks: [0xff00_0000; 12] };
+const PALETTE: Palette = Palette { paper: 0xffff_ffff, follow: 0xff00_ffff, inks: [0xff00_0000; 12] };
 
 fn hit(desk: &mut Desk, at: [i64; 2]) -> Option<String> {
     desk.call("hover", json!({"at": at}))["name"].as_str().map(Into::into)
@@ -40,7 +40,8 @@ fn an_error_value_is_marked_and_labels_keep_to_one_line() {
     desk.set("B", "label", "<b>two\nlines</b>");
     desk.set("B", "w", "400");
     let picture = desk.editor.picture(&desk.host.layout);
-    assert_eq!((picture.shapes[2], &*picture.texts), (Picture::TROUBLED.into(), "<b>two lines</b>\n"));
+    let marks = [picture.shapes[2], picture.shapes[10]];
+    assert_eq!((marks, &*picture.texts), ([0.0, Picture::TROUBLED.into()], "<b>two lines</b>\n"));
 }
 
 #[test]

@@ -69,9 +69,12 @@ function adder(shape: string): HTMLElement {
     testid: "attr-new-value",
     "aria-label": "Value",
   });
-  const submit = (event: Event) => {
+  const submit = async (event: Event) => {
     event.preventDefault();
-    void call("setValue", { shape, field: name.value.trim(), typed: value.value });
+    if (await call("setValue", { shape, field: name.value.trim(), typed: value.value })) {
+      form.reset();
+      form.replaceWith(button);
+    }
   };
   const form = h(
     "form",
@@ -101,24 +104,33 @@ export function attributesSection(): HTMLElement {
     grid,
     why.element,
   );
-  let [key, rows] = ["", [] as ReturnType<typeof row>[]];
+  const rows = new Map<string, ReturnType<typeof row>>();
+  let shown: string | null = null;
 
-  function show({ name, attributes: all }: Shape): void {
-    const attributes = all.filter((attribute) => attribute.field !== "system" || !attribute.text);
-    const wanted = JSON.stringify([name, attributes.map((attribute) => attribute.field)]);
-    if (wanted !== key) {
-      [key, rows] = [wanted, attributes.map((attribute) => row(name, attribute, why.toggle))];
-      fill(grid, ...rows.map(({ element }) => element), adder(name));
+  /** Rows are kept while their shape is shown, so that a colleague's change cannot cut typing off. */
+  function show({ name, attributes }: Shape): void {
+    if (name !== shown) {
+      rows.clear();
+      fill(grid, adder(name));
       why.toggle(null);
     }
-    for (const [index, attribute] of attributes.entries()) rows[index].show(attribute);
+    shown = name;
+    let next = grid.lastElementChild;
+    for (const attribute of attributes.toReversed()) {
+      if (attribute.field === "system" && attribute.text) continue;
+      const existing = rows.get(attribute.name) ?? row(name, attribute, why.toggle);
+      if (!rows.has(attribute.name)) next?.before(existing.element);
+      rows.set(attribute.name, existing);
+      existing.show(attribute);
+      next = existing.element;
+    }
     why.refresh();
   }
 
   on("panel", ({ shape }) => {
     section.hidden = !shape;
     if (shape) return show(shape);
-    key = "";
+    shown = null;
     why.toggle(null);
   });
   return section;

@@ -18,6 +18,7 @@ export function hideCover(): void {
 export function showSignIn(wrong: boolean): void {
   const input = h("input", {
     type: "password",
+    autocomplete: "off",
     testid: "secret",
     placeholder: "The cluster’s secret",
     required: true,

@@ -6,7 +6,7 @@ export function openDialog(options: Options, ...children: Child[]): HTMLDialogEl
   const click = (event: Event) => event.target === dialog && dialog.close();
   const dialog: HTMLDialogElement = h(
     "dialog",
-    { ...options, on: { click, close: () => dialog.remove() } },
+    { ...options, tabindex: -1, on: { click, close: () => dialog.remove() } },
     h("div", {}, ...children),
   );
   document.body.append(dialog);

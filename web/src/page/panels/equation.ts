@@ -68,7 +68,10 @@ export function equationBox(): HTMLElement {
   input.onkeydown = (event) => {
     if (choices.press(event, ["Tab"])) return;
     if (event.key === "Enter") void define();
-    if (event.key === "Escape") canvas.focus();
+    if (event.key === "Escape") {
+      input.value = "";
+      canvas.focus();
+    }
   };
   return h(
     "footer",

@@ -25,4 +25,5 @@ export function showHelp(groups: Record<string, Command[]>): void {
       "To constrain shapes, pick the one that should stay first, then Shift-click those that should follow it.",
     ),
   );
+  dialog.focus();
 }

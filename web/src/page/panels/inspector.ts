@@ -25,7 +25,7 @@ function heading([shape, selected, first]: Heading) {
       "div",
       {},
       h("h2", { testid: "selection-title" }, shape?.name ?? count(selected, "shape")),
-      h("p", { class: shape ? "kind" : "" }, kind ?? `${first} leads`),
+      h("p", { class: shape ? "kind" : "" }, kind ?? `The others follow ${first}`),
     ),
     shape &&
       iconButton("link", "Copy a link to it", () => copyLink(shapeLink(shape.name)), {
@@ -41,7 +41,7 @@ export function inspector(): HTMLElement {
   const showHeading = whenChanged(header, heading);
   const systems = swatches("system", (system) => call("setSystem", { system }));
   const systemName = h("span");
-  const system = h("section", { class: "system" }, h("h3", {}, "System", systemName), systems.element);
+  const system = h("section", { class: "row" }, h("h3", {}, "System", systemName), systems.element);
   const sections = [attributesSection(), system, reachSection(), recipesSection(), constraintsSection()];
   const equation = equationBox();
   const element = h(

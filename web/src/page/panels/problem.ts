@@ -1,12 +1,15 @@
 /** Why an edit was turned down, and the ways out. The canvas highlights the constraints responsible. */
 
-import type { Problem } from "../../model/calls";
-import { h, whenChanged } from "../dom";
+import type { Problem, Rect } from "../../model/calls";
+import { toScreen } from "../../model/camera";
+import { fill, h } from "../dom";
 import { icon, iconButton } from "../icons";
-import { call, on, send } from "../worker";
+import { call, latest, on, send } from "../worker";
 import { pointing } from "./constraints";
 
-function render({ title, message, eq, bounds, fixes }: Problem) {
+const MARGIN_PX = 24;
+
+function render({ title, message, eq, bounds, fixes }: Problem, card: HTMLElement) {
   const fix = ({ label, constraint, eq }: Problem["fixes"][number], index: number) => {
     const click = () => call("pointAt", { constraints: [] }).then(() => call("fix", { index }));
     const options = { type: "button", class: "fix", testid: "problem-fix", "data-constraint": constraint };
@@ -17,7 +20,10 @@ function render({ title, message, eq, bounds, fixes }: Problem) {
       h("code", {}, eq),
     );
   };
-  const show = () => bounds && send("show", bounds, true);
+  const show = () => {
+    card.dataset.side = "left";
+    if (bounds) send("show", bounds, true);
+  };
   return [
     icon("warning"),
     h("h2", {}, title),
@@ -43,13 +49,33 @@ function render({ title, message, eq, bounds, fixes }: Problem) {
   ];
 }
 
+/** The card's place under the header, or beside the inspector: whichever hides less of what it is about. */
+function place(card: HTMLElement, bounds: Rect | null): void {
+  const { camera } = latest;
+  if (!bounds || !camera) return;
+  const [min, max] = [toScreen(camera, bounds.min), toScreen(camera, bounds.max)];
+  const hidden = (side: string) => {
+    card.dataset.side = side;
+    const { left, top, right, bottom } = card.getBoundingClientRect();
+    const across = Math.min(right, max[0] + MARGIN_PX) - Math.max(left, min[0] - MARGIN_PX);
+    const down = Math.min(bottom, max[1] + MARGIN_PX) - Math.max(top, min[1] - MARGIN_PX);
+    return Math.max(across, 0) * Math.max(down, 0);
+  };
+  card.dataset.side = hidden("right") < hidden("left") ? "right" : "left";
+}
+
 export function problemCard(): HTMLElement {
   const card = h("section", { class: "card problem", testid: "problem", role: "alert", hidden: true });
-  const show = whenChanged(card, render);
+  let shown = "";
   on("panel", ({ problem }) => {
+    const key = JSON.stringify(problem);
+    if (key === shown) return;
+    shown = key;
     card.hidden = !problem;
     card.dataset.reason = problem?.reason ?? "";
-    if (problem) show(problem);
+    card.dataset.side = "left";
+    fill(card, ...(problem ? render(problem, card) : []));
+    place(card, problem?.bounds ?? null);
   });
   return card;
 }

@@ -23,7 +23,7 @@ export function reachSection(): HTMLElement {
   async function measure(): Promise<void> {
     for (const [index, shapes] of (await call("dragReach", {})).entries()) {
       figures[index].dataset.count = String(shapes);
-      fill(figures[index], icon(index ? "down" : "across"), shapes ? count(shapes, "shape") : "Held");
+      fill(figures[index], icon(index ? "down" : "across"), shapes ? count(shapes, "shape") : "Nothing");
     }
   }
 
@@ -41,5 +41,10 @@ export function reachSection(): HTMLElement {
     clearTimeout(timer);
     if (selected > 0) timer = setTimeout(measure, SETTLE_MS);
   });
-  return h("section", {}, h("h3", {}, "A drag moves"), h("div", { class: "reach" }, ...figures));
+  return h(
+    "section",
+    { class: "row" },
+    h("h3", {}, "A drag moves"),
+    h("div", { class: "reach" }, ...figures),
+  );
 }

@@ -34,7 +34,9 @@ export function drawLinks(context: Context, stage: Stage): void {
     context.strokeStyle = context.fillStyle = colour;
     context.lineWidth = quiet ? 1.25 : 2;
     if (link.family === "lock") {
-      labels.push(() => padlock(context, stage.theme, to, colour));
+      // It stands clear of the handle at the same place.
+      const at: Point = [to[0] - (link.axis === "x" ? 16 : 0), to[1] - (link.axis === "x" ? 0 : 16)];
+      labels.push(() => padlock(context, stage.theme, at, colour));
     } else if (link.family === "gap" && link.axis && link.gap !== null) {
       const [at, value] = [dimension(context, link, from, to), link.gap];
       const text = millimetres(Number(value)) + (link.tone === "pending" ? " · pending" : "");
@@ -47,7 +49,8 @@ export function drawLinks(context: Context, stage: Stage): void {
     } else {
       const middle = arrow(context, link, from, to);
       if (link.tone === "refused") labels.push(() => pill(context, stage.theme, "✕", middle, colour));
-      if (link.tone === "pending") labels.push(() => pill(context, stage.theme, "pending", middle, colour));
+      if (link.tone === "pending" && link.family !== "square")
+        labels.push(() => pill(context, stage.theme, "pending", middle, colour));
     }
   }
   for (const label of labels) label();

@@ -187,6 +187,10 @@ const DRAW: Record<Kind, Draw> = {
     if (width < 4) return context.fillRect(x, y, width, height);
     oval(context, x, y, width, height);
     context.fill();
+    if (Math.min(width, height) < DETAIL_PX * 1.6) return;
+    context.fillStyle = look.paper;
+    context.fillRect(x + width * 0.25, y + height * 0.3, width * 0.5, height * 0.13);
+    context.fillRect(x + width * 0.435, y + height * 0.3, width * 0.13, height * 0.46);
   }),
 
   flange: boxed((context, look, x, y, width, height) => {

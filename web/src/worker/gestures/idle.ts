@@ -60,6 +60,15 @@ export class Idle implements Gesture {
           () => hit.selected && select([hit.name]),
         ),
       );
+    } else if (!pointer.shift && this.isInSelection(pointer)) {
+      stage.enter(
+        new Pointing(
+          stage,
+          pointer,
+          () => drag(null),
+          () => select([]),
+        ),
+      );
     } else {
       select([]);
       stage.enter(new Pointing(stage, pointer, () => new Brushing(stage, pointer)));
@@ -78,6 +87,16 @@ export class Idle implements Gesture {
 
   cancel(): void {
     if (!this.stage.call("dismiss", {})) this.stage.call("select", { names: [], mode: "replace" });
+  }
+
+  /** Piping is mostly gaps, so several shapes can be picked up anywhere in their frame, if that is in view. */
+  private isInSelection({ at }: Pointer): boolean {
+    const { bounds, selected } = this.stage.call("overlay", {});
+    if (!bounds || selected < 2) return false;
+    const [min, max] = [this.stage.screen(bounds.min), this.stage.screen(bounds.max)];
+    const { width, height } = this.stage.camera;
+    const fillsView = min[0] < 0 && min[1] < 0 && max[0] > width && max[1] > height;
+    return !fillsView && at.every((pixel, axis) => pixel >= min[axis] && pixel <= max[axis]);
   }
 
   private handleAt({ at }: Pointer): Handle | undefined {
