@@ -29,12 +29,9 @@ impl<const SHALLOW: bool> Store for Loro<SHALLOW> {
         Ok(Self(LoroDoc::from_snapshot(file)?))
     }
 
+    /// One at a time, because `import_batch` was 5 to 10 times slower on this document and doubled the heap.
     fn merge(&mut self, edits: &[Vec<u8>]) -> Result<()> {
-        match edits {
-            [edit] => self.0.import(edit)?,
-            _ => self.0.import_batch(edits)?,
-        };
-        Ok(())
+        edits.iter().try_for_each(|edit| Ok(self.0.import(edit).map(drop)?))
     }
 
     fn read_shapes(&self) -> u64 {

@@ -71,14 +71,17 @@ fn measure<S: Store>(session: &Session) -> Result<Vec<String>> {
 
     let (edits, answer) = &session.script;
     let (warming, rest) = edits.split_at(edits.len() / 3);
-    let (single, batches) = rest.split_at(rest.len() / 2);
-    let mut edits_a_second = |edits: &[Vec<u8>], batch| {
-        let (merged, seconds) = timed(|| edits.chunks(batch).try_for_each(|edits| store.merge(edits)));
-        merged.map(|()| edits.len() as f64 / seconds)
-    };
-    edits_a_second(warming, 1)?;
+    warming.chunks(1).try_for_each(|edit| store.merge(edit))?;
     let warm = heap();
-    let (singly, batched) = (edits_a_second(single, 1)?, edits_a_second(batches, BATCH_EDITS)?);
+    // Runs of edits are merged singly and as a batch by turns, so that both ways meet the same traffic.
+    let mut totals = [(0, 0.0); 2];
+    for (edits, way) in rest.chunks(BATCH_EDITS).zip([0, 1].into_iter().cycle()) {
+        let (merged, seconds) =
+            timed(|| edits.chunks([1, BATCH_EDITS][way]).try_for_each(|edits| store.merge(edits)));
+        merged?;
+        totals[way] = (totals[way].0 + edits.len(), totals[way].1 + seconds);
+    }
+    let [singly, batched] = totals.map(|(edits, seconds)| edits as f64 / seconds);
     let (growth, peak) = ((heap() - warm) / rest.len() as f64, HEAP.peak_usage() - before);
     ensure!(store.fingerprint() == *answer, "{} is wrong after the script", S::NAME);
 

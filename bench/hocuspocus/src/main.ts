@@ -4,6 +4,7 @@
 
 import assert from "node:assert/strict";
 import { availableParallelism } from "node:os";
+import { setTimeout as sleep } from "node:timers/promises";
 import { type Edit, encodeLayout, readLines } from "./document.ts";
 import type { Line, PlayerService } from "./player.ts";
 import { now, start } from "./processes.ts";
@@ -11,7 +12,8 @@ import type { ServerService } from "./server.ts";
 
 type ScriptLine = { at: number; client: number } & (Edit | { op: "online" });
 
-const LEAD_MS = 2_000;
+/** Time for garbage collection after opening, and then for the players to be given their lines. */
+const [SETTLE_MS, LEAD_MS] = [2_000, 100];
 const PATIENCE_MS = 300_000;
 /** A player with a full-size document takes about 2 GB. */
 const MOST_PLAYERS = 20;
@@ -36,12 +38,17 @@ await Promise.all(
   players.map(({ call, plays }) => call("open", { layout, port, numbers: numbers.filter(plays), shared })),
 );
 
+const measureBusy = () =>
+  Promise.all([server("busy", null), ...players.map(({ call }) => call("busy", null))]);
+await sleep(SETTLE_MS);
+await measureBusy();
 const startMs = now() + LEAD_MS;
 setTimeout(() => assert.fail("some edits never arrived"), (script.at(-1)?.at ?? 0) + PATIENCE_MS);
 const playing = players.map(({ call, plays }) =>
   call("play", { lines: lines.filter((line) => plays(line.client)), startMs }),
 );
 const sent = (await Promise.all(playing)).flat();
+const [serverBusy, ...playersBusy] = await measureBusy();
 const lastEdits = [...new Map(sent.map((edit) => [edit.client, edit])).values()];
 const arrivals = await Promise.all(players.map(({ call }) => call("drain", lastEdits)));
 const digests = await Promise.all([
@@ -59,6 +66,11 @@ const [p50, p99, p999, max] = [0.5, 0.99, 0.999, 1].map(
   (part) => latencies[Math.ceil(part * sent.length) - 1],
 );
 console.log(
-  JSON.stringify({ clients: numbers.length, edits: lines.length, visible_ms: { p50, p99, p999, max } }),
+  JSON.stringify({
+    clients: numbers.length,
+    edits: lines.length,
+    visible_ms: { p50, p99, p999, max },
+    busy: { server: serverBusy, players: Math.max(...playersBusy) },
+  }),
 );
 process.exit();

@@ -6,7 +6,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import * as Y from "yjs";
 import { connect } from "./connection.ts";
 import { apply, type Edit, fingerprint } from "./document.ts";
-import { now, serve } from "./processes.ts";
+import { busy, now, serve } from "./processes.ts";
 
 export type Line = { at: number; client: number; edit: Edit };
 /** An edit that was sent: its client, the last tick of that client's Yjs clock in it, and when it was due. */
@@ -70,6 +70,7 @@ const service = {
     return arrivals;
   },
 
+  busy,
   fingerprints: (_: null) => [...new Set([...clients.values()].map(({ doc }) => doc))].map(fingerprint),
 };
 

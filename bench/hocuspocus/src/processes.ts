@@ -1,11 +1,21 @@
 // Calls from the main process to its children. A child ends when its parent does.
 
 import { fork } from "node:child_process";
+import { performance } from "node:perf_hooks";
 
 type Service = Record<string, (argument: never) => unknown>;
 
 /** Milliseconds on a clock that all processes of this machine share. */
 export const now = () => Number(process.hrtime.bigint()) / 1e6;
+
+let lastUse = performance.eventLoopUtilization();
+
+/** The part of the time since the last call for which this process's one thread was working. */
+export function busy(_: null): number {
+  const { utilization } = performance.eventLoopUtilization(lastUse);
+  lastUse = performance.eventLoopUtilization();
+  return utilization;
+}
 
 /** Starts a module that calls `serve`. Make one call at a time. */
 export function start<S extends Service>(module: string) {

@@ -3,7 +3,7 @@
 import { Server } from "@hocuspocus/server";
 import * as Y from "yjs";
 import { fingerprint } from "./document.ts";
-import { serve } from "./processes.ts";
+import { busy, serve } from "./processes.ts";
 
 let held: Y.Doc;
 
@@ -24,6 +24,7 @@ const service = {
     await server.listen();
     return server.address.port;
   },
+  busy,
   fingerprint: (_: null) => fingerprint(held),
 };
 

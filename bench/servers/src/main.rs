@@ -43,12 +43,16 @@ struct Args {
     seed: u64,
 }
 
-/// Runs a player, and returns the latencies in its report.
+/// Runs a player, and returns its report's latencies, and how busy Node's threads were.
 fn play(name: String, player: &mut Command) -> Result<Vec<String>> {
     eprintln!("Playing {name}");
     let report: Value = serde_json::from_str(&output(player)?)?;
     let latencies = QUANTILES.iter().map(|quantile| report["visible_ms"][quantile].as_f64().map(figure));
-    Ok(row(name, latencies.collect::<Option<Vec<_>>>().context("the report has no latencies")?))
+    let mut cells = latencies.collect::<Option<Vec<_>>>().context("the report has no latencies")?;
+    cells.extend(
+        ["server", "players"].map(|who| report["busy"][who].as_f64().map(figure).unwrap_or_default()),
+    );
+    Ok(row(name, cells))
 }
 
 fn compare(args: &Args, shapes: usize, dir: &Path) -> Result<Vec<Vec<String>>> {
@@ -86,7 +90,7 @@ fn compare(args: &Args, shapes: usize, dir: &Path) -> Result<Vec<Vec<String>>> {
 
 fn main() -> Result<()> {
     let args = Args::parse();
-    let mut rows = vec![row("", QUANTILES)];
+    let mut rows = vec![row("", QUANTILES.into_iter().chain(["server busy", "busiest player"]))];
     for &shapes in &args.shapes {
         rows.extend(compare(&args, shapes, tempfile::tempdir()?.path())?);
     }
