@@ -17,6 +17,19 @@ struct Run {
 }
 
 impl Run {
+    fn new(seed: u64, variety: u32, extremes: bool) -> Self {
+        eprintln!("seed {seed}");
+        let (solver, attrs, active) = Default::default();
+        let random = ChaCha8Rng::seed_from_u64(seed);
+        Self { random, solver, attrs, active, clock: 0, variety, extremes, clashes: 0 }
+    }
+
+    fn add_attr(&mut self) -> Attr {
+        let (priority, value) = (self.priority(), self.value());
+        self.attrs.push(self.solver.add_attributes(0, priority, &[(value, false)]));
+        self.attrs[self.attrs.len() - 1]
+    }
+
     fn priority(&mut self) -> Priority {
         self.clock += 1;
         let late =
@@ -135,6 +148,52 @@ impl Run {
         self.solver.self_check().unwrap();
     }
 
+    fn drag(&mut self, attr: Attr, frames: usize) {
+        for _ in 0..frames {
+            self.clock += 1;
+            let value = self.value();
+            self.solver.write(attr, value, Priority::new(self.clock, self.clock, 0));
+            self.solve_and_compare();
+        }
+    }
+
+    /// Adds a linear constraint from a new attribute, which follows, to `inputs` and more new attributes.
+    fn grow(&mut self, coefficients: &[i64], adjustable: usize, inputs: &[Attr]) -> Attr {
+        let mut attrs = vec![self.add_attr()];
+        attrs.extend(inputs);
+        attrs.resize_with(coefficients.len(), || self.add_attr());
+        let relation = self.solver.add_relation(Relation::linear(coefficients.to_vec(), adjustable, 1, 2));
+        let (priority, gap) = (self.priority(), self.random.random_range(-9..9));
+        let con = self.solver.add_constraint(priority, relation, gap, &attrs);
+        self.solver.activate(con).expect("a new leaf fits");
+        self.active.push(con);
+        attrs[0]
+    }
+
+    /// Grows a group from `root`, with followers hanging on it, and returns its attributes.
+    fn grow_group(&mut self, root: Attr, size: usize, rigid_percent: u32) -> Vec<Attr> {
+        let (mut group, mut hooks) = (vec![root], vec![root]);
+        for _ in 0..size {
+            let near = *group.choose(&mut self.random).unwrap();
+            let links: &[(&[i64], usize)] = if self.random.random_ratio(rigid_percent, 100) {
+                &[(&[1, -1], 2), (&[1, -1, -1], 2)]
+            } else {
+                &[(&[1, 1], 2), (&[1, 1, -1], 2), (&[1, -1, -1], 3), (&[-3, 4], 2)]
+            };
+            let &(coefficients, adjustable) = links.choose(&mut self.random).unwrap();
+            group.push(self.grow(coefficients, adjustable, &[near]));
+            hooks.extend(group.last());
+            let hung: Vec<Attr> = hooks.choose_multiple(&mut self.random, 2).copied().collect();
+            match self.random.random_range(0..8) {
+                0 | 1 => hooks.push(self.grow(&[1, -1, -1], 1, &hung[..1])),
+                2 => hooks.push(self.grow(&[2, -1, -1], 1, &hung)),
+                3 => drop(self.grow(&[1, -1, 1], 1, &hung)),
+                _ => {}
+            }
+        }
+        group
+    }
+
     fn step(&mut self) {
         let (attr, con) = (self.attr(), self.active.choose(&mut self.random).copied());
         match (self.random.random_range(0..100), con) {
@@ -149,14 +208,7 @@ impl Run {
                 self.solver.set_keep(attr, keep);
             }
             (47, _) => self.replace_attribute(),
-            (49..55, _) => {
-                for _ in 0..4 {
-                    self.clock += 1;
-                    let value = self.value();
-                    self.solver.write(attr, value, Priority::new(self.clock, self.clock, 0));
-                    self.solve_and_compare();
-                }
-            }
+            (49..55, _) => self.drag(attr, 4),
             (48, _) => self.solver.defer_planning(),
             _ => {
                 let (value, priority) = (self.value(), self.priority());
@@ -166,26 +218,18 @@ impl Run {
     }
 }
 
+fn seeds(count: u64) -> u64 {
+    std::env::var("LOFT_SEEDS").map_or(count, |seeds| seeds.parse().unwrap())
+}
+
 #[test]
 fn every_change_leaves_the_reference_solution() {
-    let seeds = std::env::var("LOFT_SEEDS").map_or(1_500, |seeds| seeds.parse().unwrap());
-    let mut clashes = 0;
+    let (seeds, mut clashes) = (seeds(1_500), 0);
     for seed in 0..seeds {
-        let mut run = Run {
-            random: ChaCha8Rng::seed_from_u64(seed),
-            solver: Solver::default(),
-            attrs: Vec::new(),
-            active: Vec::new(),
-            clock: 0,
-            variety: [10, 50, 100][seed as usize % 3],
-            extremes: seed % 5 == 0,
-            clashes: 0,
-        };
+        let mut run = Run::new(seed, [10, 50, 100][seed as usize % 3], seed % 5 == 0);
         for _ in 0..run.random.random_range(5..60) {
-            let (priority, value) = (run.priority(), run.value());
-            run.attrs.push(run.solver.add_attributes(0, priority, &[(value, false)]));
+            run.add_attr();
         }
-        eprintln!("seed {seed}");
         for _ in 0..300 {
             run.step();
             if seed % 2 == 0 || run.random.random_ratio(1, 8) {
@@ -195,4 +239,34 @@ fn every_change_leaves_the_reference_solution() {
         clashes += run.clashes;
     }
     assert!(clashes > seeds as usize, "the runs reach cycles and conflicts");
+}
+
+/// Convoys and tapes form when one place is dragged again and again, and go wrong only if it is dragged once more
+/// after a change. Every hundredth layout is large enough to have them in a release build too.
+#[test]
+fn a_drag_that_goes_on_through_other_changes_leaves_the_reference_solution() {
+    for seed in 0..seeds(1_500) {
+        let mut run = Run::new(seed, 60, false);
+        let size = if seed % 100 == 0 { 600 } else { run.random.random_range(3..25) };
+        let root = run.add_attr();
+        let group = run.grow_group(root, size, [0, 30, 100][seed as usize % 3]);
+        // A second group hangs on the first, so that a body can both ride in a convoy and start a tape.
+        let follower = run.grow(&[1, -1, -1], 1, &group[size..]);
+        let rigid_percent = *[0, 30, 100].choose(&mut run.random).unwrap();
+        run.grow_group(follower, size, rigid_percent);
+        let mut handles = [root, run.solver.term(run.active[run.active.len() / 2], 0)];
+        for _ in 0..40 {
+            if run.random.random_ratio(1, 6) {
+                handles = [handles[1], if run.random.random() { handles[0] } else { run.attr() }];
+            }
+            if run.attrs.contains(&handles[0]) {
+                let frames = run.random.random_range(1..4);
+                run.drag(handles[0], frames);
+            }
+            run.extremes = seed % 7 == 0 && run.random.random();
+            for _ in 0..run.random.random_range(0..4) {
+                run.step();
+            }
+        }
+    }
 }
