@@ -89,13 +89,14 @@ impl Solver {
     pub fn activate(&mut self, con: Con) -> Result<(), Clash> {
         let clash = |kind, with: Vec<u32>| Clash { kind, with: with.into_iter().map(Con).collect() };
         self.spoil_tapes(con.0);
-        self.groups.attach(&mut self.graph, con.0).map_err(|with| clash(ClashKind::Cycle, with))?;
+        let smaller =
+            self.groups.attach(&mut self.graph, con.0).map_err(|with| clash(ClashKind::Cycle, with))?;
         if let Err(with) = self.graph.lock(con.0) {
             self.groups.detach(&mut self.graph, con.0);
             return Err(clash(ClashKind::Conflict, with));
         }
         if self.is_planning(self.graph.node(con.0, 0)) {
-            self.plan_addition(con.0);
+            self.plan_addition(con.0, smaller);
             self.add_port(con.0);
         } else {
             self.disband_around(con.0);
@@ -114,14 +115,14 @@ impl Solver {
             None => self.disband_around(con.0),
         }
         self.graph.unlock(con.0);
-        self.groups.detach(&mut self.graph, con.0);
+        let smaller = self.groups.detach(&mut self.graph, con.0);
         let on_output =
             keep.filter(|&(attr, _)| freed.is_some_and(|(node, _)| self.graph.nodes[node].attr == attr));
         if let Some((attr, keep)) = on_output {
             self.attributes.store_keep(attr, Some(keep));
         }
         if let Some((node, rank)) = freed {
-            self.plan_removal(con.0, node, rank);
+            self.plan_removal(con.0, node, rank, smaller);
         }
         if let (Some((attr, keep)), None) = (keep, on_output) {
             self.set_keep(attr, Some(keep));

@@ -110,6 +110,9 @@ impl Solver {
         if self.bodies.slab[carrier].convoy == NONE {
             return;
         }
+        if nodes.len() > self.bodies.convoys[self.bodies.slab[carrier].convoy].most_ports {
+            return self.bodies.disband(carrier);
+        }
         let (mut ports, mut members) = (Vec::new(), Vec::new());
         while let Some(node) = nodes.pop() {
             for constraint in self.graph.ports_at(node) {

@@ -9,7 +9,7 @@ use smallvec::smallvec;
 use crate::Slab;
 use crate::graph::{Graph, PASSIVE};
 use crate::slab::NONE;
-use crate::walk::{Finish, Reach};
+use crate::walk::{Finish, Nodes, Reach};
 
 #[derive(Clone)]
 struct Group {
@@ -74,7 +74,10 @@ impl Groups {
     }
 
     /// Attaches all of a constraint's terms, or none and gives the constraints that it would close a cycle with.
-    pub fn attach(&mut self, graph: &mut Graph, constraint: u32) -> Result<(), Vec<u32>> {
+    ///
+    /// If it joins two groups, returns the nodes of the smaller, which saves walking them again for their body.
+    pub fn attach(&mut self, graph: &mut Graph, constraint: u32) -> Result<Nodes, Vec<u32>> {
+        let mut smaller = Nodes::new();
         let follower = graph.node(constraint, 0);
         let (terms, adjustable) =
             (graph.constraints[constraint].terms, graph.constraints[constraint].adjustable);
@@ -82,7 +85,7 @@ impl Groups {
         for index in 1..terms {
             let node = graph.node(constraint, index.into());
             let fits = if index < adjustable {
-                self.join(graph, constraint, follower, node)
+                self.join(graph, constraint, follower, node).map(|nodes| smaller = nodes)
             } else {
                 self.read(graph, follower, node)
             };
@@ -94,17 +97,19 @@ impl Groups {
             }
             graph.attach_term(constraint);
         }
-        Ok(())
+        Ok(smaller)
     }
 
-    /// Detaches whatever terms of a constraint are attached.
-    pub fn detach(&mut self, graph: &mut Graph, constraint: u32) {
+    /// Detaches whatever terms of a constraint are attached. If that parts two groups, returns the smaller's nodes.
+    pub fn detach(&mut self, graph: &mut Graph, constraint: u32) -> Nodes {
+        let mut smaller = Nodes::new();
         for index in (0..graph.constraints[constraint].attached).rev() {
             graph.detach_term(constraint);
             if (1..graph.constraints[constraint].adjustable).contains(&index) {
-                self.split(graph, graph.node(constraint, 0), graph.node(constraint, index.into()));
+                smaller = self.split(graph, graph.node(constraint, 0), graph.node(constraint, index.into()));
             }
         }
+        smaller
     }
 
     pub fn order(&self, graph: &Graph, node: u32) -> i64 {
@@ -118,7 +123,7 @@ impl Groups {
         self.put_after(graph, reader, input).map(drop)
     }
 
-    fn join(&mut self, graph: &mut Graph, constraint: u32, a: u32, b: u32) -> Result<(), Loop> {
+    fn join(&mut self, graph: &mut Graph, constraint: u32, a: u32, b: u32) -> Result<Nodes, Loop> {
         let (low, high) = if self.order(graph, a) <= self.order(graph, b) { (a, b) } else { (b, a) };
         let level = self.order(graph, low) == self.order(graph, high);
         let order = if graph.nodes[a].group == graph.nodes[b].group {
@@ -135,12 +140,12 @@ impl Groups {
         let (gone, kept) = (graph.nodes[small].group, graph.nodes[large].group);
         let nodes =
             if self.slab[gone].size == 1 { smallvec![small] } else { graph.reached(small, Reach::Group) };
-        nodes.into_iter().for_each(|node| graph.nodes[node].group = kept);
+        nodes.iter().for_each(|&node| graph.nodes[node].group = kept);
         let Group { size, unplanned, .. } = self.slab[gone];
         self.slab.remove(gone);
         let group = &mut self.slab[kept];
         *group = Group { order, size: group.size + size, unplanned: group.unplanned || unplanned };
-        Ok(())
+        Ok(nodes)
     }
 
     /// Orders `later`'s group above `earlier`'s, by moving all that depends on the one to the very top, or all
@@ -168,7 +173,7 @@ impl Groups {
         Ok(self.order(graph, stayed))
     }
 
-    fn split(&mut self, graph: &mut Graph, a: u32, b: u32) {
+    fn split(&mut self, graph: &mut Graph, a: u32, b: u32) -> Nodes {
         let side = graph.smaller_side(a, b, Reach::Group);
         let rest = &mut self.slab[graph.nodes[a].group];
         rest.size -= side.len() as u32;
@@ -177,6 +182,7 @@ impl Groups {
             self.unplanned.extend([a, b]);
         }
         let group = self.slab.insert(part);
-        side.into_iter().for_each(|node| graph.nodes[node].group = group);
+        side.iter().for_each(|&node| graph.nodes[node].group = group);
+        side
     }
 }

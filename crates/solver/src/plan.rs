@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 
 use crate::bodies::{Body, reroot, towards_root};
 use crate::slab::NONE;
-use crate::walk::{Nodes, Reach};
+use crate::walk::Nodes;
 use crate::{Rank, Solver};
 
 /// Incremental planning may take this many steps between solves. Past that, planning each touched group once
@@ -68,7 +68,9 @@ impl Solver {
     }
 
     /// Plans a constraint that has just been attached, and has locked what it locks.
-    pub(crate) fn plan_addition(&mut self, constraint: u32) {
+    ///
+    /// Here and below, `side` is all the nodes of the group on one side of the constraint, starting with its own.
+    pub(crate) fn plan_addition(&mut self, constraint: u32, side: Nodes) {
         let follower = self.graph.node(constraint, 0);
         let mut ranks = EntryRanks::default();
         let priority = self.graph.constraints[constraint].priority;
@@ -79,16 +81,16 @@ impl Solver {
         };
         if self.graph.constraints[constraint].rigid {
             self.take(output, NONE, &mut ranks);
-            self.join_bodies(constraint, output);
+            self.join_bodies(constraint, output, side);
         } else {
             self.take(output, constraint, &mut ranks);
         }
     }
 
     /// Makes a source of `output`, which a constraint that has just been detached took at `rank`.
-    pub(crate) fn plan_removal(&mut self, constraint: u32, output: u32, rank: Rank) {
+    pub(crate) fn plan_removal(&mut self, constraint: u32, output: u32, rank: Rank, side: Nodes) {
         if self.graph.constraints[constraint].rigid {
-            self.split_body(output, self.graph.across(constraint, output));
+            self.split_body(output, side);
         }
         let body = self.graph.nodes[output].body;
         (self.bodies.slab[body].entry, self.bodies.slab[body].driver) = (output, NONE);
@@ -208,16 +210,15 @@ impl Solver {
     }
 
     /// Hangs the body entered at `output` from the body across a new rigid constraint.
-    fn join_bodies(&mut self, constraint: u32, output: u32) {
+    fn join_bodies(&mut self, constraint: u32, output: u32, side: Nodes) {
         let input = self.graph.across(constraint, output);
         self.plan_steps += reroot(&mut self.graph, output);
         self.without_rigid(constraint, |solver| solver.leave_convoy(input));
         let [upper, lower] =
             [input, output].map(|node| self.bodies.slab[self.graph.nodes[node].body].clone());
-        let (small, large) = if lower.size <= upper.size { (output, input) } else { (input, output) };
-        let handle = self.graph.nodes[large].body;
-        let moved = self.without_rigid(constraint, |solver| solver.graph.reached(small, Reach::Body));
-        self.bodies.disband(self.graph.nodes[small].body);
+        let handle = self.graph.nodes[self.graph.across(constraint, side[0])].body;
+        self.bodies.disband(self.graph.nodes[side[0]].body);
+        let moved = self.in_first_body(side);
         moved.iter().for_each(|&node| self.bodies.transfer(&mut self.graph.nodes[node], handle));
         self.graph.nodes[output].up = constraint;
         let defined = self.graph.constraints[constraint].priority.time();
@@ -238,14 +239,21 @@ impl Solver {
         result
     }
 
-    /// Parts a body, rooted at its entry, where the constraint from `input` to `output` was.
-    fn split_body(&mut self, output: u32, input: u32) {
+    /// Those of some nodes that are in the same body as the first.
+    fn in_first_body(&self, mut nodes: Nodes) -> Nodes {
+        let body = self.graph.nodes[nodes[0]].body;
+        nodes.retain(|node| self.graph.nodes[*node].body == body);
+        nodes
+    }
+
+    /// Parts a body, rooted at its entry, where the constraint that computed `output` was.
+    fn split_body(&mut self, output: u32, side: Nodes) {
         self.graph.nodes[output].up = NONE;
-        let handle = self.graph.nodes[input].body;
+        let handle = self.graph.nodes[output].body;
         let dirty = self.bodies.slab[handle].dirty;
         let part = Body { size: 0, convoy: NONE, dirty: false, ..self.bodies.slab[handle] };
         let part = self.bodies.slab.insert(part);
-        let moved = self.graph.smaller_side(output, input, Reach::Body);
+        let moved = self.in_first_body(side);
         moved.iter().for_each(|&node| self.bodies.transfer(&mut self.graph.nodes[node], part));
         self.patch_convoy(handle, moved);
         if dirty {
