@@ -32,6 +32,7 @@ attribute, and its final value shows who was later.
 - One client died while paused. The shell that had started the test in the background ended at that moment. A paused
   `sleep` treated the same way dies of SIGHUP, so we put it down to that.
 
+Seven later runs of 120 s, after the feed was packed and paced, all passed (three with the small budget and `--any-overdue`).
 Two more runs, with `--cluster`, restarted single servers or whole sites with clocks from 10 s to 400 days wrong, either way,
 and passed (with `--any-overdue`). One restored every server from a backup in mid-run, and the judge reported `lost` although
 the new copies agreed.
@@ -44,7 +45,7 @@ the new copies agreed.
   checked for staleness. Now one client at each site does nothing but sync and read.
 - Damage often fell on files that the server had already set aside, and so tested nothing.
 - It held a site to every edit acknowledged there. A cloned folder can have delivered that edit at another site. This never
-  fired; the simulator's checker had the same mistake.
+  fired; the simulator's checker had the same mistake. Our first fix excused too much, which a review caught.
 - `loft check` took `A.s = B.s` for numbers when both were further attributes that held text.
 
 ## Findings

@@ -269,6 +269,23 @@ fn a_stale_read_after_sync_or_at_a_returned_server() {
 }
 
 #[test]
+fn a_returned_server_owes_what_was_acknowledged_before_a_clone_could_deliver_it_elsewhere() {
+    for (shown, is_stale) in [(0, true), (1, false)] {
+        let mut story = Story { names: Names { prefix: "z".into() }, ..Story::default() };
+        story.push("", Event::Began { prefix: "z".into(), any_overdue: false });
+        story.open(1, "a", None, None);
+        story.save("", 1, Action::Mark);
+        let id = story.edit("", 1, Action::Mark);
+        story.open(2, "b", Some((1, 2)), None);
+        story.push("", Event::Got { run: 1, line: json!({"event": "saved", "id": id}) });
+        story.push("", Event::Restarted { server: "a1".into(), site: "a".into() });
+        story.open(3, "a", None, Some("a1"));
+        story.read("", 3, [0, shown, 0, 0, 0], 0);
+        assert_eq!(story.broken().contains(&Rule::Stale), is_stale);
+    }
+}
+
+#[test]
 fn copies_with_the_same_edits_differ() {
     assert_breaks(Rule::Diverged, |story| story.reread("the same drags", [1, 1, 1, 0, 0], 100));
     assert_breaks(Rule::Diverged, |story| story.line("digest")["digest"] = "00fe".into());

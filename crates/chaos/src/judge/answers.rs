@@ -93,7 +93,9 @@ impl Judge {
         self.report.count("acknowledgements");
         raise(&mut self.ledger.saved, (run, number));
         let author = self.ledger.author(run);
-        author.acknowledged = author.acknowledged.max(number);
+        if number > author.taken_away {
+            author.saved_here = author.saved_here.max(number);
+        }
         let Some(made) = author.edits.get_mut(number - 1) else { return };
         made.saved_ms = Some(self.now_ms);
         for kind in faults {

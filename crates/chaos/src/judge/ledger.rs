@@ -38,8 +38,8 @@ pub struct Author {
     pub edits: Vec<Made>,
     /// For each chain, the numbers of the edits that drag it.
     pub drags: [Vec<usize>; CHAINS],
-    /// The highest number acknowledged to it.
-    pub acknowledged: usize,
+    /// The highest number acknowledged to it that only its own site can have saved.
+    pub saved_here: usize,
     /// The highest number that a client at another site has shown.
     pub travelled: usize,
     /// The highest number that a copy of its folder took to another site, which may be the one that saved it.

@@ -106,9 +106,7 @@ impl Judge {
             Event::Restarted { server, site } => {
                 let mut owed = Vector::new();
                 for (&run, author) in self.ledger.authors.iter().filter(|(_, author)| author.site == site) {
-                    if author.acknowledged > author.taken_away {
-                        raise(&mut owed, (run, author.acknowledged));
-                    }
+                    raise(&mut owed, (run, author.saved_here));
                 }
                 self.owed_by_server.insert(server, owed);
             }
