@@ -181,7 +181,7 @@ impl Editor {
             }
             Op::PreviewDrag { axis } => {
                 let slots = axis.map(|axis| std::mem::take(&mut self.drag_reach(layout)[axis as usize]));
-                json!(self.drag.is_none().then(|| self.focus.show_moving(slots.unwrap_or_default())))
+                json!(self.drag.is_none().then(|| self.focus.show_moving(&slots.unwrap_or_default())))
             }
             Op::PreviewRecipe { recipe, gap } => {
                 json!(self.preview_recipe(layout, recipe, parse_length(&gap).ok()))

@@ -86,7 +86,7 @@ impl Editor {
 
     pub(crate) fn define(&mut self, host: &mut impl Host, eq: &str) -> bool {
         let request = self.define_all(host.layout(), vec![Tie { eq: eq.trim().into(), ..Tie::default() }]);
-        self.focus.show_moving(Vec::new());
+        self.focus.show_moving(&[]);
         self.commit(host, "Add constraint", &request)
     }
 

@@ -124,7 +124,9 @@ impl Editor {
     pub(crate) fn drag_reach(&self, layout: &Layout) -> [Vec<u32>; 2] {
         let shapes = self.selection.shapes(layout);
         AXES.map(|axis| {
-            Translation::plan(layout, &shapes, &[axis]).map(|(_, slots)| slots).unwrap_or_default()
+            Translation::plan(layout, &shapes, &[axis])
+                .map(|(_, reach)| reach.slots().to_vec())
+                .unwrap_or_default()
         })
     }
 }

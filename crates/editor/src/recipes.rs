@@ -233,7 +233,7 @@ impl Editor {
                 reach.add(follower);
             }
         }
-        self.focus.show_moving(reach.slots().to_vec());
+        self.focus.show_moving(reach.slots());
         Preview { equations: ties.into_iter().map(|tie| tie.eq).collect(), moving: self.focus.moving() }
     }
 
@@ -244,7 +244,7 @@ impl Editor {
             Recipe::Lock => ("Lock", self.define_all(layout, self.ties_for(layout, recipe, gap))),
             _ => ("Add constraint", self.define_all(layout, self.ties_for(layout, recipe, gap))),
         };
-        self.focus.show_moving(Vec::new());
+        self.focus.show_moving(&[]);
         !items(&request).is_empty() && self.commit(host, label, &request)
     }
 }

@@ -14,6 +14,12 @@ pub struct Flow<'a> {
 }
 
 impl Solver {
+    /// How many of a constraint's leading terms it may compute.
+    #[inline]
+    pub fn adjustable(&self, con: Con) -> usize {
+        self.graph.constraints[con.0].adjustable.into()
+    }
+
     /// A reader of the plan as of the last solve.
     pub fn flow(&self) -> Flow<'_> {
         Flow { solver: self, bodies: FxHashSet::default(), turned: FxHashSet::default() }

@@ -18,6 +18,9 @@ const MERGE_MS = 30;
 /** A change of server is quicker than this, and is not worth a word. */
 const OFFLINE_AFTER_MS = 1000;
 
+/** "Saving" is shown for at least this long, so that it does not flicker in a drag. */
+const SAVING_MS = 200;
+
 export class Connection {
   /** The index of the node that serves this copy, if one does. */
   server: number | null = null;
@@ -29,6 +32,7 @@ export class Connection {
   private readonly syncs = new Map<number, () => void>();
   private timer = { id: 0, at: Number.POSITIVE_INFINITY };
   private lostAt = performance.now();
+  private unsavedAt = Number.NEGATIVE_INFINITY;
   private ready = false;
   private paused = false;
   private cutOff = false;
@@ -79,6 +83,12 @@ export class Connection {
     return new Promise((resolve) => this.syncs.set(this.session.sync(), resolve));
   }
 
+  /** Leaves the work to the next frame, so that a frame solves once however much arrives. */
+  private arrived(): void {
+    this.advanceBy(performance.now() + (this.ready ? MERGE_MS : 0));
+    this.onArrival();
+  }
+
   private advanceBy(at: number): void {
     if (at < this.timer.at) {
       clearTimeout(this.timer.id);
@@ -100,8 +110,7 @@ export class Connection {
     socket.onopen = () => socket.send(hello);
     socket.onmessage = ({ data }) => {
       this.session.receive(performance.now(), link, new Uint8Array(data));
-      this.advanceBy(performance.now() + (this.ready ? MERGE_MS : 0));
-      this.onArrival();
+      this.arrived();
     };
     socket.onclose = () => {
       this.session.closed(link, `${name} cannot be reached`);
@@ -137,7 +146,7 @@ export class Connection {
     }
     this.storing = false;
     this.session.stored();
-    this.advance();
+    this.arrived();
   }
 
   private note(event: CopyEvent): void {
@@ -161,7 +170,8 @@ export class Connection {
   private status(): Status {
     const [shapes, constraints, unsaved] = this.session.counts();
     const lost = this.server === null && performance.now() - this.lostAt > OFFLINE_AFTER_MS;
-    let state: Status["state"] = unsaved > 0 ? "saving" : "saved";
+    if (unsaved > 0) this.unsavedAt = performance.now();
+    let state: Status["state"] = performance.now() - this.unsavedAt < SAVING_MS ? "saving" : "saved";
     if (this.refused) state = "refused";
     else if (!this.ready) state = "opening";
     else if (this.paused || lost) state = "offline";

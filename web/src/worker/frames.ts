@@ -16,9 +16,8 @@ import { drawPicture } from "./draw/shapes";
 import { publish } from "./page";
 import type { Context, Stage } from "./stage";
 
-/** Background work stops this long after a frame's start, though each kind always gets one slice. */
-const SWEEP_UNTIL_MS = 4;
-const PAINT_UNTIL_MS = 2.8;
+/** Background work stops when the frame, its drawing included, has taken this long. Each kind gets one slice anyway. */
+const BUDGET_MS = 3.5;
 /** How often the panels follow changes that the user did not just ask for. */
 const PANEL_MS = 200;
 const MOST_TIMINGS = 20_000;
@@ -31,6 +30,8 @@ export class Frames {
   private dirty = false;
   private crowded = false;
   private sweeping = false;
+  /** How long the last frame took to draw, once its raster was painted. */
+  private drawingMs = 0;
   private panelAt = 0;
   private wake = { id: 0, at: Number.POSITIVE_INFINITY };
   private lastStart = 0;
@@ -91,11 +92,12 @@ export class Frames {
 
     // One slice covers a small layout whole. In a large one, what the sweep finds later is drawn at its end.
     const swept = !stage.session.sweep();
-    if (changed || (swept && this.sweeping)) this.draw(start + PAINT_UNTIL_MS);
+    const deadline = start + BUDGET_MS;
+    if (changed || (swept && this.sweeping)) this.draw(deadline - this.drawingMs);
     this.sweeping = !swept;
-    while (!swept && stage.session.sweep() && performance.now() < start + SWEEP_UNTIL_MS);
+    while (!swept && performance.now() < deadline && stage.session.sweep());
     if (!swept) this.request();
-    const wait = this.minimap.work(start + SWEEP_UNTIL_MS);
+    const wait = this.minimap.work(deadline);
     if (wait !== null) this.requestIn(wait);
     this.minimap.draw();
 
@@ -140,6 +142,7 @@ export class Frames {
     }
     this.crowded = picture.crowded;
 
+    const start = performance.now();
     sizeCanvas(context, camera, pixelRatio);
     context.fillStyle = stage.theme.paper;
     context.fillRect(0, 0, camera.width, camera.height);
@@ -159,5 +162,6 @@ export class Frames {
       layer();
       context.restore();
     }
+    this.drawingMs = performance.now() - start;
   }
 }

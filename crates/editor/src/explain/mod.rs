@@ -24,7 +24,7 @@ pub struct Focus {
 }
 
 impl Focus {
-    pub fn show_moving(&mut self, slots: Vec<u32>) {
+    pub fn show_moving(&mut self, slots: &[u32]) {
         self.follows = vec![false; slots.iter().max().map_or(0, |&last| last as usize + 1)];
         slots.iter().for_each(|&slot| self.follows[slot as usize] = true);
         self.moving = slots.len();

@@ -51,14 +51,15 @@ impl Editor {
         let layout = host.layout();
         let planned = match handle {
             None => Translation::plan(layout, &self.selection.shapes(layout), &AXES)
-                .map(|(translation, slots)| (Motion::Translate(translation), slots)),
+                .map(|(translation, reach)| (Motion::Translate(translation), reach)),
             Some(handle) => (self.selection.only(layout))
                 .map(|shape| Resize::plan(layout, shape, handle))
-                .map(|(resize, slots)| (Motion::Resize(resize), slots)),
+                .map(|(resize, reach)| (Motion::Resize(resize), reach)),
         };
-        let Some((motion, moving)) = planned else { return false };
-        self.scene.expect_movement(&moving);
-        self.focus.show_moving(moving);
+        let Some((motion, reach)) = planned else { return false };
+        self.scene.expect_movement(reach.slots());
+        self.focus.show_moving(reach.slots());
+        self.history.expect(&reach);
         let snapper = Snapper::new(self, layout);
         self.drag = Some(Drag { motion, snapper, made: Point::default() });
         self.trouble.problem = None;
@@ -96,7 +97,7 @@ impl Editor {
         // A colleague may have deleted or locked part of what is being dragged.
         values.retain(|(name, _)| layout.attribute(name).is_some_and(|attribute| !attribute.is_locked()));
         if values.is_empty() {
-            if let Some(name) = stuck.filter(|_| !self.history.is_open() && self.trouble.problem.is_none()) {
+            if let Some(name) = stuck.filter(|_| made == Point::default() && self.trouble.problem.is_none()) {
                 self.trouble.problem = Problem::locked(layout, name);
             }
             return;
@@ -127,7 +128,7 @@ impl Editor {
     pub(crate) fn end_drag(&mut self) {
         if let Some(drag) = self.drag.take() {
             self.history.close(if matches!(drag.motion, Motion::Resize(_)) { "Resize" } else { "Move" });
-            self.focus.show_moving(Vec::new());
+            self.focus.show_moving(&[]);
         }
     }
 

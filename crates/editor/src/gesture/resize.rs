@@ -1,6 +1,6 @@
 //! Dragging a box's handle or a pipe's end.
 
-use loft_layout::{Layout, ShapeView, Value};
+use loft_layout::{Layout, Reach, ShapeView, Value};
 use serde::{Deserialize, Serialize};
 
 use super::Port;
@@ -60,8 +60,8 @@ pub struct Resize {
 }
 
 impl Resize {
-    /// The plan, and the slots of all that it moves.
-    pub fn plan(layout: &Layout, shape: ShapeView, handle: Handle) -> (Self, Vec<u32>) {
+    /// The plan, and all that it moves.
+    pub fn plan<'a>(layout: &'a Layout, shape: ShapeView, handle: Handle) -> (Self, Reach<'a>) {
         let figure = Figure::of(layout, shape);
         let mut plan =
             Self { levers: Vec::new(), at: handle.on(&figure), locked: [None, None], loose_end: None };
@@ -76,6 +76,12 @@ impl Resize {
                 continue;
             }
             reach.add(attribute);
+            let edge =
+                shape.attribute(position).filter(|edge| !high && edge.is_locked() && !reach.contains(*edge));
+            if let Some(edge) = edge {
+                plan.locked[axis as usize] = Some(edge.name());
+                continue;
+            }
             let mut add = |field, factor| {
                 plan.levers.push(Lever {
                     name: term(shape, field),
@@ -99,7 +105,7 @@ impl Resize {
                 plan.loose_end = Some((shape.id(), fields.map(|field| term(shape, field))));
             }
         }
-        (plan, reach.slots().to_vec())
+        (plan, reach)
     }
 
     pub fn free(&self) -> [bool; 2] {

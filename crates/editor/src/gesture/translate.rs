@@ -3,7 +3,7 @@
 //! One write is enough for all that is tied together. A shape that rides on another is moved through its offset,
 //! unless what it rides on is moving too.
 
-use loft_layout::{AttributeView, Field, Layout, ShapeView, Value};
+use loft_layout::{AttributeView, Field, Layout, Reach, ShapeView, Value};
 
 use super::snap::Held;
 use crate::figure::{Figure, axis_of};
@@ -37,8 +37,8 @@ pub fn offset_of(position: AttributeView) -> Option<(AttributeView, i64)> {
 }
 
 impl Translation {
-    /// The plan for some axes, and the slots of all that it moves.
-    pub fn plan(layout: &Layout, shapes: &[ShapeView], axes: &[Axis]) -> Option<(Self, Vec<u32>)> {
+    /// The plan for some axes, and all that it moves.
+    pub fn plan<'a>(layout: &'a Layout, shapes: &[ShapeView], axes: &[Axis]) -> Option<(Self, Reach<'a>)> {
         let bounds = shapes.iter().map(|&shape| Figure::of(layout, shape).bounds()).reduce(Rect::union)?;
         let mut plan = Self { levers: Vec::new(), bounds, locked: [None, None] };
         let (mut reach, mut tied, mut riders) = (layout.reach(), layout.reach(), Vec::new());
@@ -46,7 +46,8 @@ impl Translation {
         let positions = positions.filter_map(|it| Some((it, axis_of(it.field().name())?)));
         for (position, axis) in positions.filter(|(_, axis)| axes.contains(axis)) {
             if !position.is_locked() {
-                if tied.add_tied(position) {
+                // For one shape, writing every position is cheaper than finding out which are tied.
+                if shapes.len() == 1 || tied.add_tied(position) {
                     reach.add(position);
                     plan.add(position, axis, MM);
                 }
@@ -62,7 +63,7 @@ impl Translation {
                 plan.add(offset, axis, response);
             }
         }
-        Some((plan, reach.slots().to_vec()))
+        Some((plan, reach))
     }
 
     fn add(&mut self, attribute: AttributeView, axis: Axis, response: i64) {

@@ -9,7 +9,7 @@ mod step;
 
 use std::collections::VecDeque;
 
-use loft_layout::{Layout, Request, Value};
+use loft_layout::{Layout, Reach, Request, Value};
 
 pub use self::step::{Step, definition_of, shape_request};
 use crate::{Editor, Host, count};
@@ -36,7 +36,7 @@ pub struct History {
 impl History {
     /// Notes what an edit is about to change, for [`record`](Self::record).
     pub fn before(&self, layout: &Layout, request: &Request) -> Step {
-        Step::before(layout, request, self.open.as_ref())
+        Step::before(layout, request, self.open.is_none())
     }
 
     /// Adds an edit, which has just been made, to the open step.
@@ -44,8 +44,9 @@ impl History {
         self.open.get_or_insert_default().absorb(before, layout);
     }
 
-    pub fn is_open(&self) -> bool {
-        self.open.is_some()
+    /// Opens a step for a drag, whose reach is known, so that its edits need not work that out again.
+    pub fn expect(&mut self, reach: &Reach) {
+        self.open = Some(Step::anchored(reach));
     }
 
     /// Ends the open step, and keeps it if it changed anything.
@@ -57,7 +58,8 @@ impl History {
 
     /// Opens the last step again, if it has this label.
     pub fn reopen(&mut self, label: &str) {
-        self.open = self.stacks[Way::Undo as usize].pop_back_if(|step| step.label == label);
+        let last = self.stacks[Way::Undo as usize].pop_back_if(|step| step.label == label);
+        self.open = last.or(self.open.take());
     }
 
     /// The label of the step that is next in line.

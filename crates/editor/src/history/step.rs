@@ -2,11 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use loft_layout::{ConstraintView, Id, Layout, Request, ShapeView, Value, attribute_name, attributes_in};
+use loft_layout::{
+    ConstraintView, Id, Layout, Reach, Request, ShapeView, Value, attribute_name, attributes_in,
+};
 
 use crate::items;
 
-const MOST_ANCHORS: usize = 256;
+const MOST_ANCHORS: usize = 128;
 
 /// An attribute that a step wrote, or that one of its constraints names.
 pub(super) struct Change {
@@ -58,8 +60,8 @@ pub fn definition_of(constraint: &ConstraintView) -> Request {
 }
 
 impl Step {
-    /// Notes all that a request is about to change, as part of the `open` step.
-    pub(super) fn before(layout: &Layout, request: &Request, open: Option<&Self>) -> Self {
+    /// Notes all that a request is about to change, and for the `first` edit of a step its anchors too.
+    pub(super) fn before(layout: &Layout, request: &Request, first: bool) -> Self {
         let mut step = Self::default();
         for item in items(request) {
             match item {
@@ -85,15 +87,19 @@ impl Step {
                 }
             }
         }
-        if items(request).iter().any(|item| matches!(item, Request::Set { .. } | Request::Define { .. })) {
+        let moves = |item: &Request| matches!(item, Request::Set { .. } | Request::Define { .. });
+        if first && items(request).iter().any(moves) {
             let mut reach = layout.reach();
-            let new =
-                step.values.keys().filter(|name| open.is_none_or(|open| !open.values.contains_key(*name)));
-            new.filter_map(|name| layout.attribute(name)).for_each(|attribute| _ = reach.add(attribute));
-            step.anchors =
-                reach.choices().take(MOST_ANCHORS).map(|it| (it.name(), [it.value(), it.value()])).collect();
+            step.values.keys().filter_map(|name| layout.attribute(name)).for_each(|it| _ = reach.add(it));
+            step.anchors = Self::anchored(&reach).anchors;
         }
         step
+    }
+
+    /// A step that has changed nothing yet, and will have this reach.
+    pub(super) fn anchored(reach: &Reach) -> Self {
+        let anchors = reach.choices().take(MOST_ANCHORS).map(|it| (it.name(), [it.value(), it.value()]));
+        Self { anchors: anchors.collect(), ..Self::default() }
     }
 
     fn watch(&mut self, layout: &Layout, name: &str) {

@@ -87,3 +87,13 @@ fn bad_input_is_explained_and_changes_nothing() {
     assert!(!desk.set("Z", "x", "1") && !desk.set("A", "", "1"));
     assert_eq!((desk.host.layout.digest(), desk.run("panel")["undo"].take()), (digest, Json::Null));
 }
+
+#[test]
+fn a_locked_edge_cannot_be_dragged_but_the_opposite_one_can() {
+    let mut desk = Desk::boxes(&[(0, 0)], &["A.x := 0"]);
+    desk.select(&["A"]);
+    desk.drag_handle(json!(["low", "middle"]), [30.0, 0.0], false);
+    assert_eq!((desk.mm(["A.w"]), desk.problem()["reason"].take()), ([100.0], json!("locked")));
+    desk.drag_handle(json!(["high", "middle"]), [30.0, 0.0], false);
+    assert_eq!((desk.mm(["A.w"]), desk.problem()), ([130.0], Json::Null));
+}

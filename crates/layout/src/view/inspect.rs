@@ -116,7 +116,7 @@ impl<'a> ConstraintView<'a> {
 
     /// How many of its terms are adjustable.
     pub fn adjustable(&self) -> usize {
-        self.layout.adjustable(self.con)
+        self.layout.solver.adjustable(self.con)
     }
 
     /// The attribute that it computes now.
@@ -174,10 +174,6 @@ impl Layout {
     ) -> impl Iterator<Item = ConstraintView<'_>> {
         let mut flow = self.solver.flow();
         names.filter_map(move |name| Some(self.view_of(self.constraint_named(name.as_ref())?, &mut flow)))
-    }
-
-    pub(super) fn adjustable(&self, con: Con) -> usize {
-        self.forms.form(self.solver.equation(con).0).relation.adjustable()
     }
 
     pub(super) fn view_of(&self, con: Con, flow: &mut Flow) -> ConstraintView<'_> {

@@ -89,7 +89,7 @@ impl<'a> Reach<'a> {
     /// The attributes between which the plan chooses on the way. With other priorities, others of them would move.
     pub fn choices(&self) -> impl Iterator<Item = AttributeView<'a>> + '_ {
         let layout = self.layout;
-        let adjustable = move |&con| layout.solver.terms(con).take(layout.adjustable(con));
+        let adjustable = move |&con| layout.solver.terms(con).take(layout.solver.adjustable(con));
         self.forks.iter().flat_map(adjustable).map(move |attr| AttributeView { layout, attr })
     }
 
@@ -103,14 +103,14 @@ impl<'a> Reach<'a> {
 
     /// The other one, if `attr` is one of just two attributes that a constraint may adjust.
     fn partner(&self, con: Con, attr: Attr) -> Option<Attr> {
-        let pair =
-            (self.layout.adjustable(con) == 2).then(|| [0, 1].map(|at| self.layout.solver.term(con, at)))?;
+        let pair = (self.layout.solver.adjustable(con) == 2)
+            .then(|| [0, 1].map(|at| self.layout.solver.term(con, at)))?;
         pair.iter().position(|&term| term == attr).map(|at| pair[1 - at])
     }
 
     /// The attribute that a constraint changes when another of its terms does.
     fn gives_way(&mut self, con: Con, changed: Attr) -> Option<Attr> {
-        let (solver, count) = (&self.layout.solver, self.layout.adjustable(con));
+        let (solver, count) = (&self.layout.solver, self.layout.solver.adjustable(con));
         if let Some(other) = self.partner(con, changed) {
             return (!solver.is_locked(other) || self.flow.output(con) == other).then_some(other);
         }
@@ -145,7 +145,7 @@ impl<'a> AttributeView<'a> {
             let con = solver.constraints_at(attr).find(|&con| flow.output(con) == attr)?;
             let inputs = solver.terms(con).enumerate().filter(|&(_, input)| input != attr);
             let remoteness = |&(index, input): &(usize, Attr)| {
-                (index >= layout.adjustable(con), solver.owner(input) == solver.owner(attr))
+                (index >= layout.solver.adjustable(con), solver.owner(input) == solver.owner(attr))
             };
             next = inputs.min_by_key(remoteness).map(|(_, input)| input);
             Some((layout.view_of(con, &mut flow), next.map(|attr| Self { layout, attr })))

@@ -3,7 +3,7 @@
 import type { Node, Status } from "../../model/messages";
 import { count } from "../../model/words";
 import { linkThrough } from "../address";
-import { fill, h, whenChanged } from "../dom";
+import { h, whenChanged } from "../dom";
 import { latest, on, send } from "../worker";
 
 const LABELS: Record<Status["state"], string> = {
@@ -76,13 +76,14 @@ export function status(here: Node, nodes: Node[]): HTMLElement[] {
     h("footer", {}, toggle, ...others.map(visit)),
   );
 
+  const [showLabel, showToggle] = [label, toggle].map((it) => whenChanged(it, (text: string) => [text]));
   on("status", (status) => {
     const { state, unsaved } = status;
     const waiting = unsaved > 0 && (state === "offline" || state === "refused");
-    button.dataset.state = state;
+    if (button.dataset.state !== state) button.dataset.state = state;
     button.dataset.unsaved = String(unsaved);
-    fill(label, LABELS[state], waiting && ` · ${count(unsaved, "unsaved edit")}`);
-    fill(toggle, status.paused ? "Go online" : "Work offline");
+    showLabel(LABELS[state] + (waiting ? ` · ${count(unsaved, "unsaved edit")}` : ""));
+    showToggle(status.paused ? "Go online" : "Work offline");
     showDetails([explanation(status), status.node, status.shapes, status.constraints]);
   });
   return [button, menu];
