@@ -41,9 +41,14 @@ I ran the full layout on a real 3 x 3 cluster, on one overloaded machine.
 - After a 130 s partition every server had everything in about 3 s, but settlement took 105 s. The solver at the time
   took milliseconds a ripple, and the trailing copy solves before every removal. After the solver was made faster, a 15 s
   partition was settled about 8 s after the heal. The solver, not the reading, decides the 30 s target.
-- With a merge forced, about 6 s passed before copies had reloaded: a checkpoint, a merge, a snapshot and a load, one
+- With a merge forced, about 7 s passed before copies had reloaded: a checkpoint, a merge, a snapshot and a load, one
   after another. That misses 5 s.
 - The merge made 9,914 edits overdue, from copies that were online throughout. My first guess was the server, and I nearly
   held cuts back after a merge. The cause that I found was in the copy: it read heartbeats that had queued during its
   reload, set its clock back by that much, and stamped its next edits in the past. It now takes the reading that is
   furthest ahead.
+- I could not confirm that fix here. A second run, at a load average of 136 on 32 cores, took over 20 s to reload, and had
+  more overdue edits, not fewer. Ten times a copy left its server, and a copy cannot send until its next one has made it a
+  snapshot. Two of those left because saving had stalled. One way that happens is that a server's batches depended on its
+  merge before its site's other servers had merged. They now depend only on what its copies have seen. The heal at full
+  size on separate machines is still to be measured.

@@ -78,6 +78,10 @@ impl Feed {
         self.chunk_bytes + self.open_bytes
     }
 
+    pub fn end(&self) -> &Vector {
+        &self.end
+    }
+
     pub fn has_unsent(&self) -> bool {
         self.sent < self.open.len()
     }

@@ -1,7 +1,8 @@
 //! This server's own stream: checking edits, and gathering them into batches.
 //!
 //! Only edits that decode enter a stream. A batch depends on all that is visible when it is closed, which
-//! covers whatever its copies had seen.
+//! covers whatever its copies had seen. After a merge it depends only on what they had seen before, until
+//! one of them has been told more: so the site goes on saving while its other servers merge.
 
 use std::sync::Arc;
 
@@ -44,6 +45,8 @@ pub(super) struct Intake {
     latest_us: u64,
     /// What the last batch depended on.
     deps: Vector,
+    /// What was visible before a merge that no copy knows of yet.
+    before_merge: Option<Vector>,
     /// When the next batch may be closed.
     next_us: u64,
 }
@@ -56,6 +59,15 @@ impl Intake {
 
     pub fn deadline_us(&self) -> Option<u64> {
         (!self.open.is_empty()).then_some(self.next_us)
+    }
+
+    pub fn merged(&mut self, before: &Vector) {
+        self.before_merge.get_or_insert_with(|| before.clone());
+    }
+
+    /// Notes that a copy's next edit may depend on anything that is visible.
+    pub fn reveal(&mut self) {
+        self.before_merge = None;
     }
 
     pub fn add(&mut self, cx: &mut Context, edit: Vetted) {
@@ -81,8 +93,8 @@ impl Intake {
             return;
         }
         let (stream, ledger) = (cx.stream, cx.replica.ledger());
-        let new =
-            ledger.vector.only(|source, seq| source != Source::Stream(stream) && seq > self.deps.at(source));
+        let seen = self.before_merge.as_ref().unwrap_or(&ledger.vector);
+        let new = seen.only(|source, seq| source != Source::Stream(stream) && seq > self.deps.at(source));
         self.deps.join(&new);
         let item = Arc::new(Item::Batch(Batch {
             stream,

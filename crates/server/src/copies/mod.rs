@@ -157,6 +157,7 @@ impl Copies {
 
     /// Starts the feed again from what is visible, after that has leapt ahead.
     pub fn restart_feed(&mut self, cx: &Context) {
+        self.intake.merged(self.feed.end());
         self.feed = Feed::starting_at(cx.replica.visible().clone());
         self.snapshot = None;
         self.sessions
@@ -189,6 +190,7 @@ impl Copies {
                 && let Some(feed) = self.feed.since(&have)
             {
                 session.catch_up(cx, &[], &feed);
+                self.intake.reveal();
                 self.digests.changed(cx);
             }
         }
@@ -260,6 +262,7 @@ impl Copies {
         for session in self.sessions.values_mut().filter(|it| it.is_loading()) {
             session.catch_up(cx, &snapshot.frames, &feed);
         }
+        self.intake.reveal();
         self.digests.changed(cx);
     }
 

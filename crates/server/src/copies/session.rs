@@ -170,6 +170,7 @@ impl Session {
             if self.is_turned_back {
                 break;
             } else if seq <= saved {
+                intake.reveal();
                 self.owed.extend((!self.owed.contains(&writer)).then_some(writer));
             } else if seq - 1 > saved.max(*taken) {
                 return Err(format!("edit {seq} of writer {writer} came after edit {}", saved.max(*taken)));

@@ -104,6 +104,23 @@ fn a_copy_that_waits_for_a_snapshot_after_a_merge_goes_on_saving() {
 }
 
 #[test]
+fn a_server_that_has_merged_saves_edits_before_the_rest_of_its_site_has() {
+    let mut cluster = Cluster::tuned(2, 3, |config| config.merge_after_batches = 5);
+    let (west, east) = (cluster.open(0), cluster.open(3));
+    cluster.isolate(&[0, 1, 2]);
+    (0..20).for_each(|index| cluster.save(east, create(&format!("S{index}"), index)));
+    cluster.nodes[0].stalled = Some(Lane::Live);
+    cluster.cut.retain(|&(from, to)| from != 0 && to != 0);
+    cluster.until("it has merged", |it| it.noticed(0, |notice| matches!(notice, Notice::Merged(_))));
+    cluster.save(west, create("A", 1));
+    assert!(!cluster.noticed(1, |it| matches!(it, Notice::Merged(_))));
+
+    cluster.nodes[0].stalled = None;
+    cluster.cut.clear();
+    cluster.assert_agreed(&[west, east]);
+}
+
+#[test]
 fn a_large_edit_keeps_its_place_among_small_ones() {
     let mut cluster = Cluster::tuned(1, 3, |config| config.inline_bytes = 500);
     let (author, reader) = (cluster.open(0), cluster.open(1));
