@@ -50,3 +50,11 @@ records a flat tape. Microseconds for a drag step of 40,000 attributes, on a bus
 | sums, tree | 39,182 | 111 | 214 |
 
 Our objection to tapes stands: drags from competing ends spoil one at every step, and take the slow path.
+
+## "Extra ports are harmless" was wrong
+
+Fifteen minutes into a run at full load, the trailing copies began to fall behind, and were 7 minutes behind after 30. One
+copy replaying the same script went from 1.2 s a minute to 26 s in its seventh. A removed constraint stays in a convoy's ports,
+and its slot is reused. Once nine of those had become rigid constraints of one 25,000-node body, every ripple elsewhere counted
+them as strained, and the body was evaluated node by node. A rigid port now counts only if it really does not hold, and small
+convoys are formed afresh sooner. The script levels off at 2 to 3.5 s a minute. No 60 s run could have shown this.

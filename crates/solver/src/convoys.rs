@@ -16,7 +16,7 @@ use crate::slab::NONE;
 use crate::walk::Nodes;
 
 /// A convoy is formed afresh once it has gained more ports than this, plus a share of its riders.
-const PATCH_PORTS: usize = 64;
+const PATCH_PORTS: usize = 4;
 
 #[derive(Clone, Default)]
 pub(crate) struct Convoy {

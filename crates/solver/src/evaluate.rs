@@ -56,7 +56,7 @@ impl Solver {
 
     /// The value that a constraint gives to its term number `output`.
     #[inline]
-    fn compute(&mut self, constraint: u32, output: usize) -> i64 {
+    pub(crate) fn compute(&mut self, constraint: u32, output: usize) -> i64 {
         let (graph, bodies) = (&self.graph, &self.bodies);
         let stored = &graph.constraints[constraint];
         let term =

@@ -119,6 +119,12 @@ impl Solver {
         }
         let target = self.target(constraint);
         if self.graph.constraints[constraint].rigid && !self.bodies.slab[target].wild {
+            // A port may be stale. Counting it would have a large body evaluated node by node for nothing.
+            if self.compute(constraint, 0)
+                == self.bodies.value(&self.graph.nodes[self.graph.node(constraint, 0)])
+            {
+                return;
+            }
             let strained = agenda.strained.entry(target).or_default();
             if !strained.contains(&constraint) {
                 strained.push(constraint);
