@@ -40,3 +40,14 @@ fn dropping_corrections_differs_from_the_replay() {
 fn trimming_too_early_loses_acknowledged_edits() {
     assert_caught(Planted::TrimTooEarly, Check::Durability);
 }
+
+#[test]
+fn acknowledging_before_fsync_also_lets_a_server_serve_without_saved_edits() {
+    assert_caught(Planted::AckBeforeFsync, Check::Recovery);
+}
+
+#[test]
+fn skipping_a_dependency_also_makes_copies_differ_and_ends_a_sync_early() {
+    assert_caught(Planted::SkipDependency, Check::Convergence);
+    assert_caught(Planted::SkipDependency, Check::Sync);
+}
