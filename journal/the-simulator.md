@@ -27,7 +27,7 @@ that sequence as one fault, 3 of 3,000 seeds showed them, and 10 of 3,000 do on 
 
 ## Bugs that it found
 
-Each had passed its crate's own tests. Rates are from the first run that showed the bug.
+Rates are from the first run that showed the bug.
 
 | crate | what went wrong | cause | seeds |
 |---|---|---|---|
@@ -66,7 +66,7 @@ links the two. The checker allows it only in seeds with one of those faults.
 
 ## Can the checkers fail?
 
-Beyond the planted faults in the tests, I broke the code by hand in eight ways, with 3,000 seeds each.
+Beyond the planted faults in the tests, I broke the code in eight ways, with 3,000 seeds each.
 
 | change | seeds that failed |
 |---|---|
