@@ -198,3 +198,31 @@ scenario("markup in a label, an id or a name shows as text", { layout: marked },
   await becomes(() => bob.the("search-result").filter({ hasText: MARKUP }).count(), 2);
   assert.equal(await bob.page.locator("img[src=x], b:text-is('bold')").count(), 0);
 });
+
+const main = [{ shape: "P", kind: "pipe", x1: 420, y1: 300, x2: 900, y2: 300, bore: 20 }];
+
+scenario("a valve placed on a pipe rides on it", { layout: main }, async ({ ann, bob }) => {
+  await ann.press("a");
+  await ann.click([700, 300]);
+  const [valve] = await ann.selection();
+  await becomes(() => bob.centre(valve).catch(() => null), [700, 300]);
+  await bob.move([440, 300], [0, 100]);
+  await becomes(() => ann.centre(valve), [700, 400]);
+});
+
+const damaged = [...layout, { shape: "odd", kind: "gizmo", w: -5 }, tie("zero", "A.w := 80 / (B.x - 650)")];
+
+scenario(
+  "a value with an error is shown as one, and editing goes on",
+  { layout: damaged },
+  async ({ ann, bob }) => {
+    await ann.press("/");
+    await ann.enter("search", "A");
+    await becomes(() => ann.the("attr-w").inputValue(), "#error");
+    await ann.press("ControlOrMeta+a", "ControlOrMeta+d", "ArrowDown");
+    await ann.undo();
+    await ann.undo();
+    await bob.move("B", [2, 40]);
+    await ann.has({ "A.w": 40 });
+  },
+);

@@ -69,3 +69,20 @@ scenario(
     assert.equal(await left(), 15_000);
   },
 );
+
+scenario("two with unlike windows can follow each other", { layout }, async ({ ann, bob }) => {
+  await bob.page.setViewportSize({ width: 800, height: 800 });
+  await becomes(() => bob.view(), { min: [0, 0], max: [800, 800] });
+  const left = async (tab: Tab) => Math.round((await tab.view()).min[0]);
+  for (const tab of [ann, bob]) {
+    await tab.the("people-open").click();
+    await tab.the("person").click();
+    await becomes(() => left(ann), -240);
+  }
+  // Each of these makes a round of the loop that would widen both views.
+  for (const x of [500, 510, 520, 530, 540]) {
+    await bob.page.mouse.move(x, 400);
+    await eventually(async () => assert.match(String(await cursors(ann)), new RegExp(` ${x + 240}px 400px`)));
+  }
+  assert.deepEqual([await left(ann), await left(bob)], [-240, 0]);
+});

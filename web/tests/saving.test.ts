@@ -146,3 +146,18 @@ scenario(
     await ann.has({ "A.x": 500, "B.y": 150 });
   },
 );
+
+scenario("a second tab may deliver an offline tab's edits", { layout }, async ({ ann, bob, openTab }) => {
+  await ann.setOnline(false);
+  await ann.move("A", [50, 0]);
+  await ann.stored();
+  await openTab(0);
+  await bob.has({ "A.x": 500 });
+  await bob.move("A", [50, 0]);
+  await bob.sync();
+  await ann.page.bringToFront();
+  await ann.move("B", [0, 50]);
+  await ann.setOnline(true);
+  await ann.has({ "A.x": 550 });
+  await bob.has({ "A.x": 550, "B.y": 350 });
+});

@@ -173,3 +173,27 @@ scenario("an author whose edit is overridden is told", { layout }, async ({ ann,
   await bob.has({ "A.x": x });
   await (x === 600 ? ann : bob).wasTold(/A colleague changed A at the same time/);
 });
+
+scenario(
+  "a held arrow key, a cut and a paste are one step each",
+  { layout: linked },
+  async ({ ann, bob }) => {
+    await ann.select("A", "B");
+    for (let repeat = 0; repeat < 10; repeat++) await ann.page.keyboard.down("ArrowDown");
+    await ann.page.keyboard.up("ArrowDown");
+    await bob.has({ "A.y": 160 });
+    await ann.press("ControlOrMeta+x");
+    await bob.has({ "A.x": null, "B.x": null });
+    await ann.press("ControlOrMeta+v");
+    const [pasted] = await ann.selection();
+    await bob.has({ [`${pasted}.w`]: 80 });
+    await ann.undo();
+    await bob.has({ [`${pasted}.w`]: null });
+    await ann.undo();
+    await bob.has({ "A.y": 160, "B.y": 310 });
+    await ann.undo();
+    await bob.has({ "A.y": 150, "B.y": 300 });
+    await bob.move("A", [30, 0]);
+    await ann.has({ "B.x": 730 });
+  },
+);

@@ -98,3 +98,11 @@ scenario(
     await bob.has({ "A.x": 450 });
   },
 );
+
+scenario("turns dark, canvas and all, and stays so", { layout }, async ({ ann }) => {
+  await ann.the("theme").click();
+  await ann.shows("#12161d", [410, 410], [430, 430]);
+  await ann.page.reload();
+  await ann.opened();
+  await ann.shows("#12161d", [410, 410], [430, 430]);
+});

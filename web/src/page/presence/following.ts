@@ -4,15 +4,16 @@ import { fill, h } from "../dom";
 import { send } from "../worker";
 import type { Link } from "./link";
 import { tinted } from "./looks";
-import { type Person, rectOf } from "./protocol";
+import { type Area, type Person, rectOf } from "./protocol";
 
 const MODIFIERS = ["Shift", "Control", "Alt", "Meta", "Tab"];
 
 export class Following {
   readonly element = h("div", { class: "following", testid: "following", hidden: true });
+  /** The leader's view. It is passed on as this person's, or two who followed each other would zoom out for ever. */
+  view: Area | null = null;
   private readonly label = h("span", { role: "status" });
   private leader: Person | null = null;
-  private view = "";
 
   constructor(private readonly link: Link) {
     const stop = () => this.follow(null);
@@ -26,7 +27,7 @@ export class Following {
 
   follow(leader: Person | null): void {
     if (!leader && !this.leader) return;
-    [this.leader, this.view] = [leader, ""];
+    [this.leader, this.view] = [leader, null];
     this.link.show({ follow: leader?.id ?? null });
     this.refresh();
   }
@@ -40,8 +41,9 @@ export class Following {
     tinted(this.leader.id, this.element);
     const label = present ? `Following ${present.name}` : `${this.leader.name} is not here now`;
     if (this.label.textContent !== label) fill(this.label, label);
-    if (present?.view && String(present.view) !== this.view) {
-      this.view = String(present.view);
+    if (present?.view && String(present.view) !== String(this.view)) {
+      this.view = present.view;
+      this.link.show({ view: this.view });
       send("setView", rectOf(present.view), true);
     }
   }

@@ -34,7 +34,7 @@ export function startPresence(origins: string[], secret: string): void {
     connection = `${node} ${paused}`;
   });
   void appear();
-  reportPose(link);
+  reportPose(link, following);
 
   on("camera", () => cursors.show(link.people.values(), false));
   link.onNews = ({ joined, left, selections }) => {
@@ -46,13 +46,13 @@ export function startPresence(origins: string[], secret: string): void {
   };
 }
 
-function reportPose(link: Link): void {
+function reportPose(link: Link, following: Following): void {
   let pointer: PointerEvent | null = null;
   function look(): void {
     const { camera } = latest;
     if (!camera) return;
     const cursor = pointer && rounded(toWorld(camera, [pointer.clientX, pointer.clientY]));
-    link.show({ cursor, view: areaOf(viewOf(camera)) });
+    link.show({ cursor, view: following.view ?? areaOf(viewOf(camera)) });
   }
   function point(event: PointerEvent): void {
     pointer = event.type === "pointermove" ? event : null;
