@@ -90,8 +90,9 @@ impl Engine for Loft {
             }
             Edit::Remove { link } => {
                 let con = self.constraints[link as usize];
-                let (freed, rank) = self.solver.taken_by(con);
-                let rank = Rank { wish: rank.wish, lift: self.priority() };
+                let (freed, taken_at) = self.solver.taken_by(con);
+                let lift = self.priority();
+                let rank = Rank { wish: taken_at.unwrap_or(lift), lift };
                 self.solver.deactivate(con, Some((freed, Keep { rank, value: self.solver.value(freed) })));
                 self.solver.remove_constraint(con);
             }

@@ -53,14 +53,14 @@ impl Layout {
 
     /// The keep that removing a constraint at `priority` must carry, if it is active. Solve first.
     pub(crate) fn keep_for(&mut self, con: Con, priority: Priority) -> Option<CarriedKeep> {
-        let (attr, rank) = self.solver.is_active(con).then(|| self.solver.taken_by(con))?;
+        let (attr, taken_at) = self.solver.is_active(con).then(|| self.solver.taken_by(con))?;
         let (shape, field) = self.place(attr);
         let edit = priority.with_part(0);
         Some(CarriedKeep {
             shape: Ref::new(self.shapes.id(shape), edit),
             field: field.clone(),
             value: self.typed(attr, self.solver.value(attr)),
-            above: Ref::new(if rank == Rank::LOCKED { priority } else { rank.wish }, edit),
+            above: Ref::new(taken_at.unwrap_or(priority), edit),
         })
     }
 

@@ -5,7 +5,7 @@ mod trace;
 
 use std::borrow::Cow;
 
-use loft_solver::{Attr, Con, ERROR, Rank};
+use loft_solver::{Attr, Con, ERROR};
 
 pub use self::inspect::{AttributeView, attributes_in, rename_shapes};
 pub use self::trace::Reach;
@@ -205,11 +205,12 @@ impl Layout {
             if let Op::Write { shape, field, value } = op
                 && let Some(attr) = self.attr_of(shape.resolve(edit.priority()), field)
                 && self.shown(attr) != *value
+                && self
+                    .solver
+                    .taken_at(attr)
+                    .is_some_and(|wish| wish > priority && wish.writer() != edit.writer)
             {
-                let rank = self.solver.rank_of(attr);
-                if rank != Rank::LOCKED && rank.wish > priority && rank.wish.writer() != edit.writer {
-                    found.push(self.attr_name(attr));
-                }
+                found.push(self.attr_name(attr));
             }
         }
         found

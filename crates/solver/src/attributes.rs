@@ -49,6 +49,8 @@ pub(crate) struct Attribute {
 pub(crate) struct Attributes {
     pub slab: Slab<Attribute>,
     keeps: FxHashMap<Attr, Keep>,
+    /// No keep has a higher lift.
+    pub highest_lift: Priority,
 }
 
 impl Attributes {
@@ -69,6 +71,7 @@ impl Attributes {
         match keep {
             Some(keep) => {
                 *tag |= KEPT;
+                self.highest_lift = self.highest_lift.max(keep.rank.lift);
                 self.keeps.insert(attr, keep);
             }
             None if *tag & KEPT != 0 => {

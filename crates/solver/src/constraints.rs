@@ -4,7 +4,7 @@ use crate::bodies::towards_root;
 use crate::graph::{Constraint, Node, PASSIVE, Term};
 use crate::slab::NONE;
 use crate::walk::Nodes;
-use crate::{Attr, Keep, Priority, Rank, Relation, Solver};
+use crate::{Attr, Keep, Priority, Relation, Solver};
 
 /// The handle of a constraint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -88,6 +88,7 @@ impl Solver {
     /// Enforces an inactive constraint, if it fits with the active ones.
     pub fn activate(&mut self, con: Con) -> Result<(), Clash> {
         let clash = |kind, with: Vec<u32>| Clash { kind, with: with.into_iter().map(Con).collect() };
+        self.taken.forget();
         self.spoil_tapes(con.0);
         let smaller =
             self.groups.attach(&mut self.graph, con.0).map_err(|with| clash(ClashKind::Cycle, with))?;
@@ -109,10 +110,13 @@ impl Solver {
     /// The two go together because a keep on the constraint's output usually leaves the rest of the plan as it is.
     pub fn deactivate(&mut self, con: Con, keep: Option<(Attr, Keep)>) {
         self.spoil_tapes(con.0);
-        let freed = self.is_planning(self.graph.node(con.0, 0)).then(|| self.output_and_rank(con.0));
+        let freed = self.is_planning(self.graph.node(con.0, 0)).then(|| self.freed_by(con.0, keep));
         match freed {
             Some((node, _)) => self.leave_convoy(node),
-            None => self.disband_around(con.0),
+            None => {
+                self.taken.forget();
+                self.disband_around(con.0);
+            }
         }
         self.graph.unlock(con.0);
         let smaller = self.groups.detach(&mut self.graph, con.0);
@@ -177,20 +181,6 @@ impl Solver {
         self.relation(relation.0).holds(index, gap, |term| self.value(self.term(con, term)), &self.texts)
     }
 
-    /// The rank of the wish at whose step the attribute was taken. Solve first.
-    pub fn rank_of(&mut self, attr: Attr) -> Rank {
-        match self.node_of(attr) {
-            Some(node) => self.rank(node, &mut Default::default()),
-            None => self.attributes.wish(attr).0,
-        }
-    }
-
-    /// The attribute that an active constraint computes, and the rank at which it was taken. Solve first.
-    pub fn taken_by(&mut self, con: Con) -> (Attr, Rank) {
-        let (node, rank) = self.output_and_rank(con.0);
-        (self.graph.nodes[node].attr, rank)
-    }
-
     /// The attribute that an active constraint computes, as of the last solve.
     ///
     /// This can cost the depth of a rigid group. [`Solver::outputs`] answers for all constraints at once.
@@ -239,6 +229,7 @@ impl Solver {
             self.groups.remove_singleton(group);
         }
         self.bodies.release(self.graph.nodes[node].body);
+        self.taken.at.remove(&node);
         self.graph.nodes.remove(node);
     }
 

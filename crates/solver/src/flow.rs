@@ -37,7 +37,7 @@ impl Flow<'_> {
         graph.nodes[self.solver.output_node(con.0, self.turned.contains(&con.0))].attr
     }
 
-    /// The wish where flow enters the attribute's rigid group: a cheap estimate of [`Solver::rank_of`].
+    /// The wish where flow enters the attribute's rigid group: a cheap estimate of [`Solver::taken_at`].
     pub fn strength(&self, attr: Attr) -> Rank {
         let Solver { graph, bodies, attributes, .. } = self.solver;
         let entry = |node| graph.nodes[bodies.slab[graph.nodes[node].body].entry].attr;

@@ -30,7 +30,7 @@
 //! | layer | modules | answers |
 //! |---|---|---|
 //! | structure | `graph`, `walk`, `groups`, `locks` | does this constraint fit? |
-//! | plan | `bodies`, `plan`, `replan` | which attribute does each constraint compute? |
+//! | plan | `bodies`, `plan`, `replan`, `taken` | which attribute does each constraint compute? |
 //! | values | `propagate`, `evaluate`, `convoys`, `tapes` | what is each attribute's value? |
 
 mod attributes;
@@ -53,6 +53,7 @@ mod replan;
 mod self_check;
 mod slab;
 mod strings;
+mod taken;
 mod tapes;
 mod walk;
 
@@ -79,6 +80,7 @@ pub struct Solver {
     agenda: propagate::Agenda,
     /// By group.
     tapes: rustc_hash::FxHashMap<u32, tapes::Tape>,
+    taken: taken::Taken,
     /// Steps spent on incremental planning since the last solve.
     plan_steps: usize,
     /// Attributes that have changed since the last solve.

@@ -40,7 +40,7 @@ impl Solver {
         body.entry == node && body.driver == NONE
     }
 
-    fn wish_rank(&self, node: u32) -> Rank {
+    pub(crate) fn wish_rank(&self, node: u32) -> Rank {
         self.attributes.wish(self.graph.nodes[node].attr).0
     }
 
@@ -55,6 +55,7 @@ impl Solver {
     }
 
     pub(crate) fn plan_wish(&mut self, node: u32, before: Rank, after: Rank) {
+        self.taken.forget();
         if !self.is_planning(node) {
             return;
         }
@@ -100,13 +101,13 @@ impl Solver {
         }
     }
 
-    pub(crate) fn output_and_rank(&mut self, constraint: u32) -> (u32, Rank) {
+    /// The node that a constraint computes. If it is rigid, its body is left rooted at its entry.
+    pub(crate) fn rooted_output(&mut self, constraint: u32) -> u32 {
         if self.graph.constraints[constraint].rigid {
             let entry = self.bodies.slab[self.graph.nodes[self.graph.node(constraint, 0)].body].entry;
             self.plan_steps += reroot(&mut self.graph, entry);
         }
-        let output = self.output_node(constraint, false);
-        (output, self.rank(output, &mut EntryRanks::default()))
+        self.output_node(constraint, false)
     }
 
     /// The node that a constraint computes. `turned` says that it lies between its body's root and entry.
@@ -204,7 +205,7 @@ impl Solver {
 
     /// The rank at which a constraint takes `output`, if its last input is taken at `rank`: its definition's
     /// own wish may get there first.
-    fn raised(&self, rank: Rank, constraint: u32, output: u32) -> Rank {
+    pub(crate) fn raised(&self, rank: Rank, constraint: u32, output: u32) -> Rank {
         let follows = self.graph.node(constraint, 0) == output;
         if follows { rank.max(self.graph.constraints[constraint].priority.into()) } else { rank }
     }

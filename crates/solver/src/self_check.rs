@@ -39,6 +39,13 @@ impl Solver {
                 return Err(format!("{attr:?} has (value, locked) {found:?}, not {wanted:?}"));
             }
         }
+        for (&node, &found) in &self.taken.at {
+            let attr = self.graph.nodes[node].attr;
+            let wanted = expected.ranks[attr.index()].wish;
+            if found != wanted {
+                return Err(format!("{attr:?} is remembered as taken at {found:?}, not {wanted:?}"));
+            }
+        }
         let outputs = self.outputs();
         for (&con, &wanted) in active.iter().zip(&expected.outputs) {
             if outputs(con).index() != wanted {

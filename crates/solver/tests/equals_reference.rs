@@ -123,14 +123,29 @@ impl Run {
         self.solve_and_compare();
         let before = self.values();
         let output = self.solver.output(con);
-        let (attr, rank) = self.solver.taken_by(con);
+        let (attr, taken_at) = self.solver.taken_by(con);
         assert_eq!(attr, output);
         self.clock += 1;
         let lift = Priority::new(self.clock, self.clock, 0);
-        let rank = Rank { wish: if rank == Rank::LOCKED { lift } else { rank.wish }, lift };
+        let rank = Rank { wish: taken_at.unwrap_or(lift), lift };
         self.remove(con, Some((attr, Keep { rank, value: self.solver.value(attr) })));
         assert_eq!(self.solver.solve(), 0);
         assert_eq!(self.values(), before, "a removal moves nothing");
+    }
+
+    /// Removals one after another, as when a selection is deleted. Some carry a keep from an author who saw less.
+    fn remove_several(&mut self) {
+        for _ in 0..self.active.len().min(4) {
+            let con = *self.active.choose(&mut self.random).unwrap();
+            if self.random.random_ratio(3, 4) {
+                self.remove_in_place(con);
+                continue;
+            }
+            self.solve_and_compare();
+            let ((attr, taken_at), mut keep) = (self.solver.taken_by(con), self.keep());
+            keep.rank.wish = taken_at.unwrap_or(keep.rank.wish);
+            self.remove(con, Some((attr, keep)));
+        }
     }
 
     fn replace_attribute(&mut self) {
@@ -209,6 +224,12 @@ impl Run {
             }
             (47, _) => self.replace_attribute(),
             (49..55, _) => self.drag(attr, 4),
+            (55, _) => self.remove_several(),
+            (56..60, _) => {
+                self.solve_and_compare();
+                self.attrs.iter().for_each(|&attr| _ = self.solver.taken_at(attr));
+                self.solve_and_compare();
+            }
             (48, _) => self.solver.defer_planning(),
             _ => {
                 let (value, priority) = (self.value(), self.priority());
