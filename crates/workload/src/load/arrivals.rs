@@ -28,6 +28,8 @@ struct Trail {
     in_flight: VecDeque<Flight>,
     /// For each copy, the last edit that it has.
     held: Vec<u64>,
+    /// For each copy, the last edit that it had when it last loaded a snapshot.
+    loaded: Vec<u64>,
 }
 
 #[derive(Default)]
@@ -37,12 +39,14 @@ struct Flight {
     waits: bool,
 }
 
+fn of_copy<T: Default>(list: &mut Vec<T>, copy: usize) -> &mut T {
+    list.resize_with(list.len().max(copy + 1), T::default);
+    &mut list[copy]
+}
+
 impl Trail {
     fn held(&mut self, copy: usize) -> &mut u64 {
-        if self.held.len() <= copy {
-            self.held.resize(copy + 1, 0);
-        }
-        &mut self.held[copy]
+        of_copy(&mut self.held, copy)
     }
 
     /// Moves a copy on to `seq`, and returns the edits in flight that are new to it.
@@ -59,10 +63,7 @@ impl Trail {
 
 impl Arrivals {
     fn since_us(&mut self, copy: usize) -> &mut Option<u64> {
-        if self.online_since_us.len() <= copy {
-            self.online_since_us.resize(copy + 1, None);
-        }
-        &mut self.online_since_us[copy]
+        of_copy(&mut self.online_since_us, copy)
     }
 
     pub fn authored(&mut self, copy: usize, (writer, seq): EditId, origin: Origin) {
@@ -84,8 +85,9 @@ impl Arrivals {
         }
     }
 
-    /// A copy has a writer's edits up to this one. Returns the last that it had before.
-    pub fn reached(&mut self, copy: usize, (writer, seq): EditId, at_us: u64) -> u64 {
+    /// A copy has a writer's edits up to this one. Returns whether it came in its turn: next, or among those that
+    /// were merged together with a snapshot, which are reported singly after it.
+    pub fn reached(&mut self, copy: usize, (writer, seq): EditId, at_us: u64) -> bool {
         let since_us = *self.since_us(copy);
         let trail = self.writers.entry(writer).or_default();
         let before = *trail.held(copy);
@@ -97,7 +99,7 @@ impl Arrivals {
                 sample.last_us = sample.last_us.max(at_us);
             }
         }
-        before
+        seq == before + 1 || seq <= *of_copy(&mut trail.loaded, copy)
     }
 
     pub fn loaded(&mut self, copy: usize, held: &BTreeMap<u64, u64>, at_us: u64) {
@@ -107,6 +109,7 @@ impl Arrivals {
                 self.writers.entry(writer).or_insert_with(|| Trail { done: seq, ..Trail::default() });
             }
             self.reached(copy, (writer, seq), at_us);
+            *of_copy(&mut self.writers.entry(writer).or_default().loaded, copy) = seq;
         }
     }
 
@@ -201,6 +204,14 @@ mod tests {
         assert_eq!(arrived(&mut arrivals), []);
         arrivals.loaded(2, &[(WRITER, 2)].into(), 5000);
         assert_eq!(arrived(&mut arrivals), [(Class::Ordinary, 4900), (Class::Ordinary, 4800)]);
+    }
+
+    #[test]
+    fn a_skipped_or_repeated_edit_is_out_of_turn_unless_it_came_with_a_snapshot() {
+        let mut arrivals = three_copies();
+        arrivals.loaded(1, &[(WRITER, 2)].into(), 100);
+        let in_turn = [1, 2, 3, 3, 5].map(|seq| arrivals.reached(1, (WRITER, seq), 200));
+        assert_eq!(in_turn, [true, true, true, false, false]);
     }
 
     #[test]

@@ -74,9 +74,7 @@ impl Tracker {
         let Tracker { part, arrivals, saved, .. } = self;
         match note {
             Note::Applied { edit, at_us } => {
-                // Edits that were merged together with a snapshot are in its `Loaded` note already.
-                let before = arrivals.reached(copy, edit, at_us);
-                part.counts.gaps += u64::from(edit.1 > before + 1);
+                part.counts.gaps += u64::from(!arrivals.reached(copy, edit, at_us));
             }
             Note::Loaded { held, at_us } => arrivals.loaded(copy, &held, at_us),
             Note::Authored { edit, due_us, at_us, is_ripple } => {
