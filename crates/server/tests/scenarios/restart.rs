@@ -95,9 +95,17 @@ fn a_site_restarts_and_saves_without_the_others() {
 fn a_cluster_of_empty_folders_never_serves() {
     let mut cluster = Cluster::new(1, 3);
     cluster.servers().for_each(|server| cluster.wipe(server));
-    cluster.servers().for_each(|server| cluster.start(server));
-    cluster.run(10 * SECOND);
-    assert!(cluster.status(0).problem.unwrap().contains("no other server has the layout"));
+    // The second time, the folders hold whatever the first start wrote.
+    for _ in 0..2 {
+        cluster.servers().for_each(|server| cluster.start(server));
+        cluster.run(10 * SECOND);
+        for server in cluster.servers() {
+            let status = cluster.status(server);
+            assert!(!status.serving && !status.voting);
+            assert!(status.problem.unwrap().contains("no other server has the layout"));
+        }
+        cluster.servers().for_each(|server| cluster.crash(server));
+    }
 }
 
 #[test]
