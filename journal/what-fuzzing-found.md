@@ -17,4 +17,5 @@ Nothing that a user or a copy can send broke anything.
 
 One failure was the test's own. An equation of 40 KB with 8,000 terms peaked at 11.5 MB, over a budget of 1 MiB and 256 bytes
 a byte. That budget was a guess, the test holds four layouts at once, and equations stop at 64 KiB. It was raised to the
-1,024 that the other layout targets have, and the input is kept.
+1,024 that the other layout targets have, and the input is kept. A reviewer then measured the densest equations that it could
+think of: the peak is in proportion to the length, and 880 bytes a byte at worst (`A.x:=1-1*1-1*1...`), so little of that budget is slack.

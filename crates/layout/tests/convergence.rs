@@ -161,6 +161,10 @@ fn every_causal_order_gives_the_same_bytes_and_settles_to_the_serial_result() {
         for _ in 0..220 {
             run.clock += 10;
             let copy = run.random.random_range(0..4);
+            // A loaded copy has none of a live one's history, and must go on to the same bytes.
+            if seed % 3 == 0 && run.clock % 170 == 1 {
+                run.copies[copy].layout = Layout::load(&run.copies[copy].layout.checkpoint()).unwrap();
+            }
             match run.random.random_range(0..100) {
                 0..60 if copy > 0 => run.edit(copy),
                 0..85 => {

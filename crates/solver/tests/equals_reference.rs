@@ -143,7 +143,9 @@ impl Run {
             }
             self.solve_and_compare();
             let ((attr, taken_at), mut keep) = (self.solver.taken_by(con), self.keep());
-            keep.rank.wish = taken_at.unwrap_or(keep.rank.wish);
+            let first = Priority::new(0, self.clock, 0);
+            let lift = if self.random.random() { first } else { keep.rank.lift };
+            keep.rank = Rank { wish: taken_at.unwrap_or(keep.rank.wish), lift };
             self.remove(con, Some((attr, keep)));
         }
     }
