@@ -30,7 +30,7 @@
 //! | layer | modules | answers |
 //! |---|---|---|
 //! | structure | `graph`, `walk`, `groups`, `locks` | does this constraint fit? |
-//! | plan | `bodies`, `plan`, `replan`, `taken` | which attribute does each constraint compute? |
+//! | plan | `bodies`, `ranks`, `taken`, `plan`, `replan` | which attribute does each constraint compute? |
 //! | values | `propagate`, `evaluate`, `convoys`, `tapes` | what is each attribute's value? |
 
 mod attributes;
@@ -47,6 +47,7 @@ mod number;
 mod plan;
 mod priority;
 mod propagate;
+mod ranks;
 pub mod reference;
 mod relation;
 mod replan;

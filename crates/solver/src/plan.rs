@@ -1,15 +1,13 @@
 //! Keeping the plan current, one wish at a time.
 //!
-//! A node's *rank* is that of the wish at whose step it is taken. A stronger wish takes the node over, and the
-//! plan turns round along one path: each constraint on the way computes its weakest other node instead, until a
-//! source is displaced. The path crosses a whole body in one step.
+//! A wish above a node's rank takes the node over, and the plan turns round along one path: each constraint on the
+//! way computes its weakest other node instead, until a source is displaced. The path crosses a whole body in one step.
 //!
 //! When a wish weakens, or a batch has used up its budget of steps, the group is only marked *unplanned*. Its
 //! bodies are then left as they are until `replan` rebuilds them at the next solve.
 
-use rustc_hash::FxHashMap;
-
-use crate::bodies::{Body, reroot, towards_root};
+use crate::bodies::{Body, reroot};
+use crate::ranks::EntryRanks;
 use crate::slab::NONE;
 use crate::walk::Nodes;
 use crate::{Rank, Solver};
@@ -17,9 +15,6 @@ use crate::{Rank, Solver};
 /// Incremental planning may take this many steps between solves. Past that, planning each touched group once
 /// is the safer bet, and no batch costs its length times the size of a group.
 const PLAN_BUDGET_STEPS: usize = 200_000;
-
-/// The ranks of the entries of driven bodies, as far as one change has needed them.
-type EntryRanks = FxHashMap<u32, Rank>;
 
 impl Solver {
     /// Says that many changes follow, so that planning waits for the next solve.
@@ -38,10 +33,6 @@ impl Solver {
     pub(crate) fn is_source_node(&self, node: u32) -> bool {
         let body = &self.bodies.slab[self.graph.nodes[node].body];
         body.entry == node && body.driver == NONE
-    }
-
-    pub(crate) fn wish_rank(&self, node: u32) -> Rank {
-        self.attributes.wish(self.graph.nodes[node].attr).0
     }
 
     /// Gives a passive node a group and a body of its own.
@@ -143,71 +134,6 @@ impl Solver {
     pub(crate) fn set_output(&mut self, constraint: u32, output: u32) {
         let index = self.graph.adjustable(constraint).position(|node| node == output);
         self.graph.constraints[constraint].output = index.expect("the output is adjustable") as u8;
-    }
-
-    /// The adjustable node of lowest rank, leaving out `except`.
-    fn weakest(&mut self, constraint: u32, except: u32, ranks: &mut EntryRanks) -> u32 {
-        let open = |&node: &u32| node != except;
-        let choices: Nodes = self.graph.adjustable(constraint).filter(open).collect();
-        match choices[..] {
-            [only] => only,
-            _ => choices
-                .into_iter()
-                .min_by_key(|&node| self.planned_rank(node, ranks))
-                .expect("a node is free"),
-        }
-    }
-
-    pub(crate) fn rank(&mut self, node: u32, ranks: &mut EntryRanks) -> Rank {
-        if self.graph.is_locked(node) { Rank::LOCKED } else { self.planned_rank(node, ranks) }
-    }
-
-    /// The node's rank according to the plan alone, worked out from the sources upstream.
-    fn planned_rank(&mut self, node: u32, ranks: &mut EntryRanks) -> Rank {
-        let mut upstream = Nodes::from_slice(&[self.graph.nodes[node].body]);
-        let mut done = 0;
-        while let Some(&handle) = upstream.get(done) {
-            let body = &self.bodies.slab[handle];
-            if body.driver != NONE && !ranks.contains_key(&handle) {
-                let inputs = self.graph.adjustable(body.driver).filter(|&input| input != body.entry);
-                upstream.extend(inputs.map(|input| self.graph.nodes[input].body));
-            }
-            done += 1;
-        }
-        self.plan_steps += done;
-        for handle in upstream.into_iter().rev() {
-            let (entry, driver) = (self.bodies.slab[handle].entry, self.bodies.slab[handle].driver);
-            if driver == NONE || ranks.contains_key(&handle) {
-                continue;
-            }
-            let inputs: Nodes = self.graph.adjustable(driver).filter(|&input| input != entry).collect();
-            let last_input = inputs.into_iter().map(|input| self.rank_in_body(input, ranks)).min();
-            ranks.insert(handle, self.raised(last_input.unwrap_or(Rank::LOCKED), driver, entry));
-        }
-        self.rank_in_body(node, ranks)
-    }
-
-    /// The rank of a node whose body's entry has a known rank.
-    fn rank_in_body(&mut self, node: u32, ranks: &EntryRanks) -> Rank {
-        let handle = self.graph.nodes[node].body;
-        let body = &self.bodies.slab[handle];
-        let mut rank = if body.driver == NONE { self.wish_rank(body.entry) } else { ranks[&handle] };
-        if rank.wish.time() <= body.newest_definition {
-            let mut steps = reroot(&mut self.graph, body.entry);
-            for (output, constraint) in towards_root(&self.graph, node) {
-                rank = self.raised(rank, constraint, output);
-                steps += 1;
-            }
-            self.plan_steps += steps;
-        }
-        rank
-    }
-
-    /// The rank at which a constraint takes `output`, if its last input is taken at `rank`: its definition's
-    /// own wish may get there first.
-    pub(crate) fn raised(&self, rank: Rank, constraint: u32, output: u32) -> Rank {
-        let follows = self.graph.node(constraint, 0) == output;
-        if follows { rank.max(self.graph.constraints[constraint].priority.into()) } else { rank }
     }
 
     /// Hangs the body entered at `output` from the body across a new rigid constraint.
