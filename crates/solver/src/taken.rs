@@ -106,10 +106,32 @@ mod tests {
     use super::*;
     use crate::Relation;
 
+    fn at(time: u64) -> Priority {
+        Priority::new(time, 1, 0)
+    }
+
+    #[test]
+    fn a_late_keep_on_a_remembered_wish_gives_way_to_a_later_one() {
+        let keep = |lift, value| Keep { rank: Rank { wish: at(10), lift: at(lift) }, value };
+        let mut solver = Solver::default();
+        let [a, b, c] = [1, 2, 3].map(|time| solver.add_attributes(0, at(time), &[(0, false)]));
+        let equal = solver.add_relation(Relation::linear(vec![1, -1], 2, 0, 1));
+        let cons =
+            [(4, [b, a]), (5, [c, b])].map(|(time, ends)| solver.add_constraint(at(time), equal, 0, &ends));
+        cons.iter().for_each(|&con| solver.activate(con).unwrap());
+        solver.set_keep(a, Some(keep(13, 100)));
+        solver.set_keep(c, Some(keep(12, 200)));
+        solver.solve();
+        solver.taken.steps = REMEMBER_FROM_STEPS;
+        assert_eq!(solver.taken_by(cons[0]), (b, Some(at(10))));
+        solver.deactivate(cons[0], Some((b, keep(11, 100))));
+        solver.solve();
+        assert_eq!([a, b, c].map(|attr| solver.value(attr)), [100, 200, 200]);
+    }
+
     #[test]
     fn removing_a_run_from_its_far_end_walks_it_a_bounded_number_of_times() {
         const LENGTH: u64 = 5_000;
-        let at = |time| Priority::new(time, 1, 0);
         for coefficients in [[1, -1], [1, 1]] {
             let mut solver = Solver::default();
             let link = solver.add_relation(Relation::linear(coefficients.into(), 2, 0, 1));
