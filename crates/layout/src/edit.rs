@@ -1,7 +1,7 @@
 //! Edits as they travel and are stored.
 
 use loft_solver::MAX_TEXT_BYTES;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
 use crate::{Field, Id, Priority, Template, Value, Writer};
@@ -12,6 +12,9 @@ pub const MAX_EDIT_BYTES: usize = 512 << 20;
 pub const MAX_OPS: usize = (1 << 24) - 1;
 /// The longest id, kind or attribute name.
 pub const MAX_NAME_BYTES: usize = 512;
+/// The most further attributes of one shape that an edit may write. An author can give a shape far fewer, but
+/// concurrent ones can add to that. Finding an attribute takes time in proportion to their number.
+pub(crate) const MAX_WRITTEN_ATTRIBUTES: usize = 1_024;
 
 /// Each op has this many parts to itself, so that the attributes of a new shape each get a priority.
 const PARTS_PER_OP: u32 = 8;
@@ -146,6 +149,20 @@ pub(crate) fn op_priority(edit: Priority, index: usize) -> Priority {
     edit.with_part(index as u32 * PARTS_PER_OP)
 }
 
+/// Whether the ops write more than [`MAX_WRITTEN_ATTRIBUTES`] of some shape.
+pub(crate) fn crowds_a_shape(edit: Priority, ops: &[Op]) -> bool {
+    let (mut written, mut counts) = (FxHashSet::default(), FxHashMap::<Id, usize>::default());
+    ops.len() > MAX_WRITTEN_ATTRIBUTES
+        && ops.iter().any(|op| {
+            let Op::Write { shape, field: field @ (Field::Number(_) | Field::Text(_)), .. } = op else {
+                return false;
+            };
+            let count = counts.entry(shape.resolve(edit)).or_default();
+            *count += usize::from(written.insert((shape.resolve(edit), field)));
+            *count > MAX_WRITTEN_ATTRIBUTES
+        })
+}
+
 impl Edit {
     /// Its priority, with part 0.
     pub fn priority(&self) -> Priority {
@@ -189,6 +206,10 @@ impl Edit {
         require(
             self.ops.iter().all(|op| op.is_valid(self.time)),
             "the edit is past a limit or names the future",
+        )?;
+        require(
+            !crowds_a_shape(self.priority(), &self.ops),
+            "the edit writes too many attributes of one shape",
         )
     }
 

@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 
 use self::undo::Undo;
 use crate::apply::Context;
-use crate::edit::{LATEST_TIME, is_name, op_priority};
+use crate::edit::{LATEST_TIME, MAX_WRITTEN_ATTRIBUTES, crowds_a_shape, is_name, op_priority};
 use crate::{
     Edit, Layout, MAX_EDIT_BYTES, MAX_NAME_BYTES, MAX_NESTING, MAX_OPS, Op, Priority, Reason, Ref, Refusal,
     Request, Writer,
@@ -160,6 +160,10 @@ impl Draft<'_> {
                 Reason::Limit,
                 format!("the edit is over {} MiB", MAX_EDIT_BYTES >> 20),
             ));
+        }
+        if crowds_a_shape(self.context.edit, &self.ops) {
+            let message = format!("the edit sets more than {MAX_WRITTEN_ATTRIBUTES} attributes of one shape");
+            return Err(Refusal::new(Reason::Limit, message));
         }
         let own = self
             .layout
