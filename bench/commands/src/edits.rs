@@ -18,6 +18,10 @@ fn batch(edits: &[Value]) -> Value {
     json!({"op": "batch", "edits": edits})
 }
 
+fn create(id: &str) -> Value {
+    json!({"op": "create", "shape": id, "kind": "box"})
+}
+
 fn shapes(lines: &[Value]) -> impl Iterator<Item = &Value> {
     lines.iter().filter(|line| line.get("shape").is_some())
 }
@@ -101,7 +105,6 @@ impl Pair {
 
     /// Deletes a shape that this many others keep their distance from.
     pub fn delete_hub(&mut self, spokes: usize) -> Result<Vec<f64>> {
-        let create = |id: &str| json!({"op": "create", "shape": id, "kind": "box"});
         let mut edits = vec![create("hub")];
         for index in 0..spokes {
             let id = format!("spoke{index}");
@@ -115,5 +118,16 @@ impl Pair {
         let expected = (0..spokes).map(|index| Some(index as f64 + 7.0));
         ensure!(self.other.get(&names)?.into_iter().eq(expected), "a spoke moved");
         Ok(seconds)
+    }
+
+    /// Deletes a row of shapes in one batch, starting furthest from the one that leads it.
+    pub fn delete_chain(&mut self, length: usize) -> Result<Vec<f64>> {
+        let ids: Vec<_> = (0..length).map(|index| format!("link{index}")).collect();
+        let follows = |pair: &[String]| json!({"op": "define", "constraint": pair[1], "eq": format!("{}.x = {}.x + 1", pair[1], pair[0])});
+        let edits: Vec<_> = ids.iter().map(|id| create(id)).chain(ids.windows(2).map(follows)).collect();
+        self.prepare(&edits)?;
+        self.prepare(&[json!({"op": "set", "values": {"link0.x": 7}})])?;
+        let deletes: Vec<_> = ids.iter().rev().map(|id| json!({"op": "delete", "shape": id})).collect();
+        self.time(&batch(&deletes))
     }
 }

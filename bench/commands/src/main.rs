@@ -29,7 +29,7 @@ struct Args {
     seed: u64,
 }
 
-const JOBS: [&str; 7] = [
+const JOBS: [&str; 8] = [
     "import",
     "export",
     "open a client",
@@ -37,6 +37,7 @@ const JOBS: [&str; 7] = [
     "undo a paste of 8%, oldest first",
     "the same, newest first",
     "delete a hub of 16%",
+    "delete a chain of 16% from its far end",
 ];
 
 fn time(command: &mut Command) -> Result<(String, Vec<f64>)> {
@@ -75,6 +76,7 @@ fn measure(loft: &Path, shapes: usize, seed: u64) -> Result<Vec<Vec<f64>>> {
     note(pair.undo_paste(&paste, false)?);
     note(pair.undo_paste(&paste, true)?);
     note(pair.delete_hub(2 * part)?);
+    note(pair.delete_chain(2 * part)?);
     check(output(&mut cluster.command("export"))?, count + 2 * part)?;
     Ok(times)
 }

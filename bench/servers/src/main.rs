@@ -35,8 +35,8 @@ struct Args {
     /// The length of the script.
     #[arg(long, default_value_t = 10)]
     seconds: u64,
-    /// How long Hocuspocus gathers updates before it sends them on. Its own default is 0.
-    #[arg(long, value_delimiter = ',', default_value = "10")]
+    /// How long Hocuspocus gathers updates before it sends them on.
+    #[arg(long, value_delimiter = ',', default_value = "0")]
     flush_delay_ms: Vec<u32>,
     /// Chooses the layouts and the scripts.
     #[arg(long, default_value_t = 1)]
