@@ -106,3 +106,23 @@ scenario("turns dark, canvas and all, and stays so", { layout }, async ({ ann })
   await ann.opened();
   await ann.shows("#12161d", [410, 410], [430, 430]);
 });
+
+scenario("a drag at the edge scrolls the view", { layout }, async ({ ann }) => {
+  await ann.drag("A", [-498, 0], () => eventually(async () => assert((await ann.view()).min[0] < -100)));
+  assert((await ann.bounds("A")).min[0] < -100);
+});
+
+scenario("two fingers zoom, and move no shape", { layout }, async ({ ann }) => {
+  const session = await ann.page.context().newCDPSession(ann.page);
+  const touch = (type: "touchStart" | "touchMove" | "touchEnd", ...places: number[]) =>
+    session.send("Input.dispatchTouchEvent", {
+      type,
+      touchPoints: places.map((x, id) => ({ x, y: 180, id })),
+    });
+  await touch("touchStart", 500);
+  await touch("touchStart", 500, 600);
+  await touch("touchMove", 450, 650);
+  await touch("touchEnd");
+  await becomes(async () => (await ann.latest("camera")).scale.toFixed(2), "2.00");
+  await ann.has({ "A.x": 450, "A.y": 150 });
+});

@@ -4,6 +4,7 @@ import type { Point } from "../model/calls";
 import type { Insets } from "../model/camera";
 import type { Pointer } from "../model/messages";
 import { h, isTyping } from "./dom";
+import { listenToPinches } from "./pinch";
 import { on, send } from "./worker";
 
 /** What the panels cover, with a margin. */
@@ -48,6 +49,7 @@ export function listenToCanvas(): void {
   canvas.oncontextmenu = (event) => event.preventDefault();
   canvas.addEventListener("wheel", wheel, { passive: false });
   addEventListener("resize", sendSize);
+  listenToPinches(canvas);
 
   const holdSpace = (held: boolean) => {
     spaceHeld = held;

@@ -13,6 +13,7 @@ import { sizeCanvas } from "./draw/pen";
 import type { Raster } from "./draw/raster";
 import { drawSelection } from "./draw/selection";
 import { drawPicture } from "./draw/shapes";
+import { scrollAtEdge } from "./gestures/edge";
 import { publish } from "./page";
 import type { Context, Stage } from "./stage";
 
@@ -89,6 +90,7 @@ export class Frames {
     const changed = this.dirty;
     this.requested = this.dirty = false;
     stage.fly();
+    scrollAtEdge(stage);
 
     // One slice covers a small layout whole. In a large one, what the sweep finds later is drawn at its end.
     const swept = !stage.session.sweep();
