@@ -53,6 +53,7 @@ pub struct Editor {
     /// The writers that this editor's edits have had.
     writers: Vec<Writer>,
     focus: explain::Focus,
+    listed: panel::Listed,
     trouble: explain::Trouble,
 }
 
@@ -69,6 +70,7 @@ impl Editor {
             names: names::Names::new(seed),
             writers: Vec::new(),
             focus: explain::Focus::default(),
+            listed: panel::Listed::default(),
             trouble: explain::Trouble::default(),
         }
     }
@@ -106,9 +108,12 @@ impl Editor {
 
     /// The same, but a refusal becomes the problem on show.
     fn attempt(&mut self, host: &mut impl Host, request: &Request) -> bool {
-        let refusal = self.edit(host, request).err();
+        let (refusal, had_problem) = (self.edit(host, request).err(), self.trouble.problem.is_some());
         self.trouble.problem =
             refusal.map(|refusal| explain::Problem::refused(host.layout(), request, &refusal));
+        if had_problem || self.trouble.problem.is_some() {
+            self.focus.invalidate();
+        }
         self.trouble.problem.is_none()
     }
 

@@ -21,7 +21,7 @@ pub struct Panel<'a> {
     names: Vec<String>,
     /// Their system, if they agree on one.
     system: Option<String>,
-    shape: Option<Shape>,
+    shape: Option<Shape<'a>>,
     recipes: Vec<Recipe>,
     undo: Option<&'a str>,
     redo: Option<&'a str>,
@@ -30,13 +30,13 @@ pub struct Panel<'a> {
 
 #[derive(Serialize)]
 #[serde(rename_all = "camelCase")]
-struct Shape {
+struct Shape<'a> {
     name: String,
     kind: String,
     symbol: Symbol,
     bounds: Rect,
     attributes: Vec<Attribute>,
-    constraints: Vec<Described>,
+    constraints: &'a [Described],
     constraint_count: usize,
 }
 
@@ -86,24 +86,40 @@ impl Attribute {
     }
 }
 
-impl Shape {
-    fn of(layout: &Layout, shape: ShapeView) -> Self {
-        let (figure, constraints) = (Figure::of(layout, shape), shape.constraints());
+/// The selected shape's first constraints, and how many it has.
+#[derive(Default)]
+pub struct Listed(Vec<Described>, usize);
+
+impl Listed {
+    fn of(shape: ShapeView) -> Self {
+        let constraints = shape.constraints();
+        let count = constraints.len();
+        Self(constraints.take(MOST_CONSTRAINTS).map(|constraint| describe(&constraint)).collect(), count)
+    }
+}
+
+impl<'a> Shape<'a> {
+    fn of(layout: &Layout, shape: ShapeView, Listed(constraints, count): &'a Listed) -> Self {
+        let figure = Figure::of(layout, shape);
         Self {
             name: shape.name().into(),
             kind: shape.kind().into(),
             symbol: figure.symbol,
             bounds: figure.bounds(),
             attributes: shape.attributes().map(Attribute::of).collect(),
-            constraint_count: constraints.len(),
-            constraints: constraints.take(MOST_CONSTRAINTS).map(|constraint| describe(&constraint)).collect(),
+            constraints,
+            constraint_count: *count,
         }
     }
 }
 
 impl Editor {
     pub(crate) fn panel(&mut self, layout: &Layout) -> Panel<'_> {
-        self.focus.invalidate();
+        // Finding which way a hub's constraints flow takes milliseconds, so it waits for the end of a drag.
+        if self.drag.is_none() {
+            self.focus.invalidate();
+            self.listed = self.selection.only(layout).map(Listed::of).unwrap_or_default();
+        }
         let shapes = self.selection.shapes(layout);
         let system = shapes.first().map(|&shape| text(shape, SYSTEM));
         Panel {
@@ -112,7 +128,7 @@ impl Editor {
             system: system
                 .filter(|&it| shapes.iter().all(|&shape| text(shape, SYSTEM) == it))
                 .map(Into::into),
-            shape: self.selection.only(layout).map(|shape| Shape::of(layout, shape)),
+            shape: self.selection.only(layout).map(|shape| Shape::of(layout, shape, &self.listed)),
             recipes: self.recipes(layout),
             undo: self.history.next(Way::Undo),
             redo: self.history.next(Way::Redo),

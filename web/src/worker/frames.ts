@@ -19,6 +19,9 @@ import type { Context, Stage } from "./stage";
 
 /** Background work stops when the frame, its drawing included, has taken this long. Each kind gets one slice anyway. */
 const BUDGET_MS = 3.5;
+/** A crowded view's raster gets this long however busy the frame is, and longer while it lags behind the camera. */
+const LEAST_PAINT_MS = 1.5;
+const CATCH_UP_PAINT_MS = 7;
 /** How often the panels follow changes that the user did not just ask for. */
 const PANEL_MS = 200;
 const MOST_TIMINGS = 20_000;
@@ -139,7 +142,8 @@ export class Frames {
     if (picture.crowded && !this.crowded) raster.forget();
     if (picture.crowded && raster.isStale(camera)) {
       // The first pass of a crowded view is finished at once, as there is no earlier one to show.
-      raster.paint(camera, this.crowded ? deadline : Number.POSITIVE_INFINITY);
+      const least = performance.now() + (raster.fits(camera) ? LEAST_PAINT_MS : CATCH_UP_PAINT_MS);
+      raster.paint(camera, this.crowded ? Math.max(deadline, least) : Number.POSITIVE_INFINITY);
       if (raster.isStale(camera)) this.redraw();
     }
     this.crowded = picture.crowded;

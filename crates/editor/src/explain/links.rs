@@ -10,8 +10,9 @@ use crate::figure::{Figure, Symbol, axis_of};
 use crate::geometry::{Axis, Point, Rect};
 use crate::gesture::Handle;
 
-/// The most constraints that are drawn for a selection, and for a problem or a path.
-const MOST_LINKS: usize = 60;
+/// A shape with more constraints than this shows none until they are pointed at, as they would only be a tangle.
+const MOST_LINKS: usize = 24;
+/// The most constraints that are drawn for a problem or a path.
 const MOST_HIGHLIGHTED: usize = 300;
 /// A larger selection does not show its constraints.
 const MOST_SHAPES: usize = 12;
@@ -127,10 +128,9 @@ impl Editor {
             links.extend(named(&problem.with, Tone::Problem));
             links.extend(Link::between(layout, &problem.named, 0, Tone::Refused));
         } else if self.selection.len() <= MOST_SHAPES {
-            let constraints = self.selection.shapes(layout).into_iter().flat_map(|shape| shape.constraints());
-            links.extend(
-                constraints.take(MOST_LINKS).filter_map(|it| Link::of(self, layout, &it, Tone::Plain)),
-            );
+            let lists = self.selection.shapes(layout).into_iter().map(|shape| shape.constraints());
+            let constraints = lists.filter(|list| list.len() <= MOST_LINKS).flatten();
+            links.extend(constraints.filter_map(|it| Link::of(self, layout, &it, Tone::Plain)));
         }
         let mut seen = FxHashSet::default();
         links.retain(|link| seen.insert(link.name.clone()));

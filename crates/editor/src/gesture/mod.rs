@@ -62,7 +62,9 @@ impl Editor {
         self.history.expect(&reach);
         let snapper = Snapper::new(self, layout);
         self.drag = Some(Drag { motion, snapper, made: Point::default() });
-        self.trouble.problem = None;
+        if self.trouble.problem.take().is_some() {
+            self.focus.invalidate();
+        }
         true
     }
 
@@ -99,6 +101,7 @@ impl Editor {
         if values.is_empty() {
             if let Some(name) = stuck.filter(|_| made == Point::default() && self.trouble.problem.is_none()) {
                 self.trouble.problem = Problem::locked(layout, name);
+                self.focus.invalidate();
             }
             return;
         }

@@ -65,6 +65,12 @@ impl Cell {
         Self { bounds: corners(min, max), symbol: figure.symbol, colour: figure.colour, bore_mm, rising }
     }
 
+    /// Its greater dimension.
+    fn length_mm(&self) -> u32 {
+        let [left, top, right, bottom] = self.bounds;
+        right.abs_diff(left).max(bottom.abs_diff(top))
+    }
+
     /// Its smaller dimension. Text counts double, and a frame line as large, since they read badly as pixels.
     fn girth_mm(&self) -> u32 {
         let [left, top, right, bottom] = self.bounds;

@@ -70,8 +70,8 @@ impl Raster {
         let (ink, [width, height]) =
             (self.palette.inks[cell.colour as usize], [area[2] - area[0], area[3] - area[1]]);
         let (thinnest, longest) = (width.min(height), width.max(height));
-        if follows && cell.symbol != Symbol::Flange && cell.symbol != Symbol::Tee {
-            self.fill([area[0] - 1.0, area[1] - 1.0, area[2] + 2.0, area[3] + 2.0], self.palette.follow, 0.7);
+        if follows && cell.symbol == Symbol::Pipe {
+            self.fill([area[0] - 1.0, area[1] - 1.0, area[2] + 1.0, area[3] + 1.0], self.palette.follow, 0.5);
         }
         match cell.symbol {
             Symbol::Pipe if thinnest > 1.0 => {
@@ -100,13 +100,14 @@ impl Raster {
     /// Blends ink into the pixels that an area covers, and into one at least.
     #[inline]
     fn fill(&mut self, [left, top, right, bottom]: [f32; 4], ink: u32, opacity: f32) {
-        let ([width, height], alpha) = (self.size(), (opacity.min(1.0) * 256.0) as u32);
+        let ([width, height], alpha) = (self.size(), ((opacity * 256.0) as i32).clamp(0, 256) as u32);
         if alpha < 4 || right < 0.0 || bottom < 0.0 {
             return;
         }
         let span = |low: f32, high: f32, limit: usize| {
-            let (low, high) = (low as usize, (high + 0.5) as usize);
-            low.min(limit)..high.max(low.saturating_add(1)).min(limit)
+            // WebAssembly converts to signed integers much faster than to unsigned ones.
+            let [low, high] = [low, high + 0.5].map(|edge| (edge as i32).max(0) as usize);
+            low.min(limit)..high.max(low + 1).min(limit)
         };
         let blend =
             |paper: u32, mask: u32| (((paper & mask) * (256 - alpha) + (ink & mask) * alpha) >> 8) & mask;
@@ -147,7 +148,7 @@ impl Editor {
         let area = corners(camera.view().min, camera.view().max);
         let large_mm = if for_view { (camera.length(LARGE_PX) / MM) as u32 } else { u32::MAX };
         let transform = [camera.x, camera.y, camera.scale].map(|number| number as f32);
-        let mut painted = 0;
+        let (pixel_mm, mut painted) = ((camera.length(1.0) / MM) as u32, 0);
         raster.cursor = (first..scene.chunks.len()).find(|&chunk| {
             if painted < SLICE_CHUNKS && meet(scene.chunks[chunk].bounds, area) {
                 if for_view && (raster.thorough || scene.chunks[chunk].lively > 0) {
@@ -155,7 +156,8 @@ impl Editor {
                 }
                 for slot in scene.slots_of(chunk) {
                     let cell = &scene.cells[slot];
-                    if meet(cell.bounds, area) && cell.girth_mm() < large_mm {
+                    let is_speck = cell.symbol != Symbol::Pipe && cell.length_mm() < pixel_mm;
+                    if !is_speck && meet(cell.bounds, area) && cell.girth_mm() < large_mm {
                         raster.paint(cell, transform, for_view && focus.follows(slot as u32));
                     }
                 }

@@ -23,7 +23,11 @@ export function reachSection(): HTMLElement {
   async function measure(): Promise<void> {
     for (const [index, shapes] of (await call("dragReach", {})).entries()) {
       figures[index].dataset.count = String(shapes);
-      fill(figures[index], icon(index ? "down" : "across"), shapes ? count(shapes, "shape") : "Nothing");
+      fill(
+        figures[index],
+        icon(index ? "down" : "across"),
+        shapes >= 1000 ? shapes.toLocaleString("en") : shapes ? count(shapes, "shape") : "Nothing",
+      );
     }
   }
 

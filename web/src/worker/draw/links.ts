@@ -41,6 +41,10 @@ export function drawLinks(context: Context, stage: Stage): void {
       const [at, value] = [dimension(context, link, from, to), link.gap];
       const text = millimetres(Number(value)) + (link.tone === "pending" ? " · pending" : "");
       labels.push(() => {
+        const overlaps = stage.gaps.some(
+          (other) => Math.abs(other.at[0] - at[0]) < other.width && Math.abs(other.at[1] - at[1]) < 18,
+        );
+        if (overlaps && quiet) return;
         const width = pill(context, stage.theme, text, at, colour);
         stage.gaps.push({ constraint: link.name, value, at, width });
       });

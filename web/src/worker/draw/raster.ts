@@ -39,6 +39,11 @@ export class Raster {
     return false;
   }
 
+  /** Whether the last finished pass was for this view. */
+  fits({ x, y, scale }: Camera): boolean {
+    return this.camera?.x === x && this.camera.y === y && this.camera.scale === scale;
+  }
+
   forget(): void {
     this.camera = null;
   }

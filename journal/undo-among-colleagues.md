@@ -1,0 +1,36 @@
+# Undo among colleagues
+
+## Problem
+
+Undo must take back one's own gesture without wiping anybody's later work, and two people who drag one shape in turn must both
+be able to undo. Copies keep no history, and a write can move things that it does not name.
+
+## Options
+
+| option | verdict |
+|---|---|
+| Write the old values back | Wipes a colleague's later move. |
+| Undo a move by the opposite move | Never blocks, but shifts a shape that a colleague has since put exactly where they want it. |
+| Take a value back only if my write still has the highest priority | A colleague's undo is a newer write, so mine would stay blocked for ever. It also misses a colleague who moved the group from its other end. |
+| Take a value back only if it still shows what I left | Built. A blocked step stays in the list. |
+
+Steps name things by id, not by identity, since undoing a deletion makes a new shape. Undo is recorded by the same code as any
+edit, and that record is the redo step.
+
+## What the seeded test found
+
+One person, 25 random gestures, then undo all and redo all, comparing every value at every step. Seed 21 failed: "same size"
+shrank a tank, which moved the pipe on its right. By the time of the undo the pipe was the source, so writing the old width back
+moved the tank instead. We had assumed that restoring what a step wrote restores what it moved. That holds only while
+priorities are as they were.
+
+A step now also notes the attributes between which its ripple chose, up to 128. If nothing near it has changed since, undo checks
+them, and writes them back if need be. The first version of that broke redo, because the correcting write took the wrong
+intermediate value as its "before". All 300 seeds pass.
+
+## Unsaved edits and several tabs
+
+A journal for each tab needs a way to tell a dead tab from a live one. Web Locks does that, but only on secure pages, and a yard's
+server is often plain HTTP. Resending is harmless, so all tabs share one store, and a new tab delivers whatever it finds.
+Entries can then repeat edits or come out of order, which would make a writer's later edit hide an earlier one, so they are sorted
+by priority on the way in.
