@@ -40,7 +40,7 @@ first.
 
 Even 15 ms does not fit a frame, so the image is painted in slices, and the last finished one is shown under the present camera.
 This is deferral, and the frame times must be read with it in mind: in a whole-hull drag of 30,570 shapes the image was replaced
-only 1.7 times a second on the loaded machine, while the dragged shape and all large ones were drawn in every frame.
+only 2 to 4 times a second on the loaded machine, while the dragged shape and all large ones were drawn in every frame.
 
 ## What we got wrong
 
