@@ -177,3 +177,20 @@ fn a_quiet_copy_is_offered_one_digest() {
     cluster.run(30 * SECOND);
     assert_eq!(cluster.copies[copy].digests_matched, 1);
 }
+
+#[test]
+fn a_crowded_server_sends_copies_away_until_the_site_is_nearly_even() {
+    let mut cluster = Cluster::new(1, 3);
+    (0..30).for_each(|_| _ = cluster.open(0));
+    for round in 0..100 {
+        cluster.run(SECOND / 10);
+        for copy in 0..cluster.copies.len() {
+            if cluster.copies[copy].error == Some(ErrorKind::Unavailable) {
+                cluster.connect(copy, 1 + (round + copy) % 2);
+            }
+        }
+    }
+    let counts = [0, 1, 2].map(|server| cluster.status(server).copies);
+    assert_eq!(counts.iter().sum::<usize>(), 30);
+    assert!(counts[0] >= 10 && counts[0] <= counts[1].min(counts[2]) + 8, "{counts:?}");
+}
