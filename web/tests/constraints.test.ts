@@ -144,6 +144,8 @@ scenario("a gap is edited on the canvas or in the inspector", { layout: chain },
 
 scenario("shows which way constraints flow, why, and who set it", { layout: chain }, async ({ ann, bob }) => {
   await bob.takeName("Bob");
+  await bob.pointAt([600, 400]);
+  await ann.says("cursor", /Bob/);
   await ann.move("A", [-10, 0]);
   await ann.select("B");
   await ann.says("constraint-flow", /^A\.x → B\.x\nB\.x → C\.x$/);

@@ -156,8 +156,12 @@ export class Tab {
   }
 
   /** Waits until the edits that are not saved are stored in the browser. */
-  stored(): Promise<void> {
-    return eventually(async () => {
+  async stored(): Promise<void> {
+    // The status counts an edit once the worker has had the input, and then run its next timer.
+    await this.selection();
+    await this.page.workers()[0].evaluate(() => new Promise((resolve) => setTimeout(resolve, 1)));
+    await this.selection();
+    await eventually(async () => {
       const { unsaved, volatile } = await this.latest("status");
       assert(unsaved > 0 && !volatile);
     });
