@@ -26,7 +26,8 @@ priorities are as they were.
 
 A step now also notes the attributes between which its ripple chose, up to 128. If nothing near it has changed since, undo checks
 them, and writes them back if need be. The first version of that broke redo, because the correcting write took the wrong
-intermediate value as its "before". All 300 seeds pass.
+intermediate value as its "before". That passed 300 seeds. A longer run failed at seed 2290, in a redo, and passing a step's
+anchors on to its reverse fixed it. 12,000 seeds then passed, and 301 run in the tests.
 
 ## Unsaved edits and several tabs
 

@@ -138,8 +138,15 @@ impl Editor {
     }
 
     pub(crate) fn overlay(&mut self, layout: &Layout) -> Overlay {
-        if self.focus.version != self.selection.version || self.focus.links.is_none() {
-            self.focus.version = self.selection.version;
+        if std::mem::replace(&mut self.focus.version, self.selection.version) != self.selection.version {
+            // The panel that the pointer was on may be gone, and would never say that it has been left.
+            self.focus.pointed.clear();
+            self.focus.invalidate();
+            if self.drag.is_none() {
+                self.focus.show_moving(&[]);
+            }
+        }
+        if self.focus.links.is_none() {
             self.focus.links = Some(self.links(layout));
         }
         let figure = self.selection.only(layout).map(|shape| Figure::of(layout, shape));

@@ -91,6 +91,8 @@ impl Editor {
             let step = &self.history.stacks[way as usize][index];
             let revert::Reversal { mut requests, mut left, shapes, anchors } =
                 step.reversal(host.layout(), &self.writers);
+            let now = |name: &String| Some((name.clone(), host.layout().get(name)?));
+            let anchors_now: Vec<_> = anchors.iter().filter_map(|(name, _)| now(name)).collect();
             while !requests.is_empty() {
                 let Err(refusal) = self.edit(host, &Request::Batch(requests.clone())) else { break };
                 let Some(item) = refusal.item.filter(|_| left.len() < MOST_REFUSALS) else {
@@ -101,6 +103,8 @@ impl Editor {
                 }
             }
             if left.is_empty() && !requests.is_empty() {
+                // The way back may be through choices that this state does not show, so it keeps the same anchors.
+                self.history.open.iter_mut().for_each(|step| step.add_anchors(host.layout(), &anchors_now));
                 self.restore_anchors(host, anchors);
             }
             let stack = &mut self.history.stacks[way as usize];

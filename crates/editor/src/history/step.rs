@@ -142,6 +142,13 @@ impl Step {
         self.removed.extend(edit.removed);
     }
 
+    /// Adds anchors, given their values from before the step.
+    pub(super) fn add_anchors(&mut self, layout: &Layout, anchors: &[(String, Value)]) {
+        for (name, before) in anchors.iter().filter(|(name, _)| !self.values.contains_key(name)) {
+            self.anchors.extend(layout.get(name).map(|after| (name.clone(), [before.clone(), after])));
+        }
+    }
+
     pub(super) fn is_empty(&self) -> bool {
         self.records() == self.values.values().filter(|change| change.before == change.after).count()
     }

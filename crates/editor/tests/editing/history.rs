@@ -128,7 +128,8 @@ fn alone_any_gestures_undo_and_redo_exactly() {
         "attach-pipe",
         "distribute-down",
     ];
-    for seed in 0..300 {
+    // Seed 2290 once redid a step through a choice that its undo had not seen.
+    for seed in (0..300).chain([2290]) {
         let (mut random, mut desk) = (ChaCha8Rng::seed_from_u64(seed), Desk::new(&RUN));
         let mut looks = vec![look(&desk.host.layout)];
         for _ in 0..25 {

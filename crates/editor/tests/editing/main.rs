@@ -4,5 +4,6 @@ mod constraints;
 mod desk;
 mod gestures;
 mod history;
+mod monkey;
 mod problems;
 mod scene;

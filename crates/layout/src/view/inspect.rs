@@ -186,7 +186,8 @@ pub fn attributes_in(eq: &str) -> Result<Vec<(String, String)>, Refusal> {
     Ok(Statement::new(eq)?.attributes().map(|(shape, field)| (shape.into(), field.into())).collect())
 }
 
-/// An equation, or an attribute's name, with other ids for its shapes. `None` if `rename` lacks one.
+/// An equation, or an attribute's name, with other ids for its shapes. `None` if `rename` lacks one, or
+/// the text cannot be read.
 pub fn rename_shapes(text: &str, rename: impl Fn(&str) -> Option<String>) -> Option<String> {
     let statement = Statement::new(text).ok()?;
     let mut names: Vec<&str> = statement.attributes().map(|(shape, _)| shape).collect();
@@ -197,5 +198,9 @@ pub fn rename_shapes(text: &str, rename: impl Fn(&str) -> Option<String>) -> Opt
     }
     let renamed: Vec<String> = names.iter().map(|name| rename(name)).collect::<Option<_>>()?;
     let template = Template { text: statement.template_text(&names, false).0, ..Template::default() };
-    Some(template.fill(|slot, _| (&renamed[slot], None), 0))
+    // Where the text makes no sense, a placeholder may have run into what stands before it.
+    let placeholders =
+        statement.attributes().map(|(shape, _)| names.binary_search(&shape).map(|at| format!("_{at}")));
+    let found = attributes_in(&template.text).ok()?.into_iter().map(|(placeholder, _)| Ok(placeholder));
+    found.eq(placeholders).then(|| template.fill(|slot, _| (&renamed[slot], None), 0))
 }
