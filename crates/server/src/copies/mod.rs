@@ -14,7 +14,7 @@ mod sync;
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use loft_wire::{ErrorKind, FeedItem, Hello, ToCopy, ToServer, Vector};
+use loft_wire::{ErrorKind, FeedItem, Hello, Position, ToCopy, ToServer, Vector};
 
 use self::digests::Digests;
 pub(crate) use self::feed::{Feed, feed_item_bytes};
@@ -26,6 +26,9 @@ use crate::context::Context;
 use crate::item::Item;
 use crate::workers::{ArchiveTask, LiveTask};
 use crate::{Action, CopyId};
+
+/// A batch this large may hold thousands of definitions.
+const LARGE_BATCH_BYTES: usize = 256 << 10;
 
 struct Snapshot {
     vector: Vector,
@@ -42,6 +45,10 @@ pub(crate) struct Copies {
     next_feed_us: u64,
     snapshot: Option<Snapshot>,
     is_making_snapshot: bool,
+    /// A large batch that awaits its verdicts. A copy that is fed them keeps one for each definition, so a
+    /// snapshot from before them is not kept for later copies.
+    unjudged: Option<Position>,
+    is_snapshot_stale: bool,
     digests: Digests,
     spread: Spread,
 }
@@ -145,6 +152,17 @@ impl Copies {
     /// Takes an item that has become visible, and the form that copies are given it in.
     pub fn show(&mut self, cx: &mut Context, item: &Item, shown: FeedItem) {
         self.feed.push(item, shown);
+        match item {
+            Item::Batch(batch) if batch.settles && item.size_bytes() > LARGE_BATCH_BYTES => {
+                self.unjudged = Some(Position { stream: batch.stream, seq: batch.seq });
+            }
+            Item::Ruling(ruling)
+                if self.unjudged.take_if(|at| ruling.deps.get(at.stream) >= at.seq).is_some() =>
+            {
+                (self.snapshot, self.is_snapshot_stale) = (None, true);
+            }
+            _ => {}
+        }
         // An author takes its edit in the feed as saved, so it needs telling only if the feed must wait.
         if let Item::Batch(batch) = item
             && batch.stream == cx.stream
@@ -204,7 +222,7 @@ impl Copies {
     }
 
     pub fn tick(&mut self, cx: &mut Context, time_us: u64, cut_off: bool) {
-        self.snapshot.take_if(|snapshot| cx.since(snapshot.made_us) > cx.config.reuse_us);
+        self.snapshot.take_if(|it| self.is_snapshot_stale || cx.since(it.made_us) > cx.config.reuse_us);
         let finished = |(&copy, session): (&CopyId, &mut Session)| Some((copy, session.finished_sync(cx)?));
         for (copy, id) in self.sessions.iter_mut().filter_map(finished).collect::<Vec<_>>() {
             self.send_feed(cx);
@@ -255,7 +273,7 @@ impl Copies {
         let visible = cx.replica.visible();
         let usable = self.snapshot.as_ref().and_then(|it| Some((it, self.feed.since(&it.vector)?)));
         let Some((snapshot, feed)) = usable else {
-            (self.snapshot, self.is_making_snapshot) = (None, true);
+            (self.snapshot, self.is_making_snapshot, self.is_snapshot_stale) = (None, true, false);
             let compact = cx.replica.ledger().compact(visible);
             return cx.work(LiveTask::Snapshot { vector: visible.clone(), compact });
         };

@@ -121,6 +121,18 @@ fn a_server_that_has_merged_saves_edits_before_the_rest_of_its_site_has() {
 }
 
 #[test]
+fn a_copy_that_opens_after_an_import_is_not_fed_its_verdicts() {
+    let mut cluster = Cluster::new(1, 1);
+    let author = cluster.open(0);
+    let locked =
+        |index| [create(&format!("S{index}"), 0), define(&format!("c{index}"), &format!("S{index}.x := 1"))];
+    cluster.save(author, Request::Batch((0..10_000).flat_map(locked).collect()));
+    cluster.sync(author);
+    let reader = cluster.open(0);
+    assert_eq!([author, reader].map(|copy| cluster.copies[copy].verdicts.len()), [10_000, 0]);
+}
+
+#[test]
 fn a_large_edit_keeps_its_place_among_small_ones() {
     let mut cluster = Cluster::tuned(1, 3, |config| config.inline_bytes = 500);
     let (author, reader) = (cluster.open(0), cluster.open(1));
