@@ -178,6 +178,7 @@ impl Client {
         loop {
             match self.next().await? {
                 Event::Ready => return Ok(()),
+                Event::Stranded => tracing::warn!("{}", loft_copy::STRANDED),
                 Event::Disconnected { server, cause, permanent } => {
                     let Node { name, address, .. } = self.node(server);
                     let waited = self.epoch.elapsed();

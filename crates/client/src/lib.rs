@@ -27,7 +27,7 @@ use std::sync::LazyLock;
 pub use client::{Client, Options};
 pub use import::{Import, Imported};
 pub use loft_cluster::ClusterFile;
-pub use loft_copy::{Applied, Event};
+pub use loft_copy::{Applied, Event, STRANDED};
 use tokio::sync::Semaphore;
 
 /// Runs long work, such as a digest or an export, without holding up the process's other tasks.

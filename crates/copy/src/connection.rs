@@ -7,6 +7,8 @@ use crate::{Config, Link};
 
 /// With no layout to keep current, or a snapshot on its way, leaving a busy server gains nothing.
 const LOADING_PATIENCE: u64 = 10;
+/// Why a server that is alive and serving has not answered the hello.
+pub(crate) const LACKS_EDITS: &str = "the server lacks edits that this copy has seen";
 /// How long a live server may take to make a snapshot, or to read its log.
 const CATCH_UP_US: u64 = 30_000_000;
 /// Time to save is allowed at the rate of a slow link: a megabyte a second.
@@ -157,7 +159,7 @@ impl Connection {
         let patience = if loading { patience * LOADING_PATIENCE } else { patience };
         let silence = (self.heard_us + config.silence_us * patience, "the server has gone silent");
         let (limit_us, cause) = match self.phase {
-            Phase::Greeting => (config.stall_us * patience, "the server is not ready for this copy"),
+            Phase::Greeting => (config.stall_us * patience, LACKS_EDITS),
             Phase::Live if !loading && in_flight_bytes == 0 => return silence,
             Phase::Live if !loading => {
                 let limit_us = config.stall_us + in_flight_bytes as u64 * SAVE_US_PER_BYTE;

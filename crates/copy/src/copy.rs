@@ -9,7 +9,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::clock::Clock;
-use crate::connection::Connection;
+use crate::connection::{Connection, LACKS_EDITS};
 use crate::dialer::Dialer;
 use crate::outbox::Outbox;
 use crate::own::Own;
@@ -18,6 +18,7 @@ use crate::{Action, Applied, Config, Event, Link, Record};
 
 /// A journal is emptied in a pause this long, not between the steps of a drag.
 const TIDY_AFTER_US: u64 = 1_000_000;
+const STRANDED_AFTER_US: u64 = 10_000_000;
 
 /// One full copy of a layout. Every `now_us` is the driver's monotonic clock, from any epoch.
 pub struct LocalCopy {
@@ -52,6 +53,8 @@ pub struct LocalCopy {
     /// From when the journal may be emptied.
     tidy_us: u64,
     clock: Clock,
+    /// When to report [`Event::Stranded`], unless a server takes the copy first. Once it has been, never.
+    pub(crate) stranded_us: Option<u64>,
 }
 
 impl LocalCopy {
@@ -92,6 +95,7 @@ impl LocalCopy {
             links: 0,
             tidy_us: now_us + TIDY_AFTER_US,
             clock: Clock::default(),
+            stranded_us: None,
             config,
             random,
         })
@@ -199,6 +203,10 @@ impl LocalCopy {
         if let Some((deadline_us, cause)) = self.deadline()
             && self.dialer.expire(now_us, deadline_us)
         {
+            if cause == LACKS_EDITS && now_us >= *self.stranded_us.get_or_insert(now_us + STRANDED_AFTER_US) {
+                self.stranded_us = Some(u64::MAX);
+                self.events.push_back(Event::Stranded);
+            }
             self.fail_over(now_us, cause.into());
             self.advance(now_us);
         }

@@ -32,4 +32,4 @@ mod syncs;
 
 pub use config::Config;
 pub use copy::LocalCopy;
-pub use output::{Action, Applied, Event, Link, Record, Store};
+pub use output::{Action, Applied, Event, Link, Record, STRANDED, Store};

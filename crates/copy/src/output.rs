@@ -148,4 +148,11 @@ pub enum Event {
     },
     /// The site has lost, or regained, touch with the arbiter.
     CutOff(bool),
+    /// For ten seconds, servers have been serving without edits that this copy has seen. See [`STRANDED`].
+    Stranded,
 }
+
+/// What to tell a person after [`Event::Stranded`].
+pub const STRANDED: &str = "no server of this site has all that this copy has seen, so its edits cannot be saved. \
+    That ends when the site has caught up. If the cluster was restored from a backup or has lost data, it will not: \
+    export this copy, and start a new client without its folder";

@@ -120,3 +120,14 @@ fn copies_spread_over_the_servers() {
     }
     assert!(copies.iter().all(|count| (70..130).contains(count)), "{copies:?}");
 }
+
+#[test]
+fn a_copy_that_no_server_will_take_says_so_once() {
+    let mut script = Script::open(|_| {});
+    script.hang_up();
+    let mut reports_within = |ms| {
+        script.idle_ms(ms);
+        script.take_transcript().iter().filter(|line| *line == "stranded").count()
+    };
+    assert_eq!([9_000, 6_000, 60_000].map(&mut reports_within), [0, 1, 0]);
+}

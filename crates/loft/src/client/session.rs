@@ -186,6 +186,10 @@ impl Session {
             Event::Connected { server } if std::mem::take(&mut self.lost) => {
                 eprintln!("loft: connected to {}", self.client.node(server).name);
             }
+            Event::Stranded => {
+                eprintln!("loft: {}", loft_client::STRANDED);
+                self.answers.print(event::plain("stranded", None))?;
+            }
             Event::CutOff(true) => eprintln!("loft: the arbiter is out of reach; definitions stay pending"),
             Event::CutOff(false) => eprintln!("loft: the arbiter is in reach"),
             _ => {}
