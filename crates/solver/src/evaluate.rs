@@ -70,9 +70,7 @@ impl Solver {
         let body = &mut self.bodies.slab[handle];
         let size = body.size as usize;
         body.hauls |= size > CONVOY_FROM;
-        if body.hauls && body.convoy == NONE && body.carrier == NONE {
-            self.form_convoy(handle, &mut agenda.members);
-        }
+        self.gather_convoy(handle, agenda);
         self.bodies.slab[handle].base = base;
         let riders = self.list_ports(handle, agenda);
         let followed = || agenda.upset.iter().any(|&port| self.graph.constraints[port].adjustable == 1);
@@ -80,6 +78,15 @@ impl Solver {
             self.bodies.slab[handle].hauls = true;
         }
         size + riders
+    }
+
+    /// Forms the convoy of a tame body that is about to move, if it should have one and has none.
+    #[inline]
+    pub(crate) fn gather_convoy(&mut self, handle: u32, agenda: &mut Agenda) {
+        let body = &self.bodies.slab[handle];
+        if body.hauls && body.convoy == NONE && body.carrier == NONE {
+            self.form_convoy(handle, &mut agenda.members);
+        }
     }
 
     /// Lists the constraints that moving a body would upset. Returns how many nodes would ride along.

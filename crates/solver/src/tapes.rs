@@ -95,6 +95,8 @@ impl Solver {
                 bits |= last.unsigned_abs();
             }
             (bits >> BASE_BITS == 0).then_some(())?;
+            tape.exits.iter().for_each(|&exit| self.gather_convoy(exit, agenda));
+            let bases = &agenda.bases;
             self.bodies.slab[root].base = base;
             tape.steps
                 .iter()
