@@ -49,7 +49,7 @@ records a flat tape. Microseconds for a drag step of 40,000 attributes, on a bus
 | sums, chain | 1,288 | 157 | 219 |
 | sums, tree | 39,182 | 111 | 214 |
 
-Our objection to tapes stands: drags from competing ends spoil one at every step, and take the slow path.
+Drags from competing places spoiled that first tape at every step, and we let it pass because one author's replay never showed it.
 
 ## "Extra ports are harmless" was wrong
 
@@ -58,3 +58,19 @@ copy replaying the same script went from 1.2 s a minute to 26 s in its seventh. 
 and its slot is reused. Once nine of those had become rigid constraints of one 25,000-node body, every ripple elsewhere counted
 them as strained, and the body was evaluated node by node. A rigid port now counts only if it really does not hold, and small
 convoys are formed afresh sooner. The script levels off at 2 to 3.5 s a minute. No 60 s run could have shown this.
+
+## The tail on real machines
+
+With 400 copies on 96 cores, `visible_ms` had a p50 of 54 ms and a p99 of 520 to 610 ms. Three guesses were wrong:
+
+| guess | test | result |
+|---|---|---|
+| Cutting a block in two (5 to 12 ms) is far slower on cold memory | halved its cost; timed it on those machines | p99 596 ms; 3 to 12 ms there too |
+| Page-table misses | huge pages for every copy | p99 611 ms |
+| Returning laptops and joins | a script with neither | p99 552 ms |
+
+The clue was 18 more cores in one 10 s window. Our replay had timed a copy that was itself dragging, so most remote ripples lost
+to its own and cost nothing. A copy that only watches applies them all. For the non-rigid block each took about a millisecond on
+warm caches, 100 times a second, on four copies a core. Two things were wrong: bodies on a tape never got their convoys, and each
+change of leader spoiled the tape. A link between two bodies now runs either way on one tape, and a resize only refreshes the steps
+that it touches.

@@ -117,6 +117,7 @@ impl Solver {
         }
         let side =
             self.without_rigid(constraint, |solver| solver.graph.smaller_side(first, second, Reach::Body));
+        self.stale_body(handle);
         let distance = if side[0] == first { error } else { -error };
         for &node in &side {
             self.graph.nodes[node].offset += distance;
@@ -129,6 +130,7 @@ impl Solver {
     /// Evaluates a body node by node, from its entry's value.
     fn spread(&mut self, handle: u32, entry_value: i64, agenda: &mut Agenda) -> usize {
         self.bodies.disband(handle);
+        self.stale_body(handle);
         let base = std::mem::take(&mut self.bodies.slab[handle].base);
         list_members(&self.graph, self.bodies.slab[handle].entry, &mut agenda.members);
         let (mut changed, mut wild) = (0, false);

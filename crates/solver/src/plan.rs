@@ -126,7 +126,9 @@ impl Solver {
             if driver == NONE {
                 return;
             }
-            self.spoil_tape(node);
+            if self.graph.constraints[driver].adjustable > 2 {
+                self.spoil_tape(node);
+            }
             node = self.weakest(driver, entry, ranks);
         }
     }

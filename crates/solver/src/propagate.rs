@@ -29,7 +29,7 @@ pub(crate) struct Agenda {
     later: BinaryHeap<Reverse<Place>>,
     /// The group in hand, and its bodies, the next one last.
     pub group: u32,
-    stack: Vec<u32>,
+    pub stack: Vec<u32>,
     pub strained: FxHashMap<u32, SmallVec<[u32; 4]>>,
     /// The constraints that the last evaluation may have upset.
     pub upset: Vec<u32>,
@@ -76,27 +76,23 @@ impl Solver {
     }
 
     fn solve_group(&mut self, agenda: &mut Agenda) {
-        let root = agenda.stack.first().copied().filter(|_| agenda.stack.len() == 1);
-        if let (Some(()), Some(root)) = (self.play_tape(root, agenda), root) {
-            agenda.stack.clear();
-            (self.bodies.slab[root].scheduled, self.bodies.slab[root].dirty) = (false, false);
-            return self.schedule_upset(NONE, agenda);
-        }
+        self.play_tape(agenda);
+        self.schedule_upset(NONE, agenda);
         if agenda.stack.len() > MOST_UNSORTED {
             self.sort_group(agenda);
         }
-        let before = agenda.evaluations;
+        let mut moved = 0;
         while let Some(body) = agenda.stack.pop() {
             self.bodies.slab[body].scheduled = false;
             if std::mem::take(&mut self.bodies.slab[body].dirty) {
                 agenda.evaluations += 1;
-                self.changed += self.evaluate(body, agenda);
+                let changed = self.evaluate(body, agenda);
+                self.changed += changed;
+                moved += usize::from(changed > 0);
                 self.schedule_upset(self.bodies.slab[body].driver, agenda);
             }
         }
-        if let Some(root) = root {
-            self.suggest_tape(root, agenda.evaluations - before, agenda);
-        }
+        self.suggest_tape(moved, agenda);
     }
 
     #[inline]
@@ -130,6 +126,13 @@ impl Solver {
                 strained.push(constraint);
             }
             self.bodies.slab[target].wild = strained.len() > MOST_SHIFTS;
+        }
+        let stored = &self.graph.constraints[constraint];
+        let led = || {
+            stored.adjustable == 2 && self.graph.nodes[self.bodies.slab[target].entry].group == agenda.group
+        };
+        if !stored.rigid && stored.adjustable > 1 && !led() {
+            self.stale_link(constraint);
         }
         self.schedule(target, agenda);
     }

@@ -1,11 +1,15 @@
 //! Tapes: dragging a large group that is not rigid, without following its pointers.
 //!
 //! When one body moves, each link downstream of it has exactly one input that changes. So each is a step
-//! `own × base = scale × input's base + constant`, and the steps can lie in one array. A tape is recorded the second
-//! time running that a group is moved from the same body.
+//! `own × base = scale × input's base + constant`, and the steps can lie in one array. A link between two bodies
+//! can be run either way, so people who pull at a group from different places share one tape.
 //!
-//! A tape is only a cache. Its constants hold every other value and offset, so it is spoiled by any change to the
-//! group's constraints or plan, and by any evaluation in the group that it does not do itself.
+//! A tape is only a cache, played before the ordinary evaluation of whatever is still dirty.
+//!
+//! - A step's constant holds every other value and offset. It is marked stale when one of those changes.
+//! - The tape is spoiled when the group's constraints change, or a link of three or more bodies turns round.
+
+use rustc_hash::FxHashMap;
 
 use crate::bodies::is_tame;
 use crate::propagate::Agenda;
@@ -18,11 +22,12 @@ const TAPE_FROM: usize = if cfg!(debug_assertions) { 2 } else { 256 };
 /// With 16-bit coefficients and bases below 2^45, a step cannot overflow 64 bits.
 const BASE_BITS: u32 = 45;
 
-#[derive(Clone)]
+#[derive(Clone, Copy)]
 struct Step {
     constant: i64,
+    link: u32,
     body: u32,
-    /// The place of its input among the bases, where the root is 0 and step `n` is `n + 1`.
+    /// The place of its input, where the root is 0 and the body of step `n` is `n + 1`. It never falls along a tape.
     input: u32,
     scale: i16,
     own: i16,
@@ -31,11 +36,45 @@ struct Step {
 #[derive(Clone, Default)]
 pub(crate) struct Tape {
     root: u32,
-    /// Empty until it is recorded.
     steps: Vec<Step>,
+    /// Each body's place. Empty until the tape is recorded.
+    places: FxHashMap<u32, u32>,
+    /// The steps whose constants are out of date.
+    stale: Vec<u32>,
     /// The bodies that other groups depend on.
     exits: Vec<u32>,
     nodes: usize,
+}
+
+impl Tape {
+    /// Every body's base, by place, when the one at `head` is moved to `base`. `None` if one is too large.
+    fn run(&self, head: u32, base: i64, bases: &mut Vec<i64>) -> Option<()> {
+        bases.resize(self.steps.len() + 1, 0);
+        bases[head as usize] = base;
+        let mut turned = vec![self.steps.len()];
+        let mut place = head as usize;
+        while place != 0 {
+            let step = self.steps[place - 1];
+            let back = Step { own: -step.scale, scale: -step.own, ..step };
+            bases[step.input as usize] = back.base(bases[place]);
+            turned.push(place - 1);
+            place = step.input as usize;
+        }
+        let (mut first, mut bits) = (0, 0);
+        for &end in turned.iter().rev() {
+            let mut last = bases[first];
+            bits |= last.unsigned_abs();
+            for (step, place) in self.steps[first..end].iter().zip(first..) {
+                // Along a chain the input is the last result, which need not wait for a store and a load.
+                last =
+                    step.base(if step.input as usize == place { last } else { bases[step.input as usize] });
+                bases[place + 1] = last;
+                bits |= last.unsigned_abs();
+            }
+            first = end + 1;
+        }
+        (bits >> BASE_BITS == 0).then_some(())
+    }
 }
 
 impl Step {
@@ -65,51 +104,91 @@ impl Solver {
         }
     }
 
-    /// Notes that moving `root` alone took so many evaluations in the group in hand.
-    pub(crate) fn suggest_tape(&mut self, root: u32, evaluations: usize, agenda: &Agenda) {
-        if evaluations >= TAPE_FROM {
-            self.tapes.insert(agenda.group, Tape { root, ..Tape::default() });
+    /// Asks for a new tape for the group in hand, if so many of its bodies have moved without one.
+    pub(crate) fn suggest_tape(&mut self, moved: usize, agenda: &Agenda) {
+        if moved >= TAPE_FROM {
+            self.tapes.insert(agenda.group, Tape::default());
         }
     }
 
-    /// Solves the group in hand by its tape if `root`, the only dirty body, has one. Otherwise spoils the tape.
-    pub(crate) fn play_tape(&mut self, root: Option<u32>, agenda: &mut Agenda) -> Option<()> {
-        let mut tape = (!self.tapes.is_empty()).then(|| self.tapes.remove(&agenda.group))??;
-        let root = root.filter(|&root| root == tape.root && !agenda.strained.contains_key(&root))?;
-        if tape.steps.is_empty() {
-            self.record(&mut tape, agenda)?;
+    /// Notes that a link's terms have changed, other than by the one that leads it moving.
+    #[inline]
+    pub(crate) fn stale_link(&mut self, link: u32) {
+        if let Some(tape) = self.tapes.get_mut(&self.graph.nodes[self.graph.node(link, 0)].group) {
+            let places =
+                self.graph.adjustable(link).filter_map(|node| tape.places.get(&self.graph.nodes[node].body));
+            let steps = places.filter_map(|place| place.checked_sub(1));
+            tape.stale.extend(steps.filter(|&step| tape.steps[step as usize].link == link));
+            self.bound_stale(self.graph.node(link, 0));
         }
-        let value = self.entry_value(root);
-        let body = Some(&self.bodies.slab[root]).filter(|body| !body.wild && body.carrier == NONE)?;
+    }
+
+    /// Notes that a body's offsets have changed.
+    pub(crate) fn stale_body(&mut self, body: u32) {
+        let entry = self.bodies.slab[body].entry;
+        if let Some(tape) = self.tapes.get_mut(&self.graph.nodes[entry].group)
+            && let Some(&place) = tape.places.get(&body)
+        {
+            let from = |input| tape.steps.partition_point(|step| step.input < input) as u32;
+            let onward = from(place)..from(place + 1);
+            tape.stale.extend(onward.chain(place.checked_sub(1)));
+            self.bound_stale(entry);
+        }
+    }
+
+    fn bound_stale(&mut self, node: u32) {
+        let tape = &self.tapes[&self.graph.nodes[node].group];
+        if tape.stale.len() > 2 * tape.steps.len() {
+            self.spoil_tape(node);
+        }
+    }
+
+    /// Moves the group in hand by its tape, if it has one and is led by a dirty body on it.
+    pub(crate) fn play_tape(&mut self, agenda: &mut Agenda) {
+        let Some(tape) = self.tapes.get(&agenda.group) else { return };
+        let leads = |&&handle: &&u32| {
+            let body = &self.bodies.slab[handle];
+            (body.driver == NONE || self.graph.constraints[body.driver].adjustable == 1)
+                && (tape.places.is_empty() || tape.places.contains_key(&handle))
+        };
+        let Some(&head) = agenda.stack.iter().find(leads) else { return };
+        let value = self.entry_value(head);
+        let body = &self.bodies.slab[head];
         let base = value.wrapping_sub(self.graph.nodes[body.entry].offset);
-        if base != body.base {
-            let bases = &mut agenda.bases;
-            bases.clear();
-            bases.resize(tape.steps.len() + 1, base);
-            let (mut bits, mut last) = (base.unsigned_abs(), base);
-            for (place, step) in tape.steps.iter().enumerate() {
-                // Along a chain the input is the last result, which need not wait for a store and a load.
-                last =
-                    step.base(if step.input as usize == place { last } else { bases[step.input as usize] });
-                bases[place + 1] = last;
-                bits |= last.unsigned_abs();
-            }
-            (bits >> BASE_BITS == 0).then_some(())?;
-            tape.exits.iter().for_each(|&exit| self.gather_convoy(exit, agenda));
-            let bases = &agenda.bases;
-            self.bodies.slab[root].base = base;
-            tape.steps
-                .iter()
-                .zip(&bases[1..])
-                .for_each(|(step, &base)| self.bodies.slab[step.body].base = base);
-            self.changed += tape.nodes;
-            for &exit in &tape.exits {
-                self.changed += self.list_ports(exit, agenda);
-            }
-            agenda.upset.retain(|&constraint| !self.is_link(constraint, agenda.group));
+        if base != body.base
+            && let Some(mut tape) = self.tapes.remove(&agenda.group)
+            && self.play(&mut tape, head, base, agenda).is_some()
+        {
+            self.tapes.insert(agenda.group, tape);
         }
-        self.tapes.insert(agenda.group, tape);
+    }
+
+    fn play(&mut self, tape: &mut Tape, head: u32, base: i64, agenda: &mut Agenda) -> Option<()> {
+        self.is_plain(head).then_some(())?;
+        if tape.places.is_empty() {
+            tape.root = head;
+            self.record(tape, agenda)?;
+        }
+        while let Some(index) = tape.stale.pop() {
+            let Step { link, body, input, .. } = tape.steps[index as usize];
+            let from = input.checked_sub(1).map_or(tape.root, |step| tape.steps[step as usize].body);
+            tape.steps[index as usize] = self.step(link, from, body, input)?;
+        }
+        tape.run(tape.places[&head], base, &mut agenda.bases)?;
+        for &exit in &tape.exits {
+            self.gather_convoy(exit, agenda);
+            self.changed += self.list_ports(exit, agenda);
+        }
+        let bodies = std::iter::once(tape.root).chain(tape.steps.iter().map(|step| step.body));
+        bodies.zip(&agenda.bases).for_each(|(body, &base)| self.bodies.slab[body].base = base);
+        self.changed += tape.nodes;
+        agenda.upset.retain(|&constraint| !self.is_link(constraint, agenda.group));
         Some(())
+    }
+
+    /// Whether a body can be on a tape: it is neither wild nor a rider.
+    fn is_plain(&self, body: u32) -> bool {
+        !self.bodies.slab[body].wild && self.bodies.slab[body].carrier == NONE
     }
 
     /// Whether a constraint computes something in this group.
@@ -122,7 +201,8 @@ impl Solver {
     fn record(&mut self, tape: &mut Tape, agenda: &mut Agenda) -> Option<()> {
         let (mut next, mut place, mut ports) = (Some(tape.root), 0, Vec::new());
         while let Some(handle) = next {
-            let body = Some(&self.bodies.slab[handle]).filter(|body| !body.wild && body.carrier == NONE)?;
+            let body = &self.bodies.slab[handle];
+            tape.places.insert(handle, place);
             tape.nodes += body.size as usize;
             self.list_ports(handle, agenda);
             ports.append(&mut agenda.upset);
@@ -134,7 +214,7 @@ impl Solver {
             for link in ports.drain(..).filter(|&port| self.is_link(port, agenda.group)) {
                 let touches = self.graph.adjustable(link).any(|node| self.graph.nodes[node].body == handle);
                 if touches && self.target(link) != handle {
-                    tape.steps.push(self.step(link, handle, place)?);
+                    tape.steps.push(self.step(link, handle, self.target(link), place)?);
                 }
             }
             next = tape.steps.get(place as usize).map(|step| step.body);
@@ -143,10 +223,11 @@ impl Solver {
         Some(())
     }
 
-    fn step(&self, link: u32, input: u32, place: u32) -> Option<Step> {
+    fn step(&self, link: u32, input: u32, body: u32, place: u32) -> Option<Step> {
+        (self.is_plain(input) && self.is_plain(body)).then_some(())?;
         let stored = &self.graph.constraints[link];
         let relation = self.relation(stored.relation);
-        let (body, mut constant) = (self.target(link), relation.right_side(stored.gap)?);
+        let mut constant = relation.right_side(stored.gap)?;
         let (mut scale, mut own) = (0, 0);
         for (index, &coefficient) in relation.coefficients()?.iter().enumerate() {
             let node = &self.graph.nodes[self.graph.node(link, index)];
@@ -159,6 +240,6 @@ impl Solver {
             constant -= i128::from(coefficient) * i128::from(fixed?);
         }
         let constant = i64::try_from(constant).ok().filter(|&constant| is_tame(constant))?;
-        Some(Step { constant, body, input: place, scale, own })
+        Some(Step { constant, link, body, input: place, scale, own })
     }
 }
