@@ -74,3 +74,7 @@ to its own and cost nothing. A copy that only watches applies them all. For the 
 warm caches, 100 times a second, on four copies a core. Two things were wrong: bodies on a tape never got their convoys, and each
 change of leader spoiled the tape. A link between two bodies now runs either way on one tape, and a resize only refreshes the steps
 that it touches.
+
+That left p99 at 450 to 540 ms, so we logged every slow solve on one of those machines, which we should have done first. Nearly all
+were a block's convoy being formed again: 35 to 55 ms there, against 14 here, about every 8 s. Deleting a tag leaves its own tiny group
+unplanned, and a second change to it in the same edit disbanded the convoy of everything that it read. Reading a convoy now only adds a port.

@@ -98,10 +98,10 @@ impl Solver {
         }
         if self.is_planning(self.graph.node(con.0, 0)) {
             self.plan_addition(con.0, smaller);
-            self.add_port(con.0);
         } else {
             self.disband_around(con.0);
         }
+        self.add_port(con.0);
         Ok(())
     }
 

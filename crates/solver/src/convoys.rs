@@ -82,7 +82,7 @@ impl Solver {
         convoy.ports.dedup();
         convoy.ports.retain(|&constraint| self.imbalance(constraint, carrier, 0) != Some(0));
         convoy.ports.shrink_to_fit();
-        convoy.most_ports = convoy.ports.len() + PATCH_PORTS + convoy.riders.len() / 32;
+        convoy.most_ports = convoy.ports.len() + PATCH_PORTS + convoy.riders.len() / 16;
         self.bodies.slab[carrier].convoy = self.bodies.convoys.insert(convoy);
     }
 
@@ -141,11 +141,9 @@ impl Solver {
         }
     }
 
-    /// Disbands the convoys of all a constraint's terms.
+    /// Disbands the convoys of the bodies that a constraint may compute, whose group is to be planned afresh.
     pub(crate) fn disband_around(&mut self, constraint: u32) {
-        for index in 0..self.graph.constraints[constraint].terms {
-            self.bodies.disband(self.graph.nodes[self.graph.node(constraint, index.into())].body);
-        }
+        self.graph.adjustable(constraint).for_each(|node| self.bodies.disband(self.graph.nodes[node].body));
     }
 
     /// Makes a rider of the body that a constraint computes, if it can only ever follow the convoy exactly.
