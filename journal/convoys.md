@@ -76,5 +76,10 @@ change of leader spoiled the tape. A link between two bodies now runs either way
 that it touches.
 
 That left p99 at 450 to 540 ms, so we logged every slow solve on one of those machines, which we should have done first. Nearly all
-were a block's convoy being formed again: 35 to 55 ms there, against 14 here, about every 8 s. Deleting a tag leaves its own tiny group
-unplanned, and a second change to it in the same edit disbanded the convoy of everything that it read. Reading a convoy now only adds a port.
+were a block's convoy being formed again: 35 to 55 ms there, against 14 here, about every 8 s. We blamed changes to small unplanned groups,
+which disbanded the convoy of everything that they read, and fixed that. The p99 stayed at 552 ms. Logging each disbanding gave the causes:
+
+- A block is cut in two, about every 10 s in the generated script. **This is still so**, and is the bottleneck of the main job. Splitting
+  a convoy in place would cost the smaller side instead of both. It has not been tried.
+- After such a stall a batch holds more than eight resizes in one block, which was then evaluated node by node and lost its convoy
+  again. The limit now grows with the body.

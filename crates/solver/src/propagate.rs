@@ -15,7 +15,8 @@ use crate::slab::NONE;
 /// With more dirty bodies in a group than this, sorting them beats following each change through separately.
 const MOST_UNSORTED: usize = 4;
 
-/// With more strained constraints than this, one pass over a body beats shifting a side for each.
+/// With more strained constraints than this, one pass over a body beats shifting a side for each. A large
+/// body gets more, because the pass also costs it its convoy.
 const MOST_SHIFTS: usize = 8;
 
 /// A body's place in the order of evaluation: its group's order, its group, and itself.
@@ -125,7 +126,8 @@ impl Solver {
             if !strained.contains(&constraint) {
                 strained.push(constraint);
             }
-            self.bodies.slab[target].wild = strained.len() > MOST_SHIFTS;
+            let body = &mut self.bodies.slab[target];
+            body.wild = strained.len() > MOST_SHIFTS + body.size as usize / 256;
         }
         let stored = &self.graph.constraints[constraint];
         let led = || {
