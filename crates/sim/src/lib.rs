@@ -129,7 +129,8 @@ pub fn run_many(seeds: Range<u64>, options: &Options, each: impl Fn(u64, &Outcom
         let violations = outcome.violation.map(|violation| (seed, violation)).into_iter().collect();
         Summary { violations, simulated_us: outcome.simulated_us, tally: outcome.tally }
     };
-    seeds.into_par_iter().map(summarise).reduce(Summary::default, |mut all, more| {
+    // One seed at a time: a thread that took a long stretch would be left to finish it alone.
+    seeds.par_bridge().map(summarise).reduce(Summary::default, |mut all, more| {
         all.violations.extend(more.violations);
         all.simulated_us += more.simulated_us;
         all.tally.merge(&more.tally);
