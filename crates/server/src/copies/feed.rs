@@ -74,8 +74,9 @@ impl Feed {
         Self { end: base.clone(), base, ..Self::default() }
     }
 
+    /// Measures what it holds, without trusting the running totals that `shrink` goes by.
     pub fn size_bytes(&self) -> usize {
-        self.chunk_bytes + self.open_bytes
+        self.chunks.iter().map(Chunk::size_bytes).chain(self.open.iter().map(feed_item_bytes)).sum()
     }
 
     pub fn end(&self) -> &Vector {
