@@ -345,6 +345,21 @@ fn a_refusal_without_cause() {
 }
 
 #[test]
+fn the_background_load_reports_a_failure() {
+    for (field, rule) in [
+        ("unsaved", Rule::Stuck),
+        ("violated", Rule::Violated),
+        ("lost", Rule::Lost),
+        ("gaps", Rule::Reordered),
+        ("mismatches", Rule::Diverged),
+    ] {
+        let mut report = json!({"unsaved": 0, "violated": 0, "lost": 0, "gaps": 0, "mismatches": 0});
+        report[field] = 1.into();
+        assert_breaks(rule, |story| story.push("", Event::Load { report }));
+    }
+}
+
+#[test]
 fn a_history_with_nothing_to_judge_fails() {
     assert_breaks(Rule::Stuck, |story| story.forget("finished"));
     assert_breaks(Rule::Stuck, |story| story.forget("layout"));

@@ -111,7 +111,14 @@ impl Judge {
                 self.owed_by_server.insert(server, owed);
             }
             Event::Load { report } => {
-                for (field, rule) in [("unsaved", Rule::Stuck), ("violated", Rule::Violated)] {
+                // Not `digests`: the load may take those while this test's clients are still editing.
+                for (field, rule) in [
+                    ("unsaved", Rule::Stuck),
+                    ("violated", Rule::Violated),
+                    ("lost", Rule::Lost),
+                    ("gaps", Rule::Reordered),
+                    ("mismatches", Rule::Diverged),
+                ] {
                     if report[field] != 0 {
                         self.report
                             .flag(rule, format!("the background load reports {field} {}", report[field]));
