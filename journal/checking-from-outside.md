@@ -39,6 +39,28 @@ the new copies agreed.
 
 `loft check` takes 6.4 s and 576 MB for an export of 250,000 shapes and 700,000 constraints, on the same busy machine.
 
+## The repeat, after the last fixes
+
+Another model, which had written none of Loft, ran 11 new seeds once each on a release build of `e83b6e3`, 80 ms between sites,
+with a load average of up to 176. **All passed:** 148,919 judged edits, 674,000 more from `--load`, 197,339 reads,
+2,575 syncs, 1,086 clashes and 1,599 faults.
+
+| seeds | clusters | shapes | background load | faults for |
+|---|---|---|---|---|
+| 9101 to 9106 | 3x3 (three), 2x3, 3x5, 3x1 | 20,000 | 400 edits/s for 150 s | 150 s |
+| 9107 | 3x3 | 250,000 | 1,000 edits/s for 90 s | 90 s or more |
+| 9111 to 9114 | 3x3 (two), 2x3, 3x5 | 20,000 | 400 edits/s for 140 s | 110 s |
+
+- In six of the first seven, the load's own report had 2 to 4 digests. Each had ended while the test's clients were still
+  editing. The last four runs were made to check that explanation: the load outlasts the clients, and each has one digest.
+- The judge ignored the load's `lost`, `gaps` and `mismatches`. They were 0 in all 11, and are now judged.
+- Reading the solver's tapes and remembered ranks found no stale value. The solver's and layout's tests pass 3,000 seeds in
+  release and in debug, where tapes form far more often. Each of four invalidations of a tape, when deleted, fails them.
+- The simulator's bound on "feed bytes" is tighter than the count of items that it replaced, but it read the feed's own
+  running total. It now measures the contents; 3,000 new seeds pass.
+- The rule for a returned server is looser than at first, only for edits that a clone may have saved at another site.
+  Those are still held to `lost` and to `sync`.
+
 ## What the first version of the test missed
 
 - Syncs had timeouts under 1 s, and with a partition in force half the time most ran out (389 of 537 in one run). Few reads were
@@ -56,7 +78,7 @@ held against our own rules for cycles, conflicts, locks, blame and round trips, 
 | | finding | state |
 |---|---|---|
 | 1 | An import counted the constraints that failed at the file's values, not those that moved a follower in file order. | fixed; tested |
-| 2 | A copy that has seen an edit which the cluster has since lost (every folder restored from a backup) can never save again, and says nothing. | open; the behaviour is in `docs/promises.md` |
+| 2 | A copy that has seen an edit which the cluster has since lost (every folder restored from a backup) can never save again, and says nothing. | it now prints `stranded`; not checked again |
 | 3 | A node started just after `kill -9` exited, because the old process was still in `fsync` and held the port. | it now waits 8 s; not checked again |
 | 4 | When concurrent edits gave one further attribute a number and a text, the export showed a constraint that did not hold, and could not be imported. | fixed; tested |
 | 5 | An export with an error value in a further text attribute could not be imported. | fixed; tested |
@@ -67,4 +89,4 @@ held against our own rules for cycles, conflicts, locks, blame and round trips, 
 ## Not tested from outside
 
 Power loss, which needs separate machines; a rollback that leaves no trace on the disk; cuts between a client and its
-server; and faults at the full layout size (the largest run had 20,000 shapes and 500 background edits a second).
+server; and faults at the full load (the largest run had the full layout, but 1,000 background edits a second from 6 copies).
