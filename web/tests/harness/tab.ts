@@ -61,6 +61,7 @@ export class Tab {
   async opened(): Promise<void> {
     await this.the("canvas").waitFor({ state: "attached" });
     await this.the("cover").waitFor({ state: "hidden" });
+    await this.page.waitForFunction(() => loft.latest.camera !== undefined);
   }
 
   // Reading.
