@@ -61,6 +61,9 @@ with a load average of up to 176. **All passed:** 148,919 judged edits, 674,000 
 - The rule for a returned server is looser than at first, only for edits that a clone may have saved at another site.
   Those are still held to `lost` and to `sync`.
 
+The solver changed twice more meanwhile, so at `db28f02` we ran the 3,000 seeds again in both builds, and chaos seeds 9121 to 9124
+(3x3 twice, 2x3, 3x5; 80 s): 36,029 judged edits, 176,000 from the load and 393 faults. All passed, each with one digest.
+
 ## What the first version of the test missed
 
 - Syncs had timeouts under 1 s, and with a partition in force half the time most ran out (389 of 537 in one run). Few reads were
