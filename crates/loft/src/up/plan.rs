@@ -3,7 +3,7 @@
 //! `nodes.json` is written after the data folders, and a cluster is created only where there is neither. So a
 //! wiped data folder is never taken for a new one.
 
-use std::net::{Ipv4Addr, TcpListener};
+use std::net::{Ipv4Addr, TcpListener, UdpSocket};
 use std::ops::Range;
 use std::path::Path;
 
@@ -103,11 +103,18 @@ fn loopback(port: u16) -> String {
     format!("{}:{port}", Ipv4Addr::LOCALHOST)
 }
 
+/// A port looks free until its node listens, and while that node is down. So that another `loft up` does not
+/// choose it then, each is claimed by holding the UDP port of the same number until this process ends.
 fn free_ports(count: usize) -> Result<Range<u16>> {
-    let is_free = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok();
-    std::iter::repeat_with(|| rand::random_range(FREE_PORTS))
+    let claim = |port| {
+        let claim = UdpSocket::bind((Ipv4Addr::LOCALHOST, port)).ok()?;
+        TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok().then_some(claim)
+    };
+    let (ports, claims) = std::iter::repeat_with(|| rand::random_range(FREE_PORTS))
         .take(100)
         .map(|base| base..base + count as u16)
-        .find(|ports| ports.clone().all(is_free))
-        .context("found no free ports on loopback; choose some with --port")
+        .find_map(|ports| Some((ports.clone(), ports.map(claim).collect::<Option<Vec<_>>>()?)))
+        .context("found no free ports on loopback; choose some with --port")?;
+    std::mem::forget(claims);
+    Ok(ports)
 }
