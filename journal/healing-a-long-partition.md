@@ -50,5 +50,11 @@ I ran the full layout on a real 3 x 3 cluster, on one overloaded machine.
 - I could not confirm that fix here. A second run, at a load average of 136 on 32 cores, took over 20 s to reload, and had
   more overdue edits, not fewer. Ten times a copy left its server, and a copy cannot send until its next one has made it a
   snapshot. Two of those left because saving had stalled. One way that happens is that a server's batches depended on its
-  merge before its site's other servers had merged. They now depend only on what its copies have seen. The heal at full
-  size on separate machines is still to be measured.
+  merge before its site's other servers had merged. They now depend only on what its copies have seen.
+
+## On separate machines
+
+With 400 full copies and a 30-minute partition, the servers had merged in 6 to 11 s, the last copy agreed after about 50 s, and settlement caught up
+after 160 s. Nothing was lost. The virtual-time figures were optimistic by the two things that they left out: every copy's reload, and solving.
+Merging made the servers' share small and moved the cost to the copies, which cannot save while they reload. Not yet tried: letting a copy
+send while it loads, sending it the difference in place of a snapshot, and having the trailing copy solve only the group that a removal touches.
