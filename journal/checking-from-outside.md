@@ -89,7 +89,15 @@ held against our own rules for cycles, conflicts, locks, blame and round trips, 
 | 7 | After a power cut that leaves one server of each site dead, verdicts never resume, though six intact disks are up. | by design: a rolled-back disk looks intact |
 | 8 | With only the link between two sites cut, edits and verdicts go round through the third, but `sync` waits. | documented |
 
+## At full load, with power loss
+
+Three times `loft chaos --cluster` watched nine servers on separate machines, beside 400 full copies making 3,000 edits a second. One server
+at each site lost power, one at each site came back with an empty disk, and all nine lost power at once. It found every promise kept, at
+`89d365c` and twice at `2e59057`.
+
+In the second run the 400 copies reported three digests. The load ended before the checker's clients had stopped editing, which had done the same
+on one machine. The third run repeated the faults and the checker's seed, with a longer script on a new seed so that the load ended last, and had one digest.
+
 ## Not tested from outside
 
-Power loss, which needs separate machines; a rollback that leaves no trace on the disk; cuts between a client and its
-server; and faults at the full load (the largest run had the full layout, but 1,000 background edits a second from 6 copies).
+A rollback that leaves no trace on the disk, clock faults, and cuts between a client and its server.
