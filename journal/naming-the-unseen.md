@@ -18,3 +18,19 @@ writer and number to two servers, and each copy keeps whichever comes first. Clo
 way to take an applied edit back, and the design has neither. A definition or keep can also name a further attribute that
 only a concurrent edit adds. An attribute has no identity of its own, so the server cannot see that. Both were found by
 reading, and not reproduced.
+
+## Further attributes
+
+Both holes were later reproduced on simulated servers. The first has its own entry. For the second, a definition that
+arrived before the write ended as `missing`, and one that arrived after it was enforced.
+
+| option | why not |
+|---|---|
+| The server checks the attribute against its live layout | `w` is a further attribute of a pipe, so nearly every definition would wait for the solver's thread. |
+| A definition writes what it names | That makes the attribute a source, and changes what moves for honest authors. |
+| Naming an attribute adds it, with the weakest priority | Two such attributes in one sum tie, and the tie would fall to the order in memory. A priority has no spare bit, and 75 bits of hash can be made to collide. |
+| The same, but every constraint on it waits until it is written (chosen) | The weakest priority then never takes part in a plan. |
+
+The first sketch left such an attribute in place for good. That does not commute: if another of the definition's shapes is
+deleted first, the attribute is never added. So it exists only while a constraint names it or it has a keep slot, and a patch
+does not list it. The seeded convergence test now has a modified client. It costs honest edits one test of an empty set.

@@ -2,12 +2,13 @@
 //!
 //! In *order*, the accepted constraints come first and then the pending ones, each by priority. A constraint is
 //! active if it fits with the active ones before it. That is kept true without replaying the order, by holding
-//! for each waiting constraint the active ones before it that keep it out.
+//! for each waiting constraint the active ones before it that keep it out. One that names an
+//! [unwritten](crate::unwritten) attribute fits with none.
 
 use std::borrow::Cow;
 use std::collections::BTreeSet;
 
-use loft_solver::{Attr, Con, Keep, RelationId, reference};
+use loft_solver::{Attr, Clash, ClashKind, Con, Keep, RelationId, reference};
 use smallvec::SmallVec;
 
 use crate::{Id, Layout};
@@ -67,7 +68,8 @@ impl Layout {
         // A text has no gap.
         let gap = if form.terms[0].1.is_text() { 0 } else { gap };
         let attrs = form.terms.iter().map(|(slot, field)| self.shapes.attr(shapes[*slot], field));
-        let attrs: SmallVec<[Attr; 8]> = attrs.collect::<Option<_>>()?;
+        let attrs: Option<SmallVec<[Attr; 8]>> = attrs.collect();
+        let attrs = attrs.or_else(|| self.add_unwritten_terms(relation, shapes))?;
         self.forms.share(relation);
         let con = self.solver.add_constraint(id, relation, gap, &attrs);
         self.constraints.insert(con.0, name, |slot| self.solver.priority(Con(slot)));
@@ -85,11 +87,12 @@ impl Layout {
         } else if let Some((attr, keep)) = keep {
             self.solver.set_keep(attr, Some(keep));
         }
-        let relation = self.solver.equation(con).0;
+        let (relation, unwritten) = (self.solver.equation(con).0, self.unwritten_in(con));
         self.constraints.remove(con.0, self.solver.priority(con));
         self.solver.remove_constraint(con);
         self.forms.release(&mut self.solver, relation);
         self.drain(queue);
+        self.drop_unheld(&unwritten);
     }
 
     /// Tries the waiting constraints that are accepted again, after some have moved up the order.
@@ -128,6 +131,10 @@ impl Layout {
     }
 
     fn try_to_activate(&mut self, con: Con, queue: &mut Queue) {
+        if !self.unwritten_in(con).is_empty() {
+            self.waiting.insert(con, Clash { kind: ClashKind::Conflict, with: Vec::new() });
+            return;
+        }
         while let Err(mut clash) = self.solver.activate(con) {
             let last = clash.with.iter().map(|&other| (self.order(other), other)).max();
             let Some(later) = last.filter(|last| last.0 > self.order(con)) else {
@@ -153,7 +160,8 @@ impl Layout {
             let ahead =
                 with.iter().all(|&other| self.solver.is_active(other) && self.order(other) < self.order(con));
             let all: Vec<_> = with.iter().chain([&con]).map(|&con| self.solver.to_reference(con)).collect();
-            if !ahead || reference::check(self.solver.attribute_slots(), &all).is_ok() {
+            let clashes = ahead && reference::check(self.solver.attribute_slots(), &all).is_err();
+            if !clashes && self.unwritten_in(con).is_empty() {
                 return Err(format!("{} waits without cause", self.constraint_name(con)));
             }
         }

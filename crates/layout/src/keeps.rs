@@ -65,8 +65,8 @@ impl Layout {
     }
 
     /// The attribute that a carried keep is for, if it still exists.
-    pub(crate) fn kept_attr(&self, keep: &CarriedKeep, edit: Priority) -> Option<Attr> {
-        self.attr_of(keep.shape.resolve(edit), &keep.field)
+    pub(crate) fn kept_attr(&mut self, keep: &CarriedKeep, edit: Priority) -> Option<Attr> {
+        self.attr_for_slot(keep.shape.resolve(edit), &keep.field)
     }
 
     /// Gives a slot to the removal `version`, and returns the keep for the solver to take.

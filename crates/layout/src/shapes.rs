@@ -12,6 +12,7 @@ use smallvec::SmallVec;
 
 use crate::field::PIPE_KIND;
 use crate::registry::{Registry, derived};
+use crate::unwritten::UNWRITTEN;
 use crate::{Field, Id, Layout, Priority, Value};
 
 /// Values that many shapes repeat, stored once and counted.
@@ -235,6 +236,7 @@ impl Layout {
             next: None,
         });
         shapes.further[slot].next = shapes.relink(shape, previous, Some(slot));
+        self.unwritten.extend((priority == UNWRITTEN).then_some(attr));
         attr
     }
 
@@ -246,6 +248,7 @@ impl Layout {
         self.shapes.relink(shape, previous, next);
         self.shapes.fields.release(field);
         self.shapes.further.remove(slot);
+        self.unwritten.remove(&attr);
         self.drop_attributes(attr, 1);
     }
 
@@ -263,7 +266,7 @@ impl Layout {
             let raw = value.to_raw(field.is_text(), &mut self.solver.texts);
             self.shapes.touched.note(shape);
             match attr {
-                Some(attr) => self.solver.write(attr, raw, priority),
+                Some(attr) => self.set_write(attr, raw, priority),
                 None => drop(self.add_further(shape, field, raw, priority)),
             }
         }

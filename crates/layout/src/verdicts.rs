@@ -72,7 +72,11 @@ impl Layout {
         Some(Rejection {
             id: self.solver.priority(con),
             constraint: self.constraints.given_name(con.0).to_owned(),
-            reason: if clash.kind == ClashKind::Cycle { Reason::Cycle } else { Reason::Conflict },
+            reason: match clash.kind {
+                _ if !self.unwritten_in(con).is_empty() => Reason::Missing,
+                ClashKind::Cycle => Reason::Cycle,
+                ClashKind::Conflict => Reason::Conflict,
+            },
             with: with.into_iter().map(|other| self.constraint_name(other).into_owned()).collect(),
         })
     }
@@ -128,7 +132,7 @@ impl Layout {
             self.retire(writer, seq);
         }
         for correction in &ruling.corrections {
-            if let Some(attr) = self.attr_of(correction.shape, &correction.field) {
+            if let Some(attr) = self.attr_for_slot(correction.shape, &correction.field) {
                 self.merge_slot(attr, &correction.slot);
             }
             self.latest_time = self.latest_time.max(correction.slot.version.time());

@@ -5,7 +5,7 @@ mod support;
 use std::collections::BTreeSet;
 
 use loft_layout::model::{observe, replay};
-use loft_layout::{Edit, Layout, Request, Ruling, Trailing, Verdicts, Writer};
+use loft_layout::{Edit, Layout, Request, Ruling, Trailing, Value, Verdicts, Writer, attribute_name};
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
 use support::{random_request, seeds};
@@ -104,6 +104,37 @@ impl Run {
         arbiter.self_check().unwrap();
     }
 
+    /// A modified client names further attributes that it has not seen, in a definition and perhaps in a keep.
+    fn forge(&mut self, author: usize) {
+        let (copy, random) = (&mut self.copies[author], &mut self.random);
+        let shapes: Vec<String> = copy.layout.shapes().map(|shape| shape.name().into_owned()).collect();
+        let [a, b, c] = [0; 3].map(|_| attribute_name(shapes.choose(random).map_or("", |name| name), "gap"));
+        let mut pretended = copy.layout.clone();
+        let values = [&a, &b, &c].map(|name| (name.clone(), Value::Number(7))).to_vec();
+        let eq = [format!("{a} = {b} + 1"), format!("{a} = {b} + {c}"), format!("{a} := 3")]
+            .choose(random)
+            .unwrap()
+            .clone();
+        let mut requests = vec![Request::Define {
+            constraint: format!("f{}", self.clock),
+            eq,
+            adjust: None,
+            computes: None,
+        }];
+        requests.extend(
+            random.random_ratio(1, 4).then(|| Request::Remove { constraint: format!("f{}", self.clock) }),
+        );
+        let forged = pretended.author(Writer::from_random(98), 0, &Request::Set { values }).and_then(|_| {
+            pretended.author(Writer::from_random(author as u64), self.clock, &Request::Batch(requests))
+        });
+        if let Ok(authored) = forged {
+            self.history.push(Event { change: Change::Edit(authored.edit), after: copy.seen.clone() });
+            copy.apply(&self.history, self.history.len() - 1);
+            copy.layout.solve();
+            copy.layout.self_check().unwrap();
+        }
+    }
+
     fn propose(&mut self, ruling: Ruling) {
         let after = self.copies[0].seen.iter().chain(&self.in_flight).copied().collect();
         self.trailing.note(&ruling);
@@ -171,47 +202,53 @@ impl Run {
     }
 }
 
+/// Plays a run to its end, and checks that all copies agree. Also returns how many edits were overdue.
+fn converge(seed: u64, with_forgeries: bool) -> (Run, usize) {
+    let random = ChaCha8Rng::seed_from_u64(seed);
+    let copies = vec![Copy::default(); 4];
+    let mut run =
+        Run { random, history: vec![], copies, trailing: Trailing::new(), in_flight: vec![], clock: 1 };
+    let mut overdue = 0;
+    for _ in 0..220 {
+        run.clock += 10;
+        let copy = run.random.random_range(0..4);
+        // A loaded copy has none of a live one's history, and must go on to the same bytes.
+        if seed.is_multiple_of(3) && run.clock % 170 == 1 {
+            run.copies[copy].layout = Layout::load(&run.copies[copy].layout.checkpoint()).unwrap();
+        }
+        match run.random.random_range(0..100) {
+            0..15 if copy > 0 && with_forgeries => run.forge(copy),
+            0..60 if copy > 0 => run.edit(copy),
+            0..85 => {
+                let wanted = &run.everything() - &run.in_flight.iter().copied().collect();
+                let count = run.random.random_range(1..25);
+                run.copies[copy].receive(&run.history, &wanted, count, &mut run.random);
+            }
+            85..92 => run.judge(),
+            92..96 => run.land(),
+            96..98 => overdue += run.settle(run.clock.saturating_sub([100, 1_000][seed as usize % 2])),
+            _ => run.compare_merge(),
+        }
+    }
+    run.land();
+    let everything = run.everything();
+    run.copies[0].receive(&run.history, &everything, usize::MAX, &mut run.random);
+    overdue += run.settle(1 << 40);
+    let everything = run.everything();
+    for copy in &mut run.copies {
+        copy.receive(&run.history, &everything, usize::MAX, &mut run.random);
+        assert_eq!(observe(&copy.layout), observe(run.trailing.layout()));
+        assert_eq!(copy.layout.digest(), run.trailing.layout().digest());
+    }
+    assert!(run.copies.iter().all(|copy| copy.layout.snapshot() == run.copies[0].layout.snapshot()));
+    (run, overdue)
+}
+
 #[test]
 fn every_causal_order_gives_the_same_bytes_and_settles_to_the_serial_result() {
     let (mut exact, mut with_overdue, mut corrections, mut rejections) = (0, 0, 0, 0);
     for seed in seeds(600) {
-        let random = ChaCha8Rng::seed_from_u64(seed);
-        let copies = vec![Copy::default(); 4];
-        let mut run =
-            Run { random, history: vec![], copies, trailing: Trailing::new(), in_flight: vec![], clock: 1 };
-        let mut overdue = 0;
-        for _ in 0..220 {
-            run.clock += 10;
-            let copy = run.random.random_range(0..4);
-            // A loaded copy has none of a live one's history, and must go on to the same bytes.
-            if seed % 3 == 0 && run.clock % 170 == 1 {
-                run.copies[copy].layout = Layout::load(&run.copies[copy].layout.checkpoint()).unwrap();
-            }
-            match run.random.random_range(0..100) {
-                0..60 if copy > 0 => run.edit(copy),
-                0..85 => {
-                    let wanted = &run.everything() - &run.in_flight.iter().copied().collect();
-                    let count = run.random.random_range(1..25);
-                    run.copies[copy].receive(&run.history, &wanted, count, &mut run.random);
-                }
-                85..92 => run.judge(),
-                92..96 => run.land(),
-                96..98 => overdue += run.settle(run.clock.saturating_sub([100, 1_000][seed as usize % 2])),
-                _ => run.compare_merge(),
-            }
-        }
-        run.land();
-        let everything = run.everything();
-        run.copies[0].receive(&run.history, &everything, usize::MAX, &mut run.random);
-        overdue += run.settle(1 << 40);
-        let everything = run.everything();
-        for copy in &mut run.copies {
-            copy.receive(&run.history, &everything, usize::MAX, &mut run.random);
-            assert_eq!(observe(&copy.layout), observe(run.trailing.layout()));
-            assert_eq!(copy.layout.digest(), run.trailing.layout().digest());
-        }
-        assert!(run.copies.iter().all(|copy| copy.layout.snapshot() == run.copies[0].layout.snapshot()));
-
+        let (run, overdue) = converge(seed, false);
         let (mut edits, mut rulings) = (Vec::new(), Vec::new());
         for event in run.history {
             match event.change {
@@ -232,6 +269,25 @@ fn every_causal_order_gives_the_same_bytes_and_settles_to_the_serial_result() {
         "{exact} exact, {with_overdue} with overdue edits, {corrections} corrections, {rejections} rejections"
     );
     assert!(exact > 0 && with_overdue > 0 && corrections > 0 && rejections > 0, "the runs reach every case");
+}
+
+#[test]
+fn copies_agree_when_definitions_and_keeps_name_attributes_that_their_author_had_not_seen() {
+    let mut accepted_and_rejected = BTreeSet::new();
+    for seed in seeds(400) {
+        let (run, _) = converge(seed, true);
+        let mut replayed = Copy::default();
+        for (index, event) in run.history.iter().enumerate() {
+            let Change::Ruling(ruling) = &event.change else {
+                replayed.apply(&run.history, index);
+                continue;
+            };
+            let verdicts = replayed.layout.apply_ruling(ruling).into_iter();
+            let forged = verdicts.filter(|verdict| verdict.constraint.starts_with('f'));
+            accepted_and_rejected.extend(forged.map(|verdict| verdict.rejection.is_some()));
+        }
+    }
+    assert_eq!(accepted_and_rejected.len(), 2, "the runs reach both verdicts");
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Requests that define a constraint: binding an equation's names to this copy's shapes.
 
-use loft_solver::RelationId;
+use loft_solver::{Attr, RelationId};
 
 use super::{Draft, check_name};
 use crate::equation::{Slotted, Statement, check_term_count, split_attribute};
@@ -88,7 +88,7 @@ impl Draft<'_> {
             return Ok(());
         };
         let shape = self.shape(shape)?;
-        if shorthand(field).is_some() || self.layout.shapes.attr_named(shape, field).is_some() {
+        if shorthand(field).is_some() || self.written_attr(shape, field).is_some() {
             return Ok(());
         }
         let mut inputs = statement.attributes().skip(1);
@@ -97,11 +97,15 @@ impl Draft<'_> {
         self.write(self.checked_write(shape, field, &Value::empty(&Field::named(field, text)))?)
     }
 
+    fn written_attr(&self, shape: u32, name: &str) -> Option<(&Field, Attr)> {
+        self.layout.shapes.attr_named(shape, name).filter(|&(_, attr)| !self.layout.is_unwritten(attr))
+    }
+
     /// Whether an attribute, which must exist, holds text.
     fn is_text(&self, name: &str, field: &str) -> Result<bool, Refusal> {
         let shape = self.shape(name)?;
         let position = shorthand(field).map(|(position, ..)| position);
-        let found = self.layout.shapes.attr_named(shape, position.as_ref().map_or(field, Field::name));
+        let found = self.written_attr(shape, position.as_ref().map_or(field, Field::name));
         let problem = match found {
             Some((found, _)) if position.is_some() || found.name() == field => return Ok(found.is_text()),
             Some(_) => format!("{name}.{field} is a derived name, which a new equation cannot use"),

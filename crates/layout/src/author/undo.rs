@@ -53,7 +53,7 @@ impl Draft<'_> {
                 Undo::RestoreAttr(id, record) => {
                     let attr = layout.attr_of(id, &record.field).expect("restored");
                     let raw = record.written.to_raw(record.field.is_text(), &mut layout.solver.texts);
-                    layout.solver.write(attr, raw, record.priority);
+                    layout.set_write(attr, raw, record.priority);
                     layout.set_slot(attr, record.slot.as_ref());
                 }
                 Undo::RestoreConstraint(record) => {

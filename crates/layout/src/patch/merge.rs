@@ -158,7 +158,7 @@ impl<'a> Merger<'a> {
             if has_slot {
                 let slot: Slot = self.column(Col::Slots).take()?;
                 require(slot.version.time() <= self.other.latest_time, "a keep is in the future")?;
-                let attr = shape.and_then(|shape| self.layout.shapes.attr(shape, field));
+                let attr = shape.and_then(|shape| self.layout.attr_or_unwritten(shape, field));
                 attr.into_iter().for_each(|attr| self.layout.merge_slot(attr, &slot));
             }
         }

@@ -7,6 +7,7 @@ use super::{Bookkeeping, COLUMNS, Col, HAS_SLOT, MAGIC, REWRITTEN, value_column}
 use crate::columns::Reader;
 use crate::edit::{LATEST_TIME, is_name, require};
 use crate::keeps::Slot;
+use crate::unwritten::UNWRITTEN;
 use crate::writers::Progress;
 use crate::{DecodeError, Field, Id, Layout, Priority, Template, WrittenBy, envelope};
 
@@ -112,7 +113,8 @@ impl<'a> Loader<'a> {
                 let flags: u8 = self.column(Col::Flags).take()?;
                 if flags & REWRITTEN != 0 {
                     let priority = self.priority(Col::Priorities)?;
-                    self.layout.solver.write(attr, raw, priority);
+                    require(priority != UNWRITTEN || index >= standard.len(), "an attribute has no write")?;
+                    self.layout.set_write(attr, raw, priority);
                 }
                 if flags & HAS_SLOT != 0 {
                     let slot: Slot = self.column(Col::Slots).take()?;

@@ -27,7 +27,8 @@ impl Deferred {
         value: &Value,
         priority: Priority,
     ) -> bool {
-        let Some(attr) = layout.attr_of(shape, field).filter(|_| !field.is_text()) else { return false };
+        let can_wait = |attr: &Attr| !field.is_text() && !layout.is_unwritten(*attr);
+        let Some(attr) = layout.attr_of(shape, field).filter(can_wait) else { return false };
         let write = (priority, value.to_raw(false, &mut layout.solver.texts));
         self.writes.entry(attr).and_modify(|held| *held = write.max(*held)).or_insert(write);
         true

@@ -99,7 +99,7 @@ impl Trailing {
         let version = Priority::new(bound_us, Priority::MAX_WRITER, Priority::MAX_PART);
         let mut corrections = Vec::new();
         for (shape, field) in std::mem::take(&mut self.progress.touched) {
-            if let Some(attr) = self.layout.attr_of(shape, &field) {
+            if let Some(attr) = self.layout.attr_for_slot(shape, &field) {
                 let slot = Slot { version, keep: self.layout.slot(attr).and_then(|slot| slot.keep) };
                 self.layout.merge_slot(attr, &slot);
                 corrections.push(Correction { shape, field, slot });
@@ -196,8 +196,10 @@ impl Trailing {
                 .touched
                 .extend(own.iter().chain(carried).map(|keep| (keep.shape.resolve(edit), keep.field.clone())));
         }
-        let keep =
-            own.and_then(|own| Some(layout.claim_slot(layout.kept_attr(&own, edit)?, &own, edit, version)));
+        let keep = own.and_then(|own| {
+            let attr = layout.kept_attr(&own, edit)?;
+            Some(layout.claim_slot(attr, &own, edit, version))
+        });
         layout.remove(id, keep);
     }
 
