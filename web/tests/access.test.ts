@@ -35,11 +35,6 @@ async function openAs(tab: Tab, page: string, token: string): Promise<void> {
   await tab.open(`${page}#secret=${token}&${VIEW}`);
 }
 
-async function choose(tab: Tab, entry: string): Promise<void> {
-  await tab.the("menu").click();
-  await tab.the(entry).click();
-}
-
 async function useProvider(
   cluster: Cluster,
   redirects: string[],
@@ -112,7 +107,7 @@ scenario(
   "an administrator adds a user, hands out a link and takes it back",
   { layout },
   async ({ ann, bob, cluster }) => {
-    await choose(ann, "menu-users");
+    await ann.choose("users");
     await ann.enter("user-name", "<b>Bob</b>");
     await ann.says("users-note", /starts with a letter or digit/);
     await ann.enter("user-name", "Bob O'Neil");
@@ -169,7 +164,7 @@ scenario("people sign in through a provider, and out again", { layout }, async (
     await ann.the("provider").click();
     await logIn(ann.page, login);
   }
-  await choose(ann, "menu-sign-out");
+  await ann.choose("sign-out");
   await signInAs("stranger");
   await ann.page.getByText("There is no user stranger@yard.example here").waitFor();
   await signInAs("unverified");
@@ -188,7 +183,7 @@ scenario("people sign in through a provider, and out again", { layout }, async (
   const status = async () =>
     (await fetch(`${page}nodes`, { headers: { authorization: `Bearer ${token}` } })).status;
   assert.equal(await status(), 200);
-  await choose(ann, "menu-sign-out");
+  await ann.choose("sign-out");
   await ann.the("provider").waitFor();
   assert.equal(await status(), 401);
   await ann.page.close();

@@ -14,11 +14,6 @@ const DRAWING = `<mxGraphModel><root>
     <mxGeometry as="geometry"><mxPoint x="800" y="330" as="targetPoint"/></mxGeometry></mxCell>
 </root></mxGraphModel>`;
 
-async function fromMenu(tab: Tab, entry: string): Promise<void> {
-  await tab.the("menu").click();
-  await tab.the(`menu-${entry}`).click();
-}
-
 async function drop(tab: Tab, name: string, text: string): Promise<void> {
   const dataTransfer = await tab.page.evaluateHandle(
     ([name, text]) => {
@@ -37,7 +32,7 @@ async function exported(tab: Tab): Promise<[string, string]> {
 }
 
 scenario("imports a drawing with its report, as one step that can be undone", {}, async ({ ann, bob }) => {
-  await fromMenu(ann, "import");
+  await ann.choose("import");
   await ann
     .the("import-file")
     .setInputFiles({ name: "plant.drawio", mimeType: "", buffer: Buffer.from(DRAWING) });
@@ -84,14 +79,14 @@ scenario("exports everything, the view or a region", { layout }, async ({ ann })
     ["all", ["id", "A", "B", "Far"]],
     ["view", ["id", "A", "B"]],
   ] as const) {
-    await fromMenu(ann, "export");
+    await ann.choose("export");
     await ann.the("export-format").selectOption("csv");
     await ann.the(`export-${scope}`).check();
     assert.deepEqual(ids((await exported(ann))[1]), expected);
   }
 
   await ann.select("B");
-  await fromMenu(ann, "export");
+  await ann.choose("export");
   await ann.the("export-region").check();
   await ann.the("export-right").fill("750.5");
   const [name, picture] = await exported(ann);

@@ -3,9 +3,8 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { readFileSync } from "node:fs";
-import { type Cluster, LOFT } from "./harness/cluster";
+import { LOFT } from "./harness/cluster";
 import { box, scenario, tie } from "./harness/scenario";
-import type { Tab } from "./harness/tab";
 import { becomes } from "./harness/wait";
 
 const layout = [
@@ -15,20 +14,11 @@ const layout = [
   tie("gap", "B.x = A.right + 120"),
 ];
 
-function loft(cluster: Cluster, ...words: string[]): string {
-  return execFileSync(LOFT, [...words, "--cluster", cluster.file], { encoding: "utf8", stdio: "pipe" });
-}
-
-async function showReleases(tab: Tab): Promise<void> {
-  await tab.the("menu").click();
-  await tab.the("menu-releases").click();
-}
-
 scenario("makes a release, compares it, exports it and opens it read-only", { layout }, async (scene) => {
   const { ann, bob, cluster, openTab } = scene;
   await ann.select("A");
   await ann.enter("attr-x", "460");
-  await showReleases(ann);
+  await ann.choose("releases");
   await ann.the("release-note").fill("<b>For the pipe shop</b>");
   await ann.enter("release-name", "rev A");
   await ann.says("release-progress", /name is 1 to 64/);
@@ -46,7 +36,7 @@ scenario("makes a release, compares it, exports it and opens it read-only", { la
   await ann.the("difference").last().getByRole("button").click();
   await becomes(() => ann.selection(), ["B"]);
 
-  await showReleases(bob);
+  await bob.choose("releases");
   const link = new URL((await bob.the("release-open").getAttribute("href")) as string, bob.page.url());
   const past = await openTab(1, link.href);
   await past.says("release-bar", /rev-A\s*Read-only/);
@@ -63,7 +53,7 @@ scenario("makes a release, compares it, exports it and opens it read-only", { la
   await past.the("export-format").selectOption("jsonl");
   const [file] = await Promise.all([past.page.waitForEvent("download"), past.the("export-go").click()]);
   assert.equal(file.suggestedFilename(), "rev-A.jsonl");
-  assert.equal(readFileSync(await file.path(), "utf8"), loft(cluster, "release", "export", "rev-A"));
+  assert.equal(readFileSync(await file.path(), "utf8"), cluster.command("release", "export", "rev-A"));
   execFileSync(LOFT, ["release", "verify", await file.path(), "--digest", digest]);
 
   await Promise.all([past.page.waitForEvent("load"), past.the("release-leave").click()]);
@@ -76,8 +66,8 @@ scenario(
   { layout },
   async (scene) => {
     const { ann, cluster, openTab } = scene;
-    loft(cluster, "user", "add", "cat", "--role", "editor");
-    const token = loft(cluster, "token", "create", "cat").trim();
+    cluster.command("user", "add", "cat", "--role", "editor");
+    const token = cluster.command("token", "create", "cat").trim();
     const cat = await openTab(
       2,
       `${cluster.urlAt(2).replace(/secret=.*/, `secret=${token}`)}&view=0,0,1280,800`,

@@ -1,7 +1,7 @@
 /** A cluster of real processes, and a native copy of its layout. */
 
 import assert from "node:assert/strict";
-import { type ChildProcess, spawn } from "node:child_process";
+import { type ChildProcess, execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { cpSync, mkdtempSync, readFileSync, renameSync, rmSync, writeFileSync } from "node:fs";
 import { type AddressInfo, createServer } from "node:net";
@@ -100,6 +100,11 @@ export class Cluster {
   /** Runs a further command, such as a new node, for as long as the cluster. */
   run(words: string[]): void {
     this.programs.push(start([LOFT, ...words]));
+  }
+
+  /** Runs a command against the cluster to its end, and returns what it printed. */
+  command(...words: string[]): string {
+    return execFileSync(LOFT, [...words, "--cluster", this.file], { encoding: "utf8", stdio: "pipe" });
   }
 
   signal(name: string, signal: "SIGSTOP" | "SIGCONT"): void {

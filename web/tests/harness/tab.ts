@@ -256,6 +256,12 @@ export class Tab {
     await this.enter("equation", equation);
   }
 
+  /** Chooses an entry of the main menu. */
+  async choose(entry: string): Promise<void> {
+    await this.the("menu").click();
+    await this.the(`menu-${entry}`).click();
+  }
+
   async setOnline(online: boolean): Promise<void> {
     await this.the("status").click();
     await this.page.getByRole("button", { name: online ? "Go online" : "Work offline" }).click();

@@ -1,0 +1,127 @@
+/** Opening, signing in, colleagues, notices, and every state of saving. */
+
+import { box, scenario } from "../harness/scenario";
+import { Tab } from "../harness/tab";
+import { plant, shot } from "./shot";
+
+Tab.expected = /^Presence: (the sign-in has|.* now has the)/;
+
+scenario("opening", { layout: plant }, async ({ ann, bob, cluster }) => {
+  await bob.page.goto(cluster.urlAt(2).split("#")[0]);
+  await shot(bob, "sign-in");
+  await bob.enter("secret", "a guess");
+  await bob.says("cover", /wrong/);
+  await shot(bob, "sign-in-wrong");
+  await bob.page.close();
+  await ann.page.route("**/nodes", () => {});
+  await ann.page.reload();
+  await shot(ann, "opening");
+  await ann.page.unroute("**/nodes");
+  await ann.page.context().route("**/*.wasm", (route) => route.abort());
+  await ann.page.reload();
+  await ann.says("cover", /stopped/);
+  await shot(ann, "stopped");
+  ann.faults.length = 0;
+  await ann.page.close();
+});
+
+scenario("colleagues", { layout: plant, people: 3 }, async ({ ann, bob, cat }) => {
+  await bob.takeName("Bjørn Haugen");
+  await cat.takeName("Catarina");
+  await bob.select("TK1", "PU1");
+  await cat.select("C");
+  await ann.the("people-open").click();
+  await ann.the("person").first().hover();
+  await shot(ann, "people");
+  await ann.the("person").first().click();
+  await shot(ann, "following");
+  await ann.press("Escape");
+  await ann.setOnline(false);
+  await ann.move("D", [50, 0]);
+  await bob.move("D", [-50, 0]);
+  await bob.sync();
+  await ann.setOnline(true);
+  await ann.wasTold(/same time/);
+  await ann.undo();
+  await shot(ann, "overridden");
+});
+
+scenario("saving", { layout: plant, options: [] }, async ({ ann, cluster }) => {
+  const details = async (name: string) => {
+    await ann.the("status").click();
+    await shot(ann, name);
+    await ann.press("Escape");
+  };
+  await details("saved");
+  cluster.isolate(0);
+  await ann.is("cut-off");
+  await details("cut-off");
+  cluster.isolate();
+  await ann.is("saved");
+  const [first, ...others] = cluster.at(0);
+  for (const { name } of others) await cluster.kill(name);
+  await ann.move("D", [50, 0]);
+  await details("saving");
+  await cluster.kill(first.name);
+  await ann.is("offline");
+  await details("offline");
+  await ann.the("history-toggle").click();
+  await ann.choose("releases");
+  await shot(ann, "offline-releases");
+  await ann.page.close();
+  for (const { name } of cluster.at(0)) await cluster.restart(name);
+});
+
+scenario("stranded", { layout: plant }, async ({ ann, bob, cluster }) => {
+  await bob.page.close();
+  const goBack = await cluster.keepState();
+  await (await cluster.native(2)).ask({ op: "create", ...box("Lost", 420, 560) }, "saved");
+  await ann.sync();
+  await ann.select("Lost");
+  await ann.setOnline(false);
+  await ann.enter("attr-label", "On a lost shape");
+  await goBack();
+  await ann.setOnline(true);
+  await ann.is("stranded");
+  await shot(ann, "stranded");
+  await ann.press("Escape");
+  await ann.the("status").click();
+  await shot(ann, "stranded-status");
+  await ann.page.getByRole("button", { name: "What can I do?" }).click();
+  await ann.the("stranded-download").click();
+  await ann.the("stranded-reopen").click();
+  await ann.says("left-out", /could not/);
+  await shot(ann, "left-out");
+});
+
+scenario("users", { layout: plant }, async ({ ann, bob, cluster }) => {
+  await ann.choose("users");
+  await shot(ann, "users-none");
+  const long = "aleksandra.wisniewska-kowalczyk@piping.gdansk.yard.example";
+  for (const name of ["Åse", "Bob O'Neil", long]) cluster.command("user", "add", name, "--role", "editor");
+  await ann.enter("user-name", "<Eve>");
+  await ann.says("user-row", /Bob/);
+  await shot(ann, "users");
+
+  const token = cluster.command("token", "create", long).trim();
+  await bob.page.goto("about:blank");
+  await bob.open(`${cluster.urlAt(1).split("#")[0]}#secret=${token}&view=0,0,1280,800`);
+  await bob.setOnline(false);
+  await bob.move("D", [50, 0]);
+  await bob.stored();
+  cluster.command("user", "role", long, "viewer");
+  await bob.the("status").click();
+  await bob.the("offline-toggle").click();
+  await bob.says("demoted", /unsaved/);
+  await shot(bob, "demoted");
+  await bob.the("go-on").click();
+  await bob.says("me", /View only/);
+  await bob.opened();
+  await bob.select("B");
+  await bob.press("Delete");
+  await shot(bob, "viewer");
+  cluster.command("token", "revoke", "--user", long);
+  await bob.says("signed-out", /revoked/);
+  await shot(bob, "signed-out");
+  await bob.page.close();
+});
