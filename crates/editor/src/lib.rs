@@ -26,6 +26,7 @@ mod geometry;
 mod gesture;
 mod history;
 mod host;
+pub mod look;
 mod names;
 mod panel;
 pub mod print;

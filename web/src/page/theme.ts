@@ -1,9 +1,9 @@
-/** Light and dark. The style sheet holds every colour, the canvas's too. */
+/** Light and dark. One table holds every colour, for the panels, the canvas and exports. */
 
+import colours from "../../../crates/editor/look/colours.json";
 import { THEME_COLOURS, type Theme } from "../model/messages";
 
 const KEY = "loft/theme";
-const COLOURS = 12;
 const system = matchMedia("(prefers-color-scheme: dark)");
 const listeners: (() => void)[] = [];
 
@@ -11,8 +11,14 @@ export function isDark(): boolean {
   return (localStorage.getItem(KEY) ?? (system.matches ? "dark" : "light")) === "dark";
 }
 
+function shade(): "light" | "dark" {
+  return isDark() ? "dark" : "light";
+}
+
 function apply(): void {
-  document.documentElement.dataset.theme = isDark() ? "dark" : "light";
+  const [{ dataset, style }, theme] = [document.documentElement, shade()];
+  dataset.theme = theme;
+  for (const [name, colour] of Object.entries(colours)) style.setProperty(`--${name}`, colour[theme]);
   for (const listener of listeners) listener();
 }
 
@@ -30,16 +36,12 @@ export function watchTheme(listener: () => void): void {
 }
 
 export function canvasTheme(): Theme {
-  const style = getComputedStyle(document.documentElement);
-  // The bundler shortens colours such as #ffffff, and the canvas wants them whole.
-  const colour = (name: string) =>
-    style
-      .getPropertyValue(`--${name}`)
-      .trim()
-      .replace(/^#(.)(.)(.)$/, "#$1$1$2$2$3$3");
-  const named = Object.fromEntries(THEME_COLOURS.map((name) => [name, colour(name)]));
-  const systems = Array.from({ length: COLOURS }, (_, index) => colour(`system-${index}`));
-  return { ...named, systems, font: style.fontFamily } as Theme;
+  const theme = shade();
+  const named = Object.fromEntries(THEME_COLOURS.map((name) => [name, colours[name][theme]]));
+  const systems = Object.entries(colours).flatMap(([name, it]) =>
+    name.startsWith("system-") ? it[theme] : [],
+  );
+  return { ...named, systems, font: getComputedStyle(document.documentElement).fontFamily } as Theme;
 }
 
 system.addEventListener("change", apply);

@@ -1,7 +1,6 @@
 //! The shapes that an export holds, sorted into a layer for each system, and the editor's colours for them.
 
 use std::collections::BTreeMap;
-use std::sync::LazyLock;
 
 use loft_editor::print::{Print, prints};
 use loft_formats::constraint_line;
@@ -121,16 +120,7 @@ pub struct Colour(pub [u8; 3]);
 impl Colour {
     /// One of the editor's colours, in its light theme.
     pub fn named(name: &str) -> Colour {
-        static STYLE: LazyLock<Vec<(&str, u32)>> = LazyLock::new(|| {
-            let lines = include_str!("../../../../web/src/page/styles/colours.css").lines();
-            let pairs =
-                lines.filter_map(|line| line.trim().strip_prefix("--")?.strip_suffix(';')?.split_once(": #"));
-            pairs.filter_map(|(name, hex)| Some((name, u32::from_str_radix(hex, 16).ok()?))).collect()
-        });
-        let (_, value) =
-            STYLE.iter().find(|(known, _)| *known == name).expect("the style sheet has every colour");
-        let [_, red, green, blue] = value.to_be_bytes();
-        Colour([red, green, blue])
+        Colour(loft_editor::look::light_colour(name).expect("exports name only colours of the table"))
     }
 
     /// A little of it on white.

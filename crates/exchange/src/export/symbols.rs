@@ -58,10 +58,8 @@ pub struct Stroke {
 
 /// The strokes of any shape but a pipe or a frame, which are lines.
 pub fn strokes(print: &Print) -> impl Iterator<Item = Stroke> {
-    static SYMBOLS: LazyLock<FxHashMap<&str, Vec<Part>>> = LazyLock::new(|| {
-        serde_json::from_str(include_str!("../../../../web/src/model/symbols.json"))
-            .expect("the table is sound")
-    });
+    static SYMBOLS: LazyLock<FxHashMap<&str, Vec<Part>>> =
+        LazyLock::new(|| serde_json::from_str(loft_editor::look::SYMBOLS).expect("the table is sound"));
     let area = Area::of(print);
     let (corner, size) = (area.min.map(mm), area.size().map(mm));
     SYMBOLS.get(print.symbol()).into_iter().flatten().map(move |part| {

@@ -1,8 +1,8 @@
 /** How each kind of shape looks. Each is drawn between two corners, or a line's two ends, in pixels. */
 
+import symbols from "../../../../crates/editor/look/symbols.json";
 import { KINDS, type Kind } from "../../model/calls";
 import type { Theme } from "../../model/messages";
-import symbols from "../../model/symbols.json";
 import type { Context } from "../stage";
 
 /** The colours and weight of one system's shapes. */
