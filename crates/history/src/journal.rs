@@ -1,16 +1,21 @@
 //! The rows that are in no segment yet, as they arrived.
 //!
-//! Each record is its size, a checksum and some [`Rows`], which name the items that they came from. So reading can
-//! stop at the first bad record: what follows is then simply missing, and is found again in the log or at a peer.
+//! The file starts with its format's version and a checksum of that, so a flipped bit is never taken for another
+//! release's format. Each record is its size, a checksum and some [`Rows`], which name the items that they came from.
+//! So reading can stop at the first bad record: what follows is then simply missing, and is found again in the log or
+//! at a peer.
 
 use std::fs::{File, OpenOptions};
 use std::io::{self, Read};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 
-use crate::encode;
 use crate::rows::Rows;
+use crate::{encode, invalid};
 
+const VERSION: u32 = 1;
+const MAGIC: &[u8] = b"loft history journal";
+/// The size of the file's header, and of each record's.
 const HEADER_BYTES: usize = 8;
 
 pub(crate) struct Journal {
@@ -20,12 +25,26 @@ pub(crate) struct Journal {
 }
 
 impl Journal {
+    /// A file in another format is an error, and is left untouched.
     pub fn open(path: &Path) -> io::Result<(Self, Rows)> {
         let mut file =
             OpenOptions::new().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)?;
         let (mut bytes, mut rows) = (Vec::new(), Rows::default());
         file.read_to_end(&mut bytes)?;
-        let mut rest = &bytes[..];
+        match bytes.first_chunk().and_then(version_in) {
+            Some(VERSION) => {}
+            Some(found) => {
+                let path = path.display();
+                return Err(invalid(format!(
+                    "{path} has format {found}, and this program reads format {VERSION}"
+                )));
+            }
+            None => {
+                bytes = file_header(VERSION).into();
+                file.write_all_at(&bytes, 0)?;
+            }
+        }
+        let mut rest = &bytes[HEADER_BYTES..];
         while let Some((record, after)) = take_record(rest) {
             rows.append(record);
             rest = after;
@@ -50,9 +69,18 @@ impl Journal {
     }
 
     pub fn clear(&mut self) -> io::Result<()> {
-        self.size_bytes = 0;
-        self.file.set_len(0)
+        self.size_bytes = HEADER_BYTES as u64;
+        self.file.set_len(self.size_bytes)
     }
+}
+
+fn file_header(version: u32) -> [u8; HEADER_BYTES] {
+    let checksum = crc32fast::hash(&[MAGIC, &version.to_le_bytes()].concat());
+    (u64::from(checksum) << 32 | u64::from(version)).to_le_bytes()
+}
+
+fn version_in(header: &[u8; HEADER_BYTES]) -> Option<u32> {
+    Some(u64::from_le_bytes(*header) as u32).filter(|&version| file_header(version) == *header)
 }
 
 fn take_record(bytes: &[u8]) -> Option<(Rows, &[u8])> {
@@ -61,4 +89,19 @@ fn take_record(bytes: &[u8]) -> Option<(Rows, &[u8])> {
     let (body, rest) = rest.split_at_checked(u32::from_le_bytes(*size) as usize)?;
     let is_sound = crc32fast::hash(body) == u32::from_le_bytes(*checksum);
     Some((postcard::from_bytes(is_sound.then_some(body)?).ok()?, rest))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_journal_of_another_format_is_refused_and_left_untouched() {
+        let (file, bytes) =
+            (tempfile::NamedTempFile::new().unwrap(), [&file_header(2)[..], b"rows"].concat());
+        std::fs::write(&file, &bytes).unwrap();
+        let error = Journal::open(file.path()).err().unwrap().to_string();
+        assert!(error.ends_with("has format 2, and this program reads format 1"), "{error}");
+        assert_eq!(std::fs::read(&file).unwrap(), bytes);
+    }
 }

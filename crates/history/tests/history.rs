@@ -172,7 +172,8 @@ fn a_gap_is_known_exactly_and_is_filled_from_a_peer() {
 fn damage_to_any_file_shows_as_a_gap_and_never_as_a_wrong_answer() {
     let past = Past::of_drags(60);
     let (_folder, peer) = recorded(&past.items, 1 << 19);
-    let harms: [fn(&mut Vec<u8>); 3] = [|it| it[20] ^= 1, |it| it.truncate(it.len() - 3), Vec::clear];
+    let harms: [fn(&mut Vec<u8>); 4] =
+        [|it| it[0] ^= 2, |it| it[20] ^= 1, |it| it.truncate(it.len() - 3), Vec::clear];
     for (name, harm) in
         ["history.journal", "history.0000000001"].iter().flat_map(|name| harms.map(|harm| (name, harm)))
     {
