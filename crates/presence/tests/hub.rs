@@ -154,3 +154,16 @@ fn every_reader_ends_with_exactly_what_it_should_see() {
         }
     }
 }
+
+#[test]
+fn a_relay_that_claims_too_many_people_loses_them_all_and_another_does_not() {
+    let mut hub = Hub::default();
+    let (viewer, full, other) = (join(&mut hub, 0, vec![]), hub.admit_relay(), hub.admit_relay());
+    let crowd =
+        |ids: std::ops::Range<u32>| News { joined: ids.map(|id| card(id, 1)).collect(), ..News::default() };
+    hub.hear_relay(other, crowd(1..2)).unwrap();
+    hub.hear_relay(full, crowd(2..2 + MAX_LOCAL_PEOPLE as u32)).unwrap();
+    assert_eq!(news(&mut hub, viewer).joined.len(), MAX_LOCAL_PEOPLE + 1);
+    assert_eq!(hub.hear_relay(full, crowd(9000..9001)), Err("it claims over 1024 people".into()));
+    assert_eq!(news(&mut hub, viewer).left, Vec::from_iter(2..2 + MAX_LOCAL_PEOPLE as u32));
+}

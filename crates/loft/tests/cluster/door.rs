@@ -165,3 +165,23 @@ fn a_sign_in_whose_body_never_comes_is_ended() {
     stream.read_to_string(&mut answer).unwrap();
     assert!(answer.starts_with("HTTP/1.1 408"), "{answer}");
 }
+
+#[test]
+fn the_limit_on_a_requests_head_is_exact_however_it_arrives() {
+    let cluster = Cluster::start(&[&ONE_SERVER[..], &["--relays", "1"]].concat());
+    let (start, end) = ("GET /layouts/main/nodes?", " HTTP/1.1\r\nHost: localhost\r\n\r\n");
+    for node in &cluster.file.nodes {
+        for (head_bytes, status) in [(32 << 10, "401"), ((32 << 10) + 1, "431"), (40_000, "431")] {
+            let head = [start, &"x".repeat(head_bytes - start.len() - end.len()), end].concat();
+            for first_bytes in [1, 8191, 20_000, (32 << 10) - 1, head_bytes] {
+                let (mut stream, mut answer) = (connect(&node.address), [0; 12]);
+                let (first, rest) = head.as_bytes().split_at(first_bytes);
+                stream.write_all(first).unwrap();
+                std::thread::sleep(std::time::Duration::from_millis(20));
+                stream.write_all(rest).unwrap();
+                stream.read_exact(&mut answer).unwrap();
+                assert_eq!(&answer[9..], status.as_bytes(), "{head_bytes} bytes, {first_bytes} first");
+            }
+        }
+    }
+}

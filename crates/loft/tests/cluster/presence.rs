@@ -3,7 +3,9 @@
 use std::net::TcpStream;
 
 use loft_client::{ClusterFile, Presence};
-use loft_presence::{Guest, Hello, MAX_REPORT_BYTES, News, Pose, VERSION, encode, presence_path};
+use loft_presence::{
+    Guest, Hello, MAX_LOCAL_PEOPLE, MAX_REPORT_BYTES, News, Pose, VERSION, encode, presence_path,
+};
 use tungstenite::WebSocket;
 
 use crate::harness::{Cluster, PATIENCE, eventually};
@@ -57,7 +59,10 @@ async fn simulated_colleagues_show_where_they_work() {
 }
 
 fn greet(file: &ClusterFile, secret: &str, name: &str) -> WebSocket<TcpStream> {
-    let address = &file.nodes[0].address;
+    greet_at(&file.nodes[0].address, file, secret, name)
+}
+
+fn greet_at(address: &str, file: &ClusterFile, secret: &str, name: &str) -> WebSocket<TcpStream> {
     let stream = TcpStream::connect(address).unwrap();
     stream.set_read_timeout(Some(PATIENCE)).unwrap();
     let url = format!("ws://{address}{}", presence_path(&file.layout));
@@ -88,4 +93,26 @@ fn a_stranger_hears_nothing_and_bad_input_is_refused_with_its_cause() {
         let reason = std::iter::repeat_with(|| next_news(&mut socket)).find_map(|news| news.refused).unwrap();
         assert!(reason.contains(cause), "{reason}");
     }
+}
+
+#[test]
+fn a_full_relay_refuses_one_more_person_and_its_server_does_not() {
+    let cluster = Cluster::start(&["--sites", "1", "--servers", "1", "--relays", "1"]);
+    let (file, secret, relay) = (&cluster.file, &cluster.file.secret, &cluster.node("a-r1").address);
+    let mut crowd: Vec<WebSocket<TcpStream>> = Vec::new();
+    let beat = |crowd: &mut [WebSocket<_>]| crowd.iter_mut().for_each(|it| it.send("[]".into()).unwrap());
+    while crowd.len() < MAX_LOCAL_PEOPLE {
+        let mut more = Vec::from_iter((0..128).map(|_| greet_at(relay, file, secret, "Ada")));
+        more.iter_mut().for_each(|socket| assert_eq!(next_news(socket).refused, None));
+        crowd.extend(more);
+        beat(&mut crowd);
+    }
+    let refused = next_news(&mut greet_at(relay, file, secret, "Bo")).refused;
+    assert_eq!(refused.as_deref(), Some("this server has 1024 people already"));
+    let (mut bo, mut listed) = (greet(file, secret, "Bo"), 0);
+    eventually("the server lists the relay's people", || {
+        beat(&mut crowd);
+        listed += next_news(&mut bo).joined.len();
+        listed == MAX_LOCAL_PEOPLE
+    });
 }
