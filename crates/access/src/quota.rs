@@ -1,8 +1,8 @@
 //! What one user may ask of one node, so that nobody's flood becomes everybody's wait.
 //!
-//! Requests and connections past a limit are refused. Edits are never refused for their number, since a laptop
-//! may return with a million: they are slowed down. Nodes and load tests hold the cluster's secret, so for it
-//! only edits are limited, and for each connection apart.
+//! Requests and connections past a limit are refused. Edits are paced here, since a laptop may return with a
+//! million; the node refuses a connection that does not wait for its pace. Nodes and load tests hold the cluster's
+//! secret, so for it only edits are limited, and for each connection apart.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};

@@ -30,6 +30,8 @@ pub struct Config {
     pub max_unsaved_edits: usize,
     /// With this many bytes of unsaved edits, new ones are refused.
     pub max_unsaved_bytes: usize,
+    /// With this many edits unsaved that were made since the copy last connected, new ones are refused.
+    pub max_edits_ahead: u64,
     /// While offline or cut off from the arbiter, definitions past this many pending are refused.
     pub max_pending_cut_off: usize,
 }
@@ -61,6 +63,7 @@ impl Config {
             check_interval_us: Self::CHECK_INTERVAL_US,
             max_unsaved_edits: 1_000_000,
             max_unsaved_bytes: 256 << 20,
+            max_edits_ahead: 50_000,
             max_pending_cut_off: 10_000,
         }
     }

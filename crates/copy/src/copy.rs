@@ -287,7 +287,8 @@ impl LocalCopy {
 
     fn check_room(&self, request: &Request) -> Result<(), Refusal> {
         let refuse = |reason, message: String| Err(Refusal::new(reason, message));
-        let Config { max_unsaved_edits, max_unsaved_bytes, max_pending_cut_off, .. } = self.config;
+        let Config { max_unsaved_edits, max_unsaved_bytes, max_edits_ahead, max_pending_cut_off, .. } =
+            self.config;
         if !self.ready {
             return refuse(Reason::Unknown, "the layout is not open yet".into());
         }
@@ -298,6 +299,13 @@ impl LocalCopy {
             let (edits, bytes) = (self.unsaved(), self.outbox.bytes());
             let message =
                 format!("{edits} edits ({bytes} bytes) are unsaved: no more fit until some are saved");
+            return refuse(Reason::Limit, message);
+        }
+        if self.outbox.edits_ahead() >= max_edits_ahead {
+            let message = format!(
+                "edits are coming faster than they can be saved, and {max_edits_ahead} are waiting: \
+                 send this one again once some are saved"
+            );
             return refuse(Reason::Limit, message);
         }
         let new = if self.cut_off || !self.online { count_definitions(request) } else { 0 };

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use loft_layout::{Edit, Writer};
-use loft_wire::{MAX_LIST_ITEMS, Vector};
+use loft_wire::{MAX_LIST_ITEMS, Vector, WINDOW_BYTES};
 
 use crate::{Record, Store};
 
@@ -16,9 +16,6 @@ use crate::{Record, Store};
 const JOURNAL_SLACK_BYTES: usize = 1 << 20;
 /// What a record costs besides its edits, roughly.
 const RECORD_OVERHEAD_BYTES: usize = 160;
-/// No more edits are sent while this many bytes await an answer, so a laptop that returns with a
-/// day's work does not delay other people's edits.
-const WINDOW_BYTES: usize = 64 << 10;
 
 #[derive(Debug)]
 pub(crate) struct Unsaved {
@@ -42,6 +39,8 @@ pub(crate) struct Outbox {
     last_ticket: u64,
     sent_ticket: u64,
     in_flight_bytes: usize,
+    /// The last edit made before the present connection caught up.
+    backlog_ticket: Option<u64>,
     journal: Option<Journal>,
 }
 
@@ -131,8 +130,19 @@ impl Outbox {
         edits
     }
 
+    /// A connection has caught up. All that is unsaved by now is a backlog, and no flood.
+    pub(crate) fn connect(&mut self) {
+        self.backlog_ticket = Some(self.last_ticket);
+    }
+
+    /// How many unsaved edits were made on the present connection.
+    pub(crate) fn edits_ahead(&self) -> u64 {
+        self.backlog_ticket.map_or(0, |backlog| self.last_ticket - backlog.max(self.saved_ticket()))
+    }
+
     /// Everything unsaved is to be sent again.
     pub(crate) fn disconnect(&mut self) {
+        self.backlog_ticket = None;
         self.sent_ticket = 0;
         self.in_flight_bytes = 0;
     }

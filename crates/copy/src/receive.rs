@@ -193,6 +193,7 @@ impl LocalCopy {
             self.take_over(now_us, reload)?;
         }
         if std::mem::replace(&mut self.connection().phase, Phase::Live) != Phase::Live {
+            self.outbox.connect();
             self.events.push_back(Event::Connected { server: self.dialer.server() });
         }
         Ok(())

@@ -97,11 +97,11 @@ async fn read(
     pass: Option<&Pass>,
     reader: &mut Reader<SplitStream<WebSocket>>,
 ) -> Result<()> {
-    while let Some((message, share)) = reader.next_from(pass).await? {
-        match pass {
-            Some(pass) => crate::access::pass_on(node, copy, pass, message, share).await?,
-            None => node.send(Input::FromCopy(copy, message, share)),
-        }
+    if let Some(pass) = pass {
+        return crate::access::pass_on(node, copy, pass, reader).await;
+    }
+    while let Some((message, share)) = reader.next().await? {
+        node.send(Input::FromCopy(copy, message, share));
     }
     Ok(())
 }

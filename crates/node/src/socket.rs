@@ -138,45 +138,57 @@ async fn unless_stalled<T>(step: impl Future<Output = T>) -> Result<T> {
     timeout(STALL_TIMEOUT, step).await.ok().with_context(|| format!("stalled for {STALL_TIMEOUT:?}"))
 }
 
+/// How much of one connection's input may wait for the engine.
+#[derive(Clone)]
+pub struct Allowance {
+    free: Arc<Semaphore>,
+    total_bytes: usize,
+}
+
+impl Allowance {
+    /// Waits for room for a message of this size.
+    pub async fn share(&self, size_bytes: usize) -> OwnedSemaphorePermit {
+        let share = (size_bytes + MESSAGE_OVERHEAD_BYTES).min(self.total_bytes) as u32;
+        self.free.clone().acquire_many_owned(share).await.expect("it is never closed")
+    }
+}
+
 /// Reads whole messages, and stops reading while too many of them wait for the engine.
 pub struct Reader<S> {
     pub source: S,
     decoder: Decoder,
-    allowance: Arc<Semaphore>,
-    allowance_bytes: usize,
+    pub allowance: Allowance,
     /// Limits how many connections put a message of many frames together at once.
     large_turns: Arc<Semaphore>,
 }
 
 impl<S: Stream<Item = Result<Message, axum::Error>> + Unpin> Reader<S> {
     pub fn new(source: S, allowance_bytes: usize, large_turns: Arc<Semaphore>) -> Self {
-        let allowance = Arc::new(Semaphore::new(allowance_bytes));
-        Self { source, decoder: Decoder::default(), allowance, allowance_bytes, large_turns }
+        let allowance =
+            Allowance { free: Arc::new(Semaphore::new(allowance_bytes)), total_bytes: allowance_bytes };
+        Self { source, decoder: Decoder::default(), allowance, large_turns }
     }
 
     /// The next message with its share of the allowance, or `None` once the connection has closed.
     pub async fn next<T: DeserializeOwned + Send + 'static>(
         &mut self,
     ) -> Result<Option<(T, OwnedSemaphorePermit)>> {
-        self.next_from(None).await
+        let Some((message, size_bytes)) = self.message_from(None).await? else { return Ok(None) };
+        Ok(Some((message, self.allowance.share(size_bytes).await)))
     }
 
-    /// The same, within a user's limits.
-    pub async fn next_from<T: DeserializeOwned + Send + 'static>(
+    /// The next message and its size in bytes, within a user's limits on large ones.
+    pub async fn message_from<T: DeserializeOwned + Send + 'static>(
         &mut self,
         pass: Option<&Pass>,
-    ) -> Result<Option<(T, OwnedSemaphorePermit)>> {
+    ) -> Result<Option<(T, usize)>> {
         let Some(mut frame) = next_frame(&mut self.source).await? else { return Ok(None) };
-        let mut size_bytes = frame.len() + MESSAGE_OVERHEAD_BYTES;
-        if let Some(pass) = pass {
-            pass.pace_frame(frame.len()).await;
-        }
+        let mut size_bytes = frame.len();
         let mut decoded = self.decoder.push(&frame)?;
         let mut turns = None;
         loop {
             if let Some(message) = decoded {
-                let share = size_bytes.min(self.allowance_bytes) as u32;
-                return Ok(Some((message, self.allowance.clone().acquire_many_owned(share).await?)));
+                return Ok(Some((message, size_bytes)));
             }
             ensure!(frame.len() == MAX_FRAME_BYTES, "a short frame in the middle of a message");
             if turns.is_none() {

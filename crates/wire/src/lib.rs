@@ -40,6 +40,9 @@ pub const MAX_FRAME_BYTES: usize = 256 << 10;
 pub const MAX_MESSAGE_BYTES: usize = 520 << 20;
 /// The most edits, or feed items, in one list of one message.
 pub const MAX_LIST_ITEMS: usize = 1 << 16;
+/// A copy sends no more edits while this many bytes of them await an answer, so a laptop that returns with a day's
+/// work does not delay other people's edits. A node refuses a connection that runs far past it.
+pub const WINDOW_BYTES: usize = 64 << 10;
 /// The most writers that one [`Hello`] names.
 pub const MAX_HELLO_WRITERS: usize = 1024;
 /// A server that has sent a copy nothing for this long sends it a heartbeat.

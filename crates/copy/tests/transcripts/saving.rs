@@ -41,6 +41,23 @@ fn offline_edits_wait_in_a_bounded_queue() {
 }
 
 #[test]
+fn a_flood_is_refused_until_some_of_it_is_saved_and_an_offline_backlog_is_no_flood() {
+    let mut script = Script::open(|config| config.max_edits_ahead = 2);
+    script.copy.set_online(false);
+    (1..=3).for_each(|mm| script.set("A.x", mm));
+    script.copy.set_online(true);
+    script.advance();
+    script.serve();
+    script.expect(&["left: the copy went offline", "dial A for w", "connected", "send w1 w2 w3"]);
+    (4..=6).for_each(|mm| script.set("A.x", mm));
+    script.expect(&["send w4", "send w5", "refused: limit"]);
+    assert_eq!(script.mm("A.x"), 5);
+    script.save_and_feed();
+    script.set("A.x", 6);
+    script.expect(&["saved #1", "saved #2", "saved #3", "saved #4", "saved #5", "send w6"]);
+}
+
+#[test]
 fn a_long_backlog_goes_out_a_window_at_a_time() {
     let mut script = Script::open(|_| {});
     (1..=20_000).for_each(|mm| script.set("A.x", mm));

@@ -25,7 +25,7 @@ fn refusal(file: &Path, args: &[&str]) -> String {
 }
 
 /// Adds a user, and waits until every node knows. Returns the user's file and token.
-fn add(cluster: &Cluster, name: &str, role: &str) -> (PathBuf, String) {
+pub fn add(cluster: &Cluster, name: &str, role: &str) -> (PathBuf, String) {
     let path = cluster.dir().join(format!("{name}.json"));
     run(&cluster.path(), &["user", "add", name, "--role", role, "--out", path.to_str().unwrap()]);
     let token = ClusterFile::read(&path).unwrap().secret;
@@ -40,7 +40,7 @@ fn get(address: &str, path: &str, token: &str) -> String {
 }
 
 /// A copy's connection, once it has caught up or been refused.
-fn connect(address: &str, token: &str, writer: u64) -> Result<crate::door::Socket, (ErrorKind, String)> {
+pub fn connect(address: &str, token: &str, writer: u64) -> Result<crate::door::Socket, (ErrorKind, String)> {
     let (secret, layout) = (token.into(), "main".into());
     let hello = Hello { secret, layout, writers: vec![writer], have: None, needs: Vector::default() };
     let mut socket = dial(address, &copy_path("main"), &[&hello.encode()]);
@@ -54,7 +54,7 @@ fn connect(address: &str, token: &str, writer: u64) -> Result<crate::door::Socke
     }
 }
 
-fn last_words(socket: crate::door::Socket) -> String {
+pub fn last_words(socket: crate::door::Socket) -> String {
     match answers(socket).pop() {
         Some(ToCopy::Error { message, .. }) => message,
         other => panic!("{other:?}"),

@@ -11,6 +11,7 @@ mod disks;
 mod door;
 mod editing;
 mod files;
+mod floods;
 mod harness;
 mod load;
 mod past;

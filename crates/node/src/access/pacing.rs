@@ -1,20 +1,72 @@
 //! Passing a copy's messages on: none that its user may not send, and no faster than that user's rate.
+//!
+//! Loft's copies wait for answers once [`WINDOW_BYTES`] of edits are unanswered, however many more they have. A
+//! connection that runs well past that is a flood, and is refused. What it had waiting was never acknowledged.
+
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use anyhow::Result;
-use loft_access::{Pass, Role};
+use axum::extract::ws::WebSocket;
+use futures_util::stream::SplitStream;
+use loft_access::{Denied, Pass, Role};
 use loft_server::CopyId;
-use loft_wire::ToServer;
-use tokio::sync::OwnedSemaphorePermit;
+use loft_wire::{MAX_FRAME_BYTES, ToServer, WINDOW_BYTES};
+use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
 use crate::inbox::Input;
 use crate::process::Node;
+use crate::socket::Reader;
 
 /// A long list goes on in pieces, so its author sees steady progress and nobody waits behind all of it.
 const EDITS_PER_PIECE: usize = 64;
 /// In edits. Any other request may close a batch, or make the server search.
 const REQUEST_COST: usize = 5;
+/// A window's edits take less than this with their frames, even one to a frame.
+const MAX_WAITING_BYTES: usize = 2 * WINDOW_BYTES;
+/// More than a window of the smallest edits.
+const MAX_WAITING_MESSAGES: usize = 1 << 13;
 
+/// Reads a copy's connection to its end. It reads ahead of what it passes on, so a flood shows at once.
 pub async fn pass_on(
+    node: &Node,
+    copy: CopyId,
+    pass: &Pass,
+    reader: &mut Reader<SplitStream<WebSocket>>,
+) -> Result<()> {
+    let (sender, mut waiting) = mpsc::channel(MAX_WAITING_MESSAGES);
+    let (waiting_bytes, allowance) = (&AtomicUsize::new(0), reader.allowance.clone());
+    let read = async move {
+        while let Some((message, size_bytes)) = reader.message_from(Some(pass)).await? {
+            // A sync may follow an import, which is larger than any window.
+            let is_past_window = waiting_bytes.fetch_add(size_bytes, Relaxed) > MAX_WAITING_BYTES
+                && !matches!(message, ToServer::Sync { .. });
+            if is_past_window || sender.try_send((message, size_bytes)).is_err() {
+                return Err(flood(pass).into());
+            }
+        }
+        anyhow::Ok(())
+    };
+    let pass_each = async {
+        while let Some((message, size_bytes)) = waiting.recv().await {
+            pass.pace_frame(size_bytes.min(MAX_FRAME_BYTES)).await;
+            pass_one(node, copy, pass, message, allowance.share(size_bytes).await).await?;
+            waiting_bytes.fetch_sub(size_bytes, Relaxed);
+        }
+        anyhow::Ok(())
+    };
+    tokio::try_join!(biased; read, pass_each).map(drop)
+}
+
+fn flood(pass: &Pass) -> Denied {
+    Denied::TooMany(format!(
+        "{} is over the limit of {} KiB or {MAX_WAITING_MESSAGES} messages waiting on one connection: \
+         wait for answers, and send again what is not saved",
+        pass.user.name,
+        MAX_WAITING_BYTES >> 10
+    ))
+}
+
+async fn pass_one(
     node: &Node,
     copy: CopyId,
     pass: &Pass,

@@ -1,0 +1,85 @@
+//! A flood of edits is refused and loses nothing, and a long backlog is no flood.
+
+use std::fs::{self, File};
+
+use loft_layout::{Layout, Writer};
+use loft_wire::{Author, ToServer, encode};
+use serde_json::{Value, json};
+
+use crate::access::{add, connect, last_words};
+use crate::harness::{Cluster, Copy, eventually, loft};
+
+const WITH_RELAY: [&str; 6] = ["--sites", "1", "--servers", "1", "--relays", "1"];
+
+fn create(shape: &str) -> Value {
+    json!({"op": "create", "shape": shape, "kind": "box"})
+}
+
+fn set(shape: &str, x: usize) -> Value {
+    json!({"op": "set", "id": x, "values": {format!("{shape}.x"): x}})
+}
+
+/// Gives `loft client` all the requests at once, and returns its events.
+fn pipe(cluster: &Cluster, requests: impl Iterator<Item = Value>) -> Vec<Value> {
+    let path = cluster.dir().join("requests.jsonl");
+    fs::write(&path, String::from_iter(requests.map(|request| format!("{request}\n")))).unwrap();
+    let mut client = loft();
+    client.args(["client", "--site", "a", "--cluster"]).arg(cluster.path());
+    let output = client.stdin(File::open(path).unwrap()).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    serde_json::Deserializer::from_slice(&output.stdout).into_iter().map(Result::unwrap).collect()
+}
+
+fn ids(events: &[Value], kind: &str) -> Vec<u64> {
+    events.iter().filter(|event| event["event"] == kind).filter_map(|event| event["id"].as_u64()).collect()
+}
+
+#[test]
+fn a_connection_that_does_not_wait_for_answers_is_refused_and_can_send_again() {
+    let cluster = Cluster::start(&WITH_RELAY);
+    let (ann_file, ann) = add(&cluster, "ann", "editor");
+    for (node, (run, per_frame)) in cluster.file.nodes.iter().zip([(1, 1), (2, 50)]) {
+        let (writer, shape, mut layout) =
+            (Author::of_secret(&ann).writer(run), format!("F{run}"), Layout::new());
+        let requests = [create(&shape)].into_iter().chain((1..=25_000).map(|x| set(&shape, x)));
+        let edits = Vec::from_iter(requests.map(|request| {
+            let request = loft_formats::parse_edit(&request.to_string()).unwrap();
+            layout.author(Writer::from_random(writer), 1_000, &request).unwrap().edit.encode().into()
+        }));
+        let frame = |edits: &[_]| encode(&ToServer::Edits(edits.to_vec())).remove(0).into();
+
+        let mut socket = connect(&node.address, &ann, writer).unwrap();
+        _ = edits.chunks(per_frame).try_for_each(|edits| socket.send(frame(edits)));
+        let said = last_words(socket);
+        assert!(said.starts_with("ann is over the limit of 128 KiB or 8192 messages waiting"), "{said}");
+
+        let (mut socket, mut copy) =
+            (connect(&node.address, &ann, writer).unwrap(), Copy::open(&ann_file, "a"));
+        encode(&ToServer::Edits(edits)).into_iter().for_each(|frame| socket.send(frame.into()).unwrap());
+        eventually("what is sent again is saved", || copy.sync().get(&format!("{shape}.x")) == 25_000);
+    }
+}
+
+#[test]
+fn a_client_refuses_a_flood_and_saves_all_that_it_took() {
+    let cluster = Cluster::start(&WITH_RELAY);
+    let events = pipe(&cluster, [create("F")].into_iter().chain((1..=300_000).map(|x| set("F", x))));
+    let (applied, refused) = (ids(&events, "applied"), ids(&events, "refused"));
+    assert_eq!(applied.len() + refused.len(), 300_000);
+    assert_eq!(applied, ids(&events, "saved"));
+    assert!(refused.first().is_some_and(|&id| id >= 50_000));
+    for refusal in events.iter().filter(|event| event["event"] == "refused") {
+        assert_eq!(refusal["reason"], "limit");
+    }
+    assert_eq!(cluster.copy("a").get("F.x"), *applied.last().unwrap());
+}
+
+#[test]
+fn a_laptop_returns_with_more_edits_than_a_flood_may_have_waiting() {
+    let cluster = Cluster::start(&WITH_RELAY);
+    let away = [json!({"op": "offline"}), create("L")].into_iter().chain((1..=55_000).map(|x| set("L", x)));
+    let events = pipe(&cluster, away.chain([json!({"op": "online"}), set("L", 55_001)]));
+    assert_eq!(ids(&events, "saved"), Vec::from_iter(1..=55_001));
+    assert!(!cluster.log("a-r1").contains("over the limit"));
+    assert_eq!(cluster.copy("a").get("L.x"), 55_001);
+}
