@@ -21,9 +21,6 @@ pub trait Host: Send + Sync {
     /// A visit must leave the layout as it found it. If the server does not serve, `visit` is given the reason.
     fn visit(&self, visit: Visit);
 
-    /// Gives freed memory back to the system. It may block.
-    fn return_freed_memory(&self);
-
     /// Connects as a copy that has all that is visible, to send the edits of `writer`, if any.
     /// The server welcomes it once it has `needs`.
     fn connect(&self, writer: Option<Writer>, needs: Vector)

@@ -180,11 +180,9 @@ impl Live {
     ) -> Result<T, Problem> {
         let turn = self.clone_turn.clone().lock_owned().await;
         let (mut layout, moment) = self.visit(|layout, moment| (layout.clone(), moment)).await?;
-        let host = self.host.clone();
         let working = tokio::task::spawn_blocking(move || {
             let result = work(&mut layout, moment);
             drop(layout);
-            host.return_freed_memory();
             drop(turn);
             result
         });

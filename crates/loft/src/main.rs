@@ -1,6 +1,7 @@
 //! The `loft` command. Each subcommand is one module, with its `Args` and its `run`.
 
 mod access;
+mod allocator;
 mod backup;
 mod certificates;
 mod chaos;

@@ -11,9 +11,6 @@ use crate::inbox::Input;
 use crate::metrics::ACTIVITY;
 use crate::process::Node;
 
-/// A job that takes this long has worked on a whole layout, and may have freed hundreds of megabytes.
-const LONG_JOB: Duration = Duration::from_millis(200);
-
 /// The live lane gets a job for every batch, and no edit waits for it. So it wakes at most this often.
 const LIVE_INTERVAL: Duration = Duration::from_millis(2);
 
@@ -56,22 +53,10 @@ pub fn spawn<'scope>(
                 visitor(&mut worker, *status);
             }
             durations.observe(started.elapsed().as_secs_f64());
-            if lane != Lane::Log && started.elapsed() > LONG_JOB {
-                return_freed_memory();
-            }
             if may_rest {
                 thread::sleep(LIVE_INTERVAL.saturating_sub(started.elapsed()));
             }
         }
     })?;
     Ok(queue)
-}
-
-/// glibc keeps what is freed in the middle of a heap until it is asked for it.
-pub fn return_freed_memory() {
-    #[cfg(all(target_os = "linux", target_env = "gnu"))]
-    #[expect(unsafe_code, reason = "malloc_trim has no preconditions, and may be called from any thread")]
-    unsafe {
-        libc::malloc_trim(0);
-    }
 }

@@ -48,10 +48,6 @@ impl Host for Server {
         ));
     }
 
-    fn return_freed_memory(&self) {
-        crate::lanes::return_freed_memory();
-    }
-
     fn connect(
         &self,
         writer: Option<Writer>,

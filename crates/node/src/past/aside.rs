@@ -41,22 +41,6 @@ pub async fn light<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static)
     answer.await.expect("a panic ends the process")
 }
 
-/// Does work on whole layouts at low priority, and gives their memory back.
-pub async fn heavy<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    light(|| freeing(work)).await
-}
-
-fn freeing<T>(work: impl FnOnce() -> T) -> T {
-    let result = work();
-    return_freed_memory();
-    result
-}
-
-/// Done at normal priority, since it holds the allocator's locks, which the engine needs too.
-pub fn return_freed_memory() {
-    tokio::spawn(blocking(crate::lanes::return_freed_memory));
-}
-
 /// A file that is sent as it is written. If writing fails the connection is broken, so it never looks whole.
 pub fn download(
     name: &str,
@@ -66,7 +50,11 @@ pub fn download(
     let (chunks, mut sent) = mpsc::channel(2);
     let (done, outcome) = oneshot::channel();
     let mut output = BufWriter::with_capacity(CHUNK_BYTES, Chunks(chunks, Handle::current()));
-    spawn("past", || _ = done.send(freeing(move || write(&mut output).and_then(|()| output.flush()))));
+    spawn("past", move || {
+        let written = write(&mut output).and_then(|()| output.flush());
+        drop(output);
+        _ = done.send(written);
+    });
     let chunks = futures_util::stream::poll_fn(move |context| sent.poll_recv(context).map(|it| it.map(Ok)));
     let end = async { outcome.await.expect("a panic ends the process").map(|()| Bytes::new()) };
     let body = Body::from_stream(futures_util::StreamExt::chain(chunks, futures_util::stream::once(end)));

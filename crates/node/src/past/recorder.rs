@@ -62,11 +62,7 @@ pub(super) fn start(node: Arc<Node>) {
         loop {
             std::thread::sleep(RECORD_INTERVAL);
             let Ok(stores) = node.past.stores() else { continue };
-            let started = Instant::now();
             let mut outcome = node.past.shown.empty_into(&stores.history);
-            if started.elapsed() > RECORD_INTERVAL {
-                aside::return_freed_memory();
-            }
             if synced.elapsed() >= SYNC_INTERVAL {
                 (synced, outcome) = (Instant::now(), outcome.and(stores.history.sync()));
             }

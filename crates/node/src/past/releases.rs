@@ -132,7 +132,7 @@ async fn export(mut call: Call, State(node): Asked, Path((_, name)): Named) -> R
     let release = find(&node, &name).await?;
     let turn = layout_turn(&node).await;
     let snapshot = Snapshot::of(&node, release.contents.state).await?;
-    let written = aside::heavy(move || {
+    let written = aside::light(move || {
         let _turn = turn;
         Download::of(&snapshot.load()?, format, region)
     });
@@ -150,7 +150,7 @@ async fn compare(mut call: Call, State(node): Asked, Path((_, name)): Named) -> 
         Some(name) => Ok(Snapshot::of(&node, find(&node, &name).await?.contents.state).await?),
         None => Err(crate::live::of(&node).with_copy(std::mem::take).await?),
     };
-    let differences = aside::heavy(move || {
+    let differences = aside::light(move || {
         let _turn = turn;
         let to = to.map_or_else(Ok, |release| release.load())?;
         Ok::<_, Problem>(loft_release::compare(&from.load()?, &to, limit))

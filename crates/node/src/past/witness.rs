@@ -74,7 +74,7 @@ pub(super) async fn examine_points(node: Arc<Node>) {
     let points = &node.past.points;
     while let Some((id, ruling, mut layout)) = points.examiner.lock().await.recv().await {
         let (Ok(stores), None) = (node.past.stores(), points.finding(id)) else { continue };
-        let finding = aside::heavy(move || {
+        let finding = aside::light(move || {
             layout.solve();
             let contents = Contents::of(&layout);
             let failure = contents.as_ref().ok().and_then(|it| stores.vault.keep(it.state, &layout).err());
