@@ -198,14 +198,18 @@ impl Edit {
 
     /// Its bytes.
     pub fn encode(&self) -> Vec<u8> {
-        postcard::to_stdvec(self).expect("an edit can always be encoded")
+        let plain = postcard::to_stdvec(self).expect("an edit can always be encoded");
+        crate::deflated::deflate(self, &plain).unwrap_or(plain)
     }
 
     /// Reads and checks an edit.
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
         require(bytes.len() <= MAX_EDIT_BYTES, "the edit is over 512 MiB")?;
-        let (edit, rest): (Self, _) = postcard::take_from_bytes(bytes)?;
-        require(rest.is_empty(), "bytes follow the edit")?;
+        let (mut edit, rest): (Self, _) = postcard::take_from_bytes(bytes)?;
+        if !rest.is_empty() {
+            require(edit.ops.is_empty(), "bytes follow the edit")?;
+            edit.ops = crate::deflated::inflate(rest)?;
+        }
         edit.validate().map(|()| edit)
     }
 

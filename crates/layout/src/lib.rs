@@ -24,6 +24,7 @@ mod apply;
 mod author;
 mod columns;
 mod constraints;
+mod deflated;
 mod edit;
 mod envelope;
 mod equation;
