@@ -10,8 +10,8 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use axum::extract::ws::{Message, WebSocket};
 use bytes::Bytes;
-use futures_util::stream::{SplitSink, SplitStream};
-use futures_util::{SinkExt, StreamExt};
+use futures_util::stream::SplitSink;
+use futures_util::{SinkExt, Stream, StreamExt};
 use loft_roster::MAX_SEATS;
 use loft_wire::ErrorKind;
 use serde::{Deserialize, Serialize};
@@ -75,6 +75,11 @@ pub async fn serve(node: Arc<Node>, caller: Caller, layout: String, mut socket: 
     redialled.send_replace(());
     let mut redialled = redialled.subscribe();
     let (sink, source) = socket.split();
+    let source = source.inspect(|frame| {
+        if traffic == Traffic::Large && frame.is_ok() {
+            node.send(Input::Piece(from));
+        }
+    });
     let reader = Reader::new(source, ALLOWANCE_BYTES, Arc::new(Semaphore::new(1)));
     let outcome = tokio::select! {
         outcome = read(&node, from, &sender.site, reader) => outcome,
@@ -107,7 +112,7 @@ async fn read(
     node: &Node,
     from: usize,
     site: &str,
-    mut reader: Reader<SplitStream<WebSocket>>,
+    mut reader: Reader<impl Stream<Item = Result<Message, axum::Error>> + Unpin>,
 ) -> Result<()> {
     let is_far = site != node.own().site;
     let delay = (is_far && node.cluster.wan_ms > 0).then(|| Duration::from_millis(node.cluster.wan_ms) / 2);

@@ -72,6 +72,8 @@ pub struct Config {
     pub window_bytes: usize,
     /// Edits that arrive in a larger message than this are checked off the path of other edits.
     pub inline_bytes: usize,
+    /// A message to a peer that is larger than this is announced, and crosses to each site once.
+    pub bulk_bytes: usize,
     /// A server that lacks more batches than this merges a patch instead. Batches of many edits count as that many.
     pub merge_after_batches: u64,
     /// The trailing copy works through a long cut in steps of this many edits.
@@ -167,6 +169,7 @@ impl Config {
             backlog_bytes: 64 << 20,
             window_bytes: 8 << 20,
             inline_bytes: 64 << 10,
+            bulk_bytes: 3 << 20,
             merge_after_batches: 100_000,
             cut_step_edits: 20_000,
             segment_bytes: 16 << 20,

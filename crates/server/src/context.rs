@@ -37,18 +37,26 @@ impl Context {
     }
 
     pub fn send(&mut self, to: usize, message: Message) {
+        if self.is_bulky(&message) {
+            self.announce_bulk(to, &message);
+        }
         self.actions.push(Action::ToPeer { to, message: PeerMessage(message) });
     }
 
     /// Sends to every peer that `pick` accepts.
     pub fn send_each(&mut self, pick: impl Fn(&Config, usize) -> bool, message: &Message) {
-        for to in self.config.peers().filter(|&peer| pick(&self.config, peer)) {
+        let is_bulky = self.is_bulky(message);
+        for to in self.config.peers().filter(|&peer| pick(&self.config, peer)).collect::<Vec<_>>() {
+            if is_bulky {
+                self.announce_bulk(to, message);
+            }
             self.actions.push(Action::ToPeer { to, message: PeerMessage(message.clone()) });
         }
     }
 
     pub fn work(&mut self, task: impl Into<Task>) {
-        let job = Job::new(task.into());
+        // An import is in two jobs at once, and must not by itself make the server shed its input.
+        let job = Job::new(task.into(), self.config.backlog_bytes / 3);
         self.backlog_bytes += job.size_bytes();
         self.actions.push(Action::Work(job.lane(), job));
     }

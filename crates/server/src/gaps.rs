@@ -53,9 +53,12 @@ impl Gaps {
     }
 
     pub fn poll(&mut self, cx: &mut Context) {
-        let overdue = self.overdue(cx);
-        if overdue.is_empty() || cx.is_backlogged() {
+        let mut overdue = self.overdue(cx);
+        if overdue.is_empty() || cx.is_backlogged() || cx.awaits_bulk(true) {
             return;
+        }
+        if cx.site_awaits_bulk() {
+            overdue.retain(|&peer| cx.config.is_near(peer));
         }
         let most_batches = self.most_batches(cx);
         let (by_log, by_patch): (Vec<usize>, Vec<usize>) =

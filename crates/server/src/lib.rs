@@ -27,6 +27,7 @@
 //! `docs/replication.md` describes the protocol.
 
 mod arbiter;
+mod bulk;
 mod clock;
 mod config;
 mod context;

@@ -21,8 +21,14 @@ pub struct PeerMessage(pub(crate) Message);
 impl PeerMessage {
     /// Roughly the memory that it takes, for a driver's queue limits.
     pub fn size_bytes(&self) -> usize {
+        self.0.size_bytes()
+    }
+}
+
+impl Message {
+    pub fn size_bytes(&self) -> usize {
         SMALL_BYTES
-            + match &self.0 {
+            + match self {
                 Message::Push(items) | Message::Items { items, .. } => {
                     items.iter().map(|item| item.size_bytes()).sum()
                 }
@@ -87,6 +93,11 @@ pub(crate) enum Message {
     Trailing(Arc<TrailingCheckpoint>),
     /// Asks the arbiter to put this in a ruling.
     Change(Change),
+    /// Server `to` is about to be sent a [bulky](crate::bulk) message. It says whether that has items or a patch.
+    Coming {
+        to: usize,
+        fills_gap: bool,
+    },
 }
 
 /// Why items are asked for.
@@ -125,6 +136,8 @@ pub(crate) struct Report {
     pub stuck: bool,
     /// Its driver has yet to copy files that peers have.
     pub lacks_files: bool,
+    /// Items or a patch are arriving from another site, in bulk.
+    pub awaits_bulk: bool,
     pub copies: usize,
     /// The fewest copies that any of its relays has.
     pub least_relayed: Option<usize>,

@@ -5,6 +5,7 @@
 
 use loft_wire::Vector;
 
+use crate::bulk::Arriving;
 use crate::ledger::Ledger;
 use crate::members::Edition;
 use crate::message::{Extent, Report, Standing, Stock};
@@ -39,6 +40,9 @@ pub(crate) struct Peer {
     pub answer: Option<(u64, Vector)>,
     pub stuck: bool,
     pub lacks_files: bool,
+    pub arriving: Option<Arriving>,
+    /// Until when it is taken to await something in bulk from another site.
+    pub awaits_until_us: u64,
     pub copies: usize,
     pub least_relayed: Option<usize>,
     /// A lower bound on its log's floor.

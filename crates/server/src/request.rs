@@ -17,10 +17,12 @@ pub(crate) struct Request {
 }
 
 impl Request {
-    /// Whether an answer is still awaited. Once the deadline passes, it counts as a failure.
+    /// Whether an answer is still awaited. Once the deadline passes with nothing arriving, it counts as a failure.
     pub fn is_open(&mut self, cx: &Context) -> bool {
         let is_lost = self.peer.is_some_and(|peer| !cx.reaches(peer));
-        if self.deadline_us.take_if(|deadline_us| is_lost || cx.now_us() >= *deadline_us).is_some() {
+        let is_arriving = self.peer.is_some_and(|peer| cx.arriving_from(peer).is_some());
+        let is_late = |deadline_us: &mut u64| is_lost || cx.now_us() >= *deadline_us && !is_arriving;
+        if self.deadline_us.take_if(is_late).is_some() {
             self.failures += 1;
         }
         self.deadline_us.is_some()

@@ -10,6 +10,7 @@ use loft_consensus::Disk;
 use loft_wire::{Hello, ToServer, Vector};
 
 use crate::arbiter::{Chain, Marks, Office};
+use crate::bulk::Arriving;
 use crate::clock::Clock;
 use crate::context::Context;
 use crate::copies::{Copies, Feed};
@@ -161,6 +162,13 @@ impl Server {
         }
     }
 
+    /// Notes that another piece of a large message from `peer` has arrived, so that it is not asked for again.
+    pub fn handle_piece(&mut self, now: Now, peer: usize) {
+        if let Some(arriving) = self.cx.peers.get_mut(peer).and_then(|peer| peer.arriving.as_mut()) {
+            arriving.moved_us = now.monotonic_us;
+        }
+    }
+
     /// Takes a message from the server of index `from`.
     pub fn handle_peer(&mut self, now: Now, from: usize, message: PeerMessage) {
         if self.failure.is_some() {
@@ -169,6 +177,9 @@ impl Server {
         self.cx.now = now;
         let is_peer = self.is_peer(from);
         let cx = &mut self.cx;
+        if is_peer && !cx.config.roster.is_retired(from) && cx.is_bulky(&message.0) {
+            cx.bulk_came(from, &message.0);
+        }
         match message.0 {
             _ if cx.config.roster.is_retired(from) => cx.inform(from),
             Message::Membership(news) => self.adopt(&news).unwrap_or_else(|cause| self.fail(cause)),
@@ -206,6 +217,11 @@ impl Server {
                     office.request(change);
                 }
             }
+            Message::Coming { to, fills_gap } if to == cx.config.me => {
+                cx.peers[from].arriving = Some(Arriving { moved_us: cx.now_us(), fills_gap });
+            }
+            Message::Coming { to, fills_gap: true } if cx.config.is_near(to) => cx.note_awaiting(to),
+            Message::Coming { .. } => {}
             Message::Stock(stock) => cx.peers[from].take_stock(stock),
             Message::AskPatch { vector, base } => self.supply.ask_patch(cx, from, vector, base),
             Message::Patch { patch, pending } => self.take_patch(from, patch, pending),
@@ -282,6 +298,9 @@ impl Server {
         let (run, now_us) = (cx.stream.run, cx.now_us());
         cx.peers[from].take_report(report, run, cx.replica.ledger(), now_us);
         cx.replica.learn_saved(&cx.peers[from].visible);
+        if report.awaits_bulk {
+            cx.note_awaiting(from);
+        }
         if self.join.as_ref().is_some_and(|join| join.is_contradicted_by(cx, from, &report.seen)) {
             self.log.condition = Some(Condition::Contradicted);
         }

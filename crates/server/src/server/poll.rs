@@ -113,7 +113,7 @@ impl Server {
             own.extend((item.source() == Source::Stream(cx.stream)).then_some(item));
         }
         if !own.is_empty() {
-            cx.send_each(|config, peer| !config.is_near(peer), &Message::Push(own));
+            cx.push_far(own);
         }
         if !for_live.is_empty() {
             cx.work(LiveTask::Apply(for_live));
@@ -256,6 +256,7 @@ impl Server {
             answer: None,
             stuck: self.settlement.is_stuck(),
             lacks_files: self.lacks_files,
+            awaits_bulk: cx.awaits_bulk(false),
             copies: self.copies.load(),
             least_relayed: self.copies.least_relayed(),
         };

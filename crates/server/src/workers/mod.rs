@@ -66,14 +66,15 @@ pub struct Job {
 }
 
 impl Job {
-    pub(crate) fn new(task: Task) -> Self {
+    /// It counts for no more than `most_bytes`.
+    pub(crate) fn new(task: Task, most_bytes: usize) -> Self {
         let size_bytes = match &task {
             Task::Log(task) => task.size_bytes(),
             Task::Archive(task) => task.size_bytes(),
             Task::Live(task) => task.size_bytes(),
             Task::Trailing(_) => 0,
         };
-        Self { task, size_bytes }
+        Self { task, size_bytes: size_bytes.min(most_bytes) }
     }
 
     pub(crate) fn size_bytes(&self) -> usize {

@@ -54,6 +54,9 @@ pub struct Cluster {
     /// Messages that are lost on any link.
     pub is_lost: fn(&PeerMessage) -> bool,
     pub messages_sent: usize,
+    /// Messages between sites that are larger than this wait in `slow`, and bring a piece at each step.
+    pub slow_bytes: usize,
+    pub slow: Vec<(usize, usize, PeerMessage)>,
 }
 
 impl Cluster {
@@ -75,6 +78,8 @@ impl Cluster {
             cut: BTreeSet::new(),
             is_lost: |_| false,
             messages_sent: 0,
+            slow_bytes: usize::MAX,
+            slow: Vec::new(),
         };
         cluster.servers().for_each(|server| cluster.boot(server, true));
         cluster.until("it is ready", |it| {
@@ -254,9 +259,18 @@ impl Cluster {
         self.nodes[server].running = Some(Running { server: started, workers, jobs: Default::default() });
     }
 
+    /// Lets the slow messages arrive at the next step.
+    pub fn finish_slow(&mut self) {
+        self.in_flight.extend(self.slow.drain(..));
+    }
+
     /// Every message and job takes one step.
     fn step(&mut self) {
         self.now_us += STEP_US;
+        for &(from, to, _) in &self.slow {
+            let now = self.now(to);
+            self.nodes[to].running.iter_mut().for_each(|running| running.server.handle_piece(now, from));
+        }
         for (from, to, message) in std::mem::take(&mut self.in_flight) {
             self.messages_sent += 1;
             // A new server is sent messages before it is started.
@@ -287,6 +301,12 @@ impl Cluster {
         }
         for action in server.poll(now) {
             match action {
+                Action::ToPeer { to, message }
+                    if message.size_bytes() > self.slow_bytes
+                        && node.roster.seats[at].site != node.roster.seats[to].site =>
+                {
+                    self.slow.push((at, to, message))
+                }
                 Action::ToPeer { to, message } => self.in_flight.push_back((at, to, message)),
                 Action::ToCopy { copy, frame } => {
                     let found = self.copies.iter_mut().find(|it| it.connection == Some((at, copy)));

@@ -1,0 +1,59 @@
+//! An import on slow links between sites.
+
+use loft_layout::Request;
+
+use crate::cluster::{Cluster, SECOND};
+use crate::copy::{create, set};
+
+const BULK_BYTES: usize = 8_000;
+
+/// Three sites of three servers with a copy at each, just after the first has saved an import.
+fn after_an_import() -> (Cluster, [usize; 3]) {
+    let mut cluster = Cluster::tuned(3, 3, |config| config.bulk_bytes = BULK_BYTES);
+    cluster.slow_bytes = BULK_BYTES;
+    let copies = [0, 4, 8].map(|server| cluster.open(server));
+    let shapes = (0..1_000).map(|index| create(&format!("S{index}"), index));
+    cluster.save(copies[0], Request::Batch(shapes.collect()));
+    (cluster, copies)
+}
+
+fn sites_sent_to(cluster: &Cluster) -> Vec<usize> {
+    let mut sites: Vec<usize> = cluster.slow.iter().map(|(_, to, _)| to / 3).collect();
+    sites.sort();
+    sites
+}
+
+#[test]
+fn an_import_crosses_to_each_site_once_however_long_it_takes_and_other_edits_pass_it() {
+    let (mut cluster, copies) = after_an_import();
+    cluster.save(copies[0], set("S1.x", 7));
+    cluster.save(copies[1], create("B", 2));
+    cluster.run(20 * SECOND);
+    assert_eq!(sites_sent_to(&cluster), [1, 2]);
+    assert_eq!(copies.map(|copy| cluster.copies[copy].get("B.x")), [Some(2); 3]);
+
+    cluster.finish_slow();
+    cluster.assert_agreed(&copies);
+    assert_eq!(cluster.copies[copies[2]].get("S1.x"), Some(7));
+    assert!(cluster.slow.is_empty());
+}
+
+#[test]
+fn an_import_that_is_lost_on_the_way_is_asked_for_again() {
+    let (mut cluster, copies) = after_an_import();
+    cluster.run(SECOND);
+    (cluster.slow, cluster.slow_bytes) = (Vec::new(), usize::MAX);
+    cluster.assert_agreed(&copies);
+    assert_eq!(cluster.copies[copies[2]].get("S1.x"), Some(1));
+}
+
+#[test]
+fn a_site_gets_an_import_although_the_server_that_was_receiving_it_dies() {
+    let (mut cluster, copies) = after_an_import();
+    cluster.run(SECOND);
+    let receiver = cluster.slow.remove(0).1;
+    cluster.crash(receiver);
+    cluster.slow_bytes = usize::MAX;
+    cluster.finish_slow();
+    cluster.assert_agreed(&copies);
+}
