@@ -17,6 +17,9 @@ use crate::report::Share;
 /// Long enough for the start time to reach every part.
 const NOTICE_US: u64 = 2_000_000;
 const NOTICE_PER_PART_US: u64 = 5_000;
+/// A part that waits shows its label again this often. On a feed that went quiet, copies would take whole digests,
+/// and could still be at that when the script starts.
+const REPEAT: Duration = Duration::from_secs(2);
 const POLL: Duration = Duration::from_millis(100);
 
 pub(super) struct Meeting {
@@ -35,7 +38,7 @@ impl Meeting {
     /// Waits for the other parts. Returns the run's number and when it starts.
     pub async fn agree_on_start(&mut self, timeout: Duration) -> Result<(u32, Instant)> {
         let (own, deadline) = (rand::random::<u32>().to_string(), Instant::now() + timeout);
-        let mut shown = String::new();
+        let (mut shown, mut shown_at) = (String::new(), Instant::now());
         loop {
             let call = if self.share.index == 0 { own.clone() } else { self.label(0).unwrap_or_default() };
             let words: Vec<_> = call.split(' ').collect();
@@ -45,9 +48,9 @@ impl Meeting {
                 return self.start(run, start_us.parse()?, &shown);
             }
             let answer = if self.share.index == 0 { own.clone() } else { format!("{} {own}", words[0]) };
-            if shown != answer {
+            if shown != answer || shown_at.elapsed() >= REPEAT {
                 self.show(&answer)?;
-                shown = answer;
+                (shown, shown_at) = (answer, Instant::now());
             }
             let answer_of =
                 |part| Some(self.label(part)?.strip_prefix(&format!("{} ", words[0]))?.to_owned());
