@@ -199,7 +199,8 @@ impl State {
     pub fn flush(&mut self) -> io::Result<()> {
         let file = segment::pack(&mut self.recent, Detail::Whole)?;
         self.add(&file)?;
-        (self.recent, self.recent_since_us) = (Rows::default(), None);
+        self.recent.clear();
+        self.recent_since_us = None;
         self.journal.clear()
     }
 

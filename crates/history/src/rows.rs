@@ -88,13 +88,20 @@ impl Rows {
 
     pub fn append(&mut self, other: Rows) {
         self.cover(&other.coverage, other.newest_us);
-        if self.index.is_empty() {
+        if self.index.capacity() == 0 {
             (self.index, self.facts) = (other.index, other.facts);
             return;
         }
         let shift = self.facts.len();
         self.index.extend(other.index.into_iter().map(|(key, at, start)| (key, at, start + shift)));
         self.facts.extend(other.facts);
+    }
+
+    /// Empties it, and keeps its memory for the next rows.
+    pub fn clear(&mut self) {
+        (self.coverage, self.newest_us) = (Coverage::default(), 0);
+        self.index.clear();
+        self.facts.clear();
     }
 
     pub fn cover(&mut self, coverage: &Coverage, newest_us: u64) {

@@ -127,7 +127,10 @@ impl Feed {
             return *self = Self::starting_at(self.end.clone());
         }
         let open = std::mem::take(&mut self.open);
-        let chunk = Chunk { frames: frames(&mut Packer::default(), open.iter()), end: self.end.clone() };
+        // A frame is made with room to spare, which the limit would not count.
+        let packed = frames(&mut Packer::default(), open.iter());
+        let frames = packed.iter().map(|frame| Bytes::copy_from_slice(frame)).collect();
+        let chunk = Chunk { frames, end: self.end.clone() };
         (self.open_bytes, self.sent) = (0, 0);
         self.chunk_bytes += chunk.size_bytes();
         self.chunks.push_back(chunk);
