@@ -3,29 +3,15 @@
 use loft_layout::Writer;
 use loft_wire::{Decoder, FeedItem, MAX_MESSAGE_BYTES, ToCopy, Unpacker};
 
+use crate::wait::{Phase, Wait};
 use crate::{Config, Link};
 
 /// With no layout to keep current, or a snapshot on its way, leaving a busy server gains nothing.
 const LOADING_PATIENCE: u64 = 10;
-/// Why a server that is alive and serving has not answered the hello.
-pub(crate) const LACKS_EDITS: &str = "the server lacks edits that this copy has seen";
-/// How long a live server may take to make a snapshot, or to read its log.
-const CATCH_UP_US: u64 = 30_000_000;
-/// Time to save is allowed at the rate of a slow link: a megabyte a second.
-const SAVE_US_PER_BYTE: u64 = 1;
-/// Leaving a server means sending again all that is in flight, so the more that is, the longer it may be silent.
-const SILENCE_US_PER_MIB: u64 = 10_000;
 /// More input than this is heavy work.
 const HEAVY_BYTES: usize = 512 << 10;
 /// The most that is held unapplied: a snapshot and the feed that follows it.
 const MAX_HELD_BYTES: usize = 2 * MAX_MESSAGE_BYTES;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Phase {
-    Greeting,
-    CatchingUp,
-    Live,
-}
 
 /// Why a connection must end.
 #[derive(Debug)]
@@ -159,17 +145,13 @@ impl Connection {
     ) -> (u64, &'static str) {
         let loading = wants_snapshot || self.held_from.is_some();
         let patience = if loading { patience * LOADING_PATIENCE } else { patience };
-        let silence_us = config.silence_us + (in_flight_bytes >> 20) as u64 * SILENCE_US_PER_MIB;
-        let silence = (self.heard_us + silence_us * patience, "the server has gone silent");
-        let (limit_us, cause) = match self.phase {
-            Phase::Greeting => (config.stall_us * patience, LACKS_EDITS),
-            Phase::Live if !loading && in_flight_bytes == 0 => return silence,
-            Phase::Live if !loading => {
-                let limit_us = config.stall_us + in_flight_bytes as u64 * SAVE_US_PER_BYTE;
-                (limit_us * patience, "the server is not saving edits")
-            }
-            Phase::Live | Phase::CatchingUp => (CATCH_UP_US, "the server is not sending the layout"),
+        let phase = if loading && self.phase == Phase::Live { Phase::CatchingUp } else { self.phase };
+        let wait = Wait {
+            phase,
+            heard_us: self.heard_us,
+            progress_us: self.progress_us,
+            unsaved_bytes: in_flight_bytes,
         };
-        std::cmp::min_by_key(silence, (self.progress_us + limit_us, cause), |&(deadline_us, _)| deadline_us)
+        wait.deadline(config.silence_us, config.stall_us, patience)
     }
 }

@@ -9,11 +9,12 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::clock::Clock;
-use crate::connection::{Connection, LACKS_EDITS, Phase};
+use crate::connection::Connection;
 use crate::dialer::Dialer;
 use crate::outbox::Outbox;
 use crate::own::Own;
 use crate::syncs::Syncs;
+use crate::wait::{LACKS_EDITS, Phase};
 use crate::{Action, Applied, Config, Event, Link, Record};
 
 /// A journal is emptied in a pause this long, not between the steps of a drag.

@@ -31,6 +31,7 @@ mod own;
 mod receive;
 mod send;
 mod syncs;
+pub mod wait;
 
 pub use clock::Clock;
 pub use config::Config;

@@ -9,8 +9,9 @@ use std::collections::VecDeque;
 use loft_layout::{Edit, Layout, Ruling, Verdict, Writer};
 use loft_wire::{FeedItem, Position, Tally, ToCopy, Vector};
 
-use crate::connection::{Connection, Failure, Phase};
+use crate::connection::{Connection, Failure};
 use crate::outbox::Unsaved;
+use crate::wait::Phase;
 use crate::{Event, LocalCopy};
 
 /// A layout that is being rebuilt from a snapshot.

@@ -4,8 +4,9 @@
 
 use loft_wire::{Hello, MAX_HELLO_WRITERS, ToServer};
 
-use crate::connection::{Connection, Failure, Phase};
+use crate::connection::{Connection, Failure};
 use crate::copy::joined;
+use crate::wait::Phase;
 use crate::{Action, Event, Link, LocalCopy};
 
 /// Any server would welcome a copy whose edits it must refuse, so failing over is no way to slow down.

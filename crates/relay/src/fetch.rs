@@ -4,9 +4,10 @@
 //! at least as far as the relay's own feed did when it asked, so that feed can always continue it.
 
 use bytes::Bytes;
+use loft_copy::wait::CATCH_UP_US;
 use loft_wire::{ToCopy, Vector};
 
-use crate::line::{CATCH_UP_US, Line};
+use crate::line::Line;
 
 /// A server that is making a snapshot goes on sending heartbeats.
 const SILENCE_US: u64 = 1_000_000;

@@ -4,11 +4,12 @@
 //! second. So the relay leaves out duplicates itself, by a table of writers that, unlike a copy's, forgets none.
 
 use bytes::Bytes;
+use loft_copy::wait::Phase;
 use loft_layout::{Edit, Ruling};
 use loft_server::serving::LARGE_BATCH_BYTES;
 use loft_wire::{FeedItem, Position, Tally, ToCopy, ToRelay};
 
-use crate::relay::{Phase, Relay, Uplink};
+use crate::relay::{Relay, Uplink};
 use crate::{Action, Notice};
 
 impl Relay {

@@ -5,9 +5,6 @@ use loft_wire::{Decoder, FeedItem, ToCopy, Unpacker};
 
 use crate::Link;
 
-/// How long a live server may take to make a snapshot, or to start on what the relay lacks.
-pub(crate) const CATCH_UP_US: u64 = 30_000_000;
-
 pub(crate) struct Line {
     pub link: Link,
     pub heard_us: u64,

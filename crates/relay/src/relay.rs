@@ -1,6 +1,7 @@
 //! The relay's interface, and the order in which it does its work.
 
 use loft_copy::Dialer;
+use loft_copy::wait::{Phase, Wait, time_to_save_us};
 use loft_server::serving::{Audience, Host, Spread, Vetted};
 use loft_wire::{ErrorKind, FromRelay, Hello, Tally, ToServer};
 use rand::SeedableRng;
@@ -8,21 +9,14 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::desk::Desk;
 use crate::fetch::Fetch;
-use crate::line::{CATCH_UP_US, Line};
+use crate::line::Line;
 use crate::unsaved::Unsaved;
 use crate::{Action, Config, CopyId, Link, Notice, Purpose, Status};
 
-/// Time to save is allowed at the rate of a slow link, as a copy allows it.
-const SAVE_US_PER_BYTE: u64 = 1;
+/// A relay puts up with this many times the copies of another.
+const UNEVENNESS: usize = 2;
 const LOAD_INTERVAL_US: u64 = 250_000;
 const FETCH_RETRY_US: u64 = 50_000;
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Phase {
-    Greeting,
-    CatchingUp,
-    Live,
-}
 
 /// The connection that brings the feed.
 pub(crate) struct Uplink {
@@ -207,20 +201,10 @@ impl Relay {
     /// When to give up on the server, and what it will then have failed to do.
     fn deadline(&self) -> Option<(u64, &'static str)> {
         let (Uplink { line, phase, .. }, config) = (self.uplink.as_ref()?, &self.desk.config);
-        let patience = self.dialer.patience();
-        let silence = (line.heard_us + config.silence_us * patience, "the server has gone silent");
-        let (limit_us, cause) = match (phase, self.desk.unsaved.size_bytes() as u64) {
-            (Phase::Greeting, _) => {
-                (config.stall_us * patience, "the server lacks edits that the relay has seen")
-            }
-            (Phase::CatchingUp, _) => (CATCH_UP_US, "the server is not sending the feed"),
-            (Phase::Live, 0) => return Some(silence),
-            (Phase::Live, unsaved_bytes) => (
-                (config.stall_us + unsaved_bytes * SAVE_US_PER_BYTE) * patience,
-                "the server is not saving edits",
-            ),
-        };
-        Some(std::cmp::min_by_key(silence, (line.progress_us + limit_us, cause), |&(at_us, _)| at_us))
+        let (heard_us, progress_us) = (line.heard_us, line.progress_us);
+        let wait =
+            Wait { phase: *phase, heard_us, progress_us, unsaved_bytes: self.desk.unsaved.size_bytes() };
+        Some(wait.deadline(config.silence_us, config.stall_us, self.dialer.patience()))
     }
 
     fn poll_uplink(&mut self) {
@@ -303,9 +287,8 @@ impl Relay {
         if self.fetch.as_ref().is_some_and(|fetch| fetch.is_overdue(now_us)) {
             self.abandon_fetch();
         }
-        let (config, unsaved_bytes) = (&self.desk.config, self.desk.unsaved.size_bytes() as u64);
-        if now_us >= self.saved_us + config.forget_us + unsaved_bytes * SAVE_US_PER_BYTE && unsaved_bytes > 0
-        {
+        let (config, unsaved_bytes) = (&self.desk.config, self.desk.unsaved.size_bytes());
+        if now_us >= self.saved_us + config.forget_us + time_to_save_us(unsaved_bytes) && unsaved_bytes > 0 {
             self.leave_server("no server saves the relay's edits");
             self.give_up();
         } else if now_us >= self.served_us + config.give_up_us {
@@ -315,6 +298,8 @@ impl Relay {
         audience.expire(desk);
         desk.syncs.retain(|copy| audience.has(copy));
         let (copies, least) = self.standing.unzip();
+        // Copies draw their relays at random, and each move holds one up, so chance alone must not cause any.
+        let least = least.map(|least| least.saturating_mul(UNEVENNESS));
         if self.spread.should_shed(now_us, copies.unwrap_or(0).min(audience.count()), least)
             && let Some(copy) = { audience.at_rest(desk).find(|&copy| !desk.syncs.has(copy)) }
         {

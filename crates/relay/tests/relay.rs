@@ -275,7 +275,7 @@ fn it_sends_copies_away_while_another_relay_fills_up() {
         let copies = 40 - bench.relay.status().copies;
         bench.hear([ToCopy::Relay(ToRelay::Least { copies })]);
     }
-    assert_eq!(bench.relay.status().copies, 24);
+    assert_eq!(bench.relay.status().copies, 29, "no more than 8 over twice the other's 11");
 }
 
 #[test]
