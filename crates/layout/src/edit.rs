@@ -18,8 +18,7 @@ pub const MAX_NAME_BYTES: usize = 512;
 /// concurrent ones can add to that. Finding an attribute takes time in proportion to their number.
 pub(crate) const MAX_WRITTEN_ATTRIBUTES: usize = 1_024;
 
-/// Each op has this many parts to itself, so that the attributes of a new shape each get a priority.
-pub(crate) const PARTS_PER_OP: u32 = 8;
+pub(crate) const PARTS_PER_OP: u32 = Priority::PARTS_PER_OP;
 
 /// The latest time that an edit may have, which leaves the clock room to count on.
 pub(crate) const LATEST_TIME: u64 = Priority::MAX_TIME - (1 << 48);

@@ -43,6 +43,7 @@ pub(crate) fn inflate<'a>(magic: &[u8], bytes: &'a [u8]) -> Result<Cow<'a, [u8]>
             let mut plain = Vec::new();
             let read =
                 flate2::read::ZlibDecoder::new(packed).take(MAX_INFLATED_BYTES).read_to_end(&mut plain);
+            plain.shrink_to_fit();
             require(read.is_ok(), "the snapshot's compressed data is damaged").map(|()| plain.into())
         }
         Some(&[version, ..]) if version != SNAPSHOT_VERSION => Err(DecodeError::Version(version)),

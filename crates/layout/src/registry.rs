@@ -11,6 +11,9 @@ use loft_solver::{Arena, neighbourly_hash};
 use crate::Id;
 use crate::edit::{MAX_NAME_BYTES, PARTS_PER_OP};
 
+const NAMES_A_PAGE: usize = 64;
+const _: () = assert!(NAMES_A_PAGE * MAX_NAME_BYTES <= u16::MAX as usize);
+
 /// A name with a suffix, cut short if need be so that an import will take it.
 pub(crate) fn derived(name: &str, suffix: &str) -> String {
     format!("{}~{suffix}", &name[..name.floor_char_boundary(MAX_NAME_BYTES - 1 - suffix.len())])
@@ -24,7 +27,7 @@ fn hash_of(id: Id) -> u64 {
 
 #[derive(Clone, Default)]
 pub(crate) struct Registry {
-    names: Arena,
+    names: Arena<NAMES_A_PAGE>,
     by_id: HashTable<u32>,
 }
 

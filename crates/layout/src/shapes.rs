@@ -6,7 +6,7 @@ mod touched;
 use std::borrow::{Borrow, Cow};
 use std::hash::Hash;
 
-use loft_solver::{Attr, Slab};
+use loft_solver::{Attr, NONE, Slab, Stamp, Stamps};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
@@ -49,25 +49,43 @@ impl<T: Clone + Eq + Hash> Shared<T> {
     }
 }
 
+const PIPE: u32 = 1 << 31;
+
 #[derive(Clone)]
 struct Shape {
-    id: Id,
-    kind: u32,
-    is_pipe: bool,
+    id: Stamp,
+    /// Its kind, below the `PIPE` flag. `NONE` in a free slot.
+    tag: u32,
     first: Attr,
-    further: Option<u32>,
+    /// The first of its further attributes, or `NONE`.
+    further: u32,
+}
+
+impl Shape {
+    fn kind(&self) -> u32 {
+        self.tag & !PIPE
+    }
+
+    fn is_pipe(&self) -> bool {
+        self.tag & PIPE != 0
+    }
 }
 
 #[derive(Clone)]
 struct Further {
     field: u32,
     attr: Attr,
-    next: Option<u32>,
+    next: u32,
+}
+
+fn some(slot: u32) -> Option<u32> {
+    (slot != NONE).then_some(slot)
 }
 
 #[derive(Clone, Default)]
 pub(crate) struct Shapes {
     slab: Slab<Shape>,
+    ids: Stamps,
     further: Slab<Further>,
     registry: Registry,
     kinds: Shared<Box<str>>,
@@ -80,17 +98,19 @@ impl Shapes {
         self.registry.len()
     }
 
-    pub fn reserve(&mut self, more: usize) {
+    pub fn reserve(&mut self, more: usize, further: usize) {
         self.slab.reserve(more);
-        self.registry.reserve(more, |slot| self.slab[slot].id);
+        self.further.reserve(further);
+        self.registry.reserve(more, |slot| self.ids.get(self.slab[slot].id));
     }
 
+    #[inline]
     pub fn id(&self, shape: u32) -> Id {
-        self.slab[shape].id
+        self.ids.get(self.slab[shape].id)
     }
 
     pub fn kind(&self, shape: u32) -> &str {
-        &self.kinds.slab[self.slab[shape].kind].0
+        &self.kinds.slab[self.slab[shape].kind()].0
     }
 
     pub fn given_name(&self, shape: u32) -> &str {
@@ -118,14 +138,14 @@ impl Shapes {
     }
 
     fn further_slots(&self, shape: u32) -> impl Iterator<Item = u32> + '_ {
-        std::iter::successors(self.slab[shape].further, |&slot| self.further[slot].next)
+        std::iter::successors(some(self.slab[shape].further), |&slot| some(self.further[slot].next))
     }
 
     /// The shape's attributes: the standard ones in their order, and then the rest in order of field.
     #[inline]
     pub fn attrs(&self, shape: u32) -> impl Iterator<Item = (&Field, Attr)> {
         let first = self.slab[shape].first;
-        let standard = Field::of_pipe_or_box(self.slab[shape].is_pipe).iter().enumerate();
+        let standard = Field::of_pipe_or_box(self.slab[shape].is_pipe()).iter().enumerate();
         standard.map(move |(index, field)| (field, first.nth(index))).chain(self.further_attrs(shape))
     }
 
@@ -136,7 +156,7 @@ impl Shapes {
 
     #[inline]
     pub fn attr(&self, shape: u32, field: &Field) -> Option<Attr> {
-        match field.standard_index(self.slab[shape].is_pipe) {
+        match field.standard_index(self.slab[shape].is_pipe()) {
             Some(index) => Some(self.slab[shape].first.nth(index)),
             None => self.further_attrs(shape).find(|(other, _)| *other == field).map(|(_, attr)| attr),
         }
@@ -159,7 +179,7 @@ impl Shapes {
     }
 
     /// Points the list past `previous`, or its start, at `next`. Returns what it pointed at before.
-    fn relink(&mut self, shape: u32, previous: Option<u32>, next: Option<u32>) -> Option<u32> {
+    fn relink(&mut self, shape: u32, previous: Option<u32>, next: u32) -> u32 {
         match previous {
             Some(slot) => std::mem::replace(&mut self.further[slot].next, next),
             None => std::mem::replace(&mut self.slab[shape].further, next),
@@ -187,14 +207,9 @@ impl Layout {
         let shapes = &mut self.shapes;
         let owner = shapes.slab.vacancy();
         let first = self.solver.add_attributes(owner, id, &values);
-        let shape = shapes.slab.insert(Shape {
-            id,
-            kind: shapes.kinds.acquire(kind, || kind.into()),
-            is_pipe: kind == PIPE_KIND,
-            first,
-            further: None,
-        });
-        shapes.registry.insert(shape, name, |slot| shapes.slab[slot].id);
+        let tag = shapes.kinds.acquire(kind, || kind.into()) | if kind == PIPE_KIND { PIPE } else { 0 };
+        let shape = shapes.slab.insert(Shape { id: shapes.ids.acquire(id), tag, first, further: NONE });
+        shapes.registry.insert(shape, name, |slot| shapes.ids.get(shapes.slab[slot].id));
         shapes.touched.note(shape);
         shape
     }
@@ -214,13 +229,15 @@ impl Layout {
 
     /// Removes a shape that no constraint names.
     pub(crate) fn drop_shape(&mut self, shape: u32) {
-        while let Some(slot) = self.shapes.slab[shape].further {
+        while let Some(slot) = some(self.shapes.slab[shape].further) {
             self.drop_further(shape, &self.shapes.fields.slab[self.shapes.further[slot].field].0.clone());
         }
-        let Shape { id, kind, first, .. } = self.shapes.slab[shape];
+        let Shape { id, first, .. } = self.shapes.slab[shape];
         self.drop_attributes(first, Field::standard(self.shapes.kind(shape)).len());
-        self.shapes.registry.remove(shape, id);
-        self.shapes.kinds.release(kind);
+        self.shapes.registry.remove(shape, self.shapes.id(shape));
+        self.shapes.ids.release(id);
+        self.shapes.kinds.release(self.shapes.slab[shape].kind());
+        self.shapes.slab[shape].tag = NONE;
         self.shapes.slab.remove(shape);
         self.shapes.touched.note(shape);
     }
@@ -233,9 +250,9 @@ impl Layout {
         let slot = shapes.further.insert(Further {
             field: shapes.fields.acquire(field, || field.clone()),
             attr,
-            next: None,
+            next: NONE,
         });
-        shapes.further[slot].next = shapes.relink(shape, previous, Some(slot));
+        shapes.further[slot].next = shapes.relink(shape, previous, slot);
         self.unwritten.extend((priority == UNWRITTEN).then_some(attr));
         attr
     }
@@ -243,7 +260,7 @@ impl Layout {
     /// Removes a further attribute that no constraint names.
     pub(crate) fn drop_further(&mut self, shape: u32, field: &Field) {
         let previous = self.shapes.before(shape, field);
-        let slot = self.shapes.relink(shape, previous, None).expect("the shape has the attribute");
+        let slot = self.shapes.relink(shape, previous, NONE);
         let Further { field, attr, next } = self.shapes.further[slot];
         self.shapes.relink(shape, previous, next);
         self.shapes.fields.release(field);

@@ -1,12 +1,6 @@
 //! Attributes and their wishes: one write each, and rarely a keep.
-//!
-//! An attribute gets a node in the graph only when a constraint first names it. Until then its value is its wish.
 
-use rustc_hash::FxHashMap;
-
-use crate::graph::PASSIVE;
-use crate::slab::NONE;
-use crate::{Priority, Rank, Slab, Solver};
+use crate::{Priority, Rank, Solver};
 
 /// The handle of an attribute.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -33,140 +27,78 @@ pub struct Keep {
     pub value: i64,
 }
 
-const TEXT: u32 = 1 << 31;
-const KEPT: u32 = 1 << 30;
-
-#[derive(Clone)]
-pub(crate) struct Attribute {
-    written: i64,
-    priority: Priority,
-    pub node: u32,
-    /// The caller's owner number, below the `TEXT` and `KEPT` flags.
-    tag: u32,
-}
-
-#[derive(Clone, Default)]
-pub(crate) struct Attributes {
-    pub slab: Slab<Attribute>,
-    keeps: FxHashMap<Attr, Keep>,
-    /// No keep has a higher lift.
-    pub highest_lift: Priority,
-}
-
-impl Attributes {
-    fn keep(&self, attr: Attr) -> Option<Keep> {
-        (self.slab[attr.0].tag & KEPT != 0).then(|| self.keeps[&attr])
-    }
-
-    /// The rank and value of the stronger of the attribute's write and keep.
-    #[inline]
-    pub fn wish(&self, attr: Attr) -> (Rank, i64) {
-        let attribute = &self.slab[attr.0];
-        let write = (Rank::from(attribute.priority), attribute.written);
-        self.keep(attr).filter(|keep| keep.rank > write.0).map_or(write, |keep| (keep.rank, keep.value))
-    }
-
-    pub fn store_keep(&mut self, attr: Attr, keep: Option<Keep>) {
-        let tag = &mut self.slab[attr.0].tag;
-        match keep {
-            Some(keep) => {
-                *tag |= KEPT;
-                self.highest_lift = self.highest_lift.max(keep.rank.lift);
-                self.keeps.insert(attr, keep);
-            }
-            None if *tag & KEPT != 0 => {
-                *tag &= !KEPT;
-                self.keeps.remove(&attr);
-            }
-            None => {}
-        }
-    }
-}
-
 impl Solver {
     /// Adds a run of attributes, each given as (raw value, whether it is text), and returns the first.
     ///
-    /// They are written at consecutive parts from `priority` up. `owner`, below 2^30, is the caller's to choose.
+    /// They are written at consecutive parts from `priority` up. `owner` is the caller's to choose.
     pub fn add_attributes(&mut self, owner: u32, priority: Priority, values: &[(i64, bool)]) -> Attr {
         self.changed += values.len();
-        Attr(self.attributes.slab.insert_run(values.iter().enumerate().map(|(index, &(written, text))| {
-            let priority = priority.with_part(priority.part() + index as u32);
-            Attribute { written, priority, node: NONE, tag: if text { owner | TEXT } else { owner } }
-        })))
+        self.graph.attributes.add(owner, priority, values)
     }
 
     /// Removes a run of attributes that no constraint names.
     pub fn remove_attributes(&mut self, first: Attr, count: usize) {
-        for attr in (0..count).map(|index| first.nth(index)) {
-            self.attributes.store_keep(attr, None);
-            let attribute = &mut self.attributes.slab[attr.0];
-            attribute.tag = 0;
-            let node = std::mem::replace(&mut attribute.node, NONE);
-            if node != NONE {
-                self.remove_node(node);
-            }
+        for index in 0..count {
+            self.node_of(first.nth(index)).into_iter().for_each(|node| self.remove_node(node));
         }
-        self.attributes.slab.remove_run(first.0, count);
+        self.graph.attributes.remove(first, count);
     }
 
     /// The owner given when the attribute was added.
+    #[inline]
     pub fn owner(&self, attr: Attr) -> u32 {
-        self.attributes.slab[attr.0].tag & !(TEXT | KEPT)
+        self.graph.attributes.owner(attr)
     }
 
     /// Whether the attribute holds text.
+    #[inline]
     pub fn is_text(&self, attr: Attr) -> bool {
-        self.attributes.slab[attr.0].tag & TEXT != 0
+        self.graph.attributes.is_text(attr)
     }
 
     /// The attribute's write: its raw value and priority.
+    #[inline]
     pub fn written(&self, attr: Attr) -> (i64, Priority) {
-        let attribute = &self.attributes.slab[attr.0];
-        (attribute.written, attribute.priority)
+        self.graph.attributes.written(attr)
     }
 
     /// The attribute's keep.
     pub fn keep(&self, attr: Attr) -> Option<Keep> {
-        self.attributes.keep(attr)
+        self.graph.attributes.keep(attr)
     }
 
     /// Replaces the attribute's write, even with a weaker one.
     pub fn write(&mut self, attr: Attr, value: i64, priority: Priority) {
-        let before = self.attributes.wish(attr);
-        let attribute = &mut self.attributes.slab[attr.0];
-        (attribute.written, attribute.priority) = (value, priority);
+        let before = self.graph.attributes.wish(attr);
+        self.graph.attributes.store_write(attr, (value, priority));
         self.after_wish(attr, before);
     }
 
     /// Replaces or clears the attribute's keep.
     pub fn set_keep(&mut self, attr: Attr, keep: Option<Keep>) {
-        let before = self.attributes.wish(attr);
-        self.attributes.store_keep(attr, keep);
+        let before = self.graph.attributes.wish(attr);
+        self.graph.attributes.store_keep(attr, keep);
         self.after_wish(attr, before);
     }
 
     fn after_wish(&mut self, attr: Attr, before: (Rank, i64)) {
-        let after = self.attributes.wish(attr);
-        match self.attributes.slab[attr.0].node {
-            NONE => self.changed += usize::from(after.1 != before.1),
-            _ if after == before => {}
-            node if self.graph.nodes[node].part == PASSIVE => self.set_passive(node, after.1),
-            node => self.plan_wish(node, before.0, after.0),
+        let after = self.graph.attributes.wish(attr);
+        match self.node_of(attr) {
+            None if after.1 != before.1 => self.after_passive_change(attr, before.1),
+            Some(node) if after != before => self.plan_wish(node, before.0, after.0),
+            _ => {}
         }
     }
 
     /// The attribute's raw value as of the last solve, in constant time.
     #[inline]
     pub fn value(&self, attr: Attr) -> i64 {
-        match self.attributes.slab[attr.0].node {
-            NONE => self.attributes.wish(attr).1,
-            node => self.bodies.value(&self.graph.nodes[node]),
-        }
+        self.bodies.value_of(&self.graph, attr)
     }
 
     /// Frees unused strings once enough have been added to pay for looking at every attribute.
     pub(crate) fn sweep_texts(&mut self) {
-        let count = self.attributes.slab.slots().len();
+        let count = self.graph.attributes.slots() as usize;
         if self.texts.added_since_sweep() > count / 32 + 16 {
             let mut texts = std::mem::take(&mut self.texts);
             texts.sweep((0..count as u32).map(Attr).filter(|&attr| self.is_text(attr)).flat_map(|attr| {

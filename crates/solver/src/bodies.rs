@@ -9,9 +9,9 @@
 //!   constraint does. A drag then costs one step for each of them, and a cut only the body that it falls in.
 
 use crate::convoys::Convoy;
-use crate::graph::{Graph, Node, PASSIVE};
+use crate::graph::{Constraint, Graph, Node, PASSIVE};
 use crate::slab::NONE;
-use crate::{Slab, Solver};
+use crate::{Attr, Slab, Solver};
 
 /// Debug builds use a low number, so that tests on small layouts have loose constraints.
 pub(crate) const LARGE_BODY: u32 = if cfg!(debug_assertions) { 5 } else { 512 };
@@ -24,6 +24,7 @@ pub(crate) fn is_tame(number: i64) -> bool {
 }
 
 #[derive(Clone)]
+#[repr(Rust, packed(4))]
 pub(crate) struct Body {
     pub base: i64,
     /// No rigid constraint in the body was defined at a later time.
@@ -77,6 +78,24 @@ impl Bodies {
     pub fn value(&self, node: &Node) -> i64 {
         let body = &self.slab[node.body];
         self.carried(body).wrapping_add(body.base).wrapping_add(node.offset)
+    }
+
+    #[inline]
+    pub fn value_of(&self, graph: &Graph, attr: Attr) -> i64 {
+        match graph.attributes.node(attr) {
+            Some(node) => self.value(&graph.nodes[node]),
+            None => graph.attributes.wished(attr),
+        }
+    }
+
+    /// The value in a constraint's term number `index`.
+    #[inline]
+    pub fn value_in(&self, graph: &Graph, constraint: &Constraint, index: usize) -> i64 {
+        let target = graph.terms[constraint.first_term + index as u32].target;
+        if index < constraint.adjustable.into() {
+            return self.value(&graph.nodes[target]);
+        }
+        self.value_of(graph, Attr(target))
     }
 
     /// What a body's carrier adds to its values.
@@ -160,7 +179,7 @@ impl Solver {
         let mut done = 0;
         while members.len() < body.size as usize {
             let (node, via) = members[done];
-            let onward = graph.adjusters(node).filter(|&c| c != via && graph.constraints[c].rigid);
+            let onward = graph.adjusters(node).filter(|&c| c != via && graph.constraints[c].is_rigid());
             onward.for_each(|c| members.push((graph.across(c, node), c)));
             done += 1;
         }

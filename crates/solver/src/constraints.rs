@@ -1,9 +1,7 @@
 //! Adding, activating and removing constraints, and asking about them.
 
 use crate::bodies::towards_root;
-use crate::graph::{Constraint, Node, PASSIVE, Term};
-use crate::slab::NONE;
-use crate::walk::Nodes;
+use crate::graph::PASSIVE;
 use crate::{Attr, Keep, Priority, Relation, Solver};
 
 /// The handle of a constraint.
@@ -52,36 +50,18 @@ impl Solver {
         gap: i64,
         attrs: &[Attr],
     ) -> Con {
-        let nodes: Nodes = attrs.iter().map(|&attr| self.node_for(attr)).collect();
         let adjustable = self.relation(relation.0).adjustable();
-        for &node in &nodes[..adjustable] {
-            if self.graph.nodes[node].part == PASSIVE {
-                self.enlist(node);
+        for &attr in &attrs[..adjustable] {
+            if self.node_of(attr).is_none() {
+                self.enlist(attr, self.value(attr));
             }
         }
-        let constraint = self.graph.constraints.insert(Constraint {
-            priority,
-            gap,
-            relation: relation.0,
-            first_term: NONE,
-            terms: attrs.len() as u8,
-            adjustable: adjustable as u8,
-            attached: 0,
-            locks: None,
-            output: 0,
-            rigid: false,
-        });
-        let terms = nodes.into_iter().map(|node| Term { node, constraint, next: NONE, previous: NONE });
-        self.graph.constraints[constraint].first_term = self.graph.terms.insert_run(terms);
-        Con(constraint)
+        Con(self.graph.add_constraint(priority, relation.0, gap, attrs, adjustable))
     }
 
     /// Removes an inactive constraint.
     pub fn remove_constraint(&mut self, con: Con) {
-        let constraint = &self.graph.constraints[con.0];
-        debug_assert_eq!(constraint.attached, 0);
-        self.graph.terms.remove_run(constraint.first_term, constraint.terms.into());
-        self.graph.constraints.remove(con.0);
+        self.graph.remove_constraint(con.0);
     }
 
     /// Enforces an inactive constraint, if it fits with the active ones.
@@ -89,7 +69,7 @@ impl Solver {
         let clash = |kind, with: Vec<u32>| Clash { kind, with: with.into_iter().map(Con).collect() };
         self.taken.forget();
         self.spoil_tapes(con.0);
-        self.graph.constraints[con.0].rigid = false;
+        self.graph.constraints[con.0].set_rigid(false);
         self.groups.attach(&mut self.graph, con.0).map_err(|with| clash(ClashKind::Cycle, with))?;
         if let Err(with) = self.graph.lock(con.0) {
             self.groups.detach(&mut self.graph, con.0);
@@ -121,9 +101,9 @@ impl Solver {
         self.graph.unlock(con.0);
         self.groups.detach(&mut self.graph, con.0);
         let on_output =
-            keep.filter(|&(attr, _)| freed.is_some_and(|(node, _)| self.graph.nodes[node].attr == attr));
+            keep.filter(|&(attr, _)| freed.is_some_and(|(node, _)| self.graph.nodes[node].attr() == attr));
         if let Some((attr, keep)) = on_output {
-            self.attributes.store_keep(attr, Some(keep));
+            self.graph.attributes.store_keep(attr, Some(keep));
         }
         if let Some((node, rank)) = freed {
             self.plan_removal(con.0, node, rank);
@@ -139,19 +119,21 @@ impl Solver {
     }
 
     /// The priority of the constraint's definition.
+    #[inline]
     pub fn priority(&self, con: Con) -> Priority {
-        self.graph.constraints[con.0].priority
+        self.graph.priority(con.0)
     }
 
     /// The constraint's relation and gap.
+    #[inline]
     pub fn equation(&self, con: Con) -> (RelationId, i64) {
-        let constraint = &self.graph.constraints[con.0];
-        (RelationId(constraint.relation), constraint.gap)
+        (RelationId(self.graph.constraints[con.0].relation()), self.graph.gap(con.0))
     }
 
     /// The attribute in the constraint's term number `index`.
+    #[inline]
     pub fn term(&self, con: Con, index: usize) -> Attr {
-        self.graph.nodes[self.graph.node(con.0, index)].attr
+        self.graph.attr(con.0, index)
     }
 
     /// The attributes in all the constraint's terms.
@@ -161,7 +143,7 @@ impl Solver {
 
     /// The active constraints that name an attribute.
     pub fn constraints_at(&self, attr: Attr) -> impl Iterator<Item = Con> + '_ {
-        self.any_node_of(attr).into_iter().flat_map(|node| self.graph.terms_at(node)).map(|(_, c)| Con(c))
+        self.graph.constraints_at(attr).map(Con)
     }
 
     /// Whether no write can take the attribute.
@@ -186,61 +168,54 @@ impl Solver {
     /// This can cost the depth of a rigid group. [`Solver::outputs`] answers for all constraints at once.
     pub fn output(&self, con: Con) -> Attr {
         let entry = self.bodies.slab[self.graph.nodes[self.graph.node(con.0, 0)].body].entry;
-        let turned = self.graph.constraints[con.0].rigid
+        let turned = self.graph.constraints[con.0].is_rigid()
             && towards_root(&self.graph, entry).any(|(_, up)| up == con.0);
-        self.graph.nodes[self.output_node(con.0, turned)].attr
+        self.graph.nodes[self.output_node(con.0, turned)].attr()
     }
 
     /// A function that gives [`Solver::output`] in constant time.
     pub fn outputs(&self) -> impl Fn(Con) -> Attr + '_ {
-        let mut turned = vec![false; self.graph.constraints.slots().len()];
-        for body in self.bodies.slab.slots().iter().filter(|body| body.size > 1) {
+        let mut turned = vec![false; self.graph.constraints.len() as usize];
+        for body in self.bodies.slab.iter().filter(|body| body.size > 1) {
             towards_root(&self.graph, body.entry).for_each(|(_, up)| turned[up as usize] = true);
         }
-        move |con| self.graph.nodes[self.output_node(con.0, turned[con.0 as usize])].attr
+        move |con| self.graph.nodes[self.output_node(con.0, turned[con.0 as usize])].attr()
     }
 
+    #[inline]
     pub(crate) fn relation(&self, relation: u32) -> &Relation {
         self.relations[relation].as_ref().expect("a stored relation")
     }
 
-    fn any_node_of(&self, attr: Attr) -> Option<u32> {
-        Some(self.attributes.slab[attr.0].node).filter(|&node| node != NONE)
-    }
-
-    /// The attribute's node, if it has one that takes part in planning.
+    #[inline]
     pub(crate) fn node_of(&self, attr: Attr) -> Option<u32> {
-        self.any_node_of(attr).filter(|&node| self.graph.nodes[node].part != PASSIVE)
-    }
-
-    fn node_for(&mut self, attr: Attr) -> u32 {
-        self.any_node_of(attr).unwrap_or_else(|| {
-            let offset = self.value(attr);
-            let node =
-                Node { offset, body: PASSIVE, attr, first_term: NONE, part: PASSIVE, up: NONE, mark: 0 };
-            self.attributes.slab[attr.0].node = self.graph.nodes.insert(node);
-            self.attributes.slab[attr.0].node
-        })
+        self.graph.attributes.node(attr)
     }
 
     pub(crate) fn remove_node(&mut self, node: u32) {
-        let group = std::mem::replace(&mut self.graph.nodes[node].part, PASSIVE);
-        if group != PASSIVE {
-            self.groups.remove_singleton(group);
-        }
+        self.groups.remove_singleton(std::mem::replace(&mut self.graph.nodes[node].part, PASSIVE));
         self.bodies.release(self.graph.nodes[node].body);
         self.taken.at.remove(&node);
         self.graph.nodes.remove(node);
     }
 
-    /// Makes room for a layout of about this size, so that its arrays need not be moved as they fill.
-    pub fn reserve(&mut self, attributes: usize, constraints: usize) {
-        let nodes = attributes.min(constraints * 3);
-        self.attributes.slab.reserve(attributes);
+    /// Makes room for so many more attributes, which will be added in so many runs.
+    pub fn reserve_attributes(&mut self, attributes: usize, runs: usize) {
+        self.graph.attributes.reserve(attributes, runs);
+    }
+
+    /// Makes room for so many more constraints, with so many terms between them.
+    pub fn reserve_constraints(&mut self, constraints: usize, terms: usize) {
         self.graph.constraints.reserve(constraints);
-        self.graph.terms.reserve(constraints * 7 / 2);
-        self.graph.nodes.reserve(nodes);
-        self.groups.reserve(nodes.min(constraints));
-        self.bodies.slab.reserve(nodes.min(constraints));
+        self.graph.terms.reserve(terms);
+        // Each constraint computes a node of its own. The other nodes are sources, which are far fewer.
+        self.graph.nodes.reserve(constraints + constraints / 8);
+    }
+
+    /// Gives back the room that is to spare.
+    pub fn shrink_to_fit(&mut self) {
+        self.graph.nodes.shrink_to_fit();
+        self.groups.parts.slab.shrink_to_fit();
+        self.bodies.slab.shrink_to_fit();
     }
 }

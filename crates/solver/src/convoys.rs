@@ -125,7 +125,7 @@ impl Solver {
         let mut last = NONE;
         for index in 0..self.graph.constraints[constraint].terms {
             let carrier =
-                self.bodies.carrier_of(self.graph.nodes[self.graph.node(constraint, index.into())].body);
+                self.bodies.carrier_of(self.graph.nodes[self.graph.any_node(constraint, index.into())].body);
             if carrier == NONE || std::mem::replace(&mut last, carrier) == carrier {
                 continue;
             }
@@ -204,9 +204,9 @@ impl Solver {
     /// How far a linear constraint goes out of balance for each micrometre that the convoy moves, taking its first
     /// `aboard` terms to move with it.
     fn imbalance(&self, constraint: u32, carrier: u32, aboard: usize) -> Option<i64> {
-        let coefficients = self.relation(self.graph.constraints[constraint].relation).coefficients()?;
+        let coefficients = self.relation(self.graph.constraints[constraint].relation()).coefficients()?;
         let moves = |index: usize| {
-            let body = self.graph.nodes[self.graph.node(constraint, index)].body;
+            let body = self.graph.nodes[self.graph.any_node(constraint, index)].body;
             index < aboard || body == carrier || self.bodies.slab[body].carrier == carrier
         };
         Some(coefficients.iter().enumerate().filter(|&(index, _)| moves(index)).map(|(_, &c)| c).sum())

@@ -1,10 +1,10 @@
 //! Evaluating one body, and listing the constraints that this may upset.
 
-use crate::Solver;
 use crate::bodies::is_tame;
 use crate::propagate::Agenda;
 use crate::slab::NONE;
 use crate::walk::Reach;
+use crate::{Attr, Solver};
 
 /// A body has a convoy from the time that it is larger than this, or has followers and moves in a solve that is.
 /// Debug builds use a low number, so that tests on small layouts are full of convoys.
@@ -36,21 +36,22 @@ impl Solver {
     #[inline]
     pub(crate) fn entry_value(&mut self, handle: u32) -> i64 {
         match self.bodies.slab[handle].driver {
-            NONE => self.attributes.wish(self.graph.nodes[self.bodies.slab[handle].entry].attr).1,
+            NONE => self.graph.attributes.wished(self.graph.nodes[self.bodies.slab[handle].entry].attr()),
             driver => self.compute(driver, self.graph.constraints[driver].output.into()),
         }
     }
 
-    /// Changes a passive node. One that many constraints read is given a body instead, so that it can have a convoy.
-    pub(crate) fn set_passive(&mut self, node: u32, value: i64) {
-        if self.graph.terms_at(node).nth(CONVOY_FROM).is_some() {
-            self.enlist(node);
+    /// Follows up a change in a passive attribute. One that many constraints read is given a node and a body
+    /// instead, so that it can have a convoy.
+    pub(crate) fn after_passive_change(&mut self, attr: Attr, before: i64) {
+        if self.graph.constraints_at(attr).nth(CONVOY_FROM).is_some() {
+            let node = self.enlist(attr, before);
             if self.is_planning(node) {
                 self.bodies.mark_dirty(self.graph.nodes[node].body);
             }
-        } else if std::mem::replace(&mut self.graph.nodes[node].offset, value) != value {
+        } else {
             self.changed += 1;
-            self.bodies.upset.extend(self.graph.ports_at(node));
+            self.bodies.upset.extend(self.graph.constraints_at(attr));
         }
     }
 
@@ -59,10 +60,9 @@ impl Solver {
     pub(crate) fn compute(&mut self, constraint: u32, output: usize) -> i64 {
         let (graph, bodies) = (&self.graph, &self.bodies);
         let stored = &graph.constraints[constraint];
-        let term =
-            |index: usize| bodies.value(&graph.nodes[graph.terms[stored.first_term + index as u32].node]);
-        let relation = self.relations[stored.relation].as_ref().expect("a stored relation");
-        relation.compute(output, stored.gap, term, &mut self.texts)
+        let term = |index| bodies.value_in(graph, stored, index);
+        let relation = self.relations[stored.relation()].as_ref().expect("a stored relation");
+        relation.compute(output, graph.gap(constraint), term, &mut self.texts)
     }
 
     /// Moves a whole body, with its convoy.
@@ -126,9 +126,9 @@ impl Solver {
         if error == 0 || self.bodies.slab[handle].wild {
             return 0;
         }
-        self.graph.constraints[constraint].rigid = false;
+        self.graph.constraints[constraint].set_rigid(false);
         let side = self.graph.smaller_side(first, second, Reach::Body);
-        self.graph.constraints[constraint].rigid = true;
+        self.graph.constraints[constraint].set_rigid(true);
         self.stale_body(handle);
         let distance = if side[0] == first { error } else { -error };
         for &node in &side {
@@ -143,7 +143,8 @@ impl Solver {
     fn spread(&mut self, handle: u32, entry_value: i64, agenda: &mut Agenda) -> usize {
         self.bodies.disband(handle);
         self.stale_body(handle);
-        let base = std::mem::take(&mut self.bodies.slab[handle].base);
+        let base = self.bodies.slab[handle].base;
+        self.bodies.slab[handle].base = 0;
         self.list_members(handle, &mut agenda.members);
         let (mut changed, mut wild) = (0, false);
         for &(node, constraint) in &agenda.members {
@@ -152,7 +153,9 @@ impl Solver {
                 _ => self.compute(constraint, usize::from(self.graph.node(constraint, 1) == node)),
             };
             wild |= !is_tame(value);
-            if value != base.wrapping_add(std::mem::replace(&mut self.graph.nodes[node].offset, value)) {
+            let before = base.wrapping_add(self.graph.nodes[node].offset);
+            self.graph.nodes[node].offset = value;
+            if value != before {
                 changed += 1;
                 if !agenda.upsets_nothing {
                     agenda.upset.extend(self.graph.ports_at(node));

@@ -31,16 +31,16 @@ impl Flow<'_> {
     pub fn output(&mut self, con: Con) -> Attr {
         let Solver { graph, bodies, .. } = self.solver;
         let body = graph.nodes[graph.node(con.0, 0)].body;
-        if graph.constraints[con.0].rigid && self.bodies.insert(body) {
+        if graph.constraints[con.0].is_rigid() && self.bodies.insert(body) {
             self.turned.extend(towards_root(graph, bodies.slab[body].entry).map(|(_, up)| up));
         }
-        graph.nodes[self.solver.output_node(con.0, self.turned.contains(&con.0))].attr
+        graph.nodes[self.solver.output_node(con.0, self.turned.contains(&con.0))].attr()
     }
 
     /// The wish where flow enters the attribute's rigid group: a cheap estimate of [`Solver::taken_at`].
     pub fn strength(&self, attr: Attr) -> Rank {
-        let Solver { graph, bodies, attributes, .. } = self.solver;
-        let entry = |node| graph.nodes[bodies.slab[graph.nodes[node].body].entry].attr;
-        attributes.wish(self.solver.node_of(attr).map_or(attr, entry)).0
+        let Solver { graph, bodies, .. } = self.solver;
+        let entry = |node| graph.nodes[bodies.slab[graph.nodes[node].body].entry].attr();
+        graph.attributes.wish(self.solver.node_of(attr).map_or(attr, entry)).0
     }
 }

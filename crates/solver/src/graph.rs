@@ -1,98 +1,211 @@
-//! The graph of nodes and constraints, in flat arrays.
+//! The graph of attributes and constraints, in flat arrays.
 //!
-//! - A constraint's terms lie side by side, the adjustable ones first.
-//! - Its first `attached` terms are each in the doubly linked list of their node. An active constraint has
-//!   all its terms attached, and an inactive one none.
+//! - An attribute has a *node* once some constraint may compute it. One that is only read is *passive*, and its
+//!   value is its wish.
+//! - A constraint's terms are a run, the adjustable ones first. The run's number is the constraint's handle.
+//! - Its first `attached` terms are each in the list of their attribute. An active constraint has all its terms
+//!   attached, and an inactive one none.
 
 use std::ops::Range;
 
-use crate::slab::NONE;
-use crate::{Attr, Priority, Slab};
+use rustc_hash::FxHashMap;
 
-/// The group, part and body of every node that constraints have only ever read. Such a node just holds its wish.
+use crate::cells::Attributes;
+use crate::pile::{HANDLE, Pile};
+use crate::runs::Runs;
+use crate::slab::NONE;
+use crate::{Attr, Priority, Slab, Stamp, Stamps};
+
+/// The node, group, part and body that stand for every passive attribute.
 ///
 /// Nodes that wait to be planned for the first time are in this body too.
 pub(crate) const PASSIVE: u32 = 0;
 
-/// A node's mark has this bit set if the node is locked.
+/// A node's flags: it is locked, or one of two walks in progress has reached it.
 pub(crate) const LOCKED: u32 = 1 << 31;
+pub(crate) const MARKS: [u32; 2] = [1 << 30, 1 << 29];
 
-/// An attribute that some constraint has named.
 #[derive(Clone)]
+#[repr(Rust, packed(4))]
 pub(crate) struct Node {
     /// The node's value, less the base of its body.
     pub offset: i64,
     pub body: u32,
-    pub attr: Attr,
+    /// Its attribute, below its flags.
+    pub tag: u32,
     pub first_term: u32,
     /// The part of its group. `PASSIVE` in a free slot too.
     pub part: u32,
     /// The rigid constraint that leads towards the root of the body.
     pub up: u32,
-    /// The last walk that reached it, and the `LOCKED` bit.
-    pub mark: u32,
 }
 
 impl Node {
-    /// Marks the node, and returns its last mark.
     #[inline]
-    pub fn remark(&mut self, mark: u32) -> u32 {
-        let last = self.mark & !LOCKED;
-        self.mark = self.mark & LOCKED | mark;
-        last
+    pub fn attr(&self) -> Attr {
+        Attr(self.tag & HANDLE)
     }
 }
 
 #[derive(Clone)]
 pub(crate) struct Term {
-    pub node: u32,
-    pub constraint: u32,
+    /// The node of an adjustable term, and the attribute of any other.
+    pub target: u32,
     pub next: u32,
-    pub previous: u32,
 }
+
+const RIGID: u32 = 1 << 31;
+const LOCKS: u32 = 1 << 30;
+/// In place of a gap that does not fit in 32 bits.
+const WIDE_GAP: i32 = i32::MIN;
 
 #[derive(Clone)]
 pub(crate) struct Constraint {
-    pub priority: Priority,
-    pub gap: i64,
-    pub relation: u32,
+    defined: Stamp,
+    gap: i32,
+    /// Its relation, below the `RIGID` and `LOCKS` flags.
+    tag: u32,
     pub first_term: u32,
     pub terms: u8,
     pub adjustable: u8,
     pub attached: u8,
-    /// The term that it takes before any wish, if it has no choice.
-    pub locks: Option<u8>,
-    /// The term that it computes. Unused if it is rigid, when its body's entry decides.
+    /// The term that it computes. If it is rigid and locks nothing, its body's entry decides instead.
     pub output: u8,
-    /// It holds a body together. Planning decides this, among the constraints that could.
-    pub rigid: bool,
 }
 
 impl Constraint {
+    #[inline]
     pub fn leading(&self, count: u8) -> Range<u32> {
         self.first_term..self.first_term + u32::from(count)
     }
 
+    #[inline]
     pub fn adjusts(&self, term: u32) -> bool {
         term - self.first_term < u32::from(self.adjustable)
     }
+
+    #[inline]
+    pub fn relation(&self) -> u32 {
+        self.tag & HANDLE
+    }
+
+    /// Whether it holds a body together. Planning decides this, among the constraints that could.
+    #[inline]
+    pub fn is_rigid(&self) -> bool {
+        self.tag & RIGID != 0
+    }
+
+    #[inline]
+    pub fn set_rigid(&mut self, rigid: bool) {
+        self.tag = self.tag & !RIGID | if rigid { RIGID } else { 0 };
+    }
+
+    /// The term that it takes before any wish, if it has no choice.
+    #[inline]
+    pub fn lock(&self) -> Option<u8> {
+        (self.tag & LOCKS != 0).then_some(self.output)
+    }
+
+    #[inline]
+    pub fn set_lock(&mut self, lock: Option<u8>) {
+        self.tag = self.tag & !LOCKS | if lock.is_some() { LOCKS } else { 0 };
+        self.output = lock.unwrap_or(self.output);
+    }
 }
 
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub(crate) struct Graph {
+    pub attributes: Attributes,
     pub nodes: Slab<Node>,
-    pub terms: Slab<Term>,
-    pub constraints: Slab<Constraint>,
-    last_mark: u32,
+    pub terms: Runs<Term>,
+    pub constraints: Pile<Constraint>,
+    /// The term before each of some terms: see `lists`.
+    pub previous: FxHashMap<u32, u32>,
+    stamps: Stamps,
+    wide_gaps: FxHashMap<u32, i64>,
+}
+
+impl Default for Graph {
+    fn default() -> Self {
+        let (attributes, mut nodes, terms, constraints, previous, stamps, wide_gaps) = Default::default();
+        let passive = Node { offset: 0, body: PASSIVE, tag: 0, first_term: NONE, part: PASSIVE, up: NONE };
+        Slab::insert(&mut nodes, passive);
+        Self { attributes, nodes, terms, constraints, previous, stamps, wide_gaps }
+    }
 }
 
 impl Graph {
-    /// The attached terms at a node, each with its constraint.
+    /// Gives a passive attribute a node, in no group or body yet.
     #[inline]
-    pub fn terms_at(&self, node: u32) -> impl Iterator<Item = (u32, u32)> + '_ {
-        let some = |term| (term != NONE).then_some(term);
-        std::iter::successors(some(self.nodes[node].first_term), move |&term| some(self.terms[term].next))
-            .map(|term| (term, self.terms[term].constraint))
+    pub fn add_node(&mut self, attr: Attr, value: i64) -> u32 {
+        let first_term = self.attributes.first_term(attr);
+        let node = Node { offset: value, body: PASSIVE, tag: attr.0, first_term, part: PASSIVE, up: NONE };
+        let node = self.nodes.insert(node);
+        self.attributes.set_node(attr, node);
+        node
+    }
+
+    /// Stores an inactive constraint. The first `adjustable` of its attributes must have nodes.
+    #[inline]
+    pub fn add_constraint(
+        &mut self,
+        priority: Priority,
+        relation: u32,
+        gap: i64,
+        attrs: &[Attr],
+        adjustable: usize,
+    ) -> u32 {
+        let target = |(index, &attr): (usize, &Attr)| {
+            if index < adjustable { self.attributes.node(attr).expect("it has a node") } else { attr.0 }
+        };
+        let terms = attrs.iter().enumerate().map(target).map(|target| Term { target, next: NONE });
+        let (handle, first_term) = self.terms.insert(terms);
+        let constraint = Constraint {
+            defined: self.stamps.acquire(priority),
+            gap: gap.try_into().unwrap_or(WIDE_GAP),
+            tag: relation,
+            first_term,
+            terms: attrs.len() as u8,
+            adjustable: adjustable as u8,
+            attached: 0,
+            output: 0,
+        };
+        if constraint.gap == WIDE_GAP {
+            self.wide_gaps.insert(handle, gap);
+        }
+        self.constraints.put(handle, constraint);
+        handle
+    }
+
+    pub fn remove_constraint(&mut self, handle: u32) {
+        let constraint = &self.constraints[handle];
+        debug_assert_eq!(constraint.attached, 0);
+        self.terms.remove(constraint.first_term, constraint.terms.into());
+        self.stamps.release(constraint.defined);
+        self.wide_gaps.remove(&handle);
+    }
+
+    #[inline]
+    pub fn priority(&self, constraint: u32) -> Priority {
+        self.stamps.get(self.constraints[constraint].defined)
+    }
+
+    #[inline]
+    pub fn gap(&self, constraint: u32) -> i64 {
+        match self.constraints[constraint].gap {
+            WIDE_GAP => self.wide_gap(constraint),
+            gap => gap.into(),
+        }
+    }
+
+    #[cold]
+    fn wide_gap(&self, constraint: u32) -> i64 {
+        self.wide_gaps[&constraint]
+    }
+
+    #[inline]
+    pub fn constraint_of(&self, term: u32) -> u32 {
+        self.terms.run_of(term)
     }
 
     /// The constraints that may compute a node.
@@ -104,7 +217,7 @@ impl Graph {
     /// The constraints at a node through which another body may depend on it: all but the rigid ones that it is an end of.
     #[inline]
     pub fn ports_at(&self, node: u32) -> impl Iterator<Item = u32> + '_ {
-        let holds_it = |term, constraint: &Constraint| constraint.rigid && constraint.adjusts(term);
+        let holds_it = |term, constraint: &Constraint| constraint.is_rigid() && constraint.adjusts(term);
         self.terms_at(node).filter(move |&(term, c)| !holds_it(term, &self.constraints[c])).map(|(_, c)| c)
     }
 
@@ -112,55 +225,38 @@ impl Graph {
     #[inline]
     pub fn adjustable(&self, constraint: u32) -> impl Iterator<Item = u32> + '_ {
         let constraint = &self.constraints[constraint];
-        constraint.leading(constraint.adjustable).map(|term| self.terms[term].node)
+        constraint.leading(constraint.adjustable).map(|term| self.terms[term].target)
     }
 
-    /// The node of a constraint's term number `index`.
+    /// The node of a constraint's term number `index`, which is adjustable.
     #[inline]
     pub fn node(&self, constraint: u32, index: usize) -> u32 {
-        self.terms[self.constraints[constraint].first_term + index as u32].node
+        debug_assert!(index < self.constraints[constraint].adjustable.into());
+        self.terms[self.constraints[constraint].first_term + index as u32].target
+    }
+
+    /// The node of any term, or `PASSIVE`.
+    #[inline]
+    pub fn any_node(&self, constraint: u32, index: usize) -> u32 {
+        let constraint = &self.constraints[constraint];
+        let target = self.terms[constraint.first_term + index as u32].target;
+        if index < constraint.adjustable.into() {
+            return target;
+        }
+        self.attributes.node(Attr(target)).unwrap_or(PASSIVE)
+    }
+
+    /// The attribute of any term.
+    #[inline]
+    pub fn attr(&self, constraint: u32, index: usize) -> Attr {
+        let constraint = &self.constraints[constraint];
+        let target = self.terms[constraint.first_term + index as u32].target;
+        if index < constraint.adjustable.into() { self.nodes[target].attr() } else { Attr(target) }
     }
 
     /// The other end of a rigid constraint.
     #[inline]
     pub fn across(&self, constraint: u32, node: u32) -> u32 {
         self.node(constraint, 0) ^ self.node(constraint, 1) ^ node
-    }
-
-    /// Attaches the constraint's next term.
-    pub fn attach_term(&mut self, constraint: u32) {
-        let constraint = &mut self.constraints[constraint];
-        let term = constraint.first_term + u32::from(constraint.attached);
-        constraint.attached += 1;
-        let next = std::mem::replace(&mut self.nodes[self.terms[term].node].first_term, term);
-        (self.terms[term].next, self.terms[term].previous) = (next, NONE);
-        if next != NONE {
-            self.terms[next].previous = term;
-        }
-    }
-
-    /// Detaches the constraint's last attached term.
-    pub fn detach_term(&mut self, constraint: u32) {
-        let constraint = &mut self.constraints[constraint];
-        constraint.attached -= 1;
-        let Term { node, next, previous, .. } =
-            self.terms[constraint.first_term + u32::from(constraint.attached)];
-        match previous {
-            NONE => self.nodes[node].first_term = next,
-            _ => self.terms[previous].next = next,
-        }
-        if next != NONE {
-            self.terms[next].previous = previous;
-        }
-    }
-
-    /// Two marks that no node has: the one returned, and the one before it.
-    pub fn fresh_marks(&mut self) -> u32 {
-        if self.last_mark > LOCKED - 3 {
-            self.nodes.slots_mut().iter_mut().for_each(|node| node.mark &= LOCKED);
-            self.last_mark = 0;
-        }
-        self.last_mark += 2;
-        self.last_mark
     }
 }

@@ -5,14 +5,14 @@
 //!   and most constraints are seen to fit without a search.
 
 use crate::Solver;
-use crate::graph::{Graph, PASSIVE};
+use crate::graph::Graph;
 use crate::parts::{Part, Parts};
 use crate::slab::NONE;
 use crate::walk::{Finish, Reach};
 
 #[derive(Clone, Default)]
 pub(crate) struct Groups {
-    parts: Parts,
+    pub parts: Parts,
     /// No order is further from zero than this.
     extent: i64,
     /// At least one node of every group whose plan must be made again.
@@ -34,10 +34,6 @@ impl Groups {
     pub fn add_singleton(&mut self, read: bool) -> u32 {
         self.extent += 1;
         self.parts.add(if read { -self.extent } else { self.extent })
-    }
-
-    pub fn reserve(&mut self, more: usize) {
-        self.parts.slab.reserve(more);
     }
 
     pub fn remove_singleton(&mut self, group: u32) {
@@ -73,7 +69,7 @@ impl Groups {
             (graph.constraints[constraint].terms, graph.constraints[constraint].adjustable);
         graph.attach_term(constraint);
         for index in 1..terms {
-            let node = graph.node(constraint, index.into());
+            let node = graph.any_node(constraint, index.into());
             let fits = if index < adjustable {
                 self.join(graph, constraint, index)
             } else {
@@ -151,7 +147,6 @@ impl Groups {
             };
         let mut moved = nodes;
         moved.iter_mut().for_each(|node| *node = self.of(graph, *node));
-        moved.retain(|group| *group != PASSIVE);
         moved.dedup();
         moved.sort_unstable_by_key(|&group| (self.parts.slab[group].order * direction, group));
         moved.dedup();

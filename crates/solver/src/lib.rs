@@ -32,9 +32,12 @@
 //! | structure | `graph`, `walk`, `groups`, `parts`, `locks` | does this constraint fit? |
 //! | plan | `bodies`, `ranks`, `taken`, `plan`, `recent`, `replan` | which attribute does each constraint compute? |
 //! | values | `propagate`, `evaluate`, `convoys`, `tapes` | what is each attribute's value? |
+//!
+//! Under them, `pile`, `slab`, `runs`, `stamps`, `cells` and `lists` keep all this small.
 
 mod attributes;
 mod bodies;
+mod cells;
 mod constraints;
 mod convoys;
 mod evaluate;
@@ -42,9 +45,11 @@ mod flow;
 mod fraction;
 mod graph;
 mod groups;
+mod lists;
 mod locks;
 mod number;
 mod parts;
+mod pile;
 mod plan;
 mod priority;
 mod propagate;
@@ -53,8 +58,10 @@ mod recent;
 pub mod reference;
 mod relation;
 mod replan;
+mod runs;
 mod self_check;
 mod slab;
+mod stamps;
 mod strings;
 mod taken;
 mod tapes;
@@ -67,7 +74,8 @@ pub use fraction::Fraction;
 pub use number::{ERROR, MAX_LENGTH, MAX_RAW, MAX_TEXT_BYTES, format_mm, in_range};
 pub use priority::{Priority, Rank};
 pub use relation::{Relation, Step};
-pub use slab::Slab;
+pub use slab::{NONE, Slab};
+pub use stamps::{Stamp, Stamps};
 pub use strings::{Arena, Texts, neighbourly_hash};
 
 /// Attributes, constraints and their solution.
@@ -75,7 +83,6 @@ pub use strings::{Arena, Texts, neighbourly_hash};
 /// Change anything in any order, call [`Solver::solve`] once, and then read.
 #[derive(Clone, Default)]
 pub struct Solver {
-    attributes: attributes::Attributes,
     relations: Slab<Option<Relation>>,
     graph: graph::Graph,
     groups: groups::Groups,

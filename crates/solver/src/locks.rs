@@ -10,12 +10,12 @@ use crate::walk::Nodes;
 
 impl Graph {
     pub fn is_locked(&self, node: u32) -> bool {
-        self.nodes[node].mark & LOCKED != 0
+        self.nodes[node].tag & LOCKED != 0
     }
 
     /// The node that a constraint locks, if any.
     pub fn locked_by(&self, constraint: u32) -> Option<u32> {
-        self.constraints[constraint].locks.map(|index| self.node(constraint, index.into()))
+        self.constraints[constraint].lock().map(|index| self.node(constraint, index.into()))
     }
 
     /// Locks what a newly attached constraint leaves no choice about, or gives the constraints that it conflicts with.
@@ -29,8 +29,8 @@ impl Graph {
             let only = free.next().filter(|_| free.next().is_none());
             drop(free);
             if let Some((node, index)) = only {
-                self.constraints[constraint].locks = Some(index);
-                self.nodes[node].mark |= LOCKED;
+                self.constraints[constraint].set_lock(Some(index));
+                self.nodes[node].tag |= LOCKED;
                 queue.extend(self.adjusters(node).filter(|&other| other != constraint));
             }
         }
@@ -42,8 +42,8 @@ impl Graph {
         let mut queue: Nodes = smallvec![removed];
         while let Some(constraint) = queue.pop() {
             if let Some(node) = self.locked_by(constraint) {
-                self.constraints[constraint].locks = None;
-                self.nodes[node].mark &= !LOCKED;
+                self.constraints[constraint].set_lock(None);
+                self.nodes[node].tag &= !LOCKED;
                 queue.extend(self.adjusters(node).filter(|&other| other != constraint));
             }
         }

@@ -46,7 +46,7 @@ impl Default for Parts {
 impl Graph {
     /// The nodes at the ends of an edge, the follower first.
     fn ends(&self, edge: u32) -> [u32; 2] {
-        [self.node(self.terms[edge].constraint, 0), self.terms[edge].node]
+        [self.node(self.constraint_of(edge), 0), self.terms[edge].target]
     }
 
     /// The attached edges at a node.

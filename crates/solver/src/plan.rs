@@ -10,7 +10,7 @@ use crate::bodies::{Body, LARGE_BODY, reroot};
 use crate::ranks::EntryRanks;
 use crate::slab::NONE;
 use crate::walk::Reach;
-use crate::{Rank, Solver};
+use crate::{Attr, Rank, Solver};
 
 /// Incremental planning may take this many steps between solves. Past that, planning each touched group once
 /// is the safer bet, and no batch costs its length times the size of a group.
@@ -35,8 +35,9 @@ impl Solver {
         body.entry == node && body.driver == NONE
     }
 
-    /// Gives a passive node a group and a body of its own.
-    pub(crate) fn enlist(&mut self, node: u32) {
+    /// Gives a passive attribute a node that holds `value`, with a group and a body of its own.
+    pub(crate) fn enlist(&mut self, attr: Attr, value: i64) -> u32 {
+        let node = self.graph.add_node(attr, value);
         self.recent.note(node, self.wish_rank(node), false);
         self.graph.nodes[node].part = self.groups.add_singleton(self.graph.nodes[node].first_term != NONE);
         if self.is_planning(node) {
@@ -44,6 +45,7 @@ impl Solver {
             self.bodies.slab[body].wild = false;
             self.bodies.transfer(&mut self.graph.nodes[node], body);
         }
+        node
     }
 
     pub(crate) fn plan_wish(&mut self, node: u32, before: Rank, after: Rank) {
@@ -72,7 +74,7 @@ impl Solver {
     pub(crate) fn plan_addition(&mut self, constraint: u32) {
         let follower = self.graph.node(constraint, 0);
         let mut ranks = EntryRanks::default();
-        let priority = self.graph.constraints[constraint].priority;
+        let priority = self.graph.priority(constraint);
         let output = match self.graph.locked_by(constraint) {
             Some(node) => node,
             None if Rank::from(priority) > self.rank(follower, &mut ranks) => follower,
@@ -90,7 +92,7 @@ impl Solver {
     /// Makes a source of `output`, which a constraint that has just been detached took at `rank`.
     pub(crate) fn plan_removal(&mut self, constraint: u32, output: u32, rank: Rank) {
         self.recent.note(output, self.wish_rank(output), false);
-        if self.graph.constraints[constraint].rigid {
+        if self.graph.constraints[constraint].is_rigid() {
             self.split_body(constraint, output);
         }
         let body = self.graph.nodes[output].body;
@@ -103,7 +105,7 @@ impl Solver {
 
     /// The node that a constraint computes. If it is rigid, its body is left rooted at its entry.
     pub(crate) fn rooted_output(&mut self, constraint: u32) -> u32 {
-        if self.graph.constraints[constraint].rigid {
+        if self.graph.constraints[constraint].is_rigid() {
             let entry = self.bodies.slab[self.graph.nodes[self.graph.node(constraint, 0)].body].entry;
             self.plan_steps += reroot(&mut self.graph, entry);
         }
@@ -112,7 +114,7 @@ impl Solver {
 
     /// The node that a constraint computes. `turned` says that it lies between its body's root and entry.
     pub(crate) fn output_node(&self, constraint: u32, turned: bool) -> u32 {
-        let index = if self.graph.constraints[constraint].rigid {
+        let index = if self.graph.constraints[constraint].is_rigid() {
             usize::from((self.graph.nodes[self.graph.node(constraint, 0)].up == constraint) == turned)
         } else {
             self.graph.constraints[constraint].output.into()
@@ -150,7 +152,7 @@ impl Solver {
     /// Whether a constraint that holds when it computes one of two nodes also holds when it computes the other.
     #[inline]
     fn rounds_alike(&self, constraint: u32, nodes: [u32; 2]) -> bool {
-        let coefficients = self.relation(self.graph.constraints[constraint].relation).coefficients();
+        let coefficients = self.relation(self.graph.constraints[constraint].relation()).coefficients();
         let terms = self.graph.adjustable(constraint).zip(coefficients.unwrap_or_default());
         let mut sizes = terms.filter(|(node, _)| nodes.contains(node)).map(|(_, it)| it.abs());
         sizes.next() == sizes.next()
@@ -172,10 +174,10 @@ impl Solver {
         let handle = self.graph.nodes[large].body;
         self.bodies.disband(self.graph.nodes[small].body);
         let moved = self.graph.reached(small, Reach::Body);
-        self.graph.constraints[constraint].rigid = true;
+        self.graph.constraints[constraint].set_rigid(true);
         moved.iter().for_each(|&node| self.bodies.transfer(&mut self.graph.nodes[node], handle));
         self.graph.nodes[output].up = constraint;
-        let defined = self.graph.constraints[constraint].priority.time();
+        let defined = self.graph.priority(constraint).time();
         let body = &mut self.bodies.slab[handle];
         (body.entry, body.driver) = (upper.entry, upper.driver);
         body.newest_definition = defined.max(upper.newest_definition).max(lower.newest_definition);
@@ -186,7 +188,7 @@ impl Solver {
     }
 
     pub(crate) fn could_be_rigid(&self, constraint: u32) -> bool {
-        self.relation(self.graph.constraints[constraint].relation).is_rigid()
+        self.relation(self.graph.constraints[constraint].relation()).is_rigid()
     }
 
     /// Parts a body, rooted at its entry, where the constraint that computed `output` was.

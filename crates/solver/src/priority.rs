@@ -19,6 +19,8 @@ impl Priority {
     pub const MAX_WRITER: u64 = (1 << WRITER_BITS) - 1;
     /// The highest part number.
     pub const MAX_PART: u32 = (1 << PART_BITS) - 1;
+    /// Each op of an edit has this many parts to itself, so that the attributes of a new shape each get a priority.
+    pub const PARTS_PER_OP: u32 = 8;
 
     /// Packs the three fields, each cut to its width.
     pub const fn new(time: u64, writer: u64, part: u32) -> Self {

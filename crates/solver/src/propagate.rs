@@ -125,7 +125,7 @@ impl Solver {
             return;
         }
         let target = self.target(constraint);
-        if self.graph.constraints[constraint].rigid && !self.bodies.slab[target].wild {
+        if self.graph.constraints[constraint].is_rigid() && !self.bodies.slab[target].wild {
             // A port may be stale. Counting it would have a large body evaluated node by node for nothing.
             if self.compute(constraint, 0)
                 == self.bodies.value(&self.graph.nodes[self.graph.node(constraint, 0)])
@@ -141,7 +141,7 @@ impl Solver {
         }
         let stored = &self.graph.constraints[constraint];
         let led = || stored.adjustable == 2 && self.group(self.bodies.slab[target].entry) == agenda.group;
-        if !stored.rigid && stored.adjustable > 1 && !led() {
+        if !stored.is_rigid() && stored.adjustable > 1 && !led() {
             self.stale_link(constraint);
         }
         self.schedule(target, agenda);

@@ -13,7 +13,7 @@ pub(crate) struct EntryRanks(Vec<(u32, Rank)>);
 
 impl Solver {
     pub(crate) fn wish_rank(&self, node: u32) -> Rank {
-        self.attributes.wish(self.graph.nodes[node].attr).0
+        self.graph.attributes.wish(self.graph.nodes[node].attr()).0
     }
 
     /// The adjustable node of lowest rank, leaving out `except`.
@@ -97,6 +97,6 @@ impl Solver {
     #[inline]
     pub(crate) fn raised(&self, rank: Rank, constraint: u32, output: u32) -> Rank {
         let follows = self.graph.node(constraint, 0) == output;
-        if follows { rank.max(self.graph.constraints[constraint].priority.into()) } else { rank }
+        if follows { rank.max(self.graph.priority(constraint).into()) } else { rank }
     }
 }

@@ -60,7 +60,7 @@ impl Solver {
         // Until the passes begin, `taker` holds the constraint that a member hangs from.
         let member = |node, taker| Member {
             node,
-            rank: self.attributes.wish(self.graph.nodes[node].attr).0,
+            rank: self.graph.attributes.wish(self.graph.nodes[node].attr()).0,
             taker,
             hung: 0,
         };
@@ -81,7 +81,7 @@ impl Solver {
     }
 
     fn choose_takers(&self, members: &mut [Member], branches: &[Branch]) {
-        let definition = |branch: &Branch| Rank::from(self.graph.constraints[branch.constraint].priority);
+        let definition = |branch: &Branch| Rank::from(self.graph.priority(branch.constraint));
         let follows = |branch: &Branch, member: &Member| self.graph.node(branch.constraint, 0) == member.node;
         // A follower that hangs below comes first there. Its definition takes it unless a stronger claim has.
         let takes_follower = |branch: &Branch, members: &[Member]| {
@@ -123,7 +123,7 @@ impl Solver {
         for branch in branches.iter().rev() {
             let below = members.get(branch.below.start).map_or(0, |member| member.hung + 1);
             let rigid = below < LARGE_BODY && self.could_be_rigid(branch.constraint);
-            self.graph.constraints[branch.constraint].rigid = rigid;
+            self.graph.constraints[branch.constraint].set_rigid(rigid);
             members[branch.above].hung += if rigid { below } else { 0 };
         }
     }
@@ -132,11 +132,11 @@ impl Solver {
         members.iter().for_each(|member| self.bodies.disband(self.graph.nodes[member.node].body));
         self.start_body(members[0].node);
         for branch in branches {
-            let constraint = &self.graph.constraints[branch.constraint];
-            if constraint.rigid {
+            if self.graph.constraints[branch.constraint].is_rigid() {
                 let body = self.graph.nodes[members[branch.above].node].body;
-                let newest = &mut self.bodies.slab[body].newest_definition;
-                *newest = constraint.priority.time().max(*newest);
+                let defined = self.graph.priority(branch.constraint).time();
+                self.bodies.slab[body].newest_definition =
+                    defined.max(self.bodies.slab[body].newest_definition);
                 let node = &mut self.graph.nodes[members[branch.below.start].node];
                 node.up = branch.constraint;
                 self.bodies.transfer(node, body);
@@ -153,7 +153,7 @@ impl Solver {
     /// Gives each body its entry and driver.
     fn enter_bodies(&mut self, members: &[Member]) {
         for &Member { node, taker, .. } in members {
-            if taker != NONE && self.graph.constraints[taker].rigid {
+            if taker != NONE && self.graph.constraints[taker].is_rigid() {
                 continue;
             }
             let handle = self.graph.nodes[node].body;

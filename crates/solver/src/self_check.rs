@@ -16,18 +16,16 @@ impl Solver {
 
     /// One more than the highest [`Attr::index`] so far.
     pub fn attribute_slots(&self) -> usize {
-        self.attributes.slab.slots().len()
+        self.graph.attributes.slots() as usize
     }
 
     /// Solves everything again with the reference solver, and names the first difference. Solve first.
     pub fn self_check(&self) -> Result<(), String> {
-        let active: Vec<Con> = (0..self.graph.constraints.slots().len() as u32)
-            .map(Con)
-            .filter(|&con| self.is_active(con))
-            .collect();
+        let active: Vec<Con> =
+            (0..self.graph.constraints.len()).map(Con).filter(|&con| self.is_active(con)).collect();
         let constraints: Vec<_> = active.iter().map(|&con| self.to_reference(con)).collect();
         let attrs = || (0..self.attribute_slots() as u32).map(Attr);
-        let wishes: Vec<_> = attrs().map(|attr| self.attributes.wish(attr)).collect();
+        let wishes: Vec<_> = attrs().map(|attr| self.graph.attributes.wish(attr)).collect();
         reference::check(wishes.len(), &constraints)
             .map_err(|kind| format!("the active constraints have a {kind:?}"))?;
         let expected = reference::solve(&wishes, &constraints, &mut self.texts.clone());
@@ -40,7 +38,7 @@ impl Solver {
             }
         }
         for (&node, &found) in &self.taken.at {
-            let attr = self.graph.nodes[node].attr;
+            let attr = self.graph.nodes[node].attr();
             let wanted = expected.ranks[attr.index()].wish;
             if found != wanted {
                 return Err(format!("{attr:?} is remembered as taken at {found:?}, not {wanted:?}"));

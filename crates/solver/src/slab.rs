@@ -2,81 +2,70 @@
 
 use std::ops::{Index, IndexMut};
 
-/// The handle of nothing.
-pub(crate) const NONE: u32 = u32::MAX;
+use crate::pile::Pile;
 
-/// A vector that hands out runs of neighbouring slots. It does not track which slots are in use: a removed
-/// item stays readable until its slot is reused.
+/// The handle of nothing.
+pub const NONE: u32 = u32::MAX;
+
+/// An array that hands out slots. It does not track which are in use: a removed item stays readable until its
+/// slot is reused.
 #[derive(Clone, Debug)]
 pub struct Slab<T> {
-    items: Vec<T>,
-    /// The first slots of the free runs, by length.
-    free: Vec<Vec<u32>>,
+    items: Pile<T>,
+    free: Vec<u32>,
 }
 
 impl<T> Default for Slab<T> {
     fn default() -> Self {
-        Self { items: Vec::new(), free: Vec::new() }
+        Self { items: Pile::default(), free: Vec::new() }
     }
 }
 
 impl<T> Slab<T> {
     /// The slot that [`Slab::insert`] would use next.
-    pub fn vacancy(&self) -> u32 {
-        self.free.get(1).and_then(|free| free.last().copied()).unwrap_or(self.items.len() as u32)
-    }
-
-    /// Makes room for more items, and a few beyond.
-    pub fn reserve(&mut self, more: usize) {
-        self.items.reserve_exact(more + more / 16);
-    }
-
-    /// Stores one item.
-    pub fn insert(&mut self, item: T) -> u32 {
-        self.insert_run(std::iter::once(item))
-    }
-
-    /// Stores items side by side, and returns the first slot.
     #[inline]
-    pub fn insert_run(&mut self, items: impl ExactSizeIterator<Item = T>) -> u32 {
-        if let Some(first) = self.free.get_mut(items.len()).and_then(Vec::pop) {
-            self.items[first as usize..].iter_mut().zip(items).for_each(|(slot, item)| *slot = item);
-            return first;
-        }
-        let first = u32::try_from(self.items.len()).expect("fewer than 2^32 items");
-        if self.items.len() + items.len() > self.items.capacity() {
-            // Doubling would double a browser tab, whose heap never shrinks.
-            self.items.reserve_exact(items.len() + self.items.len() / 4 + 16);
-        }
-        self.items.extend(items);
-        first
+    pub fn vacancy(&self) -> u32 {
+        self.free.last().copied().unwrap_or(self.items.len())
     }
 
-    /// Frees one slot.
+    /// Makes room for exactly so many more items.
+    pub fn reserve(&mut self, more: usize) {
+        self.items.reserve(more);
+    }
+
+    /// Gives back the room that is to spare.
+    pub fn shrink_to_fit(&mut self) {
+        self.items.shrink_to_fit();
+    }
+
+    /// Stores an item.
+    #[inline]
+    pub fn insert(&mut self, item: T) -> u32 {
+        let Some(slot) = self.free.pop() else { return self.items.push(item) };
+        self.items[slot] = item;
+        slot
+    }
+
+    /// Frees a slot.
+    #[inline]
     pub fn remove(&mut self, slot: u32) {
-        self.remove_run(slot, 1);
+        self.free.push(slot);
     }
 
-    /// Frees a run of slots.
-    pub fn remove_run(&mut self, first: u32, length: usize) {
-        if self.free.len() <= length {
-            self.free.resize_with(length + 1, Vec::new);
-        }
-        self.free[length].push(first);
-    }
-
-    /// How many slots are in use, if none is in a run.
+    /// How many slots are in use.
     pub(crate) fn count(&self) -> usize {
-        self.items.len() - self.free.get(1).map_or(0, Vec::len)
+        self.slots() as usize - self.free.len()
     }
 
-    /// Every slot, free ones too.
-    pub fn slots(&self) -> &[T] {
-        &self.items
+    /// How many slots there are, free ones too.
+    #[inline]
+    pub fn slots(&self) -> u32 {
+        self.items.len()
     }
 
-    pub(crate) fn slots_mut(&mut self) -> &mut [T] {
-        &mut self.items
+    /// The item in every slot, free ones too.
+    pub(crate) fn iter(&self) -> impl Iterator<Item = &T> {
+        self.items.iter()
     }
 }
 
@@ -85,13 +74,13 @@ impl<T> Index<u32> for Slab<T> {
 
     #[inline]
     fn index(&self, slot: u32) -> &T {
-        &self.items[slot as usize]
+        &self.items[slot]
     }
 }
 
 impl<T> IndexMut<u32> for Slab<T> {
     #[inline]
     fn index_mut(&mut self, slot: u32) -> &mut T {
-        &mut self.items[slot as usize]
+        &mut self.items[slot]
     }
 }

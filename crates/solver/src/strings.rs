@@ -1,22 +1,53 @@
-//! Many short strings in one allocation.
+//! Many short strings in few allocations.
+//!
+//! Neighbouring slots share a page, which holds their strings end to end. A change rewrites one page, so nothing
+//! dead is kept and nothing large is ever moved.
 
 use std::hash::{BuildHasher, Hash};
+use std::ops::Range;
 
 use hashbrown::HashTable;
 use rustc_hash::FxBuildHasher;
 
-use crate::Slab;
+use crate::pile::Pile;
+use crate::{MAX_TEXT_BYTES, Slab};
 
-const LENGTH_BITS: u32 = 24;
+#[derive(Clone)]
+struct Page<const SLOTS: usize> {
+    text: String,
+    ends: [u16; SLOTS],
+}
+
+impl<const SLOTS: usize> Page<SLOTS> {
+    #[inline]
+    fn span(&self, place: usize) -> Range<usize> {
+        place.checked_sub(1).map_or(0, |before| self.ends[before].into())..self.ends[place].into()
+    }
+
+    fn replace(&mut self, place: usize, text: &str) {
+        let span = self.span(place);
+        if span.start == self.text.len() {
+            self.text.push_str(text);
+        } else {
+            self.text.reserve_exact(text.len().saturating_sub(span.len()));
+            self.text.replace_range(span.clone(), text);
+        }
+        assert!(self.text.len() <= u16::MAX.into(), "each string is within its share of a page");
+        let growth = (text.len() as u16).wrapping_sub(span.len() as u16);
+        self.ends[place..].iter_mut().for_each(|end| *end = end.wrapping_add(growth));
+        if place == SLOTS - 1 || self.text.len() < self.text.capacity() / 4 && text.is_empty() {
+            self.text.shrink_to_fit();
+        }
+    }
+}
 
 /// Strings under slots of the caller's choosing, searchable by content. Two slots may hold equal strings.
+///
+/// `SLOTS` of the longest must fit in 65,535 bytes.
 #[derive(Clone, Default)]
-pub struct Arena {
-    bytes: String,
-    /// For each slot, its start above its length.
-    spans: Vec<u64>,
+pub struct Arena<const SLOTS: usize> {
+    pages: Pile<Page<SLOTS>>,
     index: HashTable<u32>,
-    dead_bytes: usize,
 }
 
 /// A hash under which keys that differ only in a small `step` lie side by side in a table.
@@ -34,21 +65,17 @@ fn hash_of(text: &str) -> u64 {
     neighbourly_hash((rest, last >> 3), last & 7)
 }
 
-fn text_at<'a>(bytes: &'a str, spans: &[u64], slot: u32) -> &'a str {
-    let span = spans[slot as usize];
-    &bytes[(span >> LENGTH_BITS) as usize..][..(span & ((1 << LENGTH_BITS) - 1)) as usize]
+#[inline]
+fn text_at<const SLOTS: usize>(pages: &Pile<Page<SLOTS>>, slot: u32) -> &str {
+    let page = &pages[slot / SLOTS as u32];
+    &page.text[page.span(slot as usize % SLOTS)]
 }
 
-fn append(bytes: &mut String, text: &str) -> u64 {
-    let span = (bytes.len() as u64) << LENGTH_BITS | text.len() as u64;
-    bytes.push_str(text);
-    span
-}
-
-impl Arena {
+impl<const SLOTS: usize> Arena<SLOTS> {
     /// The string in a slot.
+    #[inline]
     pub fn get(&self, slot: u32) -> &str {
-        text_at(&self.bytes, &self.spans, slot)
+        text_at(&self.pages, slot)
     }
 
     /// The slots that hold `text`.
@@ -58,47 +85,41 @@ impl Arena {
 
     /// Makes room for more strings.
     pub fn reserve(&mut self, more: usize) {
-        self.index.reserve(more, |&slot| hash_of(text_at(&self.bytes, &self.spans, slot)));
+        self.pages.reserve(more.div_ceil(SLOTS));
+        self.index.reserve(more, |&slot| hash_of(text_at(&self.pages, slot)));
     }
 
-    /// Fills an empty slot with a string of less than 16 MiB.
+    /// Fills an empty slot.
     pub fn insert(&mut self, slot: u32, text: &str) {
-        if self.spans.len() <= slot as usize {
-            self.spans.resize(slot as usize + 1, 0);
+        while self.pages.len() <= slot / SLOTS as u32 {
+            // A page is likely to take about as much as the one before it.
+            let likely = self.pages.len().checked_sub(1).map_or(0, |last| self.pages[last].text.len());
+            self.pages.push(Page { text: String::with_capacity(likely), ends: [0; SLOTS] });
         }
-        self.spans[slot as usize] = append(&mut self.bytes, text);
-        let rehash = |&slot: &u32| hash_of(text_at(&self.bytes, &self.spans, slot));
-        self.index.insert_unique(hash_of(text), slot, rehash);
+        self.pages[slot / SLOTS as u32].replace(slot as usize % SLOTS, text);
+        self.index.insert_unique(hash_of(text), slot, |&slot| hash_of(text_at(&self.pages, slot)));
     }
 
     /// Empties a slot.
     pub fn remove(&mut self, slot: u32) {
-        let (hash, length) = (hash_of(self.get(slot)), self.get(slot).len());
-        if let Ok(entry) = self.index.find_entry(hash, |&other| other == slot) {
+        if let Ok(entry) = self.index.find_entry(hash_of(text_at(&self.pages, slot)), |&other| other == slot)
+        {
             entry.remove();
         }
-        self.spans[slot as usize] = 0;
-        self.dead_bytes += length;
-        if self.dead_bytes > self.bytes.len() / 4 + self.spans.len() {
-            let mut bytes = String::with_capacity(self.bytes.len() - self.dead_bytes);
-            for slot in 0..self.spans.len() {
-                self.spans[slot] = append(&mut bytes, text_at(&self.bytes, &self.spans, slot as u32));
-            }
-            (self.bytes, self.dead_bytes) = (bytes, 0);
-        }
+        self.pages[slot / SLOTS as u32].replace(slot as usize % SLOTS, "");
     }
 }
 
 /// The strings that text values stand for. Equal strings have equal values, and the empty string is 0.
 #[derive(Clone, Default)]
 pub struct Texts {
-    arena: Arena,
+    arena: Arena<{ u16::MAX as usize / MAX_TEXT_BYTES }>,
     slots: Slab<()>,
     added_since_sweep: usize,
 }
 
 impl Texts {
-    /// The value that stands for `text`.
+    /// The value that stands for `text`, which is at most [`MAX_TEXT_BYTES`] long.
     pub fn intern(&mut self, text: &str) -> i64 {
         if text.is_empty() {
             return 0;
@@ -128,7 +149,7 @@ impl Texts {
 
     /// Forgets every string but those of the `live` values.
     pub(crate) fn sweep(&mut self, live: impl Iterator<Item = i64>) {
-        let mut used = vec![false; self.slots.slots().len()];
+        let mut used = vec![false; self.slots.slots() as usize];
         live.filter(|&value| value > 0).for_each(|value| used[(value - 1) as usize] = true);
         for slot in (0..used.len() as u32).filter(|&slot| !used[slot as usize]) {
             if !self.arena.get(slot).is_empty() {

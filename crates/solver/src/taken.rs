@@ -34,7 +34,7 @@ impl Solver {
     /// The wish at whose step the attribute was taken, or `None` if it is locked. A keep counts as the wish that
     /// it stands above. Solve first.
     pub fn taken_at(&mut self, attr: Attr) -> Option<Priority> {
-        let Some(node) = self.node_of(attr) else { return Some(self.attributes.wish(attr).0.wish) };
+        let Some(node) = self.node_of(attr) else { return Some(self.graph.attributes.wish(attr).0.wish) };
         if self.graph.is_locked(node) {
             return None;
         }
@@ -51,7 +51,7 @@ impl Solver {
     /// The attribute that an active constraint computes, and what it was [`taken_at`](Solver::taken_at). Solve first.
     pub fn taken_by(&mut self, con: Con) -> (Attr, Option<Priority>) {
         let node = self.rooted_output(con.0);
-        let attr = self.graph.nodes[node].attr;
+        let attr = self.graph.nodes[node].attr();
         (attr, self.taken_at(attr))
     }
 
@@ -59,10 +59,10 @@ impl Solver {
     /// Forgets the answers unless the removal leaves them all as they are.
     pub(crate) fn freed_by(&mut self, constraint: u32, keep: Option<(Attr, Keep)>) -> (u32, Rank) {
         let node = self.rooted_output(constraint);
-        let kept = keep.filter(|&(attr, _)| attr == self.graph.nodes[node].attr).map(|(_, keep)| keep.rank);
+        let kept = keep.filter(|&(attr, _)| attr == self.graph.nodes[node].attr()).map(|(_, keep)| keep.rank);
         if let Some(kept) = kept
             && self.taken.at.get(&node) == Some(&kept.wish)
-            && kept.lift > self.attributes.highest_lift
+            && kept.lift > self.graph.attributes.highest_lift
         {
             return (node, kept);
         }

@@ -116,7 +116,7 @@ impl Solver {
     /// Drops the tapes of all the groups that a constraint joins or reads.
     pub(crate) fn spoil_tapes(&mut self, constraint: u32) {
         for index in 0..self.graph.constraints[constraint].terms {
-            self.spoil_tape(self.graph.node(constraint, index.into()));
+            self.spoil_tape(self.graph.any_node(constraint, index.into()));
         }
     }
 
@@ -255,16 +255,16 @@ impl Solver {
     fn step(&self, link: u32, input: u32, body: u32, place: u32) -> Option<Step> {
         (self.is_plain(input) && self.is_plain(body)).then_some(())?;
         let stored = &self.graph.constraints[link];
-        let relation = self.relation(stored.relation);
-        let mut constant = relation.right_side(stored.gap)?;
+        let relation = self.relation(stored.relation());
+        let mut constant = relation.right_side(self.graph.gap(link))?;
         let (mut scale, mut own) = (0, 0);
         for (index, &coefficient) in relation.coefficients()?.iter().enumerate() {
-            let node = &self.graph.nodes[self.graph.node(link, index)];
+            let node = &self.graph.nodes[self.graph.any_node(link, index)];
             let small = || i16::try_from(coefficient).ok().filter(|&small| small != i16::MIN);
             let fixed = match node.body {
                 other if other == input => small().map(|small| scale = -small).and(Some(node.offset)),
                 other if other == body => small().map(|small| own = small).and(Some(node.offset)),
-                _ => Some(self.bodies.value(node)).filter(|&value| value != ERROR),
+                _ => Some(self.bodies.value_in(&self.graph, stored, index)).filter(|&value| value != ERROR),
             };
             constant -= i128::from(coefficient) * i128::from(fixed?);
         }

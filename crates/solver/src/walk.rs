@@ -1,11 +1,11 @@
 //! Breadth-first walks that advance one term at a time, so that two can race.
 //!
 //! A race costs twice the smaller walk. That keeps joining, splitting and cycle checks cheap whenever one
-//! side is small, however large the other is.
+//! side is small, however large the other is. A walk marks the nodes that it reaches until it ends.
 
 use smallvec::{SmallVec, smallvec};
 
-use crate::graph::Graph;
+use crate::graph::{Graph, MARKS, PASSIVE};
 use crate::slab::NONE;
 
 pub(crate) type Nodes = SmallVec<[u32; 16]>;
@@ -45,35 +45,43 @@ struct Walk {
 
 impl Walk {
     fn new(graph: &mut Graph, start: u32, reach: Reach, mark: u32) -> Self {
-        graph.nodes[start].remark(mark);
+        graph.nodes[start].tag |= mark;
         Self { reach, mark, nodes: smallvec![start], started: 0, term: NONE, met: false }
+    }
+
+    /// Takes the marks off, and returns the nodes reached.
+    fn end(self, graph: &mut Graph) -> Nodes {
+        self.nodes.iter().for_each(|&node| graph.nodes[node].tag &= !self.mark);
+        self.nodes
     }
 
     /// Crosses one term, and returns its constraint, or `None` when the walk is over.
     #[inline]
-    fn step(&mut self, graph: &mut Graph, rival: u32) -> Option<u32> {
+    fn step(&mut self, graph: &mut Graph) -> Option<u32> {
         while self.term == NONE {
             self.term = graph.nodes[*self.nodes.get(self.started)?].first_term;
             self.started += 1;
         }
-        let (term, handle) = (self.term, graph.terms[self.term].constraint);
+        let (term, handle) = (self.term, graph.constraint_of(self.term));
         self.term = graph.terms[term].next;
         let constraint = &graph.constraints[handle];
         let count = match (self.reach, constraint.adjusts(term)) {
-            (Reach::Body, true) if constraint.rigid => 2,
+            (Reach::Body, true) if constraint.is_rigid() => 2,
             (Reach::Part, true) | (Reach::Dependants, _) => constraint.adjustable,
             (Reach::Inputs, true) => constraint.terms,
             _ => 0,
         };
-        for other in constraint.leading(count.min(constraint.attached)).filter(|&other| other != term) {
-            let node = graph.terms[other].node;
-            if matches!(self.reach, Reach::Part) && graph.nodes[node].part != graph.nodes[self.nodes[0]].part
-            {
+        let own = term - constraint.first_term;
+        for index in (0..count.min(constraint.attached)).filter(|&index| u32::from(index) != own) {
+            let node = graph.any_node(handle, index.into());
+            let strays = || graph.nodes[node].part != graph.nodes[self.nodes[0]].part;
+            if node == PASSIVE || matches!(self.reach, Reach::Part) && strays() {
                 continue;
             }
-            let mark = graph.nodes[node].remark(self.mark);
-            if mark != self.mark {
-                self.met |= mark == rival;
+            let tag = &mut graph.nodes[node].tag;
+            if *tag & self.mark == 0 {
+                self.met |= *tag & (MARKS[0] | MARKS[1]) != 0;
+                *tag |= self.mark;
                 self.nodes.push(node);
             }
         }
@@ -84,26 +92,27 @@ impl Walk {
 impl Graph {
     /// Every node reached from `start`.
     pub fn reached(&mut self, start: u32, reach: Reach) -> Nodes {
-        let mark = self.fresh_marks();
-        let mut walk = Walk::new(self, start, reach, mark);
-        while walk.step(self, mark).is_some() {}
-        walk.nodes
+        let mut walk = Walk::new(self, start, reach, MARKS[0]);
+        while walk.step(self).is_some() {}
+        walk.end(self)
     }
 
     /// Advances walks from two different nodes in turn, until they meet or one runs out.
     pub fn race(&mut self, first: (u32, Reach), second: (u32, Reach)) -> Finish {
-        let mark = self.fresh_marks();
-        let mut first = Walk::new(self, first.0, first.1, mark - 1);
-        let mut second = Walk::new(self, second.0, second.1, mark);
+        let mut first = Walk::new(self, first.0, first.1, MARKS[0]);
+        let mut second = Walk::new(self, second.0, second.1, MARKS[1]);
+        let mut first_ran_out = false;
         while !first.met && !second.met {
-            if first.step(self, second.mark).is_none() {
-                return Finish::First(first.nodes);
-            }
-            if !first.met && second.step(self, first.mark).is_none() {
-                return Finish::Second(second.nodes);
+            first_ran_out = first.step(self).is_none();
+            if first_ran_out || first.met || second.step(self).is_none() {
+                break;
             }
         }
-        Finish::Met
+        match (first.met || second.met, first.end(self), second.end(self)) {
+            (true, ..) => Finish::Met,
+            (_, nodes, _) if first_ran_out => Finish::First(nodes),
+            (.., nodes) => Finish::Second(nodes),
+        }
     }
 
     /// The smaller side of a tree that has been cut between two nodes. It starts with one of the two.
@@ -119,15 +128,16 @@ impl Graph {
         if from == to {
             return Vec::new();
         }
-        let mark = self.fresh_marks();
-        let mut walks =
-            [Walk::new(self, from, Reach::Dependants, mark - 1), Walk::new(self, to, Reach::Inputs, mark)];
+        let mut walks = [
+            Walk::new(self, from, Reach::Dependants, MARKS[0]),
+            Walk::new(self, to, Reach::Inputs, MARKS[1]),
+        ];
         // For each node that each walk has reached: the index of the node before it, and the constraint between them.
         let mut came_by = [vec![(0, NONE)], vec![(0, NONE)]];
         let mut side = 0;
         let meeting = loop {
-            let (known, rival) = (walks[side].nodes.len(), walks[1 - side].mark);
-            let constraint = walks[side].step(self, rival).expect("the path exists");
+            let known = walks[side].nodes.len();
+            let constraint = walks[side].step(self).expect("the path exists");
             came_by[side].resize(walks[side].nodes.len(), (walks[side].started - 1, constraint));
             if walks[side].met {
                 let shared =
@@ -137,8 +147,8 @@ impl Graph {
             side = 1 - side;
         };
         let mut path = Vec::new();
-        for (walk, came_by) in walks.iter().zip(&came_by) {
-            let end = walk.nodes.iter().rposition(|&node| node == meeting);
+        for (walk, came_by) in walks.into_iter().zip(&came_by) {
+            let end = walk.end(self).iter().rposition(|&node| node == meeting);
             let back =
                 std::iter::successors(end, |&index| Some(came_by[index].0)).take_while(|&index| index != 0);
             path.extend(back.map(|index| came_by[index].1));

@@ -2,6 +2,8 @@
 //!
 //! A slot is a small number that a shape keeps until it is deleted or the layout is loaded anew.
 
+use loft_solver::NONE;
+
 use crate::{Field, Layout};
 
 /// What it takes to draw a shape. Numbers are raw: one that is out of range shows as an error.
@@ -20,15 +22,12 @@ pub struct Outline<'a> {
 impl Layout {
     /// One more than the highest slot that a shape can be in.
     pub fn shape_slots(&self) -> u32 {
-        self.shapes.slab.slots().len() as u32
+        self.shapes.slab.slots()
     }
 
-    /// The attributes of a freed slot belong to owner 0 or to another shape, so only slot 0 needs looking up.
     #[inline]
     pub(crate) fn is_occupied(&self, slot: u32) -> bool {
-        self.shapes.slab.slots().get(slot as usize).is_some_and(|shape| {
-            self.solver.owner(shape.first) == slot && (slot != 0 || self.shapes.find(shape.id) == Some(0))
-        })
+        slot < self.shape_slots() && self.shapes.slab[slot].tag != NONE
     }
 
     /// The first two numbers of a slot's outline, which are much quicker to read than all of it.
@@ -42,7 +41,6 @@ impl Layout {
     pub fn outlines<'a>(&'a self, tag: &str) -> impl Fn(u32) -> Option<Outline<'a>> + use<'a> {
         let shapes = &self.shapes;
         let tag = shapes.fields.index.get(&Field::named(tag, true)).copied();
-        let pipe = shapes.kinds.index.get("pipe").copied();
         move |slot| {
             let shape = self.is_occupied(slot).then(|| &shapes.slab[slot])?;
             let number = |index| self.solver.value(shape.first.nth(index));
@@ -51,7 +49,7 @@ impl Layout {
             Some(Outline {
                 kind: shapes.kind(slot),
                 numbers: [number(0), number(1), number(2), number(3)],
-                bore: if Some(shape.kind) == pipe { number(4) } else { 0 },
+                bore: if shape.is_pipe() { number(4) } else { 0 },
                 tag: tag.and_then(|tag| self.solver.texts.get(self.solver.value(tag.attr))).unwrap_or(""),
             })
         }

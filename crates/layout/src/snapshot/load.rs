@@ -11,6 +11,9 @@ use crate::unwritten::UNWRITTEN;
 use crate::writers::Progress;
 use crate::{DecodeError, Field, Id, Layout, Priority, Template, WrittenBy, envelope};
 
+/// For each constraint. A snapshot that states more must have them before it is given the room.
+const MOST_RESERVED_TERMS: usize = 8;
+
 impl Layout {
     /// Reads a snapshot or checkpoint, and solves it.
     pub fn load(bytes: &[u8]) -> Result<Self, DecodeError> {
@@ -30,6 +33,7 @@ impl Layout {
         let mut layout = loader.layout;
         drop(plain);
         layout.solve();
+        layout.solver.shrink_to_fit();
         Ok(layout)
     }
 }
@@ -79,10 +83,12 @@ impl<'a> Loader<'a> {
             "a count is too high",
         )?;
         let attributes = self.column(Col::Flags).rest.len();
+        // Each shape takes at least a byte of this column, and so does each further attribute.
+        let runs = self.column(Col::Fields).rest.len().min(attributes);
         let layout = &mut self.layout;
-        layout.solver.reserve(attributes, constraints);
+        layout.solver.reserve_attributes(attributes, runs);
         layout.solver.defer_planning();
-        layout.shapes.reserve(shapes);
+        layout.shapes.reserve(shapes, runs.saturating_sub(shapes));
         layout.constraints.reserve(constraints, |slot| layout.solver.priority(Con(slot)));
         self.load_shapes(shapes)?;
         self.load_constraints(constraints, shapes)
@@ -100,22 +106,22 @@ impl<'a> Loader<'a> {
             let shape = self.layout.add_shape(id, name, kind, values.iter().copied());
             let further: usize = self.column(Col::Fields).take()?;
             for index in 0..standard.len().saturating_add(further) {
-                let (attr, raw) = if let Some(field) = standard.get(index) {
-                    (self.layout.shapes.attr(shape, field).expect("a standard field"), values[index])
+                let flags: u8 = self.column(Col::Flags).take()?;
+                let rewritten =
+                    (flags & REWRITTEN != 0).then(|| self.priority(Col::Priorities)).transpose()?;
+                let attr = if let Some(field) = standard.get(index) {
+                    require(rewritten != Some(UNWRITTEN), "an attribute has no write")?;
+                    let attr = self.layout.shapes.attr(shape, field).expect("a standard field");
+                    rewritten.into_iter().for_each(|at| self.layout.solver.write(attr, values[index], at));
+                    attr
                 } else {
                     let allowed =
                         |field: Field| require(field.can_be_added(), "a field is reserved").map(|()| field);
                     let field = self.column(Col::Fields).take_listed(&mut fields, allowed)?;
                     require(self.layout.shapes.attr(shape, field).is_none(), "a shape has a field twice")?;
                     let raw = self.value(index, field)?;
-                    (self.layout.add_further(shape, field, raw, id), raw)
+                    self.layout.add_further(shape, field, raw, rewritten.unwrap_or(id))
                 };
-                let flags: u8 = self.column(Col::Flags).take()?;
-                if flags & REWRITTEN != 0 {
-                    let priority = self.priority(Col::Priorities)?;
-                    require(priority != UNWRITTEN || index >= standard.len(), "an attribute has no write")?;
-                    self.layout.set_write(attr, raw, priority);
-                }
                 if flags & HAS_SLOT != 0 {
                     let slot: Slot = self.column(Col::Slots).take()?;
                     self.layout.set_slot(attr, Some(&slot));
@@ -129,11 +135,16 @@ impl<'a> Loader<'a> {
     fn load_constraints(&mut self, count: usize, shape_count: usize) -> Result<(), DecodeError> {
         let (mut last, mut relations) = (Id::default(), Vec::new());
         let unfit = DecodeError::Invalid("a constraint does not match its template or shapes");
+        let mut forms_used = Vec::with_capacity(count);
+        let Layout { forms, solver, .. } = &mut self.layout;
         for _ in 0..count {
-            let (id, name) = self.identity(&mut last)?;
-            let Layout { forms, solver, .. } = &mut self.layout;
             let adopt = |template: Template| forms.acquire(solver, &template).map_err(|_| unfit.clone());
-            let relation = *self.columns[Col::Templates as usize].take_listed(&mut relations, adopt)?;
+            forms_used.push(*self.columns[Col::Templates as usize].take_listed(&mut relations, adopt)?);
+        }
+        let terms: usize = forms_used.iter().map(|&relation| forms.form(relation).terms.len()).sum();
+        solver.reserve_constraints(count, terms.min(MOST_RESERVED_TERMS * count));
+        for relation in forms_used {
+            let (id, name) = self.identity(&mut last)?;
             let mut shapes = SmallVec::<[u32; 4]>::new();
             for _ in 0..self.layout.forms.form(relation).shapes {
                 let place = self.column(Col::Shapes).take_near()?;

@@ -1,0 +1,181 @@
+//! How attributes are stored: in eight bytes each, until they are written again.
+//!
+//! - Attributes that are added together are a run, which has their owner and the priority that they were made at.
+//! - An attribute's *cell* holds its value while that is still the first, and fits in 32 bits. Any other has a
+//!   *write* of its own, which the cell points to. So has one with a keep.
+
+use rustc_hash::FxHashMap;
+
+use crate::pile::{HANDLE, Pile};
+use crate::runs::Runs;
+use crate::slab::NONE;
+use crate::{Attr, Keep, Priority, Rank, Slab, Stamp, Stamps};
+
+const TEXT: u32 = 1 << 31;
+const HAS_WRITE: u32 = 1 << 30;
+const HAS_NODE: u32 = 1 << 29;
+/// Beside the handle of a write.
+const KEPT: u32 = 1 << 31;
+
+#[derive(Clone, Copy)]
+struct Cell {
+    /// The value, or the handle of the write.
+    word: u32,
+    /// Three flags, above the handle of the node, or else of the first term that reads it.
+    link: u32,
+}
+
+#[derive(Clone)]
+struct Origin {
+    owner: u32,
+    made: Stamp,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Attributes {
+    cells: Runs<Cell>,
+    /// By run.
+    origins: Pile<Origin>,
+    stamps: Stamps,
+    writes: Slab<(i64, Priority)>,
+    keeps: FxHashMap<Attr, Keep>,
+    /// No keep has a higher lift.
+    pub highest_lift: Priority,
+}
+
+impl Attributes {
+    pub fn slots(&self) -> u32 {
+        self.cells.slots()
+    }
+
+    pub fn reserve(&mut self, attributes: usize, runs: usize) {
+        self.cells.reserve(attributes);
+        self.origins.reserve(runs);
+    }
+
+    #[inline]
+    pub fn add(&mut self, owner: u32, priority: Priority, values: &[(i64, bool)]) -> Attr {
+        let cells = values.iter().enumerate().map(|(index, &(value, text))| {
+            let link = if text { TEXT | HANDLE } else { HANDLE };
+            match i32::try_from(value) {
+                Ok(small) => Cell { word: small as u32, link },
+                Err(_) => {
+                    let priority = priority.with_part(priority.part() + index as u32);
+                    Cell { word: self.writes.insert((value, priority)), link: link | HAS_WRITE }
+                }
+            }
+        });
+        let (run, first) = self.cells.insert(cells);
+        self.origins.put(run, Origin { owner, made: self.stamps.acquire(priority) });
+        Attr(first)
+    }
+
+    /// Frees a run. Its slots then read as zeros, of no particular priority.
+    pub fn remove(&mut self, first: Attr, count: usize) {
+        for attr in (0..count).map(|index| first.nth(index)) {
+            self.store_keep(attr, None);
+            let cell = std::mem::replace(&mut self.cells[attr.0], Cell { word: 0, link: HANDLE });
+            if cell.link & HAS_WRITE != 0 {
+                self.writes.remove(cell.word);
+            }
+        }
+        self.stamps.release(self.origins[self.cells.run_of(first.0)].made);
+        self.cells.remove(first.0, count);
+    }
+
+    #[inline]
+    pub fn owner(&self, attr: Attr) -> u32 {
+        self.origins[self.cells.run_of(attr.0)].owner
+    }
+
+    #[inline]
+    pub fn is_text(&self, attr: Attr) -> bool {
+        self.cells[attr.0].link & TEXT != 0
+    }
+
+    #[inline]
+    pub fn written(&self, attr: Attr) -> (i64, Priority) {
+        let cell = self.cells[attr.0];
+        if cell.link & HAS_WRITE != 0 {
+            return self.writes[cell.word & HANDLE];
+        }
+        let made = self.stamps.get(self.origins[self.cells.run_of(attr.0)].made);
+        ((cell.word as i32).into(), made.with_part(made.part() + self.cells.place_in_run(attr.0)))
+    }
+
+    #[inline]
+    pub fn store_write(&mut self, attr: Attr, write: (i64, Priority)) {
+        let cell = &mut self.cells[attr.0];
+        if cell.link & HAS_WRITE == 0 {
+            *cell = Cell { word: self.writes.insert(write), link: cell.link | HAS_WRITE };
+        } else {
+            self.writes[cell.word & HANDLE] = write;
+        }
+    }
+
+    #[inline]
+    pub fn keep(&self, attr: Attr) -> Option<Keep> {
+        let cell = self.cells[attr.0];
+        (cell.link & HAS_WRITE != 0 && cell.word & KEPT != 0).then(|| self.keeps[&attr])
+    }
+
+    pub fn store_keep(&mut self, attr: Attr, keep: Option<Keep>) {
+        if let Some(keep) = keep {
+            self.store_write(attr, self.written(attr));
+            self.cells[attr.0].word |= KEPT;
+            self.highest_lift = self.highest_lift.max(keep.rank.lift);
+            self.keeps.insert(attr, keep);
+        } else if self.keep(attr).is_some() {
+            self.cells[attr.0].word &= !KEPT;
+            self.keeps.remove(&attr);
+        }
+    }
+
+    /// The rank and value of the stronger of the attribute's write and keep.
+    #[inline]
+    pub fn wish(&self, attr: Attr) -> (Rank, i64) {
+        let (value, priority) = self.written(attr);
+        let write = (Rank::from(priority), value);
+        self.keep(attr).filter(|keep| keep.rank > write.0).map_or(write, |keep| (keep.rank, keep.value))
+    }
+
+    /// The value of that wish, which is quicker to find than its rank.
+    #[inline]
+    pub fn wished(&self, attr: Attr) -> i64 {
+        let cell = self.cells[attr.0];
+        if cell.link & HAS_WRITE == 0 { (cell.word as i32).into() } else { self.wished_by_write(attr) }
+    }
+
+    #[inline(never)]
+    fn wished_by_write(&self, attr: Attr) -> i64 {
+        self.wish(attr).1
+    }
+
+    #[inline]
+    pub fn node(&self, attr: Attr) -> Option<u32> {
+        let link = self.cells[attr.0].link;
+        (link & HAS_NODE != 0).then_some(link & HANDLE)
+    }
+
+    /// From now on the node has the attribute's list of terms.
+    #[inline]
+    pub fn set_node(&mut self, attr: Attr, node: u32) {
+        let link = &mut self.cells[attr.0].link;
+        *link = *link & !HANDLE | HAS_NODE | node;
+    }
+
+    /// The first term in the list of an attribute without a node, or `NONE`.
+    #[inline]
+    pub fn first_term(&self, attr: Attr) -> u32 {
+        match self.cells[attr.0].link & HANDLE {
+            HANDLE => NONE,
+            term => term,
+        }
+    }
+
+    #[inline]
+    pub fn set_first_term(&mut self, attr: Attr, term: u32) {
+        let link = &mut self.cells[attr.0].link;
+        *link = *link & !HANDLE | term & HANDLE;
+    }
+}

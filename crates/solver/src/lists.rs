@@ -1,0 +1,113 @@
+//! The list of attached terms at each attribute.
+//!
+//! A list is linked one way, since nearly all are a few terms long. The first time that a term is taken from deep in
+//! a long one, each term's predecessor is noted, so that emptying a hub takes time in proportion to its size. The
+//! terms that are noted are always the last of their list.
+
+use crate::Attr;
+use crate::graph::Graph;
+use crate::slab::NONE;
+
+/// Debug builds use a low number, so that tests go both ways.
+const LONGEST_SEARCH: usize = if cfg!(debug_assertions) { 2 } else { 32 };
+
+/// Where a list starts.
+#[derive(Clone, Copy)]
+enum Head {
+    Node(u32),
+    Passive(Attr),
+}
+
+impl Graph {
+    #[inline]
+    fn list_from(&self, first: u32) -> impl Iterator<Item = u32> + '_ {
+        let mut next = first;
+        std::iter::from_fn(move || {
+            let term = (next != NONE).then_some(next)?;
+            next = self.terms[term].next;
+            Some(term)
+        })
+    }
+
+    /// The attached terms at a node, each with its constraint.
+    #[inline]
+    pub fn terms_at(&self, node: u32) -> impl Iterator<Item = (u32, u32)> + '_ {
+        self.list_from(self.nodes[node].first_term).map(|term| (term, self.constraint_of(term)))
+    }
+
+    /// The active constraints that name an attribute.
+    #[inline]
+    pub fn constraints_at(&self, attr: Attr) -> impl Iterator<Item = u32> + '_ {
+        self.list_from(self.first_at(self.head_of(attr))).map(|term| self.constraint_of(term))
+    }
+
+    /// Attaches the constraint's next term.
+    #[inline]
+    pub fn attach_term(&mut self, constraint: u32) {
+        let (term, head) = self.term_and_head(constraint, self.constraints[constraint].attached);
+        self.constraints[constraint].attached += 1;
+        self.terms[term].next = self.first_at(head);
+        self.set_first(head, term);
+    }
+
+    /// Detaches the constraint's last attached term.
+    pub fn detach_term(&mut self, constraint: u32) {
+        self.constraints[constraint].attached -= 1;
+        let (term, head) = self.term_and_head(constraint, self.constraints[constraint].attached);
+        let (previous, next) = (self.take_previous(self.first_at(head), term), self.terms[term].next);
+        if previous == NONE {
+            self.set_first(head, next);
+            self.previous.remove(&next);
+        } else {
+            self.terms[previous].next = next;
+            self.previous.get_mut(&next).into_iter().for_each(|noted| *noted = previous);
+        }
+    }
+
+    fn take_previous(&mut self, first: u32, term: u32) -> u32 {
+        if term == first {
+            return NONE;
+        }
+        if let Some(previous) = self.previous.remove(&term) {
+            return previous;
+        }
+        if let Some(near) = self.list_from(first).take(LONGEST_SEARCH).find(|&it| self.terms[it].next == term)
+        {
+            return near;
+        }
+        let mut at = first;
+        while self.terms[at].next != NONE && self.previous.insert(self.terms[at].next, at).is_none() {
+            at = self.terms[at].next;
+        }
+        self.previous.remove(&term).expect("the term is in its list")
+    }
+
+    #[inline]
+    fn term_and_head(&self, constraint: u32, index: u8) -> (u32, Head) {
+        let constraint = &self.constraints[constraint];
+        let term = constraint.first_term + u32::from(index);
+        let target = self.terms[term].target;
+        (term, if index < constraint.adjustable { Head::Node(target) } else { self.head_of(Attr(target)) })
+    }
+
+    #[inline]
+    fn head_of(&self, attr: Attr) -> Head {
+        self.attributes.node(attr).map_or(Head::Passive(attr), Head::Node)
+    }
+
+    #[inline]
+    fn first_at(&self, head: Head) -> u32 {
+        match head {
+            Head::Node(node) => self.nodes[node].first_term,
+            Head::Passive(attr) => self.attributes.first_term(attr),
+        }
+    }
+
+    #[inline]
+    fn set_first(&mut self, head: Head, term: u32) {
+        match head {
+            Head::Node(node) => self.nodes[node].first_term = term,
+            Head::Passive(attr) => self.attributes.set_first_term(attr, term),
+        }
+    }
+}

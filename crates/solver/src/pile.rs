@@ -1,0 +1,118 @@
+//! An array that can grow a little without being moved.
+//!
+//! Moving a large array leaves a hole of its size, which a browser tab never gives back. So once a large one is full,
+//! more items go into an annex, and the two are joined only when that has reached a quarter of its size.
+
+use std::ops::{Index, IndexMut};
+
+/// An array of fewer bytes is simply moved. Debug builds use a low number, so that tests have annexes.
+const ANNEX_FROM_BYTES: usize = if cfg!(debug_assertions) { 256 } else { 2 << 20 };
+
+/// The bits of a handle, which leave three for flags. No item has the handle with all of them set.
+pub(crate) const HANDLE: u32 = u32::MAX >> 3;
+
+#[derive(Clone, Debug)]
+pub(crate) struct Pile<T> {
+    main: Vec<T>,
+    annex: Vec<T>,
+}
+
+impl<T> Default for Pile<T> {
+    fn default() -> Self {
+        Self { main: Vec::new(), annex: Vec::new() }
+    }
+}
+
+impl<T> Pile<T> {
+    #[inline]
+    pub fn len(&self) -> u32 {
+        (self.main.len() + self.annex.len()) as u32
+    }
+
+    pub fn reserve(&mut self, more: usize) {
+        self.main.reserve_exact(self.annex.len() + more);
+        self.main.extend(std::mem::take(&mut self.annex));
+    }
+
+    pub fn shrink_to_fit(&mut self) {
+        self.main.shrink_to_fit();
+        self.annex.shrink_to_fit();
+    }
+
+    #[inline]
+    pub fn push(&mut self, item: T) -> u32 {
+        let handle = self.len();
+        assert!(handle < HANDLE, "fewer than 2^29 items");
+        if self.annex.is_empty() && self.main.len() < self.main.capacity() {
+            self.main.push(item);
+        } else {
+            self.push_beyond(item);
+        }
+        handle
+    }
+
+    /// Replaces an item, or adds the next.
+    #[inline]
+    pub fn put(&mut self, handle: u32, item: T) {
+        if handle == self.len() { _ = self.push(item) } else { self[handle] = item }
+    }
+
+    fn push_beyond(&mut self, item: T) {
+        let quarter = self.main.len() / 4;
+        if size_of_val(&self.main[..]) < ANNEX_FROM_BYTES || self.annex.len() >= quarter {
+            self.reserve(quarter + 16);
+            return self.main.push(item);
+        }
+        if self.annex.len() == self.annex.capacity() {
+            self.annex.reserve_exact(self.annex.len() / 2 + 16);
+        }
+        self.annex.push(item);
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &T> {
+        self.main.iter().chain(&self.annex)
+    }
+}
+
+impl<T> Index<u32> for Pile<T> {
+    type Output = T;
+
+    /// The test for the annex is the bounds check that a plain array would have.
+    #[inline]
+    fn index(&self, handle: u32) -> &T {
+        let (at, main) = (handle as usize, self.main.len());
+        if at < main {
+            return &self.main[at];
+        }
+        std::hint::cold_path();
+        &self.annex[at - main]
+    }
+}
+
+impl<T> IndexMut<u32> for Pile<T> {
+    #[inline]
+    fn index_mut(&mut self, handle: u32) -> &mut T {
+        let (at, main) = (handle as usize, self.main.len());
+        if at < main {
+            return &mut self.main[at];
+        }
+        std::hint::cold_path();
+        &mut self.annex[at - main]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_full_pile_grows_by_a_fifth_without_moving() {
+        const FULL: u32 = 1_000_000;
+        let mut pile = Pile::default();
+        pile.reserve(FULL as usize);
+        (0..FULL + FULL / 5).for_each(|item| assert_eq!(pile.push(item), item));
+        assert_eq!(pile.main.capacity(), FULL as usize);
+        (pile.len()..3 * FULL).for_each(|item| assert_eq!(pile.push(item), item));
+        assert!((0..3 * FULL).all(|item| pile[item] == item));
+    }
+}
