@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use axum::extract::ws::{Message, WebSocket};
@@ -25,20 +26,23 @@ use crate::socket::{self, Reader, Refusal};
 /// How far a copy may fall behind. All copies share the same frames, so this is not a cost for each.
 const OUTBOX_BYTES: usize = 16 << 20;
 const ALLOWANCE_BYTES: usize = 256 << 10;
+/// A copy that takes bundles merges once for each frame that it draws, so it is written to no more often than this.
+const BUNDLE_INTERVAL: Duration = Duration::from_millis(12);
 
 /// Who is at the other end.
 pub enum Guest {
-    Copy(Pass),
+    /// A copy, which may have asked for [bundles](loft_wire::bundle).
+    Copy { pass: Pass, bundles: bool },
     /// A relay of this name, which has checked its own copies.
     Relay(String),
 }
 
-pub async fn serve(node: Arc<Node>, caller: Caller, layout: String, mut socket: WebSocket) {
+pub async fn serve(node: Arc<Node>, caller: Caller, layout: String, bundles: bool, mut socket: WebSocket) {
     let (hello, pass) = match greet(&node, &caller, &layout, &mut socket).await {
         Ok(greeted) => greeted,
         Err(refusal) => return socket::turn_away(&caller, socket, refusal).await,
     };
-    converse(&node, &caller, Guest::Copy(pass), hello, socket).await
+    converse(&node, &caller, Guest::Copy { pass, bundles }, hello, socket).await
 }
 
 /// Serves a connection that has been admitted.
@@ -47,8 +51,9 @@ pub async fn converse(node: &Node, caller: &Caller, guest: Guest, hello: Hello, 
     let (outbox, drain) = outbox(OUTBOX_BYTES);
     let (abort, aborted) = oneshot::channel();
     let (hello, link) = (Box::new(hello), CopyLink { outbox, abort });
+    let bundles = matches!(guest, Guest::Copy { bundles: true, .. });
     let (input, pass, who) = match guest {
-        Guest::Copy(pass) => {
+        Guest::Copy { pass, .. } => {
             let who = format!("the copy of {}", pass.user.name);
             (Input::Hello(copy, hello, link), Some(pass), who)
         }
@@ -59,7 +64,7 @@ pub async fn converse(node: &Node, caller: &Caller, guest: Guest, hello: Hello, 
     let (mut sink, source) = socket.split();
     let mut reader = Reader::new(source, ALLOWANCE_BYTES, node.large_turns.clone());
     let outcome = tokio::select! {
-        outcome = write(node, pass.is_some(), &mut sink, drain) => outcome,
+        outcome = write(node, pass.is_some(), bundles, &mut sink, drain) => outcome,
         outcome = read(node, copy, pass.as_ref(), &mut reader) => outcome,
         Some(denied) = OptionFuture::from(pass.as_ref().map(|pass| node.gate.ended(&pass.user))) => Err(denied.into()),
         Ok(()) = aborted => Err(anyhow!("it fell {} MiB behind", OUTBOX_BYTES >> 20)),
@@ -110,6 +115,7 @@ async fn read(
 async fn write(
     node: &Node,
     is_copy: bool,
+    bundles: bool,
     sink: &mut SplitSink<WebSocket, Message>,
     mut drain: Drain<Vec<Bytes>>,
 ) -> Result<()> {
@@ -124,11 +130,20 @@ async fn write(
             }
             queued = drain.recv() => {
                 let Some(mut queued) = queued else { return Ok(()) };
-                socket::feed(sink, std::mem::take(&mut queued.item)).await?;
+                let mut frames = std::mem::take(&mut queued.item);
+                if bundles {
+                    let waiting = (0..drain.len()).map_while(|_| drain.try_recv().ok());
+                    frames.extend(waiting.flat_map(|mut queued| std::mem::take(&mut queued.item)));
+                    frames = loft_wire::bundle(frames);
+                }
+                socket::feed(sink, frames).await?;
             }
         }
-        if drain.is_empty() {
+        if bundles || drain.is_empty() {
             socket::flush(sink).await?;
+        }
+        if bundles {
+            tokio::time::sleep(BUNDLE_INTERVAL).await;
         }
     }
 }

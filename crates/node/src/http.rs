@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use axum::extract::{Path, State, WebSocketUpgrade};
+use axum::extract::{Path, RawQuery, State, WebSocketUpgrade};
 use axum::http::StatusCode;
 use axum::response::Response;
 use axum::routing::get;
@@ -53,9 +53,11 @@ async fn copy(
     State(node): State<Arc<Node>>,
     Extension(caller): Extension<Caller>,
     Path(layout): Path<String>,
+    RawQuery(query): RawQuery,
     upgrade: WebSocketUpgrade,
 ) -> Response {
-    socket::bounded(upgrade).on_upgrade(|socket| copies::serve(node, caller, layout, socket))
+    let bundles = query.as_deref() == Some(loft_wire::BUNDLES_QUERY);
+    socket::bounded(upgrade).on_upgrade(move |socket| copies::serve(node, caller, layout, bundles, socket))
 }
 
 async fn peer(

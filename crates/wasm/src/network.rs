@@ -22,10 +22,10 @@ pub struct Task {
 
 #[wasm_bindgen]
 impl Session {
-    /// Queues a frame from a server.
-    pub fn receive(&mut self, now: f64, link: f64, frame: &[u8]) {
+    /// Queues a frame from a server, or a bundle of them.
+    pub fn receive(&mut self, now: f64, link: f64, message: &[u8]) {
         let (copy, now_us) = self.copy.at(now);
-        copy.handle_frame(now_us, Link(link as u64), frame);
+        loft_wire::unbundle(message).for_each(|frame| copy.handle_frame(now_us, Link(link as u64), frame));
     }
 
     /// Queues the end of a connection.

@@ -13,6 +13,7 @@
 //! ```
 
 mod author;
+mod bundle;
 mod frame;
 mod message;
 mod nodes;
@@ -22,6 +23,7 @@ mod vector;
 mod writers;
 
 pub use author::{Author, Claims, Role};
+pub use bundle::{BUNDLES_QUERY, bundle, unbundle};
 pub use frame::{Decoder, WireError, encode};
 pub use message::{ErrorKind, FeedItem, Hello, ToCopy, ToServer};
 pub use nodes::{SiteNode, SiteNodes};

@@ -134,7 +134,7 @@ export class Connection {
 
   private connect(link: number, server: number, hello: Uint8Array<ArrayBuffer>): void {
     const { origin, name } = this.nodes.known[server];
-    const socket = new WebSocket(`${origin}/layouts/${this.start.layout}/copy`);
+    const socket = new WebSocket(`${origin}/layouts/${this.start.layout}/copy?bundles`);
     socket.binaryType = "arraybuffer";
     socket.onopen = () => socket.send(hello);
     socket.onmessage = ({ data }) => {

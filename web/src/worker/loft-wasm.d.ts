@@ -33,7 +33,7 @@ declare module "loft-wasm" {
     counts(): Uint32Array;
     writer(): string;
 
-    receive(now: number, link: number, frame: Uint8Array): void;
+    receive(now: number, link: number, message: Uint8Array): void;
     closed(link: number, cause: string): void;
     stored(): void;
     setNodes(now: number, relays: Uint32Array, servers: Uint32Array): void;
