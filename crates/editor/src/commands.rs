@@ -13,7 +13,11 @@ use crate::{Editor, Host};
 
 /// Reads a length as it is typed, with or without its unit.
 pub fn parse_length(typed: &str) -> Result<i64, String> {
-    parse_mm(typed.trim().trim_end_matches("mm").trim_end().trim_start_matches('+'))
+    // The interface writes a true minus sign, which can be copied from it.
+    let number = typed.trim().trim_end_matches("mm").trim_end().trim_start_matches('+').replace('−', "-");
+    parse_mm(&number).map_err(|_| {
+        format!("“{typed:.40}” is not a length. Type millimetres, such as 1200 or 12.5, up to a thousand kilometres")
+    })
 }
 
 /// The writes that widen a text about its centre to hold a label, unless that would move anything else.

@@ -20,6 +20,8 @@ const USUAL_FONT_MM: f64 = 140.0;
 /// The width of an average character, and the height of a line, in font sizes.
 const CHAR_WIDTH: f64 = 0.52;
 const LINE_HEIGHT: f64 = 1.2;
+/// How much of its shape a label may take.
+const INSIDE: f64 = 0.82;
 /// Roughly where Unicode's scripts without spaces start, and its characters of double width.
 const FIRST_UNSPACED: char = '\u{e00}';
 const FIRST_WIDE: char = '\u{2e80}';
@@ -107,7 +109,8 @@ impl<'a> Print<'a> {
             _ => {
                 let text = flat(label);
                 let (centre, font, room) = fitted_place(&self.figure, text.chars().count());
-                vec![LabelLine { text, centre, font, room }]
+                let line = LabelLine { text, centre, font, room };
+                folded(&self.figure, &line).unwrap_or_else(|| vec![line])
             }
         }
     }
@@ -167,6 +170,36 @@ fn wrap(line: &str, chars: usize) -> impl Iterator<Item = &str> {
     })
 }
 
+/// A label that is inside its shape, on several lines, if that lets it be much larger than on one.
+fn folded<'a>(figure: &Figure, line: &LabelLine) -> Option<Vec<LabelLine<'a>>> {
+    const WORTHWHILE: f64 = 1.5;
+    let largest = fitted_place(figure, 1).1;
+    if line.room == f64::MAX || largest <= line.font * WORTHWHILE {
+        return None;
+    }
+    // An ellipse has less room in its corners, and a tank under its waves.
+    let share = if figure.symbol == Symbol::Box { INSIDE } else { 0.65 };
+    let [width, height] = figure.bounds().size().0.map(|side| mm(side) * share);
+    let fonts = std::iter::successors(Some(largest), |font| Some(font * 0.9));
+    fonts.take_while(|&font| font > line.font * WORTHWHILE).take(MOST_LINES).find_map(|font| {
+        let (chars, step) = ((width / font / CHAR_WIDTH) as usize, font * LINE_HEIGHT);
+        let most = ((height / step) as usize).min(MOST_LINES);
+        if chars * most < line.text.chars().count().saturating_sub(most) {
+            return None;
+        }
+        let texts: Vec<&str> = wrap(&line.text, chars.max(2)).take(most + 1).collect();
+        let [x, top] = [line.centre[0], line.centre[1] - step * (texts.len() as f64 - 1.0) / 2.0];
+        let place = |(index, text): (usize, &&str)| LabelLine {
+            text: text.to_string().into(),
+            centre: [x, top + step * index as f64],
+            font,
+            room: line.room,
+        };
+        let fits = texts.len() <= most && texts.iter().all(|text| text.chars().count() <= chars);
+        fits.then(|| texts.iter().enumerate().map(place).collect())
+    })
+}
+
 /// Where a label of so many characters goes if it has no font of its own: its centre, font size and room.
 fn fitted_place(figure: &Figure, chars: usize) -> ([f64; 2], f64, f64) {
     let bounds = figure.bounds();
@@ -175,7 +208,7 @@ fn fitted_place(figure: &Figure, chars: usize) -> ([f64; 2], f64, f64) {
     let (y, font, room) = match figure.symbol {
         Symbol::Text => (y, (height * 0.8).min(fitted(f64::MAX, width).max(height * 0.5)), f64::MAX),
         Symbol::Box | Symbol::Tank | Symbol::Ellipse => {
-            (y, fitted((height * 0.45).min(USUAL_FONT_MM.max(width / 30.0)), width * 0.88), width)
+            (y, fitted((height * 0.45).min(USUAL_FONT_MM.max(width / 30.0)), width * INSIDE), width)
         }
         Symbol::Frame => (y - height / 2.0 - USUAL_FONT_MM, USUAL_FONT_MM * 1.2, f64::MAX),
         Symbol::Pipe => {

@@ -109,7 +109,7 @@ impl Link {
             // A joint is at the pipe's end, and the other shape only lends it a coordinate.
             Family::Joint if target.symbol == Symbol::Pipe => from = source.bounds().nearest(to),
             Family::Joint => to = target.bounds().nearest(from),
-            Family::Lock | Family::Gap | Family::Align | Family::Square => {}
+            Family::Lock | Family::Gap | Family::Square => {}
             _ if source.bounds().meets(target.bounds()) => {}
             _ => (from, to) = (source.bounds().nearest(to), target.bounds().nearest(from)),
         }

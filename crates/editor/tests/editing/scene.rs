@@ -46,6 +46,30 @@ fn an_error_value_is_marked_and_labels_keep_to_one_line() {
     assert_eq!((marks, &*picture.texts), ([0.0, Picture::TROUBLED.into()], "<b>two lines</b>\n"));
 }
 
+#[test]
+fn a_long_label_is_folded_so_that_it_can_be_read() {
+    let mut desk = Desk::boxes(&[(0, 0)], &[]);
+    let label = "Sea water cooling pump no. 2 discharge non-return valve, starboard aft machinery room";
+    for (field, typed) in [("w", "200"), ("h", "60"), ("label", label)] {
+        desk.set("A", field, typed);
+    }
+    let picture = desk.editor.picture(&desk.host.layout);
+    assert_eq!(picture.texts.lines().collect::<Vec<_>>().join(" "), label);
+    for line in picture.labels.chunks(5) {
+        let (y, font) = (line[2], line[3]);
+        assert!(font > 8.0 && y - font / 2.0 > 0.0 && y + font / 2.0 < 60.0, "{line:?}");
+    }
+}
+
+#[test]
+fn a_mistyped_length_is_quoted_as_it_was_typed() {
+    let mut desk = Desk::boxes(&[(0, 0)], &[]);
+    assert!(!desk.set("A", "w", "wide"));
+    assert!(desk.problem()["message"].as_str().unwrap().starts_with("“wide” is not a length."));
+    assert!(desk.set("A", "x", "−12.5 mm"));
+    assert_eq!(desk.mm(["A.x"]), [-12.5]);
+}
+
 /// 30,000 small boxes in 200 columns, all at heights that follow the first.
 fn crowd() -> Desk {
     let lines = (0..30_000).flat_map(|n| {

@@ -62,8 +62,10 @@ export function drawLinks(context: Context, stage: Stage): void {
 
 /** Returns its middle. */
 function arrow(context: Context, link: Link, from: Point, to: Point): Point {
-  const bow = ["align", "square", "joint"].includes(link.family) ? 0 : 0.2;
   const [dx, dy] = [to[0] - from[0], to[1] - from[1]];
+  // Dimensions stand above and to the left, so a refused constraint bows the other way.
+  const curve = link.tone === "refused" ? 0.35 * Math.sign(dy - dx || 1) : 0.2;
+  const bow = ["align", "square", "joint"].includes(link.family) ? 0 : curve;
   const control: Point = [from[0] + dx / 2 + dy * bow, from[1] + dy / 2 - dx * bow];
   const solid = link.tone === "problem" || link.tone === "pointed" || distance(from, to) > 20_000;
   context.setLineDash(solid ? [] : [4, 3]);

@@ -68,7 +68,7 @@ export class Minimap {
     const view = viewOf(this.stage.camera);
     const clamped = (point: Point) =>
       toScreen(camera, point).map((at, axis) =>
-        Math.min(Math.max(at, 1), (axis ? SIZE.height : SIZE.width) - 1),
+        Math.min(Math.max(at, 3), (axis ? SIZE.height : SIZE.width) - 3),
       );
     const [[x, y], [right, bottom]] = [clamped(view.min), clamped(view.max)];
     const key = [x, y, right, bottom, pixelRatio].join();
@@ -82,7 +82,7 @@ export class Minimap {
     const [width, height] = [Math.max(right - x, 5), Math.max(bottom - y, 5)];
     context.beginPath();
     context.roundRect((x + right - width) / 2, (y + bottom - height) / 2, width, height, 2);
-    context.fillStyle = `${theme.accent}14`;
+    context.fillStyle = `${theme.accent}0c`;
     context.strokeStyle = theme.accent;
     context.lineWidth = 1.5;
     context.fill();

@@ -63,11 +63,11 @@ export function pill(
   text: string,
   [x, y]: Point,
   colour: string,
-  align: "left" | "centre" = "centre",
+  align: "left" | "centre" | "right" = "centre",
 ): number {
   context.font = `600 11px ${theme.font}`;
   const width = Math.ceil(pillWidth(context, text)) + 12;
-  const left = Math.round(align === "left" ? x : x - width / 2);
+  const left = Math.round(x - width * { left: 0, centre: 0.5, right: 1 }[align]);
   context.beginPath();
   context.roundRect(left, Math.round(y) - 9, width, 18, 5);
   context.fillStyle = colour;

@@ -31,10 +31,10 @@ export function drawSelection(context: Context, stage: Stage): void {
     context.lineWidth = 1;
     context.globalAlpha = 0.6;
     context.strokeRect(
-      Math.round(x) - 5.5,
-      Math.round(y) - 5.5,
-      Math.round(right - x) + 11,
-      Math.round(bottom - y) + 11,
+      Math.round(x) - 8.5,
+      Math.round(y) - 8.5,
+      Math.round(right - x) + 17,
+      Math.round(bottom - y) + 17,
     );
     context.globalAlpha = 1;
   }

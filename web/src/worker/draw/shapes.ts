@@ -31,7 +31,7 @@ export function readPicture(session: Session, memory: WebAssembly.Memory): () =>
 export function drawPicture(context: Context, stage: Stage, picture: Picture): void {
   const { theme } = stage;
   const { shapes } = picture;
-  halos(context, shapes, FOLLOWS, theme.follow, 4);
+  halos(context, shapes, FOLLOWS, theme.follow, 5);
   halos(context, shapes, TROUBLED, `${theme.danger}40`, 6);
 
   let [look, colour, symbol]: [Look | null, number, number] = [null, -1, -1];
@@ -54,8 +54,9 @@ export function drawPicture(context: Context, stage: Stage, picture: Picture): v
   drawLabels(context, stage, picture);
 
   context.strokeStyle = theme.accent;
-  outlines(context, shapes, HOVERED, 1);
-  outlines(context, shapes, SELECTED, 1.5);
+  outlines(context, shapes, HOVERED, 1, 0);
+  // With no handles to mark it, an outline stands clear of the shape's own.
+  outlines(context, shapes, SELECTED, 1.5, stage.readOnly || stage.overlay.selected > 1 ? 3.5 : 0);
 }
 
 function haloReach(shapes: Float64Array, at: number, margin: number): number {
@@ -100,12 +101,12 @@ function halos(context: Context, shapes: Float64Array, mark: number, colour: str
   }
 }
 
-function outlines(context: Context, shapes: Float64Array, mark: number, width: number): void {
+function outlines(context: Context, shapes: Float64Array, mark: number, width: number, margin: number): void {
   context.lineWidth = width;
   for (let at = 0; at < shapes.length; at += SHAPE_STRIDE) {
     if (shapes[at + 2] & mark) {
       context.beginPath();
-      surround(context, shapes, at, LINES.includes(shapes[at]) ? 1.5 : 0);
+      surround(context, shapes, at, LINES.includes(shapes[at]) ? 1.5 : margin);
       context.stroke();
     }
   }

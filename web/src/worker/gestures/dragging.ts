@@ -6,6 +6,9 @@ import { count, millimetres } from "../../model/words";
 import { line, pill, ring } from "../draw/pen";
 import type { Context, Gesture, Stage } from "../stage";
 
+/** This near the right edge, a reading that stood right of the pointer could run under the inspector. */
+const CRAMPED_PX = 600;
+
 export class Dragging implements Gesture {
   readonly busy = true;
   readonly hint = "Shift keeps to one axis · Alt turns snapping off · Esc cancels";
@@ -50,6 +53,8 @@ export class Dragging implements Gesture {
     const distance = `Δx ${millimetres(progress.delta[0])}  Δy ${millimetres(progress.delta[1])} mm`;
     const text = others > 0 ? `${distance} · moves ${count(others, "other shape")}` : distance;
     const [x, y] = stage.pointer.at;
-    if (progress.moving > 0) pill(context, stage.theme, text, [x + 14, y + 26], stage.theme.link, "left");
+    const isCramped = x > Math.max(stage.camera.width - CRAMPED_PX, stage.camera.width / 2);
+    if (progress.moving > 0)
+      pill(context, stage.theme, text, [x + 14, y + 26], stage.theme.link, isCramped ? "right" : "left");
   }
 }
