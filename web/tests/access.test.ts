@@ -110,6 +110,7 @@ scenario(
     await ann.choose("users");
     await ann.enter("user-name", "<b>Bob</b>");
     await ann.says("users-note", /starts with a letter or digit/);
+    assert.equal(await ann.the("user-name").inputValue(), "<b>Bob</b>");
     await ann.enter("user-name", "Bob O'Neil");
     await ann.the("user-link").click();
     await ann.says("users-note", /Whoever has that link is Bob O'Neil/);
@@ -127,7 +128,7 @@ scenario(
     await bob.opened();
     assert.equal(await bob.the("tool-valve").count(), 0);
     await ann.the("user-remove").click();
-    await bob.says("signed-out", /The user has been removed\. All your edits are saved/);
+    await bob.says("signed-out", /The user has been removed\./);
     await bob.page.close();
   },
 );
@@ -208,3 +209,13 @@ scenario(
     await ann.says("me", /ola@yard.example\s+View only/);
   },
 );
+
+scenario("only a tab that can know says that all is saved", { layout }, async ({ ann, bob, cluster }) => {
+  await openAs(ann, pageAt(cluster, 0), await addUser(cluster, "Ann", "editor"));
+  await openAs(bob, pageAt(cluster, 1), await addUser(cluster, "Bob", "viewer"));
+  for (const user of ["Ann", "Bob"]) await loft(cluster, "token", "revoke", "--user", user);
+  await ann.says("signed-out", /revoked\. All your edits are saved/);
+  await bob.says("signed-out", /revoked/);
+  assert.doesNotMatch(await bob.the("signed-out").innerText(), /saved/);
+  for (const tab of [ann, bob]) await tab.page.close();
+});

@@ -23,7 +23,7 @@ scenario("makes a release, compares it, exports it and opens it read-only", { la
   await ann.enter("release-name", "rev A");
   await ann.says("release-progress", /name is 1 to 64/);
   await ann.enter("release-name", "rev-A");
-  await ann.says("release", /rev-A<b>For the pipe shop<\/b>\s+3 shapes, released by admin/);
+  await ann.says("release", /rev-A\s+<b>For the pipe shop<\/b>\s+3 shapes, released by admin/);
   const digest = (await ann.the("release-digest").textContent()) as string;
 
   await bob.has({ "B.x": 660 });

@@ -9,7 +9,7 @@ import { Refused, requestJson, sentence } from "../server";
 import { latest, on } from "../worker";
 import { followDemotion, isDemotion } from "./demotion";
 import { goToProvider, providerName, returnFromProvider } from "./provider";
-import { me, type Welcome } from "./session";
+import { canEdit, me, type Welcome } from "./session";
 
 const RETRY_MS = 500;
 
@@ -31,13 +31,13 @@ function controls(problem: string): HTMLElement {
   const element = h(
     "div",
     { class: "sign-in" },
-    h("form", { on: { submit } }, input, h("button", { class: "button" }, "Open")),
+    h("form", { on: { submit } }, input, h("button", { class: "button" }, "Sign in")),
+    error,
     h(
       "p",
       { class: "note" },
       "An administrator can give you a token or a link. The cluster’s secret works too.",
     ),
-    error,
   );
   const go = () => goToProvider().catch((cause) => fill(error, sentence(cause)));
   const offer = (name: string | null) =>
@@ -85,10 +85,12 @@ export function showSignedOut(): void {
   const { cause = "", unsaved = 0, volatile = false } = latest.status ?? {};
   const where = volatile ? "only in this tab, and closing it loses them" : "in this browser";
   const kept = `You have ${count(unsaved, "unsaved edit")}, kept ${where}. Sign in again as ${me.name} to save your work.`;
+  // A viewer's tab does not count the edits that wait in the browser from when its user was an editor.
+  const saved = canEdit() && "All your edits are saved.";
   openSheet(
     "You are signed out",
     { testid: "signed-out" },
-    h("p", {}, sentence(cause), " ", unsaved > 0 ? kept : "All your edits are saved."),
+    h("p", {}, sentence(cause), " ", unsaved > 0 ? kept : saved),
     controls(""),
   );
 }

@@ -61,8 +61,8 @@ export function showUsers(): void {
         "td",
         {},
         button("Copy a sign-in link", () => act(link, linked), { testid: "user-link" }),
-        button("Sign out", revoke, { testid: "user-revoke" }),
-        button("Remove", remove, { testid: "user-remove" }),
+        button("Sign out", revoke, { class: "risky", testid: "user-revoke" }),
+        button("Remove", remove, { class: "risky", testid: "user-remove" }),
       ),
     );
   }
@@ -77,6 +77,9 @@ export function showUsers(): void {
       ...matching.slice(0, MOST_ROWS).map(row),
       users.length === 0 &&
         h("tr", {}, h("td", { class: "note" }, "No users yet. Only the cluster’s secret signs in.")),
+      users.length > 0 &&
+        matching.length === 0 &&
+        h("tr", {}, h("td", { class: "note" }, "No user matches.")),
       more > 0 && h("tr", {}, h("td", { class: "note" }, `and ${more} more`)),
     );
   }
@@ -94,8 +97,11 @@ export function showUsers(): void {
   const submit = (event: Event) => {
     event.preventDefault();
     const user = name.value.trim();
-    name.value = "";
-    void change({ op: "add_user", user, role: role.value }, `Added ${user}.`);
+    // A name that is refused stays, to be corrected.
+    void act(
+      () => postJson("access", { op: "add_user", user, role: role.value }).then(() => (name.value = "")),
+      `Added ${user}.`,
+    );
   };
   const form = h("form", { on: { submit } }, name, role, h("button", { class: "button primary" }, "Add"));
   openSheet("Users", { testid: "users", class: "wide users" }, form, note, h("table", {}, rows));

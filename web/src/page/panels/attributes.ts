@@ -3,6 +3,7 @@
 import type { Attribute } from "../../model/calls";
 import type { News } from "../../model/messages";
 import { canEdit } from "../access/session";
+import { canvas } from "../canvas";
 import { fill, h } from "../dom";
 import { type Icon, icon, iconButton } from "../icons";
 import { call, on } from "../worker";
@@ -71,16 +72,24 @@ function adder(shape: string): HTMLElement {
     testid: "attr-new-value",
     "aria-label": "Value",
   });
+  const close = () => {
+    form.reset();
+    form.replaceWith(button);
+    canvas.focus();
+  };
+  const keydown = (event: KeyboardEvent) => {
+    if (event.key !== "Escape") return;
+    // On the Add button, the key would otherwise clear the selection too.
+    event.stopPropagation();
+    close();
+  };
   const submit = async (event: Event) => {
     event.preventDefault();
-    if (await call("setValue", { shape, field: name.value.trim(), typed: value.value })) {
-      form.reset();
-      form.replaceWith(button);
-    }
+    if (await call("setValue", { shape, field: name.value.trim(), typed: value.value })) close();
   };
   const form = h(
     "form",
-    { class: "adder", on: { submit } },
+    { class: "adder", on: { submit, keydown } },
     name,
     value,
     h("button", { class: "button" }, "Add"),

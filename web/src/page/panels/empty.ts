@@ -1,5 +1,6 @@
 /** What an empty layout shows. */
 
+import { canEdit } from "../access/session";
 import { h } from "../dom";
 import { on } from "../worker";
 
@@ -8,7 +9,8 @@ export function emptyState(): HTMLElement {
     "div",
     { class: "empty", testid: "empty", hidden: true },
     h("h2", {}, "Nothing here yet"),
-    h("p", {}, "Pick a symbol below and click to place it, or drop a draw.io or layout file here."),
+    canEdit() &&
+      h("p", {}, "Pick a symbol below and click to place it, or drop a draw.io or layout file here."),
   );
   on("status", ({ shapes }) => element.toggleAttribute("hidden", shapes > 0));
   return element;

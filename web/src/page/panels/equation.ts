@@ -69,7 +69,7 @@ export function equationBox(): HTMLElement {
     void call("previewDrag", { axis: null });
   };
   input.onkeydown = (event) => {
-    if (choices.press(event, ["Tab"])) return;
+    if (choices.press(event, event.shiftKey ? [] : ["Tab"])) return;
     if (event.key === "Enter") void define();
     if (event.key === "Escape") {
       input.value = "";

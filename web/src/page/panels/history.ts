@@ -5,15 +5,22 @@ import { shown, when } from "../../model/words";
 import { type Child, h, whenChanged } from "../dom";
 import { nameOf } from "../people";
 import { requestJson, sentence } from "../server";
-import { on } from "../worker";
+import { latest, on } from "../worker";
 
 const FIRST_CHANGES = 10;
 const REFRESH_MS = 1500;
 
+/** The ids that the editor makes up say nothing, so a constraint that is still there is described. */
+function described(constraint: string): string {
+  const title = latest.panel?.shape?.constraints.find(({ name }) => name === constraint)?.title;
+  return title ? `${constraint}: ${title}` : `the constraint ${constraint}`;
+}
+
 function deed(change: Change): string {
   if (change.did === "create") return `Created this ${change.kind}`;
-  if (change.did === "define") return `Defined ${change.constraint}`;
-  if (change.did === "remove") return `Removed ${change.constraint ?? "a constraint"}`;
+  if (change.did === "define") return `Defined ${described(change.constraint)}`;
+  if (change.did === "remove")
+    return change.constraint ? `Removed the constraint ${change.constraint}` : "Removed a constraint";
   if (change.did === "delete") return "Deleted it";
   const values = Object.entries(change.values).map(([name, value]) => `${name} to ${shown(value)}`);
   return `Set ${values.join(", ")}`;
@@ -43,8 +50,10 @@ function row(change: Change): HTMLElement {
 export function historySection(): HTMLElement {
   const body = h("div");
   const summary = h("summary", { testid: "history-toggle" }, h("h3", {}, "History"));
-  const details = h("details", { on: { toggle: refresh } }, summary, body);
-  const section = h("section", { class: "history", testid: "history", hidden: true }, details);
+  // It is at the foot of a panel that scrolls, so it would open out of sight.
+  const toggle = () => refresh().then(() => details.open && section.scrollIntoView({ block: "nearest" }));
+  const details: HTMLDetailsElement = h("details", { on: { toggle } }, summary, body);
+  const section: HTMLElement = h("section", { class: "history", testid: "history", hidden: true }, details);
   let [shape, limit, timer, asking]: [string | null, number, number, AbortController?] = [
     null,
     FIRST_CHANGES,

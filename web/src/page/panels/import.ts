@@ -5,6 +5,7 @@
  */
 
 import type { Point, Rect } from "../../model/calls";
+import { count } from "../../model/words";
 import { canEdit } from "../access/session";
 import { type Child, fill, h } from "../dom";
 import { requestJson, sentence } from "../server";
@@ -27,15 +28,11 @@ const MAX_FILE_MIB = 128;
 const LEAST_MARGIN_MM = 50;
 const EXTENSIONS = ".drawio,.dio,.xml,.svg,.png,.csv,.tsv,.txt,.jsonl";
 
-function counted(count: number, noun: string): string {
-  return `${count.toLocaleString("en")} ${noun}${count === 1 ? "" : "s"}`;
-}
-
 function summary({ shapes, constraints, moved, updated }: Report): string {
-  if (updated !== null) return `Updated ${counted(updated, "value")}.`;
+  if (updated !== null) return `Updated ${count(updated, "value")}.`;
   if (shapes + constraints === 0) return "Nothing was added.";
   const moves = moved > 0 ? ` Of those, ${moved} moved their follower.` : "";
-  return `Added ${counted(shapes, "shape")} and ${counted(constraints, "constraint")}.${moves}`;
+  return `Added ${count(shapes, "shape")} and ${count(constraints, "constraint")}.${moves}`;
 }
 
 function reportOf({ report, batch, rejected }: Answer): Child[] {
@@ -89,6 +86,17 @@ export function showImport(dropped?: FileList): void {
     testid: "import-scale",
   });
   const again = h("input", { type: "checkbox", testid: "import-again" });
+  const drawing = h(
+    "fieldset",
+    { hidden: true },
+    h("label", {}, "Millimetres to one pixel of the drawing", scale),
+    h("label", {}, again, "Add another copy of pages that are here already"),
+  );
+  const chosen = () => {
+    drawing.hidden = drawing.disabled = /^$|\.(csv|tsv|jsonl)$/i.test(chooser.files?.[0]?.name ?? "");
+    state.hidden = true;
+  };
+  chooser.onchange = chosen;
   const state = h("p", { class: "note", testid: "import-state", role: "status", hidden: true });
   const say = (text: string, tone = "note") =>
     Object.assign(state, { textContent: text, className: tone, hidden: false });
@@ -98,7 +106,10 @@ export function showImport(dropped?: FileList): void {
     go.disabled = true;
     say("Importing…");
     try {
-      const options = { scale: scale.value, again: String(again.checked) };
+      const options = {
+        scale: drawing.hidden ? "1" : scale.value,
+        again: String(!drawing.hidden && again.checked),
+      };
       const report = reportOf(await importFile(chooser.files?.[0] as File, options));
       const done = button("Done", () => dialog.close(), { class: "primary", testid: "import-done" });
       fill(form, ...report, h("footer", {}, done));
@@ -117,15 +128,14 @@ export function showImport(dropped?: FileList): void {
       "A draw.io drawing, a CSV part list or a Loft layout file. You can also drop one on the page.",
     ),
     chooser,
-    h("h3", {}, "For a drawing"),
-    h("label", {}, "Millimetres to one of its pixels", scale),
-    h("label", {}, again, "Add another copy of pages that are here already"),
+    drawing,
     state,
     h("footer", {}, go),
   );
   const dialog = openSheet("Import", { testid: "import" }, form);
   if (!dropped) return;
   chooser.files = dropped;
+  chosen();
   if (dropped.length > 1) say("Only the first of those files will be imported.");
   go.focus();
 }

@@ -22,12 +22,12 @@ type Heading = [Pick<NonNullable<Panel["shape"]>, "name" | "kind" | "symbol"> | 
 function heading([shape, selected, first]: Heading) {
   const kind = TOOLS.find(({ tool }) => tool === shape?.kind && tool !== "pipe")?.label ?? shape?.kind;
   return [
-    h("span", { class: "emblem" }, icon(shape?.symbol ?? "duplicate")),
+    h("span", { class: "emblem" }, icon(shape?.symbol ?? "select")),
     h(
       "div",
       {},
-      h("h2", { testid: "selection-title" }, shape?.name ?? count(selected, "shape")),
-      h("p", { class: shape ? "kind" : "" }, kind ?? `Constraining keeps ${first} still`),
+      h("h2", { testid: "selection-title", title: shape?.name }, shape?.name ?? count(selected, "shape")),
+      h("p", { class: shape ? "kind" : "" }, kind ?? (canEdit() && `Constraining keeps ${first} still`)),
     ),
     shape &&
       iconButton("link", "Copy a link to it", () => copyLink(shapeLink(shape.name)), {
@@ -42,6 +42,7 @@ export function inspector(): HTMLElement {
   const header = h("header");
   const showHeading = whenChanged(header, heading);
   const systems = swatches("system", (system) => call("setSystem", { system }));
+  systems.element.inert = !canEdit();
   const systemName = h("span");
   const system = h("section", { class: "row" }, h("h3", {}, "System", systemName), systems.element);
   const sections = [
@@ -66,6 +67,7 @@ export function inspector(): HTMLElement {
     showHeading([shape && { name: shape.name, kind: shape.kind, symbol: shape.symbol }, selected, names[0]]);
     systems.show(system);
     systemName.textContent = system === null ? "mixed" : system || "none";
+    systemName.title = system ?? "";
   });
   return element;
 }

@@ -18,7 +18,9 @@ export function listenToPrompts(): void {
         : call("setGap", { constraint: prompt.constraint, typed }),
     );
     show(prompt.value);
-    input.style.left = `${Math.min(Math.max(prompt.at[0], 120), innerWidth - 120)}px`;
+    // Half of its greatest width, so that it stays on the page as it grows.
+    const margin = isLabel ? 215 : 60;
+    input.style.left = `${Math.min(Math.max(prompt.at[0], margin), innerWidth - margin)}px`;
     input.style.top = `${Math.min(Math.max(prompt.at[1], 80), innerHeight - 80)}px`;
     input.addEventListener("blur", () => setTimeout(() => input.remove()));
     canvas.after(input);

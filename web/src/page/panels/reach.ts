@@ -9,6 +9,10 @@ import { ask, call, on } from "../worker";
 /** The selection must rest this long first: a marquee changes it at every frame. */
 const SETTLE_MS = 120;
 
+function amount(shapes: number): string {
+  return shapes >= 1000 ? shapes.toLocaleString("en") : shapes ? count(shapes, "shape") : "Nothing";
+}
+
 export function reachSection(): HTMLElement {
   const figure = (axis: Axis) => {
     const on = {
@@ -18,19 +22,21 @@ export function reachSection(): HTMLElement {
     return h("div", { testid: `reach-${axis}`, on });
   };
   const figures = [figure("x"), figure("y")];
-  let [key, timer] = ["", 0];
+  let [key, subject, timer] = ["", "", 0];
+
+  function show(counts: number[] | null): void {
+    for (const [index, element] of figures.entries()) {
+      element.dataset.count = String(counts?.[index] ?? "");
+      fill(element, icon(index ? "down" : "across"), counts ? amount(counts[index]) : "…");
+    }
+  }
 
   async function measure(): Promise<void> {
+    const asked = key;
     const counts = await ask("dragReach");
-    if (!counts) timer = setTimeout(measure, SETTLE_MS);
-    for (const [index, shapes] of (counts ?? []).entries()) {
-      figures[index].dataset.count = String(shapes);
-      fill(
-        figures[index],
-        icon(index ? "down" : "across"),
-        shapes >= 1000 ? shapes.toLocaleString("en") : shapes ? count(shapes, "shape") : "Nothing",
-      );
-    }
+    if (asked !== key) return;
+    if (counts) show(counts);
+    else timer = setTimeout(measure, SETTLE_MS);
   }
 
   on("panel", ({ names, selected, shape, undo, redo, recipes }) => {
@@ -44,6 +50,9 @@ export function reachSection(): HTMLElement {
     ]);
     if (wanted === key) return;
     key = wanted;
+    // Nothing is measured during a gesture, and the last selection's figures must not stand for this one's.
+    if (subject !== `${selected} ${names}`) show(null);
+    subject = `${selected} ${names}`;
     clearTimeout(timer);
     if (selected > 0) timer = setTimeout(measure, SETTLE_MS);
   });

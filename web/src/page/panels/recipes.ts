@@ -65,8 +65,12 @@ export function recipesSection(): HTMLElement {
   function button([recipe, label]: [Recipe, string], ...text: Child[]): HTMLElement {
     const clear = () => call("previewDrag", { axis: null }).then(() => fill(preview));
     const click = () => call("constrain", { recipe, gap: gap.value }).then(clear);
-    const on = { click, pointerenter: () => describe(recipe, label), pointerleave: clear };
-    const element = h(
+    const point = () => describe(recipe, label);
+    const focus = () => element.matches(":focus-visible") && point();
+    // A click on another button takes the focus while the pointer is showing that one's preview.
+    const blur = () => [...buttons.values()].some((it) => it.matches(":hover")) || clear();
+    const on = { click, pointerenter: point, pointerleave: clear, focus, blur };
+    const element: HTMLElement = h(
       "button",
       { type: "button", class: "button", testid: `recipe-${recipe}`, "aria-label": label, on },
       icon(recipe as "lock"),
@@ -84,11 +88,18 @@ export function recipesSection(): HTMLElement {
   );
   const align = h("div", { class: "recipes" }, ...ALIGN.map((it) => button(it)));
   const others = h("div", { class: "recipes named" }, ...OTHERS.map((it) => button(it, it[1])));
-  const note = h("p", { class: "note" }, "Shift-click another shape to make it follow this one.");
+  const note = h("p", { class: "note", testid: "recipe-note" });
   on("panel", ({ recipes, selected }) => {
     for (const [recipe, element] of buttons) element.hidden = !recipes.includes(recipe);
     place.hidden = align.hidden = !recipes.includes("right-of");
-    note.hidden = selected !== 1;
+    others.hidden = recipes.length === 0;
+    note.hidden = selected !== 1 && recipes.length > 0;
+    fill(
+      note,
+      selected === 1
+        ? "Shift-click another shape to make it follow this one."
+        : "Select fewer shapes to constrain them with one click.",
+    );
   });
   return h("section", { class: "constrain" }, h("h3", {}, "Constrain"), place, align, others, note, preview);
 }

@@ -29,7 +29,8 @@ function row(release: Release, close: () => void): HTMLElement {
     h(
       "div",
       {},
-      h("p", {}, h("b", {}, name), note),
+      h("b", {}, name),
+      note && h("p", {}, note),
       h("p", { class: "note" }, `${count(shapes, "shape")}, released by ${user} ${when(Date.parse(time))}`),
       h("code", { testid: "release-digest", title: "Its digest" }, digest),
     ),
@@ -117,9 +118,18 @@ export function releaseBar({ name, note, user, time, digest }: Release): HTMLEle
   const leave = () => location.assign(releaseLink(null));
   return h(
     "div",
-    { class: "bar release-bar", testid: "release-bar", title: `${note}\nDigest ${digest}`.trim() },
+    {
+      class: "bar release-bar",
+      testid: "release-bar",
+      title: [name, note, `Digest ${digest}`].filter(Boolean).join("\n"),
+    },
     icon("release"),
-    h("p", {}, h("b", {}, name), `Read-only. Released by ${user} ${when(Date.parse(time))}`),
+    h(
+      "div",
+      {},
+      h("b", {}, name),
+      h("p", { class: "note" }, `Read-only. Released by ${user} ${when(Date.parse(time))}`),
+    ),
     button("Compare", () => showComparison(name), { testid: "release-bar-compare" }),
     button("Back to the layout", leave, { class: "primary", testid: "release-leave" }),
   );

@@ -28,9 +28,11 @@ function explanation({ state, paused, cause }: Status): string {
   if (state === "stranded")
     return "This site’s servers lack changes that this tab has seen. Your unsaved edits are kept in this browser.";
   if (state === "cut-off") {
-    return "Your edits are being saved at this site. Other sites will get them, and new constraints their verdicts, when the link is back.";
+    return "Your edits are being saved at this site. Other sites get them when the link is back. Until then, new constraints stay pending.";
   }
-  return "An edit counts as saved once most of this site’s servers have it on disk.";
+  return state === "saving"
+    ? "Your latest edits are on their way. They are saved once most of this site’s servers have them on disk."
+    : "All your edits are on disk at most of this site’s servers.";
 }
 
 export function status(here: Node, nodes: Node[]): HTMLElement[] {

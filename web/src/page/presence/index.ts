@@ -9,7 +9,7 @@ import { ask, latest, on, send } from "../worker";
 import { Cursors } from "./cursors";
 import { Following } from "./following";
 import { Link } from "./link";
-import { colourOf } from "./looks";
+import { colourOf, freeColours } from "./looks";
 import { areaOf, type Card, rectOf, rounded, selectionOf } from "./protocol";
 import { Roster } from "./roster";
 
@@ -40,6 +40,7 @@ export function startPresence(origins: string[], secret: string): void {
   on("camera", () => cursors.show(link.people.values(), false));
   link.onNews = ({ joined, left, selections }) => {
     joined?.forEach(rememberWriter);
+    if (joined || left) freeColours((id) => id === link.id || link.people.has(id));
     if (joined || left) roster.refresh();
     if (joined || left || selections) showSelections(link);
     cursors.show(link.people.values(), true);
