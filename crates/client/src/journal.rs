@@ -15,6 +15,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use loft_cluster::ClusterFile;
 use loft_copy::{Record, Store};
+use loft_durable::Replacement;
 
 const VERSION_LINE: &[u8] = b"loft client journal 1\n";
 const HEADER_BYTES: usize = 28;
@@ -43,6 +44,7 @@ impl Journal {
                 Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
                 Err(error) => return Err(error.into()),
             };
+            Replacement::remove_abandoned(dir)?;
             let file = rewrite(dir, &owner, &records)?;
             // The folder's own entry must be as durable as what is in it.
             File::open(dir.join(".."))?.sync_all()?;
@@ -69,12 +71,9 @@ fn rewrite(dir: &Path, owner: &str, records: &[Record]) -> Result<File> {
     for record in records {
         bytes.extend(entry(&postcard::to_stdvec(record)?));
     }
-    let mut file = File::create(dir.join("journal.new"))?;
-    file.write_all(&bytes)?;
-    file.sync_all()?;
-    fs::rename(dir.join("journal.new"), dir.join("journal"))?;
-    File::open(dir)?.sync_all()?;
-    Ok(file)
+    let replacement = Replacement::private(&dir.join("journal"))?;
+    replacement.file().write_all(&bytes)?;
+    Ok(replacement.commit()?)
 }
 
 fn entry(body: &[u8]) -> Vec<u8> {

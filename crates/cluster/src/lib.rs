@@ -9,6 +9,7 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use loft_durable::Replacement;
 use serde::{Deserialize, Serialize};
 
 /// The contents of `cluster.json`.
@@ -48,14 +49,10 @@ pub enum Tls {
 
 /// Replaces a file durably and in one step, so that a reader never sees half of it. Only its owner can read it.
 pub fn write_private(path: &Path, text: &str) -> Result<()> {
-    let write = || -> Result<()> {
-        let path = std::path::absolute(path)?;
-        let folder = path.parent().context("it has no folder")?;
-        let mut file = tempfile::NamedTempFile::new_in(folder)?;
-        file.write_all(text.as_bytes())?;
-        file.as_file().sync_all()?;
-        file.persist(&path)?;
-        Ok(std::fs::File::open(folder)?.sync_all()?)
+    let write = || {
+        let replacement = Replacement::private(path)?;
+        replacement.file().write_all(text.as_bytes())?;
+        replacement.commit().map(drop)
     };
     write().with_context(|| format!("cannot write {}", path.display()))
 }

@@ -1,15 +1,14 @@
 //! `loft backup` and `loft restore`. A file takes a backup's name only once it is whole, checked and on disk.
 
-use std::fs::File;
 use std::io::{Seek, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use loft_cluster::ClusterFile;
+use loft_durable::Replacement;
 use loft_node::Restore;
 use loft_release::backup::{Backup, Manifest};
-use tempfile::NamedTempFile;
 
 use crate::remote::Target;
 use crate::terminal::{print, printable, to_the_second};
@@ -67,18 +66,14 @@ pub async fn run(args: Args) -> Result<ExitCode> {
 
 async fn create(target: Target, path: &Path) -> Result<Backup> {
     ensure!(!path.exists() || Backup::is_one(path)?, "that file exists, and is not a backup");
-    let path = std::path::absolute(path)?;
-    let folder = path.parent().context("it has no folder")?;
-    let mut draft = NamedTempFile::new_in(folder)?;
+    let replacement = Replacement::private(path)?;
     let mut answer = target.open().await?.call(|node| node.get("backup")).await?;
     while let Some(chunk) = answer.chunk().await.context("the server stopped sending it")? {
-        draft.write_all(&chunk)?;
+        replacement.file().write_all(&chunk)?;
     }
-    draft.rewind()?;
-    let backup = Backup::check(draft.as_file().try_clone()?).context("the server's answer is unusable")?;
-    draft.as_file().sync_all()?;
-    draft.persist(&path)?;
-    File::open(folder)?.sync_all()?;
+    replacement.file().rewind()?;
+    let backup = Backup::check(replacement.file().try_clone()?).context("the server's answer is unusable")?;
+    replacement.commit()?;
     Ok(backup)
 }
 

@@ -10,6 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use loft_client::{Client, ClusterFile, Import, Options};
+use loft_durable::Replacement;
 use loft_exchange::{Area, Exported, Format, export};
 use loft_layout::Layout;
 use tokio::time::timeout;
@@ -116,12 +117,9 @@ fn replace<T>(path: &Path, write: impl FnOnce(&std::fs::File) -> io::Result<T>) 
         return write(&std::fs::File::create(path)?);
     }
     let permissions = old.map_or(Permissions::from_mode(0o666), |old| old.permissions());
-    let folder = path.parent().unwrap_or(path);
-    let file = tempfile::Builder::new().permissions(permissions).tempfile_in(folder)?;
-    let outcome = write(file.as_file())?;
-    // Or a power cut could leave the new name on an empty file.
-    file.as_file().sync_all()?;
-    file.persist(path)?;
+    let replacement = Replacement::with_permissions(path, permissions)?;
+    let outcome = write(replacement.file())?;
+    replacement.commit()?;
     Ok(outcome)
 }
 
