@@ -321,6 +321,22 @@ paths:
             application/json:
               schema: { $ref: "#/components/schemas/Release" }
         default: { $ref: "#/components/responses/Refused" }
+    delete:
+      operationId: deleteRelease
+      summary: Delete a release for good
+      description: Needs the administrator role. The name stays taken, and reading it then answers 410. It can be repeated.
+      parameters:
+        - $ref: "#/components/parameters/release"
+      responses:
+        "200":
+          description: What is left of it.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [name, digest, deleted_by, deleted_at]
+                additionalProperties: { type: string }
+        default: { $ref: "#/components/responses/Refused" }
 
   /releases/{name}/export:
     get:

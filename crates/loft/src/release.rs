@@ -8,7 +8,7 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, ensure};
 use loft_formats::ObjectWriter;
 use loft_layout::Layout;
-use loft_release::{Digest, Release, check_name};
+use loft_release::{Deletion, Digest, Release, check_name};
 use serde::Deserialize;
 use serde_json::json;
 
@@ -16,7 +16,7 @@ use crate::export::Output;
 use crate::remote::{Remote, Target};
 use crate::terminal::{print, printable, table, to_the_second};
 
-/// Name a settled state for fabrication, and list, export, compare or verify such releases
+/// Name a settled state for fabrication, and list, export, compare, verify or delete such releases
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
@@ -73,6 +73,14 @@ enum Action {
     },
     Compare(compare::Args),
     Verify(verify::Args),
+    /// Delete a release and its snapshot for good. Its name stays taken. It needs the administrator role
+    Delete {
+        #[command(flatten)]
+        target: Target,
+        /// The release
+        #[arg(value_parser = parse_name)]
+        name: String,
+    },
 }
 
 fn parse_attribute(text: &str) -> Result<String, String> {
@@ -107,6 +115,11 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         Action::Export { target, name, output } => output.write(&open(&target.open().await?, &name).await?),
         Action::Compare(args) => compare::run(args).await,
         Action::Verify(args) => verify::run(&args),
+        Action::Delete { target, name } => {
+            let answer = target.open().await?.call(|node| node.delete(&format!("releases/{name}"))).await?;
+            let Deletion { name, digest, .. } = answer.json().await?;
+            print(format!("deleted release {name}, whose digest was {digest}"))
+        }
     }
 }
 

@@ -21,5 +21,5 @@ mod vault;
 
 pub use compare::compare;
 pub use digest::{Digest, digest_of_file};
-pub use record::{AREA, Contents, Release, check_name, check_note, key_of, utc};
+pub use record::{AREA, Contents, Deletion, Release, check_name, check_note, key_of, utc};
 pub use vault::Vault;

@@ -1,4 +1,5 @@
-//! What the register says of a release. A record is written once, and never changed or removed.
+//! What the register says of a release. A record is written once. Only a [`Deletion`] ever takes its place, and that
+//! stays, so a name never stands for two states.
 
 use std::time::{Duration, SystemTime};
 
@@ -32,6 +33,19 @@ pub struct Release {
     /// What is in it.
     #[serde(flatten)]
     pub contents: Contents,
+}
+
+/// What is left of a deleted release. It does not read as a [`Release`], so lists and backups pass over it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Deletion {
+    /// The release's name.
+    pub name: String,
+    /// Its digest, for files that were exported from it.
+    pub digest: Digest,
+    /// Who deleted it.
+    pub deleted_by: String,
+    /// When, in UTC.
+    pub deleted_at: String,
 }
 
 /// What a server works out from a settled layout.

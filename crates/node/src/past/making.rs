@@ -17,7 +17,7 @@ use axum::http::StatusCode;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use loft_api::Problem;
-use loft_release::{Contents, Release, key_of, utc};
+use loft_release::{Contents, Deletion, Release, key_of, utc};
 use loft_roster::Stage;
 use loft_server::{Register, RegisterError, Server, Write};
 use tokio::time::{Instant, sleep, timeout_at};
@@ -79,9 +79,12 @@ pub(super) async fn make(
 }
 
 fn require_free(register: &Register, name: &str) -> Result<(), Problem> {
-    let taken =
-        || refused("exists", format!("there is a release {name} already, and a release never changes"));
-    register.get(&key_of(name)).map_or(Ok(()), |_| Err(taken()))
+    let Some(stored) = register.get(&key_of(name)) else { return Ok(()) };
+    let message = match serde_json::from_slice::<Deletion>(&stored.value) {
+        Ok(_) => format!("there was a release {name}, and a name is never used twice"),
+        Err(_) => format!("there is a release {name} already, and a release never changes"),
+    };
+    Err(refused("exists", message))
 }
 
 /// Makes a point. Returns its time, and what enough servers have stored there.

@@ -21,7 +21,7 @@ const FIRST_PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 /// How often every release's file is read back.
 const SCRUB_INTERVAL: Duration = Duration::from_secs(24 * 3600);
-/// A file that no release names is from an attempt that failed, once it is this old.
+/// A file that no release names is from an attempt that failed, or a deleted release, once it is this old.
 const ORPHAN_AGE: Duration = Duration::from_secs(3600);
 
 fn gauge(name: &str, help: &str) -> prometheus::Gauge {

@@ -1,4 +1,4 @@
-//! The routes for releases: listing, making, opening, exporting and comparing.
+//! The routes for releases: listing, making, opening, exporting, comparing and deleting.
 
 use std::sync::Arc;
 
@@ -14,8 +14,8 @@ use loft_access::Role;
 use loft_api::{Call, Download, Problem};
 use loft_exchange::{Area, Format};
 use loft_layout::Layout;
-use loft_release::{AREA, Digest, Release, Vault, check_name, check_note, key_of};
-use loft_server::Register;
+use loft_release::{AREA, Deletion, Digest, Release, Vault, check_name, check_note, key_of, utc};
+use loft_server::{Register, RegisterError};
 use serde::Deserialize;
 use serde_json::json;
 use tokio::sync::OwnedSemaphorePermit;
@@ -34,7 +34,7 @@ type Named = Path<(String, String)>;
 pub(super) fn routes() -> Router<Arc<Node>> {
     Router::new()
         .route("/layouts/{layout}/releases", get(list).post(create))
-        .route("/layouts/{layout}/releases/{name}", get(record))
+        .route("/layouts/{layout}/releases/{name}", get(record).delete(delete))
         .route("/layouts/{layout}/releases/{name}/snapshot", get(snapshot))
         .route("/layouts/{layout}/releases/{name}/export", get(export))
         .route("/layouts/{layout}/releases/{name}/compare", get(compare))
@@ -55,11 +55,23 @@ pub(super) async fn freshest(node: &Node) -> Result<(Arc<Register>, bool), Probl
     Ok((node.register.read().map_err(register_problem)?, is_current))
 }
 
-/// A record never changes, so one that is here is right. Only an arbiter can show that there is none.
-async fn find(node: &Node, name: &str) -> Result<Release, Problem> {
-    let find = |register: Arc<Register>| serde_json::from_slice(&register.get(&key_of(name))?.value).ok();
-    if let Some(release) = find(node.register.read().map_err(register_problem)?) {
-        return Ok(release);
+/// What the register has under a name.
+#[derive(Deserialize)]
+#[serde(untagged)]
+enum Entry {
+    Kept(Release),
+    Deleted(Deletion),
+}
+
+/// A name's entry and its version. A name never stands for another state, so a release that is here is right, though it
+/// may have been deleted since. Only an arbiter can show that there is none.
+async fn entry(node: &Node, name: &str) -> Result<(Entry, u64), Problem> {
+    let find = |register: Arc<Register>| {
+        let stored = register.get(&key_of(name))?;
+        Some((serde_json::from_slice(&stored.value).ok()?, stored.version))
+    };
+    if let Some(entry) = find(node.register.read().map_err(register_problem)?) {
+        return Ok(entry);
     }
     let (register, is_current) = freshest(node).await?;
     find(register).ok_or_else(|| match is_current {
@@ -68,6 +80,17 @@ async fn find(node: &Node, name: &str) -> Result<Release, Problem> {
             "this server is cut off from the arbiter, and cannot tell whether there is a release {name:.80}"
         )),
     })
+}
+
+async fn find(node: &Node, name: &str) -> Result<Release, Problem> {
+    match entry(node, name).await?.0 {
+        Entry::Kept(release) => Ok(release),
+        Entry::Deleted(Deletion { name, digest, deleted_by, deleted_at }) => Err(Problem::new(
+            StatusCode::GONE,
+            "deleted",
+            format!("{deleted_by} deleted release {name} at {deleted_at}; its digest was {digest}"),
+        )),
+    }
 }
 
 /// A release's snapshot, checked.
@@ -116,6 +139,28 @@ async fn create(call: Call, State(node): Asked, body: Body) -> Result<Json<Relea
 async fn record(call: Call, State(node): Asked, Path((_, name)): Named) -> Result<Json<Release>, Problem> {
     call.finish_query()?;
     find(&node, &name).await.map(Json)
+}
+
+/// Asking again gives the same answer. Each server removes the snapshot by itself, once no release names it.
+async fn delete(call: Call, State(node): Asked, Path((_, name)): Named) -> Result<Json<Deletion>, Problem> {
+    call.user.require(Role::Administrator)?;
+    call.finish_query()?;
+    loop {
+        let (Release { name, contents, .. }, version) = match entry(&node, &name).await? {
+            (Entry::Kept(release), version) => (release, version),
+            (Entry::Deleted(deletion), _) => return Ok(Json(deletion)),
+        };
+        let deleted_at = utc(super::inspect(&node, |server| server.status().time_us).await?);
+        let deletion =
+            Deletion { name, digest: contents.digest, deleted_by: call.user.name.clone(), deleted_at };
+        let record = serde_json::to_vec(&deletion).expect("a record is plain data");
+        match node.register.put(&key_of(&deletion.name), Some(version), record.into()).await {
+            Ok(_) => tracing::info!("{} deleted release {}", deletion.deleted_by, deletion.name),
+            // Somebody else has just deleted it.
+            Err(RegisterError::Conflict) => {}
+            Err(error) => return Err(register_problem(error)),
+        }
+    }
 }
 
 async fn snapshot(call: Call, State(node): Asked, Path((_, name)): Named) -> Result<Bytes, Problem> {

@@ -157,3 +157,44 @@ fn a_server_that_is_cut_off_does_not_deny_a_release_that_it_has_not_heard_of() {
     assert_eq!(run(&cluster, "release show r1 A.x").trim(), r#"{"A.x":7}"#);
     other.expect(404, "releases/r2", None);
 }
+
+#[test]
+fn an_administrator_deletes_a_release_whose_name_stays_taken_and_whose_twin_stays_whole() {
+    let cluster = Cluster::start(&["--sites", "1", "--relays", "1"]);
+    let mut copy = cluster.copy("a");
+    copy.save_box("A", 7);
+    let [shared, twin] = ["r1", "twin"].map(|name| json_of(&cluster, &format!("release create {name}")));
+    assert_eq!(shared["state"], twin["state"]);
+    copy.save_box("B", 8);
+    let own = json_of(&cluster, "release create r2");
+    let files = |release: &serde_json::Value| {
+        let name = format!("release.{}", release["state"].as_str().unwrap());
+        ["a-1", "a-2", "a-3"].map(|server| cluster.folder(server).join(&name))
+    };
+    for file in [files(&shared), files(&own)].concat() {
+        eventually("every server has the snapshot", || file.exists());
+        fs::File::open(file).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    }
+
+    run(&cluster, "user add ed --role editor --out ed.json");
+    assert!(
+        failure_of(&mut offline(&cluster, "release delete r1 --cluster ed.json")).contains("administrator")
+    );
+    assert!(failure_of(&mut command(&cluster, "release delete r3")).contains("there is no release r3"));
+    let said = ["R1", "r1", "r2"].map(|name| run(&cluster, &format!("release delete {name}")));
+    assert!(said[0] == said[1] && said[0].contains(shared["digest"].as_str().unwrap()), "{said:?}");
+    for node in ["a-1", "a-2", "a-3", "a-r1"] {
+        let api = Api::at(&cluster, node);
+        assert_eq!(api.get("releases")["releases"], json!([twin]));
+        assert_eq!(api.expect(410, "releases/r1/snapshot", None)["reason"], "deleted");
+    }
+    eventually("its snapshot is removed", || files(&own).iter().all(|file| !file.exists()));
+    assert!(files(&twin).iter().all(|file| file.exists()));
+    assert_eq!(run(&cluster, "release show twin A.x").trim(), r#"{"A.x":7}"#);
+    assert!(failure_of(&mut command(&cluster, "release create r1")).contains("never used twice"));
+
+    assert!(run(&cluster, "backup create all.loftbackup").contains(" 1 releases"));
+    let backup = beside(&cluster, "all.loftbackup");
+    let restored = Cluster::start(&["--sites", "1", "--servers", "1", "--restore", backup.to_str().unwrap()]);
+    assert!(failure_of(&mut command(&restored, "release show r2")).contains("admin deleted release r2"));
+}
