@@ -88,7 +88,7 @@ fn take_record(bytes: &[u8]) -> Option<(Rows, &[u8])> {
     let (checksum, rest) = rest.split_first_chunk()?;
     let (body, rest) = rest.split_at_checked(u32::from_le_bytes(*size) as usize)?;
     let is_sound = crc32fast::hash(body) == u32::from_le_bytes(*checksum);
-    Some((postcard::from_bytes(is_sound.then_some(body)?).ok()?, rest))
+    Some((postcard::from_bytes(is_sound.then_some(body)?).ok().filter(Rows::is_readable)?, rest))
 }
 
 #[cfg(test)]

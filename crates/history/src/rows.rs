@@ -125,6 +125,10 @@ impl Rows {
         self.index.iter().map(|at| self.row(at))
     }
 
+    pub fn is_readable(&self) -> bool {
+        self.index.iter().all(|at| self.row(at).is_ok())
+    }
+
     fn row(&self, &(key, at, start): &(Key, Priority, usize)) -> io::Result<Row> {
         let fact = postcard::from_bytes(self.facts.get(start..).unwrap_or_default()).map_err(invalid)?;
         Ok(Row { key, at, fact })

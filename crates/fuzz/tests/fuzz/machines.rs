@@ -15,29 +15,30 @@ use crate::memory_disk::MemoryDisk;
 use crate::sample;
 
 /// A piece is one of these, the number of a peer or connection, and the bytes received.
-const TICK: u8 = 0;
-const FRAME: u8 = 1;
-const HELLO: u8 = 2;
-const PEER: u8 = 3;
-const ACT: u8 = 4;
+pub const TICK: u8 = 0;
+pub const FRAME: u8 = 1;
+pub const HELLO: u8 = 2;
+pub const PEER: u8 = 3;
+pub const ACT: u8 = 4;
+pub const RELAY_HELLO: u8 = 5;
 
-const TICK_US: u64 = 50_000;
+pub const TICK_US: u64 = 50_000;
 const EPOCH_US: u64 = 1_800_000_000_000_000;
 
-fn piece(kind: u8, number: usize, bytes: &[u8]) -> Vec<u8> {
+pub fn piece(kind: u8, number: usize, bytes: &[u8]) -> Vec<u8> {
     [&[kind, number as u8], bytes].concat()
 }
 
-struct Node {
+pub struct Node {
     server: Server,
     workers: Vec<Worker>,
     now: Now,
     decoders: BTreeMap<u8, Decoder>,
-    is_well_fed: bool,
+    pub is_well_fed: bool,
 }
 
 impl Node {
-    fn new(me: usize, servers: usize) -> Self {
+    pub fn new(me: usize, servers: usize) -> Self {
         let config = loft_server::Config {
             report_interval_us: 2 * TICK_US,
             grace_us: 2 * TICK_US,
@@ -63,8 +64,9 @@ impl Node {
                 self.now =
                     Now { monotonic_us: self.now.monotonic_us + TICK_US, wall_us: self.now.wall_us + TICK_US }
             }
-            [HELLO, copy, ref bytes @ ..] if !self.decoders.contains_key(&copy) => {
-                self.server.handle_hello(self.now, copy.into(), Hello::decode(bytes).ok()?);
+            [kind @ (HELLO | RELAY_HELLO), copy, ref bytes @ ..] if !self.decoders.contains_key(&copy) => {
+                let handle = if kind == HELLO { Server::handle_hello } else { Server::handle_relay_hello };
+                handle(&mut self.server, self.now, copy.into(), Hello::decode(bytes).ok()?);
                 self.decoders.insert(copy, Decoder::default());
             }
             [FRAME, copy, ref bytes @ ..] => {
@@ -79,7 +81,7 @@ impl Node {
         Some(())
     }
 
-    fn take(&mut self, piece: &[u8]) -> Vec<Action> {
+    pub fn take(&mut self, piece: &[u8]) -> Vec<Action> {
         self.is_well_fed &= self.receive(piece).is_some();
         let mut outputs = Vec::new();
         for _ in 0..1000 {
@@ -101,18 +103,28 @@ impl Node {
     }
 }
 
-struct Person {
-    copy: LocalCopy,
+pub struct Person {
+    pub copy: LocalCopy,
     now_us: u64,
 }
 
 impl Person {
-    fn new(seed: usize) -> Self {
+    pub fn new(seed: usize) -> Self {
         let config = loft_copy::Config {
             check_interval_us: TICK_US,
             ..loft_copy::Config::new("main", "", 1, seed as u64)
         };
         Person { copy: LocalCopy::new(config, Vec::new(), 0).unwrap(), now_us: 0 }
+    }
+
+    /// What the node that serves the first or second person then takes in.
+    pub fn answer(&mut self, person: usize, input: &[u8]) -> impl Iterator<Item = Vec<u8>> {
+        let connection = move |link: Link| 2 * link.0 as usize + person;
+        self.take(input).into_iter().filter_map(move |action| match action {
+            loft_copy::Action::Connect { link, hello, .. } => Some(piece(HELLO, connection(link), &hello)),
+            loft_copy::Action::Send { link, frame } => Some(piece(FRAME, connection(link), &frame)),
+            _ => None,
+        })
     }
 
     fn take(&mut self, piece: &[u8]) -> Vec<loft_copy::Action> {
@@ -158,16 +170,7 @@ fn session(servers: usize) -> Vec<Input> {
                 continue;
             }
             if let Some(person) = me.checked_sub(servers) {
-                let connection = |link: Link| 2 * link.0 as usize + person;
-                queue.extend(people[person].take(&input).into_iter().filter_map(|action| match action {
-                    loft_copy::Action::Connect { link, hello, .. } => {
-                        Some((0, piece(HELLO, connection(link), &hello)))
-                    }
-                    loft_copy::Action::Send { link, frame } => {
-                        Some((0, piece(FRAME, connection(link), &frame)))
-                    }
-                    _ => None,
-                }));
+                queue.extend(people[person].answer(person, &input).map(|piece| (0, piece)));
             } else {
                 queue.extend(nodes[me].take(&input).into_iter().filter_map(|action| match action {
                     Action::ToPeer { to, message } => {
@@ -190,7 +193,7 @@ fn session(servers: usize) -> Vec<Input> {
     recordings
 }
 
-fn fuzz(name: &str, cases: u64, recording: Input, run: &dyn Fn(&Input) -> bool) {
+pub fn fuzz(name: &str, cases: u64, recording: Input, run: &dyn Fn(&Input) -> bool) {
     Target {
         name,
         cases,

@@ -175,14 +175,14 @@ impl Session {
                 self.owed.extend((!self.owed.contains(&writer)).then_some(writer));
             } else if seq - 1 > saved.max(taken) {
                 return Err(format!("edit {seq} of writer {writer} came after edit {}", saved.max(taken)));
-            } else if edit.time_us > MAX_TIME_US.max(host.latest_us() + 1) {
+            } else if edit.time_us > MAX_TIME_US.max(host.latest_us().saturating_add(1)) {
                 return Err(format!("edit {seq} of writer {writer} has a time that no clock shows"));
             } else if !self.is_relay && !self.has_all_named(host, &edit) {
                 return Err(format!(
                     "edit {seq} of writer {writer} names something that its author cannot have seen"
                 ));
             } else if seq > taken {
-                if edit.time_us > host.time_us().max(host.latest_us()) + MAX_AHEAD_US {
+                if edit.time_us > host.time_us().max(host.latest_us()).saturating_add(MAX_AHEAD_US) {
                     host.note(News::Ahead(edit.time_us - host.time_us()));
                 }
                 self.taken.entry(writer).or_default().advance(seq, edit.time_us);
