@@ -161,3 +161,27 @@ scenario("a second tab may deliver an offline tab's edits", { layout }, async ({
   await ann.has({ "A.x": 550 });
   await bob.has({ "A.x": 550, "B.y": 350 });
 });
+
+scenario(
+  "history, releases and exports outlive the page's server",
+  { layout, options: [] },
+  async ({ ann, cluster }) => {
+    const [{ name }] = cluster.at(0);
+    await cluster.kill(name);
+    await eventually(async () => assert(![name, null].includes((await ann.latest("status")).node)));
+    await ann.select("A");
+    await ann.the("history-toggle").click();
+    await ann.says("history", /Created this box/);
+    await ann.choose("releases");
+    await ann.enter("release-name", "rev-A");
+    await ann.says("release", /rev-A/);
+    await ann.the("release-export").click();
+    await ann.the("export-region").check();
+    await ann.the("export-right").fill("10");
+    await ann.the("export-go").click();
+    await ann.says("export-state", /no shapes there/);
+    await ann.the("export-all").check();
+    const [file] = await Promise.all([ann.page.waitForEvent("download"), ann.the("export-go").click()]);
+    assert.equal(file.suggestedFilename(), "rev-A.svg");
+  },
+);

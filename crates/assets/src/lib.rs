@@ -11,7 +11,8 @@ use loft_cluster::ClusterFile;
 
 /// Only the editor's own files may run, so that nothing in a layout can.
 const POLICY: &str = "default-src 'none'; script-src 'self' 'wasm-unsafe-eval'; style-src 'self'; img-src 'self'; \
-                      connect-src 'self' ws: wss:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+                      connect-src http: https: ws: wss:; base-uri 'none'; form-action 'none'; \
+                      frame-ancestors 'none'";
 
 macro_rules! embedded {
     ($name:literal) => {

@@ -47,6 +47,8 @@ export type Status = {
   /** Whether some edits are neither saved nor stored in this browser yet. */
   volatile: boolean;
   node: string | null;
+  /** The address of that node's WebSockets. */
+  origin: string | null;
   cause: string;
   shapes: number;
   constraints: number;

@@ -1,6 +1,10 @@
-/** Signed-in requests to the node that served the page. A refusal is thrown, in the server's words. */
+/**
+ * Signed-in requests. They go to the node that the copy is connected to, which is known to be alive, or else to the one
+ * that served the page. A refusal is thrown, in the server's words.
+ */
 
 import { takeSecret } from "./address";
+import { latest } from "./worker";
 
 /** The server's refusal. */
 export class Refused extends Error {
@@ -14,9 +18,12 @@ export class Refused extends Error {
 
 export async function request(path: string, init: RequestInit = {}): Promise<Response> {
   const headers = { authorization: `Bearer ${takeSecret()}`, ...init.headers };
-  const answer = await fetch(path, { ...init, headers }).catch((error) => {
-    throw init.signal?.aborted ? error : new Error("the server cannot be reached");
-  });
+  const origin = latest.status?.origin?.replace(/^ws/, "http") ?? location.origin;
+  const answer = await fetch(new URL(path, origin + location.pathname), { ...init, headers }).catch(
+    (error) => {
+      throw init.signal?.aborted ? error : new Error("the server cannot be reached");
+    },
+  );
   if (answer.ok) return answer;
   const isJson = answer.headers.get("content-type") === "application/json";
   throw new Refused(

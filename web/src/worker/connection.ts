@@ -240,7 +240,8 @@ export class Connection {
     else if (this.paused || lost) state = "offline";
     else if (this.cutOff) state = "cut-off";
     const volatile = unsaved > 0 && (this.storing || this.storeFailed || !this.store);
-    const node = this.server === null ? null : this.nodes.known[this.server].name;
-    return { state, unsaved, paused: this.paused, volatile, node, cause: this.cause, shapes, constraints };
+    const { name: node = null, origin = null } = this.server === null ? {} : this.nodes.known[this.server];
+    const { paused, cause } = this;
+    return { state, unsaved, paused, volatile, node, origin, cause, shapes, constraints };
   }
 }

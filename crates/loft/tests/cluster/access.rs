@@ -193,6 +193,7 @@ fn only_the_clusters_own_pages_may_call_it() {
         {
             let answer = from(foreign);
             assert!(answer.contains(" 403 ") && answer.contains("default-src 'none'"), "{answer}");
+            assert!(!answer.contains("access-control-allow"), "{answer}");
         }
     }
 }

@@ -34,7 +34,10 @@ pub fn routes() -> Router<Arc<Node>> {
 /// Checks every request's origin and puts the gate on it, and keeps the gate up with the register.
 pub fn guard(node: &Arc<Node>, router: Router) -> Router {
     tokio::spawn(follow(node.gate.clone(), node.register.watch()));
-    router.layer(Extension(node.gate.clone())).layer(from_fn_with_state(node.clone(), origin::check))
+    router
+        .layer(Extension(node.gate.clone()))
+        .layer(origin::sharing())
+        .layer(from_fn_with_state(node.clone(), origin::check))
 }
 
 fn directory_in(register: &Register) -> anyhow::Result<Directory> {

@@ -4,12 +4,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::{Request, State};
-use axum::http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, HOST, ORIGIN, X_CONTENT_TYPE_OPTIONS};
+use axum::http::header::{
+    AUTHORIZATION, CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, HOST, ORIGIN, X_CONTENT_TYPE_OPTIONS,
+};
 use axum::http::{HeaderMap, HeaderValue, StatusCode};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use loft_link::is_loopback;
 use loft_link::reqwest::Url;
+use tower_http::cors::CorsLayer;
 
 use crate::process::Node;
 
@@ -17,6 +20,12 @@ use crate::process::Node;
 const DATA_POLICY: &str = "default-src 'none'; style-src 'unsafe-inline'; frame-ancestors 'none'; sandbox";
 /// A caller that asks again as soon as it is refused would otherwise keep a thread busy.
 const REFUSAL_DELAY: Duration = Duration::from_millis(50);
+
+/// Lets a page read this node's answers, as it must once the node that served it has died. It goes inside [`check`],
+/// which has turned every other page away by then.
+pub fn sharing() -> CorsLayer {
+    CorsLayer::permissive().allow_headers([AUTHORIZATION, CONTENT_TYPE])
+}
 
 pub async fn check(State(node): State<Arc<Node>>, request: Request, next: Next) -> Response {
     let mut response = match foreign_origin(&node, request.headers()) {
