@@ -3,7 +3,7 @@
 use loft_chaos::Rule;
 use loft_chaos::history::{Event, Owed};
 
-use crate::{FINAL, Story, story};
+use crate::story::{FINAL, Story, story};
 
 /// The rules that are broken once these events come just after the one with this label.
 fn broken_by(label: &str, events: impl FnOnce(&Story) -> Vec<Event>) -> Vec<Rule> {

@@ -9,7 +9,8 @@ use loft_layout::{
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::sketch::{Piece, Sketch};
+use super::piece::Piece;
+use super::sketch::Sketch;
 use super::ties::{ENDS, OFFSETS, SIDES, Tie};
 use crate::text::cut;
 use crate::{Area, Placing, Report};

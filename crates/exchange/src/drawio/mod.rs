@@ -11,6 +11,7 @@ mod document;
 mod fit;
 mod kinds;
 mod label;
+mod piece;
 mod place;
 mod route;
 mod sketch;

@@ -5,39 +5,28 @@
 use std::ops::Range;
 
 use loft_editor::print::{FONT, LABEL_AT};
-use loft_formats::{FormatError, Object};
-use loft_layout::{Field, MAX_LENGTH, MAX_NAME_BYTES, MAX_TEXT_BYTES, Value, parse_mm};
+use loft_formats::FormatError;
+use loft_layout::{MAX_LENGTH, MAX_NAME_BYTES, MAX_TEXT_BYTES, Value, parse_mm};
 
 use super::body::Body;
 use super::cell::{Cell, Point, Role};
 use super::document::Page;
 use super::kinds::{kind_of, shape_name};
 use super::label::label_of;
+use super::piece::{Piece, restore};
 use super::place::{Place, Placed, along, name, place};
 use super::ties::{Tie, ties};
+use crate::Report;
 use crate::export::drawio::{CONSTRAINTS, DATA};
 use crate::export::sheet::{NO_SYSTEM, PIPE_WIDTH};
 use crate::text::cut;
-use crate::{Area, Report};
 
 /// What the shapes of a file may come to. A layer's name, or an edge's part, is repeated on many of them.
 const MAX_SHAPES: usize = 500_000;
 const MAX_SHAPES_BYTES: usize = 128 << 20;
-const MOST_VALUES: usize = 240;
 const USUAL_FONT: f64 = 12.0;
 /// The least bore, in draw.io's units. It is about that of a line of three.
 const LEAST_BORE: f64 = 5.0;
-
-pub struct Piece {
-    /// The id that it would like.
-    pub id: String,
-    pub kind: String,
-    /// A pipe's ends, or the corner at `x` and `y` and the opposite one.
-    pub ends: [[i64; 2]; 2],
-    pub values: Vec<(String, Value)>,
-    /// Whether it is a shape that Loft exported.
-    pub is_own: bool,
-}
 
 pub struct Sketch {
     pub name: String,
@@ -53,39 +42,6 @@ pub struct Sketcher<'a> {
     pub unit: f64,
     pub shapes: usize,
     pub bytes: usize,
-}
-
-impl Piece {
-    pub fn area(&self) -> Area {
-        Area::between(self.ends)
-    }
-
-    pub fn value(&self, name: &str) -> Option<&Value> {
-        self.values.iter().find(|(known, _)| known == name).map(|(_, value)| value)
-    }
-
-    /// The first value for a name stays. Returns whether a shape can have this one.
-    pub fn set(&mut self, name: &str, value: Value) -> bool {
-        let is_text = matches!(value, Value::Text(_));
-        let field = Field::named(name, is_text);
-        let is_size = matches!(field, Field::W | Field::H) && self.kind != "pipe";
-        let fits = field.can_be_added() && !is_size && (value == Value::Error || field.is_text() == is_text);
-        if fits && self.values.len() < MOST_VALUES && self.value(name).is_none() {
-            let value = if let Value::Text(text) = &value {
-                Value::Text(cut(text, MAX_TEXT_BYTES).into())
-            } else {
-                value
-            };
-            self.values.push((name.into(), value));
-        }
-        fits
-    }
-
-    fn set_text(&mut self, name: &str, text: &str) {
-        if !text.is_empty() {
-            self.set(name, Value::Text(cut(text, MAX_TEXT_BYTES).into()));
-        }
-    }
 }
 
 impl Sketcher<'_> {
@@ -271,33 +227,4 @@ impl Sketcher<'_> {
             }
         }
     }
-}
-
-/// Reads what an export of Loft's put in a cell.
-fn restore(piece: &mut Piece, data: &str) -> Result<(), FormatError> {
-    let mut data = Object::parse(cut(data, MOST_VALUES * MAX_TEXT_BYTES))?;
-    let is_name = |name: &String| (1..=MAX_NAME_BYTES).contains(&name.len());
-    if let Some(id) = data.take_str("shape")?.filter(is_name) {
-        piece.id = id;
-    }
-    if let Some(kind) =
-        data.take_str("kind")?.filter(|kind| is_name(kind) && (kind == "pipe") == (piece.kind == "pipe"))
-    {
-        piece.kind = kind;
-    }
-    piece.is_own = true;
-    let failed_texts = data.take_strs("null_texts")?.unwrap_or_default();
-    for (name, value) in data.into_values()?.into_iter().take(MOST_VALUES) {
-        match (&*name, &value) {
-            ("w" | "h", Value::Number(..0)) if piece.kind != "pipe" => {
-                let ([from, to], axis) = (&mut piece.ends, usize::from(name == "h"));
-                std::mem::swap(&mut from[axis], &mut to[axis]);
-            }
-            (_, Value::Error) if failed_texts.contains(&name) => {
-                _ = piece.set(&name, Value::Text(String::new()))
-            }
-            _ => _ = piece.set(&name, value),
-        }
-    }
-    Ok(())
 }

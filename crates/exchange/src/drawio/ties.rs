@@ -11,8 +11,8 @@ use petgraph::unionfind::UnionFind;
 
 use super::document::Page;
 use super::kinds::shape_name;
+use super::piece::Piece;
 use super::place::{Place, Placed, name, nearest};
-use super::sketch::Piece;
 use super::touch::Touchable;
 use crate::Report;
 

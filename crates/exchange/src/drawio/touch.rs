@@ -10,8 +10,8 @@ use rstar::primitives::{GeomWithData, Rectangle};
 use super::body::{distance, nearest_on};
 use super::document::Page;
 use super::kinds::shape_name;
+use super::piece::Piece;
 use super::place::{Place, Placed};
-use super::sketch::Piece;
 use crate::Area;
 use crate::export::sheet::PIPE_WIDTH;
 

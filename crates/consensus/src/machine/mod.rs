@@ -1,43 +1,28 @@
 //! The public state machine: it keeps time, applies the rules of [`rejoin`](crate::rejoin), and lets through
 //! to Raft only what those allow.
 
+mod rejoining;
+
 use bytes::Bytes;
 use raft::StateRole;
 use rand::{RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use self::rejoining::Phase;
 use crate::durable::Durable;
 use crate::election::{ElectionTimer, LEASE_TICKS, TICK_US};
 use crate::log::EntryId;
 use crate::message::{Body, Call};
-use crate::rejoin::{Report, Round, Standing, incarnation_above};
+use crate::rejoin::{Round, incarnation_above};
 use crate::replica::Replica;
 use crate::{Config, Disk, Message, Output, Refused, StartError};
 
 /// Time beyond this between two calls of `tick` is a stall of our own, and says nothing about the peers.
 const MAX_TICKS_AT_ONCE: u64 = 10;
-const ASK_AGAIN_TICKS: u64 = 10;
-const REPEAT_ROUND_TICKS: u64 = 100;
 /// A new leader is not checked for a majority at first, so that one can be elected over a slow network too.
 const NEW_LEADER_GRACE_TICKS: u64 = 100;
 /// A leader whose disk completes nothing for this long makes way for another.
 const STUCK_DISK_TICKS: u64 = 300;
-
-/// How far this start has come in rejoining.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Phase {
-    /// Takes no part in Raft.
-    Asking,
-    /// Follows, and votes only for logs that reach the floor.
-    Behind {
-        floor: EntryId,
-    },
-    /// Has reached the floor, and waits for that to be on disk.
-    Saving {
-        ticket: u64,
-    },
-    Voting,
-}
 
 /// One server's part in the arbiter's log. After any call that takes `&mut self`, drain [`Self::poll`].
 pub struct Consensus {
@@ -257,85 +242,6 @@ impl Consensus {
             }
             self.timer.restart();
             self.replica.campaign();
-        }
-    }
-
-    /// Merges a peer's incarnations, and stops counting on whatever older ones have said.
-    fn learn(&mut self, theirs: &[u64]) {
-        let known = &self.replica.header().incarnations;
-        let newer: Vec<usize> = (0..known.len()).filter(|&server| theirs[server] > known[server]).collect();
-        if newer.is_empty() {
-            return;
-        }
-        // An earlier start of ours, which our disk forgot, took a higher incarnation. We go above it, and
-        // ask again, since that is what makes enough servers know the new one.
-        let is_outranked = newer.contains(&self.me);
-        if is_outranked || self.replica.role() != StateRole::Leader {
-            self.replica.stand_down();
-        }
-        let own = is_outranked.then(|| incarnation_above(theirs[self.me], self.rng.next_u32()));
-        self.replica.amend(|header| {
-            newer.iter().for_each(|&server| header.incarnations[server] = theirs[server]);
-            header.incarnations[self.me] = own.unwrap_or(header.incarnations[self.me]);
-        });
-        newer.iter().for_each(|&server| self.replica.forget_progress(server));
-        if is_outranked {
-            self.phase = Phase::Asking;
-        }
-        if is_outranked || self.round.is_some() {
-            self.begin_round();
-        }
-    }
-
-    fn report(&self) -> Report {
-        let standing = match self.phase {
-            Phase::Voting => Standing::Confirmed,
-            _ if self.is_new => Standing::New,
-            _ => self.replica.header().standing,
-        };
-        Report { standing, term: self.term(), last: self.replica.last() }
-    }
-
-    fn begin_round(&mut self) {
-        self.round = Some(Round::new(self.rng.next_u64(), self.sites.len()));
-        self.next_ask_tick = self.ticks;
-    }
-
-    fn ask(&mut self) {
-        if self.round.is_none() && matches!(self.phase, Phase::Behind { .. }) {
-            self.begin_round();
-        }
-        self.next_ask_tick = self.ticks + ASK_AGAIN_TICKS;
-        let me = self.me;
-        (0..self.sites.len()).filter(|&peer| peer != me).for_each(|peer| self.ask_one(peer));
-    }
-
-    fn ask_one(&mut self, peer: usize) {
-        if let Some(round) = self.round.as_ref().filter(|round| round.wants(peer)) {
-            self.replica.send(peer, Body::Ask { round: round.number });
-        }
-    }
-
-    fn advance_phase(&mut self) {
-        #[cfg(feature = "planted")]
-        if self.trusts_any_disk {
-            (self.phase, self.round) = (Phase::Voting, None);
-        }
-        let own = self.report();
-        if let Some(round) = &mut self.round {
-            round.note(self.me, own);
-            if let Some((term, floor)) = round.outcome(&self.sites, self.me) {
-                self.replica.abstain_through(term);
-                (self.phase, self.round) = (Phase::Behind { floor }, None);
-                self.next_ask_tick = self.ticks + REPEAT_ROUND_TICKS;
-            }
-        }
-        if matches!(self.phase, Phase::Behind { floor } if self.replica.last() >= floor) {
-            self.replica.amend(|header| header.standing = Standing::Unconfirmed);
-            (self.phase, self.round) = (Phase::Saving { ticket: self.replica.outbox.issued() }, None);
-        }
-        if matches!(self.phase, Phase::Saving { ticket } if self.replica.outbox.synced() >= ticket) {
-            (self.phase, self.is_new) = (Phase::Voting, false);
         }
     }
 }

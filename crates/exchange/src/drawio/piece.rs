@@ -1,0 +1,82 @@
+//! One shape of a sketch. It takes only values that a layout accepts.
+
+use loft_formats::{FormatError, Object};
+use loft_layout::{Field, MAX_NAME_BYTES, MAX_TEXT_BYTES, Value};
+
+use crate::Area;
+use crate::text::cut;
+
+const MOST_VALUES: usize = 240;
+
+pub struct Piece {
+    /// The id that it would like.
+    pub id: String,
+    pub kind: String,
+    /// A pipe's ends, or the corner at `x` and `y` and the opposite one.
+    pub ends: [[i64; 2]; 2],
+    pub values: Vec<(String, Value)>,
+    /// Whether it is a shape that Loft exported.
+    pub is_own: bool,
+}
+
+impl Piece {
+    pub fn area(&self) -> Area {
+        Area::between(self.ends)
+    }
+
+    pub fn value(&self, name: &str) -> Option<&Value> {
+        self.values.iter().find(|(known, _)| known == name).map(|(_, value)| value)
+    }
+
+    /// The first value for a name stays. Returns whether a shape can have this one.
+    pub fn set(&mut self, name: &str, value: Value) -> bool {
+        let is_text = matches!(value, Value::Text(_));
+        let field = Field::named(name, is_text);
+        let is_size = matches!(field, Field::W | Field::H) && self.kind != "pipe";
+        let fits = field.can_be_added() && !is_size && (value == Value::Error || field.is_text() == is_text);
+        if fits && self.values.len() < MOST_VALUES && self.value(name).is_none() {
+            let value = if let Value::Text(text) = &value {
+                Value::Text(cut(text, MAX_TEXT_BYTES).into())
+            } else {
+                value
+            };
+            self.values.push((name.into(), value));
+        }
+        fits
+    }
+
+    pub fn set_text(&mut self, name: &str, text: &str) {
+        if !text.is_empty() {
+            self.set(name, Value::Text(cut(text, MAX_TEXT_BYTES).into()));
+        }
+    }
+}
+
+/// Reads what an export of Loft's put in a cell.
+pub fn restore(piece: &mut Piece, data: &str) -> Result<(), FormatError> {
+    let mut data = Object::parse(cut(data, MOST_VALUES * MAX_TEXT_BYTES))?;
+    let is_name = |name: &String| (1..=MAX_NAME_BYTES).contains(&name.len());
+    if let Some(id) = data.take_str("shape")?.filter(is_name) {
+        piece.id = id;
+    }
+    if let Some(kind) =
+        data.take_str("kind")?.filter(|kind| is_name(kind) && (kind == "pipe") == (piece.kind == "pipe"))
+    {
+        piece.kind = kind;
+    }
+    piece.is_own = true;
+    let failed_texts = data.take_strs("null_texts")?.unwrap_or_default();
+    for (name, value) in data.into_values()?.into_iter().take(MOST_VALUES) {
+        match (&*name, &value) {
+            ("w" | "h", Value::Number(..0)) if piece.kind != "pipe" => {
+                let ([from, to], axis) = (&mut piece.ends, usize::from(name == "h"));
+                std::mem::swap(&mut from[axis], &mut to[axis]);
+            }
+            (_, Value::Error) if failed_texts.contains(&name) => {
+                _ = piece.set(&name, Value::Text(String::new()))
+            }
+            _ => _ = piece.set(&name, value),
+        }
+    }
+    Ok(())
+}
