@@ -61,7 +61,7 @@ pub use ruling::{Correction, Rejection, Ruling, Standing, Verdict, Verdicts};
 pub use shapes::outline::Outline;
 pub use slices::SLICES;
 pub use snapshot::SNAPSHOT_VERSION;
-pub use trailing::{Settlement, Trailing};
+pub use trailing::{Settlement, Trailing, Understudy};
 pub use value::{Value, parse_mm};
 pub use view::{AttributeView, ConstraintView, Reach, ShapeView, attributes_in, rename_shapes};
 pub use writers::{Writer, WrittenBy};

@@ -47,6 +47,8 @@ pub struct Config {
     pub give_up_us: u64,
     /// How long the arbiter looks for the edits that settlement needs before it rebases.
     pub rebase_after_us: u64,
+    /// The least time between two reloads for forks, once there have been three forks in an hour.
+    pub reload_pause_us: u64,
     /// A writer is retired once its last edit is this much older than the newest edit.
     pub retire_after_us: u64,
     /// How long a silent peer keeps the log from being trimmed, within the disk budget.
@@ -157,6 +159,7 @@ impl Config {
             cut_interval_us: 250 * MILLISECOND,
             give_up_us: 3_600 * SECOND,
             rebase_after_us: 10 * SECOND,
+            reload_pause_us: 60 * SECOND,
             retire_after_us: 3_600 * SECOND,
             keep_for_absent_us: 60 * SECOND,
             reuse_us: 10 * SECOND,

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use loft_store::Condition;
 use loft_wire::Position;
 
-use crate::{Item, Job, Lane, PeerMessage, RegisterError, Roster};
+use crate::{Fork, Item, Job, Lane, PeerMessage, RegisterError, Roster};
 
 /// Both of the driver's clocks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -87,6 +87,17 @@ pub enum Notice {
     Overdue(u64),
     /// A ruling restarted settlement from the live layout.
     Rebased,
+    /// An edit may have been sent in two forms, so the live layout will be audited.
+    Doubted,
+    /// The live layout was compared with one rebuilt from the trailing copy.
+    Audited {
+        /// Whether they differed, and it was replaced.
+        mended: bool,
+    },
+    /// The cluster has recorded that a writer sent different edits under one number.
+    Forked(Fork),
+    /// Every copy and relay is to reload, after a fork.
+    Reloading,
     /// A ruling sealed this stream.
     Sealed(Position),
     /// A batch turned up past its stream's seal.
@@ -116,6 +127,8 @@ impl Notice {
                 | Trimmed { forced: true }
                 | GaveUp(_)
                 | Rebased
+                | Audited { mended: true }
+                | Forked(_)
         )
     }
 
@@ -151,6 +164,18 @@ impl fmt::Display for Notice {
             Notice::GaveUp(site) => write!(f, "settlement no longer waits for site {site}"),
             Notice::Overdue(count) => write!(f, "{count} edits missed their cut"),
             Notice::Rebased => write!(f, "settlement restarted from the live layout: no log had its edits"),
+            Notice::Doubted => write!(f, "an edit may have come in two forms: auditing the layout"),
+            Notice::Audited { mended: false } => write!(f, "the layout passed its audit"),
+            Notice::Audited { mended: true } => {
+                write!(f, "the layout differed from the settled one, and is mended")
+            }
+            Notice::Forked(Fork { writer, seq, .. }) => {
+                write!(
+                    f,
+                    "writer {writer} sent different edits under number {seq}, and one of them is dropped"
+                )
+            }
+            Notice::Reloading => write!(f, "every copy reloads, after a fork"),
             Notice::Sealed(at) => write!(f, "sealed stream {} at {}", at.stream, at.seq),
             Notice::Relisted(at) => write!(f, "batch {} of sealed stream {} turned up", at.seq, at.stream),
             Notice::Retired(count) => write!(f, "retired {count} idle writers"),

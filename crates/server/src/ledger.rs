@@ -1,16 +1,16 @@
 //! The little that a server knows about the visible edits without holding a layout.
 //!
-//! A ledger is a function of the set of visible items. It is checkpointed with the live layout, and two
-//! ledgers merge as their layouts do.
+//! But for its doubts, a ledger is a function of the set of visible items. It is checkpointed with the live
+//! layout, and two ledgers merge as their layouts do.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use loft_layout::Edit;
-use loft_wire::{FeedItem, Seals, Tally, Vector, Writers};
+use loft_wire::{FeedItem, Position, Seals, Tally, Vector, Writers};
 use serde::{Deserialize, Serialize};
 
-use crate::item::{BySource, Decision, Entry, Item};
+use crate::forks::{Doubts, Prints, Span};
+use crate::item::{BySource, Decision, Item};
 use crate::register::Register;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -24,6 +24,7 @@ pub(crate) struct Ledger {
     /// Covers every batch that defines, removes or deletes.
     pub settling: Reach,
     pub rulings: Rulings,
+    pub doubts: Doubts,
 }
 
 /// Some batches, and a time.
@@ -90,7 +91,7 @@ impl Rulings {
 
 impl Ledger {
     /// Makes an item visible, and returns what layouts should be given: each edit only once.
-    pub fn apply(&mut self, item: &Item) -> FeedItem {
+    pub fn apply(&mut self, item: &Item, prints: &mut Prints) -> FeedItem {
         self.vector.raise(item.source(), item.seq());
         match item {
             Item::Batch(batch) => {
@@ -99,12 +100,19 @@ impl Ledger {
                     self.settling.batches.advance(batch.stream, batch.seq);
                     self.settling.time_us = self.settling.time_us.max(batch.time_us);
                 }
-                let new = batch.edits.iter().filter(|edit| self.advance_writer(edit));
+                let (at, mut is_doubtful) = (Position { stream: batch.stream, seq: batch.seq }, false);
+                let new = batch.edits.iter().filter(|edit| {
+                    let (is_new, is_sign) = self.doubts.examine(&mut self.writers, prints, at, edit);
+                    is_doubtful |= is_sign;
+                    is_new
+                });
                 let edits = new.map(|edit| edit.bytes.clone()).collect();
+                self.doubt_if(is_doubtful);
                 FeedItem::Batch { stream: batch.stream, seq: batch.seq, edits }
             }
             Item::Ruling(decision) => {
                 self.rulings.apply(decision);
+                self.doubt_if(decision.rebase && self.doubts.was_ever_raised());
                 let Decision { number, ruling, sealed, .. } = decision;
                 FeedItem::Ruling { number: *number, ruling: ruling.clone(), sealed: sealed.clone() }
             }
@@ -113,6 +121,8 @@ impl Ledger {
 
     /// Becomes the ledger of the union of both sets of items.
     pub fn merge(&mut self, other: &Ledger) {
+        let is_rebased = other.rulings.epoch > self.rulings.epoch && self.doubts.was_ever_raised();
+        let is_doubtful = self.doubts.merge(&self.vector, &self.writers, other) || is_rebased;
         self.vector.join(&other.vector);
         self.latest_us = self.latest_us.max(other.latest_us);
         self.writers.merge(&other.writers);
@@ -121,6 +131,7 @@ impl Ledger {
         if other.rulings.count > self.rulings.count {
             self.rulings = other.rulings.clone();
         }
+        self.doubt_if(is_doubtful);
     }
 
     /// Every visible batch, and the time of the newest edit.
@@ -143,8 +154,9 @@ impl Ledger {
         self.rulings.seals.expand(vector)
     }
 
-    fn advance_writer(&mut self, edit: &Entry) -> bool {
-        let time_us = Edit::heading(&edit.bytes).map_or(0, |(.., time_us)| time_us);
-        self.writers.advance(edit.writer, edit.seq, time_us)
+    fn doubt_if(&mut self, is_doubtful: bool) {
+        if is_doubtful {
+            self.doubts.raise(Span { vector: self.vector.clone(), time_us: self.latest_us });
+        }
     }
 }

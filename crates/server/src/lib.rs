@@ -33,6 +33,7 @@ mod config;
 mod context;
 mod copies;
 mod driver;
+mod forks;
 mod gaps;
 mod item;
 mod join;
@@ -59,6 +60,7 @@ pub use config::Config;
 #[cfg(feature = "planted")]
 pub use config::Planted;
 pub use driver::{Action, CopyId, Notice, Now};
+pub use forks::{FORK_MEMORY_US, FORKS_ALLOWED, Fork, Forks};
 pub use item::{Batch, Cut, Decision, Entry, Item, Source};
 pub use loft_roster::{MAX_SITE_SERVERS, MAX_SITES, Roster, Stage};
 pub use message::PeerMessage;

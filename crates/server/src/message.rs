@@ -6,6 +6,7 @@ use loft_layout::Base;
 use loft_wire::Vector;
 use serde::{Deserialize, Serialize};
 
+use crate::forks::Auditing;
 use crate::item::Item;
 use crate::members::{Edition, Membership};
 use crate::record::{Patch, TrailingCheckpoint};
@@ -106,6 +107,8 @@ pub(crate) enum Purpose {
     Gap,
     /// Only the trailing copy will see them.
     Trailing,
+    /// For this server's own audit.
+    Audit,
 }
 
 /// What each server tells each peer, all the time. Vectors are compact, and only grow within a run.
@@ -134,6 +137,7 @@ pub(crate) struct Report {
     pub answer: Option<(u64, Vector)>,
     /// Its trailing copy is stuck, so it would like a `Stock` with each report.
     pub stuck: bool,
+    pub auditing: Auditing,
     /// Its driver has yet to copy files that peers have.
     pub lacks_files: bool,
     /// Items or a patch are arriving from another site, in bulk.

@@ -6,6 +6,7 @@
 use loft_wire::Vector;
 
 use crate::bulk::Arriving;
+use crate::forks::Auditing;
 use crate::ledger::Ledger;
 use crate::members::Edition;
 use crate::message::{Extent, Report, Standing, Stock};
@@ -39,6 +40,7 @@ pub(crate) struct Peer {
     /// The last of this server's questions that it has answered, and the answer.
     pub answer: Option<(u64, Vector)>,
     pub stuck: bool,
+    pub auditing: Auditing,
     pub lacks_files: bool,
     pub arriving: Option<Arriving>,
     /// Until when it is taken to await something in bulk from another site.
@@ -68,7 +70,7 @@ impl Peer {
             if self.question.map(|(question_us, _)| question_us) != report.question_us {
                 self.question = report.question_us.map(|question_us| (question_us, now_us));
             }
-            self.lacks_files = report.lacks_files;
+            (self.lacks_files, self.auditing) = (report.lacks_files, report.auditing);
             if !self.is_member() {
                 self.standing = report.standing;
             }

@@ -13,7 +13,7 @@ use crate::ledger::Ledger;
 use crate::members::Membership;
 use crate::message::Extent;
 
-const FORMAT: u32 = 3;
+const FORMAT: u32 = 4;
 
 /// The blob that holds a [`Checkpoint`].
 pub(crate) const LIVE_BLOB: &str = "live";

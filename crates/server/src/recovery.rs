@@ -11,6 +11,7 @@ use serde::de::DeserializeOwned;
 
 use crate::context::Context;
 use crate::copies::Feed;
+use crate::forks::Forks;
 use crate::item::BySource;
 use crate::members::{Members, Membership};
 use crate::message::Standing;
@@ -68,6 +69,7 @@ pub fn start(mut config: Config, store: Store, now: Now) -> Result<(Server, [Wor
     shelf.blob_bytes = folder.usage().blob_bytes;
     let mut replay = Replay {
         feed: Feed::starting_at(replica.visible().clone()),
+        forks_version: Forks::version(&replica.ledger().rulings.register),
         replica,
         live: Box::new(Live::new(layout)),
         logged: Vector::default(),
@@ -116,6 +118,8 @@ struct Replay {
     replica: Replica,
     live: Box<Live>,
     feed: Feed,
+    /// The version of the record of forks that the feed starts after.
+    forks_version: u64,
     /// The last item of each source that the log has shown so far.
     logged: Vector,
     consensus: Vec<Bytes>,
@@ -199,6 +203,10 @@ impl Replay {
         }
         self.show(config)?;
         self.follow_register(config);
+        let version = Forks::version(&self.replica.ledger().rulings.register);
+        if std::mem::replace(&mut self.forks_version, version) != version {
+            self.feed = Feed::starting_at(self.replica.visible().clone());
+        }
         self.feed.take_unsent(false);
         self.feed.shrink(config.feed_bytes);
         Ok(())

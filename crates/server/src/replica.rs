@@ -14,6 +14,7 @@ use std::sync::Arc;
 use loft_wire::{FeedItem, Tally, Vector};
 
 use crate::Config;
+use crate::forks::{Doubts, Prints};
 use crate::item::{BySource, Item, Source};
 use crate::ledger::Ledger;
 use crate::recent::Recent;
@@ -35,6 +36,7 @@ pub(crate) struct Replica {
     /// A lower bound on what is saved.
     saved: Vector,
     ledger: Ledger,
+    prints: Prints,
     /// The log has every accepted item after these.
     floor: Vector,
     pub recent: Recent,
@@ -70,6 +72,10 @@ impl Replica {
 
     pub fn ledger(&self) -> &Ledger {
         &self.ledger
+    }
+
+    pub fn doubts_mut(&mut self) -> &mut Doubts {
+        &mut self.ledger.doubts
     }
 
     pub fn floor(&self) -> &Vector {
@@ -149,7 +155,7 @@ impl Replica {
             let is_ready = item.is_in(&self.saved) && item.follows(&self.ledger.vector);
             if is_ready {
                 self.pending_bytes -= item.size_bytes();
-                shown.push((item.clone(), self.ledger.apply(item)));
+                shown.push((item.clone(), self.ledger.apply(item, &mut self.prints)));
             }
             !is_ready
         });

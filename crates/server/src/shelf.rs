@@ -55,6 +55,8 @@ pub(crate) struct Shelf {
     checkpointed_bytes: u64,
     /// A batch, such as an import, that would be slow to replay. It is checkpointed once it has its verdicts.
     large: Option<loft_wire::Position>,
+    /// The live layout or its ledger has changed in a way that the log does not show.
+    is_outdated: bool,
 }
 
 impl Shelf {
@@ -103,13 +105,17 @@ impl Shelf {
         let is_needed =
             self.is_over_budget(cx, &self.marks[0]) && self.first_boundary_past(&self.live).is_some();
         let wanted = matches!(self.saving, Saving::Idle)
-            && (is_needed || is_due && !self.live.covers(cx.replica.accepted()));
+            && (is_needed || self.is_outdated || is_due && !self.live.covers(cx.replica.accepted()));
         if wanted {
-            self.saving = Saving::Making;
+            (self.saving, self.is_outdated) = (Saving::Making, false);
             self.checkpointed_bytes = self.written_bytes;
             self.large.take_if(|at| is_judged(at));
         }
         wanted
+    }
+
+    pub fn outdate(&mut self) {
+        self.is_outdated = true;
     }
 
     pub fn save(&mut self, checkpoint: Arc<Checkpoint>) {

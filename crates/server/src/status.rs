@@ -3,6 +3,8 @@
 use loft_wire::Vector;
 use serde::{Deserialize, Serialize};
 
+use crate::Forks;
+
 /// Where a server is in its life.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -52,7 +54,7 @@ pub struct Status {
     pub settled_us: u64,
     /// How far settlement is behind the newest edit, not counting the quiet time before the edits that wait.
     pub unsettled_us: u64,
-    /// Whether every visible edit is settled.
+    /// Whether every visible edit is settled, and none is in doubt.
     pub settled: bool,
     /// The last ruling that its trailing copy has worked through.
     pub trailing_rulings: u64,
@@ -60,6 +62,10 @@ pub struct Status {
     pub overdue: u64,
     /// How often settlement has restarted from the live layout.
     pub rebases: u64,
+    /// Whether its layout may differ from others' because of a fork. It answers no `Sync` meanwhile.
+    pub in_doubt: bool,
+    /// The cluster's record of forks.
+    pub forks: Forks,
     /// The size of the log and the checkpoints.
     pub disk_bytes: u64,
 }

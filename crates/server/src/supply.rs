@@ -30,7 +30,7 @@ impl Purpose {
     pub fn window_bytes(self, config: &Config) -> usize {
         match self {
             Purpose::Gap => config.window_bytes / 4,
-            Purpose::Trailing => config.window_bytes / 2,
+            Purpose::Trailing | Purpose::Audit => config.window_bytes / 2,
         }
     }
 }
@@ -131,7 +131,7 @@ impl Supply {
 
 pub(crate) fn send_items(cx: &mut Context, reader: Reader, items: Vec<Arc<Item>>) {
     let message = match reader.purpose {
-        Purpose::Gap => Message::Items { id: reader.id, items },
+        Purpose::Gap | Purpose::Audit => Message::Items { id: reader.id, items },
         Purpose::Trailing => Message::Spool { id: reader.id, spool: items.into_iter().collect() },
     };
     cx.send(reader.server, message);

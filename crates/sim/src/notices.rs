@@ -38,6 +38,9 @@ impl World<'_> {
                         &process.owes,
                     )?;
                 }
+                Notice::Audited { mended: true } | Notice::Reloading => {
+                    ensure!(false, Check::Convergence, "nobody forked, and s{server} says: {notice}");
+                }
                 Notice::Roster(roster) => self.saw_roster(server, roster)?,
                 Notice::Dismissed => self.saw_dismissal(server)?,
                 Notice::Recovered(Condition::Damaged) => {
@@ -113,6 +116,11 @@ fn path(notice: &Notice) -> Option<&'static str> {
         Notice::GaveUp(_) => "gave up waiting for a site",
         Notice::Overdue(_) => "reported overdue edits",
         Notice::Rebased => "rebased settlement",
+        Notice::Doubted => "doubted an edit",
+        Notice::Audited { mended: false } => "passed an audit",
+        Notice::Audited { mended: true } => "mended its layout",
+        Notice::Forked(_) => "recorded a fork",
+        Notice::Reloading => "made every copy reload",
         Notice::Sealed(_) => "sealed a stream",
         Notice::Relisted(_) => "listed a sealed stream again",
         Notice::Retired(_) => "retired writers",

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 pub struct Last {
     /// Its number, or 0.
     pub seq: u64,
-    /// The latest time of any so far. Layouts ignore an edit that does not pass it.
+    /// The latest time of any so far, counting each side of a fork. An edit may name what either side made.
     pub time_us: u64,
 }
 
@@ -17,9 +17,7 @@ impl Last {
     /// Moves on to an edit, and returns whether that is new.
     pub fn advance(&mut self, seq: u64, time_us: u64) -> bool {
         let is_new = seq > self.seq;
-        if is_new {
-            *self = Self { seq, time_us: time_us.max(self.time_us) };
-        }
+        *self = Self { seq: seq.max(self.seq), time_us: time_us.max(self.time_us) };
         is_new
     }
 }

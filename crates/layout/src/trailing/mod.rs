@@ -5,6 +5,7 @@
 //! cut's bound: so it supersedes the keep of every removal settled so far, and of none that is still to come.
 
 mod deferred;
+mod understudy;
 mod upstream;
 
 use std::collections::BTreeSet;
@@ -12,6 +13,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use self::deferred::Deferred;
+pub use self::understudy::Understudy;
 use crate::apply::Context;
 use crate::keeps::Slot;
 use crate::{CarriedKeep, Correction, DecodeError, Edit, Field, Id, Layout, Op, Priority, Ruling, Writer};

@@ -167,8 +167,13 @@ impl Copies {
             self.audience.show(merged.shown, false);
             self.audience.acknowledge_unfed(|_| true);
         } else {
-            self.audience.restart_feed(&self.duties.desk(cx));
+            self.reload(cx);
         }
+    }
+
+    /// Starts the feed again, so that every copy and relay that lacks any of what is visible reloads.
+    pub fn reload(&mut self, cx: &mut Context) {
+        self.audience.restart_feed(&self.duties.desk(cx));
     }
 
     pub fn snapshot_made(&mut self, cx: &mut Context, vector: Vector, frames: Vec<Bytes>) {
@@ -202,7 +207,9 @@ impl Copies {
         for (copy, id) in finished {
             audience.synced(&mut duties.desk(cx), copy, id);
         }
+        // While in doubt, a mismatch would only bring forward the reload that is coming.
         if audience.has_live()
+            && !cx.replica.ledger().doubts.is_open
             && let Some((id, slice)) = duties.digests.next_mark(cx, time_us)
         {
             audience.mark(&mut duties.desk(cx), id, slice);

@@ -9,7 +9,7 @@ use super::Server;
 use crate::arbiter::Office;
 use crate::item::BySource;
 use crate::ledger::Reach;
-use crate::{Register, Role, Roster, Stage, Status};
+use crate::{Forks, Register, Role, Roster, Stage, Status};
 
 impl Server {
     /// Whether it takes copies and their edits now.
@@ -69,10 +69,12 @@ impl Server {
                 0 => 0,
                 since_us => ledger.latest_us.saturating_sub(since_us),
             },
-            settled: ledger.rulings.released.covers(&ledger.reach()),
+            settled: ledger.rulings.released.covers(&ledger.reach()) && !ledger.doubts.is_open,
             trailing_rulings: self.settlement.place().done.rulings,
             overdue: ledger.rulings.overdue,
             rebases: ledger.rulings.rebases,
+            in_doubt: ledger.doubts.is_open,
+            forks: Forks::of(&ledger.rulings.register),
             disk_bytes: self.shelf.disk_bytes(),
         }
     }

@@ -1,6 +1,7 @@
 //! The server: inputs are routed to its parts here, and `poll` turns what they changed into actions.
 
 mod adopt;
+mod forks;
 mod inspect;
 mod patches;
 mod poll;
@@ -14,10 +15,11 @@ use crate::bulk::Arriving;
 use crate::clock::Clock;
 use crate::context::Context;
 use crate::copies::{Copies, Feed};
+use crate::forks::{Audit, Forks};
 use crate::gaps::Gaps;
 use crate::join::Join;
 use crate::members::Steward;
-use crate::message::{Message, Report};
+use crate::message::{Message, Purpose, Report};
 use crate::record::Place;
 use crate::register::{Change, Requests};
 use crate::settlement::Settlement;
@@ -43,6 +45,9 @@ pub struct Server {
     supply: Supply,
     shelf: Shelf,
     settlement: Settlement,
+    audit: Audit,
+    /// The version of the record of forks that the feed starts after.
+    forks_version: u64,
     chain: Chain,
     marks: Marks,
     is_leading: bool,
@@ -88,6 +93,8 @@ impl Server {
             supply: Supply::default(),
             shelf,
             settlement: Settlement::new(place),
+            audit: Audit::default(),
+            forks_version: Forks::version(&cx.replica.ledger().rulings.register),
             chain: Chain::new(consensus),
             marks: Marks::default(),
             is_leading: false,
@@ -248,7 +255,10 @@ impl Server {
             Finished::Synced(synced) => self.take_synced(&synced),
             Finished::Read(reader, items) => {
                 self.supply.read_done(reader);
-                send_items(cx, reader, items);
+                match reader.purpose {
+                    Purpose::Audit => self.audit.read(cx, items),
+                    _ => send_items(cx, reader, items),
+                }
             }
             Finished::Spooled(reader, spool) => {
                 self.supply.read_done(reader);
@@ -276,6 +286,8 @@ impl Server {
                     office.judged(judgement);
                 }
             }
+            Finished::Understudy(place, understudy) => self.audit.understudy_made(cx, place, understudy),
+            Finished::Compared { differed } => self.audit.compared(cx, differed),
             Finished::Progress(progress) => self.settlement.progressed(progress),
             Finished::Exported(checkpoint) => self.supply.trailing_made(cx, checkpoint),
         }

@@ -60,6 +60,7 @@ impl Server {
         self.chain.deliver(&mut self.cx);
         self.copies.poll_intake(&mut self.cx);
         self.show();
+        self.follow_forks();
         self.follow_register()?;
         self.tell_held();
         let time_us = self.clock.time_us(&self.cx);
@@ -199,6 +200,7 @@ impl Server {
 
     fn tick(&mut self) {
         self.clock.adjust(&self.cx);
+        self.tick_audit();
         if self.copies.len() > 0
             && let Some(problem) = self.problem()
         {
@@ -216,7 +218,7 @@ impl Server {
             self.steward.tick(cx, office);
         }
         self.supply.expire(cx);
-        if self.shelf.wants_checkpoint(cx) {
+        if !self.audit.is_comparing() && self.shelf.wants_checkpoint(cx) {
             cx.work(LiveTask::Checkpoint(
                 Box::new(cx.replica.ledger().clone()),
                 cx.replica.pending().to_vec(),
@@ -255,6 +257,7 @@ impl Server {
             question_us: self.copies.question_us(),
             answer: None,
             stuck: self.settlement.is_stuck(),
+            auditing: self.audit.state(),
             lacks_files: self.lacks_files,
             awaits_bulk: cx.awaits_bulk(false),
             copies: self.copies.load(),

@@ -6,10 +6,10 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use loft_layout::{Base, Correction, Edit, Layout, Ruling, Trailing, Verdicts};
+use loft_layout::{Base, Correction, Edit, Layout, Ruling, Trailing, Understudy, Verdicts};
 use loft_wire::{FeedItem, ToCopy, Vector};
 
-use super::{Failure, Finished, Task, decode_ruling};
+use super::{AuditTask, Failure, Finished, Task, decode_ruling};
 use crate::arbiter::Tag;
 use crate::copies::feed_item_bytes;
 use crate::item::Item;
@@ -46,6 +46,7 @@ pub(crate) enum LiveTask {
         slice: Option<u8>,
     },
     Judge(Case),
+    Audit(AuditTask),
 }
 
 /// What the arbiter wants a ruling made from.
@@ -73,6 +74,7 @@ impl LiveTask {
     pub(super) fn size_bytes(&self) -> usize {
         match self {
             LiveTask::Apply(items) => items.iter().map(feed_item_bytes).sum(),
+            LiveTask::Audit(task) => task.size_bytes(),
             _ => 0,
         }
     }
@@ -87,11 +89,13 @@ impl From<LiveTask> for Task {
 pub(crate) struct Live {
     layout: Layout,
     unsolved_edits: usize,
+    /// During an audit.
+    understudy: Option<Box<Understudy>>,
 }
 
 impl Live {
     pub fn new(layout: Layout) -> Self {
-        Self { layout, unsolved_edits: 0 }
+        Self { layout, unsolved_edits: 0, understudy: None }
     }
 
     pub fn solved(&mut self) -> &mut Layout {
@@ -124,6 +128,7 @@ impl Live {
             LiveTask::Digest { id, slice } => {
                 Some(Finished::Digest { id, digest: self.solved().digest_of(slice) })
             }
+            LiveTask::Audit(task) => task.run(&mut self.understudy, &mut self.layout)?,
             LiveTask::Judge(case) => Some(Finished::Judged { tag: case.tag, judgement: self.judge(case) }),
         })
     }

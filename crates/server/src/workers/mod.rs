@@ -4,6 +4,7 @@
 //! but the data folder.
 
 mod archive;
+mod audit;
 mod live;
 mod log;
 mod trailing;
@@ -11,10 +12,11 @@ mod trailing;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use loft_layout::{Base, Layout, Ruling};
+use loft_layout::{Base, Layout, Ruling, Understudy};
 use loft_wire::Vector;
 
 pub(crate) use self::archive::{Archive, ArchiveTask, Read};
+pub(crate) use self::audit::AuditTask;
 pub(crate) use self::live::{Case, Judgement, Live, LiveTask};
 pub(crate) use self::log::{Condition, Log, LogTask, Synced};
 pub(crate) use self::trailing::{Need, Progress, Settler, TrailingTask};
@@ -22,7 +24,7 @@ use crate::CopyId;
 use crate::arbiter::Tag;
 use crate::copies::Vetted;
 use crate::item::Item;
-use crate::record::{Checkpoint, Patch, TrailingCheckpoint};
+use crate::record::{Checkpoint, Patch, Place, TrailingCheckpoint};
 use crate::spool::Spool;
 use crate::supply::Reader;
 
@@ -113,6 +115,8 @@ pub(crate) enum Finished {
     Patch { peer: usize, patch: Arc<Patch>, pending: Vec<Arc<Item>> },
     Digest { id: u64, digest: [u8; 32] },
     Judged { tag: Tag, judgement: Judgement },
+    Understudy(Place, Box<Understudy>),
+    Compared { differed: bool },
     Progress(Progress),
     Exported(Arc<TrailingCheckpoint>),
 }

@@ -12,6 +12,7 @@ use loft_store::Handle;
 use loft_wire::{StreamId, Vector};
 
 use super::{Failure, Finished, Task, decode_ruling};
+use crate::forks::Span;
 use crate::item::{BySource, Cut, Decision, Item, Source};
 use crate::record::{self, Outcome, Place, TRAILING_BLOB, TrailingCheckpoint};
 use crate::spool::{Queue, Spool};
@@ -27,8 +28,10 @@ pub(crate) enum TrailingTask {
     Take(Spool),
     Install(Arc<TrailingCheckpoint>),
     Save,
-    /// Makes a checkpoint for a peer, once no cut is in hand. It alone gives no `Progress`.
+    /// Makes a checkpoint for a peer, once no cut is in hand. It gives no `Progress`.
     Export,
+    /// Makes an understudy, once all of this is settled and no cut is in hand. It gives no `Progress`.
+    Understudy(Span),
 }
 
 impl From<TrailingTask> for Task {
@@ -81,6 +84,8 @@ pub(crate) struct Settler {
     /// The rulings after the one in hand.
     rulings: VecDeque<Arc<Item>>,
     is_export_wanted: bool,
+    /// What an audit is waiting for.
+    audited: Option<Span>,
     /// Each waits for settlement to reach a time.
     watchers: Vec<(u64, Watcher)>,
     pub key_watcher: Option<KeyWatcher>,
@@ -96,6 +101,7 @@ impl Settler {
             cutting: None,
             rulings: VecDeque::new(),
             is_export_wanted: false,
+            audited: None,
             watchers: Vec::new(),
             key_watcher: None,
         }
@@ -125,6 +131,11 @@ impl Settler {
                 self.export(results);
                 return Ok(());
             }
+            TrailingTask::Understudy(span) => {
+                self.audited = Some(span);
+                self.make_understudy(results);
+                return Ok(());
+            }
             TrailingTask::Take(spool) => {
                 self.take(spool)?;
                 self.advance(results)?;
@@ -146,6 +157,7 @@ impl Settler {
             let (done, blob_bytes) = (checkpoint.place.done.clone(), self.folder.usage().blob_bytes);
             results.push(Finished::TrailingSaved { done, blob_bytes });
         }
+        self.make_understudy(results);
         results.push(Finished::Progress(Progress { place: self.place.clone(), need: self.need() }));
         Ok(())
     }
@@ -162,6 +174,17 @@ impl Settler {
         {
             self.is_export_wanted = false;
             results.push(Finished::Exported(checkpoint));
+        }
+    }
+
+    fn make_understudy(&mut self, results: &mut Vec<Finished>) {
+        let is_settled = |span: &mut Span| {
+            self.cutting.is_none()
+                && self.place.done.covers(&span.vector)
+                && self.trailing.has_settled(span.time_us)
+        };
+        if self.audited.take_if(is_settled).is_some() {
+            results.push(Finished::Understudy(self.place.clone(), Box::new(self.trailing.understudy())));
         }
     }
 
@@ -198,6 +221,7 @@ impl Settler {
                 self.place.outcomes.push(Arc::new(cutting.outcome));
                 self.show_watchers();
                 self.export(results);
+                self.make_understudy(results);
             }
             let Some(item) = self.rulings.pop_front_if(|_| self.cutting.is_none()) else { return Ok(()) };
             match &*item {

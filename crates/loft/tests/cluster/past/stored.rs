@@ -9,8 +9,8 @@ use super::{beside, json_of, offline, output_of, run};
 use crate::harness::{Cluster, Copy, assert_converged, eventually, free_address};
 
 /// Every copy's digest, without the client folder's edits.
-const STATE: &str = "c8f7da776f8316125e050e58885a630e536a146b40382c34d73b0dc0b4000b8d";
-const STATE_WITH_UNSAVED: &str = "742af4272cd13da90f343ca06b70f5527b74ddd1720444c6a062dc2174cec89d";
+const STATE: &str = "d0a39bd563b72334be5f88ac8ad028c823ebcefb212ee43dab25d984dd8c6985";
+const STATE_WITH_UNSAVED: &str = "3406cac9ea39ae46630ef7eaaf7d46c1a86417aee23be6da5c0321310072ef11";
 const REV_A: &str = "f51c71bc52300ab06bea64fb25ecbb2446ad3693cce23ea27b40c647bf778ce7";
 /// Also that of the export.
 const REV_B: &str = "bf70bed0fea98ec3581f85954bf287ed2a527159bc7d33bb48d6082050cf25f2";

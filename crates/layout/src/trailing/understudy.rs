@@ -1,0 +1,85 @@
+//! Rebuilding a live layout from the trailing copy.
+//!
+//! The settled layout, with every unsettled edit and later ruling on top, is the live layout. Where they differ,
+//! the trailing copy is right: it is the same on every server, whatever order the edits came in.
+
+use std::collections::BTreeSet;
+
+use super::Trailing;
+use crate::apply::Context;
+use crate::{Edit, Id, Layout, Op, Ruling};
+
+/// A trailing copy's layout on its way to being a live one. Give it the judged edits first.
+pub struct Understudy {
+    layout: Layout,
+    /// Rejected definitions in judged edits that are still to be applied.
+    rejected: BTreeSet<Id>,
+}
+
+impl std::fmt::Debug for Understudy {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("Understudy").finish_non_exhaustive()
+    }
+}
+
+impl Trailing {
+    /// Whether every edit that it has been given, up to a time, is settled.
+    pub fn has_settled(&self, time_us: u64) -> bool {
+        self.progress.buffered.iter().all(|edit| edit.time > time_us)
+    }
+
+    /// A layout with every edit that it has been given, and every correction that it has made.
+    pub fn understudy(&self) -> Understudy {
+        let mut understudy =
+            Understudy { layout: self.layout.clone(), rejected: self.progress.rejected.clone() };
+        let mut buffered: Vec<&Edit> = self.progress.buffered.iter().collect();
+        buffered.sort_by_key(|edit| edit.priority());
+        buffered.into_iter().for_each(|edit| understudy.apply_judged(edit));
+        understudy
+    }
+}
+
+impl Understudy {
+    /// Applies an edit whose verdicts the trailing copy had [noted](Trailing::note).
+    pub fn apply_judged(&mut self, edit: &Edit) {
+        if !self.layout.is_new(edit) {
+            return;
+        }
+        let mut context = Context { accepted: true, ..Context::new(edit.priority()) };
+        for (priority, op) in edit.parts() {
+            if !(matches!(op, Op::Define { .. }) && self.rejected.remove(&priority)) {
+                self.layout.apply_op(&mut context, priority, op);
+            }
+        }
+        self.layout.release_templates(context);
+        self.layout.count_edit(edit);
+    }
+
+    /// Applies any other edit.
+    pub fn apply(&mut self, edit: &Edit) {
+        self.layout.apply(edit);
+    }
+
+    /// Applies a ruling that the trailing copy had not come to.
+    pub fn apply_ruling(&mut self, ruling: &Ruling) {
+        self.layout.apply_ruling(ruling);
+    }
+
+    /// Takes the place of a live layout of the same edits and rulings if the two differ, and returns whether
+    /// they did. What a trailing copy does not track, retirements and unheard rejections, stays as it was.
+    pub fn mend(self, live: &mut Layout) -> bool {
+        let mut layout = self.layout;
+        layout.solve();
+        live.solve();
+        for (&writer, progress) in live.writers.iter().filter(|(_, progress)| progress.retired) {
+            layout.retire(writer, progress.seq);
+        }
+        let differs = layout.writers != live.writers || layout.digest() != live.digest();
+        if differs {
+            layout.rejections = std::mem::take(&mut live.rejections);
+            layout.latest_time = layout.latest_time.max(live.latest_time);
+            *live = layout;
+        }
+        differs
+    }
+}

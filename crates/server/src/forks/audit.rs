@@ -1,0 +1,213 @@
+//! Resolving a doubt, while the server goes on saving and serving.
+//!
+//! - The live layout is rebuilt from a trailing copy that has settled all that was in doubt, and the log since.
+//!   It is replaced if the two differ, for whatever cause.
+//! - Each replacement, and each proven fork, is followed by a change to the record, at which every feed starts
+//!   again. So no copy keeps what a server showed it before, whichever server it has moved to.
+//! - Servers wait a while for each other, so that one reload does for all.
+//! - The doubt stays open until then, and no `Sync` is answered.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use loft_layout::Understudy;
+use loft_wire::Vector;
+use serde::{Deserialize, Serialize};
+
+use super::doubts::Sign;
+use super::{FORKS_ALLOWED, Forks, Span};
+use crate::Notice;
+use crate::context::Context;
+use crate::item::{BySource, Item};
+use crate::message::Purpose;
+use crate::record::Place;
+use crate::register::Change;
+use crate::shelf::Shelf;
+use crate::supply::{Reader, Supply};
+use crate::workers::{AuditTask, LiveTask, TrailingTask};
+
+/// How many silences a server waits for its peers' audits.
+const PATIENCE_SILENCES: u64 = 10;
+
+/// What peers are told of an audit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Auditing {
+    #[default]
+    No,
+    /// It waits for a reload.
+    Owing,
+    Checking,
+}
+
+#[derive(Default)]
+enum Stage {
+    #[default]
+    Idle,
+    /// Until the trailing copy has settled the doubt.
+    Awaiting,
+    /// The live lane has the understudy, which has been given `given`.
+    Replaying {
+        place: Place,
+        given: Vector,
+    },
+    Comparing,
+    Recording {
+        since_us: u64,
+    },
+}
+
+#[derive(Default)]
+pub(crate) struct Audit {
+    stage: Stage,
+    /// The doubt in hand.
+    span: Span,
+    suspects: BTreeMap<u64, Sign>,
+    is_reading: bool,
+    /// The record's version when the layouts were compared, and whether they differed.
+    compared_version: u64,
+    differed: bool,
+    is_owing: bool,
+    next_request_us: u64,
+    requests: u64,
+}
+
+impl Audit {
+    pub fn state(&self) -> Auditing {
+        match self.stage {
+            Stage::Recording { .. } if self.is_owing => Auditing::Owing,
+            Stage::Idle | Stage::Recording { .. } => Auditing::No,
+            _ => Auditing::Checking,
+        }
+    }
+
+    /// Whether the live lane may have a layout that the ledger does not know to be mended.
+    pub fn is_comparing(&self) -> bool {
+        matches!(self.stage, Stage::Comparing)
+    }
+
+    pub fn understudy_made(&mut self, cx: &mut Context, place: Place, understudy: Box<Understudy>) {
+        cx.work(LiveTask::Audit(AuditTask::Begin(understudy)));
+        self.stage = Stage::Replaying { given: place.done.clone(), place };
+    }
+
+    /// Takes the answer to a read of the log.
+    pub fn read(&mut self, cx: &mut Context, items: Vec<Arc<Item>>) {
+        self.is_reading = false;
+        if let Stage::Replaying { place, given } = &mut self.stage {
+            let are_judged = !given.covers(&place.judged);
+            items.iter().for_each(|item| given.raise(item.source(), item.seq()));
+            cx.work(LiveTask::Audit(AuditTask::Replay { items, are_judged }));
+        }
+    }
+
+    pub fn compared(&mut self, cx: &mut Context, differed: bool) {
+        cx.notice(Notice::Audited { mended: differed });
+        cx.replica.doubts_mut().is_mended |= differed;
+        self.differed = cx.replica.ledger().doubts.is_mended;
+        self.stage = Stage::Recording { since_us: cx.now_us() };
+    }
+
+    /// Returns a change for the arbiter, if one is due. Call it once the live lane has all that is visible.
+    pub fn tick(
+        &mut self,
+        cx: &mut Context,
+        shelf: &mut Shelf,
+        supply: &mut Supply,
+        time_us: u64,
+    ) -> Option<Change> {
+        match self.stage {
+            Stage::Idle if cx.replica.ledger().doubts.is_open => {
+                cx.notice(Notice::Doubted);
+                self.begin(cx);
+            }
+            Stage::Replaying { .. } => self.replay(cx, shelf, supply),
+            Stage::Recording { since_us } => return self.record(cx, shelf, since_us, time_us),
+            _ => {}
+        }
+        None
+    }
+
+    /// Asks for a trailing copy that has settled the doubt, and passed all that the log lacks.
+    fn begin(&mut self, cx: &mut Context) {
+        let doubts = &cx.replica.ledger().doubts;
+        (self.span, self.suspects) = (doubts.raised.clone(), doubts.suspects.clone());
+        let mut wanted = self.span.clone();
+        wanted.vector.join(cx.replica.floor());
+        wanted.vector.meet(cx.replica.visible());
+        self.stage = Stage::Awaiting;
+        cx.work(TrailingTask::Understudy(wanted));
+    }
+
+    fn replay(&mut self, cx: &mut Context, shelf: &Shelf, supply: &mut Supply) {
+        while let Stage::Replaying { place, given } = &self.stage
+            && !self.is_reading
+            && !cx.is_backlogged()
+        {
+            let (visible, rulings) = (cx.replica.visible(), &cx.replica.ledger().rulings);
+            if rulings.epoch > place.epoch || !given.covers_both(visible, cx.replica.floor()) {
+                cx.work(LiveTask::Audit(AuditTask::Abandon));
+                return self.begin(cx);
+            }
+            if !visible.covers(&place.done) || !visible.covers(&place.judged) {
+                return;
+            }
+            if given.covers(visible) {
+                // The understudy has corrections that the live layout gets only when they are released.
+                if rulings.unreleased.front().is_none_or(|(number, _)| *number > place.done.rulings) {
+                    (self.stage, self.compared_version) =
+                        (Stage::Comparing, Forks::version(&rulings.register));
+                    cx.work(LiveTask::Audit(AuditTask::Compare));
+                }
+                return;
+            }
+            // An edit may be in two batches, and only the first ruling to depend on either has its verdicts.
+            let upto = if given.covers(&place.judged) { visible } else { &place.judged }.clone();
+            let reader = Reader { server: cx.config.me, purpose: Purpose::Audit, id: 0 };
+            match supply.read(cx, shelf, reader, given.clone(), upto) {
+                Some(items) => self.read(cx, items),
+                None => self.is_reading = true,
+            }
+        }
+    }
+
+    fn record(&mut self, cx: &mut Context, shelf: &mut Shelf, since_us: u64, time_us: u64) -> Option<Change> {
+        let register = cx.replica.ledger().rulings.register.clone();
+        if Forks::version(&register) != self.compared_version {
+            cx.replica.doubts_mut().is_mended = false;
+        }
+        let (forks, doubts) = (Forks::of(&register), &cx.replica.ledger().doubts);
+        self.is_owing = doubts.is_mended || !self.unrecorded(&forks, &self.suspects).is_empty();
+        let is_patient = cx.since(since_us) < PATIENCE_SILENCES * cx.config.silence_us;
+        let peers = cx.reachable().map(|peer| cx.peers[peer].auditing).max().filter(|_| is_patient);
+        if !self.is_owing {
+            if peers <= Some(Auditing::No) {
+                cx.replica.doubts_mut().close(&self.span);
+                shelf.outdate();
+                self.stage = Stage::Idle;
+            }
+            return None;
+        }
+        let is_paused = forks.recent(time_us).count() >= FORKS_ALLOWED
+            && time_us < forks.reloaded_us + cx.config.reload_pause_us;
+        if peers == Some(Auditing::Checking) || is_paused || cx.now_us() < self.next_request_us {
+            return None;
+        }
+        self.next_request_us = cx.now_us() + cx.config.request_timeout_us;
+        self.requests += 1;
+        let mut suspects = self.suspects.clone();
+        suspects.extend(&doubts.suspects);
+        let new = self.unrecorded(&forks, &suspects);
+        let id = !cx.stream.run.rotate_left(32).wrapping_add(self.requests);
+        Some(Change { id, writes: vec![forks.with(&register, time_us, &new)] })
+    }
+
+    /// The writers to blame: those that are proven to have forked, or else the suspects of a layout that differed.
+    fn unrecorded(&self, forks: &Forks, suspects: &BTreeMap<u64, Sign>) -> Vec<(u64, u64)> {
+        let blames_all = self.differed && !suspects.values().any(|sign| sign.is_proof);
+        let blamed = suspects.iter().filter(|(_, sign)| sign.is_proof || blames_all);
+        blamed
+            .map(|(&writer, sign)| (writer, sign.seq))
+            .filter(|&(writer, seq)| !forks.has(writer, seq))
+            .collect()
+    }
+}

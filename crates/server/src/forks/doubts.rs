@@ -1,0 +1,129 @@
+//! Whether the live layout may depend on the order in which its edits came. It is part of the ledger.
+//!
+//! A doubt is raised by every sign of a fork that cannot be shown to be harmless:
+//!
+//! | sign | proves a fork if |
+//! |---|---|
+//! | a second edit under one number, unless the two have the same fingerprint | the prints differ, or it is later than all its writer's |
+//! | an edit that is no later than its writer's last | always |
+//! | a patch, where each side's last edit of a writer came in a batch that the other lacks | their numbers and times disagree |
+//! | a patch from a server in doubt, or across a doubt that one side never had | never |
+//! | a rebase after any doubt, since it takes one live layout for the truth | never |
+
+use std::collections::BTreeMap;
+
+use loft_layout::Edit;
+use loft_wire::{Last, Position, Vector, Writers};
+use serde::{Deserialize, Serialize};
+
+use super::Prints;
+use crate::item::Entry;
+use crate::ledger::Ledger;
+
+const MAX_SUSPECTS: usize = 64;
+
+/// All that was visible at some moment, and the time of its newest edit.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Span {
+    pub vector: Vector,
+    pub time_us: u64,
+}
+
+/// The last sign against a writer. A proof outranks any suspicion.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Sign {
+    pub is_proof: bool,
+    pub seq: u64,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Doubts {
+    /// What was visible when a doubt was last raised. It stays when that is closed.
+    pub raised: Span,
+    /// Whether the live layout has yet to be audited against a trailing copy that has settled `raised`.
+    pub is_open: bool,
+    /// The writers that the open doubt is about.
+    pub suspects: BTreeMap<u64, Sign>,
+    /// An audit has changed the live layout, and copies have yet to reload.
+    pub is_mended: bool,
+    /// The batch that brought each writer's last edit.
+    tips: BTreeMap<u64, Position>,
+}
+
+impl Doubts {
+    /// Counts an edit of the batch at `at`. Returns whether it is new, and whether it calls for a doubt.
+    pub fn examine(
+        &mut self,
+        writers: &mut Writers,
+        prints: &mut Prints,
+        at: Position,
+        edit: &Entry,
+    ) -> (bool, bool) {
+        let time_us = Edit::heading(&edit.bytes).map_or(0, |(.., time_us)| time_us);
+        let last = writers.0.entry(edit.writer).or_default();
+        let is_later = time_us > last.time_us;
+        let is_new = last.advance(edit.seq, time_us);
+        let is_proof = if is_new {
+            self.tips.insert(edit.writer, at);
+            prints.add(edit);
+            (!is_later).then_some(true)
+        } else {
+            prints.is_same(edit).map_or(Some(is_later), |is_same| (!is_same).then_some(true))
+        };
+        is_proof.inspect(|&is_proof| self.suspect(edit.writer, Sign { is_proof, seq: edit.seq }));
+        (is_new, is_proof.is_some())
+    }
+
+    /// Takes in another ledger's, before the rest of the two is merged. Returns whether that calls for a doubt.
+    pub fn merge(&mut self, vector: &Vector, writers: &Writers, other: &Ledger) -> bool {
+        let theirs = &other.doubts;
+        let mut is_doubtful = theirs.is_open
+            || !vector.covers(&theirs.raised.vector)
+            || !other.vector.covers(&self.raised.vector);
+        theirs.suspects.iter().for_each(|(&writer, &sign)| self.suspect(writer, sign));
+        let lacks = |vector: &Vector, at: Position| vector.get(at.stream) < at.seq;
+        for (&writer, &their_tip) in &theirs.tips {
+            let (own, their) = (writers.last(writer), other.writers.last(writer));
+            let own_tip = self.tips.get(&writer).copied();
+            if lacks(vector, their_tip) && own_tip.is_some_and(|tip| lacks(&other.vector, tip)) {
+                self.suspect(writer, Sign { is_proof: disagree(own, their), seq: own.seq.min(their.seq) });
+                is_doubtful = true;
+            }
+            if their.seq > own.seq {
+                self.tips.insert(writer, their_tip);
+            }
+        }
+        is_doubtful
+    }
+
+    pub fn was_ever_raised(&self) -> bool {
+        self.raised != Span::default()
+    }
+
+    pub fn raise(&mut self, visible: Span) {
+        (self.raised, self.is_open) = (visible, true);
+    }
+
+    /// Closes the doubt, unless another has been raised since the one that was audited.
+    pub fn close(&mut self, audited: &Span) {
+        if self.raised == *audited {
+            self.is_open = false;
+            self.suspects.clear();
+        }
+    }
+
+    /// When there is no room, a proof takes the place of a suspicion.
+    fn suspect(&mut self, writer: u64, sign: Sign) {
+        let held = self.suspects.entry(writer).or_insert(sign);
+        *held = sign.max(*held);
+        if self.suspects.len() > MAX_SUSPECTS {
+            let weakest = self.suspects.iter().min_by_key(|(_, sign)| **sign).map(|(&writer, _)| writer);
+            self.suspects.retain(|&writer, _| Some(writer) != weakest);
+        }
+    }
+}
+
+/// Whether no one writer could have made both: its times rise with its numbers.
+fn disagree(a: Last, b: Last) -> bool {
+    a.seq.cmp(&b.seq) != a.time_us.cmp(&b.time_us)
+}

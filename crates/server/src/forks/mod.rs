@@ -1,0 +1,17 @@
+//! Forks: different edits under one writer and number.
+//!
+//! A live layout keeps whichever comes first, so servers can differ. Trailing copies all keep the same one.
+//!
+//! ```text
+//! doubts: a sign of a fork    audit: rebuild from the trailing copy, and compare    record: every copy reloads
+//! ```
+
+mod audit;
+mod doubts;
+mod prints;
+mod record;
+
+pub(crate) use audit::{Audit, Auditing};
+pub(crate) use doubts::{Doubts, Span};
+pub(crate) use prints::Prints;
+pub use record::{FORK_MEMORY_US, FORKS_ALLOWED, Fork, Forks};

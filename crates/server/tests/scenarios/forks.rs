@@ -1,0 +1,182 @@
+//! Different edits under one writer and number, through two servers.
+
+use loft_layout::Request;
+use loft_server::{Config, Notice};
+
+use crate::cluster::{Cluster, SECOND};
+use crate::copy::{Copy, create, define, set};
+
+const FORKER: u64 = 77;
+
+fn delete(shape: &str) -> Request {
+    Request::Delete { shape: shape.into() }
+}
+
+/// Opens a copy that has the same writer as every other twin.
+fn twin(cluster: &mut Cluster, server: usize) -> usize {
+    let copy = cluster.copies.len();
+    cluster.copies.push(Copy::new(FORKER));
+    cluster.connect(copy, server);
+    cluster.until("the twin has caught up", |it| it.copies[copy].is_caught_up);
+    copy
+}
+
+/// Three sites of one server, shapes A and B, and an honest copy and a twin at each of the first two.
+fn start(tune: fn(&mut Config)) -> (Cluster, [usize; 2], [usize; 2]) {
+    let mut cluster = Cluster::tuned(3, 1, tune);
+    let honest = [0, 1].map(|server| cluster.open(server));
+    cluster.save(honest[0], Request::Batch(vec![create("A", 0), create("B", 0)]));
+    cluster.assert_agreed(&honest);
+    let twins = [0, 1].map(|server| twin(&mut cluster, server));
+    (cluster, honest, twins)
+}
+
+fn forkers(cluster: &Cluster, server: usize) -> Vec<u64> {
+    cluster.status(server).forks.latest.iter().map(|fork| fork.writer).collect()
+}
+
+fn mends(cluster: &Cluster) -> usize {
+    let notices = cluster.nodes.iter().flat_map(|node| &node.notices);
+    notices.filter(|notice| matches!(notice, Notice::Audited { mended: true })).count()
+}
+
+fn by_patches(config: &mut Config) {
+    config.merge_after_batches = 4;
+}
+
+#[test]
+fn two_edits_under_one_number_end_as_one_everywhere_with_one_reload() {
+    let (mut cluster, honest, twins) = start(|_| {});
+    cluster.edit(twins[0], set("A.x", 1));
+    cluster.edit(twins[1], delete("A"));
+    cluster.run(SECOND / 10);
+    assert_eq!(honest.map(|copy| cluster.copies[copy].get("A.x")), [Some(1), None]);
+
+    // The first answer to a sync is already the mended state.
+    honest.iter().for_each(|&copy| cluster.sync(copy));
+    assert_eq!(cluster.copies[honest[0]].get("A.x"), cluster.copies[honest[1]].get("A.x"));
+    cluster.assert_agreed(&[honest, twins].concat());
+    assert_eq!(honest.map(|copy| cluster.copies[copy].snapshots), [2, 2]);
+    assert!(cluster.servers().all(|server| forkers(&cluster, server) == [FORKER]));
+}
+
+#[test]
+fn edits_and_verdicts_that_were_built_on_either_side_survive() {
+    let (mut cluster, honest, twins) = start(|_| {});
+    cluster.isolate(&[0]);
+    cluster.save(twins[0], Request::Batch(vec![create("West", 1), define("w", "A.x = B.x + 10")]));
+    cluster.save(twins[1], Request::Batch(vec![create("East", 2), define("e", "A.x = B.x + 20")]));
+    cluster.run(SECOND / 10);
+    for (copy, side) in honest.into_iter().zip(["West", "East"]) {
+        cluster.save(copy, create(&format!("By{side}"), 5));
+        cluster.save(copy, set(&format!("{side}.y"), 9));
+        cluster.save(copy, define(side, &format!("By{side}.y = {side}.y + 1")));
+    }
+    cluster.run(5 * SECOND);
+    cluster.cut.clear();
+    cluster.assert_agreed(&[honest, twins].concat());
+    let read = ["West.y", "East.y", "ByWest.x", "ByEast.x"].map(|it| cluster.copies[honest[1]].get(it));
+    assert_eq!(read, [Some(9), None, Some(5), Some(5)]);
+}
+
+#[test]
+fn a_forked_suffix_across_a_partition_that_heals_by_patches() {
+    for lengths in [[20, 20], [20, 35], [35, 20]] {
+        let (mut cluster, honest, twins) = start(by_patches);
+        cluster.isolate(&[0]);
+        for (side, length) in lengths.into_iter().enumerate() {
+            (0..length).for_each(|step| cluster.save(twins[side], create(&format!("S{side}-{step}"), step)));
+            cluster.save(honest[side], set(["A.x", "B.x"][side], 7));
+        }
+        cluster.run(3 * SECOND);
+        cluster.cut.clear();
+        cluster.assert_agreed(&[honest, twins].concat());
+        assert!(cluster.noticed(0, |it| matches!(it, Notice::Merged(_))));
+        assert_eq!(["A.x", "B.x"].map(|it| cluster.copies[honest[0]].get(it)), [Some(7); 2]);
+        assert_eq!(forkers(&cluster, 2), [FORKER]);
+    }
+}
+
+#[test]
+fn a_restart_at_any_point_does_not_bring_the_losing_edit_back() {
+    for tenths in (1..30).step_by(3) {
+        let (mut cluster, honest, twins) = start(|config| config.checkpoint_bytes = 300);
+        cluster.edit(twins[0], create("West", 1));
+        cluster.edit(twins[1], create("East", 2));
+        cluster.run(tenths * SECOND / 10);
+        for _ in 0..2 {
+            cluster.servers().for_each(|server| cluster.crash(server));
+            cluster.servers().for_each(|server| cluster.start(server));
+            cluster.until("they serve", |it| it.servers().all(|server| it.status(server).serving));
+            // Each copy goes to the server that showed the other edit.
+            honest.iter().for_each(|&copy| cluster.connect(copy, 1 - copy));
+            cluster.until("they are back", |it| honest.iter().all(|&copy| it.copies[copy].is_caught_up));
+            cluster.assert_agreed(&honest);
+        }
+        assert_eq!(forkers(&cluster, 0), [FORKER]);
+    }
+}
+
+#[test]
+fn a_server_that_was_away_for_the_whole_mending_is_mended_when_it_returns() {
+    let mut cluster = Cluster::tuned(1, 3, by_patches);
+    let honest = [0, 2].map(|server| cluster.open(server));
+    let twins = [0, 2].map(|server| twin(&mut cluster, server));
+    cluster.cut.extend([(0, 2), (2, 0)]);
+    cluster.edit(twins[0], create("West", 1));
+    cluster.run(SECOND / 200);
+    cluster.cut.insert((1, 2));
+    cluster.edit(twins[1], create("East", 2));
+    cluster.run(SECOND / 10);
+    cluster.cut.clear();
+    cluster.isolate(&[2]);
+    cluster.until("the others have mended it", |it| it.status(0).forks.reloads > 0);
+    (0..20).for_each(|step| cluster.save(honest[0], set("West.y", step)));
+    cluster.cut.clear();
+    cluster.until("it serves", |it| it.status(2).serving);
+    cluster.connect(honest[1], 2);
+    cluster.until("the copy is back", |it| it.copies[honest[1]].is_caught_up);
+    cluster.assert_agreed(&honest);
+}
+
+#[test]
+fn an_edit_that_is_sent_through_both_sides_of_a_partition_is_no_fork() {
+    let (mut cluster, honest, _) = start(by_patches);
+    cluster.isolate(&[0]);
+    cluster.edit(honest[0], create("Twice", 1));
+    let edit = cluster.copies[honest[0]].unsaved.clone();
+    cluster.until("it is saved", |it| it.copies[honest[0]].unsaved.is_empty());
+    let resender = cluster.copies.len();
+    cluster.copies.push(Copy::new(cluster.copies[honest[0]].writer.get()));
+    cluster.connect(resender, 1);
+    cluster.until("it has caught up", |it| it.copies[resender].is_caught_up);
+    cluster.copies[resender].unsaved = edit;
+    cluster.until("it is saved again", |it| it.copies[resender].unsaved.is_empty());
+    for (copy, step) in honest.into_iter().flat_map(|copy| (0..20).map(move |step| (copy, step))) {
+        cluster.save(copy, set("A.x", step));
+    }
+    cluster.run(2 * SECOND);
+    cluster.cut.clear();
+    cluster.assert_agreed(&honest);
+    assert!(cluster.noticed(0, |it| matches!(it, Notice::Audited { mended: false })));
+    assert_eq!((mends(&cluster), cluster.status(0).forks.reloads), (0, 0));
+}
+
+#[test]
+fn forking_again_and_again_reloads_the_cluster_once_a_pause() {
+    let (mut cluster, honest, twins) = start(|config| config.reload_pause_us = 30 * SECOND);
+    for round in 0..40 {
+        for (side, twin) in twins.into_iter().enumerate() {
+            cluster.copies[twin].writer = loft_layout::Writer::from_random(1_000 + round);
+            cluster.connect(twin, side);
+        }
+        cluster.until("they are back", |it| twins.iter().all(|&twin| it.copies[twin].is_caught_up));
+        cluster.edit(twins[0], set("A.x", round as i64));
+        cluster.edit(twins[1], set("B.x", round as i64));
+        cluster.run(SECOND);
+        cluster.save(honest[0], set("A.y", round as i64));
+    }
+    assert!(cluster.status(0).forks.reloads <= 4, "{:?}", cluster.status(0).forks);
+    cluster.assert_agreed(&honest);
+    assert_eq!(cluster.copies[honest[1]].get("A.y"), Some(39));
+}
