@@ -30,6 +30,7 @@ mod envelope;
 mod equation;
 mod field;
 mod forms;
+mod identities;
 mod keeps;
 #[cfg(feature = "model")]
 pub mod model;
@@ -74,7 +75,7 @@ pub type Id = Priority;
 pub struct Layout {
     solver: loft_solver::Solver,
     shapes: shapes::Shapes,
-    constraints: registry::Registry,
+    constraints: registry::Registry<false>,
     forms: forms::Forms,
     /// Constraints that do not fit, each with active ones, ahead of it in order, that keep it out.
     waiting: BTreeMap<loft_solver::Con, loft_solver::Clash>,

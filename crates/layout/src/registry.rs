@@ -5,11 +5,11 @@
 
 use std::borrow::Cow;
 
-use hashbrown::HashTable;
-use loft_solver::{Arena, neighbourly_hash};
+use loft_solver::Arena;
 
 use crate::Id;
-use crate::edit::{MAX_NAME_BYTES, PARTS_PER_OP};
+use crate::edit::MAX_NAME_BYTES;
+use crate::identities::Identities;
 
 const NAMES_A_PAGE: usize = 64;
 const _: () = assert!(NAMES_A_PAGE * MAX_NAME_BYTES <= u16::MAX as usize);
@@ -19,42 +19,37 @@ pub(crate) fn derived(name: &str, suffix: &str) -> String {
     format!("{}~{suffix}", &name[..name.floor_char_boundary(MAX_NAME_BYTES - 1 - suffix.len())])
 }
 
-#[inline]
-fn hash_of(id: Id) -> u64 {
-    let op = id.part() / PARTS_PER_OP;
-    neighbourly_hash(id.with_part(op / 8), (op % 8) as u8)
-}
-
+/// See [`Identities`] for `HASH_ALL`.
 #[derive(Clone, Default)]
-pub(crate) struct Registry {
+pub(crate) struct Registry<const HASH_ALL: bool> {
     names: Arena<NAMES_A_PAGE>,
-    by_id: HashTable<u32>,
+    by_id: Identities<HASH_ALL>,
 }
 
-impl Registry {
+impl<const HASH_ALL: bool> Registry<HASH_ALL> {
     pub fn len(&self) -> usize {
         self.by_id.len()
     }
 
     pub fn reserve(&mut self, more: usize, id_of: impl Fn(u32) -> Id) {
         self.names.reserve(more);
-        self.by_id.reserve(more, |&slot| hash_of(id_of(slot)));
+        self.by_id.reserve(more, id_of);
     }
 
+    #[inline]
     pub fn insert(&mut self, slot: u32, name: &str, id_of: impl Fn(u32) -> Id) {
-        let hash = |&slot: &u32| hash_of(id_of(slot));
-        self.by_id.insert_unique(hash(&slot), slot, hash);
+        self.by_id.insert(slot, id_of);
         self.names.insert(slot, name);
     }
 
     pub fn remove(&mut self, slot: u32, id: Id) {
-        self.by_id.find_entry(hash_of(id), |&other| other == slot).expect("a live slot").remove();
+        self.by_id.remove(slot, id);
         self.names.remove(slot);
     }
 
     #[inline]
     pub fn find(&self, id: Id, id_of: impl Fn(u32) -> Id) -> Option<u32> {
-        self.by_id.find(hash_of(id), |&slot| id_of(slot) == id).copied()
+        self.by_id.find(id, id_of)
     }
 
     /// The id that its author gave it.
@@ -80,15 +75,11 @@ impl Registry {
 
     /// Every live slot, in no set order.
     pub fn slots(&self) -> impl Iterator<Item = u32> {
-        self.by_id.iter().copied()
+        self.by_id.slots()
     }
 
     /// Every live slot, in order of identity.
     pub fn in_order(&self, id_of: impl Fn(u32) -> Id) -> Vec<u32> {
-        let mut slots: Vec<u32> = self.slots().collect();
-        // Slots are mostly handed out in order of identity, which makes the second sort nearly a scan.
-        slots.sort_unstable();
-        slots.sort_by_key(|&slot| id_of(slot));
-        slots
+        self.by_id.in_order(id_of)
     }
 }

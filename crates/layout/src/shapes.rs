@@ -87,7 +87,7 @@ pub(crate) struct Shapes {
     slab: Slab<Shape>,
     ids: Stamps,
     further: Slab<Further>,
-    registry: Registry,
+    registry: Registry<true>,
     kinds: Shared<Box<str>>,
     fields: Shared<Field>,
     touched: touched::Touched,

@@ -1,0 +1,147 @@
+//! Finding a slot by its identity, and listing slots in order of identity.
+//!
+//! A load or an import fills slots from 0 up in that order. Such a slot is *in place* until it is freed, and can be
+//! found by bisection with no index. Any other is a *stray*, and is in a hash table. Identities are not stored: the
+//! methods ask for them by slot.
+
+use fixedbitset::FixedBitSet;
+use hashbrown::HashTable;
+use loft_solver::neighbourly_hash;
+
+use crate::Id;
+use crate::edit::PARTS_PER_OP;
+
+/// Debug builds use a low number, so that tests on small layouts have many blocks.
+const BLOCK_SLOTS: usize = if cfg!(debug_assertions) { 2 } else { 32 };
+
+#[inline]
+fn hash_of(id: Id) -> u64 {
+    let op = id.part() / PARTS_PER_OP;
+    neighbourly_hash(id.with_part(op / 8), (op % 8) as u8)
+}
+
+/// With `HASH_ALL`, the slots that are in place are in the table too, which finds them several times faster.
+#[derive(Clone, Default)]
+pub(crate) struct Identities<const HASH_ALL: bool> {
+    table: HashTable<u32>,
+    in_place: FixedBitSet,
+    /// The identity that the first slot of each block had when it was put in place.
+    blocks: Vec<Id>,
+    /// How many slots have ever been in place, and the identity of the last.
+    placed: usize,
+    last: Id,
+    len: usize,
+}
+
+impl<const HASH_ALL: bool> Identities<HASH_ALL> {
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    /// Makes room for more that come in order.
+    pub fn reserve(&mut self, more: usize, id_of: impl Fn(u32) -> Id) {
+        self.in_place.grow(self.placed + more);
+        if HASH_ALL {
+            self.table.reserve(more, |&slot| hash_of(id_of(slot)));
+        } else {
+            self.blocks.reserve_exact(more.div_ceil(BLOCK_SLOTS));
+        }
+    }
+
+    #[inline]
+    pub fn insert(&mut self, slot: u32, id_of: impl Fn(u32) -> Id) {
+        let id = id_of(slot);
+        let is_in_place = slot as usize == self.placed && id > self.last;
+        if is_in_place {
+            if !HASH_ALL && self.placed.is_multiple_of(BLOCK_SLOTS) {
+                self.blocks.push(id);
+            }
+            self.in_place.grow_and_insert(self.placed);
+            (self.placed, self.last) = (self.placed + 1, id);
+        }
+        if HASH_ALL || !is_in_place {
+            self.table.insert_unique(hash_of(id), slot, |&slot| hash_of(id_of(slot)));
+        }
+        self.len += 1;
+    }
+
+    pub fn remove(&mut self, slot: u32, id: Id) {
+        let is_in_place = self.in_place.contains(slot as usize);
+        if is_in_place {
+            self.in_place.remove(slot as usize);
+        }
+        if HASH_ALL || !is_in_place {
+            self.table.find_entry(hash_of(id), |&other| other == slot).expect("a live slot").remove();
+        }
+        self.len -= 1;
+    }
+
+    #[inline]
+    pub fn find(&self, id: Id, id_of: impl Fn(u32) -> Id) -> Option<u32> {
+        let hashed = self.table.find(hash_of(id), |&slot| id_of(slot) == id).copied();
+        if HASH_ALL || hashed.is_some() || id > self.last {
+            return hashed;
+        }
+        let first = self.blocks.partition_point(|&first| first <= id).checked_sub(1)? * BLOCK_SLOTS;
+        let block = (first..first + BLOCK_SLOTS).filter(|&slot| self.in_place.contains(slot));
+        block.map(|slot| slot as u32).find(|&slot| id_of(slot) == id)
+    }
+
+    fn strays(&self) -> impl Iterator<Item = u32> {
+        self.table.iter().copied().filter(|&slot| !self.in_place.contains(slot as usize))
+    }
+
+    /// Every live slot, in no set order.
+    pub fn slots(&self) -> impl Iterator<Item = u32> {
+        self.in_place.ones().map(|slot| slot as u32).chain(self.strays())
+    }
+
+    pub fn in_order(&self, id_of: impl Fn(u32) -> Id) -> Vec<u32> {
+        let mut strays: Vec<_> = self.strays().map(|slot| (id_of(slot), slot)).collect();
+        strays.sort_unstable();
+        let (mut strays, mut slots) = (strays.into_iter().peekable(), Vec::with_capacity(self.len));
+        for slot in self.in_place.ones().map(|slot| slot as u32) {
+            while let Some((_, stray)) = strays.next_if(|&(id, _)| id < self.last && id < id_of(slot)) {
+                slots.push(stray);
+            }
+            slots.push(slot);
+        }
+        slots.extend(strays.map(|(_, slot)| slot));
+        slots
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+
+    use super::*;
+
+    fn agrees_with_a_list<const HASH_ALL: bool>(seed: u64) {
+        let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(seed);
+        let (mut index, mut ids) = (Identities::<HASH_ALL>::default(), vec![None; 100]);
+        for step in 1..400 {
+            let slot = if step < 60 { step as usize - 1 } else { random.random_range(0..ids.len()) };
+            let id_of = |ids: &[Option<Id>], slot: u32| ids[slot as usize].expect("only live slots are asked");
+            if let Some(id) = ids[slot].take() {
+                index.remove(slot as u32, id);
+                assert_eq!(index.find(id, |slot| id_of(&ids, slot)), None);
+            } else {
+                let time = if step > 50 && random.random() { random.random_range(0..step) } else { step };
+                ids[slot] = Some(Id::new(time, step, 0));
+                index.insert(slot as u32, |slot| id_of(&ids, slot));
+            }
+            let mut live: Vec<_> = ids.iter().zip(0..).filter_map(|(id, slot)| Some(((*id)?, slot))).collect();
+            live.sort_unstable();
+            assert!(live.iter().all(|&(id, slot)| index.find(id, |slot| id_of(&ids, slot)) == Some(slot)));
+            assert!(live.iter().map(|entry| entry.1).eq(index.in_order(|slot| id_of(&ids, slot))));
+            assert_eq!((index.len(), index.slots().count()), (live.len(), live.len()));
+        }
+    }
+
+    #[test]
+    fn slots_are_found_and_ordered_through_reuse_and_late_arrivals() {
+        (0..20).for_each(agrees_with_a_list::<false>);
+        (0..20).for_each(agrees_with_a_list::<true>);
+    }
+}
