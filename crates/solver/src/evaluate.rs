@@ -73,11 +73,17 @@ impl Solver {
         self.gather_convoy(handle, agenda);
         self.bodies.slab[handle].base = base;
         let riders = self.list_ports(handle, agenda);
-        let followed = || agenda.upset.iter().any(|&port| self.graph.constraints[port].adjustable == 1);
-        if agenda.upset.len().max(agenda.evaluations) > CONVOY_FROM && (size > 1 || followed()) {
+        if agenda.upset.len().max(agenda.evaluations) > CONVOY_FROM && self.could_haul(handle) {
             self.bodies.slab[handle].hauls = true;
         }
         size + riders
+    }
+
+    /// Whether a convoy would save a body anything: it has more nodes than one, or something follows it one way.
+    pub(crate) fn could_haul(&self, handle: u32) -> bool {
+        let body = &self.bodies.slab[handle];
+        let follows = |port| self.graph.constraints[port].adjustable == 1 && port != body.driver;
+        body.hauls || body.size > 1 || self.graph.ports_at(body.entry).any(follows)
     }
 
     /// Forms the convoy of a tame body that is about to move, if it should have one, or fills it again after a patch.
@@ -96,9 +102,7 @@ impl Solver {
     /// Forms the convoys of the large groups that have just been rebuilt, which their first drag would wait for.
     pub(crate) fn form_first_convoys(&mut self, agenda: &mut Agenda) {
         for handle in std::mem::take(&mut self.bodies.rebuilt) {
-            let body = &self.bodies.slab[handle];
-            let one_way = |port| self.graph.constraints[port].adjustable == 1 && port != body.driver;
-            if !body.wild && (body.size > 1 || self.graph.ports_at(body.entry).any(one_way)) {
+            if !self.bodies.slab[handle].wild && self.could_haul(handle) {
                 self.bodies.slab[handle].hauls = true;
                 self.gather_convoy(handle, agenda);
             }
@@ -117,15 +121,23 @@ impl Solver {
         0
     }
 
+    /// How far the follower of a rigid constraint is from where it should be. `None` if it is there, or if the
+    /// constraint's body is wild or turns so now.
+    #[inline]
+    pub(crate) fn strain(&mut self, constraint: u32, handle: u32) -> Option<i64> {
+        if self.bodies.slab[handle].wild {
+            return None;
+        }
+        let wanted = self.compute(constraint, 0);
+        self.bodies.slab[handle].wild = !is_tame(wanted);
+        let error = wanted.wrapping_sub(self.bodies.value(&self.graph.nodes[self.graph.node(constraint, 0)]));
+        (error != 0 && is_tame(wanted)).then_some(error)
+    }
+
     /// Satisfies a rigid constraint by shifting the offsets on its smaller side, or else leaves the body wild.
     fn shift(&mut self, constraint: u32, handle: u32, agenda: &mut Agenda) -> usize {
         let (first, second) = (self.graph.node(constraint, 0), self.graph.node(constraint, 1));
-        let wanted = self.compute(constraint, 0);
-        self.bodies.slab[handle].wild |= !is_tame(wanted);
-        let error = wanted.wrapping_sub(self.bodies.value(&self.graph.nodes[first]));
-        if error == 0 || self.bodies.slab[handle].wild {
-            return 0;
-        }
+        let Some(error) = self.strain(constraint, handle) else { return 0 };
         self.graph.constraints[constraint].set_rigid(false);
         let side = self.graph.smaller_side(first, second, Reach::Body);
         self.graph.constraints[constraint].set_rigid(true);

@@ -125,19 +125,18 @@ impl Solver {
             return;
         }
         let target = self.target(constraint);
-        if self.graph.constraints[constraint].is_rigid() && !self.bodies.slab[target].wild {
-            // A port may be stale. Counting it would have a large body evaluated node by node for nothing.
-            if self.compute(constraint, 0)
-                == self.bodies.value(&self.graph.nodes[self.graph.node(constraint, 0)])
-            {
+        if self.graph.constraints[constraint].is_rigid() {
+            if self.strain(constraint, target).is_some() {
+                let strained = agenda.strained.entry(target).or_default();
+                if !strained.contains(&constraint) {
+                    strained.push(constraint);
+                }
+                let body = &mut self.bodies.slab[target];
+                body.wild = strained.len() > MOST_SHIFTS + body.size as usize / 256;
+            } else if !self.bodies.slab[target].wild {
+                // A port may be stale. Counting it would have a large body evaluated node by node for nothing.
                 return;
             }
-            let strained = agenda.strained.entry(target).or_default();
-            if !strained.contains(&constraint) {
-                strained.push(constraint);
-            }
-            let body = &mut self.bodies.slab[target];
-            body.wild = strained.len() > MOST_SHIFTS + body.size as usize / 256;
         }
         let stored = &self.graph.constraints[constraint];
         let led = || stored.adjustable == 2 && self.group(self.bodies.slab[target].entry) == agenda.group;
