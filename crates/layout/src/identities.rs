@@ -122,7 +122,8 @@ mod tests {
         let (mut index, mut ids) = (Identities::<HASH_ALL>::default(), vec![None; 100]);
         for step in 1..400 {
             let slot = if step < 60 { step as usize - 1 } else { random.random_range(0..ids.len()) };
-            let id_of = |ids: &[Option<Id>], slot: u32| ids[slot as usize].expect("only live slots are asked");
+            let id_of =
+                |ids: &[Option<Id>], slot: u32| ids[slot as usize].expect("only live slots are asked");
             if let Some(id) = ids[slot].take() {
                 index.remove(slot as u32, id);
                 assert_eq!(index.find(id, |slot| id_of(&ids, slot)), None);
@@ -131,7 +132,8 @@ mod tests {
                 ids[slot] = Some(Id::new(time, step, 0));
                 index.insert(slot as u32, |slot| id_of(&ids, slot));
             }
-            let mut live: Vec<_> = ids.iter().zip(0..).filter_map(|(id, slot)| Some(((*id)?, slot))).collect();
+            let mut live: Vec<_> =
+                ids.iter().zip(0..).filter_map(|(id, slot)| Some(((*id)?, slot))).collect();
             live.sort_unstable();
             assert!(live.iter().all(|&(id, slot)| index.find(id, |slot| id_of(&ids, slot)) == Some(slot)));
             assert!(live.iter().map(|entry| entry.1).eq(index.in_order(|slot| id_of(&ids, slot))));

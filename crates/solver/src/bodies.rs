@@ -8,7 +8,9 @@
 //! - A rigid constraint with [`LARGE_BODY`] nodes on each side is left *loose*: it links two bodies as any other
 //!   constraint does. A drag then costs one step for each of them, and a cut only the body that it falls in.
 
-use crate::convoys::Convoy;
+use std::collections::VecDeque;
+
+use crate::convoys::{Convoy, Hauls};
 use crate::graph::{Constraint, Graph, Node, PASSIVE};
 use crate::slab::NONE;
 use crate::{Attr, Slab, Solver};
@@ -39,8 +41,7 @@ pub(crate) struct Body {
     pub convoy: u32,
     /// See `EntryRanks`.
     pub ranked: u32,
-    /// It has had enough to move that it should have a convoy.
-    pub hauls: bool,
+    pub hauls: Hauls,
     /// It must be evaluated at the next solve.
     pub dirty: bool,
     /// It must be evaluated node by node: it is new, or it holds an error or a huge value.
@@ -61,12 +62,14 @@ pub(crate) struct Bodies {
     pub rebuilt: Vec<u32>,
     /// Carriers whose convoys have changed since the tapes last looked.
     pub changed_convoys: Vec<u32>,
+    /// The bodies that haul for now, and some that did, in the order that they began.
+    pub dragged: VecDeque<u32>,
 }
 
 impl Default for Bodies {
     fn default() -> Self {
-        let (slab, dirty, upset, convoys, rebuilt, changed_convoys) = Default::default();
-        let mut bodies = Self { slab, dirty, upset, convoys, rebuilt, changed_convoys };
+        let (slab, dirty, upset, convoys, rebuilt, changed_convoys, dragged) = Default::default();
+        let mut bodies = Self { slab, dirty, upset, convoys, rebuilt, changed_convoys, dragged };
         let passive = bodies.add_empty(NONE);
         debug_assert_eq!(passive, PASSIVE);
         bodies
@@ -115,7 +118,7 @@ impl Bodies {
             carrier: NONE,
             convoy: NONE,
             ranked: NONE,
-            hauls: false,
+            hauls: Hauls::No,
             dirty: false,
             wild: true,
             scheduled: false,

@@ -18,6 +18,20 @@ use crate::walk::Nodes;
 /// A convoy that stands still is pruned once its ports have doubled and gained this many.
 const SPARE_PORTS: usize = 8;
 
+/// How many small bodies may have convoys: several for each of a few hundred people who are dragging.
+/// Debug builds use a low number, so that tests disband them.
+const MOST_DRAGGED: usize = if cfg!(debug_assertions) { 3 } else { 2_048 };
+
+/// Whether a body should have a convoy when it next moves.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Hauls {
+    No,
+    /// It is small, but has moved lately, and a drag moves it many times.
+    ForNow,
+    /// It is large, or takes part in large moves.
+    Always,
+}
+
 #[derive(Clone, Default)]
 pub(crate) struct Convoy {
     /// The riders, and bodies that once were.
@@ -51,6 +65,21 @@ impl Bodies {
         for rider in std::mem::take(&mut self.convoys[convoy]).riders {
             if self.slab[rider].carrier == carrier {
                 self.alight(rider);
+            }
+        }
+    }
+
+    /// Disbands the convoys of the small bodies that began to haul longest ago, if there are too many.
+    #[inline]
+    pub fn forget_old_drags(&mut self) {
+        while self.dragged.len() > MOST_DRAGGED
+            && let Some(body) = self.dragged.pop_front()
+        {
+            if self.slab[body].hauls == Hauls::ForNow {
+                self.slab[body].hauls = Hauls::No;
+                if self.slab[body].convoy != NONE {
+                    self.disband(body);
+                }
             }
         }
     }

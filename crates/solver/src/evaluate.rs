@@ -1,12 +1,13 @@
 //! Evaluating one body, and listing the constraints that this may upset.
 
 use crate::bodies::is_tame;
+use crate::convoys::Hauls;
 use crate::propagate::Agenda;
 use crate::slab::NONE;
 use crate::walk::Reach;
 use crate::{Attr, Solver};
 
-/// A body has a convoy from the time that it is larger than this, or has followers and moves in a solve that is.
+/// A body has a convoy for good from the time that it is larger than this, or has followers and moves in a solve that is.
 /// Debug builds use a low number, so that tests on small layouts are full of convoys.
 const CONVOY_FROM: usize = if cfg!(debug_assertions) { 3 } else { 64 };
 
@@ -69,21 +70,27 @@ impl Solver {
     fn translate(&mut self, handle: u32, base: i64, agenda: &mut Agenda) -> usize {
         let body = &mut self.bodies.slab[handle];
         let size = body.size as usize;
-        body.hauls |= size > CONVOY_FROM;
+        if size > CONVOY_FROM {
+            body.hauls = Hauls::Always;
+        }
         self.gather_convoy(handle, agenda);
         self.bodies.slab[handle].base = base;
         let riders = self.list_ports(handle, agenda);
-        if agenda.upset.len().max(agenda.evaluations) > CONVOY_FROM && self.could_haul(handle) {
-            self.bodies.slab[handle].hauls = true;
+        let is_large = agenda.upset.len().max(agenda.evaluations) > CONVOY_FROM;
+        let wanted = if is_large { Hauls::Always } else { Hauls::ForNow };
+        if self.bodies.slab[handle].hauls < wanted && self.could_haul(handle, agenda.upset.iter().copied()) {
+            self.bodies.slab[handle].hauls = wanted;
+            self.bodies.dragged.extend((!is_large).then_some(handle));
         }
         size + riders
     }
 
-    /// Whether a convoy would save a body anything: it has more nodes than one, or something follows it one way.
-    pub(crate) fn could_haul(&self, handle: u32) -> bool {
+    /// Whether a convoy would save a body anything: it has more nodes than one, or something follows it one way
+    /// through one of its `ports`.
+    pub(crate) fn could_haul(&self, handle: u32, mut ports: impl Iterator<Item = u32>) -> bool {
         let body = &self.bodies.slab[handle];
         let follows = |port| self.graph.constraints[port].adjustable == 1 && port != body.driver;
-        body.hauls || body.size > 1 || self.graph.ports_at(body.entry).any(follows)
+        body.convoy != NONE || body.size > 1 || ports.any(follows)
     }
 
     /// Forms the convoy of a tame body that is about to move, if it should have one, or fills it again after a patch.
@@ -94,7 +101,7 @@ impl Solver {
             if self.bodies.convoys[body.convoy].patched {
                 self.board_riders(handle, &mut agenda.members);
             }
-        } else if body.hauls && body.carrier == NONE {
+        } else if body.hauls != Hauls::No && body.carrier == NONE {
             self.form_convoy(handle, &mut agenda.members);
         }
     }
@@ -102,8 +109,9 @@ impl Solver {
     /// Forms the convoys of the large groups that have just been rebuilt, which their first drag would wait for.
     pub(crate) fn form_first_convoys(&mut self, agenda: &mut Agenda) {
         for handle in std::mem::take(&mut self.bodies.rebuilt) {
-            if !self.bodies.slab[handle].wild && self.could_haul(handle) {
-                self.bodies.slab[handle].hauls = true;
+            let body = &self.bodies.slab[handle];
+            if !body.wild && self.could_haul(handle, self.graph.ports_at(body.entry)) {
+                self.bodies.slab[handle].hauls = Hauls::Always;
                 self.gather_convoy(handle, agenda);
             }
         }

@@ -7,6 +7,7 @@
 //! only marked *unplanned*. Its bodies are then left as they are until `replan` rebuilds them at the next solve.
 
 use crate::bodies::{Body, LARGE_BODY, reroot};
+use crate::convoys::Hauls;
 use crate::ranks::EntryRanks;
 use crate::slab::NONE;
 use crate::walk::Reach;
@@ -196,7 +197,7 @@ impl Solver {
         self.graph.nodes[output].up = NONE;
         let handle = self.graph.nodes[output].body;
         let dirty = self.bodies.slab[handle].dirty;
-        let part = Body { size: 0, convoy: NONE, dirty: false, ..self.bodies.slab[handle] };
+        let part = Body { size: 0, convoy: NONE, hauls: Hauls::No, dirty: false, ..self.bodies.slab[handle] };
         let part = self.bodies.slab.insert(part);
         let moved = self.graph.smaller_side(output, self.graph.across(constraint, output), Reach::Body);
         moved.iter().for_each(|&node| self.bodies.transfer(&mut self.graph.nodes[node], part));

@@ -75,6 +75,7 @@ impl Solver {
             self.solve_group(&mut agenda);
         }
         self.form_first_convoys(&mut agenda);
+        self.bodies.forget_old_drags();
         self.forget_wakes();
         if agenda.evaluations < 1 << 18 {
             self.agenda = agenda;
