@@ -21,22 +21,25 @@ impl Session {
     }
 
     /// Works out what to draw now: see [`loft_editor::Picture`]. Returns the address and length of its shapes, those of
-    /// its labels, and whether it is crowded. The addresses hold until the next call of this.
+    /// its labels, whether it is crowded, and whether it and its texts differ from the last one's. The addresses
+    /// hold until the next call of this.
     pub fn picture(&mut self) -> Vec<usize> {
-        self.picture = self.editor.picture(self.copy.layout());
-        let Picture { shapes, labels, crowded, .. } = &self.picture;
+        let last = std::mem::replace(&mut self.picture, self.editor.picture(self.copy.layout()));
+        let Picture { shapes, labels, crowded, texts } = &self.picture;
         vec![
             shapes.as_ptr() as usize,
             shapes.len(),
             labels.as_ptr() as usize,
             labels.len(),
             (*crowded).into(),
+            (last != self.picture).into(),
+            (last.texts != *texts).into(),
         ]
     }
 
     /// The texts of that picture's labels.
-    pub fn texts(&mut self) -> String {
-        std::mem::take(&mut self.picture.texts)
+    pub fn texts(&self) -> String {
+        self.picture.texts.clone()
     }
 
     /// Whether sweeping has found a change near the view since this was last asked.

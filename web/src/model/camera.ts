@@ -11,8 +11,8 @@ export type Insets = { top: number; right: number; bottom: number; left: number 
 const LEAST_SCALE = 2e-7;
 const GREATEST_SCALE = 500;
 
-export function toScreen(camera: Camera, [x, y]: Point): Point {
-  return [(x - camera.x) * camera.scale, (y - camera.y) * camera.scale];
+export function toScreen(camera: Camera, point: Point): Point {
+  return [(point[0] - camera.x) * camera.scale, (point[1] - camera.y) * camera.scale];
 }
 
 export function toWorld(camera: Camera, [x, y]: Point): Point {
@@ -50,7 +50,14 @@ export function fitted(camera: Camera, area: Rect, insets: Insets, scale = Numbe
   return pinned(camera, centreOf(area), middle, Number.isFinite(fit) ? fit : camera.scale);
 }
 
-/** The form in which the Rust side takes a camera. */
+const numbers = new Float64Array(5);
+
+/** The form in which the Rust side takes a camera. It holds until the next call. */
 export function packed({ x, y, scale, width, height }: Camera): Float64Array {
-  return Float64Array.of(x, y, scale, width, height);
+  numbers[0] = x;
+  numbers[1] = y;
+  numbers[2] = scale;
+  numbers[3] = width;
+  numbers[4] = height;
+  return numbers;
 }

@@ -6,26 +6,17 @@
 import type { Pointer } from "../model/messages";
 import { Alarm } from "./alarm";
 import type { Connection } from "./connection";
-import { drawColleagues } from "./draw/colleagues";
-import { drawGrid } from "./draw/grid";
-import { drawLinks } from "./draw/links";
 import type { Minimap } from "./draw/minimap";
-import { sizeCanvas } from "./draw/pen";
-import type { Raster } from "./draw/raster";
-import { drawSelection } from "./draw/selection";
-import { drawPicture, readPicture } from "./draw/shapes";
+import type { View } from "./draw/view";
 import { scrollAtEdge } from "./gestures/edge";
 import { publish, tellValues } from "./page";
-import type { Context, Stage } from "./stage";
+import type { Stage } from "./stage";
 
 /** Background work stops when the frame, its drawing included, has taken this long. */
 const BUDGET_MS = 3.5;
 /** Each kind still gets a slice, unless the frame would pass this. No more than a few frames in a row go without. */
 const LATE_MS = 5;
 const MOST_STARVED = 3;
-/** A crowded view's raster has a longer slice, and longer still while it lags behind the camera. */
-const LEAST_PAINT_MS = 1;
-const CATCH_UP_PAINT_MS = 7;
 /** How often the panels follow changes that the user did not just ask for. */
 const PANEL_MS = 200;
 const MOST_TIMINGS = 20_000;
@@ -35,11 +26,10 @@ export class Frames {
   /** The move that the next frame will act on. */
   private move: Pointer | null = null;
   private requested = false;
+  /** Whether the canvas may be out of date, and whether it is for sure. */
   private dirty = false;
-  private crowded = false;
+  private forced = false;
   private starved = 0;
-  /** How long the last frame took to draw, apart from painting its raster. */
-  private drawingMs = 0;
   private panelAt = 0;
   private restOfPanel = "";
   private readonly wake = new Alarm(() => this.request());
@@ -49,9 +39,7 @@ export class Frames {
   constructor(
     private readonly stage: Stage,
     private readonly connection: Connection,
-    private readonly memory: WebAssembly.Memory,
-    private readonly context: Context,
-    private readonly raster: Raster,
+    private readonly view: View,
     private readonly minimap: Minimap,
   ) {}
 
@@ -63,6 +51,12 @@ export class Frames {
   }
 
   redraw(): void {
+    this.forced = true;
+    this.recheck();
+  }
+
+  /** Says that the layout has changed, though perhaps not in view. */
+  recheck(): void {
     this.dirty = true;
     this.request();
   }
@@ -105,26 +99,26 @@ export class Frames {
   }
 
   private frame(): void {
-    const { stage } = this;
+    const { stage, view } = this;
     const start = performance.now();
     this.flushMove();
     this.connection.advance();
-    const changed = this.dirty;
-    this.requested = this.dirty = false;
+    const { dirty: changed, forced } = this;
+    this.requested = this.dirty = this.forced = false;
     stage.fly();
     scrollAtEdge(stage);
 
     const deadline = start + BUDGET_MS;
     const isPanelDue = start - this.panelAt >= PANEL_MS;
     if (isPanelDue) this.publishPanel();
-    const isLate = performance.now() + this.drawingMs > start + LATE_MS && this.starved < MOST_STARVED;
+    const isLate = performance.now() + view.drawingMs > start + LATE_MS && this.starved < MOST_STARVED;
     this.starved = isLate ? this.starved + 1 : 0;
 
     // One slice covers a small layout whole.
     let sweeping = isLate || stage.session.sweep();
-    if (stage.session.takeFound() || changed) this.draw(isLate ? null : deadline - this.drawingMs);
+    if (stage.session.takeFound() || changed) view.update(forced, isLate ? null : deadline - view.drawingMs);
     while (sweeping && !isLate && performance.now() < deadline) sweeping = stage.session.sweep();
-    if (stage.session.takeFound()) this.redraw();
+    if (stage.session.takeFound() || view.isBehind()) this.recheck();
     if (sweeping) this.request();
     const wait = isLate && !this.minimap.isBlank ? 0 : this.minimap.work(deadline);
     if (wait !== null) this.requestIn(wait);
@@ -146,48 +140,5 @@ export class Frames {
   private requestIn(delayMs: number): void {
     if (delayMs <= 0) this.request();
     else this.wake.ringBy(performance.now() + delayMs);
-  }
-
-  /** With no deadline, a crowded view shows the raster that it has. */
-  private draw(deadline: number | null): void {
-    const { stage, context, raster } = this;
-    const { camera, pixelRatio } = stage;
-    const begin = performance.now();
-    const picture = readPicture(stage.session, this.memory);
-    const { crowded } = picture();
-    const pictureMs = performance.now() - begin;
-    if (crowded && !this.crowded) {
-      // There is no earlier pass to show.
-      raster.forget();
-      raster.paint(camera, Number.POSITIVE_INFINITY);
-    } else if (crowded && raster.isStale(camera)) {
-      if (!raster.fits(camera)) raster.paint(camera, performance.now() + CATCH_UP_PAINT_MS);
-      else if (deadline !== null)
-        raster.paint(camera, Math.max(deadline, performance.now() + LEAST_PAINT_MS));
-    }
-    if (crowded && raster.isStale(camera)) this.redraw();
-    this.crowded = crowded;
-
-    const start = performance.now();
-    sizeCanvas(context, camera, pixelRatio);
-    context.fillStyle = stage.theme.paper;
-    context.fillRect(0, 0, camera.width, camera.height);
-    if (crowded) raster.draw(context, camera);
-    else drawGrid(context, stage);
-
-    stage.overlay = stage.call("overlay", {});
-    const layers = [
-      () => drawPicture(context, stage, picture()),
-      () => drawColleagues(context, stage),
-      () => drawLinks(context, stage),
-      () => drawSelection(context, stage),
-      () => stage.gesture.draw?.(context),
-    ];
-    for (const layer of layers) {
-      context.save();
-      layer();
-      context.restore();
-    }
-    this.drawingMs = pictureMs + performance.now() - start;
   }
 }

@@ -5,6 +5,8 @@ import type { Requests, Start, ToPage, ToWorker } from "../model/messages";
 import { Connection } from "./connection";
 import { Minimap } from "./draw/minimap";
 import { Raster, SURFACES } from "./draw/raster";
+import { Picture } from "./draw/shapes";
+import { View } from "./draw/view";
 import { Frames } from "./frames";
 import { Idle } from "./gestures/idle";
 import { Piping } from "./gestures/piping";
@@ -46,14 +48,9 @@ async function start(setup: Start): Promise<void> {
   const connection = new Connection(session, setup, store);
   const surface = (canvas: OffscreenCanvas) => canvas.getContext("2d", { alpha: false }) as Context;
   const minimap = new Minimap(stage, surface(setup.minimap), new Raster(session, memory, SURFACES.minimap));
-  const frames = new Frames(
-    stage,
-    connection,
-    memory,
-    surface(setup.canvas),
-    new Raster(session, memory, SURFACES.view),
-    minimap,
-  );
+  const raster = new Raster(session, memory, SURFACES.view);
+  const view = new View(stage, surface(setup.canvas), new Picture(session, memory), raster);
+  const frames = new Frames(stage, connection, view, minimap);
 
   stage.redraw = () => frames.redraw();
   stage.restFor = (tool) => {
@@ -67,10 +64,11 @@ async function start(setup: Start): Promise<void> {
     announce(event);
     if (event.type === "ready") {
       frames.ready = true;
+      frames.redraw();
       tell("ready", null);
       if (store) void rescue(session, connection, store);
     }
-    if (event.type === "ready" || event.type === "changed") frames.redraw();
+    if (event.type === "changed") frames.recheck();
   };
   Object.assign(handlers, requests({ stage, frames, connection, minimap, memory }));
   stage.rest();

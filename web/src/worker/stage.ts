@@ -65,7 +65,11 @@ export class Stage {
   ) {}
 
   call<O extends Op>(op: O, args: Args<O>): Answer<O> {
-    return JSON.parse(this.session.call(performance.now(), JSON.stringify({ op, ...args })));
+    return JSON.parse(this.callForText(op, args));
+  }
+
+  callForText<O extends Op>(op: O, args: Args<O>): string {
+    return this.session.call(performance.now(), JSON.stringify({ op, ...args }));
   }
 
   world(pixel: Point): Point {

@@ -3,8 +3,8 @@
 use loft_layout::Layout;
 
 use crate::Editor;
-use crate::figure::{Figure, Symbol, figures};
-use crate::geometry::{Camera, MM};
+use crate::figure::{Figure, figures};
+use crate::geometry::MM;
 use crate::print::{Print, depth};
 
 /// With more shapes than this in view, only the large ones are drawn as symbols, and the rest as a raster.
@@ -14,15 +14,17 @@ const MOST_MARKED: usize = 1000;
 /// In a crowded view, a shape this thick is large.
 pub(super) const LARGE_PX: f64 = 12.0;
 const SMALLEST_FONT_PX: f64 = 5.0;
+const LARGEST_FONT_PX: f64 = 2000.0;
 /// The index is searched this far outside the view, for labels that overhang and shapes that are moving in.
 const MARGIN_PX: f64 = 80.0;
 
 /// What to draw, in pixels from the view's corner.
-#[derive(Default)]
+#[derive(Default, PartialEq)]
 pub struct Picture {
     /// For each shape: symbol, colour, marks, two corners (or ends), and bore. In the order of drawing.
     pub shapes: Vec<f64>,
-    /// For each label: colour, centre, font size and greatest width.
+    /// For each label: centre, font size to half a pixel, and greatest width. Changing the font is slow, so
+    /// they are in order of size.
     pub labels: Vec<f64>,
     /// The labels' texts, a line each.
     pub texts: String,
@@ -39,15 +41,6 @@ impl Picture {
     pub const FOLLOWS: u8 = 4;
     /// The mark of a shape that a problem involves, or that has an error value.
     pub const TROUBLED: u8 = 8;
-
-    fn add_label(&mut self, camera: &Camera, print: Print) {
-        let colour = if print.figure.symbol == Symbol::Text && print.figure.colour == 1 { 1 } else { 0 };
-        for line in print.label().into_iter().filter(|line| line.font * camera.scale >= SMALLEST_FONT_PX) {
-            let [x, y] = camera.screen(line.centre.into());
-            self.labels.extend([colour.into(), x, y, line.font * camera.scale, line.room * camera.scale]);
-            self.texts.extend([&*line.text, "\n"]);
-        }
-    }
 }
 
 impl Editor {
@@ -78,6 +71,7 @@ impl Editor {
         shown.sort_unstable_by_key(|(slot, figure)| (depth(figure), *slot));
 
         let mut picture = Picture { crowded: self.scene.crowded, ..Picture::default() };
+        let mut lines = Vec::new();
         picture.shapes.reserve(shown.len() * 8);
         for (slot, figure) in shown {
             let marks = [
@@ -90,9 +84,15 @@ impl Editor {
             let ([x1, y1], [x2, y2]) = (camera.screen(figure.from), camera.screen(figure.to));
             let [symbol, colour, marks] = [figure.symbol as u8, figure.colour, marks].map(f64::from);
             picture.shapes.extend([symbol, colour, marks, x1, y1, x2, y2, camera.pixels(figure.bore)]);
-            if let Some(shape) = layout.shape_at(slot) {
-                picture.add_label(&camera, Print { shape, figure });
-            }
+            let label = layout.shape_at(slot).into_iter().flat_map(|shape| Print { shape, figure }.label());
+            lines.extend(label.filter(|line| line.font * camera.scale >= SMALLEST_FONT_PX));
+        }
+        let font_px = |font: f64| ((font * camera.scale * 2.0).round() / 2.0).min(LARGEST_FONT_PX);
+        lines.sort_by(|a, b| font_px(a.font).total_cmp(&font_px(b.font)));
+        for line in lines {
+            let [x, y] = camera.screen(line.centre.into());
+            picture.labels.extend([x, y, font_px(line.font), line.room * camera.scale]);
+            picture.texts.extend([&*line.text, "\n"]);
         }
         picture
     }

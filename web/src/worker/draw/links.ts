@@ -23,11 +23,12 @@ export function drawLinks(context: Context, stage: Stage): void {
   const { bounds } = stage.overlay;
   const tiny = !bounds || distance(bounds.min, bounds.max) * stage.camera.scale < SHORTEST_PX * 1.5;
   for (const link of stage.overlay.links.toSorted((a, b) => TONES.indexOf(a.tone) - TONES.indexOf(b.tone))) {
-    const [from, to] = [stage.screen(link.from), stage.screen(link.to)];
-    const key = [link.family === "gap" ? link.name : link.family, link.tone, ...from, ...to].join();
     const quiet = link.tone === "plain";
     const minor = link.family === "square" || (link.family !== "gap" && (stage.gesture.busy || tiny));
-    if (drawn.has(key) || (quiet && minor && link.family !== "lock")) continue;
+    if (quiet && minor && link.family !== "lock") continue;
+    const [from, to] = [stage.screen(link.from), stage.screen(link.to)];
+    const key = `${link.family === "gap" ? link.name : link.family} ${link.tone} ${link.from} ${link.to}`;
+    if (drawn.has(key)) continue;
     drawn.add(key);
 
     const colour = colourOf(stage.theme, link.tone);
@@ -86,12 +87,13 @@ function dimension(context: Context, link: Link, from: Point, to: Point): Point 
   const across = link.axis === "x" ? 1 : 0;
   const level = Math.round(to[across] - 18) + 0.5;
   const [start, end] = [from, to].map((point) => point.with(across, level) as Point);
-  context.save();
+  const { lineWidth } = context;
   context.lineWidth = 1;
   context.globalAlpha = 0.45;
   line(context, [from, start]);
   line(context, [to, end]);
-  context.restore();
+  context.lineWidth = lineWidth;
+  context.globalAlpha = 1;
   context.setLineDash(link.tone === "pending" ? [4, 3] : []);
   line(context, [start, end]);
   context.setLineDash([]);

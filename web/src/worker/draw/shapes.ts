@@ -3,54 +3,70 @@
 import type { Session } from "loft-wasm";
 import { KINDS } from "../../model/calls";
 import type { Context, Stage } from "../stage";
-import { type Look, pipeWidth, prepare, SYMBOLS } from "./symbols";
-
-/** See `Picture` in `crates/editor` for the layout of these lists. */
-export type Picture = { shapes: Float64Array; labels: Float64Array; texts: string; crowded: boolean };
+import { SOLID } from "./state";
+import { type Look, pipeWidth, prepare, Span, SYMBOLS } from "./symbols";
 
 const SHAPE_STRIDE = 8;
-const LABEL_STRIDE = 5;
+const LABEL_STRIDE = 4;
 const [SELECTED, HOVERED, FOLLOWS, TROUBLED] = [1, 2, 4, 8];
 const [PIPE, FRAME] = [KINDS.indexOf("pipe"), KINDS.indexOf("frame")];
 const LINES = [PIPE, FRAME];
 /** With more marked shapes than this, their halos have square corners, which take one call and not three. */
 const MOST_ROUND_HALOS = 60;
 
-/** Works the picture out. Its numbers stay in the model's memory, which any call can move, so they are viewed late. */
-export function readPicture(session: Session, memory: WebAssembly.Memory): () => Picture {
-  const [shapesAt, shapeNumbers, labelsAt, labelNumbers, crowded] = session.picture();
-  const texts = session.texts();
-  return () => ({
-    shapes: new Float64Array(memory.buffer, shapesAt, shapeNumbers),
-    labels: new Float64Array(memory.buffer, labelsAt, labelNumbers),
-    texts,
-    crowded: crowded === 1,
-  });
+const span = new Span();
+
+/** What the model last said to draw. See `Picture` in `crates/editor` for the layout of its lists. */
+export class Picture {
+  crowded = false;
+  texts: string[] = [];
+  private places: Uint32Array = new Uint32Array(4);
+
+  constructor(
+    private readonly session: Session,
+    private readonly memory: WebAssembly.Memory,
+  ) {}
+
+  /** Works it out anew, and returns whether it has changed. */
+  update(): boolean {
+    this.places = this.session.picture();
+    const [crowded, changed, textsChanged] = this.places.subarray(4);
+    this.crowded = crowded === 1;
+    if (textsChanged) this.texts = this.session.texts().split("\n");
+    return changed === 1;
+  }
+
+  /** The numbers stay in the model's memory, which any call can move, so they are viewed late. */
+  shapes(): Float64Array {
+    return new Float64Array(this.memory.buffer, this.places[0], this.places[1]);
+  }
+
+  labels(): Float64Array {
+    return new Float64Array(this.memory.buffer, this.places[2], this.places[3]);
+  }
 }
 
 export function drawPicture(context: Context, stage: Stage, picture: Picture): void {
   const { theme } = stage;
-  const { shapes } = picture;
+  const shapes = picture.shapes();
   halos(context, shapes, FOLLOWS, theme.follow, 5);
   halos(context, shapes, TROUBLED, `${theme.danger}40`, 6);
 
   let [look, colour, symbol]: [Look | null, number, number] = [null, -1, -1];
   for (let at = 0; at < shapes.length; at += SHAPE_STRIDE) {
     if (!look || shapes[at] !== symbol || shapes[at + 1] !== colour) {
-      [symbol, colour] = [shapes[at], shapes[at + 1]];
+      symbol = shapes[at] | 0;
+      colour = shapes[at + 1] | 0;
       look = prepare(context, theme, symbol === FRAME, colour, stage.camera.scale);
     }
-    SYMBOLS[symbol](
-      context,
-      look,
-      shapes[at + 3],
-      shapes[at + 4],
-      shapes[at + 5],
-      shapes[at + 6],
-      shapes[at + 7],
-    );
+    span.x1 = shapes[at + 3];
+    span.y1 = shapes[at + 4];
+    span.x2 = shapes[at + 5];
+    span.y2 = shapes[at + 6];
+    span.bore = shapes[at + 7];
+    SYMBOLS[symbol](context, look, span);
   }
-  context.setLineDash([]);
+  context.setLineDash(SOLID);
   drawLabels(context, stage, picture);
 
   context.strokeStyle = theme.accent;
@@ -112,28 +128,20 @@ function outlines(context: Context, shapes: Float64Array, mark: number, width: n
   }
 }
 
-function drawLabels(context: Context, { theme }: Stage, { labels, texts }: Picture): void {
-  const lines = texts.split("\n");
-  // Changing the font is slow, so labels are drawn in order of size, to the nearest half pixel.
-  const size = (index: number) => Math.min(Math.round(labels[index * LABEL_STRIDE + 3] * 2) / 2, 2000);
-  const order = Array.from({ length: labels.length / LABEL_STRIDE }, (_, index) => index);
+function drawLabels(context: Context, { theme }: Stage, picture: Picture): void {
+  const labels = picture.labels();
   context.textAlign = "center";
   context.textBaseline = "middle";
   context.fillStyle = theme.ink;
   let font = 0;
-  for (const index of order.sort((a, b) => size(a) - size(b))) {
-    if (size(index) !== font) {
-      font = size(index);
+  for (let at = 0; at < labels.length; at += LABEL_STRIDE) {
+    if (labels[at + 2] !== font) {
+      font = labels[at + 2];
       context.font = `500 ${font}px ${theme.font}`;
       context.globalAlpha = Math.min(0.55 + (font - 5) / 6, 1);
     }
-    const at = index * LABEL_STRIDE;
-    context.fillText(
-      lines[index],
-      labels[at + 1],
-      labels[at + 2] + font * 0.04,
-      Math.min(labels[at + 4], 1e6),
-    );
+    const text = picture.texts[at / LABEL_STRIDE];
+    context.fillText(text, labels[at], labels[at + 1] + font * 0.04, Math.min(labels[at + 3], 1e6));
   }
   context.globalAlpha = 1;
 }

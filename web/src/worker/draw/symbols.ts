@@ -1,22 +1,27 @@
-/** How each kind of shape looks. Each is drawn between two corners, or a line's two ends, in pixels. */
+/** How each kind of shape looks. */
 
 import symbols from "../../../../crates/editor/look/symbols.json";
 import { KINDS, type Kind } from "../../model/calls";
 import type { Theme } from "../../model/messages";
 import type { Context } from "../stage";
+import { SOLID } from "./state";
 
 /** The colours and weight of one system's shapes. */
 export type Look = { ink: string; tint: string; paper: string; weight: number; hull: boolean };
 
-type Draw = (
-  context: Context,
-  look: Look,
-  x1: number,
-  y1: number,
-  x2: number,
-  y2: number,
-  bore: number,
-) => void;
+/**
+ * The shape to draw: two corners, or a line's two ends, in pixels. One object serves them all, since every fraction
+ * that is passed as an argument becomes garbage.
+ */
+export class Span {
+  x1 = 0;
+  y1 = 0;
+  x2 = 0;
+  y2 = 0;
+  bore = 0;
+}
+
+type Draw = (context: Context, look: Look, span: Span) => void;
 
 /**
  * A part of a symbol in `symbols.json`, which exports are drawn from too. Its points are fractions of the shape, or,
@@ -34,6 +39,8 @@ type Part = {
   least_px?: number;
 };
 
+type WholePart = ReturnType<typeof whole>;
+
 const HULL = 1;
 const FRAME_OPACITY = "8c";
 const FRAME_DASHES = [14, 4, 2, 4];
@@ -45,6 +52,19 @@ const SIDE_TO_WEIGHT = 14;
 const WHOLE = [0, 0, 1, 1];
 /** Below this width, an oval with no outline looks no different from a rectangle, which is faster. */
 const ROUND_PX = 4;
+
+/** Gives every part the same fields, so that reading them makes no garbage either. */
+function whole({
+  form,
+  points = WHOLE,
+  round = 0,
+  turns = false,
+  fill = "",
+  stroke = false,
+  least_px = 0,
+}: Part) {
+  return { form, points: Float64Array.from(points), round, turns, fill, stroke, least_px };
+}
 
 const tints = new Map<string, string>();
 
@@ -72,7 +92,7 @@ export function prepare(
   context.strokeStyle = context.fillStyle = frames ? ink + FRAME_OPACITY : ink;
   context.lineWidth = frames ? 1 : weight;
   context.lineJoin = "round";
-  context.setLineDash(frames ? FRAME_DASHES : []);
+  context.setLineDash(frames ? FRAME_DASHES : SOLID);
   return { ink, tint: tint(ink, theme.paper), paper: theme.paper, weight, hull: colour === HULL };
 }
 
@@ -80,7 +100,11 @@ export function pipeWidth(bore: number): number {
   return Math.max(bore * 0.6, 1.25);
 }
 
-function waves(context: Context, x: number, y: number, width: number, depth: number): void {
+function waves(context: Context, { round }: WholePart, { x1, y1, x2, y2 }: Span): void {
+  const x = Math.min(x1, x2);
+  const y = Math.min(y1, y2);
+  const width = Math.abs(x2 - x1);
+  const depth = Math.min(width, Math.abs(y2 - y1)) * round;
   const halves = Math.min(Math.max(Math.round(width / depth), 2), 60) * 2;
   const step = width / halves;
   context.moveTo(x, y + depth);
@@ -90,14 +114,18 @@ function waves(context: Context, x: number, y: number, width: number, depth: num
   }
 }
 
-function drawPart(context: Context, part: Part, x: number, y: number, width: number, height: number): void {
-  const { form, points = WHOLE, fill, stroke } = part;
+function drawPart(context: Context, part: WholePart, span: Span): void {
+  const { form, points, fill, stroke } = part;
+  const x = Math.min(span.x1, span.x2);
+  const y = Math.min(span.y1, span.y2);
+  const width = Math.abs(span.x2 - span.x1);
+  const height = Math.abs(span.y2 - span.y1);
   const across = part.turns && height > width ? 1 : 0;
   const left = x + points[across] * width;
   const top = y + points[1 - across] * height;
   const wide = x + points[2 + across] * width - left;
   const high = y + points[3 - across] * height - top;
-  const radius = Math.min(width, height) * (part.round ?? 0);
+  const radius = Math.min(width, height) * part.round;
   if (form === "mask" || (form === "rect" && !radius) || (form === "oval" && !stroke && wide < ROUND_PX)) {
     if (fill) context.fillRect(left, top, wide, high);
     if (stroke) context.strokeRect(left, top, wide, high);
@@ -106,7 +134,7 @@ function drawPart(context: Context, part: Part, x: number, y: number, width: num
   context.beginPath();
   if (form === "rect") context.roundRect(left, top, wide, high, radius);
   else if (form === "oval") context.ellipse(left + wide / 2, top + high / 2, wide / 2, high / 2, 0, 0, TURN);
-  else if (form === "waves") waves(context, x, y, width, radius);
+  else if (form === "waves") waves(context, part, span);
   else {
     for (let at = 0; at < points.length; at += 2)
       context.lineTo(x + points[at + across] * width, y + points[at + 1 - across] * height);
@@ -118,26 +146,32 @@ function drawPart(context: Context, part: Part, x: number, y: number, width: num
 }
 
 function drawn(parts: Part[]): Draw {
-  return (context, look, x1, y1, x2, y2) => {
-    const [width, height] = [Math.abs(x2 - x1), Math.abs(y2 - y1)];
-    context.lineWidth = Math.min(look.weight, Math.max(Math.min(width, height) / SIDE_TO_WEIGHT, 1));
-    for (const part of parts) {
-      if (Math.min(width, height) < (part.least_px ?? 0)) continue;
+  const wholeParts = parts.map(whole);
+  return (context, look, span) => {
+    const girth = Math.min(Math.abs(span.x2 - span.x1), Math.abs(span.y2 - span.y1));
+    context.lineWidth = Math.min(look.weight, Math.max(girth / SIDE_TO_WEIGHT, 1));
+    for (const part of wholeParts) {
+      if (girth < part.least_px) continue;
       if (part.fill) context.fillStyle = look[part.fill as "ink" | "tint" | "paper"];
-      drawPart(context, part, Math.min(x1, x2), Math.min(y1, y2), width, height);
+      drawPart(context, part, span);
     }
   };
+}
+
+/** Dashes are worked out along the whole line, so it is cut to a size that is sure to cover the view. */
+function cut(at: number): number {
+  return Math.round(Math.min(Math.max(at, -500), 8000));
 }
 
 const filledBox = drawn(symbols.box);
 
 /** The kinds that the table does not describe in full. */
 const DRAW: Partial<Record<Kind, Draw>> = {
-  frame(context, _look, x1, y1, x2, y2) {
-    // Dashes are worked out along the whole line, so it is cut to a size that is sure to cover the view.
-    const cut = (at: number) => Math.round(Math.min(Math.max(at, -500), 8000));
-    const [left, top] = [cut(Math.min(x1, x2)), cut(Math.min(y1, y2))];
-    const [width, height] = [cut(Math.max(x1, x2)) - left, cut(Math.max(y1, y2)) - top];
+  frame(context, _look, { x1, y1, x2, y2 }) {
+    const left = cut(Math.min(x1, x2));
+    const top = cut(Math.min(y1, y2));
+    const width = cut(Math.max(x1, x2)) - left;
+    const height = cut(Math.max(y1, y2)) - top;
     if (x1 !== x2 && y1 !== y2) return context.strokeRect(left, top, width, height);
     if (width + height <= DASHED_PX) return context.fillRect(left, top, width || 1, height || 1);
     context.beginPath();
@@ -146,10 +180,11 @@ const DRAW: Partial<Record<Kind, Draw>> = {
     context.stroke();
   },
 
-  pipe(context, _look, x1, y1, x2, y2, bore) {
+  pipe(context, _look, { x1, y1, x2, y2, bore }) {
     const width = pipeWidth(bore);
     if (x1 === x2 || y1 === y2) {
-      const [x, y] = [Math.min(x1, x2) - width / 2, Math.min(y1, y2) - width / 2];
+      const x = Math.min(x1, x2) - width / 2;
+      const y = Math.min(y1, y2) - width / 2;
       context.fillRect(x, y, Math.abs(x2 - x1) + width, Math.abs(y2 - y1) + width);
     } else {
       context.lineWidth = width;
@@ -162,10 +197,10 @@ const DRAW: Partial<Record<Kind, Draw>> = {
     }
   },
 
-  box(context, look, x1, y1, x2, y2, bore) {
-    if (!look.hull) return filledBox(context, look, x1, y1, x2, y2, bore);
+  box(context, look, span) {
+    if (!look.hull) return filledBox(context, look, span);
     context.lineWidth = 1;
-    context.strokeRect(x1, y1, x2 - x1, y2 - y1);
+    context.strokeRect(span.x1, span.y1, span.x2 - span.x1, span.y2 - span.y1);
   },
 };
 

@@ -3,7 +3,7 @@
 import { KINDS, type Kind, type Point, SYSTEMS } from "../../model/calls";
 import { distance } from "../../model/camera";
 import type { Pointer } from "../../model/messages";
-import { prepare, SYMBOLS } from "../draw/symbols";
+import { prepare, Span, SYMBOLS } from "../draw/symbols";
 import type { Context, Gesture, Stage } from "../stage";
 import { relabel } from "./idle";
 import { DRAG_PX } from "./pointing";
@@ -47,12 +47,11 @@ export class Placing implements Gesture {
     const colour = pipeColour ?? Math.max((SYSTEMS as readonly string[]).indexOf(stage.system), 0);
     const look = prepare(context, stage.theme, kind === "frame", colour, stage.camera.scale);
     context.globalAlpha = 0.6;
+    const [[x1, y1], [x2, y2]] = [stage.screen(from), stage.screen(to)];
     SYMBOLS[KINDS.indexOf(kind === "text" ? "box" : kind)](
       context,
       look,
-      ...stage.screen(from),
-      ...stage.screen(to),
-      0,
+      Object.assign(new Span(), { x1, y1, x2, y2 }),
     );
   }
 
