@@ -40,6 +40,8 @@ async function grab(tab: Tab, shape: string, zoom: (typeof ZOOMS)[number]): Prom
     const pixel = await place();
     await tab.page.mouse.move(...pixel);
     await tab.page.mouse.down();
+    // Until the worker has answered, the page shows the selection from before the press.
+    await tab.centre(shape);
     const selection = await tab.selection();
     if (String(selection) !== shape) await tab.page.mouse.up();
     assert.deepEqual(selection, [shape]);
