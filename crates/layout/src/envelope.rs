@@ -20,19 +20,23 @@ pub(crate) fn seal(
     header: &impl Serialize,
     columns: impl IntoIterator<Item = Column>,
 ) -> Vec<u8> {
-    let mut plain = Column::default();
-    plain.put(header);
+    let mut pieces = vec![encoded(header)];
     for column in columns {
-        plain.put(&column.bytes.len());
-        plain.bytes.extend(column.bytes);
+        pieces.extend([encoded(&column.bytes.len()), column.bytes]);
     }
-    let compress = plain.bytes.len() >= COMPRESS_FROM_BYTES;
+    let compress = pieces.iter().map(Vec::len).sum::<usize>() >= COMPRESS_FROM_BYTES;
     let start = [magic, &[SNAPSHOT_VERSION, compress.into()]].concat();
     if !compress {
-        return [start, plain.bytes].concat();
+        return [start, pieces.concat()].concat();
     }
+    // Joining the pieces first would hold a whole layout's columns twice.
     let mut encoder = flate2::write::ZlibEncoder::new(start, flate2::Compression::new(2));
-    encoder.write_all(&plain.bytes).and_then(|()| encoder.finish()).expect("a vector takes any bytes")
+    let written = pieces.into_iter().try_for_each(|piece| encoder.write_all(&piece));
+    written.and_then(|()| encoder.finish()).expect("a vector takes any bytes")
+}
+
+fn encoded(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("a vector takes any bytes")
 }
 
 /// The bytes for [`split`].
