@@ -177,6 +177,7 @@ scenario(
     await ann.says("release", /rev-A/);
     await ann.the("release-export").click();
     await ann.the("export-region").check();
+    await ann.the("export-left").fill("0");
     await ann.the("export-right").fill("10");
     await ann.the("export-go").click();
     await ann.says("export-state", /no shapes there/);
