@@ -51,7 +51,7 @@ export class Dragging implements Gesture {
     if (progress.port) ring(context, stage.theme, stage.screen(progress.port), stage.theme.accent, 6);
     const others = progress.moving - stage.overlay.selected;
     const distance = `Δx ${millimetres(progress.delta[0])}  Δy ${millimetres(progress.delta[1])} mm`;
-    const text = others > 0 ? `${distance} · moves ${count(others, "other shape")}` : distance;
+    const text = others > 0 ? `${distance} · moves up to ${count(others, "other shape")}` : distance;
     const [x, y] = stage.pointer.at;
     const isCramped = x > Math.max(stage.camera.width - CRAMPED_PX, stage.camera.width / 2);
     if (progress.moving > 0)
