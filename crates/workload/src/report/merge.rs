@@ -36,6 +36,11 @@ impl Report {
             }
         }
 
+        if let [only] = &parts[..] {
+            // It kept no samples, since it saw every last copy itself.
+            (whole.visible, whole.ripple, whole.late) =
+                (only.visible.clone(), only.ripple.clone(), only.late.clone());
+        }
         let mut report = Report::of(&whole);
         // The sample may have missed the slowest edit, which is at least as slow as its own part saw it.
         for own in parts.iter().map(Report::of) {

@@ -55,6 +55,15 @@ fn percentiles_are_those_of_the_values() {
 }
 
 #[test]
+fn the_result_of_a_run_in_one_part_keeps_its_last_copy_times() {
+    let mut part = Part::new(Share::WHOLE);
+    part.record_visible(Origin { due_us: 1_000, issued_us: 1_000, class: Class::Ripple }, 46_000);
+    let report = Report::merge(vec![Part::decode(&part.encode()).unwrap()]).unwrap();
+    assert_eq!((report.visible_ms.n, report.ripple_ms.n), (1, 1));
+    assert_near(report.visible_ms.p50, 45.0, 0.1);
+}
+
+#[test]
 fn a_merge_finds_the_last_copy_across_unequal_clocks() {
     let leads_us = [0, 37_000, 9_000];
     let report =
