@@ -137,7 +137,7 @@ pub enum ToCopy {
         /// Names the point.
         id: u64,
         /// The one slice of the layout that the digest will cover, if not all of it.
-        slice: Option<u8>,
+        slice: Option<u32>,
     },
     /// The server's digest at a mark.
     Digest {

@@ -99,7 +99,7 @@ fn the_slices_are_checked_at_any_time_and_one_of_them_finds_a_missed_write() {
     let (slices, turns) = (u64::from(loft_layout::SLICES), loft_copy::Config::SLICE_TURNS);
     for round in 0..slices {
         for id in round * turns..(round + 1) * turns {
-            let slice = Some((id % slices) as u8);
+            let slice = Some((id % slices) as u32);
             let digest = script.saved.digest_of(slice);
             script.receive([ToCopy::Mark { id, slice }, ToCopy::Digest { id, digest }]);
         }

@@ -250,7 +250,7 @@ impl Audience {
     }
 
     /// Tells every live copy that a digest will follow for what is visible.
-    pub fn mark(&mut self, host: &mut impl Host, id: u64, slice: Option<u8>) {
+    pub fn mark(&mut self, host: &mut impl Host, id: u64, slice: Option<u32>) {
         self.send_feed(host);
         self.send_live(host, &loft_wire::encode(&ToCopy::Mark { id, slice }));
     }

@@ -3,8 +3,6 @@
 //! A whole digest stalls a copy for a moment, so it is taken only when the feed has gone quiet. While the feed is
 //! busy, one slice of the layout after another is checked instead.
 
-use loft_layout::SLICES;
-
 use crate::context::Context;
 
 #[derive(Default)]
@@ -26,7 +24,7 @@ impl Digests {
     }
 
     /// The id and the slice for a new mark, if it is time for one.
-    pub fn next_mark(&mut self, cx: &Context, time_us: u64) -> Option<(u64, Option<u8>)> {
+    pub fn next_mark(&mut self, cx: &Context, time_us: u64) -> Option<(u64, Option<u32>)> {
         let period = time_us / cx.config.digest_period_us;
         let is_new_period = self.period.replace(period).is_some_and(|last| period > last);
         // A feed that has stopped will soon be checked whole.
@@ -36,7 +34,7 @@ impl Digests {
             self.changed_us.take_if(|_| is_quiet);
             self.is_awaited = true;
             self.last_id += 1;
-            (self.last_id, (!is_quiet).then_some((period % u64::from(SLICES)) as u8))
+            (self.last_id, (!is_quiet).then_some(period as u32))
         })
     }
 }

@@ -43,7 +43,7 @@ pub(crate) enum LiveTask {
     Checkpoint(Box<Ledger>, Vec<Arc<Item>>),
     Digest {
         id: u64,
-        slice: Option<u8>,
+        slice: Option<u32>,
     },
     Judge(Case),
     Audit(AuditTask),
