@@ -3,6 +3,7 @@
 //! Every `now` is the page's monotonic clock, in milliseconds.
 
 mod canvas;
+mod download;
 mod journal;
 mod network;
 mod release;
@@ -127,14 +128,6 @@ impl Session {
         let encoded = journal.into_records().into_iter().flat_map(|record| record.edits);
         let edits: Vec<Edit> = encoded.map(|edit| Edit::decode(&edit)).collect::<Result<_, _>>()?;
         Ok(serde_json::to_string(&self.editor.make_again(&mut self.copy, &edits))?)
-    }
-
-    /// This copy as a layout file, unsaved edits included.
-    #[wasm_bindgen(js_name = layoutFile)]
-    pub fn layout_file(&self) -> Result<Vec<u8>, JsError> {
-        let mut file = Vec::new();
-        loft_formats::write_layout(self.copy.layout(), &mut file)?;
-        Ok(file)
     }
 
     /// The hash of this copy's whole state, in hexadecimal.

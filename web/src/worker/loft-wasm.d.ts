@@ -26,7 +26,7 @@ declare module "loft-wasm" {
     call(now: number, call: string): string;
     touch(now: number): void;
     makeAgain(now: number, journal: Journal): string;
-    layoutFile(): Uint8Array<ArrayBuffer>;
+    writeLayout(pieces: { add(piece: Uint8Array<ArrayBuffer>): void }): void;
     showRelease(snapshot: Uint8Array): void;
     digest(): string;
     get(attribute: string): string;

@@ -90,7 +90,11 @@ export function requests({ stage, frames, connection, minimap, memory }: Parts):
     },
     setOnline: (online) => connection.setOnline(online),
     setAside: () => connection.setAside(),
-    layoutFile: () => new Blob([stage.session.layoutFile()]),
+    layoutFile() {
+      const pieces: Blob[] = [];
+      stage.session.writeLayout({ add: (piece) => pieces.push(new Blob([piece])) });
+      return new Blob(pieces);
+    },
     showColleagues(outlines) {
       stage.colleagues = outlines;
       stage.redraw();

@@ -1,0 +1,39 @@
+//! This copy as a file. It leaves in pieces, since memory that the heap has once taken is never given back.
+
+use std::io::{self, BufWriter, Write};
+
+use wasm_bindgen::prelude::*;
+
+use crate::{Host, Session};
+
+const PIECE_BYTES: usize = 1 << 20;
+
+#[wasm_bindgen]
+extern "C" {
+    /// An object of the page's that takes a file's pieces.
+    pub type Pieces;
+
+    /// The bytes hold only during the call.
+    #[wasm_bindgen(method)]
+    fn add(this: &Pieces, piece: &[u8]);
+}
+
+impl Write for Pieces {
+    fn write(&mut self, piece: &[u8]) -> io::Result<usize> {
+        self.add(piece);
+        Ok(piece.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+#[wasm_bindgen]
+impl Session {
+    /// Writes this copy as a layout file, unsaved edits included.
+    #[wasm_bindgen(js_name = writeLayout)]
+    pub fn write_layout(&self, pieces: Pieces) -> Result<(), JsError> {
+        Ok(loft_formats::write_layout(self.copy.layout(), BufWriter::with_capacity(PIECE_BYTES, pieces))?)
+    }
+}
