@@ -31,6 +31,7 @@ pub fn observe(layout: &Layout) -> Picture {
     };
     let attrs = layout.shapes.in_order().into_iter().flat_map(|shape| layout.shapes.attrs(shape));
     let active = layout.constraints_in_order().into_iter().filter(|&con| layout.solver.is_active(con));
+    let attrs = attrs.filter(|&(_, attr)| !layout.is_unwritten(attr));
     Picture {
         values: attrs.map(|(_, attr)| (place(attr), layout.shown(attr))).collect(),
         computes: active.map(|con| (layout.solver.priority(con), place(layout.solver.output(con)))).collect(),
@@ -63,8 +64,8 @@ impl Model {
         for (&priority, (form, shapes, gap)) in &self.constraints {
             let index =
                 |(slot, field): &(usize, Field)| places.binary_search(&&(shapes[*slot], field.clone()));
-            let attributes =
-                form.terms.iter().map(|term| index(term).expect("a named attribute exists")).collect();
+            // It waits while one of its attributes is unwritten.
+            let Ok(attributes) = form.terms.iter().map(index).collect() else { continue };
             active.push(reference::Constraint {
                 priority,
                 relation: form.relation.clone(),
@@ -112,8 +113,10 @@ impl Model {
                     }
                 }
                 Op::Write { shape, field, value } if self.shapes.contains(&shape.resolve(base)) => {
-                    self.writes
-                        .insert((shape.resolve(base), field.clone()), (priority.into(), value.clone()));
+                    let place = (shape.resolve(base), field.clone());
+                    if field.can_be_added() || self.writes.contains_key(&place) {
+                        self.writes.insert(place, (priority.into(), value.clone()));
+                    }
                 }
                 Op::Template(template) => {
                     forms.push(compile(template).expect("an author's template compiles"))

@@ -47,7 +47,7 @@ pub struct Config {
     pub give_up_us: u64,
     /// How long the arbiter looks for the edits that settlement needs before it rebases.
     pub rebase_after_us: u64,
-    /// The least time between two reloads for forks, once there have been three forks in an hour.
+    /// The least time between two reloads for forks, once there have been three.
     pub reload_pause_us: u64,
     /// A writer is retired once its last edit is this much older than the newest edit.
     pub retire_after_us: u64,

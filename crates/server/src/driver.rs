@@ -94,6 +94,8 @@ pub enum Notice {
         /// Whether they differed, and it was replaced.
         mended: bool,
     },
+    /// The layout was mended, and this writer may be the cause. This server has no proof against any.
+    Suspected(u64),
     /// The cluster has recorded that a writer sent different edits under one number.
     Forked(Fork),
     /// Every copy and relay is to reload, after a fork.
@@ -128,6 +130,7 @@ impl Notice {
                 | GaveUp(_)
                 | Rebased
                 | Audited { mended: true }
+                | Suspected(_)
                 | Forked(_)
         )
     }
@@ -174,6 +177,9 @@ impl fmt::Display for Notice {
                     f,
                     "writer {writer} sent different edits under number {seq}, and one of them is dropped"
                 )
+            }
+            Notice::Suspected(writer) => {
+                write!(f, "writer {writer} may have sent different edits under one number")
             }
             Notice::Reloading => write!(f, "every copy reloads, after a fork"),
             Notice::Sealed(at) => write!(f, "sealed stream {} at {}", at.stream, at.seq),

@@ -31,6 +31,7 @@ pub struct Connection {
 pub enum Caller {
     Copy(usize),
     Relay(usize, Purpose),
+    Forker,
 }
 
 impl fmt::Display for Caller {
@@ -38,6 +39,7 @@ impl fmt::Display for Caller {
         match self {
             Caller::Copy(copy) => write!(formatter, "c{copy}"),
             Caller::Relay(relay, _) => write!(formatter, "r{relay}"),
+            Caller::Forker => write!(formatter, "the forker"),
         }
     }
 }
@@ -86,6 +88,10 @@ impl World<'_> {
         let Connection { caller, callee, .. } = self.connections[connection];
         match (direction, caller, callee) {
             (Direction::ToCopy, Caller::Copy(copy), _) => self.copy_receives(copy, connection, frame),
+            (Direction::ToCopy, Caller::Forker, _) => {
+                self.forker_receives(connection, frame);
+                Ok(())
+            }
             (Direction::ToServer, _, Callee::Server(server)) => {
                 self.server_event(server, Event::Frame { connection, direction, frame })
             }

@@ -164,7 +164,9 @@ impl World<'_> {
         if loaded || (running.is_ready() && *running.vector() != desk.vector) {
             desk.vector.clone_from(running.vector());
             self.take_stock(copy, &events)?;
-            if loaded || events.contains(&CopyEvent::Patched) || self.dice.percent(5) {
+            let is_due = loaded || events.contains(&CopyEvent::Patched) || self.dice.percent(5);
+            // Until a fork is mended, a layout depends on which side came first.
+            if is_due && !self.history.has_forked() {
                 self.tally.check("a copy equals a rebuild from its edits");
                 let desk = &mut self.desks[copy];
                 let rebuilt = self.history.rebuild(&desk.holds);
@@ -196,7 +198,7 @@ impl World<'_> {
     }
 
     /// The nodes that a copy at this site chooses from, as it numbers them.
-    fn ways_in(&self, site: usize) -> Vec<Callee> {
+    pub fn ways_in(&self, site: usize) -> Vec<Callee> {
         let relays = self.relays_at(site).into_iter().map(Callee::Relay);
         relays.chain(self.scenario.servers_at(site).into_iter().map(Callee::Server)).collect()
     }
@@ -252,7 +254,11 @@ impl World<'_> {
             }
             CopyEvent::Checked { matched } => {
                 self.tally.check("a copy's own digest check");
-                ensure!(matched, Check::Convergence, "c{copy} found its digest to differ from its server's");
+                ensure!(
+                    matched || self.history.has_forked(),
+                    Check::Convergence,
+                    "c{copy} found its digest to differ from its server's"
+                );
             }
             CopyEvent::Reloaded => self.tally.path("a copy reloaded from a snapshot"),
             CopyEvent::Patched if desk.copy().unsaved() > 0 => {

@@ -5,7 +5,9 @@
 use loft_layout::Request;
 use loft_server::{Lane, Status};
 
-use crate::checks::{Check, Checked, bounded, clocks, convergence, durability, ensure, oracle, verdicts};
+use crate::checks::{
+    Check, Checked, bounded, clocks, convergence, durability, ensure, forks, oracle, verdicts,
+};
 use crate::connections::Callee;
 use crate::copies::Desk;
 use crate::network::Network;
@@ -56,6 +58,7 @@ impl World<'_> {
     fn mend(&mut self) -> Checked {
         note!(self, Story, "THE STORM ENDS");
         (self.storming, self.ambush) = (false, None);
+        self.stop_forking();
         let reset_clocks = self.dice.percent(50);
         for server in 0..self.machines.len() {
             let machine = &mut self.machines[server];
@@ -241,22 +244,28 @@ impl World<'_> {
     }
 
     fn check_result(&mut self) -> Checked {
-        let status = self.status(self.present()[0]).expect("at rest, every server runs");
-        let history = &self.history;
+        let first = self.present()[0];
+        let status = self.status(first).expect("at rest, every server runs");
+        let expected = match self.history.has_forked() {
+            true => self.process(first).workers[Lane::Trailing as usize].layout().cloned(),
+            false => Some(self.history.rebuild(&self.history.everything())),
+        };
+        let (expected, history) = (expected.expect("this lane has a layout"), &self.history);
         if self.time_was_sound() {
             self.tally.check("the cluster's time was not dragged ahead");
             clocks::not_dragged(history, EPOCH_US + self.now_us())?;
         }
-        if self.scenario.is_calm() {
+        if self.scenario.is_calm() && !history.has_forked() {
             self.tally.check("without faults, nothing was overdue");
             oracle::nothing_overdue(history)?;
         }
         durability::nothing_lost(history, &history.contents(&status.visible))?;
         durability::folders_delivered(history)?;
-        let expected = history.rebuild(&history.everything());
+        let kept = forks::kept(history, &expected)?;
+        forks::recorded(history, &status.forks, history.has_mended)?;
         convergence::sound(&expected)?;
         let verdicts = verdicts::final_and_complete(history, &expected, &mut self.tally)?;
-        oracle::settled(history, &expected, &mut self.tally)?;
+        oracle::settled(history, &kept, &expected, &mut self.tally)?;
         for (copy, desk) in self.desks.iter().enumerate() {
             verdicts::reported(history, &verdicts, copy, desk)?;
             if let Some(running) = &desk.copy {

@@ -3,12 +3,12 @@
 //! It is recorded from outside, so it does not forget when servers do. It turns any version vector into the set of
 //! edits that the vector claims, which is what the checkers compare.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use bytes::Bytes;
 use fixedbitset::FixedBitSet;
-use loft_layout::{Edit, Layout, Ruling};
+use loft_layout::{Edit, Layout, Ruling, Writer};
 use loft_server::{Batch, Decision};
 use loft_wire::{Seals, StreamId, Vector};
 
@@ -73,7 +73,11 @@ pub struct History {
     pub saved: Edits,
     /// The edits that a copy has said are in its folder.
     pub stored: Edits,
-    by_identity: BTreeMap<(u64, u64), usize>,
+    /// The writers of the modified client.
+    pub forkers: BTreeSet<Writer>,
+    /// Whether any server has replaced its live layout.
+    pub has_mended: bool,
+    by_identity: BTreeMap<(u64, u64), Vec<usize>>,
     streams: BTreeMap<StreamId, Vec<Step>>,
     seals: Seals,
     /// All that the rulings depend on.
@@ -84,12 +88,13 @@ impl History {
     /// Records a new edit, and returns its index.
     pub fn made(&mut self, bytes: Bytes, after: Contents) -> Checked<usize> {
         let (index, edit) = (self.edits.len(), Edit::decode(&bytes).expect("a copy's own edit decodes"));
-        let earlier = self.by_identity.insert((edit.writer.get(), edit.seq), index);
+        let earlier = self.by_identity.entry((edit.writer.get(), edit.seq)).or_default();
         ensure!(
-            earlier.is_none(),
+            earlier.is_empty() || self.forkers.contains(&edit.writer),
             Check::Order,
             "edit {index} has the writer and number of edit {earlier:?}"
         );
+        earlier.push(index);
         self.edits.push(Made { edit, bytes, after });
         Ok(index)
     }
@@ -98,8 +103,22 @@ impl History {
     pub fn index_of(&self, bytes: &Bytes) -> Checked<usize> {
         let index =
             Edit::decode(bytes).ok().and_then(|edit| self.by_identity.get(&(edit.writer.get(), edit.seq)));
-        let index = index.copied().filter(|&index| self.edits[index].bytes == *bytes);
+        let index = index.into_iter().flatten().copied().find(|&index| self.edits[index].bytes == *bytes);
         index.ok_or_else(|| Violation::new(Check::Convergence, format!("nobody made the edit {bytes:?}")))
+    }
+
+    /// Whether the modified client made an edit.
+    pub fn is_forged(&self, edit: usize) -> bool {
+        self.forkers.contains(&self.edits[edit].edit.writer)
+    }
+
+    /// Whether it has made any.
+    pub fn has_forked(&self) -> bool {
+        !self.forkers.is_empty()
+    }
+
+    pub fn has_rebased(&self) -> bool {
+        self.rulings.iter().any(|ruled| ruled.decision.rebase)
     }
 
     /// The edits saved through any of these servers.

@@ -20,6 +20,7 @@ mod disk;
 mod disk_loss;
 mod ending;
 mod faults;
+mod forker;
 mod history;
 mod network;
 mod notices;
@@ -40,6 +41,7 @@ use rayon::prelude::*;
 
 pub use changes::FIRST_CHANGING_SEED;
 pub use checks::{Check, Violation};
+pub use forker::FIRST_FORKING_SEED;
 pub use relays::{FIRST_RELAYED_SEED, has_relays};
 pub use tally::{Section, Tally};
 

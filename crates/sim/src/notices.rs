@@ -39,7 +39,9 @@ impl World<'_> {
                     )?;
                 }
                 Notice::Audited { mended: true } | Notice::Reloading => {
-                    ensure!(false, Check::Convergence, "nobody forked, and s{server} says: {notice}");
+                    let has_cause = self.history.has_forked();
+                    ensure!(has_cause, Check::Convergence, "nobody forked, and s{server} says: {notice}");
+                    self.history.has_mended = true;
                 }
                 Notice::Roster(roster) => self.saw_roster(server, roster)?,
                 Notice::Dismissed => self.saw_dismissal(server)?,
@@ -119,6 +121,7 @@ fn path(notice: &Notice) -> Option<&'static str> {
         Notice::Doubted => "doubted an edit",
         Notice::Audited { mended: false } => "passed an audit",
         Notice::Audited { mended: true } => "mended its layout",
+        Notice::Suspected(_) => "suspected a writer without proof",
         Notice::Forked(_) => "recorded a fork",
         Notice::Reloading => "made every copy reload",
         Notice::Sealed(_) => "sealed a stream",

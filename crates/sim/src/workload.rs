@@ -5,6 +5,7 @@
 use loft_layout::{Layout, Request, Value};
 
 use crate::dice::Dice;
+use crate::forker::RECEIPT;
 
 /// How a run's authors behave.
 #[derive(Clone, Debug)]
@@ -29,8 +30,8 @@ impl Habits {
 
 /// The next edit of an author who sees `layout`.
 pub fn request(dice: &mut Dice, habits: &Habits, layout: &Layout) -> Request {
-    let shapes =
-        layout.shapes().map(|shape| Shape { name: shape.name().into(), pipe: shape.kind() == "pipe" });
+    let shapes = layout.shapes().filter(|shape| shape.kind() != RECEIPT);
+    let shapes = shapes.map(|shape| Shape { name: shape.name().into(), pipe: shape.kind() == "pipe" });
     let constraints = layout.constraints().map(|constraint| constraint.name().into());
     let mut author = Author { dice, habits, shapes: shapes.collect(), constraints: constraints.collect() };
     if author.dice.percent(10) {

@@ -12,9 +12,10 @@ use crate::connections::{Connection, Direction};
 use crate::copies::Desk;
 use crate::dice::Dice;
 use crate::faults::{Ambush, Fault};
+use crate::forker::{FIRST_FORKING_SEED, Forker};
 use crate::history::History;
 use crate::network::Network;
-use crate::queue::Queue;
+use crate::queue::{Queue, SECOND};
 use crate::relays::{Post, RelayEvent, has_relays};
 use crate::scenario::Scenario;
 use crate::servers::Machine;
@@ -76,6 +77,8 @@ pub enum Event {
     Administer,
     /// Some fault strikes, and the next one is scheduled.
     AnyFault,
+    /// The modified client forks, and may be scheduled to again.
+    Fork,
     /// `server` loses state, and is cut off from all but `side`.
     Defect {
         server: usize,
@@ -98,6 +101,8 @@ pub struct World<'a> {
     pub administrator: Administrator,
     pub has_relays: bool,
     pub posts: Vec<Post>,
+    pub has_forker: bool,
+    pub forker: Forker,
     pub desks: Vec<Desk>,
     pub connections: Vec<Connection>,
     pub ambush: Option<Ambush>,
@@ -126,8 +131,11 @@ impl<'a> World<'a> {
     pub fn new(seed: u64, options: &'a Options) -> Self {
         let mut dice = Dice::new(seed);
         let mut scenario = Scenario::draw(&mut dice);
-        if seed >= FIRST_CHANGING_SEED {
+        if seed % FIRST_FORKING_SEED >= FIRST_CHANGING_SEED {
             scenario.plan = Plan::draw(&mut dice, &scenario.server.roster);
+        }
+        if seed >= FIRST_FORKING_SEED {
+            scenario.server.reload_pause_us = dice.pick(&[0, 3 * SECOND]);
         }
         Self {
             administrator: Administrator::new(scenario.server.roster.clone()),
@@ -139,6 +147,8 @@ impl<'a> World<'a> {
             queue: Queue::new(),
             has_relays: has_relays(seed),
             posts: Vec::new(),
+            has_forker: seed >= FIRST_FORKING_SEED,
+            forker: Forker::default(),
             desks: Vec::new(),
             connections: Vec::new(),
             ambush: None,
@@ -171,6 +181,9 @@ impl<'a> World<'a> {
         self.queue.after(0, Event::Act);
         self.schedule_fault();
         self.schedule_administration();
+        if self.has_forker {
+            self.schedule_fork();
+        }
         self.run_for(self.scenario.storm_us)?;
         self.finish()
     }
@@ -202,10 +215,13 @@ impl<'a> World<'a> {
             Event::Advance { copy } if self.desks[copy].copy.is_none() => Ok(()),
             Event::Advance { copy } => self.advance_copy(copy),
             Event::Online { copy } => self.set_online(copy, true),
-            Event::Act | Event::AnyFault | Event::Fault { .. } | Event::Defect { .. } if !self.storming => {
+            Event::Act | Event::Fork | Event::AnyFault | Event::Fault { .. } | Event::Defect { .. }
+                if !self.storming =>
+            {
                 Ok(())
             }
             Event::Act => self.act(),
+            Event::Fork => self.fork(),
             Event::Administer => {
                 self.administer();
                 Ok(())

@@ -35,9 +35,7 @@ impl Layout {
         let in_range =
             |table: &Base, time| table.0.iter().all(|(_, last)| last.time <= time && last.seq < 1 << 62);
         require(
-            latest_time <= LATEST_TIME
-                && in_range(&writers, latest_time)
-                && in_range(&base, self.latest_time),
+            latest_time <= LATEST_TIME && in_range(&writers, latest_time) && in_range(&base, LATEST_TIME),
             "a time is out of range",
         )?;
         let other = Layout {
@@ -47,7 +45,9 @@ impl Layout {
             latest_time,
             ..Layout::default()
         };
-        self.latest_time = self.latest_time.max(latest_time);
+        // The base may have the later side of a fork, where this layout took the earlier.
+        let base_times = base.0.iter().map(|(_, last)| last.time);
+        self.latest_time = base_times.fold(self.latest_time.max(latest_time), u64::max);
         self.merge_writers(&base);
         self.merge_verdicts(&other);
         let mut merger = Merger { layout: self, other, columns, writers: Vec::new(), relations: Vec::new() };

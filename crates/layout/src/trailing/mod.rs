@@ -5,6 +5,7 @@
 //! cut's bound: so it supersedes the keep of every removal settled so far, and of none that is still to come.
 
 mod deferred;
+mod forked;
 mod understudy;
 mod upstream;
 
@@ -13,6 +14,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use self::deferred::Deferred;
+use self::forked::Forked;
 pub use self::understudy::Understudy;
 use crate::apply::Context;
 use crate::keeps::Slot;
@@ -45,6 +47,7 @@ pub struct Trailing {
     layout: Layout,
     progress: Progress,
     deferred: Deferred,
+    forked: Forked,
 }
 
 impl Trailing {
@@ -74,7 +77,7 @@ impl Trailing {
 
     /// Buffers a saved edit. Duplicates are ignored.
     pub fn add(&mut self, edit: Edit) {
-        if self.layout.is_new(&edit) {
+        if self.forked.is_new(&self.layout, &edit) {
             self.progress.buffered.push(edit);
         }
     }
@@ -114,10 +117,10 @@ impl Trailing {
     fn settle_up_to(&mut self, bound_us: u64) {
         let mut buffered = std::mem::take(&mut self.progress.buffered);
         buffered.sort_by_key(Edit::priority);
-        buffered.dedup_by_key(|edit| edit.priority());
+        buffered.dedup_by(|edit, before| self.forked.is_repeat(edit, before));
         self.progress.buffered = buffered.split_off(buffered.partition_point(|edit| edit.time <= bound_us));
         for edit in buffered {
-            if self.layout.is_new(&edit) {
+            if self.forked.is_new(&self.layout, &edit) {
                 self.settle(&edit);
             }
         }

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use super::Trailing;
 use crate::apply::Context;
-use crate::{Edit, Id, Layout, Op, Ruling};
+use crate::{Edit, Id, Layout, Op, Ruling, Writer};
 
 /// A trailing copy's layout on its way to being a live one. Give it the judged edits first.
 pub struct Understudy {
@@ -26,6 +26,11 @@ impl Trailing {
     /// Whether every edit that it has been given, up to a time, is settled.
     pub fn has_settled(&self, time_us: u64) -> bool {
         self.progress.buffered.iter().all(|edit| edit.time > time_us)
+    }
+
+    /// The writers that it has found to have forked since the last call, each with a number that it forked under.
+    pub fn take_forked(&mut self) -> Vec<(Writer, u64)> {
+        std::mem::take(&mut self.forked.0).into_iter().collect()
     }
 
     /// A layout with every edit that it has been given, and every correction that it has made.

@@ -4,18 +4,19 @@
 //!   It is replaced if the two differ, for whatever cause.
 //! - Each replacement, and each proven fork, is followed by a change to the record, at which every feed starts
 //!   again. So no copy keeps what a server showed it before, whichever server it has moved to.
+//! - Only a writer that is proven to have forked is recorded.
 //! - Servers wait a while for each other, so that one reload does for all.
 //! - The doubt stays open until then, and no `Sync` is answered.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use loft_layout::Understudy;
+use loft_layout::{Understudy, Writer};
 use loft_wire::Vector;
 use serde::{Deserialize, Serialize};
 
 use super::doubts::Sign;
-use super::{FORKS_ALLOWED, Forks, Span};
+use super::{Forks, Span};
 use crate::Notice;
 use crate::context::Context;
 use crate::item::{BySource, Item};
@@ -62,10 +63,11 @@ pub(crate) struct Audit {
     /// The doubt in hand.
     span: Span,
     suspects: BTreeMap<u64, Sign>,
+    /// The cluster's time when it was taken in hand.
+    began_us: u64,
     is_reading: bool,
-    /// The record's version when the layouts were compared, and whether they differed.
+    /// The record's version when the layouts were compared.
     compared_version: u64,
-    differed: bool,
     is_owing: bool,
     next_request_us: u64,
     requests: u64,
@@ -85,7 +87,17 @@ impl Audit {
         matches!(self.stage, Stage::Comparing)
     }
 
-    pub fn understudy_made(&mut self, cx: &mut Context, place: Place, understudy: Box<Understudy>) {
+    pub fn understudy_made(
+        &mut self,
+        cx: &mut Context,
+        place: Place,
+        understudy: Box<Understudy>,
+        forked: &[(Writer, u64)],
+    ) {
+        for &(writer, seq) in forked {
+            cx.replica.doubts_mut().suspect(writer.get(), Sign { is_proof: true, seq });
+        }
+        self.suspects.clone_from(&cx.replica.ledger().doubts.suspects);
         cx.work(LiveTask::Audit(AuditTask::Begin(understudy)));
         self.stage = Stage::Replaying { given: place.done.clone(), place };
     }
@@ -103,7 +115,9 @@ impl Audit {
     pub fn compared(&mut self, cx: &mut Context, differed: bool) {
         cx.notice(Notice::Audited { mended: differed });
         cx.replica.doubts_mut().is_mended |= differed;
-        self.differed = cx.replica.ledger().doubts.is_mended;
+        if differed && !self.suspects.values().any(|sign| sign.is_proof) {
+            self.suspects.keys().for_each(|&writer| cx.notice(Notice::Suspected(writer)));
+        }
         self.stage = Stage::Recording { since_us: cx.now_us() };
     }
 
@@ -118,6 +132,7 @@ impl Audit {
         match self.stage {
             Stage::Idle if cx.replica.ledger().doubts.is_open => {
                 cx.notice(Notice::Doubted);
+                self.began_us = time_us;
                 self.begin(cx);
             }
             Stage::Replaying { .. } => self.replay(cx, shelf, supply),
@@ -129,8 +144,7 @@ impl Audit {
 
     /// Asks for a trailing copy that has settled the doubt, and passed all that the log lacks.
     fn begin(&mut self, cx: &mut Context) {
-        let doubts = &cx.replica.ledger().doubts;
-        (self.span, self.suspects) = (doubts.raised.clone(), doubts.suspects.clone());
+        self.span.clone_from(&cx.replica.ledger().doubts.raised);
         let mut wanted = self.span.clone();
         wanted.vector.join(cx.replica.floor());
         wanted.vector.meet(cx.replica.visible());
@@ -187,27 +201,25 @@ impl Audit {
             }
             return None;
         }
-        let is_paused = forks.recent(time_us).count() >= FORKS_ALLOWED
-            && time_us < forks.reloaded_us + cx.config.reload_pause_us;
+        let is_paused = forks.is_paused(time_us, cx.config.reload_pause_us);
         if peers == Some(Auditing::Checking) || is_paused || cx.now_us() < self.next_request_us {
             return None;
         }
         self.next_request_us = cx.now_us() + cx.config.request_timeout_us;
         self.requests += 1;
-        let mut suspects = self.suspects.clone();
-        suspects.extend(&doubts.suspects);
-        let new = self.unrecorded(&forks, &suspects);
+        let new = self.unrecorded(&forks, &doubts.suspects);
         let id = !cx.stream.run.rotate_left(32).wrapping_add(self.requests);
         Some(Change { id, writes: vec![forks.with(&register, time_us, &new)] })
     }
 
-    /// The writers to blame: those that are proven to have forked, or else the suspects of a layout that differed.
+    /// The proven forks that the record lacks. Servers see different numbers of one forked run of edits, so a
+    /// writer that has been recorded during this audit is not recorded again.
     fn unrecorded(&self, forks: &Forks, suspects: &BTreeMap<u64, Sign>) -> Vec<(u64, u64)> {
-        let blames_all = self.differed && !suspects.values().any(|sign| sign.is_proof);
-        let blamed = suspects.iter().filter(|(_, sign)| sign.is_proof || blames_all);
-        blamed
-            .map(|(&writer, sign)| (writer, sign.seq))
-            .filter(|&(writer, seq)| !forks.has(writer, seq))
-            .collect()
+        let is_recorded = |writer, seq| {
+            let mut own = forks.latest.iter().filter(|fork| fork.writer == writer);
+            own.any(|fork| fork.seq >= seq || fork.time_us >= self.began_us)
+        };
+        let new = suspects.iter().filter(|&(&writer, sign)| sign.is_proof && !is_recorded(writer, sign.seq));
+        new.map(|(&writer, sign)| (writer, sign.seq)).collect()
     }
 }

@@ -113,7 +113,7 @@ impl Doubts {
     }
 
     /// When there is no room, a proof takes the place of a suspicion.
-    fn suspect(&mut self, writer: u64, sign: Sign) {
+    pub fn suspect(&mut self, writer: u64, sign: Sign) {
         let held = self.suspects.entry(writer).or_insert(sign);
         *held = sign.max(*held);
         if self.suspects.len() > MAX_SUSPECTS {

@@ -14,4 +14,4 @@ mod record;
 pub(crate) use audit::{Audit, Auditing};
 pub(crate) use doubts::{Doubts, Span};
 pub(crate) use prints::Prints;
-pub use record::{FORK_MEMORY_US, FORKS_ALLOWED, Fork, Forks};
+pub use record::{FORKS_ALLOWED, Fork, Forks};

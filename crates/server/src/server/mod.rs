@@ -286,7 +286,9 @@ impl Server {
                     office.judged(judgement);
                 }
             }
-            Finished::Understudy(place, understudy) => self.audit.understudy_made(cx, place, understudy),
+            Finished::Understudy { place, understudy, forked } => {
+                self.audit.understudy_made(cx, place, understudy, &forked)
+            }
             Finished::Compared { differed } => self.audit.compared(cx, differed),
             Finished::Progress(progress) => self.settlement.progressed(progress),
             Finished::Exported(checkpoint) => self.supply.trailing_made(cx, checkpoint),

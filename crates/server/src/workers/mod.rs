@@ -12,7 +12,7 @@ mod trailing;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use loft_layout::{Base, Layout, Ruling, Understudy};
+use loft_layout::{Base, Layout, Ruling, Understudy, Writer};
 use loft_wire::Vector;
 
 pub(crate) use self::archive::{Archive, ArchiveTask, Read};
@@ -115,7 +115,7 @@ pub(crate) enum Finished {
     Patch { peer: usize, patch: Arc<Patch>, pending: Vec<Arc<Item>> },
     Digest { id: u64, digest: [u8; 32] },
     Judged { tag: Tag, judgement: Judgement },
-    Understudy(Place, Box<Understudy>),
+    Understudy { place: Place, understudy: Box<Understudy>, forked: Vec<(Writer, u64)> },
     Compared { differed: bool },
     Progress(Progress),
     Exported(Arc<TrailingCheckpoint>),

@@ -184,7 +184,8 @@ impl Settler {
                 && self.trailing.has_settled(span.time_us)
         };
         if self.audited.take_if(is_settled).is_some() {
-            results.push(Finished::Understudy(self.place.clone(), Box::new(self.trailing.understudy())));
+            let (place, understudy) = (self.place.clone(), Box::new(self.trailing.understudy()));
+            results.push(Finished::Understudy { place, understudy, forked: self.trailing.take_forked() });
         }
     }
 

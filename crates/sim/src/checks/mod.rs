@@ -4,6 +4,7 @@ pub mod bounded;
 pub mod clocks;
 pub mod convergence;
 pub mod durability;
+pub mod forks;
 pub mod oracle;
 pub mod order;
 pub mod recovery;

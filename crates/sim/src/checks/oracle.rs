@@ -14,15 +14,18 @@ use super::{Check, Checked, ensure};
 use crate::Tally;
 use crate::history::{Edits, History};
 
-pub fn settled(history: &History, at_rest: &Layout, tally: &mut Tally) -> Checked {
-    let edits: Vec<_> = history.saved.ones().map(|edit| history.edits[edit].edit.clone()).collect();
+pub fn settled(history: &History, kept: &Edits, at_rest: &Layout, tally: &mut Tally) -> Checked {
+    let edits: Vec<_> = kept.ones().map(|edit| history.edits[edit].edit.clone()).collect();
     let rulings: Vec<_> = history.rulings.iter().map(|ruled| ruled.ruling.clone()).collect();
     let (found, replayed) = (model::observe(at_rest), model::replay(&edits, &rulings));
     let counted: u64 = history.rulings.iter().map(|ruled| ruled.decision.overdue).sum();
-    let rebased = history.rulings.iter().any(|ruled| ruled.decision.rebase);
+    let rebased = history.has_rebased();
     if counted == 0 && !rebased {
         tally.check("nothing overdue: equals the replay exactly");
         equal("the layout at rest", &found, "the replay in priority order", &replayed)?;
+    } else if rebased && history.has_forked() {
+        // The live layout that was taken as settled may have merged a patch from the other side of a fork.
+        tally.path("rebased after a fork");
     } else {
         tally.check("something overdue: has the replay's structure");
         let same = found.values.keys().eq(replayed.values.keys())
@@ -34,7 +37,7 @@ pub fn settled(history: &History, at_rest: &Layout, tally: &mut Tally) -> Checke
             compare(&found, &replayed)
         );
     }
-    let missed = missed_their_cut(history).count_ones(..) as u64;
+    let missed = missed_their_cut(history).intersection_count(kept) as u64;
     ensure!(
         rebased || missed <= counted,
         Check::Settlement,

@@ -10,7 +10,7 @@ pub fn answered(history: &History, copy: usize, wanted: &Edits, holds: &Contents
     let missing = lacking(&holds.edits, wanted);
     ensure!(missing.is_empty(), Check::Sync, "c{copy} was synced without edits {missing:?}");
     let rulings = &history.rulings[..holds.rulings as usize];
-    for index in wanted.ones() {
+    for index in wanted.ones().filter(|&index| !history.is_forged(index)) {
         let edit = &history.edits[index].edit;
         let judged = || rulings.iter().any(|ruled| ruled.ruling.verdicts.edits.contains(&edit.priority()));
         let defines = edit.definitions().next().is_some();

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use loft_layout::{Id, Layout, Reason, Rejection, model};
+use loft_layout::{Id, Layout, Reason, Rejection, WrittenBy, model};
 
 use super::{Check, Checked, ensure};
 use crate::Tally;
@@ -22,7 +22,7 @@ pub fn final_and_complete<'a>(
     tally: &mut Tally,
 ) -> Checked<Verdicts<'a>> {
     let mut verdicts = Verdicts::new();
-    for index in history.saved.ones() {
+    for index in history.saved.ones().filter(|&index| !history.is_forged(index)) {
         let edit = &history.edits[index].edit;
         let rulings = history.rulings.iter().map(|ruled| &ruled.ruling.verdicts);
         let judging: Vec<_> = rulings.filter(|each| each.edits.contains(&edit.priority())).collect();
@@ -46,7 +46,8 @@ pub fn final_and_complete<'a>(
         }
     }
     for constraint in at_rest.constraints() {
-        let enforced = !constraint.is_pending() && constraint.computes().is_some();
+        // A definition may have been judged against the side of a fork that lost.
+        let enforced = !constraint.is_pending() && (constraint.computes().is_some() || history.has_forked());
         ensure!(enforced, Check::Verdicts, "at rest, {} is pending or does not fit", constraint.name());
     }
     Ok(verdicts)
@@ -54,7 +55,7 @@ pub fn final_and_complete<'a>(
 
 /// What a copy told its user agrees with the rulings, and an author that still runs has heard about all its own.
 pub fn reported(history: &History, verdicts: &Verdicts, copy: usize, desk: &Desk) -> Checked {
-    for told in &desk.verdicts {
+    for told in desk.verdicts.iter().filter(|told| !history.forkers.contains(&told.id.writer())) {
         let ruled = verdicts.get(&told.id);
         let agrees = ruled == Some(&told.rejection.as_ref());
         ensure!(agrees, Check::Verdicts, "c{copy} reported {told:?}, and the rejection ruled was {ruled:?}");

@@ -1,0 +1,143 @@
+//! A modified client, which sends different edits under one writer and number through different nodes.
+//!
+//! The sides of a fork differ in their ops, and may differ in their times and lengths. Each is made from what some copy
+//! holds. The client reads nothing but the welcome, and never sends an edit again.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use loft_copy::Link;
+use loft_layout::{Layout, Request, Value, Writer};
+use loft_wire::{Decoder, Hello, ToCopy, ToServer};
+
+use crate::checks::Checked;
+use crate::connections::{Caller, Direction};
+use crate::history::Contents;
+use crate::queue::{MS, SECOND};
+use crate::servers::EPOCH_US;
+use crate::workload;
+use crate::world::{Event, World, note};
+
+/// From this seed on, runs have the client. From one [`FIRST_CHANGING_SEED`](crate::FIRST_CHANGING_SEED) further
+/// on, they also change their servers.
+pub const FIRST_FORKING_SEED: u64 = 2_000_000_000;
+/// Each of its edits makes a shape of this kind, which nobody else touches, and so shows whether it took effect.
+pub const RECEIPT: &str = "receipt";
+pub const FAULT: &str = "client forked its edits";
+
+/// The edits that each connection has yet to send.
+#[derive(Default)]
+pub struct Forker {
+    unsent: BTreeMap<usize, Vec<Bytes>>,
+    forks: u64,
+}
+
+pub fn receipt_for(edit: usize) -> String {
+    format!("R{edit}")
+}
+
+impl World<'_> {
+    pub fn schedule_fork(&mut self) {
+        let gap_us = self.dice.scale(100 * MS..=self.scenario.storm_us / 2);
+        self.queue.after(gap_us, Event::Fork);
+    }
+
+    pub fn fork(&mut self) -> Checked {
+        self.forker.forks += 1;
+        if self.forker.forks < 6 && self.dice.percent(70) {
+            self.schedule_fork();
+        }
+        let mut ready = self.running_copies();
+        ready.retain(|&copy| self.desks[copy].copy().is_ready());
+        if ready.is_empty() {
+            return Ok(());
+        }
+        self.tally.fault(FAULT);
+        let mut writer = Writer::from_random(self.dice.bits());
+        if let Some(&earlier) = self.history.forkers.last().filter(|_| self.dice.percent(40)) {
+            writer = earlier;
+        }
+        self.history.forkers.insert(writer);
+        let time_us = EPOCH_US + self.now_us();
+        for _ in 0..self.dice.pick(&[2, 2, 2, 3]) {
+            let copy = self.dice.pick(&ready);
+            let later_us = self.dice.pick(&[0, 0, 1, 2, 5 * MS, SECOND / 2]);
+            self.send_one_side(writer, copy, time_us + later_us)?;
+        }
+        Ok(())
+    }
+
+    fn send_one_side(&mut self, writer: Writer, copy: usize, time_us: u64) -> Checked {
+        let needs = self.desks[copy].copy().vector().clone();
+        let after = self.history.contents(&needs);
+        let mut layout = self.history.rebuild(&after);
+        let mut edits = Vec::new();
+        for _ in 0..self.dice.pick(&[1, 1, 2, 4]) {
+            edits.extend(self.forge(&mut layout, &after, writer, time_us)?);
+        }
+        let (secret, writers) = ("secret".into(), vec![writer.get()]);
+        let hello = Hello { secret, layout: "main".into(), writers, have: None, needs }.encode();
+        let site = if self.dice.percent(50) {
+            self.dice.index(self.scenario.sites())
+        } else {
+            self.desks[copy].site
+        };
+        let callee = self.dice.pick(&self.ways_in(site));
+        let connection = self.connect(Caller::Forker, Link(0), callee, hello);
+        self.forker.unsent.insert(connection, edits);
+        Ok(())
+    }
+
+    fn forge(
+        &mut self,
+        layout: &mut Layout,
+        after: &Contents,
+        writer: Writer,
+        time_us: u64,
+    ) -> Checked<Option<Bytes>> {
+        let index = self.history.edits.len();
+        let values = vec![("x".into(), Value::Number(index as i64))];
+        let receipt = Request::Create { shape: receipt_for(index), kind: RECEIPT.into(), values };
+        let mut requests = match workload::request(&mut self.dice, &self.scenario.habits, layout) {
+            Request::Batch(requests) => requests,
+            request => vec![request],
+        };
+        requests.push(receipt);
+        let request = Request::Batch(requests);
+        let Ok(authored) = layout.author(writer, time_us, &request) else { return Ok(None) };
+        let (edit, bytes) = (&authored.edit, Bytes::from(authored.edit.encode()));
+        note!(
+            self,
+            Story,
+            "FAULT edit {index} is forged ({writer:?} #{} at {}): {request:?}",
+            edit.seq,
+            edit.time
+        );
+        // Nodes may take its later edits without these, if they have another under the same number.
+        self.history.made(bytes.clone(), after.clone())?;
+        Ok(Some(bytes))
+    }
+
+    pub fn forker_receives(&mut self, connection: usize, frame: Option<Bytes>) {
+        let is_welcome =
+            |frame: &Bytes| matches!(Decoder::default().push(frame), Ok(Some(ToCopy::Welcome { .. })));
+        if frame.as_ref().is_none_or(is_welcome)
+            && let Some(edits) = self.forker.unsent.remove(&connection)
+        {
+            for edit in edits.into_iter().filter(|_| frame.is_some()) {
+                let frames = loft_wire::encode(&ToServer::Edits(vec![edit]));
+                frames
+                    .into_iter()
+                    .for_each(|frame| self.transmit(connection, Direction::ToServer, Some(frame)));
+            }
+            self.hang_up_on(connection);
+        }
+    }
+
+    /// Gives up on the nodes that have not welcomed it.
+    pub fn stop_forking(&mut self) {
+        std::mem::take(&mut self.forker.unsent)
+            .into_keys()
+            .for_each(|connection| self.hang_up_on(connection));
+    }
+}
