@@ -16,6 +16,7 @@ use loft_server::CopyId;
 use loft_wire::{ErrorKind, Hello, ToCopy, WireError};
 use tokio::sync::oneshot;
 
+use crate::access::Bar;
 use crate::http::Caller;
 use crate::inbox::{CopyLink, Input};
 use crate::listing::next_nodes;
@@ -50,6 +51,7 @@ pub async fn converse(node: &Node, caller: &Caller, guest: Guest, hello: Hello, 
     let copy = node.next_copy.fetch_add(1, Ordering::Relaxed);
     let (outbox, drain) = outbox(OUTBOX_BYTES);
     let (abort, aborted) = oneshot::channel();
+    let bar = Bar::new(node, hello.writers.clone());
     let (hello, link) = (Box::new(hello), CopyLink { outbox, abort });
     let bundles = matches!(guest, Guest::Copy { bundles: true, .. });
     let (input, pass, who) = match guest {
@@ -65,7 +67,7 @@ pub async fn converse(node: &Node, caller: &Caller, guest: Guest, hello: Hello, 
     let mut reader = Reader::new(source, ALLOWANCE_BYTES, node.large_turns.clone());
     let outcome = tokio::select! {
         outcome = write(node, pass.is_some(), bundles, &mut sink, drain) => outcome,
-        outcome = read(node, copy, pass.as_ref(), &mut reader) => outcome,
+        outcome = read(node, copy, pass.as_ref(), bar, &mut reader) => outcome,
         Some(denied) = OptionFuture::from(pass.as_ref().map(|pass| node.gate.ended(&pass.user))) => Err(denied.into()),
         Ok(()) = aborted => Err(anyhow!("it fell {} MiB behind", OUTBOX_BYTES >> 20)),
     };
@@ -100,10 +102,11 @@ async fn read(
     node: &Node,
     copy: CopyId,
     pass: Option<&Pass>,
+    bar: Bar,
     reader: &mut Reader<SplitStream<WebSocket>>,
 ) -> Result<()> {
     if let Some(pass) = pass {
-        return crate::access::pass_on(node, copy, pass, reader).await;
+        return crate::access::pass_on(node, copy, pass, bar, reader).await;
     }
     while let Some((message, share)) = reader.next().await? {
         node.send(Input::FromCopy(copy, message, share));

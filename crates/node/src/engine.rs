@@ -7,7 +7,7 @@ use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Result;
-use loft_server::{Action, Config, Lane, Notice, Now, Server};
+use loft_server::{Action, Config, Fork, Lane, Notice, Now, Server};
 use loft_store::Store;
 
 use crate::copy_links::CopyLinks;
@@ -134,6 +134,12 @@ impl<'a> Engine<'a> {
                 Action::Notice(Notice::Dismissed) => self.node.end(Ending::Removed),
                 Action::Notice(Notice::Failed(cause)) => self.failure = Some(cause),
                 Action::Notice(Notice::Changed { id, outcome }) => self.changes.answer(id, outcome),
+                Action::Notice(
+                    notice @ (Notice::Forked(Fork { writer, .. }) | Notice::Suspected(writer)),
+                ) => {
+                    let user = self.node.gate.name_of_writer(writer);
+                    tracing::warn!(incident = incident(&notice), user, "{notice}")
+                }
                 Action::Notice(notice) if notice.is_warning() => {
                     tracing::warn!(incident = incident(&notice), "{notice}")
                 }

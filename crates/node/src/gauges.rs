@@ -56,6 +56,11 @@ fn of_server(server: &loft_server::Status) -> Vec<MetricFamily> {
             server.lag_batches as f64,
         ),
         gauge("loft_unsettled_seconds", "How far settlement is behind the newest edit.", unsettled_s),
+        gauge(
+            "loft_in_doubt",
+            "Whether a fork may have left its layout unlike the others'.",
+            server.in_doubt,
+        ),
         gauge("loft_disk_bytes", "The size of the log and the checkpoints.", server.disk_bytes as f64),
         overdue.collect().remove(0),
     ]

@@ -39,6 +39,7 @@ mod supervisor;
 mod survey;
 mod tls;
 
+pub use access::NamedFork;
 pub use digest::SettledDigest;
 pub use in_use::once_released;
 pub use members::{check_cluster, check_name, create_folder, editor_url, port_of};

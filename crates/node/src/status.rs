@@ -10,6 +10,7 @@ use loft_access::User;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
+use crate::access::{NamedFork, recent_forks};
 use crate::digest::{self, SettledDigest};
 use crate::inbox::Input;
 use crate::process::Node;
@@ -36,6 +37,8 @@ pub struct NodeStatus {
     pub server: Option<loft_server::Status>,
     /// A relay's own account. Its `server` counts among the servers of its site.
     pub relay: Option<loft_relay::Status>,
+    /// The forks of the last hour, if it is a server.
+    pub forks: Vec<NamedFork>,
     /// Only if `digest_at_us` asked for it.
     pub settled_digest: Option<SettledDigest>,
 }
@@ -91,6 +94,7 @@ async fn of(node: &Node) -> NodeStatus {
         uptime_s: node.started.elapsed().as_secs(),
         memory_bytes: memory_stats::memory_stats().map_or(0, |memory| memory.physical_mem as u64),
         problem,
+        forks: server.iter().flat_map(|server| recent_forks(node, server)).collect(),
         server,
         relay,
         settled_digest: None,

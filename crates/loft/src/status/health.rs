@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use loft_cluster::{ClusterFile, Node, Role};
-use loft_node::NodeStatus;
+use loft_node::{NamedFork, NodeStatus};
 
 /// Each value is the command's exit status. 1 and 2 are for a command that could not run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,6 +37,9 @@ pub fn problem(answer: &Result<NodeStatus>) -> Option<String> {
         Ok(NodeStatus { problem: Some(problem), .. }) => Some(problem.clone()),
         Ok(NodeStatus { server: Some(server), .. }) if server.arbiter.is_none() => {
             Some("saving edits, but with no arbiter: verdicts and settlement wait".into())
+        }
+        Ok(NodeStatus { server: Some(server), .. }) if server.in_doubt => {
+            Some("saving edits, but auditing its layout for a fork: syncs wait".into())
         }
         Ok(_) => None,
     }
@@ -81,10 +84,20 @@ impl Survey<'_> {
         compare(taken.map(|taken| (taken.ruling, taken.digest.as_str())))
     }
 
+    /// The forks of the last hour, from the server that knows of most.
+    pub fn forks(&self) -> &[NamedFork] {
+        self.answers
+            .iter()
+            .flatten()
+            .map(|status| &status.forks[..])
+            .max_by_key(|it| it.len())
+            .unwrap_or_default()
+    }
+
     pub fn health(&self) -> Health {
         if self.digests() == Digests::Different || !self.sites_not_saving().is_empty() {
             Health::Failing
-        } else if self.answers.iter().any(|answer| problem(answer).is_some()) {
+        } else if self.answers.iter().any(|answer| problem(answer).is_some()) || !self.forks().is_empty() {
             Health::Degraded
         } else {
             Health::Healthy

@@ -1,5 +1,7 @@
 //! A survey as a table, and as JSON.
 
+use std::collections::BTreeMap;
+
 use anyhow::Result;
 use comfy_table::{Table, presets};
 use loft_cluster::{ClusterFile, Node};
@@ -21,6 +23,7 @@ pub fn json(survey: &Survey) -> Value {
             Digests::Staggered => Some("staggered"),
             Digests::Different => Some("different"),
         },
+        "forks": survey.forks(),
         "nodes": Vec::from_iter(survey.nodes().map(|(node, answer)| node_json(survey, node, answer))),
     })
 }
@@ -43,6 +46,13 @@ fn summary(survey: &Survey) -> Vec<String> {
         Digests::Staggered => Some("Some digests are from another ruling, and cannot be compared.".into()),
         Digests::Different => Some("THE DIGESTS DIFFER at one ruling.".into()),
     });
+    for (user, last) in BTreeMap::from_iter(survey.forks().iter().map(|fork| (&fork.user, fork))) {
+        let (minutes, refusal) =
+            (last.age_s / 60, if last.refused { ", and its edits are refused" } else { "" });
+        sentences.push(format!(
+            "A client of {user} sent different edits under one number {minutes} min ago. That is mended{refusal}."
+        ));
+    }
     sentences
 }
 

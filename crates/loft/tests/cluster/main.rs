@@ -12,6 +12,7 @@ mod door;
 mod editing;
 mod files;
 mod floods;
+mod forks;
 mod harness;
 mod load;
 mod past;

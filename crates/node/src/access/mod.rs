@@ -2,6 +2,7 @@
 
 mod body;
 mod changes;
+mod forks;
 mod origin;
 mod pacing;
 mod sign_in;
@@ -18,6 +19,7 @@ use loft_wire::Claims;
 use serde_json::{Value, json};
 use tokio::sync::watch;
 
+pub use self::forks::{Bar, NamedFork, recent_forks};
 pub use self::pacing::pass_on;
 use crate::process::Node;
 

@@ -13,6 +13,7 @@ use loft_server::CopyId;
 use loft_wire::{MAX_FRAME_BYTES, ToServer, WINDOW_BYTES};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
+use super::Bar;
 use crate::inbox::Input;
 use crate::process::Node;
 use crate::socket::Reader;
@@ -31,6 +32,7 @@ pub async fn pass_on(
     node: &Node,
     copy: CopyId,
     pass: &Pass,
+    mut bar: Bar,
     reader: &mut Reader<SplitStream<WebSocket>>,
 ) -> Result<()> {
     let (sender, mut waiting) = mpsc::channel(MAX_WAITING_MESSAGES);
@@ -49,6 +51,9 @@ pub async fn pass_on(
     let pass_each = async {
         while let Some((message, size_bytes)) = waiting.recv().await {
             pass.pace_frame(size_bytes.min(MAX_FRAME_BYTES)).await;
+            if matches!(message, ToServer::Edits(_)) {
+                bar.check(&pass.user)?;
+            }
             pass_one(node, copy, pass, message, allowance.share(size_bytes).await).await?;
             waiting_bytes.fetch_sub(size_bytes, Relaxed);
         }
