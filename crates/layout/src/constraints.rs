@@ -8,7 +8,7 @@
 use std::borrow::Cow;
 use std::collections::BTreeSet;
 
-use loft_solver::{Attr, Clash, ClashKind, Con, Keep, RelationId, reference};
+use loft_solver::{Attr, Clash, ClashKind, Con, Keep, RelationId, Solver, reference};
 use smallvec::SmallVec;
 
 use crate::{Id, Layout};
@@ -60,6 +60,24 @@ impl Layout {
         shapes: &[u32],
         gap: i64,
     ) -> Option<Con> {
+        let con = self.store_constraint(Solver::add_constraint, id, name, relation, shapes, gap)?;
+        let mut queue = Queue::new();
+        self.try_to_activate(con, &mut queue);
+        self.drain(queue);
+        Some(con)
+    }
+
+    /// Adds a constraint that is neither active nor waiting yet, by one of the solver's two ways.
+    #[inline]
+    pub(crate) fn store_constraint(
+        &mut self,
+        store: impl FnOnce(&mut Solver, Id, RelationId, i64, &[Attr]) -> Con,
+        id: Id,
+        name: &str,
+        relation: RelationId,
+        shapes: &[u32],
+        gap: i64,
+    ) -> Option<Con> {
         let form = self.forms.form(relation);
         let in_use = |slot| form.term_of_shape(slot).is_some() && !shapes[..slot].contains(&shapes[slot]);
         if shapes.len() != form.shapes || !(0..shapes.len()).all(in_use) {
@@ -71,12 +89,24 @@ impl Layout {
         let attrs: Option<SmallVec<[Attr; 8]>> = attrs.collect();
         let attrs = attrs.or_else(|| self.add_unwritten_terms(relation, shapes))?;
         self.forms.share(relation);
-        let con = self.solver.add_constraint(id, relation, gap, &attrs);
+        let con = store(&mut self.solver, id, relation, gap, &attrs);
         self.constraints.insert(con.0, name, |slot| self.solver.priority(Con(slot)));
-        let mut queue = Queue::new();
-        self.try_to_activate(con, &mut queue);
-        self.drain(queue);
         Some(con)
+    }
+
+    /// Chooses the active ones, when the only constraints are those stored by [`Solver::store_constraint`].
+    ///
+    /// Nearly always they all fit, or else all the accepted ones do. Those left out are tried one at a time.
+    pub(crate) fn activate_stored(&mut self) {
+        let all = (0..self.constraints.len() as u32).map(Con);
+        let unwritten = |layout: &Self, con| !layout.unwritten_in(con).is_empty();
+        let pending = |layout: &Self, con| unwritten(layout, con) || layout.order(con).0;
+        for is_left_out in [&unwritten as &dyn Fn(&Self, Con) -> bool, &pending, &|_, _| true] {
+            let left_out: Vec<Con> = all.clone().filter(|&con| is_left_out(self, con)).collect();
+            if self.solver.activate_together(&left_out) {
+                return self.retry_all(&left_out);
+            }
+        }
     }
 
     /// Removes a constraint, sets `keep`, and enforces whatever it kept out.

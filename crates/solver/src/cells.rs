@@ -83,6 +83,13 @@ impl Attributes {
         self.cells.remove(first.0, count);
     }
 
+    /// No write or keep ranks at a later time.
+    pub fn latest_time(&self) -> u64 {
+        let wishes =
+            self.writes.iter().map(|write| write.1).chain(self.keeps.values().map(|it| it.rank.wish));
+        wishes.map(Priority::time).fold(self.stamps.latest_time(), u64::max)
+    }
+
     #[inline]
     pub fn owner(&self, attr: Attr) -> u32 {
         self.origins[self.cells.run_of(attr.0)].owner

@@ -198,24 +198,4 @@ impl Solver {
         self.taken.at.remove(&node);
         self.graph.nodes.remove(node);
     }
-
-    /// Makes room for so many more attributes, which will be added in so many runs.
-    pub fn reserve_attributes(&mut self, attributes: usize, runs: usize) {
-        self.graph.attributes.reserve(attributes, runs);
-    }
-
-    /// Makes room for so many more constraints, with so many terms between them.
-    pub fn reserve_constraints(&mut self, constraints: usize, terms: usize) {
-        self.graph.constraints.reserve(constraints);
-        self.graph.terms.reserve(terms);
-        // Each constraint computes a node of its own. The other nodes are sources, which are far fewer.
-        self.graph.nodes.reserve(constraints + constraints / 8);
-    }
-
-    /// Gives back the room that is to spare.
-    pub fn shrink_to_fit(&mut self) {
-        self.graph.nodes.shrink_to_fit();
-        self.groups.parts.slab.shrink_to_fit();
-        self.bodies.slab.shrink_to_fit();
-    }
 }

@@ -177,9 +177,7 @@ impl Solver {
             self.graph.nodes[node].offset = value;
             if value != before {
                 changed += 1;
-                if !agenda.upsets_nothing {
-                    agenda.upset.extend(self.graph.ports_at(node));
-                }
+                agenda.upset.extend(self.graph.ports_at(node));
             }
         }
         self.bodies.slab[handle].wild = wild;

@@ -190,6 +190,11 @@ impl Graph {
         self.stamps.get(self.constraints[constraint].defined)
     }
 
+    /// No wish ranks at a later time.
+    pub fn latest_time(&self) -> u64 {
+        self.stamps.latest_time().max(self.attributes.latest_time())
+    }
+
     #[inline]
     pub fn gap(&self, constraint: u32) -> i64 {
         match self.constraints[constraint].gap {

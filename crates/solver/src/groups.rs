@@ -12,7 +12,7 @@ use crate::walk::{Finish, Reach};
 
 #[derive(Clone, Default)]
 pub(crate) struct Groups {
-    pub parts: Parts,
+    parts: Parts,
     /// No order is further from zero than this.
     extent: i64,
     /// At least one node of every group whose plan must be made again.
@@ -30,6 +30,16 @@ impl Solver {
 }
 
 impl Groups {
+    /// Takes the first groups, which are listed in order.
+    pub fn start_with(&mut self, parts: Parts, order: &[u32]) {
+        (self.parts, self.extent) = (parts, order.len() as i64);
+        order.iter().zip(1..).for_each(|(&group, place)| self.parts.slab[group].order = place);
+    }
+
+    pub fn is_alone(&self, graph: &Graph, node: u32) -> bool {
+        self.parts.is_alone(graph.nodes[node].part)
+    }
+
     /// A group for one node, which others may read already.
     pub fn add_singleton(&mut self, read: bool) -> u32 {
         self.extent += 1;
@@ -119,9 +129,7 @@ impl Groups {
             return Err(Loop(a, b));
         } else if graph.nodes[b].first_term == NONE {
             self.order(graph, a)
-        } else if level
-            || self.parts.is_alone(graph.nodes[a].part)
-                && graph.terms_at(a).all(|(_, other)| other == constraint)
+        } else if level || self.is_alone(graph, a) && graph.terms_at(a).all(|(_, other)| other == constraint)
         {
             self.order(graph, b)
         } else {

@@ -33,7 +33,8 @@
 //! | plan | `bodies`, `ranks`, `taken`, `plan`, `recent`, `replan` | which attribute does each constraint compute? |
 //! | values | `propagate`, `evaluate`, `convoys`, `tapes` | what is each attribute's value? |
 //!
-//! Under them, `pile`, `slab`, `runs`, `stamps`, `cells` and `lists` keep all this small.
+//! Under them, `pile`, `slab`, `runs`, `stamps`, `cells` and `lists` keep all this small. `together` builds all
+//! three at once.
 
 mod attributes;
 mod bodies;
@@ -65,6 +66,7 @@ mod stamps;
 mod strings;
 mod taken;
 mod tapes;
+mod together;
 mod walk;
 
 pub use attributes::{Attr, Keep};

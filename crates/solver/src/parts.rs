@@ -14,7 +14,7 @@ use crate::slab::NONE;
 use crate::walk::{Nodes, Reach};
 
 /// Debug builds use a low number, so that tests on small layouts are full of seams.
-const PART_NODES: u16 = if cfg!(debug_assertions) { 4 } else { 512 };
+pub(crate) const PART_NODES: u16 = if cfg!(debug_assertions) { 4 } else { 512 };
 
 /// A part, a group, or both.
 #[derive(Clone, Copy)]
@@ -45,7 +45,7 @@ impl Default for Parts {
 
 impl Graph {
     /// The nodes at the ends of an edge, the follower first.
-    fn ends(&self, edge: u32) -> [u32; 2] {
+    pub fn ends(&self, edge: u32) -> [u32; 2] {
         [self.node(self.constraint_of(edge), 0), self.terms[edge].target]
     }
 
@@ -63,6 +63,17 @@ impl Parts {
     /// A group and part for one node.
     pub fn add(&mut self, order: i64) -> u32 {
         self.slab.insert(Part { order, group: self.slab.vacancy(), nodes: 1, unplanned: false })
+    }
+
+    /// A part of so many nodes that is a group too, whose order is yet to be set.
+    pub fn add_of(&mut self, nodes: u16) -> u32 {
+        self.slab.insert(Part { order: 0, group: self.slab.vacancy(), nodes, unplanned: false })
+    }
+
+    /// Notes one end of a seam, whose part is then in a group of several.
+    pub fn add_seam(&mut self, part: u32, edge: u32, group: u32) {
+        self.seams.insert((part, edge));
+        self.slab[part].group = group;
     }
 
     #[inline]

@@ -37,10 +37,6 @@ pub(crate) struct Agenda {
     pub members: Vec<(u32, u32)>,
     pub bases: Vec<i64>,
     pub evaluations: usize,
-    /// Every body was dirty and wild at the start, as in a layout that has just been loaded.
-    is_whole: bool,
-    /// All that the body in hand could upset is on the agenda already.
-    pub upsets_nothing: bool,
 }
 
 impl Solver {
@@ -52,10 +48,8 @@ impl Solver {
         while let Some(constraint) = self.bodies.upset.pop() {
             self.upset(constraint, NONE, &mut agenda);
         }
-        let mut wild = 0;
         while let Some(body) = self.bodies.dirty.pop() {
             if self.bodies.slab[body].dirty {
-                wild += usize::from(self.bodies.slab[body].wild && !self.bodies.slab[body].scheduled);
                 self.schedule(body, &mut agenda);
             }
         }
@@ -63,7 +57,6 @@ impl Solver {
         agenda.first =
             std::mem::replace(&mut agenda.later, std::mem::take(&mut agenda.first).into()).into_vec();
         agenda.first.sort_unstable();
-        agenda.is_whole = wild + 1 == self.bodies.slab.count() && self.tapes.is_empty();
         while let Some(&Reverse((_, group, _))) = agenda.first.last().max(agenda.later.peek()) {
             agenda.group = group;
             while let Some(Reverse((.., body))) = agenda.first.pop_if(|next| next.0.1 == group) {
@@ -87,7 +80,6 @@ impl Solver {
     }
 
     fn solve_group(&mut self, agenda: &mut Agenda) {
-        agenda.upsets_nothing = agenda.is_whole && agenda.stack.len() == 1;
         self.play_tape(agenda);
         self.schedule_upset(NONE, agenda);
         if agenda.stack.len() > MOST_UNSORTED {

@@ -24,6 +24,11 @@ pub(crate) struct Recent {
 }
 
 impl Recent {
+    /// Says that there are wishes, none of them listed, up to a time.
+    pub fn start_at(&mut self, time: u64) {
+        self.floor = time;
+    }
+
     #[inline]
     pub fn note(&mut self, node: u32, rank: Rank, is_definition: bool) {
         if rank.wish.time() > self.floor {

@@ -12,21 +12,21 @@ use crate::{Rank, Solver};
 /// A group of this many nodes gets its convoys as soon as it is built.
 const LARGE_GROUP: usize = 8 * LARGE_BODY as usize;
 
-struct Member {
-    node: u32,
+pub(crate) struct Member {
+    pub node: u32,
     /// The strongest claim on the node from itself and below.
     rank: Rank,
     /// The constraint that computes the node, or `NONE`.
-    taker: u32,
+    pub taker: u32,
     /// How many nodes below it would be in its body.
     hung: u32,
 }
 
 /// A constraint, with the indices of its nodes among the members.
-struct Branch {
-    constraint: u32,
-    above: usize,
-    below: Range<usize>,
+pub(crate) struct Branch {
+    pub constraint: u32,
+    pub above: usize,
+    pub below: Range<usize>,
 }
 
 impl Solver {
@@ -56,7 +56,7 @@ impl Solver {
         self.plan_steps += members.len();
     }
 
-    fn hang(&self, root: u32, members: &mut Vec<Member>, branches: &mut Vec<Branch>) {
+    pub(crate) fn hang(&self, root: u32, members: &mut Vec<Member>, branches: &mut Vec<Branch>) {
         // Until the passes begin, `taker` holds the constraint that a member hangs from.
         let member = |node, taker| Member {
             node,
@@ -80,7 +80,7 @@ impl Solver {
         }
     }
 
-    fn choose_takers(&self, members: &mut [Member], branches: &[Branch]) {
+    pub(crate) fn choose_takers(&self, members: &mut [Member], branches: &[Branch]) {
         let definition = |branch: &Branch| Rank::from(self.graph.priority(branch.constraint));
         let follows = |branch: &Branch, member: &Member| self.graph.node(branch.constraint, 0) == member.node;
         // A follower that hangs below comes first there. Its definition takes it unless a stronger claim has.
@@ -119,7 +119,7 @@ impl Solver {
     }
 
     /// Going up, leaves loose each constraint that would join a large body to the rest.
-    fn choose_rigid(&mut self, members: &mut [Member], branches: &[Branch]) {
+    pub(crate) fn choose_rigid(&mut self, members: &mut [Member], branches: &[Branch]) {
         for branch in branches.iter().rev() {
             let below = members.get(branch.below.start).map_or(0, |member| member.hung + 1);
             let rigid = below < LARGE_BODY && self.could_be_rigid(branch.constraint);
@@ -128,7 +128,7 @@ impl Solver {
         }
     }
 
-    fn rebuild_bodies(&mut self, members: &[Member], branches: &[Branch]) {
+    pub(crate) fn rebuild_bodies(&mut self, members: &[Member], branches: &[Branch]) {
         members.iter().for_each(|member| self.bodies.disband(self.graph.nodes[member.node].body));
         self.start_body(members[0].node);
         for branch in branches {
@@ -151,7 +151,7 @@ impl Solver {
     }
 
     /// Gives each body its entry and driver.
-    fn enter_bodies(&mut self, members: &[Member]) {
+    pub(crate) fn enter_bodies(&mut self, members: &[Member]) {
         for &Member { node, taker, .. } in members {
             if taker != NONE && self.graph.constraints[taker].is_rigid() {
                 continue;

@@ -34,7 +34,7 @@ impl<T> Slab<T> {
     }
 
     /// Gives back the room that is to spare.
-    pub fn shrink_to_fit(&mut self) {
+    pub(crate) fn shrink_to_fit(&mut self) {
         self.items.shrink_to_fit();
     }
 
@@ -50,11 +50,6 @@ impl<T> Slab<T> {
     #[inline]
     pub fn remove(&mut self, slot: u32) {
         self.free.push(slot);
-    }
-
-    /// How many slots are in use.
-    pub(crate) fn count(&self) -> usize {
-        self.slots() as usize - self.free.len()
     }
 
     /// How many slots there are, free ones too.

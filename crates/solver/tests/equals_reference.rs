@@ -1,5 +1,7 @@
 //! Seeded random changes, in any order of priority, leave the incremental solver equal to the reference solver.
 
+use std::collections::BTreeMap;
+
 use loft_solver::{Attr, Con, ERROR, Fraction, Keep, Priority, Rank, Relation, Solver, Step, reference};
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
@@ -44,6 +46,15 @@ impl Run {
                 .unwrap();
         }
         self.random.random_range(-50..50)
+    }
+
+    fn gap(&mut self) -> i64 {
+        if self.extremes && self.random.random_ratio(1, 6) {
+            return *[i32::MIN.into(), i32::MAX.into(), 1 << 31, -(1 << 39)]
+                .choose(&mut self.random)
+                .unwrap();
+        }
+        self.random.random_range(-9..9)
     }
 
     fn attr(&mut self) -> Attr {
@@ -92,7 +103,7 @@ impl Run {
     fn define(&mut self) {
         let (relation, terms) = self.relation();
         let attrs: Vec<Attr> = self.attrs.choose_multiple(&mut self.random, terms).copied().collect();
-        let (priority, gap) = (self.priority(), self.random.random_range(-9..9));
+        let (priority, gap) = (self.priority(), self.gap());
         let relation = self.solver.add_relation(relation);
         let con = self.solver.add_constraint(priority, relation, gap, &attrs);
         let result = self.solver.activate(con);
@@ -211,6 +222,40 @@ impl Run {
         group
     }
 
+    /// Goes on in a solver that is built all at once. With one more constraint, that succeeds just if it fits.
+    fn rebuild(&mut self) {
+        let (relation, terms) = self.relation();
+        let extra: Vec<Attr> = self.attrs.choose_multiple(&mut self.random, terms).copied().collect();
+        let (priority, relation) = (self.priority(), self.solver.add_relation(relation));
+        let extra = self.solver.add_constraint(priority, relation, 0, &extra);
+        let fits = self.check(&self.active, extra).is_ok();
+        self.active.push(extra);
+        self.active.shuffle(&mut self.random);
+
+        let (old, mut renamed) = (std::mem::take(&mut self.solver), BTreeMap::new());
+        for attr in &mut self.attrs {
+            let (value, priority) = old.written(*attr);
+            let new = self.solver.add_attributes(0, priority, &[(value, false)]);
+            self.solver.set_keep(new, old.keep(*attr));
+            renamed.insert(std::mem::replace(attr, new), new);
+        }
+        let place = self.active.iter().position(|&con| con == extra).unwrap();
+        for con in &mut self.active {
+            let stated = old.to_reference(*con);
+            let attrs: Vec<Attr> = old.terms(*con).map(|attr| renamed[&attr]).collect();
+            let relation = self.solver.add_relation(stated.relation);
+            *con = self.solver.store_constraint(stated.priority, relation, stated.gap, &attrs);
+        }
+        assert_eq!(self.solver.activate_together(&[]), fits);
+        if !fits {
+            let extra = self.active.remove(place);
+            assert!(self.solver.activate_together(&[extra]));
+            assert!(self.solver.activate(extra).is_err());
+            self.solver.remove_constraint(extra);
+        }
+        self.solve_and_compare();
+    }
+
     fn step(&mut self) {
         let (attr, con) = (self.attr(), self.active.choose(&mut self.random).copied());
         match (self.random.random_range(0..100), con) {
@@ -232,6 +277,7 @@ impl Run {
                 self.attrs.iter().for_each(|&attr| _ = self.solver.taken_at(attr));
                 self.solve_and_compare();
             }
+            (60, _) => self.rebuild(),
             (48, _) => self.solver.defer_planning(),
             _ => {
                 let (value, priority) = (self.value(), self.priority());

@@ -1,6 +1,6 @@
 //! Reading a snapshot. Nothing in it is trusted: bytes that break a rule give an error, and never a panic.
 
-use loft_solver::{Con, ERROR, MAX_RAW, MAX_TEXT_BYTES};
+use loft_solver::{Con, ERROR, MAX_RAW, MAX_TEXT_BYTES, Solver};
 use smallvec::SmallVec;
 
 use super::{Bookkeeping, COLUMNS, Col, HAS_SLOT, MAGIC, REWRITTEN, value_column};
@@ -32,8 +32,8 @@ impl Layout {
         require(loader.columns.iter().all(|c| c.rest.is_empty()), "bytes follow the snapshot")?;
         let mut layout = loader.layout;
         drop(plain);
+        layout.activate_stored();
         layout.solve();
-        layout.solver.shrink_to_fit();
         Ok(layout)
     }
 }
@@ -87,7 +87,6 @@ impl<'a> Loader<'a> {
         let runs = self.column(Col::Fields).rest.len().min(attributes);
         let layout = &mut self.layout;
         layout.solver.reserve_attributes(attributes, runs);
-        layout.solver.defer_planning();
         layout.shapes.reserve(shapes, runs.saturating_sub(shapes));
         layout.constraints.reserve(constraints, |slot| layout.solver.priority(Con(slot)));
         self.load_shapes(shapes)?;
@@ -153,7 +152,9 @@ impl<'a> Loader<'a> {
             }
             let gap = self.column(Col::Gaps).take()?;
             require(loft_solver::in_range(gap), "a constant is out of range")?;
-            self.layout.add_constraint(id, name, relation, &shapes, gap).ok_or_else(|| unfit.clone())?;
+            let con =
+                self.layout.store_constraint(Solver::store_constraint, id, name, relation, &shapes, gap);
+            con.ok_or_else(|| unfit.clone())?;
         }
         relations
             .into_iter()

@@ -1,0 +1,137 @@
+//! Building a whole solver at once, as when a layout is opened.
+//!
+//! Constraints are first only stored. Each rule is then checked in one pass over them all, and each group is planned
+//! and evaluated once, in order. Every array is made at its final size, and nothing is put on an agenda.
+
+mod divide;
+mod order;
+
+use crate::bodies::is_tame;
+use crate::graph::Graph;
+use crate::replan::{Branch, Member};
+use crate::slab::NONE;
+use crate::{Attr, Con, Priority, RelationId, Solver};
+
+impl Solver {
+    /// Makes room for so many more attributes, which will be added in so many runs.
+    pub fn reserve_attributes(&mut self, attributes: usize, runs: usize) {
+        self.graph.attributes.reserve(attributes, runs);
+    }
+
+    /// Makes room for so many more constraints, with so many terms between them.
+    pub fn reserve_constraints(&mut self, constraints: usize, terms: usize) {
+        self.graph.constraints.reserve(constraints);
+        self.graph.terms.reserve(terms);
+        // Each constraint computes a node of its own. The other nodes are sources, which are far fewer.
+        self.graph.nodes.reserve(constraints + constraints / 8);
+    }
+
+    /// As [`add_constraint`](Self::add_constraint), for a solver that has had constraints in no other way.
+    ///
+    /// Change no wish or constraint from then until [`activate_together`](Self::activate_together) has succeeded.
+    #[inline]
+    pub fn store_constraint(
+        &mut self,
+        priority: Priority,
+        relation: RelationId,
+        gap: i64,
+        attrs: &[Attr],
+    ) -> Con {
+        let adjustable = self.relation(relation.0).adjustable();
+        for &attr in &attrs[..adjustable] {
+            if self.node_of(attr).is_none() {
+                self.graph.add_node(attr, self.graph.attributes.wished(attr));
+            }
+        }
+        Con(self.graph.add_constraint(priority, relation.0, gap, attrs, adjustable))
+    }
+
+    /// Enforces all the stored constraints but `left_out`, which is sorted, if they fit together. Otherwise it
+    /// enforces none, returns `false`, and may be called again with fewer.
+    #[must_use]
+    pub fn activate_together(&mut self, left_out: &[Con]) -> bool {
+        let count = self.graph.constraints.len();
+        let chosen = (0..count).filter(|&constraint| left_out.binary_search(&Con(constraint)).is_err());
+        self.graph.nodes.shrink_to_fit();
+        let Some((parts, roots)) = divide::divide(&mut self.graph, chosen.clone()) else { return false };
+        let Some(order) = order::order(&self.graph, &parts, &roots, chosen.clone()) else { return false };
+        if !attach_all(&mut self.graph, chosen.clone()) {
+            return false;
+        }
+        self.groups.start_with(parts, &order);
+        let joins = chosen.filter(|&constraint| self.could_be_rigid(constraint)).count();
+        self.bodies.slab.reserve(self.graph.nodes.slots() as usize - joins);
+        let (mut members, mut branches) = (Vec::new(), Vec::new());
+        for root in order.into_iter().map(|group| roots[group as usize]) {
+            if self.groups.is_alone(&self.graph, root) {
+                self.solve_alone(root);
+            } else {
+                self.solve_tree(root, &mut members, &mut branches);
+            }
+        }
+        self.recent.start_at(self.graph.latest_time());
+        true
+    }
+
+    /// Most groups are one node that follows others one way. [`attach_all`] has left that constraint in `up`.
+    fn solve_alone(&mut self, node: u32) {
+        let driver = self.graph.nodes[node].up;
+        if driver != NONE {
+            self.graph.nodes[node].offset = self.compute(driver, 0);
+            self.graph.nodes[node].up = NONE;
+        }
+        let body = self.bodies.add_empty(node);
+        (self.bodies.slab[body].driver, self.bodies.slab[body].wild) = (driver, false);
+        self.bodies.transfer(&mut self.graph.nodes[node], body);
+    }
+
+    fn solve_tree(&mut self, root: u32, members: &mut Vec<Member>, branches: &mut Vec<Branch>) {
+        self.hang(root, members, branches);
+        self.choose_takers(members, branches);
+        // Each source holds its wish already. Flow runs up the tree as far as it does, and then only down.
+        for branch in branches.iter().rev().filter(|it| members[it.above].taker == it.constraint) {
+            self.compute_member(&members[branch.above]);
+        }
+        for branch in branches.iter() {
+            let output = members[branch.below.clone()].iter().find(|it| it.taker == branch.constraint);
+            output.into_iter().for_each(|member| self.compute_member(member));
+        }
+        self.choose_rigid(members, branches);
+        self.rebuild_bodies(members, branches);
+        self.enter_bodies(members);
+        while let Some(body) = self.bodies.dirty.pop() {
+            (self.bodies.slab[body].dirty, self.bodies.slab[body].wild) = (false, false);
+        }
+        let nodes = members.iter().map(|member| &self.graph.nodes[member.node]);
+        nodes.filter(|node| !is_tame(node.offset)).for_each(|node| self.bodies.slab[node.body].wild = true);
+    }
+
+    #[inline]
+    fn compute_member(&mut self, member: &Member) {
+        let output = self.graph.adjustable(member.taker).position(|node| node == member.node);
+        self.graph.nodes[member.node].offset = self.compute(member.taker, output.expect("it is adjustable"));
+    }
+}
+
+/// Attaches constraints that make no cycle, and locks what they lock. If they conflict it attaches none.
+fn attach_all(graph: &mut Graph, chosen: impl Iterator<Item = u32>) -> bool {
+    for constraint in chosen {
+        (0..graph.constraints[constraint].terms).for_each(|_| graph.attach_term(constraint));
+        if graph.lock(constraint).is_err() {
+            (0..=constraint).rev().for_each(|constraint| take_back(graph, constraint));
+            return false;
+        }
+        if graph.constraints[constraint].adjustable == 1 {
+            let follower = graph.node(constraint, 0);
+            graph.nodes[follower].up = constraint;
+        }
+    }
+    true
+}
+
+fn take_back(graph: &mut Graph, constraint: u32) {
+    graph.unlock(constraint);
+    (0..graph.constraints[constraint].attached).for_each(|_| graph.detach_term(constraint));
+    let follower = graph.node(constraint, 0);
+    graph.nodes[follower].up = NONE;
+}
