@@ -229,3 +229,35 @@ scenario(
     await ann.has({ "A.w": 40 });
   },
 );
+
+scenario(
+  "a loose pipe end that is dropped on a shape joins it",
+  { layout: [...main, box("A", 700, 420)] },
+  async ({ ann, bob }) => {
+    await ann.select("P");
+    await ann.drag([900, 300], [-200, 150]);
+    await bob.has({ "P.x2": 700, "P.y2": 450 });
+    await ann.sync();
+    await bob.sync();
+    await bob.move("A", [30, 20]);
+    await ann.has({ "P.x2": 730, "P.y2": 470 });
+  },
+);
+
+const column = [box("A", 420, 100), box("B", 620, 170), box("C", 820, 500)];
+
+scenario(
+  "distributes down, locks by key, and pans with the hand",
+  { layout: column },
+  async ({ ann, bob }) => {
+    await ann.constrain("distribute-down", "A", "B", "C");
+    await bob.has({ "B.y": 300 });
+    await ann.select("C");
+    await ann.press("ControlOrMeta+Shift+l", "ArrowDown");
+    await ann.says("problem", /C is held in place/);
+    await ann.press("h");
+    await ann.drag("A", [-100, -20]);
+    await becomes(async () => (await ann.view()).min, [100, 20]);
+    await bob.has({ "A.x": 420, "C.y": 500 });
+  },
+);

@@ -42,7 +42,7 @@ scenario("history opens in sight, and describes constraints", { layout }, async 
   await ann.page.setViewportSize({ width: 1280, height: 720 });
   await ann.select("B");
   await ann.the("history-toggle").click();
-  await ann.says("history", /Defined gap: B is right of A/);
+  await ann.says("history", /Defined gap, now “B is right of A”/);
   await eventually(async () => {
     const [last, below] = await Promise.all([
       ann.the("change").last().boundingBox(),
@@ -60,4 +60,15 @@ scenario("colleagues differ in colour while there are colours left", { layout },
       .locator(".face")
       .evaluateAll((all) => new Set(all.map((it) => it.style.getPropertyValue("--person"))).size);
   await becomes(colours, 8);
+});
+
+scenario("a refusal takes the canvas from an explanation", { layout }, async ({ ann }) => {
+  await ann.select("B");
+  await ann.the("why-x").click();
+  await ann.says("why-source", /A\.x/);
+  await ann.define("B.x = A.x + 5");
+  await ann.pointAt([700, 600]);
+  await ann.the("why").waitFor({ state: "hidden" });
+  await ann.showsNo("--accent", [540, 150], [640, 175]);
+  await ann.shows("--danger", [540, 150], [640, 175]);
 });

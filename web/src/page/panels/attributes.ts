@@ -139,7 +139,11 @@ export function attributesSection(): HTMLElement {
   }
 
   on("values", show);
-  on("panel", ({ shape }) => {
+  let hadProblem = false;
+  on("panel", ({ shape, problem }) => {
+    // The path to a source would be drawn over the loop or the locks.
+    if (problem && !hadProblem) why.toggle(null);
+    hadProblem = problem !== null;
     section.hidden = !shape;
     if (shape) return show(shape);
     shown = null;

@@ -13,7 +13,7 @@ const REFRESH_MS = 1500;
 /** The ids that the editor makes up say nothing, so a constraint that is still there is described. */
 function described(constraint: string): string {
   const title = latest.panel?.shape?.constraints.find(({ name }) => name === constraint)?.title;
-  return title ? `${constraint}: ${title}` : `the constraint ${constraint}`;
+  return title ? `${constraint}, now “${title}”` : `the constraint ${constraint}`;
 }
 
 function deed(change: Change): string {

@@ -2,6 +2,7 @@
 
 import type { Node, Status } from "../../model/messages";
 import { count } from "../../model/words";
+import { canEdit } from "../access/session";
 import { linkThrough } from "../address";
 import { h, whenChanged } from "../dom";
 import { latest, on, send } from "../worker";
@@ -30,9 +31,10 @@ function explanation({ state, paused, cause }: Status): string {
   if (state === "cut-off") {
     return "Your edits are being saved at this site. Other sites get them when the link is back. Until then, new constraints stay pending.";
   }
+  if (!canEdit()) return "Colleagues’ edits show here as they are saved.";
   return state === "saving"
     ? "Your latest edits are on their way. They are saved once most of this site’s servers have them on disk."
-    : "All your edits are on disk at most of this site’s servers.";
+    : "All your edits are saved: most of this site’s servers have them on disk.";
 }
 
 export function status(here: Node, nodes: Node[]): HTMLElement[] {
