@@ -12,7 +12,7 @@ scenario("tools", {}, async ({ ann }) => {
     await ann.the("tool-system-fresh-water").click();
     await ann.drag([300 + 130 * (index % 5), 110 + 130 * Math.floor(index / 5)], [90, 70]);
   }
-  await ann.page.keyboard.type("Deck 3");
+  await ann.the("prompt").pressSequentially("Deck 3");
   await shot(ann, "tool-text");
   await ann.press("Enter", "Escape", "p");
   await ann.click([345, 180]);
@@ -36,6 +36,10 @@ scenario("selections", { layout: plant }, async ({ ann }) => {
   await ann.select("P1");
   await ann.the("constraint").first().hover();
   await shot(ann, "select-pipe");
+  await ann.drag([640, 205], [0, 30], async () => {
+    await shot(ann, "drag-pipe-end");
+    await ann.press("Escape");
+  });
   await ann.press("Escape");
   await ann.drag([390, 360], [540, 260], () => shot(ann, "select-marquee"));
   await ann.press("Escape");
@@ -47,7 +51,9 @@ scenario("selections", { layout: plant }, async ({ ann }) => {
   await ann.press("Escape");
   await ann.enter("attr-w", "wide");
   await shot(ann, "bad-value");
-  await ann.press("Escape", "Escape", "/");
+  await ann.press("Escape", "Escape", "h", "=");
+  await shot(ann, "equation-alone");
+  await ann.press("Escape", "v", "/");
   await ann.page.keyboard.type("1");
   await shot(ann, "search");
   await ann.page.keyboard.type("zz");
@@ -99,6 +105,7 @@ scenario("long names", { layout: long }, async ({ ann, bob }) => {
   await shot(ann, "long-preview");
   await ann.the("equation").click();
   await ann.page.keyboard.type("'Star");
+  await shot(ann, "long-completion");
   await ann.the("people-open").click();
   await shot(ann, "long-people");
 });
@@ -114,10 +121,14 @@ scenario("a narrow window", { layout: plant }, async ({ ann, bob }) => {
   await ann.move("D", [-20, 0]);
   await ann.select("B");
   await ann.define("C.x = A.x + 440");
+  await shot(ann, "narrow-inspector");
   await ann.press("Escape", "a");
   await shot(ann, "narrow-busy");
   await ann.press("Escape", "?");
   await shot(ann, "narrow-help");
   await ann.press("Escape");
+  await ann.select("TK1");
+  await ann.page.setViewportSize({ width: 600, height: 800 });
+  await shot(ann, "very-narrow");
   await ann.setOnline(true);
 });

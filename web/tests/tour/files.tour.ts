@@ -10,16 +10,17 @@ const DRAWING = `<mxGraphModel><root>
 </root></mxGraphModel>`;
 
 scenario("files", { layout: plant }, async ({ ann }) => {
-  const upload = async (name: string, text: string) => {
-    await ann.the("import-file").setInputFiles({ name, mimeType: "", buffer: Buffer.from(text) });
-    await ann.the("import-go").click();
-  };
+  const pick = (name: string, text: string) =>
+    ann.the("import-file").setInputFiles({ name, mimeType: "", buffer: Buffer.from(text) });
   await ann.choose("import");
   await shot(ann, "import");
-  await upload("parts.csv", "id;part\nA;K-1\nA;K-2\n");
+  await pick("parts.csv", "id;part\nA;K-1\nA;K-2\n");
+  await ann.the("import-go").click();
   await ann.says("import-state", /Line 3/);
   await shot(ann, "import-error");
-  await upload("plant.drawio", DRAWING);
+  await pick("plant.drawio", DRAWING);
+  await shot(ann, "import-drawing");
+  await ann.the("import-go").click();
   await ann.the("import-notes").locator("summary").first().click();
   await shot(ann, "import-report");
   await ann.the("import-done").click();
@@ -61,7 +62,7 @@ scenario("releases", { layout: plant }, async ({ ann, bob, cluster, openTab }) =
   await bob.constrain("align-top", "B", "D");
   await bob.select("V1");
   await bob.press("Delete", "u");
-  await bob.click([500, 600]);
+  await bob.drag([450, 560], [60, 60]);
   await bob.sync();
   await ann.setOnline(true);
   await ann.sync();
@@ -71,17 +72,21 @@ scenario("releases", { layout: plant }, async ({ ann, bob, cluster, openTab }) =
   await shot(ann, "history");
 
   await ann.choose("releases");
-  const link = new URL((await ann.the("release-open").last().getAttribute("href")) as string, ann.page.url());
+  const link = new URL(
+    (await ann.the("release-open").first().getAttribute("href")) as string,
+    ann.page.url(),
+  );
   await ann.the("release-compare").first().click();
   await ann.says("difference", /moved/);
   await shot(ann, "comparison");
   const past = await openTab(0, link.href);
   await past.select("B");
-  await past.press("Delete");
   await shot(past, "release");
   link.searchParams.set("release", long);
   await past.page.setViewportSize({ width: 1024, height: 700 });
   await past.open(link.href);
+  await past.select("A");
+  await past.press("Delete");
   await shot(past, "release-long");
   link.searchParams.set("release", "rev-Z");
   await past.page.goto(link.href);

@@ -1,7 +1,12 @@
 /** Opening, signing in, colleagues, notices, and every state of saving. */
 
+import { writeFileSync } from "node:fs";
+import { dirname, join } from "node:path";
+import { after } from "node:test";
+import { CLIENT, startProvider } from "../harness/provider";
 import { box, scenario } from "../harness/scenario";
 import { Tab } from "../harness/tab";
+import { eventually } from "../harness/wait";
 import { plant, shot } from "./shot";
 
 Tab.expected = /^Presence: (the sign-in has|.* now has the)/;
@@ -12,6 +17,27 @@ scenario("opening", { layout: plant }, async ({ ann, bob, cluster }) => {
   await bob.enter("secret", "a guess");
   await bob.says("cover", /wrong/);
   await shot(bob, "sign-in-wrong");
+  const provider = await startProvider([cluster.urlAt(2).split("#")[0]], false);
+  after(provider.stop);
+  const file = join(dirname(cluster.file), "client-secret");
+  writeFileSync(file, CLIENT.secret);
+  // The provider runs in this process, so this cannot wait for the command to end.
+  cluster.run([
+    "user",
+    "provider",
+    provider.issuer,
+    "--client-id",
+    CLIENT.id,
+    "--client-secret-file",
+    file,
+    "--cluster",
+    cluster.file,
+  ]);
+  await eventually(async () => {
+    await bob.page.reload();
+    await bob.the("provider").waitFor({ timeout: 1000 });
+  });
+  await shot(bob, "sign-in-provider");
   await bob.page.close();
   await ann.page.route("**/nodes", () => {});
   await ann.page.reload();
@@ -44,6 +70,17 @@ scenario("colleagues", { layout: plant, people: 3 }, async ({ ann, bob, cat }) =
   await ann.wasTold(/same time/);
   await ann.undo();
   await shot(ann, "overridden");
+  await ann.the("people-open").click();
+  await ann.the("person").last().click();
+  await cat.page.close();
+  await ann.says("following", /not here/);
+  await shot(ann, "following-gone");
+});
+
+scenario("a crowd", { layout: plant }, async ({ ann, openTab }) => {
+  for (let more = 0; more < 10; more++) await (await openTab(1)).pointAt([420 + 50 * more, 290 + 30 * more]);
+  await ann.the("people-open").click();
+  await shot(ann, "crowd");
 });
 
 scenario("saving", { layout: plant, options: [] }, async ({ ann, cluster }) => {
@@ -56,6 +93,11 @@ scenario("saving", { layout: plant, options: [] }, async ({ ann, cluster }) => {
   cluster.isolate(0);
   await ann.is("cut-off");
   await details("cut-off");
+  await ann.choose("export");
+  await ann.the("export-go").click();
+  await ann.says("export-go", /anyway/);
+  await shot(ann, "cut-off-export");
+  await ann.press("Escape");
   cluster.isolate();
   await ann.is("saved");
   const [first, ...others] = cluster.at(0);
@@ -66,6 +108,7 @@ scenario("saving", { layout: plant, options: [] }, async ({ ann, cluster }) => {
   await ann.is("offline");
   await details("offline");
   await ann.the("history-toggle").click();
+  await shot(ann, "offline-history");
   await ann.choose("releases");
   await shot(ann, "offline-releases");
   await ann.page.close();
@@ -73,14 +116,22 @@ scenario("saving", { layout: plant, options: [] }, async ({ ann, cluster }) => {
 });
 
 scenario("stranded", { layout: plant }, async ({ ann, bob, cluster }) => {
-  await bob.page.close();
   const goBack = await cluster.keepState();
   await (await cluster.native(2)).ask({ op: "create", ...box("Lost", 420, 560) }, "saved");
-  await ann.sync();
+  await Promise.all([ann.sync(), bob.sync()]);
   await ann.select("Lost");
   await ann.setOnline(false);
   await ann.enter("attr-label", "On a lost shape");
+  await bob.setOnline(false);
+  await bob.move("D", [50, 0]);
+  await bob.stored();
   await goBack();
+  await bob.page.reload();
+  await bob.says("cover", /Still trying/);
+  await shot(bob, "opening-slowly");
+  await bob.says("stranded", /./);
+  await shot(bob, "stranded-unopened");
+  await bob.page.close();
   await ann.setOnline(true);
   await ann.is("stranded");
   await shot(ann, "stranded");
@@ -100,7 +151,11 @@ scenario("users", { layout: plant }, async ({ ann, bob, cluster }) => {
   const long = "aleksandra.wisniewska-kowalczyk@piping.gdansk.yard.example";
   for (const name of ["Åse", "Bob O'Neil", long]) cluster.command("user", "add", name, "--role", "editor");
   await ann.enter("user-name", "<Eve>");
+  await ann.says("users-note", /starts with/);
+  await shot(ann, "users-refused");
+  await ann.enter("user-name", "Eve");
   await ann.says("user-row", /Bob/);
+  await ann.the("user-remove").last().hover();
   await shot(ann, "users");
 
   const token = cluster.command("token", "create", long).trim();
@@ -123,5 +178,8 @@ scenario("users", { layout: plant }, async ({ ann, bob, cluster }) => {
   cluster.command("token", "revoke", "--user", long);
   await bob.says("signed-out", /revoked/);
   await shot(bob, "signed-out");
+  await bob.press("Escape");
+  await bob.the("status").click();
+  await shot(bob, "signed-out-status");
   await bob.page.close();
 });
