@@ -18,10 +18,9 @@ use tokio_tungstenite::{WebSocketStream, client_async_with_config};
 use tokio_util::either::Either;
 
 use crate::prompt::make_prompt;
+use crate::tcp;
 use crate::tls::{Certificate, check_plain, client_config, host_of};
 
-/// A new attempt gets through a healed network sooner than TCP's own ever later retries.
-const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Less than a node waits for a connection's next request.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -119,8 +118,7 @@ impl Connector {
     /// Opens a WebSocket. `path` is whole, from its first `/`.
     pub async fn dial(&self, address: &str, path: &str, config: WebSocketConfig) -> Result<Socket, Error> {
         check_plain(self.cluster.tls.as_ref(), address).map_err(io::Error::other)?;
-        let no_answer = |_| io::Error::new(io::ErrorKind::TimedOut, "no answer");
-        let stream = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await.map_err(no_answer)??;
+        let stream = tcp::connect(address).await?;
         if self.is_for_bulk { stream.set_nodelay(true) } else { make_prompt(&stream) }?;
         let upgrade = async {
             let stream = match &self.tls {
@@ -133,7 +131,7 @@ impl Connector {
             // The stream is what it is by now, so the scheme has no effect.
             Ok(client_async_with_config(format!("ws://{address}{path}"), stream, Some(config)).await?.0)
         };
-        timeout(HANDSHAKE_TIMEOUT, upgrade).await.map_err(no_answer)?
+        timeout(HANDSHAKE_TIMEOUT, upgrade).await.map_err(|_| tcp::no_answer())?
     }
 }
 

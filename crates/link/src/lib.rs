@@ -10,6 +10,7 @@ mod outside;
 mod places;
 mod prompt;
 mod sparing;
+mod tcp;
 mod tls;
 
 pub use authority::{Authority, certificate_path};
