@@ -97,9 +97,10 @@ impl Gaps {
                 *debt =
                     Some(Debt { run: peer.run, offer: cx.offer_of(index).clone(), since_us: cx.now_us() });
             }
-            debt.as_ref().is_some_and(|debt| {
-                cx.since(debt.since_us) >= cx.config.gap_us && peer.heard_us > debt.since_us
-            })
+            // A lost packet holds up one link between sites for a round trip, and the rest of this site is not held up.
+            let gap_us = if cx.config.is_near(index) { cx.config.gap_us / 4 } else { cx.config.gap_us };
+            debt.as_ref()
+                .is_some_and(|debt| cx.since(debt.since_us) >= gap_us && peer.heard_us > debt.since_us)
         };
         cx.reachable().filter(is_overdue).collect()
     }

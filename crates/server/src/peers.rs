@@ -20,7 +20,7 @@ pub(crate) struct Peer {
     pub informed_us: Option<u64>,
     /// The newest `sent_us` of its reports.
     pub sent_us: u64,
-    /// When its last report came.
+    /// When it last reported, or said what it holds.
     pub heard_us: u64,
     /// Its reports reflect its state at or after this moment on our clock.
     pub answered_us: Option<u64>,
@@ -61,7 +61,6 @@ impl Peer {
         if self.run != Some(report.run) {
             *self = Peer { run: Some(report.run), seen: std::mem::take(&mut self.seen), ..Peer::default() };
         }
-        self.heard_us = now_us;
         if report.sent_us >= self.sent_us {
             (self.sent_us, self.edition) = (report.sent_us, report.edition);
             self.offset_us = Some(i128::from(report.wall_us) - i128::from(now_us));
@@ -89,11 +88,13 @@ impl Peer {
         self.least_mark_us = self.least_mark_us.max(report.least_mark_us);
         self.accepted.join(&ledger.expand(&report.accepted));
         self.visible.join(&ledger.expand(&report.visible));
-        self.take_held(&report.held, ledger);
+        self.take_held(&report.held, ledger, now_us);
     }
 
-    pub fn take_held(&mut self, held: &Vector, ledger: &Ledger) {
+    pub fn take_held(&mut self, held: &Vector, ledger: &Ledger, now_us: u64) {
+        self.heard_us = now_us;
         self.held.join(&ledger.expand(held));
+        self.accepted.join(&self.held);
         if self.is_member() {
             self.seen.clone_from(&self.held);
         }

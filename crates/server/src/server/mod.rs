@@ -198,7 +198,7 @@ impl Server {
             Message::Held { run, held, .. } => {
                 let peer = &mut cx.peers[from];
                 if peer.run == Some(run) {
-                    peer.take_held(&held, cx.replica.ledger());
+                    peer.take_held(&held, cx.replica.ledger(), now.monotonic_us);
                 }
             }
             Message::Report(report) => self.take_report(from, &report),
