@@ -30,7 +30,7 @@ use reader::Reader;
 use tracker::Tracker;
 
 const PARSED_AHEAD_LINES: usize = 8192;
-const MAX_QUEUED_NOTES: usize = 1 << 14;
+const MAX_QUEUED_NOTES: usize = 1 << 12;
 
 /// What to play, and what to keep of it.
 #[derive(Clone, Debug)]

@@ -19,7 +19,8 @@ use super::reader::{Line, Op};
 
 /// An edit that changes this many attributes is a ripple.
 const RIPPLE_ATTRIBUTES: usize = 10_000;
-const NOTES_INTERVAL: Duration = Duration::from_millis(20);
+/// Each note has its own time, so this only decides how often the tracker wakes.
+const NOTES_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(super) enum Command {
     /// A line that is due now.
@@ -103,7 +104,7 @@ impl Player {
     }
 
     async fn send_notes(&mut self) -> Result<()> {
-        let next = Vec::with_capacity(self.notes.len().min(256));
+        let next = Vec::with_capacity(self.notes.len().min(4_096));
         let notes = Notes { copy: self.seat.copy, notes: std::mem::replace(&mut self.notes, next) };
         self.seat.tracker.send(notes).await.ok().context("the tracker has stopped")
     }
