@@ -37,7 +37,12 @@ impl Config {
             stall_us: 100_000,
             give_up_us: 500_000,
             forget_us: 10_000_000,
-            limits: loft_server::Config::new(0, vec![0], 0).limits(),
+            // A relay may have one core, and what fills that is packets.
+            limits: Limits {
+                feed_interval_per_copy_us: 200,
+                feed_interval_us: 16_000,
+                ..loft_server::Config::new(0, vec![0], 0).limits()
+            },
         }
     }
 }

@@ -286,3 +286,23 @@ fn a_wave_of_copies_is_not_measured_against_a_count_from_before_it() {
     (0..100).for_each(|_| bench.hear([ToCopy::Heartbeat { time_us: 0, cut_off: false }]));
     assert_eq!(bench.relay.status().copies, 40);
 }
+
+#[test]
+fn sends_are_further_apart_the_more_copies_and_edits_there_are() {
+    let sends_in_a_second = |copies: u64, edits_per_ms: u64| {
+        let mut bench = Bench::serving(1..=copies);
+        let link = bench.last_dial(Purpose::Feed);
+        for ms in 0..1_400 {
+            if ms == 400 {
+                bench.told(1);
+            }
+            let edits: Vec<_> =
+                (1..=edits_per_ms).map(|index| edit(500, ms * edits_per_ms + index)).collect();
+            bench.relay.handle_frame(bench.now_us, link, &encode(&feed(&[batch(0, ms + 1, &edits)]))[0]);
+            bench.wait(MS);
+        }
+        bench.to_copies[&1].1.iter().filter(|message| matches!(message, ToCopy::Feed(_))).count()
+    };
+    assert_eq!([sends_in_a_second(25, 3), sends_in_a_second(100, 3)], [200, 63]);
+    assert_eq!(sends_in_a_second(40, 30), 50);
+}

@@ -23,11 +23,12 @@ pub struct Config {
     /// Two sends of the feed are this far apart for each copy, since each is a packet for each copy. A batch
     /// that arrives after a pause does not wait.
     pub feed_interval_per_copy_us: u64,
-    /// But the feed never waits longer than this.
+    /// But the feed waits no longer than this, unless there are very many edits.
     pub feed_interval_us: u64,
     /// How often each peer is sent a report. With many servers at other sites, those take turns.
     pub report_interval_us: u64,
-    /// How long a batch that a peer has may be missing here before it is asked for.
+    /// How long a batch that a peer has may be missing here before it is asked for. A quarter of it, if the peer
+    /// is of this site.
     pub gap_us: u64,
     /// How long to wait for a peer's answer at first. Each failure in a row doubles it.
     pub request_timeout_us: u64,

@@ -12,11 +12,17 @@ use loft_wire::{ErrorKind, FeedItem, Hello, Position, ToCopy, ToServer, Vector};
 use super::feed::Feed;
 use super::host::{Host, News};
 use super::intake::{Vetted, vet};
+use super::pace::Pace;
 use super::session::{Session, Stage, message_bytes};
 use crate::CopyId;
 
 /// A relay spaces the feed out as much as this many copies. A server that has relays has a great deal else to do.
 const RELAY_PACE: u64 = 3;
+/// Copies cost a solve for each send, and a solve costs less for each edit the more it covers. So past this many
+/// edits a second, their sends are further apart in proportion.
+const EASY_EDITS_PER_S: u64 = 7_500;
+/// That stops at this interval, which is under a heartbeat's.
+const MAX_BUSY_INTERVAL_US: u64 = 20_000;
 
 struct Snapshot {
     vector: Vector,
@@ -31,6 +37,9 @@ pub struct Audience {
     feed: Feed,
     /// When the feed may next be sent.
     next_feed_us: u64,
+    /// The edits that have been sent on lately, and those that are still to be.
+    pace: Pace,
+    unsent_edits: usize,
     snapshot: Option<Snapshot>,
     is_making_snapshot: bool,
     is_snapshot_stale: bool,
@@ -154,6 +163,9 @@ impl Audience {
 
     /// Takes an item that has become visible. It says whether it is a ruling that retires writers.
     pub fn show(&mut self, item: FeedItem, retires: bool) {
+        if let FeedItem::Batch { edits, .. } = &item {
+            self.unsent_edits += edits.len();
+        }
         self.feed.push(item, retires);
     }
 
@@ -277,15 +289,26 @@ impl Audience {
 
     fn send_feed(&mut self, host: &mut impl Host) {
         if self.feed.has_unsent() {
-            let live = self.sessions.values().filter(|it| it.is_live());
-            let live: u64 = live.map(|it| if it.is_relay { RELAY_PACE } else { 1 }).sum();
-            let limits = host.limits();
-            let frames = self.feed.take_unsent(live > 0);
+            let frames = self.feed.take_unsent(self.has_live());
             self.send_live(host, &frames);
-            self.next_feed_us =
-                host.now_us() + limits.feed_interval_us.min(live * limits.feed_interval_per_copy_us);
+            self.pace.count(host.now_us(), std::mem::take(&mut self.unsent_edits));
+            self.next_feed_us = host.now_us() + self.feed_interval_us(host);
             host.note(News::Fed);
         }
+    }
+
+    fn feed_interval_us(&self, host: &impl Host) -> u64 {
+        let (limits, live) = (host.limits(), || self.sessions.values().filter(|it| it.is_live()));
+        let relays = live().filter(|it| it.is_relay).count() as u64;
+        let copies = live().count() as u64 - relays;
+        let calm_us =
+            limits.feed_interval_us.min((copies + relays * RELAY_PACE) * limits.feed_interval_per_copy_us);
+        if relays > 0 {
+            // Their copies would wait twice.
+            return calm_us;
+        }
+        let busy_us = calm_us * self.pace.edits_per_s(host.now_us()) / EASY_EDITS_PER_S;
+        busy_us.min(MAX_BUSY_INTERVAL_US).max(calm_us)
     }
 
     fn send_live(&mut self, host: &mut impl Host, frames: &[Bytes]) {
