@@ -192,3 +192,26 @@ fn a_thousand_parts_fit_in_64_mib_and_show_one_slow_moment_at_one_machine() {
     assert_near(merged.clock_ms.offset, 21.0, 0.5);
     assert_eq!(report.failures(), ["2 saved edits are missing from a final copy"]);
 }
+
+#[test]
+fn the_results_of_64_parts_with_4000_writers_stay_small_even_when_every_edit_is_seconds_late() {
+    let mut part = Part::new(Share { index: 5, count: 64 });
+    let writers = || (1..=4_000u64).map(|index| (index, (1 << 47) + index * 0x1234_5677));
+    let mut largest_bytes = 0;
+    for seq in 1..=110 {
+        for (index, writer) in writers() {
+            let due_us = seq * 1_300_000 + index * 300;
+            let origin = Origin { due_us, issued_us: due_us + 200_000, class: Class::Ordinary };
+            let (first_us, last_us) = (due_us + 500_000, due_us + 3_000_000);
+            part.samples.offer(
+                writer,
+                seq,
+                Sample { first_us, last_us, origin: (index % 64 == 5).then_some(origin) },
+            );
+            part.held_seqs.insert(writer, seq);
+        }
+        largest_bytes = part.encode().len().max(largest_bytes);
+    }
+    assert!(part.samples.stride() > 2, "the budget was filled more than once");
+    assert!(64 * largest_bytes < 60_000_000, "{largest_bytes}");
+}
