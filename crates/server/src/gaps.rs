@@ -13,6 +13,9 @@ use crate::message::{Message, Purpose};
 use crate::request::{Request, WHOLE_LAYOUT};
 use crate::workers::LiveTask;
 
+/// How long a server leaves it to each one before it to get a patch from another site, in request timeouts.
+const TURN: u64 = 4;
+
 /// What a peer offered at some moment, and this server has lacked ever since.
 #[derive(Clone)]
 struct Debt {
@@ -28,6 +31,8 @@ pub(crate) struct Gaps {
     near: Request,
     far: Request,
     patch: Request,
+    /// Since when it has needed a patch.
+    patch_needed_us: Option<u64>,
     /// How many edits a batch had, if the last answer filled its window. Otherwise 0.
     batch_edits: u64,
 }
@@ -53,7 +58,7 @@ impl Gaps {
     }
 
     pub fn poll(&mut self, cx: &mut Context) {
-        let mut overdue = self.overdue(cx);
+        let (mut overdue, needed_us) = (self.overdue(cx), self.patch_needed_us.take());
         if overdue.is_empty() || cx.is_backlogged() || cx.awaits_bulk(true) {
             return;
         }
@@ -77,13 +82,23 @@ impl Gaps {
                 cx.send(peer, Message::Ask { id, purpose: Purpose::Gap, after, upto: None });
             }
         }
-        let needed = by_patch.into_iter().filter(|&peer| !another_log_will_do(cx, peer, most_batches));
+        let mut needed = by_patch;
+        needed.retain(|&peer| !another_log_will_do(cx, peer, most_batches));
+        self.patch_needed_us = (!needed.is_empty()).then(|| needed_us.unwrap_or(cx.now_us()));
+        needed.retain(|&peer| cx.config.is_near(peer) || self.has_turn(cx));
         if !self.patch.is_open(cx)
-            && let Some(peer) = self.patch.choose(cx, needed)
+            && let Some(peer) = self.patch.choose(cx, needed.into_iter())
         {
             self.patch.open(cx, peer, WHOLE_LAYOUT);
             cx.work(LiveTask::Base { peer, vector: cx.replica.visible().clone() });
         }
+    }
+
+    /// One patch serves a whole site, and a peer makes them one after another. So a site's servers ask in turn.
+    fn has_turn(&self, cx: &Context) -> bool {
+        let goes_first = |&other: &usize| other < cx.config.me && cx.config.is_near(other);
+        let wait_us = cx.reachable().filter(goes_first).count() as u64 * TURN * cx.config.request_timeout_us;
+        self.patch_needed_us.is_some_and(|since_us| cx.since(since_us) >= wait_us)
     }
 
     /// The peers whose debts are old enough not to be on their way, and who have spoken since.

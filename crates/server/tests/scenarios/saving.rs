@@ -139,6 +139,21 @@ fn a_server_passes_a_patch_to_its_site_and_so_saves_edits_at_once() {
 }
 
 #[test]
+fn a_site_asks_for_one_patch_and_its_next_server_asks_if_the_first_cannot() {
+    for asker in [0, 1] {
+        let mut cluster = Cluster::tuned(2, 3, |config| config.merge_after_batches = 5);
+        let (west, east) = (cluster.open(2), cluster.open(3));
+        cluster.isolate(&[0, 1, 2]);
+        (0..20).for_each(|index| cluster.save(east, create(&format!("S{index}"), index)));
+        cluster.run(2 * SECOND);
+        cluster.cut.retain(|&(from, to)| from.min(to) < asker);
+        cluster.until("the copy has the patch", |it| it.copies[west].get("S19.x").is_some());
+        let asked = |server| cluster.noticed(server, |notice| matches!(notice, Notice::Merged(3..)));
+        assert_eq!((0..3).filter(|&server| asked(server)).collect::<Vec<_>>(), [asker]);
+    }
+}
+
+#[test]
 fn a_copy_that_opens_after_an_import_is_not_fed_its_verdicts() {
     let mut cluster = Cluster::new(1, 1);
     let author = cluster.open(0);
