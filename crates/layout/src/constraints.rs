@@ -8,8 +8,7 @@
 use std::borrow::Cow;
 use std::collections::BTreeSet;
 
-use loft_solver::{Attr, Clash, ClashKind, Con, Keep, RelationId, Solver, reference};
-use smallvec::SmallVec;
+use loft_solver::{Attr, Clash, ClashKind, Con, Keep, RelationId, reference};
 
 use crate::{Id, Layout};
 
@@ -34,6 +33,7 @@ impl Layout {
     }
 
     /// The shapes that a constraint names, in its template's order.
+    #[inline]
     pub(crate) fn shapes_of(&self, con: Con) -> impl Iterator<Item = u32> + '_ {
         let form = self.forms.form(self.solver.equation(con).0);
         let terms = (0..form.shapes).filter_map(|slot| form.term_of_shape(slot));
@@ -60,41 +60,51 @@ impl Layout {
         shapes: &[u32],
         gap: i64,
     ) -> Option<Con> {
-        let con = self.store_constraint(Solver::add_constraint, id, name, relation, shapes, gap)?;
+        let mut attrs = Vec::new();
+        let gap = self.bind(relation, shapes, gap, &mut attrs)?;
+        let con = self.solver.add_constraint(id, relation, gap, &attrs);
+        self.register(con);
+        self.constraints.insert_name(con.0, name);
         let mut queue = Queue::new();
         self.try_to_activate(con, &mut queue);
         self.drain(queue);
         Some(con)
     }
 
-    /// Adds a constraint that is neither active nor waiting yet, by one of the solver's two ways.
+    /// Lists the attributes for a new constraint's terms, takes a use of its template, and returns its gap.
+    /// `None` if the shapes are not what the template needs.
     #[inline]
-    pub(crate) fn store_constraint(
+    pub(crate) fn bind(
         &mut self,
-        store: impl FnOnce(&mut Solver, Id, RelationId, i64, &[Attr]) -> Con,
-        id: Id,
-        name: &str,
         relation: RelationId,
         shapes: &[u32],
         gap: i64,
-    ) -> Option<Con> {
+        attrs: &mut Vec<Attr>,
+    ) -> Option<i64> {
         let form = self.forms.form(relation);
-        let in_use = |slot| form.term_of_shape(slot).is_some() && !shapes[..slot].contains(&shapes[slot]);
+        let in_use =
+            |slot| form.term_of_shape(slot).is_some() && shapes[..slot].iter().all(|&it| it != shapes[slot]);
         if shapes.len() != form.shapes || !(0..shapes.len()).all(in_use) {
             return None;
         }
         // A text has no gap.
         let gap = if form.terms[0].1.is_text() { 0 } else { gap };
-        let attrs = form.terms.iter().map(|(slot, field)| self.shapes.attr(shapes[*slot], field));
-        let attrs: Option<SmallVec<[Attr; 8]>> = attrs.collect();
-        let attrs = attrs.or_else(|| self.add_unwritten_terms(relation, shapes))?;
+        attrs.clear();
+        attrs.extend(form.terms.iter().map_while(|(slot, field)| self.shapes.attr(shapes[*slot], field)));
+        if attrs.len() < form.terms.len() {
+            *attrs = self.add_unwritten_terms(relation, shapes)?.into_vec();
+        }
         self.forms.share(relation);
-        let con = store(&mut self.solver, id, relation, gap, &attrs);
-        self.constraints.insert(con.0, name, |slot| self.solver.priority(Con(slot)));
-        Some(con)
+        Some(gap)
     }
 
-    /// Chooses the active ones, when the only constraints are those stored by [`Solver::store_constraint`].
+    /// Lets a new constraint be found by its identity.
+    #[inline]
+    pub(crate) fn register(&mut self, con: Con) {
+        self.constraints.insert_identity(con.0, |slot| self.solver.priority(Con(slot)));
+    }
+
+    /// Chooses the active ones, when the only constraints are those stored by [`loft_solver::Solver::store_constraint`].
     ///
     /// Nearly always they all fit, or else all the accepted ones do. Those left out are tried one at a time.
     pub(crate) fn activate_stored(&mut self) {

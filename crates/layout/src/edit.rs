@@ -37,6 +37,7 @@ pub enum DecodeError {
     Invalid(&'static str),
 }
 
+#[inline]
 pub(crate) fn require(condition: bool, otherwise: &'static str) -> Result<(), DecodeError> {
     if condition { Ok(()) } else { Err(DecodeError::Invalid(otherwise)) }
 }

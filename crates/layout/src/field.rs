@@ -1,7 +1,5 @@
 //! The attributes that a shape can have.
 
-use std::mem::discriminant;
-
 use serde::{Deserialize, Serialize};
 
 /// The name and type of an attribute.
@@ -52,7 +50,16 @@ impl Field {
     /// Its place among the standard fields of a pipe, or of any other kind.
     #[inline]
     pub(crate) fn standard_index(&self, is_pipe: bool) -> Option<usize> {
-        Self::of_pipe_or_box(is_pipe).iter().position(|field| discriminant(field) == discriminant(self))
+        match (self, is_pipe) {
+            (Self::X, false) | (Self::X1, true) => Some(0),
+            (Self::Y, false) | (Self::Y1, true) => Some(1),
+            (Self::W, false) | (Self::X2, true) => Some(2),
+            (Self::H, false) | (Self::Y2, true) => Some(3),
+            (Self::Label, false) | (Self::Bore, true) => Some(4),
+            (Self::Part, false) | (Self::Label, true) => Some(5),
+            (Self::Part, true) => Some(6),
+            _ => None,
+        }
     }
 
     /// The standard field of this name, or else a further one of the given type.
@@ -80,6 +87,7 @@ impl Field {
     }
 
     /// Whether it holds text.
+    #[inline]
     pub fn is_text(&self) -> bool {
         self.class() == Class::Text
     }
@@ -115,4 +123,17 @@ pub(crate) fn shorthand(name: &str) -> Option<(Field, i64, Field)> {
         "bottom" => (Field::Y, 2, Field::H),
         _ => return None,
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_standard_index_is_the_place_in_the_list() {
+        for (field, is_pipe) in BOX.iter().chain(&PIPE).flat_map(|field| [(field, false), (field, true)]) {
+            let place = Field::of_pipe_or_box(is_pipe).iter().position(|other| other == field);
+            assert_eq!(field.standard_index(is_pipe), place);
+        }
+    }
 }

@@ -18,7 +18,8 @@ struct Entry {
 #[derive(Clone, Default)]
 pub(crate) struct Forms {
     by_template: FxHashMap<Arc<Template>, RelationId>,
-    entries: FxHashMap<RelationId, Entry>,
+    /// By relation.
+    entries: Vec<Option<Entry>>,
 }
 
 impl Forms {
@@ -31,31 +32,39 @@ impl Forms {
         let form = compile(template)?;
         let (relation, template) = (solver.add_relation(form.relation.clone()), Arc::new(template.clone()));
         self.by_template.insert(template.clone(), relation);
-        self.entries.insert(relation, Entry { template, form, uses: 1 });
+        self.entries.resize(self.entries.len().max(relation.0 as usize + 1), None);
+        self.entries[relation.0 as usize] = Some(Entry { template, form, uses: 1 });
         Ok(relation)
     }
 
     /// Takes one more use.
+    #[inline]
     pub fn share(&mut self, relation: RelationId) {
-        self.entries.get_mut(&relation).expect("a template in use").uses += 1;
+        self.entries[relation.0 as usize].as_mut().expect("a template in use").uses += 1;
     }
 
     /// Gives one use back.
     pub fn release(&mut self, solver: &mut Solver, relation: RelationId) {
-        let entry = self.entries.get_mut(&relation).expect("a template in use");
+        let entry = self.entries[relation.0 as usize].as_mut().expect("a template in use");
         entry.uses -= 1;
         if entry.uses == 0 {
             self.by_template.remove(&entry.template);
-            self.entries.remove(&relation);
+            self.entries[relation.0 as usize] = None;
             solver.remove_relation(relation);
         }
     }
 
-    pub fn template(&self, relation: RelationId) -> &Arc<Template> {
-        &self.entries[&relation].template
+    #[inline]
+    fn entry(&self, relation: RelationId) -> &Entry {
+        self.entries[relation.0 as usize].as_ref().expect("a template in use")
     }
 
+    pub fn template(&self, relation: RelationId) -> &Arc<Template> {
+        &self.entry(relation).template
+    }
+
+    #[inline]
     pub fn form(&self, relation: RelationId) -> &Form {
-        &self.entries[&relation].form
+        &self.entry(relation).form
     }
 }

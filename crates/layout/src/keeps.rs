@@ -16,6 +16,7 @@ pub(crate) struct Slot {
 }
 
 impl Layout {
+    #[inline]
     pub(crate) fn slot(&self, attr: Attr) -> Option<Slot> {
         let version = *self.slot_versions.get(&attr)?;
         Some(Slot {

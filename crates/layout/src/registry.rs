@@ -36,9 +36,14 @@ impl<const HASH_ALL: bool> Registry<HASH_ALL> {
         self.by_id.reserve(more, id_of);
     }
 
+    /// A new slot needs both this and [`insert_name`](Self::insert_name), in either order.
     #[inline]
-    pub fn insert(&mut self, slot: u32, name: &str, id_of: impl Fn(u32) -> Id) {
+    pub fn insert_identity(&mut self, slot: u32, id_of: impl Fn(u32) -> Id) {
         self.by_id.insert(slot, id_of);
+    }
+
+    #[inline]
+    pub fn insert_name(&mut self, slot: u32, name: &str) {
         self.names.insert(slot, name);
     }
 

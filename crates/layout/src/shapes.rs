@@ -1,5 +1,6 @@
 //! Shapes and their attributes. The standard attributes lie side by side in the solver, and the rest in a list.
 
+pub(crate) mod append;
 pub(crate) mod outline;
 mod touched;
 
@@ -10,7 +11,7 @@ use loft_solver::{Attr, NONE, Slab, Stamp, Stamps};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use crate::field::PIPE_KIND;
+use self::append::HeldKind;
 use crate::registry::{Registry, derived};
 use crate::unwritten::UNWRITTEN;
 use crate::{Field, Id, Layout, Priority, Value};
@@ -36,8 +37,13 @@ impl<T: Clone + Eq + Hash> Shared<T> {
         let slot = self.index.get(value).copied().unwrap_or_else(|| {
             *self.index.entry(owned()).or_insert_with_key(|value| self.slab.insert((value.clone(), 0)))
         });
-        self.slab[slot].1 += 1;
+        self.share(slot);
         slot
+    }
+
+    #[inline]
+    fn share(&mut self, slot: u32) {
+        self.slab[slot].1 += 1;
     }
 
     fn release(&mut self, slot: u32) {
@@ -87,7 +93,7 @@ pub(crate) struct Shapes {
     slab: Slab<Shape>,
     ids: Stamps,
     further: Slab<Further>,
-    registry: Registry<true>,
+    pub registry: Registry<true>,
     kinds: Shared<Box<str>>,
     fields: Shared<Field>,
     touched: touched::Touched,
@@ -158,8 +164,12 @@ impl Shapes {
     pub fn attr(&self, shape: u32, field: &Field) -> Option<Attr> {
         match field.standard_index(self.slab[shape].is_pipe()) {
             Some(index) => Some(self.slab[shape].first.nth(index)),
-            None => self.further_attrs(shape).find(|(other, _)| *other == field).map(|(_, attr)| attr),
+            None => self.further_attr(shape, field),
         }
+    }
+
+    fn further_attr(&self, shape: u32, field: &Field) -> Option<Attr> {
+        self.further_attrs(shape).find(|(other, _)| *other == field).map(|(_, attr)| attr)
     }
 
     /// The name that one of a shape's fields shows. Concurrent edits can give a shape both a number and a text of
@@ -194,23 +204,14 @@ impl Shapes {
 }
 
 impl Layout {
-    /// Adds a shape, with a raw value for each standard field of its kind.
-    pub(crate) fn add_shape(
-        &mut self,
-        id: Id,
-        name: &str,
-        kind: &str,
-        raw: impl Iterator<Item = i64>,
-    ) -> u32 {
-        let values: SmallVec<[_; 8]> =
-            raw.zip(Field::standard(kind)).map(|(raw, field)| (raw, field.is_text())).collect();
+    /// Adds a shape, all but its id. It takes over one use of its kind.
+    #[inline]
+    fn insert_shape(&mut self, id: Id, kind: &HeldKind, values: &[(i64, bool)]) -> u32 {
         let shapes = &mut self.shapes;
-        let owner = shapes.slab.vacancy();
-        let first = self.solver.add_attributes(owner, id, &values);
-        let tag = shapes.kinds.acquire(kind, || kind.into()) | if kind == PIPE_KIND { PIPE } else { 0 };
+        let first = self.solver.add_attributes(shapes.slab.vacancy(), id, values);
+        let tag = kind.slot | if kind.is_pipe { PIPE } else { 0 };
         let shape = shapes.slab.insert(Shape { id: shapes.ids.acquire(id), tag, first, further: NONE });
-        shapes.registry.insert(shape, name, |slot| shapes.ids.get(shapes.slab[slot].id));
-        shapes.touched.note(shape);
+        shapes.registry.insert_identity(shape, |slot| shapes.ids.get(shapes.slab[slot].id));
         shape
     }
 
@@ -221,10 +222,15 @@ impl Layout {
         kind: &str,
         values: impl Iterator<Item = &'a Value>,
     ) -> u32 {
-        let raw = Field::standard(kind).iter().zip(values.chain(std::iter::repeat(&Value::Error)));
+        let kind = self.shapes.hold_kind(kind);
+        let values =
+            kind.standard().iter().map(Field::is_text).zip(values.chain(std::iter::repeat(&Value::Error)));
         let raw: SmallVec<[_; 8]> =
-            raw.map(|(field, value)| value.to_raw(field.is_text(), &mut self.solver.texts)).collect();
-        self.add_shape(id, name, kind, raw.into_iter())
+            values.map(|(text, value)| (value.to_raw(text, &mut self.solver.texts), text)).collect();
+        let shape = self.insert_shape(id, &kind, &raw);
+        self.shapes.registry.insert_name(shape, name);
+        self.shapes.touched.note(shape);
+        shape
     }
 
     /// Removes a shape that no constraint names.
@@ -243,17 +249,30 @@ impl Layout {
     }
 
     /// Gives a shape an attribute that it lacks.
-    pub(crate) fn add_further(&mut self, shape: u32, field: &Field, raw: i64, priority: Priority) -> Attr {
-        let attr = self.solver.add_attributes(shape, priority, &[(raw, field.is_text())]);
+    fn add_further(&mut self, shape: u32, field: &Field, raw: i64, priority: Priority) -> Attr {
+        let (previous, field) =
+            (self.shapes.before(shape, field), self.shapes.fields.acquire(field, || field.clone()));
+        self.insert_further(shape, previous, field, raw, priority)
+    }
+
+    /// Puts an attribute in a shape's list, after `previous`. It takes over one use of its field.
+    #[inline]
+    fn insert_further(
+        &mut self,
+        shape: u32,
+        previous: Option<u32>,
+        field: u32,
+        raw: i64,
+        priority: Priority,
+    ) -> Attr {
         let shapes = &mut self.shapes;
-        let previous = shapes.before(shape, field);
-        let slot = shapes.further.insert(Further {
-            field: shapes.fields.acquire(field, || field.clone()),
-            attr,
-            next: NONE,
-        });
+        let attr =
+            self.solver.add_attributes(shape, priority, &[(raw, shapes.fields.slab[field].0.is_text())]);
+        let slot = shapes.further.insert(Further { field, attr, next: NONE });
         shapes.further[slot].next = shapes.relink(shape, previous, slot);
-        self.unwritten.extend((priority == UNWRITTEN).then_some(attr));
+        if priority == UNWRITTEN {
+            self.unwritten.insert(attr);
+        }
         attr
     }
 

@@ -73,7 +73,8 @@ impl Layout {
         let shapes = self.shapes.in_order();
         let mut solved = Column::default();
         for (field, attr) in shapes.iter().flat_map(|&shape| self.shapes.attrs(shape)) {
-            self.put_value(&mut solved, field, self.solver.value(attr));
+            let raw = self.solver.value(attr);
+            if field.is_text() { self.put_text(&mut solved, raw) } else { solved.put_near(raw) }
         }
         let mut hasher = blake3::Hasher::new();
         for column in self.columns(&shapes).iter().chain([&solved]) {
@@ -91,8 +92,11 @@ impl Layout {
         crate::envelope::seal(MAGIC, &bookkeeping, self.columns(&self.shapes.in_order()))
     }
 
-    fn put_value(&self, column: &mut Column, field: &Field, raw: i64) {
-        if field.is_text() { column.put(&self.solver.texts.get(raw)) } else { column.put_near(raw) }
+    #[inline]
+    fn put_text(&self, column: &mut Column, raw: i64) {
+        let text = self.solver.texts.get(raw);
+        column.put_unsigned(text.is_some().into());
+        text.into_iter().for_each(|text| column.put_str(text));
     }
 
     fn columns(&self, shapes: &[u32]) -> [Column; COLUMNS] {
@@ -101,40 +105,49 @@ impl Layout {
         let (mut writers, mut kinds, mut fields) = (Dictionary::new(), Dictionary::new(), Dictionary::new());
         out[Col::Counts as usize].put(&(shapes.len(), constraints.len(), &self.unjudged));
 
+        // Texts are looked up afterwards, all together, so that they stay in the cache.
+        let mut texts: [Vec<i64>; VALUE_COLUMNS] = Default::default();
         let mut position = vec![0; shapes.iter().max().map_or(0, |&slot| slot as usize + 1)];
         for (place, &shape) in shapes.iter().enumerate() {
             position[shape as usize] = place as i64;
             let (id, kind) = (self.shapes.id(shape), self.shapes.kind(shape));
             out[Col::Ids as usize].put_priority(id, &mut writers);
-            out[Col::Names as usize].put(self.shapes.given_name(shape));
+            out[Col::Names as usize].put_str(self.shapes.given_name(shape));
             kinds.put(&mut out[Col::Kinds as usize], kind, kind);
             let standard = Field::standard(kind).len();
-            out[Col::Fields as usize].put(&(self.shapes.attrs(shape).count() - standard));
+            out[Col::Fields as usize].put_unsigned((self.shapes.attrs(shape).count() - standard) as u64);
             for (index, (field, attr)) in self.shapes.attrs(shape).enumerate() {
                 if index >= standard {
                     fields.put(&mut out[Col::Fields as usize], field, field);
                 }
                 let ((raw, priority), slot) = (self.solver.written(attr), self.slot(attr));
-                self.put_value(&mut out[value_column(index, field.is_text())], field, raw);
+                if field.is_text() {
+                    texts[index.min(VALUE_COLUMNS - 1)].push(raw);
+                } else {
+                    out[value_column(index, false)].put_near(raw);
+                }
                 let rewritten = index >= standard || priority != created_at(id, index);
-                out[Col::Flags as usize]
-                    .put(&(u8::from(rewritten) * REWRITTEN + u8::from(slot.is_some()) * HAS_SLOT));
+                let flags = u8::from(rewritten) * REWRITTEN + u8::from(slot.is_some()) * HAS_SLOT;
+                out[Col::Flags as usize].put_unsigned(flags.into());
                 if rewritten {
                     out[Col::Priorities as usize].put_priority(priority, &mut writers);
                 }
                 slot.into_iter().for_each(|slot| out[Col::Slots as usize].put(&slot));
             }
         }
+        for (index, raws) in texts.into_iter().enumerate() {
+            raws.into_iter().for_each(|raw| self.put_text(&mut out[value_column(index, true)], raw));
+        }
 
         let mut templates = Dictionary::new();
         for con in constraints {
             let (relation, gap) = self.solver.equation(con);
             out[Col::Ids as usize].put_priority(self.solver.priority(con), &mut writers);
-            out[Col::Names as usize].put(self.constraints.given_name(con.0));
+            out[Col::Names as usize].put_str(self.constraints.given_name(con.0));
             templates.put(&mut out[Col::Templates as usize], relation, &**self.forms.template(relation));
             self.shapes_of(con)
                 .for_each(|shape| out[Col::Shapes as usize].put_near(position[shape as usize]));
-            out[Col::Gaps as usize].put(&gap);
+            out[Col::Gaps as usize].put_signed(gap);
         }
         out
     }

@@ -48,6 +48,7 @@ impl Layout {
     }
 
     /// The unwritten attributes that a constraint names.
+    #[inline]
     pub(crate) fn unwritten_in(&self, con: Con) -> SmallVec<[Attr; 2]> {
         if self.unwritten.is_empty() {
             return SmallVec::new();

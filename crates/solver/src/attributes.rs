@@ -31,6 +31,7 @@ impl Solver {
     /// Adds a run of attributes, each given as (raw value, whether it is text), and returns the first.
     ///
     /// They are written at consecutive parts from `priority` up. `owner` is the caller's to choose.
+    #[inline]
     pub fn add_attributes(&mut self, owner: u32, priority: Priority, values: &[(i64, bool)]) -> Attr {
         self.changed += values.len();
         self.graph.attributes.add(owner, priority, values)

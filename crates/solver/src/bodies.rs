@@ -94,11 +94,11 @@ impl Bodies {
     /// The value in a constraint's term number `index`.
     #[inline]
     pub fn value_in(&self, graph: &Graph, constraint: &Constraint, index: usize) -> i64 {
-        let target = graph.terms[constraint.first_term + index as u32].target;
-        if index < constraint.adjustable.into() {
-            return self.value(&graph.nodes[target]);
+        let term = &graph.terms[constraint.first_term + index as u32];
+        match term.read() {
+            Some(attr) => self.value_of(graph, attr),
+            None => self.value(&graph.nodes[term.target]),
         }
-        self.value_of(graph, Attr(target))
     }
 
     /// What a body's carrier adds to its values.

@@ -105,15 +105,23 @@ impl Solver {
     pub(crate) fn board_riders(&mut self, carrier: u32, members: &mut Vec<(u32, u32)>) {
         let handle = self.bodies.slab[carrier].convoy;
         let mut convoy = std::mem::take(&mut self.bodies.convoys[handle]);
-        let mut done = 0;
+        let (mut done, mut kept) = (0, 0);
         while let Some(&port) = convoy.ports.get(done) {
             if let Some(rider) = self.board(port, carrier) {
                 convoy.riders.push(rider);
                 convoy.nodes += self.bodies.slab[rider].size as usize;
+                // The rider's driver moves with the convoy, so it is no port, from either side.
+                let known = convoy.ports.len();
                 self.list_ports_of_members(rider, members, &mut convoy.ports);
+                let driver = convoy.ports[known..].iter().position(|&other| other == port);
+                driver.into_iter().for_each(|place| _ = convoy.ports.swap_remove(known + place));
+            } else {
+                convoy.ports[kept] = port;
+                kept += 1;
             }
             done += 1;
         }
+        convoy.ports.truncate(kept);
         if convoy.riders.len() > 2 * convoy.nodes {
             convoy.riders.retain(|&rider| self.bodies.slab[rider].carrier == carrier);
             convoy.riders.sort_unstable();
@@ -125,15 +133,27 @@ impl Solver {
         self.prune_ports(carrier);
     }
 
-    /// Adds the ports at each of a body's nodes to a list.
+    /// Adds the ports at each of a body's nodes to a list, in the one walk that finds those nodes.
     pub(crate) fn list_ports_of_members(
         &self,
         body: u32,
         members: &mut Vec<(u32, u32)>,
         ports: &mut Vec<u32>,
     ) {
-        self.list_members(body, members);
-        members.iter().for_each(|&(node, _)| ports.extend(self.graph.ports_at(node)));
+        let graph = &self.graph;
+        members.clear();
+        members.push((self.bodies.slab[body].entry, NONE));
+        let mut done = 0;
+        while let Some(&(node, via)) = members.get(done) {
+            for (term, constraint) in graph.terms_at(node).filter(|&(_, constraint)| constraint != via) {
+                if graph.is_rigid_end(term, constraint) {
+                    members.push((graph.across(constraint, node), constraint));
+                } else {
+                    ports.push(constraint);
+                }
+            }
+            done += 1;
+        }
     }
 
     fn prune_ports(&mut self, carrier: u32) {

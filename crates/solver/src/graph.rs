@@ -47,11 +47,21 @@ impl Node {
     }
 }
 
+const READ: u32 = 1 << 31;
+
 #[derive(Clone)]
 pub(crate) struct Term {
-    /// The node of an adjustable term, and the attribute of any other.
+    /// The node of an adjustable term. Any other has its attribute here, below the `READ` flag.
     pub target: u32,
     pub next: u32,
+}
+
+impl Term {
+    /// Its attribute, if it is only read.
+    #[inline]
+    pub fn read(&self) -> Option<Attr> {
+        (self.target & READ != 0).then_some(Attr(self.target & !READ))
+    }
 }
 
 const RIGID: u32 = 1 << 31;
@@ -77,11 +87,6 @@ impl Constraint {
     #[inline]
     pub fn leading(&self, count: u8) -> Range<u32> {
         self.first_term..self.first_term + u32::from(count)
-    }
-
-    #[inline]
-    pub fn adjusts(&self, term: u32) -> bool {
-        term - self.first_term < u32::from(self.adjustable)
     }
 
     #[inline]
@@ -156,7 +161,11 @@ impl Graph {
         adjustable: usize,
     ) -> u32 {
         let target = |(index, &attr): (usize, &Attr)| {
-            if index < adjustable { self.attributes.node(attr).expect("it has a node") } else { attr.0 }
+            if index < adjustable {
+                self.attributes.node(attr).expect("it has a node")
+            } else {
+                attr.0 | READ
+            }
         };
         let terms = attrs.iter().enumerate().map(target).map(|target| Term { target, next: NONE });
         let (handle, first_term) = self.terms.insert(terms);
@@ -213,17 +222,21 @@ impl Graph {
         self.terms.run_of(term)
     }
 
-    /// The constraints that may compute a node.
     #[inline]
-    pub fn adjusters(&self, node: u32) -> impl Iterator<Item = u32> + '_ {
-        self.terms_at(node).filter(|&(term, c)| self.constraints[c].adjusts(term)).map(|(_, c)| c)
+    pub fn is_adjustable(&self, term: u32) -> bool {
+        self.terms[term].read().is_none()
+    }
+
+    /// Whether a term is an end of its constraint, and that is rigid.
+    #[inline]
+    pub fn is_rigid_end(&self, term: u32, constraint: u32) -> bool {
+        self.is_adjustable(term) && self.constraints[constraint].is_rigid()
     }
 
     /// The constraints at a node through which another body may depend on it: all but the rigid ones that it is an end of.
     #[inline]
     pub fn ports_at(&self, node: u32) -> impl Iterator<Item = u32> + '_ {
-        let holds_it = |term, constraint: &Constraint| constraint.is_rigid() && constraint.adjusts(term);
-        self.terms_at(node).filter(move |&(term, c)| !holds_it(term, &self.constraints[c])).map(|(_, c)| c)
+        self.terms_at(node).filter(|&(term, c)| !self.is_rigid_end(term, c)).map(|(_, c)| c)
     }
 
     /// The nodes that a constraint may compute, the follower first.
@@ -237,26 +250,26 @@ impl Graph {
     #[inline]
     pub fn node(&self, constraint: u32, index: usize) -> u32 {
         debug_assert!(index < self.constraints[constraint].adjustable.into());
-        self.terms[self.constraints[constraint].first_term + index as u32].target
+        self.term(constraint, index).target
+    }
+
+    #[inline]
+    pub fn term(&self, constraint: u32, index: usize) -> &Term {
+        &self.terms[self.constraints[constraint].first_term + index as u32]
     }
 
     /// The node of any term, or `PASSIVE`.
     #[inline]
     pub fn any_node(&self, constraint: u32, index: usize) -> u32 {
-        let constraint = &self.constraints[constraint];
-        let target = self.terms[constraint.first_term + index as u32].target;
-        if index < constraint.adjustable.into() {
-            return target;
-        }
-        self.attributes.node(Attr(target)).unwrap_or(PASSIVE)
+        let term = self.term(constraint, index);
+        term.read().map_or(term.target, |attr| self.attributes.node(attr).unwrap_or(PASSIVE))
     }
 
     /// The attribute of any term.
     #[inline]
     pub fn attr(&self, constraint: u32, index: usize) -> Attr {
-        let constraint = &self.constraints[constraint];
-        let target = self.terms[constraint.first_term + index as u32].target;
-        if index < constraint.adjustable.into() { self.nodes[target].attr() } else { Attr(target) }
+        let term = self.term(constraint, index);
+        term.read().unwrap_or_else(|| self.nodes[term.target].attr())
     }
 
     /// The other end of a rigid constraint.

@@ -35,6 +35,25 @@ impl Graph {
         self.list_from(self.nodes[node].first_term).map(|term| (term, self.constraint_of(term)))
     }
 
+    /// The constraints that may compute a node.
+    #[inline]
+    pub fn adjusters(&self, node: u32) -> impl Iterator<Item = u32> + '_ {
+        let mut next = self.nodes[node].first_term;
+        std::iter::from_fn(
+            #[inline(always)]
+            move || {
+                while next != NONE {
+                    let term = next;
+                    next = self.terms[term].next;
+                    if self.is_adjustable(term) {
+                        return Some(self.constraint_of(term));
+                    }
+                }
+                None
+            },
+        )
+    }
+
     /// The active constraints that name an attribute.
     #[inline]
     pub fn constraints_at(&self, attr: Attr) -> impl Iterator<Item = u32> + '_ {
@@ -84,10 +103,8 @@ impl Graph {
 
     #[inline]
     fn term_and_head(&self, constraint: u32, index: u8) -> (u32, Head) {
-        let constraint = &self.constraints[constraint];
-        let term = constraint.first_term + u32::from(index);
-        let target = self.terms[term].target;
-        (term, if index < constraint.adjustable { Head::Node(target) } else { self.head_of(Attr(target)) })
+        let term = self.constraints[constraint].first_term + u32::from(index);
+        (term, self.terms[term].read().map_or(Head::Node(self.terms[term].target), |attr| self.head_of(attr)))
     }
 
     #[inline]

@@ -51,12 +51,23 @@ impl<T> Pile<T> {
         handle
     }
 
+    #[inline]
+    pub fn extend(&mut self, items: impl ExactSizeIterator<Item = T>) {
+        if self.annex.is_empty() && self.main.len() + items.len() <= self.main.capacity().min(HANDLE as usize)
+        {
+            self.main.extend(items);
+        } else {
+            items.for_each(|item| _ = self.push(item));
+        }
+    }
+
     /// Replaces an item, or adds the next.
     #[inline]
     pub fn put(&mut self, handle: u32, item: T) {
         if handle == self.len() { _ = self.push(item) } else { self[handle] = item }
     }
 
+    #[cold]
     fn push_beyond(&mut self, item: T) {
         let quarter = self.main.len() / 4;
         if size_of_val(&self.main[..]) < ANNEX_FROM_BYTES || self.annex.len() >= quarter {

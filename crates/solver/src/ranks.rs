@@ -12,6 +12,7 @@ use crate::{Rank, Solver};
 pub(crate) struct EntryRanks(Vec<(u32, Rank)>);
 
 impl Solver {
+    #[inline]
     pub(crate) fn wish_rank(&self, node: u32) -> Rank {
         self.graph.attributes.wish(self.graph.nodes[node].attr()).0
     }

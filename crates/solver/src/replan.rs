@@ -58,26 +58,29 @@ impl Solver {
 
     pub(crate) fn hang(&self, root: u32, members: &mut Vec<Member>, branches: &mut Vec<Branch>) {
         // Until the passes begin, `taker` holds the constraint that a member hangs from.
-        let member = |node, taker| Member {
-            node,
-            rank: self.graph.attributes.wish(self.graph.nodes[node].attr()).0,
-            taker,
-            hung: 0,
-        };
+        let member = |node, taker| Member { node, rank: Rank::LOCKED, taker, hung: 0 };
         members.clear();
         branches.clear();
         members.push(member(root, NONE));
         let mut above = 0;
         while let Some(next) = members.get_mut(above) {
             let (node, via) = (next.node, std::mem::replace(&mut next.taker, NONE));
-            for constraint in self.graph.adjusters(node).filter(|&constraint| constraint != via) {
+            for constraint in self.graph.adjusters(node) {
+                if constraint == via {
+                    continue;
+                }
                 let first = members.len();
-                let below = self.graph.adjustable(constraint).filter(|&other| other != node);
-                members.extend(below.map(|other| member(other, constraint)));
+                for other in self.graph.adjustable(constraint) {
+                    if other != node {
+                        members.push(member(other, constraint));
+                    }
+                }
                 branches.push(Branch { constraint, above, below: first..members.len() });
             }
             above += 1;
         }
+        // Apart from the walk, these reads do not wait for each other.
+        members.iter_mut().for_each(|member| member.rank = self.wish_rank(member.node));
     }
 
     pub(crate) fn choose_takers(&self, members: &mut [Member], branches: &[Branch]) {

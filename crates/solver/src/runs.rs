@@ -48,7 +48,7 @@ impl<T> Runs<T> {
             return (self.run_of(first), first);
         }
         let (run, first) = (self.count, self.items.len());
-        items.for_each(|item| _ = self.items.push(item));
+        self.items.extend(items);
         self.count += 1;
         while self.pages.len() * PAGE_SLOTS < self.items.len() {
             let runs_before = run + u32::from(self.pages.len() * PAGE_SLOTS > first);

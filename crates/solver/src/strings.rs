@@ -15,26 +15,37 @@ use crate::{MAX_TEXT_BYTES, Slab};
 #[derive(Clone)]
 struct Page<const SLOTS: usize> {
     text: String,
+    /// Those past the first `filled` mean nothing: their slots are empty.
     ends: [u16; SLOTS],
+    filled: u16,
 }
 
 impl<const SLOTS: usize> Page<SLOTS> {
     #[inline]
     fn span(&self, place: usize) -> Range<usize> {
+        if place >= self.filled.into() {
+            return self.text.len()..self.text.len();
+        }
         place.checked_sub(1).map_or(0, |before| self.ends[before].into())..self.ends[place].into()
     }
 
+    #[inline]
     fn replace(&mut self, place: usize, text: &str) {
-        let span = self.span(place);
-        if span.start == self.text.len() {
+        let (span, filled) = (self.span(place), self.filled.into());
+        assert!(
+            self.text.len() - span.len() + text.len() <= u16::MAX.into(),
+            "a page has room for its strings"
+        );
+        if place >= filled {
+            self.ends[filled..place].fill(span.end as u16);
             self.text.push_str(text);
+            (self.ends[place], self.filled) = (self.text.len() as u16, place as u16 + 1);
         } else {
             self.text.reserve_exact(text.len().saturating_sub(span.len()));
-            self.text.replace_range(span.clone(), text);
+            let growth = (text.len() as u16).wrapping_sub(span.len() as u16);
+            self.text.replace_range(span, text);
+            self.ends[place..filled].iter_mut().for_each(|end| *end = end.wrapping_add(growth));
         }
-        assert!(self.text.len() <= u16::MAX.into(), "each string is within its share of a page");
-        let growth = (text.len() as u16).wrapping_sub(span.len() as u16);
-        self.ends[place..].iter_mut().for_each(|end| *end = end.wrapping_add(growth));
         if place == SLOTS - 1 || self.text.len() < self.text.capacity() / 4 && text.is_empty() {
             self.text.shrink_to_fit();
         }
@@ -90,11 +101,12 @@ impl<const SLOTS: usize> Arena<SLOTS> {
     }
 
     /// Fills an empty slot.
+    #[inline]
     pub fn insert(&mut self, slot: u32, text: &str) {
         while self.pages.len() <= slot / SLOTS as u32 {
             // A page is likely to take about as much as the one before it.
             let likely = self.pages.len().checked_sub(1).map_or(0, |last| self.pages[last].text.len());
-            self.pages.push(Page { text: String::with_capacity(likely), ends: [0; SLOTS] });
+            self.pages.push(Page { text: String::with_capacity(likely), ends: [0; SLOTS], filled: 0 });
         }
         self.pages[slot / SLOTS as u32].replace(slot as usize % SLOTS, text);
         self.index.insert_unique(hash_of(text), slot, |&slot| hash_of(text_at(&self.pages, slot)));
@@ -135,6 +147,7 @@ impl Texts {
     }
 
     /// The string for a text value, or `None` for the error value.
+    #[inline]
     pub fn get(&self, value: i64) -> Option<&str> {
         match value {
             0 => Some(""),
@@ -158,5 +171,31 @@ impl Texts {
             }
         }
         self.added_since_sweep = 0;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+
+    use super::*;
+
+    #[test]
+    fn an_arena_agrees_with_a_list_whatever_the_order_of_its_slots() {
+        let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        let (mut arena, mut list) = (Arena::<3>::default(), vec![String::new(); 20]);
+        arena.insert(19, "last");
+        list[19] = "last".into();
+        for _ in 0..2_000 {
+            let slot = random.random_range(0..list.len());
+            if std::mem::take(&mut list[slot]).is_empty() {
+                list[slot] = "é".repeat(*[1, 2, 7, MAX_TEXT_BYTES / 2].choose(&mut random).unwrap());
+                arena.insert(slot as u32, &list[slot]);
+            } else {
+                arena.remove(slot as u32);
+            }
+            assert!(list.iter().zip(0..).all(|(text, slot)| arena.get(slot) == text));
+            assert_eq!(arena.find("éé").count(), list.iter().filter(|text| *text == "éé").count());
+        }
     }
 }

@@ -65,7 +65,7 @@ impl Walk {
         let (term, handle) = (self.term, graph.constraint_of(self.term));
         self.term = graph.terms[term].next;
         let constraint = &graph.constraints[handle];
-        let count = match (self.reach, constraint.adjusts(term)) {
+        let count = match (self.reach, graph.is_adjustable(term)) {
             (Reach::Body, true) if constraint.is_rigid() => 2,
             (Reach::Part, true) | (Reach::Dependants, _) => constraint.adjustable,
             (Reach::Inputs, true) => constraint.terms,

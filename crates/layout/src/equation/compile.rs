@@ -17,12 +17,15 @@ pub(crate) struct Form {
     pub relation: Relation,
     /// How many shapes the template names. One whose attributes all cancel out has no term.
     pub shapes: usize,
+    /// The first term on each shape.
+    first_terms: Vec<Option<usize>>,
 }
 
 impl Form {
     /// The first term on each shape.
+    #[inline]
     pub fn term_of_shape(&self, slot: usize) -> Option<usize> {
-        self.terms.iter().position(|term| term.0 == slot)
+        *self.first_terms.get(slot)?
     }
 }
 
@@ -56,7 +59,8 @@ pub(crate) fn compile(template: &Template) -> Result<Form, Refusal> {
     } else {
         multi_way(template, &equation)?
     };
-    Ok(Form { terms, relation, shapes })
+    let first_terms = (0..shapes).map(|slot| terms.iter().position(|term| term.0 == slot)).collect();
+    Ok(Form { terms, relation, shapes, first_terms })
 }
 
 fn multi_way(template: &Template, equation: &Equation) -> Result<(Vec<Term>, Relation), Refusal> {

@@ -1,12 +1,15 @@
 //! Reading a snapshot. Nothing in it is trusted: bytes that break a rule give an error, and never a panic.
+//!
+//! Ids and texts are read first, a column at a time, so that their hash tables stay in the cache while they fill.
 
-use loft_solver::{Con, ERROR, MAX_RAW, MAX_TEXT_BYTES, Solver};
-use smallvec::SmallVec;
+use loft_solver::{Attr, Con, ERROR, MAX_RAW, MAX_TEXT_BYTES, Texts};
 
-use super::{Bookkeeping, COLUMNS, Col, HAS_SLOT, MAGIC, REWRITTEN, value_column};
+use super::{Bookkeeping, COLUMNS, Col, HAS_SLOT, MAGIC, REWRITTEN, VALUE_COLUMNS, value_column};
 use crate::columns::Reader;
 use crate::edit::{LATEST_TIME, is_name, require};
 use crate::keeps::Slot;
+use crate::registry::Registry;
+use crate::shapes::append::{HeldField, HeldKind};
 use crate::unwritten::UNWRITTEN;
 use crate::writers::Progress;
 use crate::{DecodeError, Field, Id, Layout, Priority, Template, WrittenBy, envelope};
@@ -24,13 +27,12 @@ impl Layout {
             latest_time <= LATEST_TIME && writers.iter().all(|entry| in_range(&entry.1)),
             "a time is out of range",
         )?;
-        let mut loader = Loader { layout: Self::new(), columns, writers: Vec::new() };
+        let mut loader = Loader { layout: Self::new(), columns, writers: Vec::new(), texts: Vec::new() };
         loader.layout.latest_time = latest_time;
         loader.layout.writers = writers.into_iter().collect();
         loader.layout.rejections = rejections.into_iter().map(|r| ((r.id.writer(), r.id), r)).collect();
         loader.load()?;
-        require(loader.columns.iter().all(|c| c.rest.is_empty()), "bytes follow the snapshot")?;
-        let mut layout = loader.layout;
+        let mut layout = loader.finish()?;
         drop(plain);
         layout.activate_stored();
         layout.solve();
@@ -38,41 +40,79 @@ impl Layout {
     }
 }
 
+fn text(bytes: &[u8]) -> Result<&str, DecodeError> {
+    str::from_utf8(bytes).map_err(|_| postcard::Error::DeserializeBadUtf8.into())
+}
+
+fn load_names<const HASH_ALL: bool>(
+    column: &mut Reader,
+    count: usize,
+    registry: &mut Registry<HASH_ALL>,
+) -> Result<(), DecodeError> {
+    for slot in 0..count as u32 {
+        let name = text(column.take_bytes()?)?;
+        require(is_name(name), "an id is empty or too long")?;
+        registry.insert_name(slot, name);
+    }
+    Ok(())
+}
+
+/// The raw values of a whole column of texts, of which there may be `most`.
+fn load_texts(column: &mut Reader, most: usize, texts: &mut Texts) -> Result<Vec<i64>, DecodeError> {
+    let (mut values, mut last) = (Vec::new(), (&[][..], 0));
+    while !column.rest.is_empty() {
+        let is_some = column.take_unsigned()?;
+        require(is_some <= 1 && values.len() < most, "a column of texts is damaged")?;
+        let bytes = (is_some == 1).then(|| column.take_bytes()).transpose()?;
+        if let Some(bytes) = bytes.filter(|&bytes| !bytes.is_empty() && bytes != last.0) {
+            require(bytes.len() <= MAX_TEXT_BYTES, "a text is too long")?;
+            last = (bytes, texts.intern(text(bytes)?));
+        }
+        values.push(bytes.map_or(ERROR, |bytes| if bytes.is_empty() { 0 } else { last.1 }));
+    }
+    Ok(values)
+}
+
 struct Loader<'a> {
     layout: Layout,
     columns: Vec<Reader<'a>>,
     writers: Vec<u64>,
+    /// What is left of each column of texts.
+    texts: Vec<std::vec::IntoIter<i64>>,
 }
 
 impl<'a> Loader<'a> {
+    #[inline]
     fn column(&mut self, column: Col) -> &mut Reader<'a> {
         &mut self.columns[column as usize]
     }
 
+    #[inline(always)]
     fn priority(&mut self, column: Col) -> Result<Priority, DecodeError> {
         let priority = self.columns[column as usize].take_priority(&mut self.writers)?;
         require(priority.time() <= self.layout.latest_time, "a priority is in the future").map(|()| priority)
     }
 
-    /// The next identity, which must be after `last`, and its id.
-    fn identity(&mut self, last: &mut Id) -> Result<(Id, &'a str), DecodeError> {
-        let (id, name) = (self.priority(Col::Ids)?, self.column(Col::Names).take()?);
-        require(
-            std::mem::replace(last, id) < id && is_name(name),
-            "an identity is out of order, or its id too long",
-        )?;
-        Ok((id, name))
+    /// The next identity, which must be after `last`.
+    #[inline(always)]
+    fn identity(&mut self, last: &mut Id) -> Result<Id, DecodeError> {
+        let id = self.priority(Col::Ids)?;
+        require(std::mem::replace(last, id) < id, "an identity is out of order").map(|()| id)
     }
 
-    fn value(&mut self, index: usize, field: &Field) -> Result<i64, DecodeError> {
-        let column = &mut self.columns[value_column(index, field.is_text())];
-        if !field.is_text() {
-            let raw = column.take_near()?;
-            return require(raw == ERROR || raw.abs() <= MAX_RAW, "a number is out of range").map(|()| raw);
+    #[inline(always)]
+    fn value(&mut self, index: usize, is_text: bool) -> Result<i64, DecodeError> {
+        if is_text {
+            let raw = self.texts[index.min(VALUE_COLUMNS - 1)].next();
+            return raw.ok_or(DecodeError::Invalid("a text is missing"));
         }
-        let text: Option<&str> = column.take()?;
-        require(text.is_none_or(|text| text.len() <= MAX_TEXT_BYTES), "a text is too long")?;
-        Ok(text.map_or(ERROR, |text| self.layout.solver.texts.intern(text)))
+        let raw = self.columns[value_column(index, false)].take_near()?;
+        require(raw == ERROR || raw.abs() <= MAX_RAW, "a number is out of range").map(|()| raw)
+    }
+
+    fn finish(self) -> Result<Layout, DecodeError> {
+        let is_read = self.columns.iter().all(|column| column.rest.is_empty());
+        require(is_read, "bytes follow the snapshot").map(|()| self.layout)
     }
 
     fn load(&mut self) -> Result<(), DecodeError> {
@@ -89,44 +129,81 @@ impl<'a> Loader<'a> {
         layout.solver.reserve_attributes(attributes, runs);
         layout.shapes.reserve(shapes, runs.saturating_sub(shapes));
         layout.constraints.reserve(constraints, |slot| layout.solver.priority(Con(slot)));
+        let names = &mut self.columns[Col::Names as usize];
+        load_names(names, shapes, &mut layout.shapes.registry)?;
+        load_names(names, constraints, &mut layout.constraints)?;
+        for index in 0..VALUE_COLUMNS {
+            let most = attributes - self.texts.iter().map(ExactSizeIterator::len).sum::<usize>();
+            let column = &mut self.columns[value_column(index, true)];
+            self.texts.push(load_texts(column, most, &mut layout.solver.texts)?.into_iter());
+        }
         self.load_shapes(shapes)?;
+        require(self.texts.drain(..).all(|left| left.len() == 0), "bytes follow the snapshot")?;
         self.load_constraints(constraints, shapes)
     }
 
     fn load_shapes(&mut self, count: usize) -> Result<(), DecodeError> {
-        let (mut last, mut kinds, mut fields) = (Id::default(), Vec::<&str>::new(), Vec::<Field>::new());
+        let (mut last, mut kinds, mut fields) = (Id::default(), Vec::new(), Vec::new());
+        let mut values = Vec::new();
         for _ in 0..count {
-            let (id, name) = self.identity(&mut last)?;
-            let named = |kind| require(is_name(kind), "a kind is empty or too long").map(|()| kind);
-            let kind = *self.column(Col::Kinds).take_listed(&mut kinds, named)?;
-            let standard = Field::standard(kind);
-            let values = standard.iter().enumerate().map(|(index, field)| self.value(index, field));
-            let values: SmallVec<[i64; 8]> = values.collect::<Result<_, _>>()?;
-            let shape = self.layout.add_shape(id, name, kind, values.iter().copied());
-            let further: usize = self.column(Col::Fields).take()?;
-            for index in 0..standard.len().saturating_add(further) {
-                let flags: u8 = self.column(Col::Flags).take()?;
-                let rewritten =
-                    (flags & REWRITTEN != 0).then(|| self.priority(Col::Priorities)).transpose()?;
-                let attr = if let Some(field) = standard.get(index) {
-                    require(rewritten != Some(UNWRITTEN), "an attribute has no write")?;
-                    let attr = self.layout.shapes.attr(shape, field).expect("a standard field");
-                    rewritten.into_iter().for_each(|at| self.layout.solver.write(attr, values[index], at));
-                    attr
-                } else {
-                    let allowed =
-                        |field: Field| require(field.can_be_added(), "a field is reserved").map(|()| field);
-                    let field = self.column(Col::Fields).take_listed(&mut fields, allowed)?;
-                    require(self.layout.shapes.attr(shape, field).is_none(), "a shape has a field twice")?;
-                    let raw = self.value(index, field)?;
-                    self.layout.add_further(shape, field, raw, rewritten.unwrap_or(id))
-                };
+            let id = self.identity(&mut last)?;
+            let shapes = &mut self.layout.shapes;
+            let hold =
+                |kind| require(is_name(kind), "a kind is empty or too long").map(|()| shapes.hold_kind(kind));
+            let kind = self.columns[Col::Kinds as usize].take_listed(&mut kinds, hold)?;
+            values.clear();
+            for (index, is_text) in kind.standard().iter().map(Field::is_text).enumerate() {
+                values.push((self.value(index, is_text)?, is_text));
+            }
+            let first = self.layout.append_shape(id, kind, &values);
+            for (index, &(raw, _)) in values.iter().enumerate() {
+                let flags = self.column(Col::Flags).take_unsigned()? as u8;
+                if flags & REWRITTEN != 0 {
+                    let priority = self.priority(Col::Priorities)?;
+                    require(priority != UNWRITTEN, "an attribute has no write")?;
+                    self.layout.solver.write(first.nth(index), raw, priority);
+                }
                 if flags & HAS_SLOT != 0 {
-                    let slot: Slot = self.column(Col::Slots).take()?;
-                    self.layout.set_slot(attr, Some(&slot));
+                    self.load_slot(first.nth(index))?;
                 }
             }
+            self.load_further(id, kind, &mut fields)?;
         }
+        self.layout.shapes.release(kinds, fields);
+        Ok(())
+    }
+
+    #[inline]
+    fn load_further(
+        &mut self,
+        shape: Id,
+        kind: &HeldKind,
+        fields: &mut Vec<HeldField>,
+    ) -> Result<(), DecodeError> {
+        let (standard, mut last) = (kind.standard().len(), None::<usize>);
+        for index in standard..standard.saturating_add(self.column(Col::Fields).take_count()?) {
+            let shapes = &mut self.layout.shapes;
+            let hold = |field: Field| {
+                require(field.can_be_added(), "a field is reserved").map(|()| shapes.hold_field(field))
+            };
+            let place = self.columns[Col::Fields as usize].take_place(fields, hold)?;
+            let field = &fields[place].field;
+            let in_order = last.replace(place).is_none_or(|last| fields[last].field < *field);
+            require(in_order && !kind.has(field), "a shape has a field twice, or out of order")?;
+            let (raw, flags) =
+                (self.value(index, field.is_text())?, self.column(Col::Flags).take_unsigned()? as u8);
+            let priority = if flags & REWRITTEN != 0 { self.priority(Col::Priorities)? } else { shape };
+            let attr = self.layout.append_further(&fields[place], raw, priority);
+            if flags & HAS_SLOT != 0 {
+                self.load_slot(attr)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn load_slot(&mut self, attr: Attr) -> Result<(), DecodeError> {
+        let slot: Slot = self.column(Col::Slots).take()?;
+        self.layout.set_slot(attr, Some(&slot));
         Ok(())
     }
 
@@ -142,19 +219,20 @@ impl<'a> Loader<'a> {
         }
         let terms: usize = forms_used.iter().map(|&relation| forms.form(relation).terms.len()).sum();
         solver.reserve_constraints(count, terms.min(MOST_RESERVED_TERMS * count));
+        let (mut shapes, mut attrs) = (Vec::new(), Vec::new());
         for relation in forms_used {
-            let (id, name) = self.identity(&mut last)?;
-            let mut shapes = SmallVec::<[u32; 4]>::new();
+            let id = self.identity(&mut last)?;
+            shapes.clear();
             for _ in 0..self.layout.forms.form(relation).shapes {
                 let place = self.column(Col::Shapes).take_near()?;
                 require((0..shape_count as i64).contains(&place), "a constraint names no shape")?;
                 shapes.push(place as u32);
             }
-            let gap = self.column(Col::Gaps).take()?;
+            let gap = self.column(Col::Gaps).take_signed()?;
             require(loft_solver::in_range(gap), "a constant is out of range")?;
-            let con =
-                self.layout.store_constraint(Solver::store_constraint, id, name, relation, &shapes, gap);
-            con.ok_or_else(|| unfit.clone())?;
+            let gap = self.layout.bind(relation, &shapes, gap, &mut attrs).ok_or_else(|| unfit.clone())?;
+            let con = self.layout.solver.store_constraint(id, relation, gap, &attrs);
+            self.layout.register(con);
         }
         relations
             .into_iter()
