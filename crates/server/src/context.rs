@@ -75,9 +75,13 @@ impl Context {
     }
 
     /// Whether messages have lately passed both ways.
+    ///
+    /// One echo of an old report does not show that: after a partition, it is of the last that got through before.
     pub fn reaches(&self, peer: usize) -> bool {
-        let peer = &self.peers[peer];
-        peer.answered_us.is_some() && self.since(peer.echoed_us) <= self.config.silence_us
+        let (peer, silence_us) = (&self.peers[peer], self.config.silence_us);
+        let is_steady = peer.echoed_us.saturating_sub(peer.echoed_before_us) <= silence_us;
+        self.since(peer.echoed_us) <= silence_us
+            && peer.answered_us.is_some_and(|sent_us| is_steady || self.since(sent_us) <= silence_us)
     }
 
     pub fn reachable(&self) -> impl Iterator<Item = usize> + '_ {

@@ -26,6 +26,8 @@ pub(crate) struct Peer {
     pub answered_us: Option<u64>,
     /// When it last showed that it hears us.
     pub echoed_us: u64,
+    /// The time before that.
+    pub echoed_before_us: u64,
     /// Its wall clock less our monotonic one.
     pub offset_us: Option<i128>,
     pub accepted: Vector,
@@ -79,7 +81,7 @@ impl Peer {
             && Some(sent_us) > self.answered_us
         {
             self.answered_us = Some(sent_us);
-            self.echoed_us = now_us;
+            (self.echoed_before_us, self.echoed_us) = (self.echoed_us, now_us);
             if report.answer.is_some() {
                 self.answer.clone_from(&report.answer);
             }

@@ -139,6 +139,20 @@ fn a_server_passes_a_patch_to_its_site_and_so_saves_edits_at_once() {
 }
 
 #[test]
+fn a_peer_is_not_taken_to_be_in_reach_while_a_partition_has_healed_only_one_way() {
+    let mut cluster = Cluster::new(2, 1);
+    cluster.cut.extend([(1, 0)]);
+    cluster.run(SECOND / 10);
+    cluster.isolate(&[0]);
+    cluster.run(5 * SECOND);
+    cluster.cut.retain(|&link| link == (0, 1));
+    cluster.run(SECOND / 2);
+    assert_eq!(cluster.status(0).reachable, [0; 0]);
+    cluster.cut.clear();
+    cluster.until("it is in reach", |it| it.status(0).reachable == [1]);
+}
+
+#[test]
 fn a_site_asks_for_one_patch_and_its_next_server_asks_if_the_first_cannot() {
     for asker in [0, 1] {
         let mut cluster = Cluster::tuned(2, 3, |config| config.merge_after_batches = 5);
