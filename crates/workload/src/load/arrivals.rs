@@ -134,9 +134,7 @@ impl Arrivals {
                 trail.done += 1;
                 take((writer, trail.done), flight.sample);
             }
-            if trail.in_flight.is_empty() {
-                trail.in_flight.shrink_to(64);
-            }
+            trail.in_flight.shrink_to(4 * trail.in_flight.len() + 64);
         }
     }
 
