@@ -54,13 +54,9 @@ async function open(): Promise<void> {
     .sort((one, other) => Number(other.role === "relay") - Number(one.role === "relay"))
     .map((it) => ({ ...it, origin: `${scheme}//${it === here ? location.host : it.address}` }));
 
-  const bottom = h("div", { class: "bottom" }, toasts, release ? releaseBar(release.record) : toolbar());
-  cover.before(canvas, emptyState(), ...header(here, nodes), navigator(), inspector(), problemCard(), bottom);
-  watchSignIn();
-  guardAgainstEviction();
   const ready = new Promise((resolve) => on("ready", resolve));
   const [main, minimap] = [canvas, minimapCanvas].map((element) => element.transferControlToOffscreen());
-  await ask("start", {
+  const started = ask("start", {
     canvas: main,
     minimap,
     cluster,
@@ -71,6 +67,12 @@ async function open(): Promise<void> {
     release: release?.snapshot,
     nodes: neighbours,
   });
+  // The panels are built while the worker connects. They hear none of its news before this task ends.
+  const bottom = h("div", { class: "bottom" }, toasts, release ? releaseBar(release.record) : toolbar());
+  cover.before(canvas, emptyState(), ...header(here, nodes), navigator(), inspector(), problemCard(), bottom);
+  watchSignIn();
+  guardAgainstEviction();
+  await started;
   watchTheme(() => send("setTheme", canvasTheme()));
   sendSize();
   await ready;

@@ -21,13 +21,14 @@ import { Store } from "./store";
 const wasm = init({ module_or_path: "loft.wasm" });
 const handlers: Partial<Requests> = { start };
 
-async function openStore(setup: Start, journal: Journal): Promise<Store | null> {
+/** The store opens while the WebAssembly compiles. */
+async function openStore(setup: Start, journal: Promise<Journal>): Promise<Store | null> {
   const warn = (text: string) => tell("notice", { key: "store", tone: "warning", text });
   try {
     const store = await Store.open(`loft/${setup.cluster}/${setup.layout}/${setup.user}`, (error) =>
       warn(`Some edits that this browser had stored cannot be read (${error}).`),
     );
-    await store.restore(journal);
+    await store.restore(await journal);
     return store;
   } catch (error) {
     warn(`This browser cannot store edits (${error}), so unsaved ones last only as long as this tab.`);
@@ -36,13 +37,13 @@ async function openStore(setup: Start, journal: Journal): Promise<Store | null> 
 }
 
 async function start(setup: Start): Promise<void> {
-  const { memory } = await wasm;
-  const journal = new Journal();
+  const journal = wasm.then(() => new Journal());
   // A former editor's unsaved edits stay where they are until they can be saved.
   const store = setup.readOnly ? null : await openStore(setup, journal);
+  const { memory } = await wasm;
   const [seed] = crypto.getRandomValues(new BigUint64Array(1));
   const relays = setup.nodes.filter(({ role }) => role === "relay").length;
-  const session = new Session(setup.layout, setup.secret, setup.nodes.length, relays, seed, journal);
+  const session = new Session(setup.layout, setup.secret, setup.nodes.length, relays, seed, await journal);
 
   const stage = new Stage(session, setup.readOnly);
   const connection = new Connection(session, setup, store);
