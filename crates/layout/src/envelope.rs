@@ -14,6 +14,9 @@ use crate::{DecodeError, SNAPSHOT_VERSION};
 const COMPRESS_FROM_BYTES: usize = 16 << 10;
 /// The most that columns may inflate to: over fifty times a layout of 250,000 shapes.
 const MAX_INFLATED_BYTES: u64 = 2 << 30;
+/// Columns usually inflate to a little less than so many times their size, so that much room is made, up to a limit.
+const USUAL_RATIO: usize = 6;
+const MOST_RESERVED_BYTES: usize = 512 << 20;
 
 pub(crate) fn seal(
     magic: &[u8],
@@ -44,7 +47,8 @@ pub(crate) fn inflate<'a>(magic: &[u8], bytes: &'a [u8]) -> Result<Cow<'a, [u8]>
     match bytes.strip_prefix(magic) {
         Some([SNAPSHOT_VERSION, 0, plain @ ..]) => Ok(plain.into()),
         Some([SNAPSHOT_VERSION, 1, packed @ ..]) => {
-            let mut plain = Vec::new();
+            let mut plain =
+                Vec::with_capacity(packed.len().min(MOST_RESERVED_BYTES / USUAL_RATIO) * USUAL_RATIO);
             let read =
                 flate2::read::ZlibDecoder::new(packed).take(MAX_INFLATED_BYTES).read_to_end(&mut plain);
             plain.shrink_to_fit();

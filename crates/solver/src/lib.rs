@@ -37,6 +37,7 @@
 //! three at once.
 
 mod attributes;
+mod batches;
 mod bodies;
 mod cells;
 mod constraints;
@@ -70,6 +71,7 @@ mod together;
 mod walk;
 
 pub use attributes::{Attr, Keep};
+pub use batches::try_in_batches;
 pub use constraints::{Clash, ClashKind, Con, RelationId};
 pub use flow::Flow;
 pub use fraction::Fraction;

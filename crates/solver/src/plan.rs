@@ -188,6 +188,7 @@ impl Solver {
         self.patch_convoy(handle, moved);
     }
 
+    #[inline]
     pub(crate) fn could_be_rigid(&self, constraint: u32) -> bool {
         self.relation(self.graph.constraints[constraint].relation()).is_rigid()
     }

@@ -66,8 +66,8 @@ pub struct Arena<const SLOTS: usize> {
 /// Ids and identities mostly come in runs, so filling a large table then misses the cache once a run, not once a key.
 #[inline]
 pub fn neighbourly_hash(run: impl Hash, step: u8) -> u64 {
-    // A table places a key by the low bits, and tells it from its neighbours by the top seven.
-    FxBuildHasher.hash_one(run).wrapping_add(u64::from(step) * (1 << 57 | 1))
+    // A table places a key by the low bits, and tells it from its neighbours by the top seven of a `usize`.
+    FxBuildHasher.hash_one(run).wrapping_add(u64::from(step) * (1 << (usize::BITS - 7) | 1))
 }
 
 #[inline]

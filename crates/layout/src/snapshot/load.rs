@@ -2,7 +2,7 @@
 //!
 //! Ids and texts are read first, a column at a time, so that their hash tables stay in the cache while they fill.
 
-use loft_solver::{Attr, Con, ERROR, MAX_RAW, MAX_TEXT_BYTES, Texts};
+use loft_solver::{Attr, Con, ERROR, MAX_RAW, MAX_TEXT_BYTES, Texts, try_in_batches};
 
 use super::{Bookkeeping, COLUMNS, Col, HAS_SLOT, MAGIC, REWRITTEN, VALUE_COLUMNS, value_column};
 use crate::columns::Reader;
@@ -49,27 +49,37 @@ fn load_names<const HASH_ALL: bool>(
     count: usize,
     registry: &mut Registry<HASH_ALL>,
 ) -> Result<(), DecodeError> {
-    for slot in 0..count as u32 {
+    try_in_batches(0..count as u32, |slot| {
         let name = text(column.take_bytes()?)?;
         require(is_name(name), "an id is empty or too long")?;
         registry.insert_name(slot, name);
+        Ok(())
+    })
+}
+
+#[inline]
+fn take_text<'a>(column: &mut Reader<'a>) -> Result<Option<&'a [u8]>, DecodeError> {
+    match column.take_unsigned()? {
+        0 => Ok(None),
+        1 => column.take_bytes().map(Some),
+        _ => Err(postcard::Error::DeserializeBadOption.into()),
     }
-    Ok(())
 }
 
 /// The raw values of a whole column of texts, of which there may be `most`.
 fn load_texts(column: &mut Reader, most: usize, texts: &mut Texts) -> Result<Vec<i64>, DecodeError> {
     let (mut values, mut last) = (Vec::new(), (&[][..], 0));
-    while !column.rest.is_empty() {
-        let is_some = column.take_unsigned()?;
-        require(is_some <= 1 && values.len() < most, "a column of texts is damaged")?;
-        let bytes = (is_some == 1).then(|| column.take_bytes()).transpose()?;
+    let entries = std::iter::from_fn(|| (!column.rest.is_empty()).then(|| take_text(column)));
+    try_in_batches(entries, |bytes| {
+        let bytes = bytes?;
+        require(values.len() < most, "there are more texts than attributes")?;
         if let Some(bytes) = bytes.filter(|&bytes| !bytes.is_empty() && bytes != last.0) {
             require(bytes.len() <= MAX_TEXT_BYTES, "a text is too long")?;
             last = (bytes, texts.intern(text(bytes)?));
         }
         values.push(bytes.map_or(ERROR, |bytes| if bytes.is_empty() { 0 } else { last.1 }));
-    }
+        Ok::<_, DecodeError>(())
+    })?;
     Ok(values)
 }
 
@@ -145,7 +155,7 @@ impl<'a> Loader<'a> {
     fn load_shapes(&mut self, count: usize) -> Result<(), DecodeError> {
         let (mut last, mut kinds, mut fields) = (Id::default(), Vec::new(), Vec::new());
         let mut values = Vec::new();
-        for _ in 0..count {
+        try_in_batches(0..count, |_| {
             let id = self.identity(&mut last)?;
             let shapes = &mut self.layout.shapes;
             let hold =
@@ -167,8 +177,8 @@ impl<'a> Loader<'a> {
                     self.load_slot(first.nth(index))?;
                 }
             }
-            self.load_further(id, kind, &mut fields)?;
-        }
+            self.load_further(id, kind, &mut fields)
+        })?;
         self.layout.shapes.release(kinds, fields);
         Ok(())
     }
@@ -211,16 +221,18 @@ impl<'a> Loader<'a> {
     fn load_constraints(&mut self, count: usize, shape_count: usize) -> Result<(), DecodeError> {
         let (mut last, mut relations) = (Id::default(), Vec::new());
         let unfit = DecodeError::Invalid("a constraint does not match its template or shapes");
-        let mut forms_used = Vec::with_capacity(count);
+        let (mut forms_used, mut terms) = (Vec::with_capacity(count), 0);
         let Layout { forms, solver, .. } = &mut self.layout;
-        for _ in 0..count {
+        try_in_batches(0..count, |_| {
             let adopt = |template: Template| forms.acquire(solver, &template).map_err(|_| unfit.clone());
-            forms_used.push(*self.columns[Col::Templates as usize].take_listed(&mut relations, adopt)?);
-        }
-        let terms: usize = forms_used.iter().map(|&relation| forms.form(relation).terms.len()).sum();
-        solver.reserve_constraints(count, terms.min(MOST_RESERVED_TERMS * count));
+            let relation = *self.columns[Col::Templates as usize].take_listed(&mut relations, adopt)?;
+            terms += forms.form(relation).terms.len().min(MOST_RESERVED_TERMS);
+            forms_used.push(relation);
+            Ok::<_, DecodeError>(())
+        })?;
+        solver.reserve_constraints(count, terms);
         let (mut shapes, mut attrs) = (Vec::new(), Vec::new());
-        for relation in forms_used {
+        try_in_batches(forms_used.into_iter(), |relation| {
             let id = self.identity(&mut last)?;
             shapes.clear();
             for _ in 0..self.layout.forms.form(relation).shapes {
@@ -233,7 +245,8 @@ impl<'a> Loader<'a> {
             let gap = self.layout.bind(relation, &shapes, gap, &mut attrs).ok_or_else(|| unfit.clone())?;
             let con = self.layout.solver.store_constraint(id, relation, gap, &attrs);
             self.layout.register(con);
-        }
+            Ok::<_, DecodeError>(())
+        })?;
         relations
             .into_iter()
             .for_each(|relation| self.layout.forms.release(&mut self.layout.solver, relation));

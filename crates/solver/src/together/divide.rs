@@ -2,6 +2,7 @@
 
 use rustc_hash::FxHashMap;
 
+use crate::batches::{in_batches, try_in_batches};
 use crate::graph::Graph;
 use crate::parts::{PART_NODES, Parts};
 use crate::slab::NONE;
@@ -36,21 +37,24 @@ impl Sets {
 pub(super) fn divide(graph: &mut Graph, chosen: impl Iterator<Item = u32>) -> Option<(Parts, Vec<u32>)> {
     let count = graph.nodes.slots();
     let (mut sets, mut sizes, mut seams) = (Sets::new(count), vec![1u16; count as usize], Vec::new());
-    for constraint in chosen.map(|constraint| &graph.constraints[constraint]) {
+    try_in_batches(chosen.map(|constraint| &graph.constraints[constraint]), |constraint| {
         for edge in constraint.leading(constraint.adjustable).skip(1) {
-            let [low, high] = sets.leaders([constraint.first_term, edge].map(|it| graph.terms[it].target))?;
+            let [low, high] =
+                sets.leaders([constraint.first_term, edge].map(|it| graph.terms[it].target)).ok_or(())?;
             if sizes[low] + sizes[high] <= PART_NODES {
                 (sets.0[high], sizes[low]) = (low as u32, sizes[low] + sizes[high]);
             } else {
                 seams.push(edge);
             }
         }
-    }
+        Ok::<_, ()>(())
+    })
+    .ok()?;
     let part_count = (1..count).filter(|&node| sets.0[node as usize] == node).count();
     let (mut parts, mut roots) = (Parts::default(), Vec::with_capacity(1 + part_count + seams.len()));
     parts.slab.reserve(part_count + seams.len());
     roots.push(NONE);
-    for node in 1..count {
+    in_batches(1..count, |node| {
         graph.nodes[node].part = match sets.0[node as usize] {
             lower if lower != node => graph.nodes[lower].part,
             _ => {
@@ -58,7 +62,7 @@ pub(super) fn divide(graph: &mut Graph, chosen: impl Iterator<Item = u32>) -> Op
                 parts.add_of(sizes[node as usize])
             }
         };
-    }
+    });
     drop((sets, sizes));
     unite_across(&seams, graph, &mut parts, &mut roots).map(|()| (parts, roots))
 }

@@ -6,6 +6,7 @@
 mod divide;
 mod order;
 
+use crate::batches::{in_batches, try_in_batches};
 use crate::bodies::is_tame;
 use crate::graph::Graph;
 use crate::replan::{Branch, Member};
@@ -55,25 +56,30 @@ impl Solver {
         self.graph.nodes.shrink_to_fit();
         let Some((parts, roots)) = divide::divide(&mut self.graph, chosen.clone()) else { return false };
         let Some(order) = order::order(&self.graph, &parts, &roots, chosen.clone()) else { return false };
-        if !attach_all(&mut self.graph, chosen.clone()) {
+        let mut joins = 0;
+        let attached = try_in_batches(chosen, |constraint| {
+            joins += usize::from(self.could_be_rigid(constraint));
+            attach(&mut self.graph, constraint).then_some(()).ok_or(constraint)
+        });
+        if let Err(last) = attached {
+            (0..=last).rev().for_each(|constraint| take_back(&mut self.graph, constraint));
             return false;
         }
         self.groups.start_with(parts, &order);
-        let joins = chosen.filter(|&constraint| self.could_be_rigid(constraint)).count();
         self.bodies.slab.reserve(self.graph.nodes.slots() as usize - joins);
         let (mut members, mut branches) = (Vec::new(), Vec::new());
-        for root in order.into_iter().map(|group| roots[group as usize]) {
+        in_batches(order.into_iter().map(|group| roots[group as usize]), |root| {
             if self.groups.is_alone(&self.graph, root) {
                 self.solve_alone(root);
             } else {
                 self.solve_tree(root, &mut members, &mut branches);
             }
-        }
+        });
         self.recent.start_at(self.graph.latest_time());
         true
     }
 
-    /// Most groups are one node that follows others one way. [`attach_all`] has left that constraint in `up`.
+    /// Most groups are one node that follows others one way. [`attach`] has left that constraint in `up`.
     fn solve_alone(&mut self, node: u32) {
         let driver = self.graph.nodes[node].up;
         if driver != NONE {
@@ -113,20 +119,15 @@ impl Solver {
     }
 }
 
-/// Attaches constraints that make no cycle, and locks what they lock. If they conflict it attaches none.
-fn attach_all(graph: &mut Graph, chosen: impl Iterator<Item = u32>) -> bool {
-    for constraint in chosen {
-        (0..graph.constraints[constraint].terms).for_each(|_| graph.attach_term(constraint));
-        if graph.lock(constraint).is_err() {
-            (0..=constraint).rev().for_each(|constraint| take_back(graph, constraint));
-            return false;
-        }
-        if graph.constraints[constraint].adjustable == 1 {
-            let follower = graph.node(constraint, 0);
-            graph.nodes[follower].up = constraint;
-        }
+/// Attaches a constraint that makes no cycle, and locks what it locks. Returns `false` if it conflicts.
+#[inline]
+fn attach(graph: &mut Graph, constraint: u32) -> bool {
+    (0..graph.constraints[constraint].terms).for_each(|_| graph.attach_term(constraint));
+    if graph.constraints[constraint].adjustable == 1 {
+        let follower = graph.node(constraint, 0);
+        graph.nodes[follower].up = constraint;
     }
-    true
+    graph.lock(constraint).is_ok()
 }
 
 fn take_back(graph: &mut Graph, constraint: u32) {

@@ -1,5 +1,6 @@
 //! Putting all the groups in order, each after those that it reads.
 
+use crate::batches::in_batches;
 use crate::graph::{Graph, PASSIVE};
 use crate::parts::Parts;
 use crate::slab::NONE;
@@ -23,7 +24,7 @@ pub(super) fn order(
     let mut entries = vec![Entry { readers: NONE, waits: 0 }; roots.len()];
     // Each reader, with the next in its list.
     let mut readers = Vec::new();
-    for constraint in chosen {
+    in_batches(chosen, |constraint| {
         let (stored, mut last) = (&graph.constraints[constraint], PASSIVE);
         for index in stored.adjustable..stored.terms {
             let node = graph.any_node(constraint, index.into());
@@ -35,11 +36,11 @@ pub(super) fn order(
                 readers.push((reader, next));
             }
         }
-    }
+    });
     // A group's followers come straight after it where they can, while its nodes are still in the cache.
     let (mut order, mut ready) = (Vec::with_capacity(roots.len()), Vec::new());
     let groups = (0..roots.len() as u32).filter(|&group| roots[group as usize] != NONE);
-    for start in groups.clone() {
+    in_batches(groups.clone(), |start| {
         ready.extend((entries[start as usize].waits == 0).then_some(start));
         while let Some(group) = ready.pop() {
             order.push(group);
@@ -51,6 +52,6 @@ pub(super) fn order(
                 link = next;
             }
         }
-    }
+    });
     (order.len() == groups.count()).then_some(order)
 }
