@@ -111,6 +111,10 @@ pub enum Planted {
     DropCorrection,
     /// The log is trimmed before a checkpoint covers it.
     TrimTooEarly,
+    /// A doubt about a fork is closed unseen.
+    SkipAudit,
+    /// A `Sync` is answered while a doubt is open.
+    SyncInDoubt,
 }
 
 /// Whether a deliberate fault is switched on. Without the `planted` feature this is `false`.

@@ -97,7 +97,7 @@ pub struct Administrator {
     dead: BTreeSet<usize>,
     /// Servers that have stopped on being retired.
     dismissed: BTreeSet<usize>,
-    /// Newcomers that have yet to serve and vote. A crash may leave their folders half made.
+    /// Newcomers whose folders do not yet say that they have caught up. A crash may leave those half made.
     pub blank: BTreeSet<usize>,
 }
 
@@ -120,6 +120,16 @@ impl World<'_> {
     /// The servers that the cluster has now.
     pub fn present(&self) -> Vec<usize> {
         self.administrator.roster().present().collect()
+    }
+
+    /// Whether all of a site's servers run, and know that they count and that no change is under way.
+    pub fn has_joined(&self, site: usize) -> bool {
+        let roster = self.administrator.roster();
+        let knows = |server: usize| {
+            let process = self.machines[server].process.as_ref();
+            process.is_some_and(|process| process.server.roster().version == roster.version)
+        };
+        site < roster.sites.len() && !roster.is_changing() && roster.set(site, Stage::is_old).all(knows)
     }
 
     pub fn may_start(&self, server: usize) -> bool {

@@ -7,7 +7,7 @@ use loft_copy::{Action, Config, Event as CopyEvent, LocalCopy, Record, Store};
 use loft_layout::Verdict;
 use loft_wire::{Decoder, ToCopy, Vector};
 
-use crate::checks::{Check, Checked, convergence, durability, ensure, order, sync};
+use crate::checks::{Check, Checked, convergence, durability, ensure, forks, order, sync};
 use crate::connections::{Callee, Caller, Direction};
 use crate::faults::Ambush;
 use crate::history::{Contents, Edits};
@@ -250,6 +250,10 @@ impl World<'_> {
                     wanted.extend(desk.own[..tickets].iter().copied());
                     self.tally.check("a sync had all that it should");
                     sync::answered(&self.history, copy, &wanted, &desk.holds)?;
+                    if let Some(running) = desk.copy.as_ref().filter(|_| self.history.has_forked()) {
+                        let receipts = forks::receipts(running.layout());
+                        self.history.syncs_after_forks.push(forks::Synced { copy, wanted, receipts });
+                    }
                 }
             }
             CopyEvent::Checked { matched } => {

@@ -16,7 +16,6 @@ impl World<'_> {
         servers.retain(|&server| {
             let recovered = self.status(server).is_some_and(|status| status.serving && status.voting);
             self.machines[server].lost_state &= !recovered;
-            self.administrator.blank.retain(|&blank| blank != server || !recovered);
             self.machines[server].lost_state && !self.administrator.roster().is_retired(server)
         });
         servers

@@ -36,6 +36,12 @@ impl World<'_> {
         self.wait_until(Check::Liveness, Self::why_unsaved)?;
         self.running_copies().into_iter().try_for_each(|copy| self.sync(copy))?;
         self.wait_until(Check::Liveness, Self::why_not_at_rest)?;
+        // Few added sites have joined by the end of the storm.
+        if self.scenario.sites() > self.scenario.server.roster.sites.len() {
+            self.check_that_sites_save_alone()?;
+            self.network = Network::whole(self.scenario.servers());
+            self.wait_until(Check::Liveness, Self::why_not_at_rest)?;
+        }
         if !self.scenario.faults.is_empty() && self.dice.percent(30) {
             self.check_that_a_minority_is_not_missed()?;
             self.wait_until(Check::Liveness, Self::why_not_at_rest)?;
@@ -81,19 +87,23 @@ impl World<'_> {
         for site in 0..self.scenario.sites() {
             self.network.cut(&self.scenario.servers_at(site), true, u64::MAX);
         }
-        for site in 0..self.scenario.server.roster.sites.len() {
+        for site in 0..self.scenario.sites() {
+            let is_added = site >= self.scenario.server.roster.sites.len();
             // A site that doubts most of its disks waits for the others.
-            if self.recovering_at(site).len() > self.minority_at(site) {
+            if self.recovering_at(site).len() > self.minority_at(site) || is_added && !self.has_joined(site) {
                 continue;
             }
             let copy = self.open_copy(site, None)?;
             self.wait_until(Check::Liveness, |world| world.why_copy_unsaved(copy))?;
             self.edit(
                 copy,
-                &Request::Create { shape: format!("Alone{site}"), kind: "box".into(), values: vec![] },
+                &Request::Create { shape: format!("Alone{copy}"), kind: "box".into(), values: vec![] },
             )?;
             self.wait_until(Check::Liveness, |world| world.why_copy_unsaved(copy))?;
             self.tally.check("a site saved an edit while cut off");
+            if is_added {
+                self.tally.check("an added site saved an edit while cut off");
+            }
         }
         self.wait_until(Check::Bounded, Self::why_over_budget)
     }
@@ -279,6 +289,6 @@ impl World<'_> {
             let trailing = process.workers[Lane::Trailing as usize].layout().expect("this lane has a layout");
             oracle::follows_trailing(server, trailing, &expected)?;
         }
-        Ok(())
+        forks::syncs_were_final(history, &expected, &mut self.tally)
     }
 }

@@ -12,7 +12,7 @@ use loft_layout::{Edit, Layout, Ruling, Writer};
 use loft_server::{Batch, Decision};
 use loft_wire::{Seals, StreamId, Vector};
 
-use crate::checks::{Check, Checked, Violation, ensure};
+use crate::checks::{Check, Checked, Violation, ensure, forks};
 use crate::{Section, Tally};
 
 /// A set of edits, by their indexes in [`History::edits`].
@@ -77,6 +77,7 @@ pub struct History {
     pub forkers: BTreeSet<Writer>,
     /// Whether any server has replaced its live layout.
     pub has_mended: bool,
+    pub syncs_after_forks: Vec<forks::Synced>,
     by_identity: BTreeMap<(u64, u64), Vec<usize>>,
     streams: BTreeMap<StreamId, Vec<Step>>,
     seals: Seals,

@@ -16,6 +16,7 @@ impl World<'_> {
                 Notice::Visible(item) => self.observe_item(server, item)?,
                 _ => note!(self, Story, "s{server} {notice}"),
             }
+            self.process(server).has_caught_up |= matches!(notice, Notice::Serving);
             if let Some(path) = path(notice) {
                 self.tally.path(path);
             }

@@ -45,6 +45,7 @@ pub struct Process {
     pub paused: Option<Vec<Event>>,
     /// What its site had saved when it started.
     pub owes: Edits,
+    pub has_caught_up: bool,
     started_us: u64,
     poll_us: u64,
     /// The jobs that wait for each lane, or `None` if it is idle.
@@ -134,6 +135,7 @@ impl World<'_> {
             workers,
             paused: None,
             owes: self.history.saved_through(&self.scenario.servers_at(self.scenario.site_of(server))),
+            has_caught_up: false,
             started_us,
             poll_us: u64::MAX,
             jobs: Default::default(),
@@ -217,6 +219,10 @@ impl World<'_> {
                 if machine.disk.has_stopped() {
                     self.stop_in_mid_write(server);
                 } else {
+                    // The log's first job after the server has caught up records that.
+                    if lane == Lane::Log && process.has_caught_up && !machine.disk.has_failed() {
+                        self.administrator.blank.remove(&server);
+                    }
                     self.after_work_time(server, lane, Event::Worked { server, run, lane, results });
                 }
                 return Ok(());

@@ -1,17 +1,25 @@
 //! The checkers can fail: each deliberate fault in the servers is caught, by the checker meant for it.
 
 use loft_server::Planted;
-use loft_sim::{Check, Options, run};
+use loft_sim::{Check, FIRST_FORKING_SEED, Options, run};
 use rayon::prelude::*;
 
 /// The search stops at the first catch, which is far earlier than this.
 const MAX_SEEDS: u32 = 20_000;
 
 fn assert_caught(planted: Planted, check: Check) {
+    assert_caught_from(0, planted, check);
+}
+
+fn assert_caught_from(first: u64, planted: Planted, check: Check) {
     let faulty = Options { planted: Some(planted), ..Options::default() };
     let is_caught =
         |&seed: &u64| run(seed, &faulty).violation.is_some_and(|violation| violation.check == check);
-    let seed = (0..MAX_SEEDS).into_par_iter().map(u64::from).by_exponential_blocks().find_first(is_caught);
+    let seed = (0..MAX_SEEDS)
+        .into_par_iter()
+        .map(|seed| first + u64::from(seed))
+        .by_exponential_blocks()
+        .find_first(is_caught);
     let seed = seed.unwrap_or_else(|| panic!("no seed caught {planted:?} as {check:?}"));
     assert_eq!(run(seed, &Options::default()).violation, None, "seed {seed} fails without {planted:?} too");
 }
@@ -50,4 +58,14 @@ fn acknowledging_before_fsync_also_lets_a_server_serve_without_saved_edits() {
 fn skipping_a_dependency_also_makes_copies_differ_and_ends_a_sync_early() {
     assert_caught(Planted::SkipDependency, Check::Convergence);
     assert_caught(Planted::SkipDependency, Check::Sync);
+}
+
+#[test]
+fn without_audits_a_fork_leaves_copies_different() {
+    assert_caught_from(FIRST_FORKING_SEED, Planted::SkipAudit, Check::Convergence);
+}
+
+#[test]
+fn a_sync_during_a_doubt_hands_out_the_side_that_loses() {
+    assert_caught_from(FIRST_FORKING_SEED, Planted::SyncInDoubt, Check::Sync);
 }

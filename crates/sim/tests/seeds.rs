@@ -3,7 +3,8 @@
 use std::process::Command;
 
 use loft_sim::{
-    Detail, FIRST_CHANGING_SEED, FIRST_RELAYED_SEED, Options, Section, fault_names, has_relays, run, run_many,
+    Detail, FIRST_CHANGING_SEED, FIRST_FORKING_SEED, FIRST_RELAYED_SEED, Options, Section, fault_names,
+    has_relays, run, run_many,
 };
 
 const SEEDS: u64 = 3_000;
@@ -23,6 +24,7 @@ const PATHS: &[&str] = &[
     "gave up waiting for a site",
     "listed a sealed stream again",
     "merged a peer's patch",
+    "passed an audit",
     "read a peer's log for settlement",
     "rebased settlement",
     "refused a definition while cut off",
@@ -61,6 +63,7 @@ fn changing_the_servers_during_the_storm_keeps_every_promise() {
     let failures: Vec<_> = summary.violations.iter().take(5).collect();
     assert!(failures.is_empty(), "see `cargo run -p loft-sim -- replay SEED`: {failures:#?}");
     assert!(summary.tally.times(Section::Fault, "a server that was being removed died") > 0);
+    assert!(summary.tally.times(Section::Check, "an added site saved an edit while cut off") > 0);
     for path in ["a change of servers ended in the storm", "stopped on being retired"] {
         assert!(summary.tally.times(Section::Path, path) > 0, "no seed took the path: {path}");
     }
@@ -89,6 +92,19 @@ fn copies_behind_relays_keep_every_promise() {
     }
     let [first, second] = [(); 2].map(|()| run(FIRST_RELAYED_SEED, &Detail::Messages.into()));
     assert!(first == second, "a seed with relays ran differently the second time");
+}
+
+#[test]
+fn a_client_that_forks_leaves_every_copy_the_same_and_costs_others_no_edit() {
+    let kinds = [(FIRST_FORKING_SEED, 800), (FIRST_FORKING_SEED + FIRST_CHANGING_SEED, 100)];
+    let seeds = kinds.into_iter().flat_map(|(first, count)| (first + FIRST_RELAYED_SEED..).take(count));
+    let summary = run_many(seeds, &Options::default(), |_, _| {});
+    let failures: Vec<_> = summary.violations.iter().take(5).collect();
+    assert!(failures.is_empty(), "see `cargo run -p loft-sim -- replay SEED`: {failures:#?}");
+    for path in ["mended its layout", "recorded a fork", "rebased after a fork"] {
+        assert!(summary.tally.times(Section::Path, path) > 0, "no seed took the path: {path}");
+    }
+    assert!(summary.tally.times(Section::Check, "a sync after a fork had the side that won") > 0);
 }
 
 #[test]

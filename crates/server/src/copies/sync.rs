@@ -10,6 +10,7 @@
 
 use loft_wire::Vector;
 
+use crate::config::planted;
 use crate::context::Context;
 use crate::ledger::Reach;
 
@@ -74,7 +75,8 @@ impl Sync {
                 }
                 Stage::Fetching { .. } => return false,
                 Stage::Settling(reach) => {
-                    return ledger.rulings.released.covers(reach) && !ledger.doubts.is_open;
+                    let is_trusted = !ledger.doubts.is_open || planted!(cx.config, SyncInDoubt);
+                    return ledger.rulings.released.covers(reach) && is_trusted;
                 }
             };
         }

@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use super::doubts::Sign;
 use super::{Forks, Span};
 use crate::Notice;
+use crate::config::planted;
 use crate::context::Context;
 use crate::item::{BySource, Item};
 use crate::message::Purpose;
@@ -130,6 +131,7 @@ impl Audit {
         time_us: u64,
     ) -> Option<Change> {
         match self.stage {
+            Stage::Idle if planted!(cx.config, SkipAudit) => cx.replica.doubts_mut().is_open = false,
             Stage::Idle if cx.replica.ledger().doubts.is_open => {
                 cx.notice(Notice::Doubted);
                 self.began_us = time_us;

@@ -8,13 +8,37 @@ use loft_layout::{Layout, Writer};
 use loft_server::Forks;
 
 use super::{Check, Checked, ensure};
+use crate::Tally;
 use crate::forker::{RECEIPT, receipt_for};
 use crate::history::{Edits, History};
 
+/// What a copy showed of the forks when a `sync` ended.
+pub struct Synced {
+    pub copy: usize,
+    /// What had been saved when it asked.
+    pub wanted: Edits,
+    pub receipts: BTreeSet<String>,
+}
+
+pub fn receipts(layout: &Layout) -> BTreeSet<String> {
+    layout.shapes().filter(|shape| shape.kind() == RECEIPT).map(|shape| shape.name().into()).collect()
+}
+
+/// A `sync` that was asked for after the last fork ended with the sides that won. Only a rebase chooses again.
+pub fn syncs_were_final(history: &History, at_rest: &Layout, tally: &mut Tally) -> Checked {
+    let (forged, won): (Edits, _) =
+        (history.saved.ones().filter(|&edit| history.is_forged(edit)).collect(), receipts(at_rest));
+    let is_late = |sync: &&Synced| forged.is_subset(&sync.wanted) && !history.has_rebased();
+    for Synced { copy, receipts, .. } in history.syncs_after_forks.iter().filter(is_late) {
+        tally.check("a sync after a fork had the side that won");
+        ensure!(*receipts == won, Check::Sync, "c{copy} was synced with {receipts:?}, and {won:?} won");
+    }
+    Ok(())
+}
+
 /// The saved edits that took effect in a layout at rest.
 pub fn kept(history: &History, at_rest: &Layout) -> Checked<Edits> {
-    let receipts = at_rest.shapes().filter(|shape| shape.kind() == RECEIPT);
-    let receipts: BTreeSet<String> = receipts.map(|shape| shape.name().into()).collect();
+    let receipts = receipts(at_rest);
     let is_kept = |&edit: &usize| !history.is_forged(edit) || receipts.contains(&receipt_for(edit));
     let kept: Edits = history.saved.ones().filter(is_kept).collect();
     let mut numbers = BTreeSet::new();
