@@ -45,3 +45,9 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} reports {{ $labels.kind }}: its disk failed, or its budget is too small."
+
+      - alert: LoftClientForked
+        expr: sum(increase(loft_incidents_total{kind=~"forked|mended"}[1h])) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "A client sent different edits under one number. It is mended, and `loft status` names the user."

@@ -278,6 +278,13 @@ impl LocalCopy {
         (self.writer, self.last_seq) = (self.config.writer(self.random.random()), 0);
     }
 
+    /// For a copy whose memory was cloned. Its twin draws the same random numbers, so the clock tells them apart.
+    pub(crate) fn part_from_twin(&mut self, now_us: u64) {
+        self.random = ChaCha8Rng::seed_from_u64(self.random.random::<u64>() ^ now_us);
+        self.wants_snapshot = true;
+        self.become_new_writer();
+    }
+
     pub(crate) fn check_is_due(&self, now_us: u64) -> bool {
         now_us.saturating_sub(self.checked_us) >= self.config.check_interval_us
     }

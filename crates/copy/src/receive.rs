@@ -6,6 +6,7 @@
 
 use std::collections::VecDeque;
 
+use bytes::Bytes;
 use loft_layout::{Edit, Layout, Ruling, Verdict, Writer};
 use loft_wire::{FeedItem, Position, Tally, ToCopy, Vector};
 
@@ -24,8 +25,8 @@ struct Reload {
 }
 
 /// What merging a feed item did.
-enum Merged {
-    Edit { writer: Writer, seq: u64, fresh: bool },
+enum Merged<'a> {
+    Edit { writer: Writer, seq: u64, bytes: &'a Bytes, fresh: bool },
     Verdict(Verdict),
 }
 
@@ -140,12 +141,12 @@ impl LocalCopy {
         let LocalCopy { layout, vector, own, events, config, connection, .. } = self;
         let mut saved = Vec::new();
         merge(layout, vector, item, |merged| match merged {
-            Merged::Edit { writer, seq, fresh } => {
+            Merged::Edit { writer, seq, bytes, fresh } => {
                 if fresh && config.report_applied {
                     events.push_back(Event::Applied { writer, seq });
                 }
                 if connection.as_ref().is_some_and(|connection| connection.names(writer)) {
-                    saved.push((writer, seq));
+                    saved.push((writer, seq, bytes));
                 }
             }
             Merged::Verdict(verdict) => report_verdict(own.forget(verdict.id), verdict, events),
@@ -153,7 +154,14 @@ impl LocalCopy {
         if let &FeedItem::Batch { stream, seq, .. } = item {
             self.needs.seal(Position { stream, seq });
         }
-        for (writer, seq) in saved {
+        for (writer, seq, bytes) in saved {
+            let is_other = |own: &Unsaved| (own.writer, own.seq) == (writer, seq) && own.bytes != bytes;
+            if self.outbox.edits().front().is_some_and(is_other) {
+                self.part_from_twin(now_us);
+                return Err(
+                    "a clone of this client has saved another edit in the place of one made here".into()
+                );
+            }
             self.save(now_us, writer, seq);
         }
         Ok(())
@@ -238,18 +246,23 @@ impl LocalCopy {
 }
 
 /// Applies one feed item, without solving. The vector passes it only if all of it could be read.
-fn merge(
+fn merge<'a>(
     layout: &mut Layout,
     vector: &mut Vector,
-    item: &FeedItem,
-    mut report: impl FnMut(Merged),
+    item: &'a FeedItem,
+    mut report: impl FnMut(Merged<'a>),
 ) -> Result<(), Failure> {
     match item {
         FeedItem::Batch { stream, seq, edits } => {
             for bytes in edits {
                 let edit = Edit::decode(bytes)
                     .map_err(|error| format!("bad edit in batch {stream}@{seq}: {error}"))?;
-                report(Merged::Edit { writer: edit.writer, seq: edit.seq, fresh: layout.apply(&edit) });
+                report(Merged::Edit {
+                    writer: edit.writer,
+                    seq: edit.seq,
+                    bytes,
+                    fresh: layout.apply(&edit),
+                });
             }
         }
         FeedItem::Ruling { number, .. } if *number > vector.rulings + 1 => {

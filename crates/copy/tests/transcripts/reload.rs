@@ -129,3 +129,21 @@ fn a_mismatch_reloads_and_keeps_unsaved_edits() {
     script.expect(&["reloaded", "connected", "send w1"]);
     assert_eq!((script.mm("A.x"), script.mm("B.x")), (5, 9));
 }
+
+#[test]
+fn a_copy_whose_clone_took_its_number_says_so_reloads_and_goes_on_as_another_writer() {
+    let mut script = Script::open(|_| {});
+    script.set("A.x", 5);
+    let twins = script.saved_by(script.copy.writer(), &set("B.x", 7));
+    script.receive([twins]);
+    script.expect(&[
+        "send w1",
+        "left: a clone of this client has saved another edit in the place of one made here",
+        "dial B for wx, wanting a snapshot",
+    ]);
+    script.serve();
+    script.set("A.y", 1);
+    script.save_and_feed();
+    assert_eq!(["A.x", "B.x", "A.y"].map(|it| script.mm(it)), [0, 7, 1]);
+    assert_eq!(script.copy.layout().digest(), script.saved.digest());
+}

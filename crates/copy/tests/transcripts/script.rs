@@ -98,9 +98,12 @@ impl Script {
 
     /// Someone else's edit is saved. Returns the feed that carries it.
     pub fn colleague(&mut self, json: &str) -> ToCopy {
+        self.saved_by(Writer::from_random(99), json)
+    }
+
+    pub fn saved_by(&mut self, writer: Writer, json: &str) -> ToCopy {
         let request = loft_formats::parse_edit(json).unwrap();
-        let authored =
-            self.saved.author(Writer::from_random(99), self.epoch_us + self.now_us, &request).unwrap();
+        let authored = self.saved.author(writer, self.epoch_us + self.now_us, &request).unwrap();
         self.batch(vec![authored.edit.encode().into()])
     }
 
