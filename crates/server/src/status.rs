@@ -62,7 +62,7 @@ pub struct Status {
     pub overdue: u64,
     /// How often settlement has restarted from the live layout.
     pub rebases: u64,
-    /// Whether its layout may differ from others' because of a fork. It answers no `Sync` meanwhile.
+    /// Whether its layout may differ from others' because of a fork. A `Sync` waits meanwhile.
     pub in_doubt: bool,
     /// The cluster's record of forks.
     pub forks: Forks,

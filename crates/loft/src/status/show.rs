@@ -47,10 +47,12 @@ fn summary(survey: &Survey) -> Vec<String> {
         Digests::Different => Some("THE DIGESTS DIFFER at one ruling.".into()),
     });
     for (user, last) in BTreeMap::from_iter(survey.forks().iter().map(|fork| (&fork.user, fork))) {
-        let (minutes, refusal) =
-            (last.age_s / 60, if last.refused { ", and its edits are refused" } else { "" });
+        let (age, refusal) = (
+            format!("{} min {} s", last.age_s / 60, last.age_s % 60),
+            if last.refused { ", and its edits are refused" } else { "" },
+        );
         sentences.push(format!(
-            "A client of {user} sent different edits under one number {minutes} min ago. That is mended{refusal}."
+            "A client of {user} sent different edits under one number {age} ago. That is mended{refusal}."
         ));
     }
     sentences

@@ -16,8 +16,15 @@ use crate::ledger::Reach;
 
 enum Stage {
     Asking,
-    Fetching { target: Vector, since_us: u64 },
+    Fetching {
+        target: Vector,
+        since_us: u64,
+    },
     Settling(Reach),
+    /// Until no doubt is open. New ones cannot put it off past the end of an audit that began after this stage did.
+    Trusting {
+        until_audits: u64,
+    },
 }
 
 /// One connection's requests. A later one does not replace the one in hand, which could then be put off for ever.
@@ -74,9 +81,13 @@ impl Sync {
                     Stage::Asking
                 }
                 Stage::Fetching { .. } => return false,
-                Stage::Settling(reach) => {
-                    let is_trusted = !ledger.doubts.is_open || planted!(cx.config, SyncInDoubt);
-                    return ledger.rulings.released.covers(reach) && is_trusted;
+                Stage::Settling(reach) if ledger.rulings.released.covers(reach) => {
+                    Stage::Trusting { until_audits: ledger.doubts.audits + 2 }
+                }
+                Stage::Settling(_) => return false,
+                Stage::Trusting { until_audits } => {
+                    let is_audited = !ledger.doubts.is_open || ledger.doubts.audits >= *until_audits;
+                    return is_audited || planted!(cx.config, SyncInDoubt);
                 }
             };
         }

@@ -6,7 +6,7 @@
 //!   again. So no copy keeps what a server showed it before, whichever server it has moved to.
 //! - Only a writer that is proven to have forked is recorded.
 //! - Servers wait a while for each other, so that one reload does for all.
-//! - The doubt stays open until then, and no `Sync` is answered.
+//! - The doubt stays open until then, and a `Sync` waits.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -46,6 +46,9 @@ pub(crate) struct Doubts {
     pub suspects: BTreeMap<u64, Sign>,
     /// An audit has changed the live layout, and copies have yet to reload.
     pub is_mended: bool,
+    /// How many audits have ended in this run.
+    #[serde(skip)]
+    pub audits: u64,
     /// The batch that brought each writer's last edit.
     tips: BTreeMap<u64, Position>,
 }
@@ -106,6 +109,7 @@ impl Doubts {
 
     /// Closes the doubt, unless another has been raised since the one that was audited.
     pub fn close(&mut self, audited: &Span) {
+        self.audits += 1;
         if self.raised == *audited {
             self.is_open = false;
             self.suspects.clear();

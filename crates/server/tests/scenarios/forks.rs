@@ -2,6 +2,7 @@
 
 use loft_layout::Request;
 use loft_server::{Config, Notice};
+use loft_wire::ToServer;
 
 use crate::cluster::{Cluster, SECOND};
 use crate::copy::{Copy, create, define, set};
@@ -163,9 +164,10 @@ fn an_edit_that_is_sent_through_both_sides_of_a_partition_is_no_fork() {
 }
 
 #[test]
-fn forking_again_and_again_reloads_the_cluster_once_a_pause() {
+fn forking_again_and_again_reloads_the_cluster_once_a_pause_and_starves_no_sync() {
     let (mut cluster, honest, twins) = start(|config| config.reload_pause_us = 30 * SECOND);
-    for round in 0..40 {
+    let synced = cluster.copies[honest[1]].synced;
+    for round in 0..80 {
         for (side, twin) in twins.into_iter().enumerate() {
             cluster.copies[twin].writer = loft_layout::Writer::from_random(1_000 + round);
             cluster.connect(twin, side);
@@ -173,10 +175,14 @@ fn forking_again_and_again_reloads_the_cluster_once_a_pause() {
         cluster.until("they are back", |it| twins.iter().all(|&twin| it.copies[twin].is_caught_up));
         cluster.edit(twins[0], set("A.x", round as i64));
         cluster.edit(twins[1], set("B.x", round as i64));
-        cluster.run(SECOND);
+        cluster.run(SECOND / 2);
         cluster.save(honest[0], set("A.y", round as i64));
+        if round == 0 {
+            cluster.send(honest[1], ToServer::Sync { id: synced + 1 });
+        }
     }
+    assert!(cluster.status(1).in_doubt && cluster.copies[honest[1]].synced > synced);
     assert!(cluster.status(0).forks.reloads <= 4, "{:?}", cluster.status(0).forks);
     cluster.assert_agreed(&honest);
-    assert_eq!(cluster.copies[honest[1]].get("A.y"), Some(39));
+    assert_eq!(cluster.copies[honest[1]].get("A.y"), Some(79));
 }
