@@ -62,7 +62,9 @@ fn get(cluster: &Cluster, node: &str, path: &str) -> String {
 /// Cuts site a off, and has each side save its own first edit of a new writer.
 fn fork(cluster: &Cluster, token: &str, run: u64) {
     let sides = [("a-1", "West"), ("b-1", "East")];
-    let opened = sides.map(|(node, _)| Side::open(cluster, node, token, run));
+    let mut opened = sides.map(|(node, _)| Side::open(cluster, node, token, run));
+    // The earlier edit wins, and the two servers' clocks may be in either order.
+    opened[1].time_us = opened[0].time_us + 1;
     cluster.cut(&[("a", "b"), ("b", "a"), ("a", "c"), ("c", "a")]);
     eventually("a is cut off", || cluster.status_of("a-1")["server"]["reachable"] == json!([]));
     for (mut side, (node, name)) in opened.into_iter().zip(sides) {
