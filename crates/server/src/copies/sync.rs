@@ -12,6 +12,7 @@ use loft_wire::Vector;
 
 use crate::config::planted;
 use crate::context::Context;
+use crate::forks::{Auditing, Forks};
 use crate::ledger::Reach;
 
 enum Stage {
@@ -24,6 +25,7 @@ enum Stage {
     /// Until no doubt is open. New ones cannot put it off past the end of an audit that began after this stage did.
     Trusting {
         until_audits: u64,
+        since_us: u64,
     },
 }
 
@@ -82,12 +84,15 @@ impl Sync {
                 }
                 Stage::Fetching { .. } => return false,
                 Stage::Settling(reach) if ledger.rulings.released.covers(reach) => {
-                    Stage::Trusting { until_audits: ledger.doubts.audits + 2 }
+                    Stage::Trusting { until_audits: ledger.doubts.audits + 2, since_us: cx.now_us() }
                 }
                 Stage::Settling(_) => return false,
-                Stage::Trusting { until_audits } => {
+                Stage::Trusting { until_audits, since_us } => {
                     let is_audited = !ledger.doubts.is_open || ledger.doubts.audits >= *until_audits;
-                    return is_audited || planted!(cx.config, SyncInDoubt);
+                    // The copy may have reloaded at a peer that had yet to mend its layout.
+                    let is_awaited = Forks::version(&ledger.rulings.register) > 0
+                        && Auditing::of_peers(cx, *since_us) != Auditing::No;
+                    return is_audited && !is_awaited || planted!(cx.config, SyncInDoubt);
                 }
             };
         }

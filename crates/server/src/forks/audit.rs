@@ -41,6 +41,17 @@ pub(crate) enum Auditing {
     Checking,
 }
 
+impl Auditing {
+    /// The least advanced of the peers' audits, for something that has waited for them since `since_us`. A peer
+    /// counts for a while after it falls silent, since that is when its copies move.
+    pub fn of_peers(cx: &Context, since_us: u64) -> Self {
+        let is_recent = |then_us| cx.since(then_us) < PATIENCE_SILENCES * cx.config.silence_us;
+        let peers = cx.config.peers().map(|peer| &cx.peers[peer]);
+        let heard = peers.filter(|peer| is_recent(since_us) && is_recent(peer.heard_us));
+        heard.map(|peer| peer.auditing).max().unwrap_or_default()
+    }
+}
+
 #[derive(Default)]
 enum Stage {
     #[default]
@@ -193,10 +204,9 @@ impl Audit {
         }
         let (forks, doubts) = (Forks::of(&register), &cx.replica.ledger().doubts);
         self.is_owing = doubts.is_mended || !self.unrecorded(&forks, &self.suspects).is_empty();
-        let is_patient = cx.since(since_us) < PATIENCE_SILENCES * cx.config.silence_us;
-        let peers = cx.reachable().map(|peer| cx.peers[peer].auditing).max().filter(|_| is_patient);
+        let peers = Auditing::of_peers(cx, since_us);
         if !self.is_owing {
-            if peers <= Some(Auditing::No) {
+            if peers == Auditing::No {
                 cx.replica.doubts_mut().close(&self.span);
                 shelf.outdate();
                 self.stage = Stage::Idle;
@@ -204,7 +214,7 @@ impl Audit {
             return None;
         }
         let is_paused = forks.is_paused(time_us, cx.config.reload_pause_us);
-        if peers == Some(Auditing::Checking) || is_paused || cx.now_us() < self.next_request_us {
+        if peers == Auditing::Checking || is_paused || cx.now_us() < self.next_request_us {
             return None;
         }
         self.next_request_us = cx.now_us() + cx.config.request_timeout_us;
