@@ -21,7 +21,7 @@ reading, and not reproduced.
 
 ## Further attributes
 
-Both holes were later reproduced on simulated servers. The first has its own entry. For the second, a definition that
+Both holes were later reproduced on simulated servers. The first has [its own entry](forks.md). For the second, a definition that
 arrived before the write ended as `missing`, and one that arrived after it was enforced.
 
 | option | why not |
