@@ -18,10 +18,10 @@ use loft_link::Connector;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, Sleep};
 
-use crate::heavy;
 use crate::journal::Journal;
 use crate::nodes::Nodes;
 use crate::socket::Socket;
+use crate::{free_core, heavy};
 
 /// The most frames that are merged before a solve.
 const MAX_FRAMES_PER_SOLVE: usize = 1024;
@@ -219,10 +219,23 @@ impl Client {
 
     /// Waits for input or the timer, and advances the copy once.
     async fn step(&mut self) -> Result<()> {
-        if !self.has_input {
+        if !self.has_input && !self.copy.has_patch_waiting() {
             poll_fn(|context| self.poll_input(context)).await?;
         }
-        if self.copy.has_heavy_work(self.now_us()) {
+        if self.copy.has_patch_waiting() {
+            tokio::select! {
+                biased;
+                _core = free_core() => tokio::task::block_in_place(|| self.copy.advance(self.now_us())),
+                input = poll_fn(|context| self.poll_news(context)) => {
+                    input?;
+                    if !self.copy.has_patch_waiting() {
+                        // The connection has failed, and the next step must act on that.
+                        return Ok(());
+                    }
+                    self.copy.save_meanwhile(self.now_us());
+                }
+            }
+        } else if self.copy.has_heavy_work(self.now_us()) {
             heavy(|| self.copy.advance(self.epoch.elapsed().as_micros() as u64)).await;
         } else if self.has_input {
             self.copy.advance(self.now_us());
@@ -235,6 +248,16 @@ impl Client {
     }
 
     fn poll_input(&mut self, context: &mut Context) -> Poll<Result<()>> {
+        if let Poll::Ready(news) = self.poll_news(context) {
+            return Poll::Ready(news);
+        }
+        let Some(timer_us) = self.copy.next_timer() else { return Poll::Pending };
+        self.timer.as_mut().reset(self.epoch + Duration::from_micros(timer_us));
+        self.timer.poll_unpin(context).map(Ok)
+    }
+
+    /// Any input but the timer.
+    fn poll_news(&mut self, context: &mut Context) -> Poll<Result<()>> {
         if let Some(Poll::Ready(stored)) = self.storing.as_mut().map(|storing| storing.poll_unpin(context)) {
             self.storing = None;
             self.journal = Some(stored??);
@@ -254,12 +277,7 @@ impl Client {
             }
             self.has_input = true;
         }
-        if self.has_input {
-            return Poll::Ready(Ok(()));
-        }
-        let Some(timer_us) = self.copy.next_timer() else { return Poll::Pending };
-        self.timer.as_mut().reset(self.epoch + Duration::from_micros(timer_us));
-        self.timer.poll_unpin(context).map(Ok)
+        if self.has_input { Poll::Ready(Ok(())) } else { Poll::Pending }
     }
 
     fn act(&mut self) {

@@ -29,14 +29,18 @@ pub use client::{Client, Options};
 pub use import::{Import, Imported};
 pub use loft_cluster::ClusterFile;
 pub use loft_copy::{Applied, Event, STRANDED};
-use tokio::sync::Semaphore;
+pub use presence::{Presence, Seen};
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 /// Runs long work, such as a digest or an export, without holding up the process's other tasks.
 /// No more run at once than there are cores. It is cancel-safe: the work is whole or not begun.
 pub async fn heavy<T>(work: impl FnOnce() -> T) -> T {
-    static CORES: LazyLock<Semaphore> =
-        LazyLock::new(|| Semaphore::new(std::thread::available_parallelism().map_or(1, usize::from)));
-    let _permit = CORES.acquire().await;
+    let _core = free_core().await;
     tokio::task::block_in_place(work)
 }
-pub use presence::{Presence, Seen};
+
+async fn free_core() -> SemaphorePermit<'static> {
+    static CORES: LazyLock<Semaphore> =
+        LazyLock::new(|| Semaphore::new(std::thread::available_parallelism().map_or(1, usize::from)));
+    CORES.acquire().await.expect("it is never closed")
+}

@@ -121,6 +121,12 @@ impl Connection {
         }
     }
 
+    /// The feed items that wait, up to any snapshot.
+    pub(crate) fn queued_feed(&self) -> impl Iterator<Item = &FeedItem> {
+        let before = self.inbox.iter().take_while(|message| !matches!(message, ToCopy::Snapshot { .. }));
+        before.flat_map(|message| if let ToCopy::Feed(items) = message { &items[..] } else { &[] })
+    }
+
     /// Whether the waiting messages could take much longer than a frame to act on.
     pub(crate) fn is_heavy(&self, takes_marks: bool) -> bool {
         let ready = &self.inbox[..self.held_from.unwrap_or(self.inbox.len())];

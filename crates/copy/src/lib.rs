@@ -32,6 +32,7 @@ mod receive;
 mod send;
 mod syncs;
 pub mod wait;
+mod waiting;
 
 pub use clock::Clock;
 pub use config::Config;

@@ -179,7 +179,7 @@ impl LocalCopy {
         Ok(())
     }
 
-    fn save(&mut self, now_us: u64, writer: Writer, seq: u64) {
+    pub(crate) fn save(&mut self, now_us: u64, writer: Writer, seq: u64) {
         for edit in self.outbox.take_saved(writer, seq) {
             self.events.push_back(Event::Saved { ticket: edit.ticket, writer: edit.writer, seq: edit.seq });
             self.connection.iter_mut().for_each(|connection| connection.progress_us = now_us);

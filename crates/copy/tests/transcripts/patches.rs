@@ -31,6 +31,26 @@ fn a_patch_brings_edits_acknowledgements_and_verdicts_beside_an_unsaved_edit() {
 }
 
 #[test]
+fn edits_are_sent_and_saved_while_a_patch_waits_and_nothing_else_shows() {
+    let mut script = Script::open(|_| {});
+    let base = script.saved.base();
+    script.colleague(&set("B.y", 3));
+    script.queue([patch(&script, script.saved.patch(base))]);
+    script.copy.edit(script.now_us, &loft_formats::parse_edit(&set("A.x", 5)).unwrap()).unwrap();
+    script.save_meanwhile();
+    let feed = [script.colleague(&set("B.x", 4)), script.save()];
+    script.take_transcript();
+    script.queue(feed);
+    script.save_meanwhile();
+    script.expect(&["saved #1"]);
+    assert_eq!((script.mm("A.x"), script.mm("B.y"), script.copy.unsaved()), (5, 0, 0));
+
+    script.advance();
+    script.expect(&["patched"]);
+    assert_eq!(script.copy.layout().digest(), script.saved.digest());
+}
+
+#[test]
 fn a_damaged_patch_makes_the_copy_reload_with_its_unsaved_edits() {
     let mut script = Script::open(|_| {});
     script.set("A.x", 5);

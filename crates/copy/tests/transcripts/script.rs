@@ -154,10 +154,14 @@ impl Script {
     }
 
     pub fn receive(&mut self, messages: impl IntoIterator<Item = ToCopy>) {
+        self.queue(messages);
+        self.advance();
+    }
+
+    pub fn queue(&mut self, messages: impl IntoIterator<Item = ToCopy>) {
         for frame in messages.into_iter().flat_map(|message| loft_wire::encode(&message)) {
             self.copy.handle_frame(self.now_us, self.link, &frame);
         }
-        self.advance();
     }
 
     pub fn save_and_feed(&mut self) {
@@ -196,6 +200,15 @@ impl Script {
 
     pub fn advance(&mut self) {
         self.copy.advance(self.now_us);
+        self.drain();
+    }
+
+    pub fn save_meanwhile(&mut self) {
+        self.copy.save_meanwhile(self.now_us);
+        self.drain();
+    }
+
+    fn drain(&mut self) {
         while let Some(event) = self.copy.poll_event() {
             self.transcript.push(describe(event));
         }
