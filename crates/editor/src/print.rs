@@ -16,6 +16,8 @@ pub const LABEL_AT: &str = "label_at";
 
 const MOST_LABEL_CHARS: usize = 200;
 const MOST_LINES: usize = 40;
+/// A longer word is a tag or an address, and may be broken.
+const MOST_WORD_CHARS: usize = 20;
 const USUAL_FONT_MM: f64 = 140.0;
 /// The width of an average character, and the height of a line, in font sizes.
 const CHAR_WIDTH: f64 = 0.52;
@@ -152,8 +154,9 @@ fn flat(text: &str) -> Cow<'_, str> {
 }
 
 /// Breaks a line into pieces of so many characters, where its words allow. Thai, Chinese and the like need no spaces.
-fn wrap(line: &str, chars: usize) -> impl Iterator<Item = &str> {
-    let mut rest = Some(line);
+/// A very long word is broken after a sign such as `-`, or else anywhere.
+fn wrap(whole: &str, chars: usize) -> impl Iterator<Item = &str> {
+    let mut rest = Some(whole);
     std::iter::from_fn(move || {
         let (line, mut width) = (rest.take()?, 0);
         let overflows = |&(_, char): &(usize, char)| {
@@ -162,7 +165,14 @@ fn wrap(line: &str, chars: usize) -> impl Iterator<Item = &str> {
         };
         let Some((limit, char)) = line.char_indices().find(overflows) else { return Some(line) };
         let space = line[..limit + char.len_utf8()].rfind(' ');
+        let within_word = || {
+            let word = whole[..whole.len() - line.len()].rfind(' ').map_or(whole, |at| &whole[at + 1..]);
+            word.chars().take_while(|&char| char != ' ').nth(MOST_WORD_CHARS)?;
+            let sign = line[..limit].rfind(['-', '_', '/', '\\', '.', ',', ';', ':']);
+            Some(sign.map(|at| at + 1).filter(|&end| end > limit / 2).unwrap_or(limit))
+        };
         let end = space
+            .or_else(within_word)
             .or((char >= FIRST_UNSPACED).then_some(limit))
             .or_else(|| Some(limit + line[limit..].find(' ')?));
         rest = end.map(|end| line[end..].trim_start_matches(' '));

@@ -55,9 +55,25 @@ fn a_long_label_is_folded_so_that_it_can_be_read() {
     }
     let picture = desk.editor.picture(&desk.host.layout);
     assert_eq!(picture.texts.lines().collect::<Vec<_>>().join(" "), label);
-    for line in picture.labels.chunks(5) {
-        let (y, font) = (line[2], line[3]);
+    for line in picture.labels.chunks(4) {
+        let (y, font) = (line[1], line[2]);
         assert!(font > 8.0 && y - font / 2.0 > 0.0 && y + font / 2.0 < 60.0, "{line:?}");
+    }
+}
+
+#[test]
+fn a_label_with_no_spaces_is_folded_too_but_no_ordinary_word_is_broken() {
+    let mut desk = Desk::boxes(&[(0, 0)], &[]);
+    desk.set("A", "h", "100");
+    let mut lines = |label: &str| -> Vec<String> {
+        desk.set("A", "label", label);
+        desk.editor.picture(&desk.host.layout).texts.lines().map(Into::into).collect()
+    };
+    assert_eq!(lines("Turbocharger"), ["Turbocharger"]);
+    assert_eq!(lines("BLK12-ERSWC-PU2040-DISCH"), ["BLK12-", "ERSWC-", "PU2040-", "DISCH"]);
+    for label in ["Seewasserkühlpumpendruckleitungsrückschlagventil", &"é".repeat(200)] {
+        let lines = lines(label);
+        assert!(lines.len() > 2 && lines.concat() == label, "{lines:?}");
     }
 }
 
