@@ -96,6 +96,19 @@ impl Listed {
         let count = constraints.len();
         Self(constraints.take(MOST_CONSTRAINTS).map(|constraint| describe(&constraint)).collect(), count)
     }
+
+    /// Describes again those that have turned round or had their verdict.
+    fn follow(&mut self, layout: &Layout) {
+        let now: Vec<_> = layout.constraints_named(self.0.iter().map(|it| it.name.clone())).collect();
+        for constraint in now {
+            let name = constraint.name();
+            if let Some(old) = self.0.iter_mut().find(|it| it.name == name)
+                && (old.computes != constraint.computes() || old.pending != constraint.is_pending())
+            {
+                *old = describe(&constraint);
+            }
+        }
+    }
 }
 
 impl<'a> Shape<'a> {
@@ -115,10 +128,13 @@ impl<'a> Shape<'a> {
 
 impl Editor {
     pub(crate) fn panel(&mut self, layout: &Layout) -> Panel<'_> {
-        // Finding which way a hub's constraints flow takes milliseconds, so it waits for the end of a drag.
+        // Finding all of a hub's constraints takes milliseconds, so a drag only follows those that are on show.
         if self.drag.is_none() {
             self.focus.invalidate();
             self.listed = self.selection.only(layout).map(Listed::of).unwrap_or_default();
+        } else {
+            self.listed.follow(layout);
+            self.turn_links(layout);
         }
         let shapes = self.selection.shapes(layout);
         let system = shapes.first().map(|&shape| text(shape, SYSTEM));

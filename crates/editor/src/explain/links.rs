@@ -4,7 +4,7 @@ use loft_layout::{ConstraintView, Id, Layout};
 use rustc_hash::FxHashSet;
 use serde::Serialize;
 
-use super::describe::{Family, describe};
+use super::describe::{Described, Family, describe};
 use crate::Editor;
 use crate::figure::{Figure, Symbol, axis_of};
 use crate::geometry::{Axis, Point, Rect};
@@ -39,6 +39,9 @@ pub struct Link {
     /// The place that it computes from, and the place that it computes.
     #[serde(skip)]
     ends: [(Id, String); 2],
+    /// The attribute that it computed when this was worked out.
+    #[serde(skip)]
+    computes: Option<String>,
 }
 
 #[derive(Serialize)]
@@ -77,7 +80,8 @@ impl Link {
         };
         let output = described.named.iter().position(is_output).unwrap_or(0);
         let link = Self::between(layout, &described.named, output, tone)?;
-        Some(Self { name: described.name, family: described.family, gap: described.gap, ..link })
+        let Described { name, family, gap, computes, .. } = described;
+        Some(Self { name, family, gap, computes, ..link })
     }
 
     /// A link to one of the attributes that an equation names, from the first on another shape.
@@ -98,6 +102,7 @@ impl Link {
             axis: axis_of(&to.1),
             gap: None,
             ends: [end(from)?, end(to)?],
+            computes: None,
         })
     }
 
@@ -135,6 +140,22 @@ impl Editor {
         let mut seen = FxHashSet::default();
         links.retain(|link| seen.insert(link.name.clone()));
         links
+    }
+
+    /// Works out again only those links whose constraints have turned round.
+    pub(crate) fn turn_links(&mut self, layout: &Layout) {
+        let Some(mut links) = self.focus.links.take() else { return };
+        let now: Vec<_> = layout.constraints_named(links.iter().map(|link| link.name.clone())).collect();
+        for constraint in now {
+            let name = constraint.name();
+            if let Some(link) = links.iter_mut().find(|link| link.name == name)
+                && link.computes != constraint.computes()
+                && let Some(turned) = Link::of(self, layout, &constraint, link.tone)
+            {
+                *link = turned;
+            }
+        }
+        self.focus.links = Some(links);
     }
 
     pub(crate) fn overlay(&mut self, layout: &Layout) -> Overlay {

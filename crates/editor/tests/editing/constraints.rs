@@ -102,6 +102,20 @@ fn a_value_is_traced_to_its_source_and_whoever_set_that() {
 }
 
 #[test]
+fn a_constraint_turns_round_on_show_while_its_follower_is_dragged() {
+    let mut desk = Desk::boxes(&[(0, 0), (300, 0)], &["B.x = A.right + 200"]);
+    let flow = |desk: &mut Desk| {
+        let computes = desk.run("panel")["shape"]["constraints"][0]["computes"].take();
+        (computes, desk.run("overlay")["links"][0]["to"][0].as_f64())
+    };
+    desk.select(&["B"]);
+    assert_eq!(flow(&mut desk), (json!("B.x"), Some(300.0)));
+    desk.call("beginDrag", json!({"handle": null}));
+    desk.call("dragTo", json!({"delta": [40, 0], "snap": false}));
+    assert_eq!(flow(&mut desk), (json!("A.x"), Some(140.0)));
+}
+
+#[test]
 fn the_reach_of_a_drag_is_what_it_then_moves() {
     let mut desk = Desk::new(&RUN);
     for name in ["T", "P", "V", "L"] {
