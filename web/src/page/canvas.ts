@@ -4,8 +4,10 @@ import type { Point } from "../model/calls";
 import type { Insets } from "../model/camera";
 import type { Pointer } from "../model/messages";
 import { h, isTyping } from "./dom";
+import { currentTool } from "./panels/toolbar";
 import { listenToPinches } from "./pinch";
-import { on, send } from "./worker";
+import { holdKeysUntil } from "./typeahead";
+import { ask, latest, on, send } from "./worker";
 
 /** What the panels cover, with a margin. */
 const INSETS: Insets = { top: 76, right: 40, bottom: 92, left: 40 };
@@ -42,9 +44,17 @@ export function listenToCanvas(): void {
     send("pointer", "down", pointerOf(event));
   };
   canvas.onpointermove = (event) => event.isPrimary && send("pointer", "move", pointerOf(event));
-  canvas.onpointerup = (event) => event.isPrimary && send("pointer", "up", pointerOf(event));
+  canvas.onpointerup = (event) => {
+    if (!event.isPrimary) return;
+    const answered = ask("pointer", "up", pointerOf(event));
+    // A click opens a text box if it places a text, or is on a gap.
+    if (currentTool() === "text" || latest.cursor === "text") holdKeysUntil(answered);
+  };
   canvas.onpointerleave = (event) => send("pointer", "leave", pointerOf(event));
-  canvas.ondblclick = (event) => send("pointer", "double", pointerOf(event));
+  canvas.ondblclick = (event) => {
+    const answered = ask("pointer", "double", pointerOf(event));
+    if (currentTool() === "select") holdKeysUntil(answered);
+  };
   canvas.onpointercancel = () => send("cancel");
   canvas.oncontextmenu = (event) => event.preventDefault();
   canvas.addEventListener("wheel", wheel, { passive: false });

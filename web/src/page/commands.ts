@@ -7,8 +7,9 @@ import { focusEquation } from "./panels/equation";
 import { showHelp } from "./panels/help";
 import { openSearch } from "./panels/search";
 import { toast } from "./panels/toasts";
-import { chooseTool, TOOLS } from "./panels/toolbar";
-import { call, latest, send } from "./worker";
+import { chooseTool, currentTool, TOOLS } from "./panels/toolbar";
+import { holdKeysUntil } from "./typeahead";
+import { ask, call, latest, send } from "./worker";
 
 /** One with no `run` is a pointer gesture, or is carried out by the browser. */
 export type Command = { label: string; keys: string[]; run?: () => unknown };
@@ -16,6 +17,11 @@ export type Command = { label: string; keys: string[]; run?: () => unknown };
 export async function travel(way: "undo" | "redo"): Promise<void> {
   const text = await call(way, {});
   if (text) toast({ key: "history", text });
+}
+
+function confirm(): void {
+  const answered = ask("confirm");
+  if (currentTool() === "select") holdKeysUntil(answered);
 }
 
 function toggleLock(): unknown {
@@ -33,7 +39,7 @@ export function commands(): Record<string, Command[]> {
       { label: "Paste at the pointer", keys: ["Mod+V"] },
       { label: "Duplicate", keys: ["Mod+D"], run: () => call("duplicate", {}) },
       { label: "Delete", keys: ["Delete", "Backspace"], run: () => call("delete", {}) },
-      { label: "Relabel", keys: ["Enter", "F2"], run: () => send("confirm") },
+      { label: "Relabel", keys: ["Enter", "F2"], run: confirm },
       { label: "Nudge", keys: ["Arrows"] },
       { label: "Nudge ten times as far", keys: ["Shift+Arrows"] },
       { label: "Drag without snapping", keys: ["Alt+drag"] },

@@ -1,6 +1,7 @@
 /** Editing a label or a gap where it is on the canvas. */
 
 import { canvas } from "../canvas";
+import { releaseKeys } from "../typeahead";
 import { call, on } from "../worker";
 import { field } from "./field";
 
@@ -25,5 +26,6 @@ export function listenToPrompts(): void {
     input.addEventListener("blur", () => setTimeout(() => input.remove()));
     canvas.after(input);
     input.focus();
+    releaseKeys();
   });
 }

@@ -4,7 +4,7 @@ import type { Tool } from "../../model/messages";
 import { canEdit } from "../access/session";
 import { fill, h } from "../dom";
 import { iconButton } from "../icons";
-import { latest, on, send } from "../worker";
+import { ask, latest, on } from "../worker";
 import { swatches } from "./swatches";
 
 export const TOOLS: { tool: Tool; label: string; key: string; starts?: true }[] = [
@@ -26,8 +26,21 @@ export const TOOLS: { tool: Tool; label: string; key: string; starts?: true }[] 
 /** The system that new shapes get. */
 let system = "";
 
+/** A tool that the worker has yet to take up. */
+let asked: { tool: Tool } | null = null;
+
 export function chooseTool(tool: Tool): void {
-  if (canEdit() || tool === "select" || tool === "hand") send("setTool", tool, system);
+  if (!canEdit() && tool !== "select" && tool !== "hand") return;
+  const choice = { tool };
+  asked = choice;
+  void ask("setTool", tool, system).then(() => {
+    if (asked === choice) asked = null;
+  });
+}
+
+/** The tool that the next click will use. */
+export function currentTool(): Tool {
+  return asked?.tool ?? latest.tool ?? "select";
 }
 
 export function toolbar(): HTMLElement {
@@ -37,7 +50,7 @@ export function toolbar(): HTMLElement {
   const picker = swatches("tool-system", (chosen) => {
     system = chosen;
     picker.show(system);
-    chooseTool(latest.tool ?? "select");
+    chooseTool(currentTool());
   });
   picker.show(system);
   const [hint, options] = [
