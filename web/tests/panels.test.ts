@@ -1,6 +1,7 @@
 /** The panels say nothing stale, stay in sight, and work from the keyboard. */
 
 import assert from "node:assert/strict";
+import type { Locator } from "playwright-core";
 import { box, scenario, tie } from "./harness/scenario";
 import { becomes, eventually } from "./harness/wait";
 
@@ -52,14 +53,75 @@ scenario("history opens in sight, and describes constraints", { layout }, async 
   });
 });
 
-scenario("colleagues differ in colour while there are colours left", { layout }, async ({ ann, openTab }) => {
-  for (let more = 0; more < 6; more++) await openTab(1);
-  await ann.the("people-open").click();
-  const colours = () =>
-    ann.page
-      .locator(".face")
-      .evaluateAll((all) => new Set(all.map((it) => it.style.getPropertyValue("--person"))).size);
-  await becomes(colours, 8);
+scenario("eight colleagues differ in colour, and every tab agrees", { layout }, async (scene) => {
+  const tabs = [scene.ann, scene.bob];
+  while (tabs.length < 8) tabs.push(await scene.openTab(1));
+  for (const tab of tabs) await tab.the("people-open").click();
+  const colours = (faces: Locator) =>
+    faces.evaluateAll((all) => all.map((it) => it.style.getPropertyValue("--person")));
+  await eventually(async () => {
+    const own = await Promise.all(
+      tabs.map(async (tab) => {
+        const [colour] = await colours(tab.the("people-open").locator(".face"));
+        return { name: await tab.the("my-name").inputValue(), colour };
+      }),
+    );
+    assert.equal(new Set(own.map(({ colour }) => colour)).size, 8);
+    for (const tab of tabs) {
+      for (const { name, colour } of own.filter((_, at) => tabs[at] !== tab)) {
+        const seen = await colours(tab.the("person").filter({ hasText: name }).locator(".face"));
+        assert(seen.includes(colour), `${name} is ${colour} in their own tab, and ${seen} in another`);
+      }
+    }
+  });
+});
+
+scenario("a constraint is shown to turn round during a drag", { layout }, async ({ ann }) => {
+  await ann.select("B");
+  await ann.says("constraint-flow", /^A\.x → B\.x$/);
+  await ann.drag("B", [60, 0], () => ann.says("constraint-flow", /^B\.x → A\.x$/));
+});
+
+scenario("keys that are typed before a text box has opened go into it", { layout }, async ({ ann, bob }) => {
+  /** The worker hears nothing of the action until it is over, as if it were busy. */
+  async function aheadOfWorker(action: () => Promise<void>): Promise<void> {
+    await ann.page.evaluate(`{
+      const [post, queue] = [Worker.prototype.postMessage, []];
+      Worker.prototype.postMessage = function (...args) { queue.push(() => post.apply(this, args)); };
+      self.resume = () => { Worker.prototype.postMessage = post; queue.forEach((it) => it()); };
+      0
+    }`);
+    await action();
+    await ann.page.evaluate("resume()");
+  }
+  const { keyboard } = ann.page;
+  await ann.the("canvas").focus();
+  await aheadOfWorker(async () => {
+    await ann.press("t");
+    await ann.click([700, 500]);
+    await keyboard.type("Port pumq");
+    await ann.press("Backspace");
+  });
+  await ann.the("prompt").waitFor();
+  await keyboard.type("p\n");
+  const [text] = await ann.selection();
+  await bob.has({ [`${text}.label`]: "Port pump" });
+
+  await aheadOfWorker(async () => {
+    await ann.click([490, 430], 2);
+    await keyboard.type("Old\n");
+  });
+  await bob.has({ "C.label": "Old" });
+  await aheadOfWorker(() => keyboard.type("\nRotor\n"));
+  await bob.has({ "C.label": "Rotor" });
+  assert.equal(await ann.latest("tool"), "select");
+
+  // Where no box opens, they are shortcuts.
+  await aheadOfWorker(async () => {
+    await ann.click([900, 600], 2);
+    await ann.press("r");
+  });
+  await becomes(() => ann.latest("tool"), "box");
 });
 
 scenario("a refusal takes the canvas from an explanation", { layout }, async ({ ann }) => {

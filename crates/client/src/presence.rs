@@ -50,7 +50,7 @@ impl Presence {
             (watch::channel(Pose::default()), watch::channel(Seen::default()));
         let task = tokio::spawn(async move {
             for (visit, address) in (1..).zip(addresses.iter().cycle().skip(id as usize % addresses.len())) {
-                let guest = Guest::Person { id, visit, name: name.clone(), writer };
+                let guest = Guest::Person { id, visit, name: name.clone(), writer, tint: Default::default() };
                 let hello = Hello { version: VERSION, secret: secret.clone(), guest };
                 let Err(error) = converse(&connector, address, &hello, &shown, &told).await;
                 told.send_modify(|seen| {

@@ -165,7 +165,7 @@ impl Presence {
                 let seat = self.node.listing().roster.index_of(&name).context("there is no such server")?;
                 self.hub().admit_server(seat)
             }
-            Guest::Person { id, visit, name, writer } => {
+            Guest::Person { id, visit, name, writer, tint } => {
                 // Only the holder of the cluster's secret, who has no name, may choose one.
                 let name = match pass.user.claims {
                     Some(_) => {
@@ -174,7 +174,7 @@ impl Presence {
                     }
                     None => name,
                 };
-                let card = Card { id, visit, name, writer, site: cluster.nodes[*me].site.clone() };
+                let card = Card { id, visit, name, writer, tint, site: cluster.nodes[*me].site.clone() };
                 self.hub().admit_person(card).map_err(Error::msg)?
             }
         };

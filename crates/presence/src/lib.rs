@@ -8,7 +8,8 @@
 //! ```
 //! use loft_presence::{Card, Hub, Report};
 //!
-//! let card = |id, name: &str| Card { id, visit: 1, name: name.into(), writer: 0, site: "oslo".into() };
+//! let tint = Default::default();
+//! let card = |id, name: &str| Card { id, visit: 1, name: name.into(), writer: 0, tint, site: "oslo".into() };
 //! let mut hub = Hub::default();
 //! let (ada, bo) = (hub.admit_person(card(1, "Ada"))?, hub.admit_person(card(2, "Bo"))?);
 //! hub.report(ada, vec![Report::Cursor(Some([40, 30]))])?;
@@ -26,7 +27,7 @@ mod sight;
 use std::time::Duration;
 
 pub use hub::{Connection, Hub};
-pub use message::{Card, Guest, Hello, News, PersonId, Point, Pose, Rect, Report, Selection, encode};
+pub use message::{Card, Guest, Hello, News, PersonId, Point, Pose, Rect, Report, Selection, Tint, encode};
 pub use room::{Person, Room};
 
 /// The version of this protocol. It is part of every [`Hello`].

@@ -33,7 +33,14 @@ pub struct Hello {
 #[expect(missing_docs, reason = "the fields are those of a card")]
 pub enum Guest {
     /// Somebody with the layout open. Their site is the server's.
-    Person { id: PersonId, visit: u32, name: String, writer: u64 },
+    Person {
+        id: PersonId,
+        visit: u32,
+        name: String,
+        writer: u64,
+        #[serde(default)]
+        tint: Tint,
+    },
     /// Another server, by name, which wants to hear of all this server's people.
     Server(String),
 }
@@ -49,8 +56,20 @@ pub struct Card {
     pub name: String,
     /// The writer of their edits, so that others can put a name to a value.
     pub writer: u64,
+    /// How they are drawn.
+    #[serde(default)]
+    pub tint: Tint,
     /// Where they are connected.
     pub site: String,
+}
+
+/// A person's colour. Their own editor picks it, so everybody sees the same one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tint {
+    /// Its number among the editor's colours.
+    pub colour: u8,
+    /// When they came, by their own clock. Of two people with one colour, the later picks another.
+    pub since_ms: u64,
 }
 
 /// Some selected shapes.

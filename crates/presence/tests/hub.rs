@@ -10,7 +10,7 @@ use rand_chacha::ChaCha8Rng;
 const VIEW: Rect = [0, 0, 1000, 1000];
 
 fn card(id: PersonId, visit: u32) -> Card {
-    Card { id, visit, name: format!("person {id}"), writer: 0, site: "a".into() }
+    Card { id, visit, name: format!("person {id}"), writer: 0, tint: Default::default(), site: "a".into() }
 }
 
 fn join(hub: &mut Hub, id: PersonId, reports: Vec<Report>) -> Connection {

@@ -23,7 +23,14 @@ const FRAMES: [&str; 8] = [
 /// A viewer who has applied every piece of news must end as one who is told everything at once.
 fn play(input: &Input) -> bool {
     let mut hub = Hub::default();
-    let card = |visit| Card { id: u32::MAX - 77, visit, name: "Ada".into(), writer: 1, site: "a".into() };
+    let card = |visit| Card {
+        id: u32::MAX - 77,
+        visit,
+        name: "Ada".into(),
+        writer: 1,
+        tint: Default::default(),
+        site: "a".into(),
+    };
     let watch = |hub: &mut Hub, visit| {
         let viewer = hub.admit_person(card(visit)).unwrap();
         hub.report(viewer, vec![Report::View(Some([i32::MIN, i32::MIN, i32::MAX, i32::MAX]))]).unwrap();
@@ -36,10 +43,13 @@ fn play(input: &Input) -> bool {
             let frame = str::from_utf8(frame).ok()?;
             match kind {
                 HELLO => {
-                    let Guest::Person { id, visit, name, writer } = Hello::decode(frame).ok()?.guest else {
+                    let Guest::Person { id, visit, name, writer, tint } = Hello::decode(frame).ok()?.guest
+                    else {
                         return None;
                     };
-                    person = Some(hub.admit_person(Card { id, visit, name, writer, site: "a".into() }).ok()?);
+                    person = Some(
+                        hub.admit_person(Card { id, visit, name, writer, tint, site: "a".into() }).ok()?,
+                    );
                     Some(())
                 }
                 REPORTS => hub.report(person?, serde_json::from_str(frame).ok()?).ok(),

@@ -67,7 +67,13 @@ fn greet_at(address: &str, file: &ClusterFile, secret: &str, name: &str) -> WebS
     stream.set_read_timeout(Some(PATIENCE)).unwrap();
     let url = format!("ws://{address}{}", presence_path(&file.layout));
     let mut socket = tungstenite::client(url, stream).unwrap().0;
-    let guest = Guest::Person { id: rand::random(), visit: 1, name: name.into(), writer: 1 };
+    let guest = Guest::Person {
+        id: rand::random(),
+        visit: 1,
+        name: name.into(),
+        writer: 1,
+        tint: Default::default(),
+    };
     socket.send(encode(&Hello { version: VERSION, secret: secret.into(), guest }).into()).unwrap();
     socket
 }

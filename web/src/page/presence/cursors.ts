@@ -27,7 +27,7 @@ export class Cursors {
   }
 
   private add(person: Person): HTMLElement {
-    const cursor = tinted(person.id, h("div", { testid: "cursor" }, h("i"), h("span", {}, person.name)));
+    const cursor = tinted(person.tint, h("div", { testid: "cursor" }, h("i"), h("span", {}, person.name)));
     this.shown.set(person, cursor);
     this.element.append(cursor);
     return cursor;

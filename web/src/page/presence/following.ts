@@ -38,7 +38,7 @@ export class Following {
     if (!this.leader) return;
     const present = this.link.people.get(this.leader.id);
     this.leader = present ?? this.leader;
-    tinted(this.leader.id, this.element);
+    tinted(this.leader.tint, this.element);
     const label = present ? `Following ${present.name}` : `${this.leader.name} is not here now`;
     if (this.label.textContent !== label) fill(this.label, label);
     if (present?.view && String(present.view) !== String(this.view)) {

@@ -9,7 +9,7 @@ import { ask, latest, on, send } from "../worker";
 import { Cursors } from "./cursors";
 import { Following } from "./following";
 import { Link } from "./link";
-import { colourOf, freeColours } from "./looks";
+import { colourOf, tintAmong } from "./looks";
 import { areaOf, type Card, rectOf, rounded, selectionOf } from "./protocol";
 import { Roster } from "./roster";
 
@@ -27,7 +27,13 @@ export function startPresence(origins: string[], secret: string): void {
   async function appear(): Promise<void> {
     const writer = Number.parseInt(await ask("writer"), 16);
     const { paused, state } = latest.status ?? {};
-    link.appearAs(paused || state === "refused" ? null : { name: roster.name, writer });
+    link.appearAs(paused || state === "refused" ? null : { name: roster.name, writer, tint: roster.tint });
+  }
+  function standOut(): void {
+    const tint = tintAmong(link.id, roster.tint, [...link.people.values()]);
+    if (tint === roster.tint) return;
+    roster.tint = tint;
+    void appear();
   }
   let connection = "";
   on("status", ({ node, paused }) => {
@@ -40,7 +46,7 @@ export function startPresence(origins: string[], secret: string): void {
   on("camera", () => cursors.show(link.people.values(), false));
   link.onNews = ({ joined, left, selections }) => {
     joined?.forEach(rememberWriter);
-    if (joined || left) freeColours((id) => id === link.id || link.people.has(id));
+    if (joined) standOut();
     if (joined || left) roster.refresh();
     if (joined || left || selections) showSelections(link);
     cursors.show(link.people.values(), true);
@@ -76,8 +82,8 @@ function reportPose(link: Link, following: Following): void {
 }
 
 function showSelections(link: Link): void {
-  const selections = [...link.people.values()].flatMap(({ id, selection }) =>
-    selection ? [{ ids: selection.ids, bounds: rectOf(selection.bounds), colour: colourOf(id) }] : [],
+  const selections = [...link.people.values()].flatMap(({ tint, selection }) =>
+    selection ? [{ ids: selection.ids, bounds: rectOf(selection.bounds), colour: colourOf(tint) }] : [],
   );
   send("showColleagues", selections);
 }

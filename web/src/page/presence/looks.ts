@@ -1,35 +1,33 @@
-/** How a person looks: a colour that few others here have, and their initial. */
+/** How a person looks: their initial, and a colour that their own tab picks and tells everybody. */
 
 import { h } from "../dom";
+import type { Card, Tint } from "./protocol";
 
 /** White text is legible on each, and each shows on both papers. */
 const COLOURS = ["#d6336c", "#7048e8", "#0c8599", "#d9480f", "#2b8a3e", "#ae3ec9", "#1971c2", "#9c6b00"];
 
-/** A colour is kept for as long as its person is here. */
-const given = new Map<number, string>();
-
-/** Their id's own colour, which other tabs would choose too, unless another is less used. */
-export function colourOf(id: number): string {
-  let colour = given.get(id);
-  if (colour === undefined) {
-    const uses = (it: string) => [...given.values()].filter((other) => other === it).length;
-    const choices = COLOURS.map((_, step) => COLOURS[(id + step) % COLOURS.length]);
-    colour = choices.reduce((best, it) => (uses(it) < uses(best) ? it : best));
-    given.set(id, colour);
-  }
-  return colour;
+export function colourOf({ colour }: Tint): string {
+  return COLOURS[colour % COLOURS.length];
 }
 
-export function freeColours(isHere: (id: number) => boolean): void {
-  for (const id of given.keys()) if (!isHere(id)) given.delete(id);
+export function firstTint(id: number): Tint {
+  return { colour: id % COLOURS.length, since_ms: Date.now() };
 }
 
-export function tinted<Tinted extends HTMLElement>(id: number, element: Tinted): Tinted {
-  element.style.setProperty("--person", colourOf(id));
+/** A person's colour stays, unless somebody who came earlier has it and another is unused. */
+export function tintAmong(id: number, own: Tint, others: Card[]): Tint {
+  const isTaken = others.some(
+    (it) => it.tint.colour === own.colour && (it.tint.since_ms - own.since_ms || it.id - id) < 0,
+  );
+  const unused = [...COLOURS.keys()].filter((colour) => others.every((it) => it.tint.colour !== colour));
+  return isTaken && unused.length > 0 ? { ...own, colour: unused[id % unused.length] } : own;
+}
+
+export function tinted<Tinted extends HTMLElement>(tint: Tint, element: Tinted): Tinted {
+  element.style.setProperty("--person", colourOf(tint));
   return element;
 }
 
-export function face(id: number, name: string): HTMLElement {
-  const [initial] = name;
-  return tinted(id, h("span", { class: "face", "aria-hidden": "true" }, initial.toUpperCase()));
+export function face({ name: [initial], tint }: Pick<Card, "name" | "tint">): HTMLElement {
+  return tinted(tint, h("span", { class: "face", "aria-hidden": "true" }, initial.toUpperCase()));
 }

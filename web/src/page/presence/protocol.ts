@@ -20,7 +20,8 @@ export type Pose = {
   view: Area | null;
   follow: number | null;
 };
-export type Identity = { name: string; writer: number };
+export type Tint = { colour: number; since_ms: number };
+export type Identity = { name: string; writer: number; tint: Tint };
 export type Card = Identity & { id: number; visit: number; site: string };
 export type Person = Card & Pose;
 

@@ -5,8 +5,8 @@ import { me } from "../access/session";
 import { fill, h, whenChanged } from "../dom";
 import { field } from "../panels/field";
 import type { Link } from "./link";
-import { face } from "./looks";
-import { MAX_NAME_CHARS, type Person, plainName } from "./protocol";
+import { face, firstTint } from "./looks";
+import { MAX_NAME_CHARS, type Person, plainName, type Tint } from "./protocol";
 
 const NAME_KEY = "loft/name";
 const MOST_FACES = 4;
@@ -21,20 +21,25 @@ export class Roster {
   });
   readonly menu = h("div", { id: "roster", class: "card roster", popover: true });
   name: string;
+  tint: Tint;
 
   private readonly filter = h("input", { placeholder: "Find a colleague", "aria-label": "Find a colleague" });
   private readonly heading = h("h3");
   private readonly list = h("ul");
-  private readonly showFaces = whenChanged(this.button, ([faces, more]: [[number, string][], number]) => [
-    ...faces.map(([id, name]) => face(id, name)),
-    more > 0 && h("span", { class: "more" }, `+${more}`),
-  ]);
+  private readonly showFaces = whenChanged(
+    this.button,
+    ([faces, more]: [Pick<Person, "name" | "tint">[], number]) => [
+      ...faces.map(face),
+      more > 0 && h("span", { class: "more" }, `+${more}`),
+    ],
+  );
 
   constructor(
     private readonly link: Link,
     private readonly follow: (person: Person) => void,
     renamed: () => void,
   ) {
+    this.tint = firstTint(link.id);
     this.name = me.token
       ? me.name
       : plainName(localStorage.getItem(NAME_KEY) ?? "") || `Guest ${100 + (link.id % 900)}`;
@@ -62,8 +67,8 @@ export class Roster {
   refresh(): void {
     const { link, list } = this;
     const others = [...link.people.values()];
-    const faces = [{ id: link.id, name: this.name }, ...others].slice(0, MOST_FACES);
-    this.showFaces([faces.map(({ id, name }) => [id, name]), others.length + 1 - faces.length]);
+    const faces = [{ tint: this.tint, name: this.name }, ...others].slice(0, MOST_FACES);
+    this.showFaces([faces.map(({ name, tint }) => ({ name, tint })), others.length + 1 - faces.length]);
     this.button.ariaLabel =
       others.length > 0 ? `${count(others.length, "colleague")} here` : "Nobody else is here";
     if (!this.menu.matches(":popover-open")) return;
@@ -86,7 +91,7 @@ export class Roster {
     const button = h(
       "button",
       { type: "button", testid: "person", popovertarget: "roster", on },
-      face(person.id, person.name),
+      face(person),
       h("b", {}, person.name),
       h("span", {}, `site ${person.site}`),
       h("em", {}, "Follow"),
