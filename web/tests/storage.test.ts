@@ -30,6 +30,19 @@ scenario(
   },
 );
 
+scenario("the top bar says when the browser cannot store edits", { layout }, async ({ ann, bob }) => {
+  await ann.fillStorage();
+  await ann.setOnline(false);
+  await ann.move("A", [50, 0]);
+  await ann.wasTold(/its storage is full/);
+  await ann.says("status", /only in this tab/);
+  await ann.the("status").click();
+  assert.match(await ann.page.locator("#status-menu").innerText(), /the tab would lose them/);
+  await ann.press("Escape");
+  await ann.setOnline(true);
+  await bob.has({ "A.x": 500 });
+});
+
 scenario(
   "edits that were set aside are made again by only one tab",
   { layout },

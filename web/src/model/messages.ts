@@ -46,6 +46,8 @@ export type Status = {
   paused: boolean;
   /** Whether some edits are neither saved nor stored in this browser yet. */
   volatile: boolean;
+  /** Whether the browser's storage works. */
+  canStore: boolean;
   node: string | null;
   /** The address of that node's WebSockets. */
   origin: string | null;

@@ -3,6 +3,7 @@
  * that served the page. A refusal is thrown, in the server's words.
  */
 
+import { when } from "../model/words";
 import { takeSecret } from "./address";
 import { latest } from "./worker";
 
@@ -46,6 +47,7 @@ export function postJson<Answer>(path: string, body: unknown): Promise<Answer> {
 
 /** What went wrong, as a sentence. */
 export function sentence(error: unknown): string {
-  const cause = error instanceof Error ? error.message : String(error);
+  const said = error instanceof Error ? error.message : String(error);
+  const cause = said.replace(/\bat (\d{4}-\d\d-\d\dT[\d:.]+Z)/, (_, time) => when(Date.parse(time)));
   return `${cause.charAt(0).toUpperCase()}${cause.slice(1)}.`;
 }

@@ -170,7 +170,9 @@ export class Connection {
       if (replace) this.storeFailed = false;
     } catch (error) {
       this.storeFailed = true;
-      const text = `This browser could not store your unsaved edits (${error}). Keep the tab open until they are saved.`;
+      const cause =
+        error instanceof Error && error.name === "QuotaExceededError" ? "its storage is full" : error;
+      const text = `This browser could not store your unsaved edits (${cause}). Keep the tab open until they are saved.`;
       tell("notice", { key: "store", tone: "warning", text });
     }
     this.storedAt = performance.now();
@@ -220,6 +222,7 @@ export class Connection {
       status.state,
       status.paused,
       status.volatile,
+      status.canStore,
       status.node,
       status.cause,
       streaming || status.unsaved,
@@ -239,9 +242,10 @@ export class Connection {
     else if (!this.ready) state = "opening";
     else if (this.paused || lost) state = "offline";
     else if (this.cutOff) state = "cut-off";
-    const volatile = unsaved > 0 && (this.storing || this.storeFailed || !this.store);
+    const canStore = this.start.readOnly || (this.store !== null && !this.storeFailed);
+    const volatile = unsaved > 0 && (this.storing || !canStore);
     const { name: node = null, origin = null } = this.server === null ? {} : this.nodes.known[this.server];
     const { paused, cause } = this;
-    return { state, unsaved, paused, volatile, node, origin, cause, shapes, constraints };
+    return { state, unsaved, paused, volatile, canStore, node, origin, cause, shapes, constraints };
   }
 }

@@ -268,6 +268,15 @@ export class Tab {
     await becomes(async () => (await this.latest("status")).paused, !online);
   }
 
+  /** Makes every later use of the browser's storage fail, as on a full disk. */
+  async fillStorage(): Promise<void> {
+    await this.page.workers()[0].evaluate(() => {
+      IDBDatabase.prototype.transaction = () => {
+        throw new DOMException("The quota has been exceeded.", "QuotaExceededError");
+      };
+    });
+  }
+
   async takeName(name: string): Promise<void> {
     await this.the("people-open").click();
     await this.enter("my-name", name);

@@ -114,8 +114,9 @@ impl Problem {
             }
             _ => None,
         };
-        explained
-            .unwrap_or_else(|| Self::new(refusal.reason, "That did not work", sentence(&refusal.message)))
+        let title =
+            if refusal.reason == Reason::Limit { "That would pass a limit" } else { "That did not work" };
+        explained.unwrap_or_else(|| Self::new(refusal.reason, title, sentence(&refusal.message)))
     }
 
     /// An attribute that cannot be written.
@@ -233,7 +234,10 @@ impl Editor {
         let tried = request.as_ref().and_then(|it| Some((definition(it, &verdict.constraint)?, it)));
         let mut problem = match rejection.reason {
             Reason::Missing => {
-                let message = "A colleague deleted one of its shapes at the same time.".into();
+                let named = tried.and_then(|(eq, _)| attributes_in(eq).ok()).unwrap_or_default();
+                let gone = named.iter().map(|it| &*it.0).find(|name| layout.shape(name).is_none());
+                let message =
+                    format!("A colleague deleted {} at the same time.", gone.unwrap_or("one of its shapes"));
                 Problem { eq: tried.map(|(eq, _)| eq.clone()), ..Problem::new(Reason::Missing, "", message) }
             }
             reason => {

@@ -15,7 +15,7 @@ import { openSheet } from "./dialog";
 import { toast } from "./toasts";
 
 /** Of each kind of difference. */
-const MOST_ROWS = 50;
+const [FIRST_ROWS, MOST_ROWS] = [50, 500];
 
 function signed(length: number): string {
   return (length > 0 ? "+" : "") + millimetres(length);
@@ -31,7 +31,12 @@ function detail({ how, kind, was_kind, dx = 0, dy = 0, distance = 0, values }: S
   return [...(was_kind ? [`${was_kind} → ${kind}`] : []), ...changes].join(", ");
 }
 
-function section(noun: string, counts: Record<string, number>, rows: Child[][]): Child[] {
+function section(
+  noun: string,
+  counts: Record<string, number>,
+  rows: Child[][],
+  more: (() => void) | null,
+): Child[] {
   const found = Object.entries(counts).filter(([, number]) => number > 0);
   const total = found.reduce((sum, [, number]) => sum + number, 0);
   const summary = found.map(([how, number]) => `${count(number, noun)} ${how}`).join(", ");
@@ -44,16 +49,17 @@ function section(noun: string, counts: Record<string, number>, rows: Child[][]):
       h(
         "p",
         { class: "note" },
-        `Only ${rows.length} are listed. `,
-        h("code", {}, "loft release compare"),
-        " lists all.",
+        `${rows.length.toLocaleString("en")} of ${count(total, noun)} are listed. `,
+        ...(more
+          ? [h("button", { type: "button", class: "link", on: { click: more } }, "Show more")]
+          : [h("code", {}, "loft release compare"), " lists all."]),
       ),
   ];
 }
 
 export function showComparison(name: string): void {
   const [from, to] = ["from", "to"].map((side) =>
-    h("select", { testid: `compare-${side}`, on: { change: compare } }),
+    h("select", { testid: `compare-${side}`, on: { change: () => compare() } }),
   );
   const result = h("div", { class: "differences", testid: "differences" });
   let asking = new AbortController();
@@ -81,19 +87,20 @@ export function showComparison(name: string): void {
     ];
   }
 
-  async function compare(): Promise<void> {
+  async function compare(limit = FIRST_ROWS): Promise<void> {
     asking.abort();
     asking = new AbortController();
     const { signal } = asking;
-    fill(result, h("p", { class: "note" }, "Comparing…"));
-    const query = new URLSearchParams({ limit: String(MOST_ROWS), ...(to.value && { to: to.value }) });
+    const more = limit < MOST_ROWS ? () => compare(MOST_ROWS) : null;
+    if (more) fill(result, h("p", { class: "note busy" }, "Comparing…"));
+    const query = new URLSearchParams({ limit: String(limit), ...(to.value && { to: to.value }) });
     try {
       const found = await requestJson<Differences>(releasePath(from.value, `/compare?${query}`), { signal });
-      const shapes = section("shape", found.shape_counts, found.shapes.map(shapeRow));
+      const shapes = section("shape", found.shape_counts, found.shapes.map(shapeRow), more);
       fill(
         result,
         ...shapes,
-        ...section("constraint", found.constraint_counts, found.constraints.map(constraintRow)),
+        ...section("constraint", found.constraint_counts, found.constraints.map(constraintRow), more),
       );
     } catch (error) {
       if (!signal.aborted) fill(result, h("p", { class: "error" }, sentence(error)));
@@ -114,7 +121,7 @@ export function showComparison(name: string): void {
   void compare();
   // If the list cannot be had, nor can the comparison, which says why.
   requestJson<{ releases: Release[] }>("releases").then(
-    ({ releases }) => offer(releases.map((release) => release.name)),
+    ({ releases }) => offer([...new Set([...releases.map((release) => release.name), name])]),
     () => {},
   );
 }

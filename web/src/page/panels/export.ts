@@ -2,6 +2,7 @@
 
 import type { Rect } from "../../model/calls";
 import { type Camera, viewOf } from "../../model/camera";
+import { count } from "../../model/words";
 import { layout } from "../address";
 import { h } from "../dom";
 import { download } from "../download";
@@ -66,7 +67,7 @@ export function showExport(path = "export", name = layout): void {
   async function write(): Promise<void> {
     const query = new URLSearchParams({ format: format.value, timeout_ms: LONGEST_WAIT_MS });
     if (new FormData(form).get("scope") !== "all") query.set("region", corners.map((it) => it.value).join());
-    say("Writing the file…");
+    say("Writing the file…", "note busy");
     if (waits && !(await isSynced())) {
       [waits, go.textContent] = [false, "Export anyway"];
       throw new Error("not every site has answered, so the file may lack recent edits, yours among them");
@@ -76,7 +77,7 @@ export function showExport(path = "export", name = layout): void {
     if (answer.headers.get("loft-shapes") === "0") throw new Error("there are no shapes there");
     download(`${name}.${format.value}`, await answer.blob());
     const leftOut = Number(answer.headers.get("loft-left-out"));
-    const text = `The file leaves out ${leftOut} shapes, whose place or size is an error.`;
+    const text = `The file leaves out ${count(leftOut, "shape")} whose place or size is an error.`;
     if (leftOut > 0) toast({ key: "export", tone: "warning", text });
     dialog.close();
   }

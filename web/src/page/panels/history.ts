@@ -27,7 +27,8 @@ function deed(change: Change): string {
 }
 
 function fates(change: Change): string[] {
-  if (change.did === "define" && change.rejected) return [`Rejected: ${change.rejected}`];
+  if (change.did === "define" && change.rejected)
+    return [`Rejected, as ${change.rejected.replace(change.constraint, "it")}`];
   if (change.did !== "set") return [];
   const isWhole = change.overridden.length === Object.keys(change.values).length;
   const words = change.overridden.map(
@@ -64,17 +65,19 @@ export function historySection(): HTMLElement {
     limit = Math.min(4 * limit, 10_000);
     void refresh();
   };
-  const show = whenChanged(body, (history: History | string): Child[] => {
+  const show = whenChanged(body, (history: History | string | null): Child[] => {
+    if (history === null) return [h("p", { class: "note busy" }, "Loading…")];
     if (typeof history === "string") return [h("p", { class: "note" }, history)];
     const { changes, more, forgotten_until, missing_batches } = history;
-    const note = (text: string) => h("p", { class: "note", testid: "history-note" }, text);
+    const note = (text: string, tone = "note") => h("p", { class: tone, testid: "history-note" }, text);
     return [
-      missing_batches > 0 && note("This server lacks some edits, and is asking the others for them."),
+      missing_batches > 0 &&
+        note("Some changes may be missing. The server is asking the others for them.", "caution"),
       h("ol", {}, ...changes.map(row)),
       more && h("button", { type: "button", class: "link", on: { click: earlier } }, "Earlier changes"),
       !more &&
         forgotten_until &&
-        note(`Edits that were made up to ${new Date(forgotten_until).toLocaleString()} are no longer kept.`),
+        note(`Older changes are no longer kept. History starts ${when(Date.parse(forgotten_until))}.`),
     ];
   });
 
@@ -95,7 +98,7 @@ export function historySection(): HTMLElement {
     const selected = panel.shape?.name ?? null;
     if (selected === shape) return;
     [shape, limit, section.hidden] = [selected, FIRST_CHANGES, selected === null];
-    show("Loading…");
+    show(null);
     void refresh();
   });
   return section;

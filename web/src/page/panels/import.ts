@@ -60,8 +60,6 @@ function withMargin([left, top]: Point, [right, bottom]: Point): Rect {
 }
 
 async function importFile(file: File, options: Record<string, string>): Promise<Answer> {
-  if (file.size > MAX_FILE_MIB << 20)
-    throw new Error(`the editor takes files of up to ${MAX_FILE_MIB} MiB; use loft import for this one`);
   // The server fits the file to its own layout, which should have this tab's edits by then.
   const sync = String(await isSynced());
   const limits = { return_up_to: MOST_PARTS_UNDONE, timeout_ms: LONGEST_WAIT_MS };
@@ -93,8 +91,16 @@ export function showImport(dropped?: FileList): void {
     h("label", {}, again, "Add another copy of pages that are here already"),
   );
   const chosen = () => {
-    drawing.hidden = drawing.disabled = /^$|\.(csv|tsv|jsonl)$/i.test(chooser.files?.[0]?.name ?? "");
-    state.hidden = true;
+    const { name = "", size = 0 } = chooser.files?.[0] ?? {};
+    const isTooLarge = size > MAX_FILE_MIB << 20;
+    drawing.hidden = drawing.disabled = isTooLarge || /^$|\.(csv|tsv|jsonl)$/i.test(name);
+    [state.hidden, go.disabled] = [true, isTooLarge];
+    if (!isTooLarge) return;
+    say(
+      `This file is ${Math.ceil(size / 2 ** 20)} MiB, and the editor takes up to ${MAX_FILE_MIB}. `,
+      "error",
+    );
+    state.append("Import it with the command ", h("code", {}, "loft import"), ".");
   };
   chooser.onchange = chosen;
   const state = h("p", { class: "note", testid: "import-state", role: "status", hidden: true });
@@ -103,8 +109,8 @@ export function showImport(dropped?: FileList): void {
   const go = h("button", { class: "button primary", testid: "import-go" }, "Import");
   const submit = async (event: Event) => {
     event.preventDefault();
-    go.disabled = true;
-    say("Importing…");
+    go.disabled = chooser.disabled = true;
+    say("Importing…", "note busy");
     try {
       const options = {
         scale: drawing.hidden ? "1" : scale.value,
@@ -116,7 +122,7 @@ export function showImport(dropped?: FileList): void {
       done.focus();
     } catch (error) {
       say(sentence(error), "error");
-      go.disabled = false;
+      go.disabled = chooser.disabled = false;
     }
   };
   const form = h(
@@ -136,7 +142,7 @@ export function showImport(dropped?: FileList): void {
   if (!dropped) return;
   chooser.files = dropped;
   chosen();
-  if (dropped.length > 1) say("Only the first of those files will be imported.");
+  if (dropped.length > 1 && !go.disabled) say("Only the first of those files will be imported.");
   go.focus();
 }
 

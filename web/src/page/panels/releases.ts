@@ -66,7 +66,7 @@ function form(made: () => Promise<void>): HTMLElement {
     event.preventDefault();
     make.disabled = true;
     try {
-      say("Waiting for every site to compute the same digest…");
+      say("Waiting for every site to compute the same digest…", "note busy");
       // The release must have this tab's own edits, and the server can only know of those that are saved.
       if (!(await isSynced()))
         throw new Error("nothing was released: this tab is offline, or a site does not answer");
@@ -89,7 +89,11 @@ function form(made: () => Promise<void>): HTMLElement {
 }
 
 export function showReleases(): void {
-  const list = h("ul", { class: "releases", testid: "release-list" }, h("li", { class: "note" }, "Loading…"));
+  const list = h(
+    "ul",
+    { class: "releases", testid: "release-list" },
+    h("li", { class: "note busy" }, "Loading…"),
+  );
   async function refresh(): Promise<void> {
     try {
       const { releases, complete } = await requestJson<{ releases: Release[]; complete: boolean }>(
@@ -99,7 +103,7 @@ export function showReleases(): void {
       const note = complete
         ? rows.length === 0 && "No releases yet."
         : "This site is cut off, so newer releases may be missing.";
-      fill(list, note && h("li", { class: "note" }, note), ...rows);
+      fill(list, note && h("li", { class: complete ? "note" : "caution" }, note), ...rows);
     } catch (error) {
       fill(list, h("li", { class: "error" }, sentence(error)));
     }

@@ -21,13 +21,18 @@ const LABELS: Record<Status["state"], string> = {
 
 const UNSAVED_STATES: Status["state"][] = ["offline", "refused", "stranded"];
 
-function explanation({ state, paused, cause }: Status): string {
-  const kept = "You can go on editing. Your edits are kept in this browser, and are sent when you are back.";
-  if (state === "offline") return paused ? kept : `No server at this site answers. ${kept}`;
+const NOT_KEPT =
+  "This browser cannot store your unsaved edits, so closing or reloading the tab would lose them.";
+
+function explanation({ state, paused, cause, canStore }: Status): string {
+  const kept = canStore ? "Your unsaved edits are kept in this browser." : NOT_KEPT;
+  const meanwhile = canStore
+    ? "You can go on editing. Your edits are kept in this browser, and are sent when you are back."
+    : NOT_KEPT;
+  if (state === "offline") return paused ? meanwhile : `No server at this site answers. ${meanwhile}`;
   if (state === "refused")
-    return `The server refused this tab: ${cause}. Your unsaved edits are kept in this browser. Sign in again from the main menu.`;
-  if (state === "stranded")
-    return "This site’s servers lack changes that this tab has seen. Your unsaved edits are kept in this browser.";
+    return `The server refused this tab: ${cause}. ${kept} Sign in again from the main menu.`;
+  if (state === "stranded") return `This site’s servers lack changes that this tab has seen. ${kept}`;
   if (state === "cut-off") {
     return "Your edits are being saved at this site. Other sites get them when the link is back. Until then, new constraints stay pending.";
   }
@@ -98,7 +103,11 @@ export function status(here: Node, nodes: Node[]): HTMLElement[] {
     advice.hidden = state !== "stranded";
     if (button.dataset.state !== state) button.dataset.state = state;
     button.dataset.unsaved = String(unsaved);
-    showLabel(LABELS[state] + (waiting ? ` · ${count(unsaved, "unsaved edit")}` : ""));
+    button.toggleAttribute("data-at-risk", waiting && !status.canStore);
+    const edits = status.canStore
+      ? count(unsaved, "unsaved edit")
+      : `${count(unsaved, "edit")} only in this tab`;
+    showLabel(LABELS[state] + (waiting ? ` · ${edits}` : ""));
     showToggle(status.paused ? "Go online" : "Work offline");
     showDetails([explanation(status), status.node, status.shapes, status.constraints]);
   });
