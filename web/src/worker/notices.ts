@@ -16,7 +16,7 @@ export function announce(event: CopyEvent): void {
     const text = `A colleague changed ${what} at the same time as you, and their change stands.`;
     tell("notice", { key: "overridden", tone: "warning", text, shape: shapes[0] });
   } else if (event.type === "mismatch") {
-    const text = "This tab differed from the server, and is reloading. Your edits are kept.";
+    const text = "This copy differed from the server’s, and is reloading. Your edits are kept.";
     tell("notice", { key: "mismatch", tone: "warning", text });
   }
 }

@@ -35,7 +35,10 @@ export function showStranded(): HTMLDialogElement {
     h(
       "p",
       {},
-      "This browser has seen changes that no server at this site has. Your unsaved edits are safe here.",
+      "This browser has seen changes that no server at this site has. ",
+      latest.status?.canStore
+        ? "Your unsaved edits are safe here."
+        : "Your unsaved edits are only in this tab.",
     ),
     h("h3", {}, "If the site is catching up"),
     h("p", {}, "Wait. Saving starts again by itself, and this message goes away."),
