@@ -16,7 +16,7 @@ pub const LABEL_AT: &str = "label_at";
 
 const MOST_LABEL_CHARS: usize = 200;
 const MOST_LINES: usize = 40;
-/// A longer word is a tag or an address, and may be broken.
+/// A longer word is a tag or an address, and is broken rather than drawn tiny.
 const MOST_WORD_CHARS: usize = 20;
 const USUAL_FONT_MM: f64 = 140.0;
 /// The width of an average character, and the height of a line, in font sizes.
@@ -123,7 +123,8 @@ impl<'a> Print<'a> {
         let place = text(self.shape, LABEL_AT);
         let outside = matches!(place, "above" | "below");
         let chars = (width / font / CHAR_WIDTH).max(if outside { 24.0 } else { 12.0 }) as usize;
-        let lines: Vec<&str> = label.lines().flat_map(|line| wrap(line, chars)).take(MOST_LINES).collect();
+        let lines: Vec<&str> =
+            label.lines().flat_map(|line| wrap(line, chars, usize::MAX)).take(MOST_LINES).collect();
         let (step, half) = (font * LINE_HEIGHT, font * LINE_HEIGHT * lines.len() as f64 / 2.0);
         let middle = y + match place {
             "above" => -height / 2.0 - half - font / 3.0,
@@ -154,8 +155,8 @@ fn flat(text: &str) -> Cow<'_, str> {
 }
 
 /// Breaks a line into pieces of so many characters, where its words allow. Thai, Chinese and the like need no spaces.
-/// A very long word is broken after a sign such as `-`, or else anywhere.
-fn wrap(whole: &str, chars: usize) -> impl Iterator<Item = &str> {
+/// A word of over `word_chars` is broken after a sign such as `-`, or else anywhere.
+fn wrap(whole: &str, chars: usize, word_chars: usize) -> impl Iterator<Item = &str> {
     let mut rest = Some(whole);
     std::iter::from_fn(move || {
         let (line, mut width) = (rest.take()?, 0);
@@ -167,7 +168,7 @@ fn wrap(whole: &str, chars: usize) -> impl Iterator<Item = &str> {
         let space = line[..limit + char.len_utf8()].rfind(' ');
         let within_word = || {
             let word = whole[..whole.len() - line.len()].rfind(' ').map_or(whole, |at| &whole[at + 1..]);
-            word.chars().take_while(|&char| char != ' ').nth(MOST_WORD_CHARS)?;
+            word.chars().take_while(|&char| char != ' ').nth(word_chars)?;
             let sign = line[..limit].rfind(['-', '_', '/', '\\', '.', ',', ';', ':']);
             Some(sign.map(|at| at + 1).filter(|&end| end > limit / 2).unwrap_or(limit))
         };
@@ -197,7 +198,7 @@ fn folded<'a>(figure: &Figure, line: &LabelLine) -> Option<Vec<LabelLine<'a>>> {
         if chars * most < line.text.chars().count().saturating_sub(most) {
             return None;
         }
-        let texts: Vec<&str> = wrap(&line.text, chars.max(2)).take(most + 1).collect();
+        let texts: Vec<&str> = wrap(&line.text, chars.max(2), MOST_WORD_CHARS).take(most + 1).collect();
         let [x, top] = [line.centre[0], line.centre[1] - step * (texts.len() as f64 - 1.0) / 2.0];
         let place = |(index, text): (usize, &&str)| LabelLine {
             text: text.to_string().into(),
