@@ -34,7 +34,7 @@ job now counts for a third of that at most.
 ## The rehearsal
 
 One server at one site, and two and a relay at another, in two network namespaces with 100 Mbit/s between them and 80 ms added by the servers.
-This kernel cannot drop packets at random, so there was no loss. The machine was shared, at a load average near 40.
+There was no loss. The machine was shared, at a load average near 40.
 
 | | |
 |---|--:|
@@ -50,3 +50,17 @@ had a p99 70 ms above their median. A slice was a fixed 251st of the layout, fou
 
 The relay left its server once, which had been silent for 60 ms while it copied the edit into the feed. It then had its copies reload, which is
 quicker than applying the import, so we left that.
+
+## With loss, it crossed four times
+
+That rehearsal had one server at the origin's site, which hid a race. A second used three at each of two sites, joined by a small program that
+delays packets by 40 ms, caps them at 100 Mbit/s and drops 0.1%. The edit was the full-size import, 8.3 MB deflated.
+
+| | the import took | MB sent by 3 s later |
+|---|--:|--:|
+| before any of this | 22 s | 236 |
+| announced when it is sent | 9.5 and 10.2 s | 39 and 47 |
+| announced before it is saved (a build with assertions) | 12.9 and 12.4 s | 11.5 and 10.9 |
+
+The origin announced the batch when it showed it. Its neighbours can show it sooner, and the far servers then ask them. We inferred that and did not trace
+it, but a scripted test reproduces it, and announcing earlier ended the extra traffic.

@@ -74,6 +74,37 @@ Three things would have spoilt a large run. Each part listed every writer, which
 512th edit of each writer, and a writer makes 450 in a minute, so there would have been few, and all from the end of the run. And each part kept an extra copy
 online, a quarter more work for a machine with four.
 
+## Rehearsing 4,000 copies, 8 sites and 2.5 million shapes
+
+All on one shared 32-core machine, at load averages of 40 to 110. So these steps show what works and what it costs, and say little of latency.
+
+| step | what broke |
+|---|---|
+| 8 sites of 3 servers, 24 copies | Nothing. Verdicts took 262 ms at the median, as with 3 sites |
+| 2.5 million shapes | The import, and the digests of slices: see [large edits](large-edits.md) |
+| 4,000 copies of 600 shapes, 48 relays, 63 parts | One digest, but 946 copies were moved in 20 s to even out relays. Copies draw relays at random, so 83 each means about 66 to 100, and a margin of 8 is always passed. A relay now puts up with twice another's |
+| the same, by reading | A part that waits for the others leaves the feed quiet, which starts whole digests on every copy just before the run. Waiting parts now keep editing their signal |
+| 240 copies, three servers and two relays killed | Nothing |
+| 30,000 edits a second | The copies' processor time, which is not fixed |
+
+**What a copy costs follows the sends more than we thought.** A relay sent every 0.1 ms for each copy, which is 10,000 packets a second on a one-core machine.
+It now sends half as often, and less often still at a high rate. One run each, on one site with one relay:
+
+| | before | after |
+|---|--:|--:|
+| 80 copies of 20,000 shapes, 3,000 edits a second: the interval | 8 ms | 16 ms |
+| their cores, and the relay's | 2.8 and 0.45 | 2.0 and 0.30 |
+| 20 full-size copies, 30,000 edits a second: the interval | 2 ms | 16 ms |
+| their cores, with some changes to the solver in between | 6.3 | 5.7 |
+
+We expected much more from the last row. In its profile solving was 57% and applying 24%, in functions that look like cache misses. Decoding was 3%, the socket and unpacking 4%,
+and the load's tracker 1 to 2% in other profiles. So we left the wire format and the player's accounting alone. At 0.2 to 0.3 of a core each, 4,000 copies at that rate need about 1,000
+cores. Huge pages gave a better p99 in two pairs of runs and no clear gain in two others, so they are not on.
+
+**Batches still go from their origin to every far server, unpacked.** On paper, once a site would cut the 1.2 MB/s that a server sends at 8 sites of 5 to a fifth. But it adds a
+hop inside the site to every edit, and a lost packet would then hold up the whole site for a round trip. As it is, the other servers there have the batch. They used to be
+asked after 20 ms and a report, and are now asked after 5 ms. With 0.1% loss, p99 was 97 ms before and 91 after, in one run each, which is within that machine's noise.
+
 ## What breaks first at 100,000 copies
 
 On paper, from the figures in docs/relays.md, at 30,000 edits a second and 40 copies a relay:
@@ -84,5 +115,9 @@ On paper, from the figures in docs/relays.md, at 30,000 edits a second and 40 co
    problem that relays solved, one level up, and it starts at about 40 relays a server, or 15,000 copies. A second tier of relays
    would fix it, for another hop. A relay would need only to accept a relay's hello and to send its tally.
 3. **Packing.** The table holds 4,096 writers. With many more active at once, edits cost their full 56 bytes.
-4. **Full copies,** if the edit rate grows with the people. At 750,000 edits a second each copy needs over two cores and 15 MB/s.
-   No tier helps with that. Copies would have to hold only part of the layout, which is another design.
+4. **Full copies,** if the edit rate grows with the people. At 750,000 edits a second each copy needs five cores or more, in a solver
+   that uses one, and 15 MB/s. No tier helps with that. Copies would have to hold only part of the layout, which is another design.
+5. **Imports and opening.** 100,000 copies that open 2.5 million shapes take 5 TB from their relays. Each server would also send a 50 MB snapshot to each of
+   its 280 relays, which is 14 GB through the port that carries the feed.
+6. **The table of writers.** Every run of every copy adds one for good, and every relay that starts is sent all of them: 100,000 copies that
+   start daily add 36 million in a year.

@@ -66,10 +66,23 @@ impl Context {
         if !self.is_bulky(&push) {
             return self.send_each(|config, peer| !config.is_near(peer), &push);
         }
+        let chosen = self.one_at_each_far_site();
+        self.send_each(|_, peer| chosen.contains(&peer), &push);
+    }
+
+    /// Announces a bulky batch of this server's to the other sites while it is still being saved. They would otherwise
+    /// ask a neighbour of this server that showed it sooner.
+    pub fn forewarn_far(&mut self, push: &Message) {
+        if self.is_bulky(push) {
+            self.one_at_each_far_site().into_iter().for_each(|peer| self.announce_bulk(peer, push));
+        }
+    }
+
+    fn one_at_each_far_site(&self) -> Vec<usize> {
         let mut chosen: Vec<usize> = self.reachable().filter(|&peer| self.config.is_far(peer)).collect();
         chosen.sort_by_key(|&peer| (self.config.roster.seats[peer].site, !self.peers[peer].is_member()));
         chosen.dedup_by_key(|peer| self.config.roster.seats[*peer].site);
-        self.send_each(|_, peer| chosen.contains(&peer), &push);
+        chosen
     }
 
     /// Notes that a bulky message has come, and hands new items from another site to the rest of this one.

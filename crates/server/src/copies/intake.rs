@@ -103,6 +103,8 @@ impl Intake {
         let (now_us, servers) = (cx.now_us(), cx.config.peers().count() + 1);
         self.next_us = now_us + self.pace.interval_us(now_us, cx.config.batch_interval_us, servers);
         cx.replica.offer(&cx.config, [item.clone()]);
-        cx.send_each(|config, peer| config.is_near(peer), &Message::Push(vec![item]));
+        let push = Message::Push(vec![item]);
+        cx.send_each(|config, peer| config.is_near(peer), &push);
+        cx.forewarn_far(&push);
     }
 }

@@ -7,13 +7,13 @@ use crate::copy::{create, set};
 
 const BULK_BYTES: usize = 8_000;
 
-/// Three sites of three servers with a copy at each, just after the first has saved an import.
-fn after_an_import() -> (Cluster, [usize; 3]) {
+/// Three sites of three servers with a copy at each, just after the first has made an import.
+fn importing() -> (Cluster, [usize; 3]) {
     let mut cluster = Cluster::tuned(3, 3, |config| config.bulk_bytes = BULK_BYTES);
     cluster.slow_bytes = BULK_BYTES;
     let copies = [0, 4, 8].map(|server| cluster.open(server));
     let shapes = (0..1_000).map(|index| create(&format!("S{index}"), index));
-    cluster.save(copies[0], Request::Batch(shapes.collect()));
+    cluster.edit(copies[0], Request::Batch(shapes.collect()));
     (cluster, copies)
 }
 
@@ -25,7 +25,8 @@ fn sites_sent_to(cluster: &Cluster) -> Vec<usize> {
 
 #[test]
 fn an_import_crosses_to_each_site_once_however_long_it_takes_and_other_edits_pass_it() {
-    let (mut cluster, copies) = after_an_import();
+    let (mut cluster, copies) = importing();
+    cluster.run(SECOND);
     cluster.save(copies[0], set("S1.x", 7));
     cluster.save(copies[1], create("B", 2));
     cluster.run(20 * SECOND);
@@ -40,7 +41,7 @@ fn an_import_crosses_to_each_site_once_however_long_it_takes_and_other_edits_pas
 
 #[test]
 fn an_import_that_is_lost_on_the_way_is_asked_for_again() {
-    let (mut cluster, copies) = after_an_import();
+    let (mut cluster, copies) = importing();
     cluster.run(SECOND);
     (cluster.slow, cluster.slow_bytes) = (Vec::new(), usize::MAX);
     cluster.assert_agreed(&copies);
@@ -49,11 +50,21 @@ fn an_import_that_is_lost_on_the_way_is_asked_for_again() {
 
 #[test]
 fn a_site_gets_an_import_although_the_server_that_was_receiving_it_dies() {
-    let (mut cluster, copies) = after_an_import();
+    let (mut cluster, copies) = importing();
     cluster.run(SECOND);
     let receiver = cluster.slow.remove(0).1;
     cluster.crash(receiver);
     cluster.slow_bytes = usize::MAX;
     cluster.finish_slow();
     cluster.assert_agreed(&copies);
+}
+
+#[test]
+fn no_site_asks_for_an_import_that_its_origin_is_the_last_to_show() {
+    let (mut cluster, _) = importing();
+    cluster.cut.extend([(1, 0), (2, 0)]);
+    cluster.run(SECOND / 4);
+    cluster.cut.clear();
+    cluster.run(SECOND);
+    assert_eq!(sites_sent_to(&cluster), [1, 2]);
 }
