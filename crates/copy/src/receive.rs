@@ -15,6 +15,9 @@ use crate::outbox::Unsaved;
 use crate::wait::Phase;
 use crate::{Event, LocalCopy};
 
+/// So many items are decoded together, so that the layout can fetch what they need from memory at once.
+const ITEMS_READ_AHEAD: usize = 32;
+
 /// A layout that is being rebuilt from a snapshot.
 struct Reload {
     layout: Layout,
@@ -66,7 +69,7 @@ impl LocalCopy {
                 for item in &items {
                     // The snapshot may be older than the copy, which has then reported some of these.
                     let is_news = vector.rulings >= self.vector.rulings;
-                    merge(layout, vector, item, |merged| match merged {
+                    merge(layout, vector, item, &edits_in(item)?, |merged| match merged {
                         Merged::Verdict(verdict) if is_news => verdicts.push(verdict),
                         _ => {}
                     })?;
@@ -94,7 +97,9 @@ impl LocalCopy {
                 }
             }
             ToCopy::Feed(_) if self.wants_snapshot => return Err("the server sent no snapshot".into()),
-            ToCopy::Feed(items) => items.iter().try_for_each(|item| self.feed(now_us, item))?,
+            ToCopy::Feed(items) => {
+                items.chunks(ITEMS_READ_AHEAD).try_for_each(|items| self.feed_all(now_us, items))?
+            }
             ToCopy::Saved { writer, seq, at } => {
                 if let Some(at) = at.filter(|at| self.vector.get(at.stream) < at.seq) {
                     self.needs.advance(at.stream, at.seq);
@@ -134,13 +139,19 @@ impl LocalCopy {
         Ok(())
     }
 
-    fn feed(&mut self, now_us: u64, item: &FeedItem) -> Result<(), Failure> {
+    fn feed_all(&mut self, now_us: u64, items: &[FeedItem]) -> Result<(), Failure> {
+        let edits: Vec<_> = items.iter().map(edits_in).collect();
+        self.layout.anticipate(edits.iter().flatten().flatten());
+        items.iter().zip(edits).try_for_each(|(item, edits)| self.feed(now_us, item, &edits?))
+    }
+
+    fn feed(&mut self, now_us: u64, item: &FeedItem, edits: &[Edit]) -> Result<(), Failure> {
         if let FeedItem::Patch { tally, .. } = item {
             return self.patch(now_us, item, tally);
         }
         let LocalCopy { layout, vector, own, events, config, connection, .. } = self;
         let mut saved = Vec::new();
-        merge(layout, vector, item, |merged| match merged {
+        merge(layout, vector, item, edits, |merged| match merged {
             Merged::Edit { writer, seq, bytes, fresh } => {
                 if fresh && config.report_applied {
                     events.push_back(Event::Applied { writer, seq });
@@ -169,7 +180,7 @@ impl LocalCopy {
 
     /// Merges a patch in place, beside the unsaved edits.
     fn patch(&mut self, now_us: u64, item: &FeedItem, tally: &Tally) -> Result<(), Failure> {
-        merge(&mut self.layout, &mut self.vector, item, |_| {})
+        merge(&mut self.layout, &mut self.vector, item, &[], |_| {})
             .inspect_err(|_| self.wants_snapshot = true)?;
         for (writer, _) in self.connection().writers.clone() {
             self.save(now_us, writer, tally.last_seq(writer.get()));
@@ -245,24 +256,24 @@ impl LocalCopy {
     }
 }
 
-/// Applies one feed item, without solving. The vector passes it only if all of it could be read.
+fn edits_in(item: &FeedItem) -> Result<Vec<Edit>, Failure> {
+    let FeedItem::Batch { stream, seq, edits } = item else { return Ok(Vec::new()) };
+    let edits: Result<_, _> = edits.iter().map(|bytes| Edit::decode(bytes)).collect();
+    edits.map_err(|error| format!("bad edit in batch {stream}@{seq}: {error}").into())
+}
+
+/// Applies one feed item, with its edits, and does not solve. The vector passes it only if all of it could be read.
 fn merge<'a>(
     layout: &mut Layout,
     vector: &mut Vector,
     item: &'a FeedItem,
+    edits: &[Edit],
     mut report: impl FnMut(Merged<'a>),
 ) -> Result<(), Failure> {
     match item {
-        FeedItem::Batch { stream, seq, edits } => {
-            for bytes in edits {
-                let edit = Edit::decode(bytes)
-                    .map_err(|error| format!("bad edit in batch {stream}@{seq}: {error}"))?;
-                report(Merged::Edit {
-                    writer: edit.writer,
-                    seq: edit.seq,
-                    bytes,
-                    fresh: layout.apply(&edit),
-                });
+        FeedItem::Batch { edits: encoded, .. } => {
+            for (bytes, edit) in encoded.iter().zip(edits) {
+                report(Merged::Edit { writer: edit.writer, seq: edit.seq, bytes, fresh: layout.apply(edit) });
             }
         }
         FeedItem::Ruling { number, .. } if *number > vector.rulings + 1 => {

@@ -7,6 +7,13 @@ use crate::verdicts::{Definition, Fate};
 use crate::writers::Progress;
 use crate::{Edit, Id, Layout, Op, Priority, Ref, WrittenBy};
 
+/// With fewer writes, too few waits for memory overlap to pay for reading everything twice.
+const ANTICIPATE_FROM_WRITES: usize = 8;
+/// What more would fetch does not stay in the cache.
+const ANTICIPATED_EDITS: usize = 256;
+/// Of each edit. A step of a drag has no more.
+const ANTICIPATED_OPS: usize = 4;
+
 /// An edit that is part-way applied.
 pub(crate) struct Context {
     pub edit: Priority,
@@ -42,6 +49,26 @@ impl Layout {
         self.release_templates(context);
         self.count_edit(edit);
         true
+    }
+
+    /// Makes it quicker to apply and solve some edits next, when the layout is not in the processor's cache.
+    /// It changes nothing, and gains most for a few dozen edits.
+    pub fn anticipate<'a>(&self, edits: impl Iterator<Item = &'a Edit>) {
+        let mut writes = Vec::new();
+        for edit in edits.take(ANTICIPATED_EDITS) {
+            for op in edit.ops.iter().take(ANTICIPATED_OPS) {
+                if let Op::Write { shape, field, .. } = op {
+                    writes.push((shape.resolve(edit.priority()), field));
+                }
+            }
+        }
+        if writes.len() < ANTICIPATE_FROM_WRITES {
+            return;
+        }
+        let shapes: Vec<_> = writes.iter().map(|&(shape, _)| self.shapes.find(shape)).collect();
+        let attrs =
+            shapes.into_iter().zip(writes).filter_map(|(shape, (_, field))| self.shapes.attr(shape?, field));
+        self.solver.anticipate(&attrs.collect::<Vec<_>>());
     }
 
     /// A writer's times rise with its numbers, which is what makes identities unique.

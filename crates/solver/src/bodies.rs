@@ -83,7 +83,7 @@ impl Bodies {
         self.carried(body).wrapping_add(body.base).wrapping_add(node.offset)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn value_of(&self, graph: &Graph, attr: Attr) -> i64 {
         match graph.attributes.node(attr) {
             Some(node) => self.value(&graph.nodes[node]),

@@ -36,6 +36,7 @@
 //! Under them, `pile`, `slab`, `runs`, `stamps`, `cells` and `lists` keep all this small. `together` builds all
 //! three at once.
 
+mod anticipate;
 mod attributes;
 mod batches;
 mod bodies;

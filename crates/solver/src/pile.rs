@@ -80,6 +80,18 @@ impl<T> Pile<T> {
         self.annex.push(item);
     }
 
+    #[cold]
+    #[inline(never)]
+    fn in_annex(&self, handle: u32) -> &T {
+        &self.annex[handle as usize - self.main.len()]
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn in_annex_mut(&mut self, handle: u32) -> &mut T {
+        &mut self.annex[handle as usize - self.main.len()]
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = &T> {
         self.main.iter().chain(&self.annex)
     }
@@ -91,24 +103,18 @@ impl<T> Index<u32> for Pile<T> {
     /// The test for the annex is the bounds check that a plain array would have.
     #[inline]
     fn index(&self, handle: u32) -> &T {
-        let (at, main) = (handle as usize, self.main.len());
-        if at < main {
-            return &self.main[at];
-        }
-        std::hint::cold_path();
-        &self.annex[at - main]
+        self.main.get(handle as usize).unwrap_or_else(|| self.in_annex(handle))
     }
 }
 
 impl<T> IndexMut<u32> for Pile<T> {
     #[inline]
     fn index_mut(&mut self, handle: u32) -> &mut T {
-        let (at, main) = (handle as usize, self.main.len());
-        if at < main {
-            return &mut self.main[at];
+        if (handle as usize) < self.main.len() {
+            &mut self.main[handle as usize]
+        } else {
+            self.in_annex_mut(handle)
         }
-        std::hint::cold_path();
-        &mut self.annex[at - main]
     }
 }
 
