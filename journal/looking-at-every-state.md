@@ -40,5 +40,4 @@ properties from that.
 
 ## Left as it is
 
-A label with no spaces is not folded. Messages name shapes by id, while the canvas shows labels: the red halo and **Show me** join
-the two. During a drag the inspector's list keeps the flow that it had at the start.
+Messages name shapes by id, while the canvas shows labels: the red halo and **Show me** join the two.
