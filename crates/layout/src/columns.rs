@@ -13,28 +13,12 @@ use crate::{DecodeError, Priority};
 /// A column being written.
 #[derive(Default)]
 pub(crate) struct Column {
-    /// What was written before the last [`set_aside`](Column::set_aside), and what has been since.
-    earlier: Vec<Vec<u8>>,
     pub bytes: Vec<u8>,
     last_number: i64,
     last_priority: Priority,
 }
 
 impl Column {
-    /// Moves what has been written to a piece of its own. One vector that kept doubling would take three times as much.
-    pub fn set_aside(&mut self) {
-        self.earlier.push(self.bytes.clone());
-        self.bytes.clear();
-    }
-
-    pub fn size_bytes(&self) -> usize {
-        self.earlier.iter().map(Vec::len).sum::<usize>() + self.bytes.len()
-    }
-
-    pub fn into_pieces(self) -> impl Iterator<Item = Vec<u8>> {
-        self.earlier.into_iter().chain([self.bytes])
-    }
-
     #[inline]
     pub fn put<T: Serialize + ?Sized>(&mut self, value: &T) {
         self.bytes =

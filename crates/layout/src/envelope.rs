@@ -25,8 +25,7 @@ pub(crate) fn seal(
 ) -> Vec<u8> {
     let mut pieces = vec![encoded(header)];
     for column in columns {
-        pieces.push(encoded(&column.size_bytes()));
-        pieces.extend(column.into_pieces());
+        pieces.extend([encoded(&column.bytes.len()), column.bytes]);
     }
     let compress = pieces.iter().map(Vec::len).sum::<usize>() >= COMPRESS_FROM_BYTES;
     let start = [magic, &[SNAPSHOT_VERSION, compress.into()]].concat();

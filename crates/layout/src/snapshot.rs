@@ -45,21 +45,12 @@ enum Col {
 const VALUE_COLUMNS: usize = 10;
 const COLUMNS: usize = Col::Values as usize + 2 * VALUE_COLUMNS;
 
-/// The shapes or constraints in one piece of a column. Debug builds use a low number, so that tests have pieces.
-const PIECE_ROWS: usize = if cfg!(debug_assertions) { 4 } else { 16_384 };
-
 /// The attribute has been written since its shape was made.
 const REWRITTEN: u8 = 1;
 const HAS_SLOT: u8 = 2;
 
 fn value_column(index: usize, text: bool) -> usize {
     Col::Values as usize + 2 * index.min(VALUE_COLUMNS - 1) + usize::from(text)
-}
-
-fn end_piece_before(place: usize, columns: &mut [Column]) {
-    if (place + 1).is_multiple_of(PIECE_ROWS) {
-        columns.iter_mut().for_each(Column::set_aside);
-    }
 }
 
 fn created_at(shape: Id, index: usize) -> Priority {
@@ -86,9 +77,8 @@ impl Layout {
             if field.is_text() { self.put_text(&mut solved, raw) } else { solved.put_near(raw) }
         }
         let mut hasher = blake3::Hasher::new();
-        for column in self.columns(&shapes).into_iter().chain([solved]) {
-            hasher.update(&(column.size_bytes() as u64).to_le_bytes());
-            column.into_pieces().for_each(|piece| _ = hasher.update(&piece));
+        for column in self.columns(&shapes).iter().chain([&solved]) {
+            hasher.update(&(column.bytes.len() as u64).to_le_bytes()).update(&column.bytes);
         }
         hasher.finalize().into()
     }
@@ -119,7 +109,6 @@ impl Layout {
         let mut texts: [Vec<i64>; VALUE_COLUMNS] = Default::default();
         let mut position = vec![0; shapes.iter().max().map_or(0, |&slot| slot as usize + 1)];
         for (place, &shape) in shapes.iter().enumerate() {
-            end_piece_before(place, &mut out);
             position[shape as usize] = place as i64;
             let (id, kind) = (self.shapes.id(shape), self.shapes.kind(shape));
             out[Col::Ids as usize].put_priority(id, &mut writers);
@@ -151,8 +140,7 @@ impl Layout {
         }
 
         let mut templates = Dictionary::new();
-        for (place, con) in constraints.into_iter().enumerate() {
-            end_piece_before(place, &mut out);
+        for con in constraints {
             let (relation, gap) = self.solver.equation(con);
             out[Col::Ids as usize].put_priority(self.solver.priority(con), &mut writers);
             out[Col::Names as usize].put_str(self.constraints.given_name(con.0));
