@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::BufReader;
 use std::path::PathBuf;
+use std::rc::Rc;
 use std::time::Instant;
 
 use anyhow::{Result, ensure};
@@ -16,11 +17,17 @@ use hdrhistogram::Histogram;
 use loft_formats::{read_layout, write_layout};
 use loft_layout::{Layout, Request, Ruling, Writer};
 
+use self::sites::Item;
+
 #[global_allocator]
 static HEAP: peak_alloc::PeakAlloc = peak_alloc::PeakAlloc;
 
 /// How many edits the batched pass merges for each solve.
 const BATCH_EDITS: usize = 256;
+
+/// How many copies take turns in the pass that leaves each one's cache cold, and how many edits each has a turn.
+const SHARING_COPIES: usize = 6;
+const TURN_EDITS: usize = 48;
 
 #[derive(Parser)]
 #[command(about)]
@@ -52,6 +59,21 @@ fn import(args: &Args) -> Result<Layout> {
     println!("import_mb {:.1}", edit.encode().len() as f64 / 1e6);
     accept(&mut layout);
     Ok(layout)
+}
+
+/// The microseconds that an edit takes a copy that shares its core with others.
+fn share_a_core(snapshot: &[u8], feed: &[Rc<Item>], digest: [u8; 32]) -> Result<f64> {
+    let mut copies = (0..SHARING_COPIES).map(|_| Layout::load(snapshot)).collect::<Result<Vec<_>, _>>()?;
+    let start = Instant::now();
+    for turn in feed.chunks(TURN_EDITS) {
+        for copy in &mut copies {
+            sites::apply_together(turn, copy)?;
+            copy.solve();
+        }
+    }
+    let elapsed_us = start.elapsed().as_secs_f64() * 1e6;
+    ensure!(copies.iter().all(|copy| copy.digest() == digest), "the copies that share a core differ");
+    Ok(elapsed_us / (feed.len() * SHARING_COPIES) as f64)
 }
 
 fn main() -> Result<()> {
@@ -105,6 +127,7 @@ fn main() -> Result<()> {
     let stalls = stalls.filter(|step| step.value_iterated_to() > 1_000_000);
     let stalled_ns: u64 = stalls.map(|step| step.value_iterated_to() * step.count_at_value()).sum();
     println!("in_solves_over_1_ms_ms {:.0}", stalled_ns as f64 / 1e6);
+    println!("sharing_a_core_us {:.2}", share_a_core(&snapshot, &edits, digest)?);
     let total_ns: f64 = times.values().map(|times| times.mean() * times.len() as f64).sum();
     println!(
         "edits_a_second_batched {batched:.0}\nedits_a_second {:.0}",

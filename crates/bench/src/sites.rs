@@ -43,6 +43,23 @@ impl Item {
     }
 }
 
+/// Applies some steps as a copy does those of one message: it decodes them all, and looks ahead.
+pub fn apply_together(items: &[Rc<Item>], layout: &mut Layout) -> Result<()> {
+    let decode = |item: &Rc<Item>| match &**item {
+        Item::Edit(bytes, _) => Edit::decode(bytes).map(Some),
+        Item::Ruling(_) => Ok(None),
+    };
+    let edits = items.iter().map(decode).collect::<Result<Vec<_>, _>>()?;
+    layout.anticipate(edits.iter().flatten());
+    for (item, edit) in items.iter().zip(edits) {
+        match edit {
+            Some(edit) => drop(layout.apply(&edit)),
+            None => item.apply(layout)?,
+        }
+    }
+    Ok(())
+}
+
 struct Site {
     layout: Layout,
     /// What is on its way here, each with its time of arrival.
