@@ -261,7 +261,11 @@ impl Graph {
     /// The node of any term, or `PASSIVE`.
     #[inline]
     pub fn any_node(&self, constraint: u32, index: usize) -> u32 {
-        let term = self.term(constraint, index);
+        self.node_in(self.term(constraint, index))
+    }
+
+    #[inline]
+    pub fn node_in(&self, term: &Term) -> u32 {
         term.read().map_or(term.target, |attr| self.attributes.node(attr).unwrap_or(PASSIVE))
     }
 

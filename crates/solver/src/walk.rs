@@ -56,7 +56,7 @@ impl Walk {
     }
 
     /// Crosses one term, and returns its constraint, or `None` when the walk is over.
-    #[inline]
+    #[inline(always)]
     fn step(&mut self, graph: &mut Graph) -> Option<u32> {
         while self.term == NONE {
             self.term = graph.nodes[*self.nodes.get(self.started)?].first_term;
@@ -71,9 +71,11 @@ impl Walk {
             (Reach::Inputs, true) => constraint.terms,
             _ => 0,
         };
-        let own = term - constraint.first_term;
-        for index in (0..count.min(constraint.attached)).filter(|&index| u32::from(index) != own) {
-            let node = graph.any_node(handle, index.into());
+        for other in constraint.leading(count.min(constraint.attached)) {
+            if other == term {
+                continue;
+            }
+            let node = graph.node_in(&graph.terms[other]);
             let strays = || graph.nodes[node].part != graph.nodes[self.nodes[0]].part;
             if node == PASSIVE || matches!(self.reach, Reach::Part) && strays() {
                 continue;
