@@ -40,3 +40,21 @@ window that it reads. That has been tested, and not timed.
 
 Merging in pieces, so that colleagues' edits flow meanwhile. A part of a patch is not a set of whole edits, and a copy may show
 nothing else. So each copy stands still once, and the target of 100 ms for other people's edits is missed for that moment.
+
+## Where the seconds of a heal went
+
+On separate machines, servers had merged 1.5 to 3.9 s after the heal, and making a patch takes 0.15 s. The cuts of `loft up` drop messages and leave
+connections open, so they could not show why. I put each site in its own network namespace, joined them by a program that delays and drops packets,
+and logged each step.
+
+| what the log showed | change |
+|---|---|
+| Links came back up to 1.1 s after the heal, since TCP repeats a lost first packet only after a second | A further attempt starts every 300 ms |
+| All nine servers asked for a patch. One peer made three in a row, and one site's came after 3.6 s | A site's servers ask in turn |
+| A request was never received, and its timeout is 2.4 s. The first report after a partition echoes the last one from before it, which passed for a link that works both ways | One echo of an old report does not count |
+
+I found the last cause by reading, after seeing the lost request; a test shows the false echo. The last server merged after 3.7 s before, and afterwards after 0.8 s at a load
+average of about 40 and 2.8 s at about 100. Those are single runs with different cuts and small patches, on a machine whose load decided more than the changes did.
+
+Merging itself is no quicker: 0.16 to 0.23 s, and 0.08 to 0.13 s to solve. Its profile is flat, with no function over a tenth. But copies that share a process merge one to a core,
+and those that waited neither sent edits nor took acknowledgements. They now do both, from the queued feed, so a save waits for one merge and not for the whole queue. I did not time that with many copies.

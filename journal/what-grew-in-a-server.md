@@ -37,9 +37,25 @@ Differences between heap profiles showed the rest.
 
 - The feed's limit is 24 MiB, and it took 37 MB. Each chunk kept the spare room of the vector that it was packed in.
 - The history's recent rows grew from nothing to 12 MiB and were dropped, over and over. They now keep their buffer.
-- A checkpoint joined its columns into one vector before compressing them. All three servers rose by 35 to 55 MB for one sample. The columns now go to
-  the compressor one by one. The columns themselves are still a spike of about a second.
+- A checkpoint joined its columns into one vector before compressing them. They now go to the compressor one by one.
 - The copies seemed to grow by 30 MB each during a cut. Most of that was `loft load`, which keeps 48 bytes for each edit that some copy
-  in its process lacks. It is given back after the heal.
+  in its process lacks. It stayed after the heal too, because a writer's queue shrank only when it was empty. Now it is given back.
 
 What still grows is the layout: keeps, attributes that have been written again, and the solver's convoys. The history's list of blocks adds about 1 MB an hour.
+
+## Afterwards
+
+By then a layout had been made less than half its size. Both runs are on one busy machine, with the full layout.
+
+| run | servers, MB | copies with their player, MB |
+|---|---|---|
+| Nine servers, 12 copies, 3,000 edits a second for 25 minutes, with a 10-minute cut. From minute 5 to the end | 374 to 378, then 381 to 399 | 1,690, then 1,871, before the player's fix |
+| Three servers, 6 copies, an hour's 10.8 million edits in 9 minutes, with a cut of 4.6 million. Medians, from the first 900,000 to the end | 376 to 378, then 399 to 405 | 842, then 910 |
+
+In the second run the servers stayed within 5 MB through the cut, and held up to 60 MB more for the half minute of settlement.
+
+## What did not work
+
+Sampling four times a second shows a spike of 60 to 120 MB at each checkpoint, for one to two seconds, from the first minute on. The columns are 25 MB.
+I blamed vectors that double, and built the columns in pieces. The spike was no lower, so I took that out again. The live layout and the trailing copy
+are checkpointed one straight after the other, within the second that freed pages are kept, which may explain it. I did not confirm that.
