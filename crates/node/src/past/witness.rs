@@ -10,13 +10,14 @@ use loft_layout::Layout;
 use loft_release::Contents;
 use loft_server::{Worker, Write};
 use serde::{Deserialize, Serialize};
-use tokio::sync::mpsc;
+use tokio::sync::Notify;
 
 use super::aside;
 use crate::process::Node;
 
 const PREFIX: &str = "points/";
-/// How many clones of the trailing copy may wait to be examined. At a further point this server has no finding.
+/// How many clones of the trailing copy may wait to be examined. At a further point the oldest is dropped, and gets
+/// no finding: a server that starts passes old points again, and nobody waits for those.
 const MAX_WAITING: usize = 2;
 const KEPT_FINDINGS: usize = 64;
 
@@ -33,17 +34,38 @@ pub(super) struct Finding {
 
 type Point = (u64, u64, Layout);
 
-pub struct Points {
-    waiting: mpsc::Sender<Point>,
-    examiner: tokio::sync::Mutex<mpsc::Receiver<Point>>,
-    findings: Mutex<VecDeque<(u64, Finding)>>,
+#[derive(Default)]
+struct Waiting {
+    points: Mutex<VecDeque<Point>>,
+    arrival: Notify,
 }
 
-impl Default for Points {
-    fn default() -> Self {
-        let (waiting, examiner) = mpsc::channel(MAX_WAITING);
-        Self { waiting, examiner: examiner.into(), findings: Mutex::default() }
+impl Waiting {
+    fn add(&self, id: u64, ruling: u64, layout: &Layout) {
+        let points = || self.points.lock().expect("a panic ends the process");
+        // This is the only thread that adds, so there is room from here on.
+        let dropped =
+            Some(points()).filter(|points| points.len() == MAX_WAITING).map(|mut it| it.pop_front());
+        drop(dropped);
+        let layout = layout.clone();
+        points().push_back((id, ruling, layout));
+        self.arrival.notify_one();
     }
+
+    async fn next(&self) -> Point {
+        loop {
+            if let Some(point) = self.points.lock().expect("a panic ends the process").pop_front() {
+                return point;
+            }
+            self.arrival.notified().await;
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Points {
+    waiting: Arc<Waiting>,
+    findings: Mutex<VecDeque<(u64, Finding)>>,
 }
 
 impl Points {
@@ -51,10 +73,8 @@ impl Points {
     pub fn watch(&self, worker: &mut Worker) {
         let waiting = self.waiting.clone();
         worker.watch_keys(move |key, layout, ruling| {
-            if let Some(id) = key.strip_prefix(PREFIX).and_then(|id| id.parse().ok())
-                && let Ok(place) = waiting.try_reserve()
-            {
-                place.send((id, ruling, layout.clone()));
+            if let Some(id) = key.strip_prefix(PREFIX).and_then(|id| id.parse().ok()) {
+                waiting.add(id, ruling, layout);
             }
         });
     }
@@ -72,7 +92,8 @@ pub(super) fn point_write(id: u64) -> Write {
 
 pub(super) async fn examine_points(node: Arc<Node>) {
     let points = &node.past.points;
-    while let Some((id, ruling, mut layout)) = points.examiner.lock().await.recv().await {
+    loop {
+        let (id, ruling, mut layout) = points.waiting.next().await;
         let (Ok(stores), None) = (node.past.stores(), points.finding(id)) else { continue };
         let finding = aside::light(move || {
             layout.solve();
@@ -84,5 +105,20 @@ pub(super) async fn examine_points(node: Arc<Node>) {
         let mut findings = points.findings.lock().expect("a panic ends the process");
         findings.truncate(KEPT_FINDINGS - 1);
         findings.push_front((id, finding));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn a_run_of_old_points_does_not_crowd_out_the_newest() {
+        let waiting = Waiting::default();
+        (1..=9).for_each(|id| waiting.add(id, id, &Layout::new()));
+        let ids = [(); 3].map(|()| waiting.next().now_or_never().map(|(id, ..)| id));
+        assert_eq!(ids, [Some(8), Some(9), None]);
     }
 }
