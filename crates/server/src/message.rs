@@ -39,7 +39,7 @@ impl Message {
                 Message::Trailing(checkpoint) => checkpoint.trailing.len(),
                 Message::Consensus { message, .. } => message.size_bytes(),
                 Message::Membership(membership) => membership.size_bytes(),
-                Message::Change(change) => change.size_bytes(),
+                Message::Change(change) | Message::Forward(change) => change.size_bytes(),
                 _ => 0,
             }
     }
@@ -94,6 +94,8 @@ pub(crate) enum Message {
     Trailing(Arc<TrailingCheckpoint>),
     /// Asks the arbiter to put this in a ruling.
     Change(Change),
+    /// The same from a server that cannot reach the arbiter, for a peer to hand on. It makes one hop at most.
+    Forward(Change),
     /// Server `to` is about to be sent a [bulky](crate::bulk) message. It says whether that has items or a patch.
     Coming {
         to: usize,

@@ -16,6 +16,7 @@ use loft_wire::Vector;
 use serde::{Deserialize, Serialize};
 
 use super::doubts::Sign;
+use super::orphans::Orphans;
 use super::{Forks, Span};
 use crate::Notice;
 use crate::config::planted;
@@ -83,6 +84,7 @@ pub(crate) struct Audit {
     is_owing: bool,
     next_request_us: u64,
     requests: u64,
+    orphans: Orphans,
 }
 
 impl Audit {
@@ -141,6 +143,7 @@ impl Audit {
         supply: &mut Supply,
         time_us: u64,
     ) -> Option<Change> {
+        let mut change = None;
         match self.stage {
             Stage::Idle if planted!(cx.config, SkipAudit) => cx.replica.doubts_mut().is_open = false,
             Stage::Idle if cx.replica.ledger().doubts.is_open => {
@@ -149,10 +152,17 @@ impl Audit {
                 self.begin(cx);
             }
             Stage::Replaying { .. } => self.replay(cx, shelf, supply),
-            Stage::Recording { since_us } => return self.record(cx, shelf, since_us, time_us),
+            Stage::Recording { since_us } => change = self.record(cx, shelf, since_us, time_us),
             _ => {}
         }
-        None
+        self.orphans.watch(cx);
+        if matches!(self.stage, Stage::Idle) && self.orphans.adopt(cx) {
+            let ledger = cx.replica.ledger();
+            let visible = Span { vector: ledger.vector.clone(), time_us: ledger.latest_us };
+            cx.replica.doubts_mut().raise(visible);
+            cx.replica.doubts_mut().is_mended = true;
+        }
+        change
     }
 
     /// Asks for a trailing copy that has settled the doubt, and passed all that the log lacks.

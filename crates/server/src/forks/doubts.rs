@@ -44,7 +44,7 @@ pub(crate) struct Doubts {
     pub is_open: bool,
     /// The writers that the open doubt is about.
     pub suspects: BTreeMap<u64, Sign>,
-    /// An audit has changed the live layout, and copies have yet to reload.
+    /// An audit has changed the live layout, or may have changed a lost peer's, and copies have yet to reload.
     pub is_mended: bool,
     /// How many audits have ended in this run.
     #[serde(skip)]

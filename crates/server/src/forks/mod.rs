@@ -8,6 +8,7 @@
 
 mod audit;
 mod doubts;
+mod orphans;
 mod prints;
 mod record;
 

@@ -4,6 +4,7 @@ use super::Server;
 use crate::Notice;
 use crate::forks::Forks;
 use crate::message::Message;
+use crate::register::Change;
 
 impl Server {
     /// Makes copies and relays reload if the record has changed, before they are fed the ruling that changed it.
@@ -22,10 +23,24 @@ impl Server {
     pub(super) fn tick_audit(&mut self) {
         let (time_us, cx) = (self.clock.time_us(&self.cx), &mut self.cx);
         let Some(change) = self.audit.tick(cx, &mut self.shelf, &mut self.supply, time_us) else { return };
-        match (&mut self.office, self.chain.arbiter()) {
-            (Some(office), _) => office.request(change),
-            (None, Some(arbiter)) if arbiter != cx.config.me => cx.send(arbiter, Message::Change(change)),
-            _ => {}
+        // Its syncs wait for this change, and must go on while a third site joins this one to the arbiter.
+        if !self.hand_to_arbiter(&change) {
+            let peers: Vec<usize> = self.cx.reachable().collect();
+            if let Some(turn) = change.id.checked_rem(peers.len() as u64) {
+                self.cx.send(peers[turn as usize], Message::Forward(change));
+            }
         }
+    }
+
+    /// Returns whether the arbiter is within reach.
+    pub(super) fn hand_to_arbiter(&mut self, change: &Change) -> bool {
+        match (&mut self.office, self.chain.arbiter()) {
+            (Some(office), _) => office.request(change.clone()),
+            (None, Some(arbiter)) if arbiter != self.cx.config.me && self.cx.reaches(arbiter) => {
+                self.cx.send(arbiter, Message::Change(change.clone()))
+            }
+            _ => return false,
+        }
+        true
     }
 }

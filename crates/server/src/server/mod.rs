@@ -224,6 +224,7 @@ impl Server {
                     office.request(change);
                 }
             }
+            Message::Forward(change) => _ = self.hand_to_arbiter(&change),
             Message::Coming { to, fills_gap } if to == cx.config.me => {
                 cx.peers[from].arriving = Some(Arriving { moved_us: cx.now_us(), fills_gap });
             }

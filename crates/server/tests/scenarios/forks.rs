@@ -1,7 +1,7 @@
 //! Different edits under one writer and number, through two servers.
 
 use loft_layout::Request;
-use loft_server::{Config, Notice};
+use loft_server::{Config, Lane, Notice};
 use loft_wire::ToServer;
 
 use crate::cluster::{Cluster, SECOND};
@@ -138,6 +138,60 @@ fn a_server_that_was_away_for_the_whole_mending_is_mended_when_it_returns() {
     cluster.connect(honest[1], 2);
     cluster.until("the copy is back", |it| it.copies[honest[1]].is_caught_up);
     cluster.assert_agreed(&honest);
+}
+
+#[test]
+fn a_copy_that_reloaded_at_a_server_which_then_died_unmended_reloads_again() {
+    for is_replaced in [false, true] {
+        let mut cluster = Cluster::new(1, 3);
+        cluster.until("there is an arbiter", |it| it.arbiter().is_some());
+        let [sound, middle, slow] = [0, 1, 2].map(|step| (cluster.arbiter().unwrap() + step) % 3);
+        let honest = cluster.open(slow);
+        let twins = [sound, slow].map(|server| twin(&mut cluster, server));
+        cluster.nodes[slow].stalled = Some(Lane::Trailing);
+        // The slow server is the only one to take the later edit first.
+        cluster.cut.extend([(sound, slow), (middle, slow)]);
+        cluster.save(twins[0], create("Winner", 1));
+        cluster.edit(twins[1], create("Loser", 2));
+        cluster.run(SECOND / 200);
+        cluster.cut.remove(&(middle, slow));
+        cluster.until("the others stop waiting for its audit", |it| it.copies[honest].snapshots == 2);
+        cluster.run(SECOND / 10);
+        let shown = |it: &Cluster| ["Winner.x", "Loser.x"].map(|attr| it.copies[honest].get(attr));
+        assert_eq!(shown(&cluster), [None, Some(2)]);
+
+        cluster.crash(slow);
+        if is_replaced {
+            cluster.wipe(slow);
+            cluster.nodes[slow].stalled = None;
+            cluster.start(slow);
+        }
+        cluster.cut.clear();
+        cluster.connect(honest, sound);
+        cluster.until("the copy is back", |it| it.copies[honest].is_caught_up);
+        cluster.sync(honest);
+        assert_eq!(shown(&cluster), [Some(1), None]);
+        cluster.assert_agreed(&[honest]);
+    }
+}
+
+#[test]
+fn a_server_that_reaches_the_arbiter_only_through_a_third_site_still_ends_its_audit() {
+    let mut cluster = Cluster::new(3, 1);
+    cluster.until("there is an arbiter", |it| it.arbiter().is_some());
+    let [arbiter, far] = [0, 1].map(|step| (cluster.arbiter().unwrap() + step) % 3);
+    let honest = cluster.open(far);
+    let twins = [arbiter, far].map(|server| twin(&mut cluster, server));
+    cluster.cut.extend([(arbiter, far), (far, arbiter)]);
+    cluster.nodes[far].stalled = Some(Lane::Trailing);
+    cluster.edit(twins[0], create("Winner", 1));
+    cluster.run(SECOND / 200);
+    cluster.edit(twins[1], create("Loser", 2));
+    cluster.until("the others stop waiting for its audit", |it| it.copies[honest].snapshots == 2);
+    cluster.nodes[far].stalled = None;
+    cluster.sync(honest);
+    assert_eq!(["Winner.x", "Loser.x"].map(|it| cluster.copies[honest].get(it)), [Some(1), None]);
+    assert_eq!((cluster.arbiter(), cluster.status(far).forks.reloads), (Some(arbiter), 2));
 }
 
 #[test]
