@@ -4,7 +4,8 @@
 
 use std::collections::BTreeSet;
 
-use loft_layout::{Layout, Writer};
+use loft_layout::model::{self, Picture};
+use loft_layout::{Edit, Id, Layout, Op, Ruling, Writer, WrittenBy};
 use loft_server::Forks;
 
 use super::{Check, Checked, ensure};
@@ -58,6 +59,36 @@ pub fn kept(history: &History, at_rest: &Layout) -> Checked<Edits> {
         );
     }
     Ok(kept)
+}
+
+/// What holds of honest edits whichever parts of a fork took effect: their shapes are there unless some edit deleted
+/// them, and nothing is there that they deleted or removed, or that was rejected.
+pub fn others_were_spared(history: &History, found: &Picture, rulings: &[Ruling]) -> Checked {
+    let is_honest = |writer| !history.forkers.contains(&writer);
+    let saved = history.saved.ones().map(|edit| history.edits[edit].edit.clone());
+    let (honest, forged): (Vec<_>, Vec<_>) = saved.partition(|edit| is_honest(edit.writer));
+    let shapes = |picture: &Picture| -> BTreeSet<Id> {
+        picture.values.keys().map(|(shape, _)| *shape).filter(|shape| is_honest(shape.writer())).collect()
+    };
+    let (there, made) = (shapes(found), shapes(&model::replay(&honest, rulings)));
+    let lost = &(&made - &there) - &taken_away(&forged);
+    ensure!(lost.is_empty(), Check::Durability, "nobody deleted the shapes {lost:?}, and they are gone");
+    let mut gone = taken_away(&honest);
+    gone.extend(rulings.iter().flat_map(|ruling| &ruling.verdicts.rejected).map(|rejection| rejection.id));
+    let is_back = |id: &&Id| is_honest(id.writer()) && gone.contains(id);
+    let back: Vec<_> = there.difference(&made).chain(found.computes.keys().filter(is_back)).collect();
+    ensure!(back.is_empty(), Check::Settlement, "{back:?} were taken away, and are there");
+    Ok(())
+}
+
+/// The shapes that these edits delete, and the constraints that they remove.
+fn taken_away(edits: &[Edit]) -> BTreeSet<Id> {
+    let ops = edits.iter().flat_map(|edit| edit.ops.iter().map(|op| (edit.priority(), op)));
+    ops.filter_map(|(base, op)| match op {
+        Op::Delete { shape: id } | Op::Remove { constraint: id, .. } => Some(id.resolve(base)),
+        _ => None,
+    })
+    .collect()
 }
 
 /// Nobody is blamed without cause, and a fork that reached the copies has been recorded.

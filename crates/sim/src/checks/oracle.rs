@@ -10,7 +10,7 @@ use loft_layout::Layout;
 use loft_layout::model::{self, Picture};
 
 use super::convergence::difference;
-use super::{Check, Checked, ensure};
+use super::{Check, Checked, ensure, forks};
 use crate::Tally;
 use crate::history::{Edits, History};
 
@@ -26,6 +26,7 @@ pub fn settled(history: &History, kept: &Edits, at_rest: &Layout, tally: &mut Ta
     } else if rebased && history.has_forked() {
         // The live layout that was taken as settled may have merged a patch from the other side of a fork.
         tally.path("rebased after a fork");
+        forks::others_were_spared(history, &found, &rulings)?;
     } else {
         tally.check("something overdue: has the replay's structure");
         let same = found.values.keys().eq(replayed.values.keys())

@@ -45,9 +45,13 @@ pub fn final_and_complete<'a>(
             ensure!(!active.contains_key(id), Check::Verdicts, "{rejection:?} is enforced");
         }
     }
+    // A definition may have been judged against the side of a fork that lost, and so against other constraints.
+    let may_misfit = history
+        .saved
+        .ones()
+        .any(|index| history.is_forged(index) && history.edits[index].edit.needs_settling());
     for constraint in at_rest.constraints() {
-        // A definition may have been judged against the side of a fork that lost.
-        let enforced = !constraint.is_pending() && (constraint.computes().is_some() || history.has_forked());
+        let enforced = !constraint.is_pending() && (constraint.computes().is_some() || may_misfit);
         ensure!(enforced, Check::Verdicts, "at rest, {} is pending or does not fit", constraint.name());
     }
     Ok(verdicts)
