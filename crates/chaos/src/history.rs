@@ -58,6 +58,11 @@ pub enum Event {
     Released { name: String, digest: String },
     /// `source` was asked for a release that had been acknowledged, and sent a file with this hash or denied it.
     Fetched { name: String, source: String, hash: Option<String> },
+    /// In the end `source` was asked for a release whose deletion had been acknowledged, and gave this HTTP status.
+    FetchedDeleted { name: String, source: String, status: u16 },
+    /// Of the shapes that an import or a flood `made`, an export has `found`, and `right` of those have the right values.
+    /// Unless it `is_owed`, the import was not acknowledged.
+    Counted { source: String, made: usize, found: usize, right: usize, is_owed: bool },
     /// A server listed the history of a run's counter: its values, the newest first, and the users who are named.
     /// Unless it `is_whole`, the server says that it has thinned or forgotten some.
     Traced { run: Run, server: String, numbers: Vec<usize>, users: BTreeSet<String>, is_whole: bool },
@@ -69,6 +74,8 @@ pub enum Event {
     Unexpected { message: String },
     /// The servers' logs say that they merged this many patches.
     Patched { count: usize },
+    /// The servers' logs tell of this many audits that passed, that replaced a layout, and writers that were blamed.
+    Audited { passed: usize, mended: usize, blamed: usize },
     /// A fault began.
     Fault { kind: String, detail: String },
     /// A fault was undone.

@@ -162,6 +162,13 @@ impl Trial {
         if local.is_some() || !self.errands.is_empty() {
             in_parallel(sites, |site| show_final_state(&mut Session::open(stage, &Seat::at(site))?))?;
         }
+        if let Some(cluster) = local {
+            stage.recorder.record(Event::Audited {
+                passed: cluster.count_in_logs("passed its audit")?,
+                mended: cluster.count_in_logs("and is mended")?,
+                blamed: cluster.count_in_logs("sent different edits under")?,
+            });
+        }
         local.map_or(Ok(()), LocalCluster::check_alive)
     }
 

@@ -38,7 +38,7 @@ pub struct Args {
     /// Every kind of fault
     #[arg(long, conflicts_with = "faults")]
     all_faults: bool,
-    /// What to do besides editing through clients, separated by commas [default: all, and none with --cluster]
+    /// What to do besides editing through clients, separated by commas [default: all but bulk, and none with --cluster]
     #[arg(long, value_delimiter = ',', value_name = "KINDS", num_args = 0..=1)]
     errands: Option<Vec<Errand>>,
     /// Give the new cluster certificates
@@ -89,8 +89,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let trial = Trial {
         loft: std::env::current_exe()?,
         dir: dir.clone(),
-        // Releases cannot be removed, so a running cluster gets none unless they are asked for.
-        errands: args.errands.unwrap_or(if args.cluster.is_some() { Vec::new() } else { Errand::all() }),
+        // A release's name stays taken, so a running cluster gets none unless they are asked for.
+        errands: args.errands.unwrap_or(if args.cluster.is_some() { Vec::new() } else { Errand::light() }),
         target: args
             .cluster
             .map_or(Target::Local { arguments: args.up, has_tls: args.tls }, Target::Existing),

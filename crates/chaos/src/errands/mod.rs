@@ -5,6 +5,7 @@
 
 mod api;
 mod backups;
+mod bulk;
 mod releases;
 mod users;
 
@@ -49,12 +50,16 @@ pub enum Errand {
     Users,
     /// In the end, ask every server who made each edit
     History,
+    /// Make releases and delete them
+    Deletions,
+    /// Import three large files, and flood a client with edits
+    Bulk,
 }
 
 impl Errand {
-    /// Every kind.
-    pub fn all() -> Vec<Errand> {
-        Errand::value_variants().to_vec()
+    /// Those that leave the layout small.
+    pub fn light() -> Vec<Errand> {
+        Errand::value_variants().iter().copied().filter(|&kind| kind != Errand::Bulk).collect()
     }
 }
 
@@ -66,14 +71,17 @@ pub struct Errands<'a> {
     drafts: Mutex<Vec<(Value, String)>>,
     /// The name and digest of every release that was acknowledged.
     releases: Mutex<Vec<(String, String)>>,
+    /// The names of those whose deletion was acknowledged.
+    deleted: Mutex<Vec<String>>,
     tokens: Mutex<Vec<users::Token>>,
+    heaps: Mutex<Vec<bulk::Heap>>,
 }
 
 impl<'a> Errands<'a> {
     /// Does what must come before the first edit.
     pub fn prepare(stage: &'a Stage, kinds: &'a [Errand], seed: u64) -> Result<Self> {
-        let (drafts, releases, tokens) = Default::default();
-        let errands = Errands { stage, kinds, seed, drafts, releases, tokens };
+        let (drafts, releases, deleted, tokens, heaps) = Default::default();
+        let errands = Errands { stage, kinds, seed, drafts, releases, deleted, tokens, heaps };
         if kinds.contains(&Errand::Users) {
             errands.sign_in()?;
         }
@@ -98,6 +106,10 @@ impl<'a> Errands<'a> {
                         Errand::Backups => repeat(shift, 5_000, &mut rng, |rng| self.back_up(rng).map(drop)),
                         Errand::Users => repeat(shift, 2_000, &mut rng, |rng| self.grant_or_revoke(rng)),
                         Errand::History => Ok(()),
+                        Errand::Deletions => {
+                            repeat(shift, 3_000, &mut rng, |rng| self.release_and_delete(rng))
+                        }
+                        Errand::Bulk => repeat(shift, 5_000, &mut rng, |rng| self.pile_up(rng)),
                     })
                 });
             }
@@ -121,6 +133,8 @@ impl<'a> Errands<'a> {
                     (0..self.stage.runs.load(SeqCst).min(TRACED_RUNS))
                         .try_for_each(|run| self.trace(server, run))
                 }),
+                Errand::Deletions => at_each(roster.servers(), |server| self.fetch_deleted(server)),
+                Errand::Bulk => self.count_heaps_everywhere(&roster.sites()),
             });
         }
         Ok(())

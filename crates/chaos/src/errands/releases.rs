@@ -64,6 +64,30 @@ impl Errands<'_> {
         Ok(())
     }
 
+    pub(super) fn release_and_delete(&self, rng: &mut ChaCha8Rng) -> Result<()> {
+        let name = format!("{}{}", self.stage.names.prefix, self.stage.next_serial());
+        if self.create(&name, rng)?.is_ok() && self.stage.command(&["release", "delete", &name])?.is_ok() {
+            self.deleted.lock().unwrap().push(name.clone());
+            // Its name must stay taken.
+            let (body, token) = (Some(json!({"name": name})), self.stage.token.get());
+            let call = Call { route: "releases".into(), body, token, timeout: None };
+            if self.stage.http.try_at(&self.stage.http.any_node(rng)?, &call).is_ok_and(|it| it.status == 200)
+            {
+                self.record(Event::Released { name, digest: String::new() });
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn fetch_deleted(&self, server: &Node) -> Result<()> {
+        let names = self.deleted.lock().unwrap().clone();
+        for name in names {
+            let Answer { node, status, .. } = self.stage.http.at(server, &fetching(&name))?;
+            self.record(Event::FetchedDeleted { name, source: node, status });
+        }
+        Ok(())
+    }
+
     /// Returns the digest.
     fn create(&self, name: &str, rng: &mut ChaCha8Rng) -> Result<Result<String, String>> {
         let (body, token) = (Some(json!({"name": name})), self.stage.token.get());

@@ -65,6 +65,37 @@ impl Judge {
         self.report.flag(Rule::ReleaseChanged, wrong);
     }
 
+    pub(super) fn fetched_deleted(&mut self, name: &str, source: &str, status: u16) {
+        self.report.count("deleted_releases");
+        if status != 410 {
+            self.report
+                .flag(Rule::ReleaseChanged, format!("{source} answers {status} for the deleted {name}"));
+        }
+    }
+
+    pub(super) fn counted(&mut self, source: &str, made: usize, found: usize, right: usize, is_owed: bool) {
+        self.report.count(if is_owed { "heaps" } else { "unacknowledged_heaps" });
+        let rule = match found {
+            0 if is_owed => Rule::Lost,
+            0 => return,
+            _ if found > made => Rule::Phantom,
+            _ if right < made => Rule::Torn,
+            _ => return,
+        };
+        self.report.flag(rule, format!("{source} has {found} of {made} shapes, and {right} are right"));
+    }
+
+    /// No client of the test forks. So a mended layout had diverged by a bug, which the mending would otherwise hide.
+    pub(super) fn audited(&mut self, passed: usize, mended: usize, blamed: usize) {
+        self.report.judged.insert("audits", passed + mended);
+        if mended > 0 {
+            self.report.flag(Rule::Diverged, format!("servers mended their layouts {mended} times"));
+        }
+        if blamed > 0 {
+            self.report.flag(Rule::WrongAccess, format!("servers blamed a writer for a fork {blamed} times"));
+        }
+    }
+
     /// A counter's history is each of its values once, from the last down.
     pub(super) fn traced(
         &mut self,

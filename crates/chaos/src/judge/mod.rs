@@ -126,6 +126,11 @@ impl Judge {
             Event::Unsound { problem } => self.report.flag(Rule::Violated, problem),
             Event::Released { name, digest } => self.released(name, digest),
             Event::Fetched { name, source, hash } => self.fetched(&name, &source, hash),
+            Event::FetchedDeleted { name, source, status } => self.fetched_deleted(&name, &source, status),
+            Event::Counted { source, made, found, right, is_owed } => {
+                self.counted(&source, made, found, right, is_owed)
+            }
+            Event::Audited { passed, mended, blamed } => self.audited(passed, mended, blamed),
             Event::Traced { run, server, numbers, users, is_whole } => {
                 self.traced(run, &server, &numbers, &users, is_whole)
             }

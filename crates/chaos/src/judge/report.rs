@@ -34,11 +34,11 @@ pub enum Rule {
     WrongVerdict,
     /// A settled state is not the result of applying the edits one at a time in priority order.
     Unsettled,
-    /// A release that was acknowledged is denied, comes as other bytes, or is made a second time.
+    /// A release that was acknowledged is denied, comes as other bytes, is made a second time, or outlives its deletion.
     ReleaseChanged,
     /// A shape's history lacks an edit, has one twice or out of order, or names the wrong user.
     WrongHistory,
-    /// A node lets a revoked token in, or turns a good one away.
+    /// A node lets a revoked token in, turns a good one away, or blames an honest writer for a fork.
     WrongAccess,
     /// A valid request was refused, or answered outside the protocol.
     WrongAnswer,

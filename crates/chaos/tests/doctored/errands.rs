@@ -88,3 +88,36 @@ fn a_revoked_token_works_or_a_good_one_does_not() {
         assert_eq!(broken_by("export", |_| vec![knocked]), expected);
     }
 }
+
+#[test]
+fn a_deleted_release_is_served_or_forgotten() {
+    let fetched = |status| Event::FetchedDeleted { name: "r".into(), source: "a1".into(), status };
+    assert_eq!(broken_by("export", |_| vec![fetched(410)]), []);
+    for status in [200, 404] {
+        assert_eq!(broken_by("export", |_| vec![fetched(status)]), [Rule::ReleaseChanged]);
+    }
+}
+
+#[test]
+fn an_import_is_lost_or_torn_or_doubled() {
+    let counted = |found, right, is_owed| {
+        broken_by("again", |_| vec![Event::Counted { source: "a".into(), made: 9, found, right, is_owed }])
+    };
+    assert_eq!(counted(0, 0, false), []);
+    assert_eq!(counted(0, 0, true), [Rule::Lost]);
+    for is_owed in [true, false] {
+        assert_eq!(counted(9, 9, is_owed), []);
+        assert_eq!(counted(8, 8, is_owed), [Rule::Torn]);
+        assert_eq!(counted(9, 8, is_owed), [Rule::Torn]);
+        assert_eq!(counted(18, 9, is_owed), [Rule::Phantom]);
+    }
+}
+
+#[test]
+fn a_server_mends_its_layout_or_blames_a_writer_though_nobody_forked() {
+    let audited =
+        |mended, blamed| broken_by("export", |_| vec![Event::Audited { passed: 3, mended, blamed }]);
+    assert_eq!(audited(0, 0), []);
+    assert_eq!(audited(1, 0), [Rule::Diverged]);
+    assert_eq!(audited(0, 1), [Rule::WrongAccess]);
+}
