@@ -194,8 +194,9 @@ impl Solver {
         tape.run(tape.places[&head], base, &mut agenda.bases)?;
         let (ports, riders) = tape.wake.get_or_insert_with(|| self.wake(&tape.exits, agenda));
         agenda.upset.extend(&*ports);
-        let bodies = std::iter::once(tape.root).chain(tape.steps.iter().map(|step| step.body));
-        bodies.zip(&agenda.bases).for_each(|(body, &base)| self.bodies.slab[body].base = base);
+        self.bodies.slab[tape.root].base = agenda.bases[0];
+        let bases = tape.steps.iter().map(|step| step.body).zip(&agenda.bases[1..]);
+        self.bodies.slab.update(bases, |body, &base| body.base = base);
         self.changed += tape.nodes + *riders;
         Some(())
     }
