@@ -249,6 +249,8 @@ fn every_causal_order_gives_the_same_bytes_and_settles_to_the_serial_result() {
     let (mut exact, mut with_overdue, mut corrections, mut rejections) = (0, 0, 0, 0);
     for seed in seeds(600) {
         let (run, overdue) = converge(seed, false);
+        // The replay would leave out a constraint that waits for an attribute, just as a layout does.
+        assert!(run.copies[0].layout.constraints().all(|it| it.computes().is_some()), "seed {seed}");
         let (mut edits, mut rulings) = (Vec::new(), Vec::new());
         for event in run.history {
             match event.change {

@@ -104,3 +104,10 @@ fn every_promise_holds_under_a_load_when_a_partition_heals_by_a_patch() {
     let cluster = ["--load", &script, "--", "--sites", "2", "--import", &layout, "--disk-budget-mb", "1"];
     assert_holds(&[&options[..], &cluster].concat(), faults, &["patches", "releases_and_backups"]);
 }
+
+#[test]
+fn a_large_import_is_whole_at_every_site_though_servers_die_and_are_cut_off() {
+    let faults = "kill,partition";
+    let options = ["--seconds", "11", "--clients", "1", "--faults", faults, "--errands", "bulk"];
+    assert_holds(&[&options[..], &["--", "--sites", "2"]].concat(), faults, &["heaps"]);
+}
