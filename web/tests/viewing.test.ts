@@ -126,3 +126,19 @@ scenario("two fingers zoom, and move no shape", { layout }, async ({ ann }) => {
   await becomes(async () => (await ann.latest("camera")).scale.toFixed(2), "2.00");
   await ann.has({ "A.x": 450, "A.y": 150 });
 });
+
+scenario(
+  "a tab that nobody touches draws what comes into view, changes and leaves",
+  { layout: [box("Far", 40_000, 20_000, { system: "fuel" })] },
+  async ({ ann, cluster }) => {
+    const native = await cluster.native(1);
+    const set = (values: object) => native.ask({ op: "set", values }, "saved");
+    await set({ "Far.x": 500, "Far.y": 400 });
+    await ann.shows("--system-7", [495, 395], [585, 465]);
+    await ann.showsNo("--ink", [505, 405], [575, 455]);
+    await set({ "Far.label": "MMM" });
+    await ann.shows("--ink", [505, 405], [575, 455]);
+    await set({ "Far.x": 40_000 });
+    await ann.showsNo("--system-7", [495, 395], [585, 465]);
+  },
+);
