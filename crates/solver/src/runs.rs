@@ -13,6 +13,8 @@ const PAGE_SLOTS: u32 = u32::BITS;
 struct Page {
     starts: u32,
     runs_before: u32,
+    /// The first slot of the run that holds the page's first.
+    open: u32,
 }
 
 #[derive(Clone)]
@@ -52,7 +54,7 @@ impl<T> Runs<T> {
         self.count += 1;
         while self.pages.len() * PAGE_SLOTS < self.items.len() {
             let runs_before = run + u32::from(self.pages.len() * PAGE_SLOTS > first);
-            self.pages.push(Page { starts: 0, runs_before });
+            self.pages.push(Page { starts: 0, runs_before, open: first });
         }
         self.pages[first / PAGE_SLOTS].starts |= 1 << (first % PAGE_SLOTS);
         (run, first)
@@ -79,11 +81,10 @@ impl<T> Runs<T> {
     /// How many slots of its run come before a slot.
     #[inline]
     pub fn place_in_run(&self, slot: u32) -> u32 {
-        let mut last = slot;
-        while self.starts_up_to(last) == 0 {
-            last -= last % PAGE_SLOTS + 1;
+        match self.starts_up_to(slot) {
+            0 => slot - self.pages[slot / PAGE_SLOTS].open,
+            starts => starts.leading_zeros(),
         }
-        slot - last + self.starts_up_to(last).leading_zeros()
     }
 }
 
