@@ -14,6 +14,7 @@ use crate::{DecodeError, SNAPSHOT_VERSION};
 const COMPRESS_FROM_BYTES: usize = 16 << 10;
 /// The most that columns may inflate to: over fifty times a layout of 250,000 shapes.
 const MAX_INFLATED_BYTES: u64 = 2 << 30;
+pub(crate) const TOO_LARGE: &str = "the layout is larger than this program can hold";
 /// Columns usually inflate to a little less than so many times their size, so that much room is made, up to a limit.
 const USUAL_RATIO: usize = 6;
 const MOST_RESERVED_BYTES: usize = 512 << 20;
@@ -51,6 +52,7 @@ pub(crate) fn inflate<'a>(magic: &[u8], bytes: &'a [u8]) -> Result<Cow<'a, [u8]>
                 Vec::with_capacity(packed.len().min(MOST_RESERVED_BYTES / USUAL_RATIO) * USUAL_RATIO);
             let read =
                 flate2::read::ZlibDecoder::new(packed).take(MAX_INFLATED_BYTES).read_to_end(&mut plain);
+            require((plain.len() as u64) < MAX_INFLATED_BYTES, TOO_LARGE)?;
             plain.shrink_to_fit();
             require(read.is_ok(), "the snapshot's compressed data is damaged").map(|()| plain.into())
         }

@@ -4,6 +4,8 @@
 //! Solved values are not stored: loading solves. A digest covers the columns and the solved values.
 
 mod load;
+#[cfg(test)]
+mod oversized;
 
 use serde::{Deserialize, Serialize};
 

@@ -77,10 +77,11 @@ pub use constraints::{Clash, ClashKind, Con, RelationId};
 pub use flow::Flow;
 pub use fraction::Fraction;
 pub use number::{ERROR, MAX_LENGTH, MAX_RAW, MAX_TEXT_BYTES, format_mm, in_range};
+pub use pile::MAX_HANDLES;
 pub use priority::{Priority, Rank};
 pub use relation::{Relation, Step};
 pub use slab::{NONE, Slab};
-pub use stamps::{Stamp, Stamps};
+pub use stamps::{MAX_STAMPS, Stamp, Stamps};
 pub use strings::{Arena, Texts, neighbourly_hash};
 
 /// Attributes, constraints and their solution.

@@ -10,6 +10,8 @@ const ANNEX_FROM_BYTES: usize = if cfg!(debug_assertions) { 256 } else { 2 << 20
 
 /// The bits of a handle, which leave three for flags. No item has the handle with all of them set.
 pub(crate) const HANDLE: u32 = u32::MAX >> 3;
+/// The most attributes, or terms, that a solver can hold.
+pub const MAX_HANDLES: usize = HANDLE as usize;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Pile<T> {
@@ -53,8 +55,7 @@ impl<T> Pile<T> {
 
     #[inline]
     pub fn extend(&mut self, items: impl ExactSizeIterator<Item = T>) {
-        if self.annex.is_empty() && self.main.len() + items.len() <= self.main.capacity().min(HANDLE as usize)
-        {
+        if self.annex.is_empty() && self.main.len() + items.len() <= self.main.capacity().min(MAX_HANDLES) {
             self.main.extend(items);
         } else {
             items.for_each(|item| _ = self.push(item));

@@ -2,11 +2,14 @@
 //!
 //! Ids and texts are read first, a column at a time, so that their hash tables stay in the cache while they fill.
 
-use loft_solver::{Attr, Con, ERROR, MAX_RAW, MAX_TEXT_BYTES, Texts, try_in_batches};
+use loft_solver::{
+    Attr, Con, ERROR, MAX_HANDLES, MAX_RAW, MAX_STAMPS, MAX_TEXT_BYTES, Texts, try_in_batches,
+};
 
 use super::{Bookkeeping, COLUMNS, Col, HAS_SLOT, MAGIC, REWRITTEN, VALUE_COLUMNS, value_column};
 use crate::columns::Reader;
 use crate::edit::{LATEST_TIME, is_name, require};
+use crate::envelope::TOO_LARGE;
 use crate::keeps::Slot;
 use crate::registry::Registry;
 use crate::shapes::append::{HeldField, HeldKind};
@@ -135,6 +138,7 @@ impl<'a> Loader<'a> {
         let attributes = self.column(Col::Flags).rest.len();
         // Each shape takes at least a byte of this column, and so does each further attribute.
         let runs = self.column(Col::Fields).rest.len().min(attributes);
+        require(runs.max(constraints) < MAX_STAMPS && attributes < MAX_HANDLES, TOO_LARGE)?;
         let layout = &mut self.layout;
         layout.solver.reserve_attributes(attributes, runs);
         layout.shapes.reserve(shapes, runs.saturating_sub(shapes));
@@ -149,7 +153,7 @@ impl<'a> Loader<'a> {
         }
         self.load_shapes(shapes)?;
         require(self.texts.drain(..).all(|left| left.len() == 0), "bytes follow the snapshot")?;
-        self.load_constraints(constraints, shapes)
+        self.load_constraints(constraints, shapes, attributes)
     }
 
     fn load_shapes(&mut self, count: usize) -> Result<(), DecodeError> {
@@ -218,17 +222,25 @@ impl<'a> Loader<'a> {
     }
 
     /// Shapes were added to an empty layout in order, so a shape's place in the snapshot is its slot.
-    fn load_constraints(&mut self, count: usize, shape_count: usize) -> Result<(), DecodeError> {
+    fn load_constraints(
+        &mut self,
+        count: usize,
+        shape_count: usize,
+        attributes: usize,
+    ) -> Result<(), DecodeError> {
         let (mut last, mut relations) = (Id::default(), Vec::new());
         let unfit = DecodeError::Invalid("a constraint does not match its template or shapes");
         let (mut forms_used, mut terms) = (Vec::with_capacity(count), 0);
+        // Each term takes a handle, and may add an unwritten attribute.
+        let mut handles = attributes;
         let Layout { forms, solver, .. } = &mut self.layout;
         try_in_batches(0..count, |_| {
             let adopt = |template: Template| forms.acquire(solver, &template).map_err(|_| unfit.clone());
             let relation = *self.columns[Col::Templates as usize].take_listed(&mut relations, adopt)?;
-            terms += forms.form(relation).terms.len().min(MOST_RESERVED_TERMS);
+            let named = forms.form(relation).terms.len();
+            (terms, handles) = (terms + named.min(MOST_RESERVED_TERMS), handles + named);
             forms_used.push(relation);
-            Ok::<_, DecodeError>(())
+            require(handles < MAX_HANDLES, TOO_LARGE)
         })?;
         solver.reserve_constraints(count, terms);
         let (mut shapes, mut attrs) = (Vec::new(), Vec::new());
