@@ -53,6 +53,12 @@ At 30,000 edits a second an edit then evaluates 2.2 bodies, yet six copies by tu
 busy machine (8.6 before): it is all cache and page-table misses. `Layout::anticipate` takes one step of many edits' lookups at a time, so
 that the waits overlap. That gave 5.5 to 6.3 µs, far less than we had hoped. Huge pages gave about 15%, within the noise, and would add resident memory.
 
+On a quiet machine the gain for one copy was less than on the busy one: 420,000 edits a second against 284,000.
+
+The solver's own benchmark got slower along chains, by up to 1.9 times for a link. We blamed the extra lookups, and left it. Only
+its total time, 16 s longer, made us profile it: 44% was in finding an attribute's place in its run, which scanned back a page at a
+time. A shape's run is 7 long, and the benchmark's are over 40,000. Each page now notes where its first run starts.
+
 ## Opening
 
 The profile was flat, with nothing above 7%, so no one change could do it.
@@ -73,3 +79,5 @@ The profile was flat, with nothing above 7%, so no one change could do it.
 - V8 uses optimised WebAssembly only from a function's next call, which the editor's profile showed: the loader ran twice as fast the
   second time. Long loops now call their body in batches. In Node the gain was lost in the noise.
 - In Node about 200 ms of a load went on growing the memory 64 KB at a time, which the bindings can avoid by growing it once.
+
+On a quiet machine a copy opens in 0.43 s, against 0.99. That misses 0.35 s. The largest piece left is planning, at about 120 ms.
