@@ -102,7 +102,8 @@ impl World<'_> {
             Request::Batch(requests) => requests,
             request => vec![request],
         };
-        requests.push(receipt);
+        // Sides of one time share identities. Anywhere else, an edit to a shape of the loser could hit the winner's receipt.
+        requests.insert(0, receipt);
         let request = Request::Batch(requests);
         let Ok(authored) = layout.author(writer, time_us, &request) else { return Ok(None) };
         let (edit, bytes) = (&authored.edit, Bytes::from(authored.edit.encode()));
