@@ -2,58 +2,19 @@
 
 pub(crate) mod append;
 pub(crate) mod outline;
+mod shared;
 mod touched;
 
-use std::borrow::{Borrow, Cow};
-use std::hash::Hash;
+use std::borrow::Cow;
 
 use loft_solver::{Attr, NONE, Slab, Stamp, Stamps};
-use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use self::append::HeldKind;
+use self::shared::Shared;
 use crate::registry::{Registry, derived};
 use crate::unwritten::UNWRITTEN;
 use crate::{Field, Id, Layout, Priority, Value};
-
-/// Values that many shapes repeat, stored once and counted.
-#[derive(Clone)]
-struct Shared<T> {
-    slab: Slab<(T, usize)>,
-    index: FxHashMap<T, u32>,
-}
-
-impl<T> Default for Shared<T> {
-    fn default() -> Self {
-        Self { slab: Slab::default(), index: FxHashMap::default() }
-    }
-}
-
-impl<T: Clone + Eq + Hash> Shared<T> {
-    fn acquire<Q: Eq + Hash + ?Sized>(&mut self, value: &Q, owned: impl FnOnce() -> T) -> u32
-    where
-        T: Borrow<Q>,
-    {
-        let slot = self.index.get(value).copied().unwrap_or_else(|| {
-            *self.index.entry(owned()).or_insert_with_key(|value| self.slab.insert((value.clone(), 0)))
-        });
-        self.share(slot);
-        slot
-    }
-
-    #[inline]
-    fn share(&mut self, slot: u32) {
-        self.slab[slot].1 += 1;
-    }
-
-    fn release(&mut self, slot: u32) {
-        self.slab[slot].1 -= 1;
-        if self.slab[slot].1 == 0 {
-            self.index.remove(&self.slab[slot].0);
-            self.slab.remove(slot);
-        }
-    }
-}
 
 const PIPE: u32 = 1 << 31;
 

@@ -40,7 +40,7 @@ impl Layout {
     /// A reader of outlines by slot, which also reads the further text attribute called `tag`.
     pub fn outlines<'a>(&'a self, tag: &str) -> impl Fn(u32) -> Option<Outline<'a>> + use<'a> {
         let shapes = &self.shapes;
-        let tag = shapes.fields.index.get(&Field::named(tag, true)).copied();
+        let tag = shapes.fields.find(&Field::named(tag, true));
         move |slot| {
             let shape = self.is_occupied(slot).then(|| &shapes.slab[slot])?;
             let number = |index| self.solver.value(shape.first.nth(index));
