@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use loft_layout::{DecodeError, Edit, Layout, Reason, Refusal, Request, Writer};
-use loft_wire::{Claims, Role, ToCopy, Vector};
+use loft_layout::{DecodeError, Edit, Layout, Refusal, Request, Writer};
+use loft_wire::{ToCopy, Vector};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -47,7 +47,7 @@ pub struct LocalCopy {
     /// Empty between calls; kept for its allocation.
     pub(crate) messages: Vec<ToCopy>,
     pub(crate) actions: VecDeque<Action>,
-    online: bool,
+    pub(crate) online: bool,
     pub(crate) links: u64,
     /// From when the journal may be emptied.
     tidy_us: u64,
@@ -293,39 +293,6 @@ impl LocalCopy {
         self.connection.as_ref().is_some_and(|it| it.phase == Phase::Live) && self.unsaved() == 0
     }
 
-    fn check_room(&self, request: &Request) -> Result<(), Refusal> {
-        let refuse = |reason, message: String| Err(Refusal::new(reason, message));
-        let Config { max_unsaved_edits, max_unsaved_bytes, max_edits_ahead, max_pending_cut_off, .. } =
-            self.config;
-        if !self.ready {
-            return refuse(Reason::Unknown, "the layout is not open yet".into());
-        }
-        if Claims::read(&self.config.secret).is_some_and(|(claims, _)| claims.role == Role::Viewer) {
-            return refuse(Reason::ReadOnly, "you can only view this layout".into());
-        }
-        if self.unsaved() >= max_unsaved_edits || self.outbox.bytes() >= max_unsaved_bytes {
-            let (edits, bytes) = (self.unsaved(), self.outbox.bytes());
-            let message =
-                format!("{edits} edits ({bytes} bytes) are unsaved: no more fit until some are saved");
-            return refuse(Reason::Limit, message);
-        }
-        if self.outbox.edits_ahead() >= max_edits_ahead {
-            let message = format!(
-                "edits are coming faster than they can be saved, and {max_edits_ahead} are waiting: \
-                 send this one again once some are saved"
-            );
-            return refuse(Reason::Limit, message);
-        }
-        let new = if self.cut_off || !self.online { count_definitions(request) } else { 0 };
-        if new > 0 && self.layout.unjudged_count() + new > max_pending_cut_off {
-            let message = format!(
-                "at most {max_pending_cut_off} definitions can wait while the arbiter is out of reach"
-            );
-            return refuse(Reason::CutOff, message);
-        }
-        Ok(())
-    }
-
     fn working_connection(&mut self, link: Link) -> Option<&mut Connection> {
         self.connection.as_mut().filter(|connection| connection.link == link && connection.failure.is_none())
     }
@@ -335,12 +302,4 @@ pub(crate) fn joined(vector: &Vector, other: &Vector) -> Vector {
     let mut joined = vector.clone();
     joined.join(other);
     joined
-}
-
-fn count_definitions(request: &Request) -> usize {
-    match request {
-        Request::Define { .. } => 1,
-        Request::Batch(requests) => requests.iter().map(count_definitions).sum(),
-        _ => 0,
-    }
 }

@@ -29,6 +29,7 @@ mod outbox;
 mod output;
 mod own;
 mod receive;
+mod room;
 mod send;
 mod syncs;
 pub mod wait;
