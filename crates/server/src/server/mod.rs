@@ -5,6 +5,7 @@ mod forks;
 mod inspect;
 mod patches;
 mod poll;
+mod reports;
 
 use bytes::Bytes;
 use loft_consensus::Disk;
@@ -19,13 +20,13 @@ use crate::forks::{Audit, Forks};
 use crate::gaps::Gaps;
 use crate::join::Join;
 use crate::members::Steward;
-use crate::message::{Message, Purpose, Report};
+use crate::message::{Message, Purpose};
 use crate::record::Place;
 use crate::register::{Change, Requests};
 use crate::settlement::Settlement;
 use crate::shelf::Shelf;
 use crate::supply::{Reader, Supply, send_items, send_stock};
-use crate::workers::{ArchiveTask, Condition, Finished, LogTask, Synced};
+use crate::workers::{ArchiveTask, Finished, LogTask, Synced};
 use crate::{CopyId, Done, Notice, Now, PeerMessage};
 
 /// One server of one layout. Give it every input that is ready, then [`poll`](Self::poll) it once.
@@ -305,19 +306,6 @@ impl Server {
         }
         if let Some(first_kept) = synced.first_kept() {
             cx.work(ArchiveTask::Trim { first_kept });
-        }
-    }
-
-    fn take_report(&mut self, from: usize, report: &Report) {
-        let cx = &mut self.cx;
-        let (run, now_us) = (cx.stream.run, cx.now_us());
-        cx.peers[from].take_report(report, run, cx.replica.ledger(), now_us);
-        cx.replica.learn_saved(&cx.peers[from].visible);
-        if report.awaits_bulk {
-            cx.note_awaiting(from);
-        }
-        if self.join.as_ref().is_some_and(|join| join.is_contradicted_by(cx, from, &report.seen)) {
-            self.log.condition = Some(Condition::Contradicted);
         }
     }
 

@@ -11,17 +11,11 @@ use loft_wire::{Position, Vector};
 use super::Server;
 use crate::arbiter::{Event, Office};
 use crate::context::Context;
-use crate::copies::saved_by;
 use crate::item::{BySource, Item, Source};
-use crate::message::{Message, Report, Standing};
+use crate::message::{Message, Standing};
 use crate::record::Record;
-use crate::supply::send_stock;
 use crate::workers::{Condition, LiveTask};
 use crate::{Action, Notice, Now};
-
-/// About this many servers at other sites are sent each report, so that a server's work on reports does not
-/// grow with the cluster.
-const FAR_REPORTS: usize = 6;
 
 impl Server {
     /// Acts on the inputs since the last call and on the time, and returns what the driver must do.
@@ -235,55 +229,6 @@ impl Server {
         if cx.now_us() >= self.next_report_us {
             self.next_report_us = cx.now_us() + cx.config.report_interval_us;
             self.report();
-        }
-    }
-
-    fn report(&mut self) {
-        let cx = &mut self.cx;
-        let compact = |vector| cx.replica.ledger().compact(vector);
-        let common = Report {
-            run: cx.stream.run,
-            standing: cx.standing,
-            edition: cx.edition(),
-            sent_us: cx.now_us(),
-            echo: None,
-            wall_us: cx.now.wall_us,
-            accepted: compact(cx.replica.accepted()),
-            held: compact(cx.replica.held()),
-            visible: compact(cx.replica.visible()),
-            seen: Vector::default(),
-            mark_us: self.marks.own_mark_us(cx),
-            least_mark_us: self.marks.least_mark_us(),
-            question_us: self.copies.question_us(),
-            answer: None,
-            stuck: self.settlement.is_stuck(),
-            auditing: self.audit.state(),
-            lacks_files: self.lacks_files,
-            awaits_bulk: cx.awaits_bulk(false),
-            copies: self.copies.load(),
-            least_relayed: self.copies.least_relayed(),
-        };
-        self.reports_made += 1;
-        let (near, far): (Vec<usize>, Vec<usize>) = cx.config.peers().partition(|&to| cx.config.is_near(to));
-        let most_turns = cx.config.silence_us / 4 / cx.config.report_interval_us.max(1);
-        let turns = (far.len() / FAR_REPORTS).min(most_turns as usize).max(1);
-        for to in near.into_iter().chain(far.into_iter().skip(self.reports_made % turns).step_by(turns)) {
-            cx.inform(to);
-            let peer = &cx.peers[to];
-            let mut report =
-                Box::new(Report { echo: peer.run.map(|run| (run, peer.sent_us)), ..common.clone() });
-            if !peer.is_member() {
-                report.seen = cx.replica.ledger().compact(&peer.seen);
-            }
-            if let Some((question_us, came_us)) = peer.question.filter(|_| cx.is_member()) {
-                report.answer =
-                    saved_by(cx, came_us).map(|saved| (question_us, cx.replica.ledger().compact(&saved)));
-            }
-            let wants_stock = peer.stuck && cx.reaches(to);
-            cx.send(to, Message::Report(report));
-            if wants_stock {
-                send_stock(cx, to, self.settlement.on_offer());
-            }
         }
     }
 
