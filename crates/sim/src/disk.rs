@@ -4,12 +4,15 @@
 //! synced, plus any mix of lost, torn and garbled unsynced writes. A failed fsync drops writes from the disk while
 //! the cache goes on showing them, and the next fsync reports success.
 
+mod file;
+
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use loft_store::{Disk, DiskFile, Stamp};
 
+use self::file::{Change, File};
 use crate::dice::Dice;
 
 /// A handle on one simulated folder.
@@ -44,62 +47,6 @@ struct Folder {
     stopped: bool,
     failed: bool,
     largest_write_bytes: usize,
-}
-
-#[derive(Clone, Default)]
-struct File {
-    born: u64,
-    cache: Vec<u8>,
-    synced: Vec<u8>,
-    unsynced: Vec<Change>,
-}
-
-#[derive(Clone)]
-enum Change {
-    Write { offset: usize, bytes: Vec<u8> },
-    Truncate(usize),
-}
-
-impl Change {
-    fn apply(&self, contents: &mut Vec<u8>) {
-        match self {
-            Change::Truncate(size) => contents.resize(*size, 0),
-            Change::Write { offset, bytes } => {
-                contents.resize(contents.len().max(offset + bytes.len()), 0);
-                contents[*offset..][..bytes.len()].copy_from_slice(bytes);
-            }
-        }
-    }
-
-    /// What reaches the disk of a change that was never synced.
-    fn mangled(mut self, dice: &mut Dice) -> Option<Change> {
-        if let Change::Write { bytes, .. } = &mut self {
-            let cut = dice.index(bytes.len() + 1);
-            match dice.index(4) {
-                0 => bytes.truncate(cut),
-                1 => bytes[..cut].fill(0),
-                2 => bytes[cut..].fill_with(|| dice.bits() as u8),
-                _ => {}
-            }
-        }
-        dice.percent(50).then_some(self)
-    }
-}
-
-impl File {
-    fn sync(&mut self) {
-        self.unsynced.drain(..).for_each(|change| change.apply(&mut self.synced));
-    }
-
-    /// Writes out what luck allows of the unsynced changes, and returns how many there were.
-    fn flush_badly(&mut self, dice: &mut Dice) -> u64 {
-        let count = self.unsynced.len() as u64;
-        self.unsynced
-            .drain(..)
-            .filter_map(|change| change.mangled(dice))
-            .for_each(|c| c.apply(&mut self.synced));
-        count
-    }
 }
 
 impl Folder {
