@@ -16,6 +16,4 @@ const probe = {
   toScreen: (point: Point) => toScreen(latest.camera as Camera, point),
 };
 
-export type Probe = typeof probe;
-
 Object.assign(window, { loft: probe });
