@@ -72,3 +72,25 @@ in the cache. The client's journal and backups keep the same order. Every WebSoc
 - An ID token with a second audience is refused, as the specification says. There is no setting to trust one.
 - A label with `whiteSpace=wrap`, no `html=1` and a closing tag is read as HTML, where draw.io shows the tags.
 - `%page%` and `%date%` stay as they are in an imported label.
+
+## A second reading, after the solver's storage was packed
+
+Another model read what had changed since, and had written none of it.
+
+**The loader could panic.** Packing priorities into 32 bits gave the solver a new limit of 2²⁶ stamps, guarded by an assertion. A snapshot
+states an attribute in four bytes, which compress to almost nothing, so a small one reached it. The fuzzer's inputs are far too short to
+do so. A test built one, and it panicked. The loader now checks its counts first. Turning each assertion into an error would
+have put a `Result` on every edit's path, and still taken the gigabytes. The full layout's columns are 25 MB, so at its proportions the
+older limit of 2 GiB comes first, at 86 times its size. That limit used to be reported as a snapshot cut short.
+
+| I suspected | what the source or a trial showed |
+|---|---|
+| jemalloc built for 4 KiB pages aborts on an ARM machine with 64 KiB ones | 5.4 builds for 64 KiB on ARM Linux. Not run there |
+| `background_threads` breaks macOS | The build script leaves it off there, with a warning. Not run there |
+| jemalloc does not build under a path with a space | It built and ran |
+| zlib-rs hashes differently with `runtime_detection`, so equal states give different bytes | 0.6.10 has no hash that depends on the processor |
+| A relay repeats its server's CORS header, which browsers refuse | tower-http replaces it |
+| `*` does not allow the `Authorization` header | True, and the code names it |
+| A bundle outgrows the WebSocket's limit | Its length and marker are counted, and a full frame goes alone |
+
+Nothing stops edits from growing a layout past what a snapshot can hold. Many equal ids in one layout make loading it quadratic.
