@@ -8,8 +8,8 @@ use futures_util::{SinkExt, StreamExt};
 use loft_cluster::ClusterFile;
 use loft_link::Connector;
 use loft_presence::{
-    BEAT_INTERVAL, Guest, Hello, News, PersonId, Pose, Room, SEND_INTERVAL, SILENCE_TIMEOUT, VERSION, encode,
-    presence_path,
+    BEAT_INTERVAL, Guest, Hello, News, PersonId, Pose, Room, SEND_INTERVAL, SILENCE_TIMEOUT, Tint, VERSION,
+    encode, presence_path,
 };
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
@@ -42,6 +42,18 @@ pub struct Presence {
 impl Presence {
     /// Starts to connect, and returns at once. `writer` is that of the person's copy.
     pub fn join(cluster: &ClusterFile, site: &str, name: &str, writer: u64) -> Result<Self> {
+        Self::join_in_colour(cluster, site, name, writer, 0)
+    }
+
+    /// The same, in the editor's colour of that number.
+    pub fn join_in_colour(
+        cluster: &ClusterFile,
+        site: &str,
+        name: &str,
+        writer: u64,
+        colour: u8,
+    ) -> Result<Self> {
+        let tint = Tint { colour, since_ms: 0 };
         let addresses: Vec<String> =
             cluster.nodes_at(site)?.iter().map(|node| node.address.clone()).collect();
         let connector = Connector::new(cluster)?;
@@ -50,7 +62,7 @@ impl Presence {
             (watch::channel(Pose::default()), watch::channel(Seen::default()));
         let task = tokio::spawn(async move {
             for (visit, address) in (1..).zip(addresses.iter().cycle().skip(id as usize % addresses.len())) {
-                let guest = Guest::Person { id, visit, name: name.clone(), writer, tint: Default::default() };
+                let guest = Guest::Person { id, visit, name: name.clone(), writer, tint };
                 let hello = Hello { version: VERSION, secret: secret.clone(), guest };
                 let Err(error) = converse(&connector, address, &hello, &shown, &told).await;
                 told.send_modify(|seen| {

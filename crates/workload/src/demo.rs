@@ -50,7 +50,8 @@ pub async fn keep_working(cluster: &ClusterFile, colleagues: usize) -> Result<()
             let site = sites[index % sites.len()];
             let client = Client::open(&cluster, site, Default::default()).await?;
             let name = format!("{} (demo)", NAMES[index % NAMES.len()]);
-            let presence = Presence::join(&cluster, site, &name, client.writer().get())?;
+            let presence =
+                Presence::join_in_colour(&cluster, site, &name, client.writer().get(), index as u8)?;
             let random = ChaCha8Rng::seed_from_u64(rand::random());
             Colleague { client, presence, random, index, colleagues }.work(&turn).await
         });

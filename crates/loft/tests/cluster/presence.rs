@@ -56,6 +56,10 @@ async fn simulated_colleagues_show_where_they_work() {
             .is_some_and(|pose| pose.cursor.is_some() && pose.selection.is_some())
     });
     eventually("all six are listed", || visitor.seen.borrow().room.people.len() == 6);
+    let seen = visitor.seen.borrow();
+    let colours: std::collections::BTreeSet<u8> =
+        seen.room.people.values().map(|it| it.card.tint.colour).collect();
+    assert_eq!(colours.len(), 6);
 }
 
 fn greet(file: &ClusterFile, secret: &str, name: &str) -> WebSocket<TcpStream> {
