@@ -1,8 +1,8 @@
 //! Placing a symbol from the palette.
 
-use loft_layout::{Layout, Request, Value, attribute_name};
+use loft_layout::{Layout, Request, ShapeView, Value, attribute_name};
 
-use crate::figure::{Figure, SYSTEM, Symbol, term, text};
+use crate::figure::{Figure, SYSTEM, Symbol, end_field, term, text};
 use crate::geometry::{Axis, Point, Rect, Side};
 use crate::ties::{Tie, ride};
 use crate::{Editor, Host};
@@ -17,7 +17,7 @@ impl Editor {
         layout: &'a Layout,
         symbol: Symbol,
         [from, to]: [Point; 2],
-    ) -> (Figure, Option<(loft_layout::ShapeView<'a>, Axis)>) {
+    ) -> (Figure, Option<(ShapeView<'a>, Axis)>) {
         let round = |point: Point| Point::from_fn(|axis| self.camera.round(point[axis]));
         let figure =
             |Rect { min, max }| Figure { symbol, colour: 0, from: min, to: max, bore: 0, broken: false };
@@ -33,11 +33,29 @@ impl Editor {
         let pipe = pipes.min_by_key(|(_, figure)| figure.distance(from)).and_then(|(pipe, figure)| {
             let along = figure.heading()?;
             centre = figure.bounds().nearest(centre);
+            if let Some(branch) = self.branch_at(layout, symbol, from, along) {
+                centre = centre.with(along, Figure::of(layout, branch).from[along]);
+            }
             size = along.pick(size, Point([size.0[1], size.0[0]]));
             Some((pipe, along))
         });
         let corner = centre - Point::from_fn(|axis| size[axis] / 2);
         (figure(Rect::between(corner, corner + size)), pipe)
+    }
+
+    /// The second pipe of the junction that a tee is put on, when the first runs `along`.
+    fn branch_at<'a>(
+        &self,
+        layout: &'a Layout,
+        symbol: Symbol,
+        point: Point,
+        along: Axis,
+    ) -> Option<ShapeView<'a>> {
+        let near = self.shapes_near(layout, point, self.camera.length(ON_PIPE_PX)).into_iter();
+        let branches = near.filter(|(_, figure)| {
+            symbol == Symbol::Tee && figure.symbol == Symbol::Pipe && figure.heading() == Some(along.other())
+        });
+        branches.min_by_key(|(_, figure)| figure.distance(point)).map(|(pipe, _)| pipe)
     }
 
     /// Makes the shape and selects it. A fitting on a pipe rides on that pipe, and takes its system.
@@ -64,7 +82,14 @@ impl Editor {
         if let Some((pipe, along)) = pipe {
             let across = along.other();
             let line = Figure::of(layout, pipe);
-            ties.push(ride(&name, &figure, pipe, &line, along));
+            // A branch keeps its place while its pipe stretches, so a tee that rode would leave the junction.
+            ties.push(match self.branch_at(layout, symbol, points[0], along) {
+                Some(branch) => {
+                    let own = attribute_name(&name, figure.field(along, Side::Middle));
+                    Tie::equal(own, &term(branch, end_field(along, false)), 0)
+                }
+                None => ride(&name, &figure, pipe, &line, along),
+            });
             let own = |side| attribute_name(&name, figure.field(across, side));
             let centred = Tie::equal(own(Side::Middle), &term(pipe, line.field(across, Side::Middle)), 0);
             ties.push(centred.one_way(own(Side::Low)));

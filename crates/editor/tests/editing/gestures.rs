@@ -129,6 +129,23 @@ fn a_branch_stays_on_its_pipe_and_a_loose_end_attaches_where_it_is_dropped() {
 }
 
 #[test]
+fn a_tee_placed_on_a_junction_stays_on_it() {
+    for at in [[302, 0], [300, 3]] {
+        let mut desk = Desk::new(&[r#"{"shape":"P","kind":"pipe","x1":0,"y1":0,"x2":900,"y2":0,"bore":10}"#]);
+        desk.call("drawPipe", json!({"points": [[300, 0], [300, 400]]}));
+        let branch = desk.selected().remove(0);
+        desk.call("place", json!({"kind": "tee", "from": at, "to": at}));
+        let tee = desk.selected().remove(0);
+        let centre = |desk: &Desk| desk.mm([&format!("{tee}.cx"), &format!("{tee}.cy")]);
+        desk.set("P", "x2", "2000");
+        assert_eq!(centre(&desk), [300.0, 0.0]);
+        desk.drag(&[&branch], [50.0, 0.0]);
+        desk.drag(&["P"], [0.0, 20.0]);
+        assert_eq!(centre(&desk), [350.0, 20.0]);
+    }
+}
+
+#[test]
 fn a_valve_placed_on_a_pipe_turns_to_it_and_rides_on_it() {
     let mut desk = Desk::new(&[
         r#"{"shape":"P","kind":"pipe","x1":0,"y1":0,"x2":0,"y2":900,"bore":10,"system":"bilge"}"#,
