@@ -22,6 +22,8 @@ const USUAL_FONT_MM: f64 = 140.0;
 /// The width of an average character, and the height of a line, in font sizes.
 const CHAR_WIDTH: f64 = 0.52;
 const LINE_HEIGHT: f64 = 1.2;
+/// The width of a character in a tag, which is mostly capitals and digits.
+const TAG_CHAR_WIDTH: f64 = 0.62;
 /// How much of its shape a label may take.
 const INSIDE: f64 = 0.82;
 /// Roughly where Unicode's scripts without spaces start, and its characters of double width.
@@ -229,6 +231,16 @@ fn fitted_place(figure: &Figure, chars: usize) -> ([f64; 2], f64, f64) {
         }
         _ => {
             let font = (width.max(height) * 0.45).min(USUAL_FONT_MM);
+            // A valve lies along its pipe and a flange across it. Under one in a riser, the pipe would cross the label.
+            let is_in_riser = match figure.symbol {
+                Symbol::Valve => height > width,
+                Symbol::Flange => width > height,
+                _ => false,
+            };
+            if is_in_riser {
+                let half = font * TAG_CHAR_WIDTH * chars as f64 / 2.0;
+                return ([x + width / 2.0 + font / 2.0 + half, y], font, f64::MAX);
+            }
             (y + height / 2.0 + font * 0.8, font, f64::MAX)
         }
     };

@@ -140,3 +140,16 @@ fn a_large_layout_shows_what_comes_into_view_long_before_it_is_all_read() {
     assert!(all > 100 && shown.len() > 200);
     assert_eq!(shown[20], all);
 }
+
+#[test]
+fn the_label_of_a_fitting_is_clear_of_its_pipe() {
+    let label_of = |kind: &str, w: i64, h: i64| {
+        let line = json!({"shape": "V", "kind": kind, "w": w, "h": h, "label": "SW-101"}).to_string();
+        let desk = Desk::new(&[&line]);
+        let centre = loft_editor::print::prints(&desk.host.layout).next().unwrap().label()[0].centre;
+        (centre[0] > w as f64, centre[1] > h as f64)
+    };
+    let (beside, under) = ((true, false), (false, true));
+    assert_eq!([label_of("valve", 180, 270), label_of("flange", 180, 50)], [beside; 2]);
+    assert_eq!([label_of("valve", 270, 180), label_of("flange", 50, 180)], [under; 2]);
+}

@@ -120,6 +120,7 @@ fn style(print: &Print, layer: &Layer, weight: f64) -> String {
             _ if print.symbol() == "pipe" => "verticalAlign=bottom;labelBackgroundColor=none;",
             _ if line.centre[1] < top => "verticalLabelPosition=top;verticalAlign=bottom;",
             _ if line.centre[1] > bottom => "verticalLabelPosition=bottom;verticalAlign=top;",
+            _ if line.centre[0] > mm(Area::of(print).max[0]) => "labelPosition=right;align=left;",
             Some("top") => "verticalAlign=top;",
             Some("bottom") => "verticalAlign=bottom;",
             _ => "align=center;verticalAlign=middle;",

@@ -140,3 +140,9 @@ fn other_readers_see_exact_millimetres_layers_and_text() {
     let output = Command::new("python3").arg(script).arg(folder.path()).output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
 }
+
+#[test]
+fn a_drawio_export_puts_the_label_of_an_upright_valve_beside_it() {
+    let (layout, _) = open("riser.jsonl", r#"{"shape":"V","kind":"valve","w":180,"h":270,"label":"SW-101"}"#);
+    assert!(export(&layout, Format::Drawio, None).contains("labelPosition=right;align=left;"));
+}
