@@ -126,7 +126,7 @@ export type Why = {
 export type Link = {
   name: string;
   family: Family;
-  tone: "plain" | "pending" | "pointed" | "problem" | "refused";
+  tone: "plain" | "pending" | "waiting" | "pointed" | "problem" | "refused";
   axis: Axis | null;
   gap: string | null;
   from: Point;

@@ -22,6 +22,8 @@ const MOST_SHAPES: usize = 12;
 pub enum Tone {
     Plain,
     Pending,
+    /// Pending, and not enforced while another constraint is in its way.
+    Waiting,
     Pointed,
     Problem,
     /// The constraint that was turned down.
@@ -74,7 +76,13 @@ impl Link {
         let is_selected =
             |name: &str| layout.shape(name).is_some_and(|it| editor.selection.contains(it.slot()));
         described.named.sort_by_key(|(shape, _)| !is_selected(shape));
-        let tone = if described.pending && tone == Tone::Plain { Tone::Pending } else { tone };
+        let tone = match tone {
+            Tone::Plain | Tone::Pending | Tone::Waiting if described.pending => {
+                if described.computes.is_some() { Tone::Pending } else { Tone::Waiting }
+            }
+            Tone::Pending | Tone::Waiting => Tone::Plain,
+            tone => tone,
+        };
         let is_output = |(shape, field): &(String, String)| {
             layout.shape(shape).and_then(|shape| shape.attribute(field)) == constraint.output()
         };

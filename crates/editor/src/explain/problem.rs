@@ -74,6 +74,10 @@ fn definition<'a>(request: &'a Request, name: &str) -> Option<&'a String> {
     })
 }
 
+fn is_piping(constraint: &ConstraintView) -> bool {
+    matches!(describe(constraint).family, Family::Joint | Family::Square)
+}
+
 impl Problem {
     fn new(reason: Reason, title: &str, message: String) -> Self {
         let (with, named, shapes, fixes) = Default::default();
@@ -143,7 +147,11 @@ impl Problem {
         if attribute.field().is_text() || crate::figure::axis_of(attribute.field().name()).is_none() {
             problem.title = format!("{name} is computed");
         }
-        problem.add_fix(holder, &Request::Batch(Vec::new()));
+        // The nearest ties come first, as they free least. The lock may hold half the ship.
+        let ties = path[..path.len() - 1].iter().filter(|it| !is_piping(it));
+        for constraint in ties.take(MOST_FIXES - 1).chain([holder]) {
+            problem.add_fix(constraint, &Request::Batch(Vec::new()));
+        }
         problem.involve(layout, &path);
         Some(problem)
     }
@@ -183,7 +191,6 @@ impl Problem {
         // A lock is the thing to let go of in a conflict. In a loop any constraint will do, so offer the nearest
         // of those that leave the piping joined and square.
         let is_near = |it: &ConstraintView| it.terms().any(|term| shapes.contains(&&*term.shape().name()));
-        let is_piping = |it: &ConstraintView| matches!(describe(it).family, Family::Joint | Family::Square);
         others.retain(|it| reason == Reason::Cycle || it.adjustable() == 1);
         others.sort_by_cached_key(|it| (!is_near(it), std::cmp::Reverse(it.id())));
         others.truncate(MOST_MARKED);

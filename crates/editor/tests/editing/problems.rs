@@ -57,9 +57,20 @@ fn dragging_a_held_shape_says_what_holds_it() {
     let problem = desk.problem();
     assert_eq!(problem["title"], "B is held in place");
     assert_eq!(drawn(&mut desk, "problem"), ["c1", "c2"]);
-    desk.call("fix", json!({"index": 0}));
+    desk.call("fix", json!({"index": 1}));
     desk.drag(&["B"], [100.0, 0.0]);
     assert_eq!(desk.mm(["A.x"]), [100.0]);
+}
+
+#[test]
+fn a_held_shape_is_first_offered_a_way_out_that_keeps_the_lock() {
+    let mut desk =
+        Desk::boxes(&[(0, 0), (200, 0), (400, 0)], &["B.x = A.x + 200", "C.x = B.x + 200", "A.x := 0"]);
+    desk.drag(&["C"], [100.0, 0.0]);
+    desk.call("fix", json!({"index": 0}));
+    desk.drag(&["C"], [100.0, 0.0]);
+    assert_eq!(desk.mm(["A.x", "B.x", "C.x"]), [0.0, 200.0, 500.0]);
+    assert_eq!(desk.equations(), ["B.x = A.x + 200", "A.x := 0"]);
 }
 
 #[test]
@@ -68,7 +79,7 @@ fn a_concurrent_cycle_is_pending_and_then_explained_to_its_author() {
     let mut ben = ana.colleague();
     assert!(ana.constrain(&["A", "B"], "right-of") && ben.constrain(&["A", "B"], "align-left"));
     ana.exchange(&mut ben);
-    assert_eq!(drawn(&mut ben, "pending").len(), 2);
+    assert_eq!((drawn(&mut ben, "pending").len(), drawn(&mut ben, "waiting").len()), (1, 1));
     ben.judge();
     let problem = ben.problem();
     assert_eq!((&problem["reason"], &problem["eq"]), (&json!("cycle"), &json!("B.x = A.x")));

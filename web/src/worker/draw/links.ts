@@ -9,11 +9,15 @@ import { arrowhead, line, pill, ring } from "./pen";
 
 /** A link shorter than this is drawn as a mark at one place. */
 const SHORTEST_PX = 12;
-const TONES: Link["tone"][] = ["plain", "pending", "problem", "pointed", "refused"];
+const TONES: Link["tone"][] = ["plain", "waiting", "pending", "problem", "pointed", "refused"];
 
 function colourOf(theme: Theme, tone: Link["tone"]): string {
   const { link, pending, accent, danger } = theme;
-  return { plain: link, pending, pointed: accent, problem: danger, refused: danger }[tone];
+  return { plain: link, pending, waiting: link, pointed: accent, problem: danger, refused: danger }[tone];
+}
+
+function isUnjudged({ tone }: Link): boolean {
+  return tone === "pending" || tone === "waiting";
 }
 
 export function drawLinks(context: Context, stage: Stage): void {
@@ -40,7 +44,7 @@ export function drawLinks(context: Context, stage: Stage): void {
       labels.push(() => padlock(context, stage.theme, at, colour));
     } else if (link.family === "gap" && link.axis && link.gap !== null) {
       const [at, value] = [dimension(context, link, from, to), link.gap];
-      const text = millimetres(Number(value)) + (link.tone === "pending" ? " · pending" : "");
+      const text = millimetres(Number(value)) + (isUnjudged(link) ? ` · ${link.tone}` : "");
       labels.push(() => {
         const overlaps = stage.gaps.some(
           (other) => Math.abs(other.at[0] - at[0]) < other.width && Math.abs(other.at[1] - at[1]) < 18,
@@ -54,8 +58,8 @@ export function drawLinks(context: Context, stage: Stage): void {
     } else {
       const middle = arrow(context, link, from, to);
       if (link.tone === "refused") labels.push(() => pill(context, stage.theme, "✕", middle, colour));
-      if (link.tone === "pending" && link.family !== "square")
-        labels.push(() => pill(context, stage.theme, "pending", middle, colour));
+      if (isUnjudged(link) && link.family !== "square")
+        labels.push(() => pill(context, stage.theme, link.tone, middle, colour));
     }
   }
   for (const label of labels) label();
@@ -94,7 +98,7 @@ function dimension(context: Context, link: Link, from: Point, to: Point): Point 
   line(context, [to, end]);
   context.lineWidth = lineWidth;
   context.globalAlpha = 1;
-  context.setLineDash(link.tone === "pending" ? [4, 3] : []);
+  context.setLineDash(isUnjudged(link) ? [4, 3] : []);
   line(context, [start, end]);
   context.setLineDash([]);
   if (distance(start, end) > SHORTEST_PX) arrowhead(context, start, end);
