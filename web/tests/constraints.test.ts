@@ -39,6 +39,17 @@ scenario("one click places, aligns or sizes the follower", { layout: pair }, asy
 
 const row = [box("A", 420, 150), box("B", 520, 250), box("C", 820, 350)];
 
+scenario("a typed gap is not used for the next selection", { layout: row }, async ({ ann, bob }) => {
+  await ann.select("A", "B");
+  await ann.the("recipe-gap").pressSequentially("25");
+  await ann.the("recipe-right-of").click();
+  await bob.has({ "B.x": 525 });
+  await ann.constrain("right-of", "A", "C");
+  await bob.select("C");
+  await bob.says("constraint", /C is right of A/);
+  await bob.has({ "C.x": 820 });
+});
+
 scenario("distributed shapes stay evenly spaced", { layout: row }, async ({ ann, bob }) => {
   await ann.constrain("distribute-across", "A", "B", "C");
   await bob.has({ "B.x": 620 });
@@ -185,6 +196,8 @@ scenario("a loop is shown where it is, and blames only its own", { layout: chain
   await ann.define("C.x = A.x + 440");
   await ann.says("problem", /would close a loop.*already tied by 2 constraints/s);
   assert.deepEqual(await blamed(ann), ["ab", "bc"]);
+  const body = ann.the("problem").locator("> div");
+  assert.equal(await body.evaluate((it) => it.scrollHeight - it.clientHeight), 0, "it needs no scroll bar");
   await ann.shows("--danger", [610, 190], [710, 270]);
   await ann.showsNo("--danger", [410, 450], [710, 570]);
   await ann.page.locator("[data-constraint=bc]").click();

@@ -19,6 +19,8 @@ scenario("makes a release, compares it, exports it and opens it read-only", { la
   await ann.select("A");
   await ann.enter("attr-x", "460");
   await ann.choose("releases");
+  await ann.page.keyboard.type("rev");
+  assert.equal(await ann.the("release-name").inputValue(), "rev");
   await ann.the("release-note").fill("<b>For the pipe shop</b>");
   await ann.enter("release-name", "rev A");
   await ann.says("release-progress", /name is 1 to 64/);

@@ -8,6 +8,7 @@ const layout = [box("A", 450, 150), box("B", 700, 300)];
 
 scenario("offline edits show at once, and merge on return", { layout }, async ({ ann, bob }) => {
   await ann.is("saved");
+  await ann.page.getByRole("button", { name: "Saved", exact: true }).waitFor();
   await ann.setOnline(false);
   await ann.move("A", [50, 0]);
   await ann.enter("attr-label", "Offline");

@@ -25,7 +25,7 @@ impl LocalCopy {
         if self.outbox.edits_ahead() >= max_edits_ahead {
             let message = format!(
                 "edits are coming faster than they can be saved, and {max_edits_ahead} are waiting: \
-                 send this one again once some are saved"
+                 try again once some are saved"
             );
             return refuse(Reason::Limit, message);
         }

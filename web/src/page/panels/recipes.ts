@@ -89,7 +89,11 @@ export function recipesSection(): HTMLElement {
   const align = h("div", { class: "recipes" }, ...ALIGN.map((it) => button(it)));
   const others = h("div", { class: "recipes named" }, ...OTHERS.map((it) => button(it, it[1])));
   const note = h("p", { class: "note", testid: "recipe-note" });
-  on("panel", ({ recipes, selected }) => {
+  let picked = "";
+  on("panel", ({ recipes, selected, names }) => {
+    // A gap that was typed for other shapes would throw these across the drawing.
+    if (picked !== JSON.stringify(names)) gap.value = "";
+    picked = JSON.stringify(names);
     for (const [recipe, element] of buttons) element.hidden = !recipes.includes(recipe);
     place.hidden = align.hidden = !recipes.includes("right-of");
     others.hidden = recipes.length === 0;

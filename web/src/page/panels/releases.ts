@@ -52,6 +52,7 @@ function form(made: () => Promise<void>): HTMLElement {
   const name = h("input", {
     testid: "release-name",
     required: true,
+    autofocus: true,
     maxlength: 64,
     placeholder: "block-12.rev-B",
   });

@@ -48,8 +48,9 @@ export function status(here: Node, nodes: Node[]): HTMLElement[] {
     class: "status",
     testid: "status",
     popovertarget: "status-menu",
+    "aria-labelledby": "status-label",
   });
-  const label = h("span", { role: "status" });
+  const label = h("span", { id: "status-label", role: "status" });
   button.append(h("i"), label);
 
   const details = h("div");
