@@ -70,7 +70,7 @@ if __name__ == "__main__":
     loft = Loft(Path(sys.argv[1]))
     loft.edit({"op": "create", "shape": "Pump", "kind": "pump", "x": 0, "w": 400, "h": 300})
     loft.edit({"op": "create", "shape": "Valve", "kind": "valve", "w": 120, "h": 80})
-    [verdict] = loft.edit({"op": "define", "constraint": "gap", "eq": "Valve.x = Pump.right + 50"})
+    [verdict] = loft.edit({"op": "define", "constraint": "spool", "eq": "Valve.x = Pump.right + 50"})
     print("accepted" if verdict["accepted"] else verdict["message"])
     loft.edit({"op": "move", "shapes": ["Pump"], "dx": 1000.5})
     print(loft.values("Pump.x", "Valve.x"))
