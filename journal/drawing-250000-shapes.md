@@ -86,3 +86,5 @@ On the quiet machine that, with the solver's work on cuts, gave a p50 of 4.6 ms,
 
 The tab's memory and its time to open are now set by the core: about 250 MB of layout, and 2 s to load it. We found no way to meet either target
 from the editor's side. Interning priorities, the first cut that we costed, would by our estimate save about 13 MB of the 130 that are needed.
+
+[Bringing a tab within its memory and its frame](a-tab-within-its-budget.md) takes up these misses.
