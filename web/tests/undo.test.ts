@@ -197,3 +197,19 @@ scenario(
     await ann.has({ "B.x": 730 });
   },
 );
+
+scenario("an author whose relabelled shape was deleted is told", { layout }, async ({ ann, bob }) => {
+  await ann.setOnline(false);
+  await ann.select("A");
+  await ann.enter("attr-label", "Inlet");
+  await ann.has({ "A.label": "Inlet" });
+  await bob.select("A");
+  await bob.press("Delete");
+  await bob.has({ "A.x": null });
+  await bob.sync();
+  await ann.setOnline(true);
+  await ann.wasTold(/A colleague deleted A, so your change to it is gone too/);
+  await ann.the("canvas").focus();
+  await ann.undo();
+  await ann.wasTold(/a colleague has deleted A since/);
+});

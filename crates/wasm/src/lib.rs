@@ -39,6 +39,8 @@ pub struct Session {
     picture: loft_editor::Picture,
     /// The vector when the editor was last told of a change, encoded.
     seen: Vec<u8>,
+    /// When to look for deleted shapes among those that own edits changed.
+    review_us: Option<u64>,
 }
 
 /// A copy, with the time at which it was last called.
@@ -106,6 +108,7 @@ impl Session {
             palette: loft_editor::Palette::default(),
             picture: loft_editor::Picture::default(),
             seen: Vec::new(),
+            review_us: None,
         })
     }
 

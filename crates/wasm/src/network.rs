@@ -6,6 +6,9 @@ use wasm_bindgen::prelude::*;
 
 use crate::{Host, Session, journal};
 
+/// A deletion that comes within this time of an own edit's saving counts as concurrent with it.
+const REVIEW_AFTER_US: u64 = 300_000;
+
 /// Something for the page to do.
 #[wasm_bindgen(getter_with_clone)]
 #[derive(Default)]
@@ -59,7 +62,13 @@ impl Session {
     /// When to call `advance` at the latest.
     #[wasm_bindgen(js_name = nextTimer)]
     pub fn next_timer(&self) -> Option<f64> {
-        self.copy.copy.next_timer().map(|time_us| time_us as f64 / 1000.0)
+        self.copy
+            .copy
+            .next_timer()
+            .into_iter()
+            .chain(self.review_us)
+            .min()
+            .map(|time_us| time_us as f64 / 1000.0)
     }
 
     /// Merges and solves all that is queued, and returns the events for the page as a JSON list.
@@ -75,6 +84,11 @@ impl Session {
             self.seen = seen;
             self.editor.layout_changed(self.copy.layout());
             events.push(json!({"type": "changed"}));
+        }
+        // While edits are unsaved the copy may be behind, and their saving sets the time again.
+        if self.review_us.take_if(|time_us| *time_us <= now_us).is_some() && self.copy.copy.unsaved() == 0 {
+            let shapes = self.editor.take_deleted(self.copy.layout());
+            events.extend((!shapes.is_empty()).then(|| json!({"type": "deleted", "shapes": shapes})));
         }
         Json::from(events).to_string()
     }
@@ -105,6 +119,10 @@ impl Session {
             }
             Event::Verdict { verdict, own: true } => {
                 self.editor.hear(layout, &verdict);
+                return None;
+            }
+            Event::Saved { .. } => {
+                self.review_us = Some(self.copy.now_us + REVIEW_AFTER_US);
                 return None;
             }
             Event::Overridden { attributes, .. } => json!({"type": "overridden", "attributes": attributes}),

@@ -10,6 +10,7 @@ import type { Store } from "./store";
 export type CopyEvent =
   | { type: "ready" | "changed" | "mismatch" | "stranded" }
   | { type: "overridden"; attributes: string[] }
+  | { type: "deleted"; shapes: string[] }
   | { type: "synced"; id: number }
   | { type: "connected"; server: number }
   | { type: "disconnected"; cause: string; permanent: boolean }

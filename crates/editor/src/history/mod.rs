@@ -4,6 +4,7 @@
 //! - Undoing is a new edit, recorded like any other, and that record is the step to redo.
 //! - A step whose work a colleague has changed since stays where it is, and can be undone if they take theirs back.
 
+mod fresh;
 mod revert;
 mod step;
 
@@ -31,6 +32,7 @@ pub struct History {
     /// The steps to undo, and those to redo, the next one last.
     stacks: [VecDeque<Step>; 2],
     open: Option<Step>,
+    fresh: fresh::Fresh,
 }
 
 impl History {
@@ -41,6 +43,7 @@ impl History {
 
     /// Adds an edit, which has just been made, to the open step.
     pub fn record(&mut self, before: Step, layout: &Layout) {
+        self.fresh.note(&before, layout);
         self.open.get_or_insert_default().absorb(before, layout);
     }
 
@@ -89,7 +92,7 @@ impl Editor {
         let (verb, opposite) = if way == Way::Undo { ("undo", Way::Redo) } else { ("redo", Way::Undo) };
         for index in (0..self.history.stacks[way as usize].len()).rev() {
             let step = &self.history.stacks[way as usize][index];
-            let revert::Reversal { mut requests, mut left, shapes, anchors } =
+            let revert::Reversal { mut requests, mut left, gone, shapes, anchors } =
                 step.reversal(host.layout(), &self.writers);
             let now = |name: &String| Some((name.clone(), host.layout().get(name)?));
             let anchors_now: Vec<_> = anchors.iter().filter_map(|(name, _)| now(name)).collect();
@@ -121,7 +124,12 @@ impl Editor {
                     .map(|it| format!("Left {it} alone, to keep a colleague’s later work."));
             };
             if !std::mem::replace(&mut stack[index].blocked, true) {
-                return Some(format!("Did not {verb} that: a colleague has changed {subject} since."));
+                let deed = match gone {
+                    0 => "changed",
+                    _ if gone == left.len() => "deleted",
+                    _ => "changed or deleted",
+                };
+                return Some(format!("Did not {verb} that: a colleague has {deed} {subject} since."));
             }
         }
         Some(format!("Nothing to {verb}."))

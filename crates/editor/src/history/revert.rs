@@ -18,6 +18,8 @@ pub struct Reversal {
     pub requests: Vec<Request>,
     /// The ids of what is left as it is, for a colleague's sake.
     pub left: Vec<String>,
+    /// How many of those are shapes that have been deleted.
+    pub gone: usize,
     /// The shapes that it brings back.
     pub shapes: Vec<String>,
     /// Values that should hold afterwards. None, if anything near the step has changed since.
@@ -64,7 +66,10 @@ impl Step {
                     values.push((name.clone(), change.before.clone().unwrap_or(blank)));
                 }
                 (_, now) if now == change.before => {}
-                _ => reversal.left.push(change.shape.clone()),
+                _ => {
+                    reversal.gone += usize::from(layout.shape(&change.shape).is_none());
+                    reversal.left.push(change.shape.clone());
+                }
             }
         }
         reversal.requests.extend((!values.is_empty()).then_some(Request::Set { values }));
