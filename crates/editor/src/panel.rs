@@ -4,7 +4,7 @@ use loft_layout::{AttributeView, Layout, ShapeView, Value, format_mm};
 use serde::Serialize;
 
 use crate::Editor;
-use crate::explain::{Described, Problem, describe};
+use crate::explain::{Described, Hanging, Problem, describe};
 use crate::figure::{Figure, SYSTEM, Symbol, text};
 use crate::geometry::{AXES, Rect};
 use crate::gesture::{Translation, offset_of};
@@ -38,6 +38,8 @@ struct Shape<'a> {
     attributes: Vec<Attribute>,
     constraints: &'a [Described],
     constraint_count: usize,
+    /// The ids of each branch that hangs, and of its pipe, where this shape is one of the two.
+    hanging: Vec<[String; 2]>,
 }
 
 #[derive(Serialize)]
@@ -122,6 +124,7 @@ impl<'a> Shape<'a> {
             attributes: shape.attributes().map(Attribute::of).collect(),
             constraints,
             constraint_count: *count,
+            hanging: Hanging::around(layout, shape).into_iter().map(|it| [it.branch, it.pipe]).collect(),
         }
     }
 }

@@ -86,6 +86,7 @@ export type Shape = {
   attributes: Attribute[];
   constraints: Constraint[];
   constraintCount: number;
+  hanging: [branch: string, pipe: string][];
 };
 
 export type Problem = {
@@ -138,6 +139,7 @@ export type Overlay = {
   selected: number;
   handles: { handle: Handle; at: Point }[];
   links: Link[];
+  hanging: { at: Point; nearest: Point }[];
 };
 
 export type Progress = {

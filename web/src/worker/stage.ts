@@ -47,7 +47,7 @@ export class Stage {
   /** Where the pointer is, if it is over the canvas. */
   pointer: Pointer | null = null;
   /** The handles and links of the last frame. */
-  overlay: Overlay = { bounds: null, selected: 0, handles: [], links: [] };
+  overlay: Overlay = { bounds: null, selected: 0, handles: [], links: [], hanging: [] };
   /** The gaps that the last frame showed, which can be clicked. */
   gaps: { constraint: string; value: string; at: Point; width: number }[] = [];
   /** What colleagues in view have selected. */

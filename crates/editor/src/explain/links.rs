@@ -4,6 +4,7 @@ use loft_layout::{ConstraintView, Id, Layout};
 use rustc_hash::FxHashSet;
 use serde::Serialize;
 
+use super::Hanging;
 use super::describe::{Described, Family, describe};
 use crate::Editor;
 use crate::figure::{Figure, Symbol, axis_of};
@@ -67,6 +68,7 @@ pub struct Overlay {
     selected: usize,
     handles: Vec<PlacedHandle>,
     links: Vec<Placed>,
+    hanging: Vec<Hanging>,
 }
 
 impl Link {
@@ -187,6 +189,7 @@ impl Editor {
             selected: self.selection.len(),
             handles: handles.collect(),
             links: self.focus.links.iter().flatten().filter_map(|link| link.place(layout)).collect(),
+            hanging: self.focus.hanging.clone(),
         }
     }
 }

@@ -1,11 +1,13 @@
 //! Making constraints understandable: in words, on the canvas, and when one is turned down.
 
 mod describe;
+mod hanging;
 mod links;
 mod problem;
 mod why;
 
 pub use self::describe::{Described, describe, gap_sign};
+pub use self::hanging::Hanging;
 pub use self::problem::{Problem, Trouble};
 pub use self::why::why;
 
@@ -21,6 +23,8 @@ pub struct Focus {
     links: Option<Vec<links::Link>>,
     /// The version of the selection that they are for.
     version: u64,
+    /// The hanging ends in the last picture.
+    hanging: Vec<Hanging>,
 }
 
 impl Focus {

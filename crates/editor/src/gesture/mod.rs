@@ -10,7 +10,7 @@ mod translate;
 use loft_layout::Request;
 use serde::Serialize;
 
-pub use self::ports::{Port, ports_of};
+pub use self::ports::{Port, is_loose, ports_of};
 pub use self::resize::Handle;
 use self::resize::Resize;
 use self::snap::{Guide, Snapper};

@@ -69,6 +69,7 @@ impl Editor {
             .filter_map(|slot| Some((slot, figure(slot).filter(|figure| figure.bounds().meets(area))?)))
             .collect();
         shown.sort_unstable_by_key(|(slot, figure)| (depth(figure), *slot));
+        self.find_hanging(layout, if self.scene.crowded { &[] } else { &shown });
 
         let mut picture = Picture { crowded: self.scene.crowded, ..Picture::default() };
         let mut lines = Vec::new();

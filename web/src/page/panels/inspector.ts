@@ -11,6 +11,7 @@ import { call, on } from "../worker";
 import { attributesSection } from "./attributes";
 import { constraintsSection } from "./constraints";
 import { equationBox } from "./equation";
+import { hangingSection } from "./hanging";
 import { historySection } from "./history";
 import { reachSection } from "./reach";
 import { recipesSection } from "./recipes";
@@ -47,6 +48,7 @@ export function inspector(): HTMLElement {
   const system = h("section", { class: "row" }, h("h3", {}, "System", systemName), systems.element);
   const sections = [
     attributesSection(),
+    hangingSection(),
     system,
     reachSection(),
     canEdit() && recipesSection(),

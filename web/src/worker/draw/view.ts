@@ -3,6 +3,7 @@
 import type { Context, Stage } from "../stage";
 import { drawColleagues } from "./colleagues";
 import { drawGrid } from "./grid";
+import { drawHanging } from "./hanging";
 import { drawLinks } from "./links";
 import { sizeCanvas } from "./pen";
 import type { Raster } from "./raster";
@@ -77,6 +78,7 @@ export class View {
       () => drawPicture(context, stage, picture),
       () => drawColleagues(context, stage),
       () => drawLinks(context, stage),
+      () => drawHanging(context, stage),
       () => drawSelection(context, stage),
       () => stage.gesture.draw?.(context),
     ];
