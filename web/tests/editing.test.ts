@@ -277,3 +277,12 @@ scenario("a branch that is left hanging is marked", { layout: branched }, async 
   await ann.the("hanging").waitFor({ state: "hidden" });
   await bob.showsNo("--danger", [620, 170], [850, 210]);
 });
+
+scenario("the inspector reads a decimal comma", { layout: [box("A", 450, 150)] }, async ({ ann, bob }) => {
+  await ann.select("A");
+  await ann.enter("attr-w", "114,3");
+  await bob.has({ "A.w": 114.3 });
+  await ann.enter("attr-w", "1,200");
+  await ann.says("problem", /decimal comma or a thousands comma/);
+  await ann.has({ "A.w": 114.3 });
+});

@@ -6,12 +6,12 @@ use loft_layout::Request;
 use serde::Deserialize;
 use serde_json::{Value as Json, json};
 
-use crate::commands::parse_length;
 use crate::explain::why;
 use crate::figure::{Figure, Symbol};
 use crate::geometry::{Axis, Point, Rect};
 use crate::gesture::Handle;
 use crate::history::Way;
+use crate::length::parse_length;
 use crate::recipes::Recipe;
 use crate::search::{Found, search};
 use crate::selection::Mode;
@@ -223,7 +223,7 @@ impl Editor {
             Op::Paste { text, at } => json!(self.paste(host, &text, at)),
             Op::Import { text } => json!(self.import(host, &text)),
             Op::Duplicate => json!(self.duplicate(host)),
-            Op::Constrain { recipe, gap } => json!(self.apply_recipe(host, recipe, parse_length(&gap).ok())),
+            Op::Constrain { recipe, gap } => json!(self.constrain(host, recipe, &gap)),
             Op::Define { eq } => json!(self.define(host, &eq)),
             Op::SetGap { constraint, typed } => json!(self.set_gap(host, &constraint, &typed)),
             Op::Remove { constraint } => {

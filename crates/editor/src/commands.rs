@@ -1,24 +1,17 @@
 //! Edits that are typed or clicked in a panel.
 
-use loft_layout::{ConstraintView, Layout, Request, ShapeView, Value, attribute_name, parse_mm};
+use loft_layout::{ConstraintView, Layout, Request, ShapeView, Value, attribute_name};
 
 use crate::explain::{Problem, describe, gap_sign};
 use crate::figure::{SYSTEM, number, term};
 use crate::geometry::MM;
 use crate::gesture::offset_of;
 use crate::history::definition_of;
+use crate::length::parse_length;
+use crate::recipes::Recipe;
 use crate::selection::Mode;
 use crate::ties::Tie;
 use crate::{Editor, Host};
-
-/// Reads a length as it is typed, with or without its unit.
-pub fn parse_length(typed: &str) -> Result<i64, String> {
-    // The interface writes a true minus sign, which can be copied from it.
-    let number = typed.trim().trim_end_matches("mm").trim_end().trim_start_matches('+').replace('−', "-");
-    parse_mm(&number).map_err(|_| {
-        format!("“{typed:.40}” is not a length. Type millimetres, such as 1200 or 12.5, up to a thousand kilometres")
-    })
-}
 
 /// The writes that widen a text about its centre to hold a label, unless that would move anything else.
 fn room_for(shape: ShapeView, label: &str) -> Vec<(String, Value)> {
@@ -72,6 +65,14 @@ impl Editor {
         let room = label.map(|label| room_for(label.shape(), typed)).unwrap_or_default();
         let request = value.map(|value| Request::Set { values: [vec![(name, value)], room].concat() });
         self.commit_parsed(host, &format!("Change {field}"), request)
+    }
+
+    /// Applies a recipe with the gap that was typed, if one was.
+    pub(crate) fn constrain(&mut self, host: &mut impl Host, recipe: Recipe, gap: &str) -> bool {
+        match (!gap.trim().is_empty()).then(|| parse_length(gap)).transpose() {
+            Ok(gap) => self.apply_recipe(host, recipe, gap),
+            Err(message) => self.commit_parsed(host, "", Err(message)),
+        }
     }
 
     pub(crate) fn set_system(&mut self, host: &mut impl Host, system: &str) -> bool {

@@ -163,3 +163,13 @@ fn a_text_grows_about_its_centre_to_hold_its_label() {
         assert_eq!(desk.mm(["L.cx", "L.w", "V.x"]), [500.0, 210.0, 470.0]);
     }
 }
+
+#[test]
+fn a_gap_that_cannot_be_read_is_refused_and_not_ignored() {
+    let mut desk = Desk::boxes(&[(0, 0), (300, 0)], &[]);
+    desk.select(&["A", "B"]);
+    assert_eq!(desk.call("constrain", json!({"recipe": "right-of", "gap": "1,200"})), false);
+    assert!(desk.problem()["message"].as_str().unwrap().contains("Type 1.200 or 1200"));
+    assert_eq!(desk.call("constrain", json!({"recipe": "right-of", "gap": "12,5"})), true);
+    assert_eq!(desk.mm(["B.x"]), [112.5]);
+}

@@ -1,0 +1,71 @@
+//! Lengths as people type them. One that could be read in two ways is refused, never guessed at.
+
+use loft_layout::parse_mm;
+
+/// Reads a length as it is typed, with a decimal point or comma, and with or without its unit.
+pub fn parse_length(typed: &str) -> Result<i64, String> {
+    // The interface writes a true minus sign, which can be copied from it.
+    let number = typed.trim().trim_end_matches("mm").trim_end().trim_start_matches('+').replace('−', "-");
+    if !number.contains('.') && is_grouped(&number, ',') && number.matches(',').count() == 1 {
+        let [whole, decimal] = ["", "."].map(|mark| number.replace(',', mark));
+        return Err(format!(
+            "“{typed:.40}” could have a decimal comma or a thousands comma. Type {decimal} or {whole}"
+        ));
+    }
+    parse_mm(&with_point(&number)).map_err(|_| {
+        format!("“{typed:.40}” is not a length. Type millimetres, such as 1200 or 12.5, up to a thousand kilometres")
+    })
+}
+
+/// The same number with a decimal point, and no marks between its thousands.
+fn with_point(number: &str) -> String {
+    let whole = |decimal| number.split(decimal).next().unwrap_or(number);
+    if is_grouped(whole('.'), ',') {
+        number.replacen(',', "", whole('.').matches(',').count())
+    } else if number.contains(',') && is_grouped(whole(','), '.') {
+        number.replacen('.', "", whole(',').matches('.').count()).replace(',', ".")
+    } else {
+        number.replace(',', ".")
+    }
+}
+
+/// Whether this is a whole number with `mark` between its thousands.
+fn is_grouped(number: &str, mark: char) -> bool {
+    let is_digits = |group: &str| group.bytes().all(|byte| byte.is_ascii_digit());
+    number.trim_start_matches('-').split_once(mark).is_some_and(|(first, rest)| {
+        (1..=3).contains(&first.len())
+            && is_digits(first)
+            && !first.starts_with('0')
+            && rest.split(mark).all(|group| group.len() == 3 && is_digits(group))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::parse_length;
+
+    #[test]
+    fn a_comma_is_read_where_it_can_mean_only_one_thing() {
+        for (typed, micrometres) in [
+            ("114,3", 114_300),
+            ("−114,3 mm", -114_300),
+            ("0,125", 125),
+            ("1200,125", 1_200_125),
+            ("1.200", 1_200),
+            ("1,200.5", 1_200_500),
+            ("1.200,5", 1_200_500),
+            ("1,200,000", 1_200_000_000),
+        ] {
+            assert_eq!(parse_length(typed), Ok(micrometres), "{typed}");
+        }
+        for typed in ["1,200", "-114,300"] {
+            assert!(
+                parse_length(typed).unwrap_err().contains("decimal comma or a thousands comma"),
+                "{typed}"
+            );
+        }
+        for typed in ["1,2,3", "1,2.5", "1.2,5", "1,200.5,5", ",", "a,bcd"] {
+            assert!(parse_length(typed).unwrap_err().contains("is not a length"), "{typed}");
+        }
+    }
+}
