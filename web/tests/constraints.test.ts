@@ -250,3 +250,11 @@ scenario(
     assert.equal(new Set(lines.filter((line) => line.shape).map((line) => line.x)).size, 1);
   },
 );
+
+const frame = [box("F", 600, 300, { kind: "frame", w: 0, h: 200, label: "Fr 8" }), tie("hold", "F.y := 300")];
+
+scenario("a frame line's padlock is clear of its label", { layout: frame }, async ({ ann }) => {
+  await ann.select("F");
+  await ann.shows("--link", [603, 308], [610, 324]);
+  await ann.showsNo("--link", [590, 274], [610, 292]);
+});

@@ -132,6 +132,7 @@ export type Link = {
   gap: string | null;
   from: Point;
   to: Point;
+  symbol: Kind;
 };
 
 export type Overlay = {

@@ -53,6 +53,8 @@ struct Placed {
     link: Link,
     from: Point,
     to: Point,
+    /// The symbol at `to`.
+    symbol: Symbol,
 }
 
 #[derive(Serialize)]
@@ -128,7 +130,7 @@ impl Link {
             _ if source.bounds().meets(target.bounds()) => {}
             _ => (from, to) = (source.bounds().nearest(to), target.bounds().nearest(from)),
         }
-        Some(Placed { link: self.clone(), from, to })
+        Some(Placed { link: self.clone(), from, to, symbol: target.symbol })
     }
 }
 

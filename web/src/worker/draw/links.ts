@@ -39,8 +39,9 @@ export function drawLinks(context: Context, stage: Stage): void {
     context.strokeStyle = context.fillStyle = colour;
     context.lineWidth = quiet ? 1.25 : 2;
     if (link.family === "lock") {
-      // It stands clear of the handle at the same place.
-      const at: Point = [to[0] - (link.axis === "x" ? 16 : 0), to[1] - (link.axis === "x" ? 0 : 16)];
+      // It stands clear of the handle at the same place, and of the label above a frame line.
+      const down = link.symbol === "frame" ? 16 : -16;
+      const at: Point = link.axis === "x" ? [to[0] - 16, to[1]] : [to[0], to[1] + down];
       labels.push(() => padlock(context, stage.theme, at, colour));
     } else if (link.family === "gap" && link.axis && link.gap !== null) {
       const [at, value] = [dimension(context, link, from, to), link.gap];
