@@ -258,3 +258,22 @@ scenario("a frame line's padlock is clear of its label", { layout: frame }, asyn
   await ann.shows("--link", [603, 308], [610, 324]);
   await ann.showsNo("--link", [590, 274], [610, 292]);
 });
+
+scenario(
+  "a waiting constraint's label is not hidden by that of the one in its way",
+  { layout: [box("A", 600, 200), box("B", 600, 400)] },
+  async ({ ann, cluster, openTab }) => {
+    const dan = await openTab(0);
+    cluster.isolate(0);
+    for (const tab of [ann, dan]) await tab.is("cut-off");
+    for (const tab of [ann, dan]) await tab.setOnline(false);
+    await ann.define("B.y = A.bottom + 140");
+    await dan.define("B.y = A.bottom + 140");
+    for (const tab of [ann, dan]) await tab.setOnline(true);
+    await dan.select("B");
+    await dan.says("constraint", /below A\s*Waiting/);
+    await dan.shows("--link", [585, 302], [615, 318]);
+    await dan.shows("--pending", [585, 322], [615, 338]);
+    cluster.isolate();
+  },
+);

@@ -34,7 +34,7 @@ function flow({ computes, from, oneWay, eq }: Constraint): string {
 }
 
 function row(constraint: Constraint): HTMLElement {
-  const { name, title, family, pending, broken, gap, eq } = constraint;
+  const { name, title, family, pending, broken, computes, gap, eq } = constraint;
   const gapField = field({ testid: "constraint-gap", "aria-label": "Gap in millimetres" }, (typed) =>
     call("setGap", { constraint: name, typed }),
   );
@@ -47,7 +47,13 @@ function row(constraint: Constraint): HTMLElement {
     h(
       "div",
       { title: `${name}: ${eq}` },
-      h("span", {}, title, pending && h("em", {}, "Pending"), broken && h("em", { class: "error" }, "Error")),
+      h(
+        "span",
+        {},
+        title,
+        pending && h("em", {}, computes ? "Pending" : "Waiting"),
+        broken && h("em", { class: "error" }, "Error"),
+      ),
       h("code", { testid: "constraint-flow" }, flow(constraint)),
     ),
     gap !== null && gapField.input,

@@ -20,6 +20,11 @@ function isUnjudged({ tone }: Link): boolean {
   return tone === "pending" || tone === "waiting";
 }
 
+/** What is in a waiting constraint's way often joins the same two places, and has its label at the same middle. */
+function labelPlace({ tone }: Link, [x, y]: Point): Point {
+  return [x, tone === "waiting" ? y - 20 : y];
+}
+
 export function drawLinks(context: Context, stage: Stage): void {
   stage.gaps = [];
   const drawn = new Set<string>();
@@ -44,7 +49,7 @@ export function drawLinks(context: Context, stage: Stage): void {
       const at: Point = link.axis === "x" ? [to[0] - 16, to[1]] : [to[0], to[1] + down];
       labels.push(() => padlock(context, stage.theme, at, colour));
     } else if (link.family === "gap" && link.axis && link.gap !== null) {
-      const [at, value] = [dimension(context, link, from, to), link.gap];
+      const [at, value] = [labelPlace(link, dimension(context, link, from, to)), link.gap];
       const text = millimetres(Number(value)) + (isUnjudged(link) ? ` · ${link.tone}` : "");
       labels.push(() => {
         const overlaps = stage.gaps.some(
@@ -60,7 +65,7 @@ export function drawLinks(context: Context, stage: Stage): void {
       const middle = arrow(context, link, from, to);
       if (link.tone === "refused") labels.push(() => pill(context, stage.theme, "✕", middle, colour));
       if (isUnjudged(link) && link.family !== "square")
-        labels.push(() => pill(context, stage.theme, link.tone, middle, colour));
+        labels.push(() => pill(context, stage.theme, link.tone, labelPlace(link, middle), colour));
     }
   }
   for (const label of labels) label();
