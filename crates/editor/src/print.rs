@@ -113,10 +113,15 @@ impl<'a> Print<'a> {
             _ => {
                 let text = flat(label);
                 let (centre, font, room) = fitted_place(&self.figure, text.chars().count());
-                let line = LabelLine { text, centre, font, room };
-                folded(&self.figure, &line).unwrap_or_else(|| vec![line])
+                vec![LabelLine { text, centre, font, room }]
             }
         }
+    }
+
+    /// Its label for a screen, where a long one is folded to be legible. A file keeps it whole, so that a search finds it.
+    pub(crate) fn folded_label(&self) -> Vec<LabelLine<'a>> {
+        let lines = self.label();
+        lines.first().and_then(|line| folded(&self.figure, line)).unwrap_or(lines)
     }
 
     fn paragraph(&self, label: &'a str, font: f64) -> Vec<LabelLine<'a>> {

@@ -85,7 +85,8 @@ impl Editor {
             let ([x1, y1], [x2, y2]) = (camera.screen(figure.from), camera.screen(figure.to));
             let [symbol, colour, marks] = [figure.symbol as u8, figure.colour, marks].map(f64::from);
             picture.shapes.extend([symbol, colour, marks, x1, y1, x2, y2, camera.pixels(figure.bore)]);
-            let label = layout.shape_at(slot).into_iter().flat_map(|shape| Print { shape, figure }.label());
+            let label =
+                layout.shape_at(slot).into_iter().flat_map(|shape| Print { shape, figure }.folded_label());
             lines.extend(label.filter(|line| line.font * camera.scale >= SMALLEST_FONT_PX));
         }
         let font_px = |font: f64| ((font * camera.scale * 2.0).round() / 2.0).min(LARGEST_FONT_PX);
