@@ -2,18 +2,38 @@
 
 use loft_layout::parse_mm;
 
-/// Reads a length as it is typed, with a decimal point or comma, and with or without its unit.
-pub fn parse_length(typed: &str) -> Result<i64, String> {
+/// Why some text is not read as a length.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Unread {
+    /// Its one mark could be a decimal one, or stand between thousands.
+    Ambiguous,
+    /// It is no length, or out of range.
+    Malformed,
+}
+
+/// Reads a length with a decimal point or comma, and with or without its unit. Where `1.200` or `1,200` has the
+/// `usual` decimal mark, that is what the mark is.
+pub fn read_length(text: &str, usual: char) -> Result<i64, Unread> {
     // The interface writes a true minus sign, which can be copied from it.
-    let number = typed.trim().trim_end_matches("mm").trim_end().trim_start_matches('+').replace('−', "-");
-    if !number.contains('.') && is_grouped(&number, ',') && number.matches(',').count() == 1 {
-        let [whole, decimal] = ["", "."].map(|mark| number.replace(',', mark));
-        return Err(format!(
-            "“{typed:.40}” could have a decimal comma or a thousands comma. Type {decimal} or {whole}"
-        ));
-    }
-    parse_mm(&with_point(&number)).map_err(|_| {
-        format!("“{typed:.40}” is not a length. Type millimetres, such as 1200 or 12.5, up to a thousand kilometres")
+    let number = text.trim().trim_end_matches("mm").trim_end().trim_start_matches('+').replace('−', "-");
+    let number = match number.matches([',', '.']).count() {
+        1 if number.contains(usual) => number.replace(usual, "."),
+        1 if is_grouped(&number, ',') || is_grouped(&number, '.') => return Err(Unread::Ambiguous),
+        _ => with_point(&number),
+    };
+    parse_mm(&number).map_err(|_| Unread::Malformed)
+}
+
+/// Reads a length that is typed into the editor.
+pub(crate) fn parse_length(typed: &str) -> Result<i64, String> {
+    read_length(typed, '.').map_err(|unread| match unread {
+        Unread::Ambiguous => {
+            let [whole, decimal] = ["", "."].map(|mark| typed.trim().replace(',', mark));
+            format!("“{typed:.40}” could have a decimal comma or a thousands comma. Type {decimal:.40} or {whole:.40}")
+        }
+        Unread::Malformed => format!(
+            "“{typed:.40}” is not a length. Type millimetres, such as 1200 or 12.5, up to a thousand kilometres"
+        ),
     })
 }
 

@@ -26,7 +26,7 @@ mod geometry;
 mod gesture;
 mod history;
 mod host;
-mod length;
+pub mod length;
 pub mod look;
 mod names;
 mod panel;

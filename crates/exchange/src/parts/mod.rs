@@ -9,8 +9,9 @@ use std::collections::hash_map::Entry;
 use std::io::Read;
 
 use csv::StringRecord;
+use loft_editor::length::{Unread, read_length};
 use loft_formats::FormatError;
-use loft_layout::{Layout, MAX_TEXT_BYTES, Request, Value, attribute_name, format_mm, parse_mm};
+use loft_layout::{Layout, MAX_TEXT_BYTES, Request, Value, attribute_name, format_mm};
 use rustc_hash::FxHashMap;
 
 use self::table::Table;
@@ -154,20 +155,14 @@ fn read_row(table: &Table, record: &StringRecord, line: usize) -> Result<Row, St
 
 /// Reads a length with a decimal point or comma, and perhaps a mark between its thousands.
 fn length(cell: &str, separator: u8) -> Result<i64, String> {
-    let digits = cell.trim_end_matches("mm").replace([' ', '\u{a0}', '\u{202f}', '\''], "");
-    let number = match (digits.rfind(','), digits.rfind('.')) {
-        (Some(comma), Some(point)) if comma < point => digits.replace(',', ""),
-        // Semicolons show a country of decimal commas. Without them, 1,200 could be either.
-        (Some(comma), None) if separator != b';' && digits.len() - comma == 4 && (1..=3).contains(&comma) => {
-            return Err(format!("the bore {} could have a decimal comma or a thousands comma", shown(cell)));
+    // Semicolons show a country of decimal commas.
+    let (usual, other) = if separator == b';' { (',', "point") } else { ('.', "comma") };
+    read_length(&cell.replace([' ', '\u{a0}', '\u{202f}', '\''], ""), usual).map_err(|unread| match unread {
+        Unread::Ambiguous => {
+            format!("the bore {} could have a decimal {other} or a thousands {other}", shown(cell))
         }
-        (None, Some(point)) if separator == b';' && digits.len() - point == 4 && (1..=3).contains(&point) => {
-            return Err(format!("the bore {} could have a decimal point or a thousands point", shown(cell)));
-        }
-        (Some(_), _) => digits.replace('.', "").replace(',', "."),
-        (None, _) => digits,
-    };
-    parse_mm(&number).map_err(|_| format!("the bore {} is not a length in millimetres", shown(cell)))
+        Unread::Malformed => format!("the bore {} is not a length in millimetres", shown(cell)),
+    })
 }
 
 fn is_formula_error(cell: &str) -> bool {

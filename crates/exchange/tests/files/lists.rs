@@ -46,6 +46,8 @@ fn a_list_that_cannot_be_trusted_changes_nothing_and_says_why() {
         ("id,label\nV1,\"2 inch\nTag,x\n", "line 2: a cell opens a quote"),
         ("id,label\nV1,\"2 inch\nTag,\"x\"\n", "line 2: a cell opens a quote"),
         ("id,bore\nRør 1,60,3\n", "line 2: the row has 3 cells under 2 headings"),
+        ("id,bore\nRør 1,\"1,2.5\"\n", "line 2: the bore 1,2.5 is not a length"),
+        ("id;bore\nRør 1;1.200\n", "line 2: the bore 1.200 could have a decimal point"),
         ("id,bore\nRør 1,\"1,200\"\n", "line 2: the bore 1,200 could have"),
         ("id,bore\nRør 1,DN50\n", "line 2: the bore DN50 is not a length"),
         ("Title\nPos;Benennung\n1;x\n", "likeliest row here is: Pos | Benennung"),
