@@ -72,3 +72,12 @@ Runs 7309 to 7311 had all the fixes.
 | A relay keeps 29 copies, not 24 | Exact, for a rule that was changed on purpose |
 | A folded label has four numbers | The same assertions |
 | The browser's tests of releases, access and undo | As strict. "All your edits are saved" moved to a test of its own |
+
+## On separate machines
+
+One run at `6dc5e83`, seed 90417: nine servers, nine relays, TLS, 400 copies at 3,000 edits a second for 200 s, `loft chaos` and a browser. The faults were power
+loss at each site and then everywhere, a clock an hour ahead, a paused arbiter, paused and killed relays, a site cut off, a one-way partition and a wiped disk.
+
+No promise broke. Of 600,000 load edits none was lost, chaos judged 19,874 edits, 25,396 reads and 8,264 verdicts, and the browser's 316 steps were all saved. The
+copies, the servers and the browser ended with one digest. The machine with chaos and the browser was outside the partitions. In the last 40 s, with no fault in
+force, p99 was 221 to 432 ms. Laptops were in the script and chaos was opening its final copies, but the cause was not established.

@@ -58,3 +58,9 @@ average of about 40 and 2.8 s at about 100. Those are single runs with different
 
 Merging itself is no quicker: 0.16 to 0.23 s, and 0.08 to 0.13 s to solve. Its profile is flat, with no function over a tenth. But copies that share a process merge one to a core,
 and those that waited neither sent edits nor took acknowledgements. They now do both, from the queued feed, so a save waits for one merge and not for the whole queue. I did not time that with many copies.
+
+## The hour with 400 copies
+
+We expected those changes to bring the heal under 5 s, from 5.2. It took 7.1 s. Two servers' logs show the patch merged after 1.7 and 2.7 s, and the slowest
+`local_ms` of the hour, 1.0 s, is a copy's merge. At four copies to a core that accounts for the rest. The earlier run was on other machines, so the two do
+not show whether the smaller copy merges more slowly. A core for each copy should give about 4 s, which is a sum and not a measurement.

@@ -105,6 +105,22 @@ cores. Huge pages gave a better p99 in two pairs of runs and no clear gain in tw
 hop inside the site to every edit, and a lost packet would then hold up the whole site for a round trip. As it is, the other servers there have the batch. They used to be
 asked after 20 ms and a report, and are now asked after 5 ms. With 0.1% loss, p99 was 97 ms before and 91 after, in one run each, which is within that machine's noise.
 
+## On separate machines
+
+The figures are in docs/performance.md. Every run ended with one digest and nothing lost.
+
+| step | what broke |
+|---|---|
+| 30 and 72 machines, relays and copies on one core each | p99 was 125 to 198 ms. A bare UDP echo had a 40 ms tail there, since the network's tunnel shares the one core. Relays got two cores after that |
+| 120 machines, 4,000 copies | Nothing: 100 ms. A relay took under a fifth of a core at every size, because it sends less often as it gets more copies. That interval, 16 ms, is most of the difference from 400 copies |
+| the same at 10,000 edits a second | 209 ms, with two thirds of the copies' cores busy |
+| the same at 30,000 | The copies' cores were full, and edits took 13 s. Starved copies took their relays for silent, 4,559 times, and reconnected, which can only have made it worse |
+| 8 sites; 2.5 million shapes | Nothing but the time to open |
+| 300 machines, copies on one core each | 4,000 copies gave 368 ms with under half of their cores busy on average. We take that to be the slowest of 243 machines, which is what the last copy measures, but did not isolate it |
+
+The last step also ran four copies to a core at 30,000 edits a second, which is the share that 1,000 machines would have. It gave 389 ms, so we did not go on to 1,000.
+More machines would not have changed what one core must do. We had expected relays or servers to give way first, and neither passed 1.2 cores in any run that we sampled.
+
 ## What breaks first at 100,000 copies
 
 On paper, from the figures in docs/relays.md, at 30,000 edits a second and 40 copies a relay:
