@@ -88,6 +88,8 @@ enum Command {
     /// Merge the parts of one `load` run into one report.
     Report(report::Args),
     Completions(completions::Args),
+    /// Print the version of the protocol. Programs work together only if theirs is the same
+    Protocol,
 }
 
 fn run(command: Command) -> anyhow::Result<ExitCode> {
@@ -115,6 +117,10 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Load(args) => load::run(args),
         Command::Report(args) => report::run(args),
         Command::Completions(args) => completions::run(args),
+        Command::Protocol => {
+            println!("{}", loft_wire::VERSION);
+            Ok(ExitCode::SUCCESS)
+        }
     }
 }
 

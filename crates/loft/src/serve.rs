@@ -92,7 +92,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
 
 /// Becomes whatever program now has this one's name, in the same process. It returns only if that fails.
 fn start_again() -> anyhow::Error {
-    let mut words = std::env::args_os().filter(|word| word != "--new");
-    let error = Command::new(words.next().unwrap_or_default()).args(words).exec();
+    let words = std::env::args_os().skip(1).filter(|word| word != "--new");
+    let error = Command::new(loft_node::program()).args(words).exec();
     anyhow::Error::new(error).context("cannot start again")
 }

@@ -1,4 +1,4 @@
-//! The routes that show the roster, begin or cancel a change to it, and restart a node.
+//! The routes that show the roster, and begin or cancel a change to it.
 //!
 //! A route only records what is wanted. The arbiter takes the later steps, whether or not the caller waits.
 
@@ -15,13 +15,11 @@ use loft_roster::{Request, Roster};
 use loft_server::RegisterError;
 
 use crate::members::check_cluster;
-use crate::process::{Ending, Node};
+use crate::process::Node;
 
 /// For servers and relays alike.
 pub fn common_routes() -> Router<Arc<Node>> {
-    Router::new()
-        .route("/layouts/{layout}/roster", get(show))
-        .route("/layouts/{layout}/restart", post(restart))
+    Router::new().route("/layouts/{layout}/roster", get(show)).merge(crate::restart::routes())
 }
 
 pub fn routes() -> Router<Arc<Node>> {
@@ -99,11 +97,4 @@ async fn step(
     let roster = written.expect("an update decides at least once");
     tracing::info!("{} asked for version {} of the list of nodes", user.name, roster.version);
     Ok(Json(roster))
-}
-
-async fn restart(State(node): State<Arc<Node>>, user: User) -> Result<(), Denied> {
-    user.require(Role::Administrator)?;
-    tracing::info!("{} asked for a restart", user.name);
-    node.end(Ending::Restart);
-    Ok(())
 }

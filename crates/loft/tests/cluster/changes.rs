@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::UdpSocket;
+use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -251,4 +252,34 @@ fn a_dead_relay_stops_a_restart_before_it_begins() {
     let output = Administrator::of(&cluster.path()).command("cluster restart").output().unwrap();
     assert!(String::from_utf8_lossy(&output.stderr).contains("nothing was restarted"), "{output:?}");
     assert!(!output.status.success() && output.stdout.is_empty(), "{output:?}");
+}
+
+#[test]
+fn a_new_program_that_would_not_work_is_noticed() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut administrator, program) =
+        (Administrator::of(&dir.path().join("cluster.json")), dir.path().join("loft"));
+    assert!(administrator.command("init a=").output().unwrap().status.success());
+    symlink(loft().get_program(), &program).unwrap();
+    let mut serve = Command::new(&program);
+    serve
+        .args(administrator.command("serve --name a-1 --new").get_args())
+        .arg("--dir")
+        .arg(dir.path().join("a-1"));
+    let _server = Process::start(&mut serve);
+    let mut copy = Copy::open(&administrator.file, "a");
+    let mut restart_as = |script: &str| {
+        std::fs::remove_file(&program).unwrap();
+        std::fs::write(&program, format!("#!/bin/sh\n{script}\n")).unwrap();
+        std::fs::set_permissions(&program, PermissionsExt::from_mode(0o755)).unwrap();
+        failure_of(&mut administrator.command("cluster restart"))
+    };
+
+    for (script, cause) in [("echo no libc >&2; exit 127", "no libc"), ("echo 999", "protocol version 999")] {
+        let said = restart_as(script);
+        assert!(said.contains("nothing was restarted") && said.contains(cause), "{said}");
+    }
+    copy.save_box("A", 1);
+    let said = restart_as(&format!("[ $1 = protocol ] && echo {}", loft_wire::VERSION));
+    assert!(said.contains("a-1 has not started again"), "{said}");
 }
