@@ -11,7 +11,7 @@ use crate::figure::{Figure, Symbol};
 use crate::geometry::{Axis, Point, Rect};
 use crate::gesture::Handle;
 use crate::history::Way;
-use crate::length::parse_length;
+use crate::length::{parse_equation, parse_length};
 use crate::recipes::Recipe;
 use crate::search::{Found, search};
 use crate::selection::Mode;
@@ -113,6 +113,11 @@ enum Op {
         field: String,
         typed: String,
     },
+    AddAttribute {
+        shape: String,
+        field: String,
+        typed: String,
+    },
     SetSystem {
         system: String,
     },
@@ -189,7 +194,10 @@ impl Editor {
             Op::PreviewRecipe { recipe, gap } => {
                 json!(self.preview_recipe(host, recipe, parse_length(&gap).ok()))
             }
-            Op::PreviewEquation { eq } => json!(self.preview(host, vec![Tie { eq, ..Tie::default() }])),
+            Op::PreviewEquation { eq } => {
+                let eq = parse_equation(&eq).unwrap_or_default();
+                json!(self.preview(host, vec![Tie { eq, ..Tie::default() }]))
+            }
             Op::Dismiss => {
                 self.focus.invalidate();
                 json!(self.trouble.problem.take().is_some())
@@ -217,6 +225,9 @@ impl Editor {
             Op::DrawPipe { points, system } => json!(self.draw_pipe(host, &points, &system)),
 
             Op::SetValue { shape, field, typed } => json!(self.set_value(host, &shape, &field, &typed)),
+            Op::AddAttribute { shape, field, typed } => {
+                json!(self.add_attribute(host, &shape, &field, &typed))
+            }
             Op::SetSystem { system } => json!(self.set_system(host, &system)),
             Op::Delete => json!(self.delete(host)),
             Op::Copy => json!(self.copy(layout)),

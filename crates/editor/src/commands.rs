@@ -1,13 +1,13 @@
 //! Edits that are typed or clicked in a panel.
 
-use loft_layout::{ConstraintView, Layout, Request, ShapeView, Value, attribute_name};
+use loft_layout::{ConstraintView, Field, Layout, Request, ShapeView, Value, attribute_name, attributes_in};
 
-use crate::explain::{Problem, describe, gap_sign};
+use crate::explain::{Problem, eq_showing, noun};
 use crate::figure::{SYSTEM, number, term};
 use crate::geometry::MM;
 use crate::gesture::offset_of;
 use crate::history::definition_of;
-use crate::length::parse_length;
+use crate::length::{is_plainly_a_length, parse_equation, parse_length};
 use crate::recipes::Recipe;
 use crate::selection::Mode;
 use crate::ties::Tie;
@@ -48,11 +48,40 @@ impl Editor {
         false
     }
 
-    /// Sets an attribute from what was typed. A new one holds a length if that is what was typed, and else text.
+    /// Gives a shape an attribute that it lacks. `system` has no box of its own, so it can be set here again.
+    pub(crate) fn add_attribute(
+        &mut self,
+        host: &mut impl Host,
+        shape: &str,
+        field: &str,
+        typed: &str,
+    ) -> bool {
+        // The inspector shows `x` as X and `label` as Label.
+        let lower = field.to_lowercase();
+        let clash = host.layout().shape(shape).and_then(|view| {
+            let is_standard =
+                view.attribute(&lower).is_some_and(|it| Field::standard(view.kind()).contains(it.field()));
+            if is_standard {
+                Some(format!("“{field}” is the name of {shape}’s {}. Choose another name", noun(&lower)))
+            } else {
+                let message = || format!("{shape} has “{field:.40}” already. Change it in its own box");
+                (field != SYSTEM && view.attribute(field).is_some()).then(message)
+            }
+        });
+        match clash {
+            Some(message) => self.commit_parsed(host, "", Err(message)),
+            None => self.set_value(host, shape, field, typed),
+        }
+    }
+
+    /// Sets an attribute from what was typed. A new one holds text, unless a length was plainly meant.
     pub(crate) fn set_value(&mut self, host: &mut impl Host, shape: &str, field: &str, typed: &str) -> bool {
         let attribute = host.layout().shape(shape).and_then(|shape| shape.attribute(field));
         let (mut name, length) = (attribute_name(shape, field), parse_length(typed));
-        let is_text = attribute.map_or(length.is_err() || field == SYSTEM, |it| it.field().is_text());
+        let is_text = attribute
+            .map_or(field == SYSTEM || Field::named(field, !is_plainly_a_length(typed)).is_text(), |it| {
+                it.field().is_text()
+            });
         let mut value = if is_text { Ok(Value::Text(typed.into())) } else { length.map(Value::Number) };
         if let (Some(position), Ok(Value::Number(wanted))) = (attribute.filter(|it| it.is_locked()), &value)
             && let Some((offset, response)) = offset_of(position)
@@ -90,19 +119,23 @@ impl Editor {
     }
 
     pub(crate) fn define(&mut self, host: &mut impl Host, eq: &str) -> bool {
-        let request = self.define_all(host.layout(), vec![Tie { eq: eq.trim().into(), ..Tie::default() }]);
+        let ties = parse_equation(eq).map(|eq| vec![Tie { eq, ..Tie::default() }]);
+        let request = ties.map(|ties| self.define_all(host.layout(), ties));
         self.focus.show_moving(&[]);
-        self.commit(host, "Add constraint", &request)
+        self.commit_parsed(host, "Add constraint", request)
     }
 
     /// Replaces a constraint with one that has the same id and follower, and another gap.
     pub(crate) fn set_gap(&mut self, host: &mut impl Host, name: &str, typed: &str) -> bool {
         let constraint = host.layout().constraint(name).ok_or_else(|| format!("{name} has been removed"));
         let request = constraint.and_then(|constraint| {
-            let (described, mut definition) = (describe(&constraint), definition_of(&constraint));
-            if let Request::Define { eq, .. } = &mut definition {
-                let sign = gap_sign(&constraint, described.family, &described.named);
-                *eq = constraint.eq_with_gap(parse_length(typed)? * sign);
+            let mut definition = definition_of(&constraint);
+            if let Request::Define { eq, computes, .. } = &mut definition {
+                *eq = eq_showing(&constraint, parse_length(typed)?);
+                // Rearranged, it could start with an attribute of another class, which would then follow.
+                if attributes_in(eq).ok() != attributes_in(&constraint.eq()).ok() {
+                    *computes = constraint.terms().next().map(|follower| follower.name());
+                }
             }
             Ok(Request::Batch(vec![Request::Remove { constraint: name.into() }, definition]))
         });

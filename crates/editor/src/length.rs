@@ -1,6 +1,6 @@
 //! Lengths as people type them. One that could be read in two ways is refused, never guessed at.
 
-use loft_layout::parse_mm;
+use loft_layout::{format_mm, parse_mm, plain_equation};
 
 /// Why some text is not read as a length.
 #[derive(Debug, PartialEq, Eq)]
@@ -14,6 +14,11 @@ pub enum Unread {
 /// Reads a length with a decimal point or comma, and with or without its unit. Where `1.200` or `1,200` has the
 /// `usual` decimal mark, that is what the mark is.
 pub fn read_length(text: &str, usual: char) -> Result<i64, Unread> {
+    parse_mm(&plain_number(text, usual)?).map_err(|_| Unread::Malformed)
+}
+
+/// The same text as digits with a decimal point, if it is a length. Nothing is rounded.
+fn plain_number(text: &str, usual: char) -> Result<String, Unread> {
     // The interface writes a true minus sign, which can be copied from it.
     let number = text.trim().trim_end_matches("mm").trim_end().trim_start_matches('+').replace('−', "-");
     let number = match number.matches([',', '.']).count() {
@@ -21,20 +26,38 @@ pub fn read_length(text: &str, usual: char) -> Result<i64, Unread> {
         1 if is_grouped(&number, ',') || is_grouped(&number, '.') => return Err(Unread::Ambiguous),
         _ => with_point(&number),
     };
-    parse_mm(&number).map_err(|_| Unread::Malformed)
+    if parse_mm(&number).is_ok() { Ok(number) } else { Err(Unread::Malformed) }
 }
 
 /// Reads a length that is typed into the editor.
 pub(crate) fn parse_length(typed: &str) -> Result<i64, String> {
-    read_length(typed, '.').map_err(|unread| match unread {
+    read_length(typed, '.').map_err(|unread| advice(typed, unread))
+}
+
+/// Reads an equation that is typed into the editor, whose lengths may be typed as anywhere else in it.
+pub(crate) fn parse_equation(typed: &str) -> Result<String, String> {
+    plain_equation(typed.trim(), |number| plain_number(number, '.').map_err(|unread| advice(number, unread)))
+}
+
+/// Whether it has the unit, or reads back digit for digit, as the codes `0042`, `1.10` and `12E3` would not.
+pub(crate) fn is_plainly_a_length(typed: &str) -> bool {
+    let typed = typed.trim();
+    let reads_back = |length| format_mm(length) == typed.replace(',', ".").replace('−', "-");
+    parse_length(typed).is_ok_and(|length| typed.ends_with("mm") || reads_back(length))
+}
+
+fn advice(typed: &str, unread: Unread) -> String {
+    match unread {
         Unread::Ambiguous => {
             let [whole, decimal] = ["", "."].map(|mark| typed.trim().replace(',', mark));
-            format!("“{typed:.40}” could have a decimal comma or a thousands comma. Type {decimal:.40} or {whole:.40}")
+            format!(
+                "“{typed:.40}” could have a decimal comma or a thousands comma. Type {decimal:.40} or {whole:.40}"
+            )
         }
         Unread::Malformed => format!(
             "“{typed:.40}” is not a length. Type millimetres, such as 1200 or 12.5, up to a thousand kilometres"
         ),
-    })
+    }
 }
 
 /// The same number with a decimal point, and no marks between its thousands.

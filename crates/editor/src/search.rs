@@ -39,21 +39,56 @@ fn all(layout: &Layout) -> impl Iterator<Item = ShapeView<'_>> {
     (0..layout.shape_slots()).filter_map(|slot| layout.shape_at(slot))
 }
 
-/// How well a text matches, ignoring the case of ASCII letters: 0 if wholly, 1 at its start, and else 2.
-fn fit(text: &str, query: &str) -> Option<u8> {
-    let at =
-        text.as_bytes().windows(query.len()).position(|part| part.eq_ignore_ascii_case(query.as_bytes()))?;
-    Some(u8::from(text.len() > query.len()) + u8::from(at > 0))
+/// Writes a text without case, and with one space for each run of spaces and line breaks between its words.
+fn fold(text: &str, folded: &mut String) {
+    folded.clear();
+    for word in text.split_whitespace() {
+        if !folded.is_empty() {
+            folded.push(' ');
+        }
+        if word.is_ascii() {
+            let start = folded.len();
+            folded.push_str(word);
+            folded[start..].make_ascii_lowercase();
+        } else {
+            // Through both cases, ß meets SS and ς meets σ. Turkish İ leaves a dot behind.
+            let chars = word.chars().flat_map(char::to_lowercase).flat_map(char::to_uppercase);
+            folded.extend(chars.flat_map(char::to_lowercase).filter(|&char| char != '\u{307}'));
+        }
+    }
+}
+
+/// What is looked for, and room to fold each text that it is held against.
+#[derive(Default)]
+struct Query {
+    wanted: String,
+    text: String,
+}
+
+impl Query {
+    fn new(typed: &str) -> Self {
+        let mut query = Self::default();
+        fold(typed, &mut query.wanted);
+        query
+    }
+
+    /// How well a text matches: 0 if wholly, 1 at its start, and else 2.
+    fn fit(&mut self, text: &str) -> Option<u8> {
+        fold(text, &mut self.text);
+        let Self { wanted, text } = self;
+        text.contains(&**wanted).then(|| u8::from(text != wanted) + u8::from(!text.starts_with(&**wanted)))
+    }
 }
 
 /// The shapes that match best, and how many match at all.
-pub fn search(layout: &Layout, query: &str) -> Matches {
-    let query = query.trim();
-    let rank = |shape: ShapeView| {
+pub fn search(layout: &Layout, typed: &str) -> Matches {
+    let mut query = Query::new(typed);
+    let is_asked = !query.wanted.is_empty();
+    let mut rank = |shape: ShapeView| {
         let texts = [shape.given_name(), text(shape, "part"), text(shape, "label")];
-        texts.into_iter().zip(0u8..).filter_map(|(text, place)| Some((fit(text, query)?, place))).min()
+        texts.into_iter().zip(0u8..).filter_map(|(text, place)| Some((query.fit(text)?, place))).min()
     };
-    let shapes = all(layout).take_while(|_| !query.is_empty());
+    let shapes = all(layout).take_while(|_| is_asked);
     let mut ranked: Vec<_> = shapes.filter_map(|shape| Some((rank(shape)?, shape.slot()))).collect();
     ranked.sort_unstable();
     let best = ranked.iter().take(MOST_FOUND).filter_map(|&(_, slot)| layout.shape_at(slot));
@@ -96,9 +131,8 @@ impl Editor {
             return fields.map(|name| offer(attribute_name(&shape.name(), name), value(name))).collect();
         }
         let prefix = unquoted(word);
-        let fits = |shape: &ShapeView| {
-            prefix.is_empty() || fit(shape.given_name(), &prefix).is_some_and(|fit| fit < 2)
-        };
+        let mut query = Query::new(&prefix);
+        let fits = |shape: &ShapeView| query.fit(shape.given_name()).is_some_and(|fit| fit < 2);
         let others =
             all(layout).take_while(|_| !prefix.is_empty()).filter(|it| !self.selection.contains(it.slot()));
         let exact = layout.shape(&prefix).filter(|it| !self.selection.contains(it.slot()));

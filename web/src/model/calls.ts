@@ -187,6 +187,7 @@ export type Calls = {
   drawPipe: [{ points: Point[]; system: string }, boolean];
 
   setValue: [{ shape: string; field: string; typed: string }, boolean];
+  addAttribute: [{ shape: string; field: string; typed: string }, boolean];
   setSystem: [{ system: string }, boolean];
   delete: [None, boolean];
   copy: [None, string | null];

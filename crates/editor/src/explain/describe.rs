@@ -1,6 +1,8 @@
-//! A constraint in plain words.
+//! A constraint in plain words, and its one editable length. Both come from its normal form, never its spelling.
 
-use loft_layout::{ConstraintView, Field, attributes_in, format_mm};
+use std::cmp::Ordering;
+
+use loft_layout::{ConstraintView, Field, NormalForm, adds_constant, attributes_in, format_mm};
 use serde::Serialize;
 
 use crate::figure::axis_of;
@@ -36,7 +38,7 @@ pub struct Described {
     pub one_way: bool,
     pub pending: bool,
     pub broken: bool,
-    /// Its last constant, in millimetres, if that can be edited.
+    /// Its gap, locked value, mirror line or constant, in millimetres, if that can be edited.
     pub gap: Option<String>,
     #[serde(skip)]
     pub named: Vec<(String, String)>,
@@ -44,12 +46,21 @@ pub struct Described {
 
 pub fn describe(constraint: &ConstraintView) -> Described {
     let eq = constraint.eq();
-    let named = attributes_in(&eq).unwrap_or_default();
-    let (family, title) = title(constraint, &eq, &named);
+    let form = NormalForm::of(&eq);
+    let named = form.as_ref().map_or_else(|| attributes_in(&eq).unwrap_or_default(), |it| it.named.clone());
+    let (family, title) = title(constraint, form.as_ref(), &named);
     let output = constraint.output();
     let inputs = || constraint.terms().filter(|term| Some(*term) != output);
     let elsewhere = inputs().find(|term| output.is_some_and(|it| it.shape().slot() != term.shape().slot()));
-    let has_gap = constraint.gap() != 0 || family == Family::Gap;
+    let gap = match &form {
+        _ if constraint.terms().any(|term| term.field().is_text()) => None,
+        Some(form) => {
+            let is_shown =
+                form.constant != 0 || matches!(family, Family::Gap | Family::Lock) || is_mirror(form);
+            is_shown.then(|| form.constant / scale(form))
+        }
+        None => Some(constraint.gap()).filter(|&gap| gap != 0 && !adds_constant(&constraint.eq_with_gap(0))),
+    };
     Described {
         name: constraint.name().into(),
         title,
@@ -65,22 +76,66 @@ pub fn describe(constraint: &ConstraintView) -> Described {
         one_way: constraint.adjustable() == 1,
         pending: constraint.is_pending(),
         broken: output.is_some() && !constraint.holds(),
-        gap: has_gap.then(|| format_mm(constraint.gap() * gap_sign(constraint, family, &named))),
+        gap: gap.map(format_mm),
         eq,
         named,
     }
 }
 
-/// A gap to the left or above is stored as a negative constant, and shown as a distance.
-pub fn gap_sign(constraint: &ConstraintView, family: Family, named: &[(String, String)]) -> i64 {
-    let backwards = match named {
-        [(_, first), _] if constraint.gap() == 0 => matches!(&**first, "right" | "bottom"),
-        _ => constraint.gap() < 0,
-    };
-    if family == Family::Gap && backwards { -1 } else { 1 }
+/// The equation that would show `gap` as its length. It keeps its author's spelling if it ends with its constant.
+pub fn eq_showing(constraint: &ConstraintView, gap: i64) -> String {
+    let Some(mut form) = NormalForm::of(&constraint.eq()) else { return constraint.eq_with_gap(gap) };
+    form.constant = gap * scale(&form);
+    let spelled = constraint.eq_with_gap(form.constant);
+    if NormalForm::of(&spelled).as_ref() == Some(&form) { spelled } else { form.to_string() }
 }
 
-fn title(constraint: &ConstraintView, eq: &str, named: &[(String, String)]) -> (Family, String) {
+/// The axis of a form that relates two positions along it, the second with this weight.
+fn pair_axis(form: &NormalForm, weight: i128) -> Option<Axis> {
+    let [(_, first), (_, second)] = &form.named[..] else { return None };
+    axis_of(first).filter(|&axis| axis_of(second) == Some(axis) && form.weights == [(weight, 1)])
+}
+
+fn is_mirror(form: &NormalForm) -> bool {
+    pair_axis(form, -1).is_some() && form.named[0].0 != form.named[1].0
+}
+
+/// Whether a gap runs left or up from the second position to the first. Edges that face each other decide that, so an
+/// overlap is a negative gap. Between like edges a gap is a distance, on whichever side it lies.
+fn is_backwards(form: &NormalForm) -> bool {
+    let side = |at: usize| match &*form.named[at].1 {
+        "x" | "y" => -1,
+        "right" | "bottom" => 1,
+        _ => 0,
+    };
+    side(0).cmp(&side(1)).then(0.cmp(&form.constant)) == Ordering::Greater
+}
+
+/// A form's constant, as a multiple of the length that is shown.
+fn scale(form: &NormalForm) -> i64 {
+    match pair_axis(form, 1) {
+        Some(_) if is_backwards(form) => -1,
+        None if is_mirror(form) => 2,
+        _ => 1,
+    }
+}
+
+/// Whether the lead is a weighted mean of other positions along its axis.
+fn is_between(form: &NormalForm) -> bool {
+    let axis = axis_of(&form.named[0].1);
+    let add = |(a, b): (i128, i128), &(c, d): &(i128, i128)| {
+        (c > 0).then_some((a.checked_mul(d)?.checked_add(c.checked_mul(b)?)?, b.checked_mul(d)?))
+    };
+    form.constant == 0
+        && form.named.iter().all(|(_, field)| axis.is_some() && axis_of(field) == axis)
+        && form.weights.iter().try_fold((0, 1), add).is_some_and(|(sum, whole)| sum == whole)
+}
+
+fn title(
+    constraint: &ConstraintView,
+    form: Option<&NormalForm>,
+    named: &[(String, String)],
+) -> (Family, String) {
     let has_offset = constraint.terms().any(|term| matches!(term.field(), Field::Number(_)));
     let others = || {
         let mut others: Vec<&str> = named.iter().map(|it| &*it.0).filter(|it| *it != named[0].0).collect();
@@ -91,36 +146,33 @@ fn title(constraint: &ConstraintView, eq: &str, named: &[(String, String)]) -> (
             others[..others.len().min(3)].join(" and ")
         }
     };
-    // Every other piece between quotes is an id, which may hold any sign.
-    let is_plain = !eq.split('\'').step_by(2).any(|piece| piece.contains(['*', '/', '(', '&']));
-    match named {
-        [(shape, field)] => (Family::Lock, format!("{shape}’s {} is locked", noun(field))),
-        [(shape, field), ..] if constraint.adjustable() == 1 && axis_of(field).is_some() && has_offset => {
-            let axis = if axis_of(field) == Some(Axis::X) { "x" } else { "y" };
+    let Some((shape, field)) = named.first() else { return (Family::Formula, constraint.eq()) };
+    let axis = if axis_of(field) == Some(Axis::X) { "x" } else { "y" };
+    match form {
+        _ if named.len() == 1 => (Family::Lock, format!("{shape}’s {} is locked", noun(field))),
+        _ if constraint.adjustable() == 1 && axis_of(field).is_some() && has_offset => {
             (Family::Ride, format!("{shape} rides on {} in {axis}", others()))
         }
-        [(a, first), (b, second)] if is_plain => pair_title([a, b], [first, second], constraint.gap()),
-        [(shape, field), ..] if axis_of(field).is_some() && named.len() > 2 && !eq.contains(":=") => {
-            (Family::Formula, format!("{shape} stays between {}", others()))
+        Some(form) if form.weights == [(1, 1)] => pair_title(form),
+        Some(form) if is_mirror(form) => {
+            let line = format_mm(form.constant / scale(form));
+            (Family::Formula, format!("{shape} mirrors {} about {axis} = {line}", others()))
         }
-        [(shape, field), ..] => {
-            (Family::Formula, format!("{shape}’s {} comes from {}", noun(field), others()))
-        }
-        [] => (Family::Formula, eq.into()),
+        Some(form) if is_between(form) => (Family::Formula, format!("{shape} stays between {}", others())),
+        _ => (Family::Formula, format!("{shape}’s {} comes from {}", noun(field), others())),
     }
 }
 
-fn pair_title([a, b]: [&str; 2], [first, second]: [&str; 2], gap: i64) -> (Family, String) {
+fn pair_title(form: &NormalForm) -> (Family, String) {
+    let ((a, first), (b, second), gap) = (&form.named[0], &form.named[1], form.constant);
     let is_end = |field: &str| matches!(field, "x1" | "y1" | "x2" | "y2");
     let same = noun(first) == noun(second);
-    let Some(axis) = axis_of(first).filter(|&axis| axis_of(second) == Some(axis)) else {
-        let family = if matches!(first, "label" | "part") { Family::Text } else { Family::Size };
+    let Some(axis) = pair_axis(form, 1) else {
+        let family = if matches!(&**first, "label" | "part") { Family::Text } else { Family::Size };
         let verb = if gap == 0 { "matches" } else { "follows" };
         let other = if same { b.into() } else { format!("{b}’s {}", noun(second)) };
         return (family, format!("{a}’s {} {verb} {other}", noun(first)));
     };
-    let facing = [noun(first), noun(second)];
-    let backwards = gap < 0 || (gap == 0 && matches!(first, "right" | "bottom"));
     match axis {
         _ if a == b && gap != 0 => (Family::Gap, format!("{a} keeps its length")),
         Axis::X if a == b => (Family::Square, format!("{a} stays vertical")),
@@ -128,9 +180,10 @@ fn pair_title([a, b]: [&str; 2], [first, second]: [&str; 2], gap: i64) -> (Famil
         _ if gap == 0 && (is_end(first) || is_end(second)) => {
             (Family::Joint, format!("{a} is joined to {b} in {}", axis.pick("x", "y")))
         }
-        _ if gap == 0 && same => (Family::Align, format!("{a} and {b} line up at the {}", facing[0])),
+        _ if gap == 0 && same => (Family::Align, format!("{a} and {b} line up at the {}", noun(first))),
         _ => {
-            let place = axis.pick(["right of", "left of"], ["below", "above"])[usize::from(backwards)];
+            let place =
+                axis.pick(["right of", "left of"], ["below", "above"])[usize::from(is_backwards(form))];
             (Family::Gap, format!("{a} is {place} {b}"))
         }
     }

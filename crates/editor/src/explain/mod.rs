@@ -6,7 +6,7 @@ mod links;
 mod problem;
 mod why;
 
-pub use self::describe::{Described, describe, gap_sign};
+pub use self::describe::{Described, describe, eq_showing, noun};
 pub use self::hanging::Hanging;
 pub use self::problem::{Problem, Trouble};
 pub use self::why::why;

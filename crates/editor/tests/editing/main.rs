@@ -2,9 +2,11 @@
 
 mod constraints;
 mod desk;
+mod dimensions;
 mod gestures;
 mod history;
 mod monkey;
 mod problems;
 mod rescue;
 mod scene;
+mod typing;

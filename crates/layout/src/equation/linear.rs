@@ -9,7 +9,7 @@ use crate::{Reason, Refusal};
 /// `Σ coefficient × term + constant`, with terms in order of first appearance.
 pub(crate) struct Sum {
     pub terms: Vec<(Term, Fraction)>,
-    constant: Fraction,
+    pub constant: Fraction,
 }
 
 fn exact<T>(result: Option<T>) -> Result<T, Refusal> {

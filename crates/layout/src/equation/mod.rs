@@ -4,13 +4,17 @@ mod compile;
 mod formula;
 mod lexer;
 mod linear;
+mod normal;
 mod parser;
 mod template;
+mod typed;
 
 pub(crate) use compile::{Form, check_term_count, compile};
 pub use lexer::{attribute_name, split_attribute};
+pub use normal::{NormalForm, adds_constant};
 pub use template::Template;
 pub(crate) use template::{Slotted, Statement, slot_of};
+pub use typed::plain_equation;
 
 /// The longest equation.
 pub const MAX_EQUATION_BYTES: usize = 65_536;

@@ -67,7 +67,19 @@ fn one_or(mut items: Vec<Expr>, many: fn(Vec<Expr>) -> Expr) -> Expr {
 
 impl<'a, F: FnMut(&str, &str) -> Option<Term>> Parser<'a, F> {
     fn error(&self, problem: &str) -> Refusal {
-        error_at(self.source, self.rest.first().map_or(self.source.len(), |token| token.span.start), problem)
+        let at = self.rest.first().map_or(self.source.len(), |token| token.span.start);
+        let is_digit = |char: char| char.is_ascii_digit();
+        let (before, after) = self.source.split_at(at);
+        let advice = match self.rest.first().map(|token| &token.kind) {
+            Some(Kind::Symbol(",")) if before.ends_with(is_digit) && after[1..].starts_with(is_digit) => {
+                " (write a number with a decimal point and no comma, like 1200.5)"
+            }
+            Some(Kind::Word(_)) if before.trim_end().ends_with(is_digit) => {
+                " (write a length in millimetres, with no unit)"
+            }
+            _ => "",
+        };
+        error_at(self.source, at, &format!("{problem}{advice}"))
     }
 
     fn take(&mut self, symbols: &[&str]) -> Option<&'a str> {

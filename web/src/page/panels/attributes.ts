@@ -68,7 +68,7 @@ function adder(shape: string): HTMLElement {
     "aria-label": "Name",
   });
   const value = h("input", {
-    placeholder: "Text or millimetres",
+    placeholder: "Text, or 50 mm",
     testid: "attr-new-value",
     "aria-label": "Value",
   });
@@ -85,7 +85,7 @@ function adder(shape: string): HTMLElement {
   };
   const submit = async (event: Event) => {
     event.preventDefault();
-    if (await call("setValue", { shape, field: name.value.trim(), typed: value.value })) close();
+    if (await call("addAttribute", { shape, field: name.value.trim(), typed: value.value })) close();
   };
   const form = h(
     "form",

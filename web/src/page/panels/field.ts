@@ -35,8 +35,9 @@ export function field(options: Options, commit: (typed: string) => unknown) {
   return {
     input,
     show(latest: string): void {
-      value = latest;
-      if (!edited && input.value !== latest) input.value = latest;
+      // The box would drop a line break, and run two words together.
+      value = latest.replace(/[\r\n]+/g, " ");
+      if (!edited && input.value !== value) input.value = value;
     },
   };
 }

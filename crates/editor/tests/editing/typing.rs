@@ -1,0 +1,108 @@
+//! What people type is kept as they meant it, or refused with the reason.
+
+use loft_editor::Host;
+use loft_layout::{Request, Value};
+use serde_json::json;
+
+use crate::desk::{Desk, RUN};
+
+fn add(desk: &mut Desk, shape: &str, field: &str, typed: &str) -> bool {
+    desk.call("addAttribute", json!({"shape": shape, "field": field, "typed": typed})) == true
+}
+
+fn message(desk: &mut Desk) -> String {
+    desk.problem()["message"].as_str().unwrap().into()
+}
+
+#[test]
+fn a_new_attribute_is_a_length_only_if_nothing_typed_is_lost() {
+    let codes =
+        ["0042", "1.10", "1,10", "12E3", "+47", "-0", "5.", ".5", "0.0004", "1,200", "12345678901", ""];
+    let lengths = [("42", 42_000), ("0", 0), ("−1.1", -1_100), ("114,3", 114_300), ("1.10 mm", 1_100)];
+    let codes = codes.map(|typed| (typed, Value::Text(typed.into())));
+    for (typed, value) in codes.into_iter().chain(lengths.map(|(typed, it)| (typed, Value::Number(it)))) {
+        let mut desk = Desk::boxes(&[(0, 0)], &[]);
+        assert!(add(&mut desk, "A", "code", typed));
+        assert_eq!(desk.host.layout.get("A.code"), Some(value), "{typed}");
+    }
+}
+
+#[test]
+fn adding_an_attribute_never_changes_one_that_is_there() {
+    let mut desk = Desk::new(&RUN);
+    let before = desk.host.layout.digest();
+    for (shape, fields, reason) in [
+        ("T", "x y w h X Label part left right cx bottom", "Choose another name"),
+        ("P", "x1 Y2 bore", "Choose another name"),
+        ("L", "dx dy", "already"),
+        ("P", "x right kind", "cannot have an attribute"),
+    ] {
+        for field in fields.split(' ') {
+            assert!(!add(&mut desk, shape, field, "7"), "{field}");
+            assert!(message(&mut desk).contains(reason), "{field}: {}", message(&mut desk));
+        }
+    }
+    assert_eq!(desk.host.layout.digest(), before);
+    assert!(add(&mut desk, "T", "system", "7") && add(&mut desk, "V", "bore", "50.0"));
+    assert_eq!((desk.text("T.system"), desk.mm(["V.bore"])), ("7".into(), [50.0]));
+}
+
+#[test]
+fn an_equation_takes_decimal_commas_and_millimetres() {
+    for (typed, eq) in [
+        ("B.x = A.right + 50,5", "B.x = A.right + 50.5"),
+        ("B.x = A.right + 50 mm", "B.x = A.right + 50"),
+        ("B.x = (1.200,5mm + A.x) * 0,33333", "B.x = (1200.5 + A.x) * 0.33333"),
+        ("B.x := min(50,5)", "B.x := min(50,5)"),
+        ("B.x := max(A.x + 50 mm,5 MM) + abs(2,5)", "B.x := max(A.x + 50,5) + abs(2.5)"),
+        ("B.x := max(A.x, (50,5), 7)", "B.x := max(A.x, (50.5), 7)"),
+        ("B.label := \"50,5 mm \" & 2,5", "B.label := \"50,5 mm \" & 2.5"),
+    ] {
+        let mut desk = Desk::boxes(&[(0, 0), (300, 0)], &[]);
+        assert_eq!(desk.call("previewEquation", json!({"eq": typed}))["refused"], json!(null), "{typed}");
+        assert!(desk.define(typed), "{typed}");
+        assert_eq!(desk.equations(), [eq]);
+    }
+}
+
+#[test]
+fn a_number_that_could_mean_two_things_is_refused_with_the_fix() {
+    let mut desk = Desk::boxes(&[(0, 0), (300, 0)], &[]);
+    for (typed, fix) in [
+        ("B.x = A.x + 1,200", "Type 1.200 or 1200"),
+        ("B.x := max(A.x + 50,5, A.w)", "Type 50.5 for one, or put a space"),
+        ("B.x := min(A.x,50,5)", "Type 50.5 for one, or put a space"),
+        ("B.x = A.x + 5 cm", "in millimetres, with no unit"),
+        ("B.x := abs(2m)", "in millimetres, with no unit"),
+    ] {
+        assert!(!desk.define(typed), "{typed}");
+        assert!(message(&mut desk).contains(fix), "{typed}: {}", message(&mut desk));
+    }
+    // Programs and files write numbers in one way, and are told it.
+    for (eq, fix) in [("B.x = A.x + 50,5", "decimal point"), ("B.x = (A.x + 50 mm)", "no unit")] {
+        let request = Request::Define { constraint: "c".into(), eq: eq.into(), adjust: None, computes: None };
+        assert!(desk.host.edit(&request).unwrap_err().message.contains(fix), "{eq}");
+    }
+}
+
+#[test]
+fn search_ignores_case_in_any_script_and_line_breaks() {
+    for (label, query) in [
+        ("KØLEVAND", "kø"),
+        ("sjøkiste", "SJØK"),
+        ("НАСОС", "насос"),
+        ("ΚΡΟΥΝΟΣ", "κρουνος"),
+        ("Außenhaut", "AUSSEN"),
+        ("İSKELE", "iskele"),
+        ("Sea\nchest", "sea chest"),
+        ("Sea \r\n chest\u{a0}2", " a chest  2"),
+    ] {
+        let mut desk = Desk::boxes(&[(0, 0), (300, 0)], &[]);
+        assert!(desk.set("B", "label", label));
+        let matches = desk.call("search", json!({"query": query}));
+        assert_eq!((&matches["total"], &matches["found"][0]["name"]), (&json!(1), &json!("B")), "{label}");
+    }
+    let mut desk = Desk::new(&[r#"{"shape":"KØ","kind":"box"}"#]);
+    assert_eq!(desk.call("search", json!({"query": "ko"}))["total"], 0);
+    assert_eq!(desk.call("complete", json!({"typed": "kø"}))[0]["text"], "'KØ'.");
+}
