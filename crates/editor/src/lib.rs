@@ -30,6 +30,7 @@ pub mod length;
 pub mod look;
 mod names;
 mod panel;
+pub mod pose;
 pub mod print;
 mod recipes;
 mod rescue;

@@ -8,14 +8,22 @@ use loft_layout::{Layout, ShapeView, Value};
 
 use crate::figure::{Figure, Symbol, number, text};
 use crate::geometry::{Axis, MM};
+use crate::pose::Pose;
 
 /// The attribute that gives a label's size. With it, a label keeps its lines and is wrapped to its shape.
 pub const FONT: &str = "font";
-/// The attribute that puts such a label at the `top` or `bottom` of its shape, or `above` or `below` it.
+/// The attribute that puts such a label at the `top` or `bottom` of its shape, or `above`, `below`, `left` or `right` of it.
 pub const LABEL_AT: &str = "label_at";
+/// The attributes that shift a pipe's label from the pipe's middle, by axis.
+pub const LABEL_SHIFTS: [&str; 2] = ["label_dx", "label_dy"];
+/// The attribute that, if it is `yes`, draws an ellipse, pump or exchanger under what is in it, as a tank is drawn.
+pub const ENCLOSES: &str = "encloses";
 
-const MOST_LABEL_CHARS: usize = 200;
-const MOST_LINES: usize = 40;
+/// A longer line is broken. CAD programs take no more in one text.
+const MOST_LINE_CHARS: usize = 250;
+/// A screen shows no more of a label, and marks the cut.
+const MOST_SHOWN_BYTES: usize = 2000;
+const MOST_FOLDS: usize = 40;
 /// A longer word is a tag or an address, and is broken rather than drawn tiny.
 const MOST_WORD_CHARS: usize = 20;
 const USUAL_FONT_MM: f64 = 140.0;
@@ -49,12 +57,6 @@ pub struct LabelLine<'a> {
     pub font: f64,
     /// The width that it must be squeezed into, or `f64::MAX`.
     pub room: f64,
-}
-
-/// Shapes are drawn in the order of this. Boxes are filled, so a large one goes under the small ones in it.
-pub(crate) fn depth(figure: &Figure) -> impl Ord + use<> {
-    let girth = if figure.symbol == Symbol::Box { figure.bounds().size().0.iter().sum() } else { 0 };
-    (figure.symbol, Reverse::<i64>(girth), figure.colour)
 }
 
 /// Every shape, oldest first.
@@ -94,71 +96,113 @@ impl<'a> Print<'a> {
         self.figure.broken
     }
 
-    /// Shapes are drawn in the order of this.
-    pub fn depth(&self) -> impl Ord + use<> {
-        depth(&self.figure)
+    /// How its symbol stands.
+    pub fn pose(&self) -> Pose {
+        Pose::of(self.symbol(), self.figure.bounds().size().0, |name| text(self.shape, name))
     }
 
-    /// Its label.
+    /// Whether other shapes may stand in it, and so must show.
+    pub fn encloses(&self) -> bool {
+        match self.figure.symbol {
+            Symbol::Box | Symbol::Tank => true,
+            Symbol::Exchanger | Symbol::Ellipse | Symbol::Pump => text(self.shape, ENCLOSES) == "yes",
+            _ => false,
+        }
+    }
+
+    /// Shapes are drawn in the order of this. Of those that enclose, a large one goes under the small ones in it.
+    pub fn depth(&self) -> impl Ord + use<> {
+        let Figure { symbol, colour, .. } = self.figure;
+        let girth: i64 = self.figure.bounds().size().0.iter().sum();
+        let (tier, girth) = if self.encloses() { (Symbol::Box, girth) } else { (symbol, 0) };
+        (tier, Reverse(girth), symbol, colour)
+    }
+
+    /// Its whole label.
     pub fn label(&self) -> Vec<LabelLine<'a>> {
-        let label = match self.shape.attribute("label") {
-            Some(label) if label.text().is_none() && label.value() == Value::Error => "#error",
-            label => label.and_then(|label| label.text()).unwrap_or(""),
-        };
-        if label.is_empty() {
-            return Vec::new();
-        }
-        match number(self.shape, FONT) {
-            font if font > 0 && self.figure.symbol != Symbol::Pipe => self.paragraph(label, mm(font)),
-            _ => {
-                let text = flat(label);
-                let (centre, font, room) = fitted_place(&self.figure, text.chars().count());
-                vec![LabelLine { text, centre, font, room }]
-            }
-        }
+        self.lines(self.label_text())
     }
 
     /// Its label for a screen, where a long one is folded to be legible. A file keeps it whole, so that a search finds it.
     pub(crate) fn folded_label(&self) -> Vec<LabelLine<'a>> {
-        let lines = self.label();
-        lines.first().and_then(|line| folded(&self.figure, line)).unwrap_or(lines)
+        let whole = self.label_text();
+        let shown = &whole[..whole.floor_char_boundary(MOST_SHOWN_BYTES)];
+        let mut lines = self.lines(shown);
+        if let Some(last) = lines.last_mut().filter(|_| shown.len() < whole.len()) {
+            last.text += "…";
+        }
+        if let [line] = &lines[..] { folded(self, line).unwrap_or(lines) } else { lines }
     }
 
-    fn paragraph(&self, label: &'a str, font: f64) -> Vec<LabelLine<'a>> {
-        let bounds = self.figure.bounds();
-        let ([x, y], [width, height]): ([f64; 2], _) = (bounds.centre().into(), bounds.size().0.map(mm));
-        let place = text(self.shape, LABEL_AT);
-        let outside = matches!(place, "above" | "below");
-        let chars = (width / font / CHAR_WIDTH).max(if outside { 24.0 } else { 12.0 }) as usize;
-        let lines: Vec<&str> =
-            label.lines().flat_map(|line| wrap(line, chars, usize::MAX)).take(MOST_LINES).collect();
-        let (step, half) = (font * LINE_HEIGHT, font * LINE_HEIGHT * lines.len() as f64 / 2.0);
-        let middle = y + match place {
-            "above" => -height / 2.0 - half - font / 3.0,
-            "top" => -height / 2.0 + half + font / 3.0,
-            "bottom" => height / 2.0 - half - font / 3.0,
-            "below" => height / 2.0 + half + font / 3.0,
-            _ => 0.0,
+    fn label_text(&self) -> &'a str {
+        match self.shape.attribute("label") {
+            Some(label) if label.text().is_none() && label.value() == Value::Error => "#error",
+            label => label.and_then(|label| label.text()).unwrap_or(""),
+        }
+    }
+
+    fn lines(&self, label: &'a str) -> Vec<LabelLine<'a>> {
+        if label.is_empty() {
+            return Vec::new();
+        }
+        let wrapped = |chars: usize| {
+            let lines = label.lines().flat_map(|line| line.split(['\r', '\u{b}', '\u{2028}', '\u{2029}']));
+            Vec::from_iter(lines.flat_map(|line| wrap(line, chars.min(MOST_LINE_CHARS), MOST_LINE_CHARS)))
         };
-        let line = |(index, text): (usize, &'a str)| LabelLine {
-            text: flat(text),
-            centre: [x, middle - half + step * (index as f64 + 0.5)],
-            font,
-            room: f64::MAX,
-        };
-        lines.into_iter().enumerate().filter(|(_, text)| !text.is_empty()).map(line).collect()
+        let longest = |lines: &[&str]| lines.iter().map(|line| line.chars().count()).max().unwrap_or(0);
+        let font = mm(number(self.shape, FONT));
+        if font > 0.0 && self.figure.symbol != Symbol::Pipe {
+            let place = text(self.shape, LABEL_AT);
+            let least = if matches!(place, "above" | "below" | "left" | "right") { 24.0 } else { 12.0 };
+            let lines =
+                wrapped((mm(self.figure.bounds().size().0[0]) / font / CHAR_WIDTH).max(least) as usize);
+            let size = [longest(&lines) as f64 * TAG_CHAR_WIDTH, lines.len() as f64 * LINE_HEIGHT];
+            return stacked(lines, (stated_place(&self.figure, place, size, font), font, f64::MAX));
+        }
+        let lines = wrapped(MOST_LINE_CHARS);
+        let place = fitted_place(self, longest(&lines), lines.len());
+        stacked(lines, place)
     }
 }
+
+/// A label's centre, its font size, and the width that it must be squeezed into.
+type Place = ([f64; 2], f64, f64);
 
 fn mm(length: i64) -> f64 {
     length as f64 / MM as f64
 }
 
-fn flat(text: &str) -> Cow<'_, str> {
-    if text.len() <= MOST_LABEL_CHARS && !text.contains(char::is_control) {
-        return text.into();
+fn stacked(lines: Vec<&str>, ([x, y], font, room): Place) -> Vec<LabelLine<'_>> {
+    let middle = (lines.len() as f64 - 1.0) / 2.0;
+    let lines = lines.into_iter().enumerate().filter(|(_, text)| !text.is_empty());
+    lines
+        .map(|(index, text)| LabelLine {
+            text: if text.contains(char::is_control) {
+                text.replace(char::is_control, " ").into()
+            } else {
+                text.into()
+            },
+            centre: [x, y + font * LINE_HEIGHT * (index as f64 - middle)],
+            font,
+            room,
+        })
+        .collect()
+}
+
+/// The centre of a label that has a font of its own. Its `size` is in font sizes.
+fn stated_place(figure: &Figure, place: &str, size: [f64; 2], font: f64) -> [f64; 2] {
+    let bounds = figure.bounds();
+    let ([x, y], [width, height]): ([f64; 2], _) = (bounds.centre().into(), bounds.size().0.map(mm));
+    let [across, down] = size.map(|side| font * (side / 2.0 + 1.0 / 3.0));
+    match place {
+        "above" => [x, y - height / 2.0 - down],
+        "top" => [x, y - height / 2.0 + down],
+        "bottom" => [x, y + height / 2.0 - down],
+        "below" => [x, y + height / 2.0 + down],
+        "left" => [x - width / 2.0 - across, y],
+        "right" => [x + width / 2.0 + across, y],
+        _ => [x, y],
     }
-    text.chars().take(MOST_LABEL_CHARS).map(|char| if char.is_control() { ' ' } else { char }).collect()
 }
 
 /// Breaks a line into pieces of so many characters, where its words allow. Thai, Chinese and the like need no spaces.
@@ -189,9 +233,9 @@ fn wrap(whole: &str, chars: usize, word_chars: usize) -> impl Iterator<Item = &s
 }
 
 /// A label that is inside its shape, on several lines, if that lets it be much larger than on one.
-fn folded<'a>(figure: &Figure, line: &LabelLine) -> Option<Vec<LabelLine<'a>>> {
+fn folded<'a>(print: &Print, line: &LabelLine) -> Option<Vec<LabelLine<'a>>> {
     const WORTHWHILE: f64 = 1.5;
-    let largest = fitted_place(figure, 1).1;
+    let (figure, largest) = (&print.figure, fitted_place(print, 1, 1).1);
     if line.room == f64::MAX || largest <= line.font * WORTHWHILE {
         return None;
     }
@@ -199,9 +243,9 @@ fn folded<'a>(figure: &Figure, line: &LabelLine) -> Option<Vec<LabelLine<'a>>> {
     let share = if figure.symbol == Symbol::Box { INSIDE } else { 0.65 };
     let [width, height] = figure.bounds().size().0.map(|side| mm(side) * share);
     let fonts = std::iter::successors(Some(largest), |font| Some(font * 0.9));
-    fonts.take_while(|&font| font > line.font * WORTHWHILE).take(MOST_LINES).find_map(|font| {
+    fonts.take_while(|&font| font > line.font * WORTHWHILE).take(MOST_FOLDS).find_map(|font| {
         let (chars, step) = ((width / font / CHAR_WIDTH) as usize, font * LINE_HEIGHT);
-        let most = ((height / step) as usize).min(MOST_LINES);
+        let most = ((height / step) as usize).min(MOST_FOLDS);
         if chars * most < line.text.chars().count().saturating_sub(most) {
             return None;
         }
@@ -218,27 +262,39 @@ fn folded<'a>(figure: &Figure, line: &LabelLine) -> Option<Vec<LabelLine<'a>>> {
     })
 }
 
-/// Where a label of so many characters goes if it has no font of its own: its centre, font size and room.
-fn fitted_place(figure: &Figure, chars: usize) -> ([f64; 2], f64, f64) {
-    let bounds = figure.bounds();
+/// Where a label of so many lines, of up to so many characters, goes if it has no font of its own.
+fn fitted_place(print: &Print, chars: usize, lines: usize) -> Place {
+    let (figure, bounds, lines) = (&print.figure, print.figure.bounds(), lines as f64);
     let ([x, y], [width, height]): ([f64; 2], _) = (bounds.centre().into(), bounds.size().0.map(mm));
     let fitted = |font: f64, room: f64| font.min(room / (CHAR_WIDTH * chars as f64));
+    // A label that is outside its shape grows away from it.
+    let growth = |font: f64| font * LINE_HEIGHT * (lines - 1.0) / 2.0;
     let (y, font, room) = match figure.symbol {
-        Symbol::Text => (y, (height * 0.8).min(fitted(f64::MAX, width).max(height * 0.5)), f64::MAX),
-        Symbol::Box | Symbol::Tank | Symbol::Ellipse => {
-            (y, fitted((height * 0.45).min(USUAL_FONT_MM.max(width / 30.0)), width * INSIDE), width)
+        Symbol::Text => {
+            let height = height / lines;
+            (y, (height * 0.8).min(fitted(f64::MAX, width).max(height * 0.5)), f64::MAX)
         }
-        Symbol::Frame => (y - height / 2.0 - USUAL_FONT_MM, USUAL_FONT_MM * 1.2, f64::MAX),
+        Symbol::Box | Symbol::Tank | Symbol::Ellipse => {
+            let tallest = height * (INSIDE / LINE_HEIGHT / lines).min(0.45);
+            (y, fitted(tallest.min(USUAL_FONT_MM.max(width / 30.0)), width * INSIDE), width)
+        }
+        Symbol::Frame => {
+            let font = USUAL_FONT_MM * 1.2;
+            (y - height / 2.0 - USUAL_FONT_MM - growth(font), font, f64::MAX)
+        }
         Symbol::Pipe => {
-            let font = mm(figure.bore * 2).min(USUAL_FONT_MM);
-            let beside = if figure.heading() == Some(Axis::X) { font } else { 0.0 };
-            (y - beside, font, f64::MAX)
+            // A pipe with no bore is still drawn, as a line.
+            let font = if figure.bore == 0 { USUAL_FONT_MM } else { mm(figure.bore * 2).min(USUAL_FONT_MM) };
+            let [dx, dy] = LABEL_SHIFTS.map(|name| mm(number(print.shape, name)));
+            let beside =
+                if figure.heading() == Some(Axis::X) && dy == 0.0 { font + growth(font) } else { 0.0 };
+            return ([x + dx, y + dy - beside], font, f64::MAX);
         }
         _ => {
             let font = (width.max(height) * 0.45).min(USUAL_FONT_MM);
             // A valve lies along its pipe and a flange across it. Under one in a riser, the pipe would cross the label.
             let is_in_riser = match figure.symbol {
-                Symbol::Valve => height > width,
+                Symbol::Valve => print.pose().is_upright(),
                 Symbol::Flange => width > height,
                 _ => false,
             };
@@ -246,7 +302,7 @@ fn fitted_place(figure: &Figure, chars: usize) -> ([f64; 2], f64, f64) {
                 let half = font * TAG_CHAR_WIDTH * chars as f64 / 2.0;
                 return ([x + width / 2.0 + font / 2.0 + half, y], font, f64::MAX);
             }
-            (y + height / 2.0 + font * 0.8, font, f64::MAX)
+            (y + height / 2.0 + font * 0.8 + growth(font), font, f64::MAX)
         }
     };
     ([x, y], font, room)

@@ -5,7 +5,7 @@ use loft_layout::Layout;
 use crate::Editor;
 use crate::figure::{Figure, figures};
 use crate::geometry::MM;
-use crate::print::{Print, depth};
+use crate::print::Print;
 
 /// With more shapes than this in view, only the large ones are drawn as symbols, and the rest as a raster.
 const MOST_SYMBOLS: usize = 2500;
@@ -21,7 +21,8 @@ const MARGIN_PX: f64 = 80.0;
 /// What to draw, in pixels from the view's corner.
 #[derive(Default, PartialEq)]
 pub struct Picture {
-    /// For each shape: symbol, colour, marks, two corners (or ends), and bore. In the order of drawing.
+    /// For each shape: symbol, colour, marks, two corners (or ends), and a pipe's bore or a symbol's pose. In the
+    /// order of drawing.
     pub shapes: Vec<f64>,
     /// For each label: centre, font size to half a pixel, and greatest width. Changing the font is slow, so
     /// they are in order of size.
@@ -68,7 +69,8 @@ impl Editor {
             .into_iter()
             .filter_map(|slot| Some((slot, figure(slot).filter(|figure| figure.bounds().meets(area))?)))
             .collect();
-        shown.sort_unstable_by_key(|(slot, figure)| (depth(figure), *slot));
+        let print = |slot, figure| Print { shape: layout.shape_at(slot).expect("it has a figure"), figure };
+        shown.sort_by_cached_key(|&(slot, figure)| (print(slot, figure).depth(), slot));
         self.find_hanging(layout, if self.scene.crowded { &[] } else { &shown });
 
         let mut picture = Picture { crowded: self.scene.crowded, ..Picture::default() };
@@ -84,9 +86,11 @@ impl Editor {
             let marks: u8 = marks.into_iter().filter(|&(_, on)| on).map(|(mark, _)| mark).sum();
             let ([x1, y1], [x2, y2]) = (camera.screen(figure.from), camera.screen(figure.to));
             let [symbol, colour, marks] = [figure.symbol as u8, figure.colour, marks].map(f64::from);
-            picture.shapes.extend([symbol, colour, marks, x1, y1, x2, y2, camera.pixels(figure.bore)]);
-            let label =
-                layout.shape_at(slot).into_iter().flat_map(|shape| Print { shape, figure }.folded_label());
+            let print = print(slot, figure);
+            let detail =
+                if figure.symbol.is_line() { camera.pixels(figure.bore) } else { print.pose().code() };
+            picture.shapes.extend([symbol, colour, marks, x1, y1, x2, y2, detail]);
+            let label = print.folded_label().into_iter();
             lines.extend(label.filter(|line| line.font * camera.scale >= SMALLEST_FONT_PX));
         }
         let font_px = |font: f64| ((font * camera.scale * 2.0).round() / 2.0).min(LARGEST_FONT_PX);

@@ -37,13 +37,13 @@ fn the_picture_follows_ripples_deletions_and_reused_slots() {
 }
 
 #[test]
-fn an_error_value_is_marked_and_labels_keep_to_one_line() {
+fn an_error_value_is_marked_and_labels_keep_their_lines() {
     let mut desk = Desk::boxes(&[(0, 0), (300, 0)], &["A.w := 1 / B.y"]);
     desk.set("B", "label", "<b>two\nlines</b>");
     desk.set("B", "w", "400");
     let picture = desk.editor.picture(&desk.host.layout);
     let marks = [picture.shapes[2], picture.shapes[10]];
-    assert_eq!((marks, &*picture.texts), ([0.0, Picture::TROUBLED.into()], "<b>two lines</b>\n"));
+    assert_eq!((marks, &*picture.texts), ([0.0, Picture::TROUBLED.into()], "<b>two\nlines</b>\n"));
 }
 
 #[test]

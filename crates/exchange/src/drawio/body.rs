@@ -1,7 +1,8 @@
 //! A vertex in its place on the page, and where edges meet it. Lengths are draw.io's units.
 
 use super::cell::{Point, Style};
-use super::kinds::is_oval;
+use super::kinds::{is_oval, shape_name};
+use super::stance::DIRECTIONS;
 
 #[derive(Clone, Copy, Default, PartialEq)]
 pub struct Rect {
@@ -84,26 +85,39 @@ pub struct Body {
     flips: [bool; 2],
     flips_every_port: bool,
     oval: bool,
+    /// Whether edges run to its centre, as they do at a junction.
+    pub is_met_at_centre: bool,
 }
 
 impl Body {
     pub fn new(rect: Rect, style: &Style) -> Self {
-        let direction = ["south", "west", "north"].iter().position(|name| style.is("direction", name));
+        let direction = DIRECTIONS.iter().position(|name| style.is("direction", name));
         Body {
             rect,
             rotation: style.number("rotation").unwrap_or(0.0).rem_euclid(360.0),
-            direction: direction.map_or(0, |index| index as u8 + 1),
+            direction: direction.unwrap_or(0) as u8,
             ports_turn: !style.is("anchorPointDirection", "0"),
             flips: [["flipH", "stencilFlipH"], ["flipV", "stencilFlipV"]]
                 .map(|keys| keys.iter().any(|key| style.is(key, "1"))),
             flips_every_port: style.is("legacyAnchorPoints", "0"),
             oval: is_oval(style),
+            is_met_at_centre: style
+                .get("perimeter")
+                .map_or(shape_name(style) == "waypoint", |it| matches!(it, "centerPerimeter" | "none")),
         }
     }
 
     /// Whether its rotation is nearest to one or three quarter turns.
     pub fn is_on_its_side(&self) -> bool {
         (self.rotation / 90.0).round() % 2.0 == 1.0
+    }
+
+    /// The quarter turns of its picture, and whether that is reflected top to bottom first. draw.io flips a picture
+    /// before it turns it, and swaps the two flips for one that points north or south.
+    pub fn turns(&self) -> (usize, bool) {
+        let [along, across] = [0, 1].map(|axis| self.flips[axis ^ usize::from(self.direction % 2)]);
+        let quarters = usize::from(self.direction) + (self.rotation / 90.0).round() as usize;
+        ((quarters + 2 * usize::from(along)) % 4, along != across)
     }
 
     /// Loft's shapes do not rotate, so it is turned to the nearest quarter.

@@ -45,6 +45,17 @@ impl Piece {
         fits
     }
 
+    /// A text attribute, or nothing.
+    pub fn text(&self, name: &str) -> &str {
+        if let Some(Value::Text(text)) = self.value(name) { text } else { "" }
+    }
+
+    /// Takes the place of any value that it has.
+    pub fn replace_text(&mut self, name: &str, text: &str) {
+        self.values.retain(|(known, _)| known != name);
+        self.set_text(name, text);
+    }
+
     pub fn set_text(&mut self, name: &str, text: &str) {
         if !text.is_empty() {
             self.set(name, Value::Text(cut(text, MAX_TEXT_BYTES).into()));

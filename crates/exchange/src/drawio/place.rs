@@ -119,7 +119,14 @@ fn settle(
             let points = route(&cell.style, [end(0)?, end(1)?], &waypoints, is_loop);
             let points =
                 if cell.datum(DATA).is_some() && points.len() == 2 { points } else { tidied(points) };
-            if points.len() < 2 { Err("it has no length") } else { Ok((Place::Run(points), origin)) }
+            match points[..] {
+                // It still joins two shapes that touch.
+                [point] if !is_loop && terminals.iter().all(Option::is_some) => {
+                    Ok((Place::Run(vec![point; 2]), origin))
+                }
+                [] | [_] => Err("it has no length"),
+                _ => Ok((Place::Run(points), origin)),
+            }
         }
     }
 }
@@ -167,6 +174,7 @@ fn attached(edge: &Cell, index: usize, terminal: &Place) -> Option<End> {
     let fractions = x.zip(y).map(Point::from);
     match (terminal, fractions) {
         (Place::Holder, _) => None,
+        (Place::Body(body), None) if body.is_met_at_centre => Some(End::Fixed(body.rect.centre(), None)),
         (Place::Body(body), None) => Some(End::Floating(*body)),
         (Place::Body(body), Some(fractions)) => {
             let port = body.port(fractions, [dx, dy].map(|it| it.unwrap_or(0.0)), perimeter != Some(0.0));

@@ -4,17 +4,19 @@
 
 use std::ops::Range;
 
-use loft_editor::print::{FONT, LABEL_AT};
+use loft_editor::print::{FONT, LABEL_AT, LABEL_SHIFTS};
 use loft_formats::FormatError;
 use loft_layout::{MAX_LENGTH, MAX_NAME_BYTES, MAX_TEXT_BYTES, Value, parse_mm};
 
-use super::body::Body;
+use super::body::{Body, minus, plus};
 use super::cell::{Cell, Point, Role};
 use super::document::Page;
 use super::kinds::{kind_of, shape_name};
 use super::label::label_of;
 use super::piece::{Piece, restore};
 use super::place::{Place, Placed, along, name, place};
+use super::route::NEARLY;
+use super::stance::{mark_enclosures, orient};
 use super::ties::{Tie, ties};
 use crate::Report;
 use crate::export::drawio::{CONSTRAINTS, DATA};
@@ -57,15 +59,21 @@ impl Sketcher<'_> {
             systems.push(system);
             let first = pieces.len();
             let ancestors = std::iter::successors(it.parent, |&at| placed[at].parent);
-            let label = || label_of(cell, ancestors.map(|at| &page.cells[placed[at].cell]));
+            let (label, was_struck) = label_of(cell, ancestors.map(|at| &page.cells[placed[at].cell]));
+            if was_struck {
+                self.report.note("labels whose struck-out text is left out", name(&page, cell));
+            }
             match &it.place {
                 Place::Holder => {}
-                Place::Body(body) => pieces.push(self.vertex(&page, cell, label(), body)),
-                Place::Run(points) => self.edge(&page, it, label(), points, &mut pieces),
+                Place::Body(body) => pieces.push(self.vertex(&page, cell, label, body)),
+                Place::Run(points) => self.edge(&page, it, label, points, &mut pieces),
             }
             for (index, piece) in pieces[first..].iter_mut().enumerate() {
                 self.carry_data(cell, piece, index == 0);
                 piece.set_text("system", system);
+                if let Place::Body(body) = &it.place {
+                    orient(piece, body, &cell.style, |text| self.report.note(text, name(&page, cell)));
+                }
                 self.count(piece)?;
             }
             if cell.hidden || cell.collapsed {
@@ -73,6 +81,7 @@ impl Sketcher<'_> {
             }
             ranges.push(first..pieces.len());
         }
+        mark_enclosures(&mut pieces);
         let is_own = page.cells.iter().any(|cell| cell.role == Role::Holder && cell.datum(DATA).is_some());
         let constraints: Option<String> =
             is_own.then(|| page.cells.iter().filter_map(|cell| cell.datum(CONSTRAINTS)).collect());
@@ -141,20 +150,14 @@ impl Sketcher<'_> {
         if is_own {
             return piece;
         }
-        // A valve runs along its longer side, and a square one lies level.
-        let ([width, height], is_upright) =
-            (piece.area().size(), body.is_on_its_side() != (body.direction % 2 == 1));
-        if kind == "valve" && is_upright && width == height {
-            piece.ends[1][1] += 2;
-        } else if kind == "valve" && is_upright != (height > width) {
-            self.report.note("valves that now run along their longer side", name(page, cell));
-        }
         if !label.is_empty() {
             piece.set(FONT, Value::Number(self.length(font)));
             let place = match (style.get("verticalLabelPosition"), style.get("verticalAlign")) {
                 _ if is_point => "",
                 (Some("top"), _) => "above",
                 (Some("bottom"), _) => "below",
+                _ if style.is("labelPosition", "left") => "left",
+                _ if style.is("labelPosition", "right") => "right",
                 _ if matches!(kind, "valve" | "pump" | "tee" | "flange" | "exchanger") => "below",
                 (_, Some(side @ ("top" | "bottom"))) => side,
                 _ if matches!(shape_name(style), "swimlane" | "table") => "top",
@@ -176,7 +179,8 @@ impl Sketcher<'_> {
     ) {
         let cell = &page.cells[placed.cell];
         let (style, label) = (&cell.style, self.fitted(page, cell, label));
-        let labelled = along(points, cell.geometry.as_ref().map_or([0.0; 2], |geometry| geometry.at)).0;
+        let (at, offset) = cell.geometry.as_ref().map_or_else(Default::default, |it| (it.at, it.offset));
+        let (labelled, label_place) = along(points, at);
         let drawn =
             self.length((style.number("strokeWidth").unwrap_or(1.0) / PIPE_WIDTH).max(LEAST_BORE).round());
         let bore =
@@ -186,7 +190,13 @@ impl Sketcher<'_> {
             let id =
                 if index == 0 { id.into() } else { format!("{}.{}", cut(id, MAX_NAME_BYTES - 8), index + 1) };
             let mut piece = self.piece(id, "pipe", [pair[0], pair[1]]);
-            piece.set_text("label", if index == labelled { &label } else { "" });
+            if index == labelled && !label.is_empty() {
+                piece.set_text("label", &label);
+                let shifts = minus(plus(label_place, offset), plus(pair[0], pair[1]).map(|sum| sum / 2.0));
+                for (name, by) in LABEL_SHIFTS.into_iter().zip(shifts).filter(|(_, by)| by.abs() >= NEARLY) {
+                    piece.set(name, Value::Number(self.length(by)));
+                }
+            }
             if index > 0 || cell.datum(DATA).is_none() {
                 piece.set("bore", Value::Number(bore));
             }

@@ -106,19 +106,18 @@ pub fn ties(
         for (end, piece) in [run.start, run.end - 1].into_iter().enumerate() {
             let point = tier.pieces[piece].ends[end];
             let attached = it.terminals[end].and_then(|terminal| piece_of(terminal, point));
-            match attached
-                .or_else(|| touchable.at(point, run, tier.pieces))
-                .filter(|&held| !tier.is_rider[held])
-            {
-                Some(holder) => tier.hold(Spot { piece, end }, holder),
-                None => report
-                    .note("pipe ends that touch nothing, and stay free", name(page, &page.cells[it.cell])),
+            let mut holders =
+                attached.map_or_else(|| touchable.at(Spot { piece, end }, run, tier.pieces), |it| vec![it]);
+            holders.retain(|&holder| !tier.is_rider[holder]);
+            if holders.is_empty() {
+                report.note("pipe ends that touch nothing, and stay free", name(page, &page.cells[it.cell]));
             }
+            holders.into_iter().for_each(|holder| tier.hold(Spot { piece, end }, holder));
         }
     }
     for piece in runs().flat_map(|(_, run)| run.clone()) {
         let [from, to] = tier.pieces[piece].ends;
-        if let Some(axis) = (0..2).find(|&axis| from[axis] == to[axis]) {
+        for axis in (0..2).filter(|&axis| from[axis] == to[axis]) {
             tier.tie(Spot { piece, end: 1 }, Spot { piece, end: 0 }, axis);
         }
     }

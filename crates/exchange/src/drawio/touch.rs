@@ -12,6 +12,7 @@ use super::document::Page;
 use super::kinds::shape_name;
 use super::piece::Piece;
 use super::place::{Place, Placed};
+use super::ties::Spot;
 use crate::Area;
 use crate::export::sheet::PIPE_WIDTH;
 
@@ -21,7 +22,7 @@ const NEAR_PIPE: f64 = 2.0;
 /// A pipe may also stop short by twice its width, up to this.
 const FARTHEST: f64 = 25.0;
 /// Where more than this many shapes overlap, the rest are not looked at.
-const MOST_CANDIDATES: usize = 256;
+pub const MOST_CANDIDATES: usize = 256;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Outline {
@@ -40,7 +41,7 @@ pub struct Touchable {
     unit: f64,
 }
 
-fn float(point: [i64; 2]) -> [f64; 2] {
+pub fn float(point: [i64; 2]) -> [f64; 2] {
     point.map(|at| at as f64)
 }
 
@@ -60,8 +61,10 @@ impl Touchable {
     }
 
     /// What an end of a run touches: the smallest shape that it is on, or else the nearest pipe of another run, or
-    /// else the nearest shape that a thick pipe stops just short of.
-    pub fn at(&self, point: [i64; 2], run: &Range<usize>, pieces: &[Piece]) -> Option<usize> {
+    /// else the nearest shape that a thick pipe stops just short of. Pipes that end together, and point at such a
+    /// shape, touch both it and each other.
+    pub fn at(&self, Spot { piece, end }: Spot, run: &Range<usize>, pieces: &[Piece]) -> Vec<usize> {
+        let (point, behind) = (pieces[piece].ends[end], pieces[piece].ends[1 - end]);
         let [near_shape, near_pipe, far] =
             [NEAR_SHAPE, NEAR_PIPE, FARTHEST].map(|units| (units * self.unit) as i64);
         let width = |piece: usize| match pieces[piece].value("bore") {
@@ -75,7 +78,7 @@ impl Touchable {
             };
             RTree::bulk_load(self.outlines.iter().map(entry).collect())
         });
-        let whole_run = pieces[run.clone()].iter().map(Piece::area).reduce(Area::union)?;
+        let whole_run = pieces[run.clone()].iter().map(Piece::area).reduce(Area::union).unwrap_or_default();
         let candidates = index.locate_all_at_point(&float(point)).take(MOST_CANDIDATES).filter_map(|entry| {
             let (piece, outline) = entry.data;
             let (area, [from, to]) = (pieces[piece].area(), pieces[piece].ends.map(float));
@@ -92,6 +95,16 @@ impl Touchable {
             let touches = depth <= near_shape || outline == Outline::Inside && area.union(whole_run) != area;
             touches.then_some((0, area.size().iter().sum(), piece))
         });
-        candidates.min().map(|(.., piece)| piece)
+        let mut candidates = Vec::from_iter(candidates);
+        candidates.sort_unstable();
+        let Some(&(_, _, nearest)) = candidates.first() else { return Vec::new() };
+        let is_near =
+            |at: &[i64; 2]| distance(float(*at), float(point)) as i64 <= near_pipe + width(nearest) / 2;
+        let ends_together = pieces[nearest].kind == "pipe" && pieces[nearest].ends.iter().any(is_near);
+        let is_ahead = |&(rank, gap, shape): &(u8, i64, usize)| {
+            let ahead = [0, 1].map(|axis| point[axis] + (point[axis] - behind[axis]).signum() * gap);
+            ends_together && rank == 2 && pieces[shape].area().meets(Area::between([ahead; 2]))
+        };
+        [nearest].into_iter().chain(candidates.into_iter().find(is_ahead).map(|(.., shape)| shape)).collect()
     }
 }

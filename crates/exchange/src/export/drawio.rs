@@ -8,7 +8,7 @@
 use std::borrow::Cow;
 use std::io::{self, Write};
 
-use loft_editor::print::{FONT, LABEL_AT, Print};
+use loft_editor::print::{FONT, LABEL_AT, LABEL_SHIFTS, Print};
 use loft_formats::ObjectWriter;
 use loft_layout::{Field, Value, format_mm};
 
@@ -16,6 +16,7 @@ use super::sheet::{HULL, Layer, PIPE_WIDTH, Sheet, mm};
 
 use super::xml::{Mm, escaped, is_allowed};
 use crate::Area;
+use crate::drawio::stance::{DIRECTIONS, VALVE_STYLES};
 
 /// The attribute that carries Loft's own data.
 pub const DATA: &str = "loft";
@@ -92,35 +93,44 @@ fn open_object(print: &Print, constraints: String, output: &mut impl Write) -> i
 
 /// Labels are plain text, since `html` is off.
 fn style(print: &Print, layer: &Layer, weight: f64) -> String {
-    let ([width, height], ink, tint) = (Area::of(print).size(), layer.ink, layer.ink.tint());
+    let (pose, ink) = (print.pose(), layer.ink);
+    let tint = if print.encloses() { format!("{ink};fillOpacity=11") } else { ink.tint().to_string() };
     let (look, fill) = match print.symbol() {
         "pipe" => ("endArrow=none;edgeStyle=none", "none".into()),
         "frame" => ("dashed=1;dashPattern=14 4 2 4", "none".into()),
         "text" => ("text", "none".into()),
         "box" if layer.system == HULL => ("rounded=0", "none".into()),
-        "box" => ("rounded=0;fillOpacity=11", ink.to_string()),
-        "tank" => ("rounded=1;arcSize=22", tint.to_string()),
-        "exchanger" => ("shape=mxgraph.pid.heat_exchangers.heater", tint.to_string()),
-        "pump" => ("shape=mxgraph.pid.pumps_-_iso.pump_(liquid)", tint.to_string()),
-        "valve" => ("shape=mxgraph.pid2valves.valve;valveType=gate", tint.to_string()),
+        "box" => ("rounded=0", tint),
+        "tank" => ("rounded=1;arcSize=22", tint),
+        "exchanger" => ("shape=mxgraph.pid.heat_exchangers.heater", tint),
+        "pump" => ("shape=mxgraph.pid.pumps_-_iso.pump_(liquid)", tint),
+        "valve" => ("shape=mxgraph.pid2valves.valve", tint),
         "tee" => ("ellipse", ink.to_string()),
         "flange" => ("rounded=0", ink.to_string()),
+        _ if print.encloses() => ("ellipse", "none".into()),
         _ => ("ellipse", "#ffffff".into()),
     };
     let stroke = if print.symbol() == "text" { "none".into() } else { ink.to_string() };
     let weight = Mm((mm(print.bore()) * PIPE_WIDTH).max(weight));
     let mut style = format!("{look};fillColor={fill};strokeColor={stroke};strokeWidth={weight};");
-    if height > width && matches!(print.symbol(), "valve" | "exchanger") {
-        style += "direction=south;anchorPointDirection=0;";
+    if print.symbol() == "valve" {
+        style += &format!("valveType={};", VALVE_STYLES[pose.variant]);
+    }
+    if pose.quarters > 0 && print.symbol() != "flange" {
+        style += &format!("direction={};anchorPointDirection=0;", DIRECTIONS[pose.quarters]);
+    }
+    if pose.mirrored {
+        style += if pose.is_upright() { "flipH=1;" } else { "flipV=1;" };
     }
     if let Some(line) = print.label().first() {
         let [top, bottom] = [Area::of(print).min[1], Area::of(print).max[1]].map(mm);
         let at = print.shape.attribute(LABEL_AT).filter(|_| print.shape.attribute(FONT).is_some());
         style += match at.and_then(|at| at.text()) {
             _ if print.symbol() == "pipe" => "verticalAlign=bottom;labelBackgroundColor=none;",
+            Some("left") => "labelPosition=left;align=right;",
+            _ if line.centre[0] > mm(Area::of(print).max[0]) => "labelPosition=right;align=left;",
             _ if line.centre[1] < top => "verticalLabelPosition=top;verticalAlign=bottom;",
             _ if line.centre[1] > bottom => "verticalLabelPosition=bottom;verticalAlign=top;",
-            _ if line.centre[0] > mm(Area::of(print).max[0]) => "labelPosition=right;align=left;",
             Some("top") => "verticalAlign=top;",
             Some("bottom") => "verticalAlign=bottom;",
             _ => "align=center;verticalAlign=middle;",
@@ -147,6 +157,8 @@ fn edge(pipe: &Print, slots: &[Option<&Print>], output: &mut impl Write) -> io::
         let area = Area::of(shape);
         for (axis, (fraction, offset)) in [("X", "Dx"), ("Y", "Dy")].into_iter().enumerate() {
             let (from, size) = (at[axis] - area.min[axis], area.size()[axis]);
+            // draw.io mirrors a shape's ports with it.
+            let from = if axis == 1 && shape.pose().mirrored { size - from } else { from };
             let halves = (0..=2).rfind(|halves| from * 2 == size * halves).unwrap_or(0);
             let rest = format_mm(if halves == 0 { from } else { 0 });
             write!(output, "{side}{fraction}={};{side}{offset}={rest};", halves as f64 / 2.0)?;
@@ -157,8 +169,15 @@ fn edge(pipe: &Print, slots: &[Option<&Print>], output: &mut impl Write) -> io::
     let [[x1, y1], [x2, y2]] = pipe.ends().map(|point| point.map(format_mm));
     write!(
         output,
-        r#"" edge="1"{terminals}><mxGeometry relative="1" as="geometry"><mxPoint x="{x1}" y="{y1}" as="sourcePoint"/><mxPoint x="{x2}" y="{y2}" as="targetPoint"/></mxGeometry>"#
-    )
+        r#"" edge="1"{terminals}><mxGeometry relative="1" as="geometry"><mxPoint x="{x1}" y="{y1}" as="sourcePoint"/><mxPoint x="{x2}" y="{y2}" as="targetPoint"/>"#
+    )?;
+    let shifts =
+        LABEL_SHIFTS.map(|name| if let Some(Value::Number(by)) = pipe.shape.value(name) { by } else { 0 });
+    if shifts != [0; 2] {
+        let [x, y] = shifts.map(format_mm);
+        write!(output, r#"<mxPoint x="{x}" y="{y}" as="offset"/>"#)?;
+    }
+    write!(output, "</mxGeometry>")
 }
 
 /// The shape that a pipe's end lies on, and that a two-way constraint ties it to.

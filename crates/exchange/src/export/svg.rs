@@ -70,9 +70,10 @@ fn symbol(print: &Print, layer: &Layer, weight: f64, output: &mut impl Write) ->
         kind => strokes(print).try_for_each(|stroke| {
             outline(&stroke, output)?;
             match stroke.part.fill {
-                // A box can lie over another layer's pipes, which must show through it.
+                // A box or a tank can lie over another layer's shapes, which must show through it.
                 Some(Fill::Tint) if kind == "box" && layer.system == HULL => Ok(()),
-                Some(Fill::Tint) if kind == "box" => {
+                Some(Fill::Paper) if print.encloses() => Ok(()),
+                Some(Fill::Tint) if print.encloses() => {
                     write!(output, r#" fill="{}" fill-opacity="0.11""#, layer.ink)
                 }
                 Some(Fill::Tint) => write!(output, r#" fill="{}""#, layer.ink.tint()),

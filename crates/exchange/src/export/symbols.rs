@@ -2,6 +2,7 @@
 
 use std::sync::LazyLock;
 
+use loft_editor::pose::VALVE_TYPES;
 use loft_editor::print::Print;
 use rustc_hash::FxHashMap;
 use serde::Deserialize;
@@ -34,7 +35,7 @@ pub enum Form {
     Waves,
 }
 
-/// Its points are fractions of the shape, or, if it turns, fractions along and across the longer side.
+/// Its points are fractions of the shape, or, if it turns, fractions along and across the way that it faces.
 #[derive(Deserialize)]
 pub struct Part {
     pub form: Form,
@@ -62,13 +63,25 @@ pub fn strokes(print: &Print) -> impl Iterator<Item = Stroke> {
         LazyLock::new(|| serde_json::from_str(loft_editor::look::SYMBOLS).expect("the table is sound"));
     let area = Area::of(print);
     let (corner, size) = (area.min.map(mm), area.size().map(mm));
-    SYMBOLS.get(print.symbol()).into_iter().flatten().map(move |part| {
+    let pose = print.pose();
+    let parts = match pose.variant {
+        0 => SYMBOLS.get(print.symbol()),
+        variant => SYMBOLS.get(&*format!("valve {}", VALVE_TYPES[variant])),
+    };
+    parts.into_iter().flatten().map(move |part| {
         let radius = size[0].min(size[1]) * part.round;
-        let upright = usize::from(part.turns && size[1] > size[0]);
-        let place = |pair: &[f64]| [0, 1].map(|axis| corner[axis] + pair[axis ^ upright] * size[axis]);
+        let place = |&pair: &Point| {
+            let pair = if part.turns { pose.place(pair) } else { pair };
+            [0, 1].map(|axis| corner[axis] + pair[axis] * size[axis])
+        };
+        let (pairs, _) = part.points.as_deref().unwrap_or(&[0.0, 0.0, 1.0, 1.0]).as_chunks();
         let points = match part.form {
             Form::Waves => waves(corner, size[0], radius),
-            _ => part.points.as_deref().unwrap_or(&[0.0, 0.0, 1.0, 1.0]).chunks(2).map(place).collect(),
+            Form::Polygon | Form::Line => pairs.iter().map(place).collect(),
+            Form::Rect | Form::Mask | Form::Oval => {
+                let (from, to) = (place(&pairs[0]), place(&pairs[1]));
+                [f64::min, f64::max].map(|pick| [0, 1].map(|axis| pick(from[axis], to[axis]))).into()
+            }
         };
         Stroke { part, points, radius }
     })

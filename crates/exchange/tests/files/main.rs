@@ -6,6 +6,7 @@ mod dxf;
 mod exports;
 mod lists;
 mod routes;
+mod symbols;
 
 use loft_exchange::{Format, Incoming, Placing, Report};
 use loft_layout::{Layout, Request, Value, Writer};

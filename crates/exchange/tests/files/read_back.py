@@ -38,7 +38,7 @@ def check_dxf(path: Path, shapes: Shapes) -> None:
     assert max(x for x, _ in entities["TK"][0].get_points("xy")) == 1700.001
     texts = {name: it for name, all_ in entities.items() for it in all_ if isinstance(it, Text)}
     assert texts["V1"].plain_text() == shapes["V1"]["label"]
-    assert texts["@it's"].plain_text() == "a   0 EOF "
+    assert [it.plain_text() for it in entities["@it's"] if isinstance(it, Text)] == ["a", "  0", "EOF "]
     assert decode_dxf_unicode(texts["TK"].plain_text()) == shapes["TK"]["label"]
 
 

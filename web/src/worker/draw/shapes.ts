@@ -63,7 +63,7 @@ export function drawPicture(context: Context, stage: Stage, picture: Picture): v
     span.y1 = shapes[at + 4];
     span.x2 = shapes[at + 5];
     span.y2 = shapes[at + 6];
-    span.bore = shapes[at + 7];
+    span.detail = shapes[at + 7];
     SYMBOLS[symbol](context, look, span);
   }
   context.setLineDash(SOLID);

@@ -18,14 +18,15 @@ export class Span {
   y1 = 0;
   x2 = 0;
   y2 = 0;
-  bore = 0;
+  /** A pipe's bore, or a symbol's pose: see `Pose::code` in `crates/editor`. */
+  detail = 0;
 }
 
 type Draw = (context: Context, look: Look, span: Span) => void;
 
 /**
  * A part of a symbol in `symbols.json`, which exports are drawn from too. Its points are fractions of the shape, or,
- * if it turns, fractions along and across the longer side. A rectangle, mask or oval has two corners.
+ * if it turns, fractions along and across the way that it faces. A rectangle, mask or oval has two corners.
  */
 type Part = {
   form: string;
@@ -52,6 +53,18 @@ const SIDE_TO_WEIGHT = 14;
 const WHOLE = [0, 0, 1, 1];
 /** Below this width, an oval with no outline looks no different from a rectangle, which is faster. */
 const ROUND_PX = 4;
+/** Four ways to face, plain and mirrored. */
+const POSES = 8;
+
+function posed(points: number[], pose: number): number[] {
+  const placed: number[] = [];
+  for (let at = 0; at < points.length; at += 2) {
+    let [x, y] = [points[at], pose & 4 ? 1 - points[at + 1] : points[at + 1]];
+    for (let turn = 0; turn < pose % 4; turn++) [x, y] = [1 - y, x];
+    placed.push(x, y);
+  }
+  return placed;
+}
 
 /** Gives every part the same fields, so that reading them makes no garbage either. */
 function whole({
@@ -63,7 +76,10 @@ function whole({
   stroke = false,
   least_px = 0,
 }: Part) {
-  return { form, points: Float64Array.from(points), round, turns, fill, stroke, least_px };
+  const poses = Array.from({ length: POSES }, (_, pose) =>
+    Float64Array.from(posed(points, turns ? pose : 0)),
+  );
+  return { form, poses, round, fill, stroke, least_px };
 }
 
 const tints = new Map<string, string>();
@@ -115,16 +131,16 @@ function waves(context: Context, { round }: WholePart, { x1, y1, x2, y2 }: Span)
 }
 
 function drawPart(context: Context, part: WholePart, span: Span): void {
-  const { form, points, fill, stroke } = part;
+  const { form, fill, stroke } = part;
+  const points = part.poses[span.detail & (POSES - 1)];
   const x = Math.min(span.x1, span.x2);
   const y = Math.min(span.y1, span.y2);
   const width = Math.abs(span.x2 - span.x1);
   const height = Math.abs(span.y2 - span.y1);
-  const across = part.turns && height > width ? 1 : 0;
-  const left = x + points[across] * width;
-  const top = y + points[1 - across] * height;
-  const wide = x + points[2 + across] * width - left;
-  const high = y + points[3 - across] * height - top;
+  const left = x + Math.min(points[0], points[2]) * width;
+  const top = y + Math.min(points[1], points[3]) * height;
+  const wide = Math.abs(points[2] - points[0]) * width;
+  const high = Math.abs(points[3] - points[1]) * height;
   const radius = Math.min(width, height) * part.round;
   if (form === "mask" || (form === "rect" && !radius) || (form === "oval" && !stroke && wide < ROUND_PX)) {
     if (fill) context.fillRect(left, top, wide, high);
@@ -137,7 +153,7 @@ function drawPart(context: Context, part: WholePart, span: Span): void {
   else if (form === "waves") waves(context, part, span);
   else {
     for (let at = 0; at < points.length; at += 2)
-      context.lineTo(x + points[at + across] * width, y + points[at + 1 - across] * height);
+      context.lineTo(x + points[at] * width, y + points[at + 1] * height);
     if (form === "polygon") context.closePath();
   }
   // An outline hides the inside of a small polygon.
@@ -164,6 +180,9 @@ function cut(at: number): number {
 }
 
 const filledBox = drawn(symbols.box);
+const valves = Object.entries(symbols).flatMap(([name, parts]) =>
+  name.startsWith("valve") ? [drawn(parts)] : [],
+);
 
 /** The kinds that the table does not describe in full. */
 const DRAW: Partial<Record<Kind, Draw>> = {
@@ -180,8 +199,8 @@ const DRAW: Partial<Record<Kind, Draw>> = {
     context.stroke();
   },
 
-  pipe(context, _look, { x1, y1, x2, y2, bore }) {
-    const width = pipeWidth(bore);
+  pipe(context, _look, { x1, y1, x2, y2, detail }) {
+    const width = pipeWidth(detail);
     if (x1 === x2 || y1 === y2) {
       const x = Math.min(x1, x2) - width / 2;
       const y = Math.min(y1, y2) - width / 2;
@@ -195,6 +214,10 @@ const DRAW: Partial<Record<Kind, Draw>> = {
       context.stroke();
       context.lineCap = "butt";
     }
+  },
+
+  valve(context, look, span) {
+    valves[(span.detail / POSES) | 0](context, look, span);
   },
 
   box(context, look, span) {

@@ -1,0 +1,85 @@
+//! Which way a symbol faces, and which of its kind's symbols it is.
+
+use crate::figure::Symbol;
+
+/// The attribute that says which way a valve, pump or exchanger faces: one of [`FACINGS`].
+pub const FACING: &str = "facing";
+/// Clockwise, from the way that the symbols are defined.
+pub const FACINGS: [&str; 4] = ["right", "down", "left", "up"];
+/// The attribute that, if it is `yes`, reflects a symbol in its own line of flow.
+pub const MIRRORED: &str = "mirrored";
+/// The attribute that says what type a valve is.
+pub const VALVE_TYPE: &str = "valve_type";
+/// The types that have a symbol, in the order of `symbols.json`. Any other is drawn as the first.
+pub const VALVE_TYPES: [&str; 9] =
+    ["gate", "check", "ball", "globe", "butterfly", "needle", "plug", "angle", "three-way"];
+
+/// How a symbol stands in its bounds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Pose {
+    /// Its place in [`FACINGS`].
+    pub quarters: usize,
+    /// Whether it is reflected before it is turned.
+    pub mirrored: bool,
+    /// Its place in [`VALVE_TYPES`], or 0 for any other kind.
+    pub variant: usize,
+}
+
+impl Pose {
+    /// The pose of a shape whose text attributes `text` gives. With no facing, a pump points right, and the rest lie
+    /// along their longer side.
+    pub fn of<'a>(kind: &str, [width, height]: [i64; 2], text: impl Fn(&str) -> &'a str) -> Pose {
+        let place = |name, words: &[&str]| {
+            let given = text(name).trim();
+            words.iter().position(|word| word.eq_ignore_ascii_case(given))
+        };
+        let (symbol, is_upright) = (Symbol::of(kind), usize::from(height > width));
+        match symbol {
+            Symbol::Valve | Symbol::Pump | Symbol::Exchanger => Pose {
+                quarters: place(FACING, &FACINGS).unwrap_or(if symbol == Symbol::Pump {
+                    0
+                } else {
+                    is_upright
+                }),
+                mirrored: place(MIRRORED, &["yes"]).is_some(),
+                variant: if symbol == Symbol::Valve {
+                    place(VALVE_TYPE, &VALVE_TYPES).unwrap_or(0)
+                } else {
+                    0
+                },
+            },
+            Symbol::Flange => Pose { quarters: is_upright, ..Pose::default() },
+            _ => Pose::default(),
+        }
+    }
+
+    /// Whether it faces up or down.
+    pub fn is_upright(self) -> bool {
+        self.quarters % 2 == 1
+    }
+
+    /// From fractions along and across the symbol to fractions of its width and height.
+    pub fn place(self, [along, across]: [f64; 2]) -> [f64; 2] {
+        let across = if self.mirrored { 1.0 - across } else { across };
+        [[along, across], [1.0 - across, along], [1.0 - along, 1.0 - across], [across, 1.0 - along]]
+            [self.quarters]
+    }
+
+    /// As one number, for the canvas: two bits of quarters, one for the mirror, and then the variant.
+    pub(crate) fn code(self) -> f64 {
+        (self.quarters + 4 * usize::from(self.mirrored) + 8 * self.variant) as f64
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::VALVE_TYPES;
+
+    /// The canvas numbers the valves by their order in the table.
+    #[test]
+    fn the_table_has_each_type_of_valve_in_order() {
+        let lines = crate::look::SYMBOLS.lines();
+        let types = lines.filter_map(|line| line.trim().strip_prefix("\"valve ")?.split('"').next());
+        assert_eq!(Vec::from_iter(types), VALVE_TYPES[1..]);
+    }
+}
