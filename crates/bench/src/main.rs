@@ -2,8 +2,6 @@
 //!
 //! Three sites author the script and further copies apply their feed, and all must end with one digest.
 
-mod sites;
-
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::BufReader;
@@ -14,10 +12,10 @@ use std::time::Instant;
 use anyhow::{Result, ensure};
 use clap::Parser;
 use hdrhistogram::Histogram;
+use loft_bench::sites::{self, Item, Played};
+use loft_bench::{IMPORTER, accept};
 use loft_formats::{read_layout, write_layout};
-use loft_layout::{Layout, Request, Ruling, Writer};
-
-use self::sites::Item;
+use loft_layout::{Layout, Request, Writer};
 
 #[global_allocator]
 static HEAP: peak_alloc::PeakAlloc = peak_alloc::PeakAlloc;
@@ -45,17 +43,11 @@ fn timed<T>(name: &str, work: impl FnOnce() -> T) -> T {
     result
 }
 
-/// Accepts the definitions so far, as the arbiter would.
-fn accept(layout: &mut Layout) {
-    let verdicts = layout.judge(&[]).expect("no verdict is in flight");
-    layout.apply_ruling(&Ruling { verdicts, ..Ruling::default() });
-}
-
 fn import(args: &Args) -> Result<Layout> {
     let file = BufReader::new(File::open(&args.layout)?);
     let request = Request::Batch(timed("read", || read_layout(file))?.edits);
     let mut layout = Layout::new();
-    let edit = timed("import", || layout.author(Writer::from_random(u64::MAX), 1, &request))?.edit;
+    let edit = timed("import", || layout.author(Writer::from_random(IMPORTER), 1, &request))?.edit;
     println!("import_mb {:.1}", edit.encode().len() as f64 / 1e6);
     accept(&mut layout);
     Ok(layout)
@@ -91,7 +83,7 @@ fn main() -> Result<()> {
     println!("heap_mb {}\nheap_peak_mb {}", megabytes(HEAP.current_usage()), megabytes(HEAP.peak_usage()));
 
     let script = BufReader::new(File::open(&args.script)?);
-    let (edits, digest) = timed("author_all", || sites::play(&first, script))?;
+    let Played { feed: edits, digest, .. } = timed("author_all", || sites::play(&first, script))?;
     let mut times: BTreeMap<&str, Histogram<u64>> = BTreeMap::new();
     let before = HEAP.current_usage();
     for item in &edits {

@@ -5,6 +5,7 @@
 use std::collections::VecDeque;
 use std::io::BufRead;
 use std::rc::Rc;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use loft_formats::{Object, read_edit};
@@ -23,10 +24,12 @@ const RIPPLE_ATTRIBUTES: usize = 10_000;
 pub enum Item {
     /// An encoded edit, with its kind.
     Edit(Vec<u8>, String),
+    /// Verdicts and corrections.
     Ruling(Ruling),
 }
 
 impl Item {
+    /// What it is counted under.
     pub fn kind(&self) -> &str {
         match self {
             Self::Edit(_, kind) => kind,
@@ -34,6 +37,7 @@ impl Item {
         }
     }
 
+    /// Applies it, and does not solve.
     pub fn apply(&self, layout: &mut Layout) -> Result<()> {
         match self {
             Self::Edit(bytes, _) => drop(layout.apply(&Edit::decode(bytes)?)),
@@ -112,11 +116,21 @@ impl Cluster {
     }
 }
 
-/// The feed, and the digest that every site ends with.
-pub fn play(layout: &Layout, script: impl BufRead) -> Result<(Vec<Rc<Item>>, [u8; 32])> {
+/// What came of a script.
+pub struct Played {
+    /// What the first site applied, in order.
+    pub feed: Vec<Rc<Item>>,
+    /// The digest that every site ends with.
+    pub digest: [u8; 32],
+    /// How long each edit took its author, refused ones too.
+    pub authoring: Vec<Duration>,
+}
+
+/// Plays a script on copies of `layout`.
+pub fn play(layout: &Layout, script: impl BufRead) -> Result<Played> {
     let sites = std::array::from_fn(|_| Site { layout: layout.clone(), coming: VecDeque::new() });
     let mut cluster = Cluster { sites, trailing: Trailing::rebase(layout.clone()), feed: Vec::new() };
-    let mut ruled_us = START_US;
+    let (mut ruled_us, mut authoring) = (START_US, Vec::new());
     for line in script.lines() {
         let line = line?;
         let mut object = Object::parse(&line)?;
@@ -131,7 +145,10 @@ pub fn play(layout: &Layout, script: impl BufRead) -> Result<(Vec<Rc<Item>>, [u8
         let site = client as usize % SITES;
         cluster.deliver(site, now_us)?;
         let writer = Writer::from_random((client + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15));
-        if let Ok(authored) = cluster.sites[site].layout.author(writer, now_us, &request) {
+        let start = Instant::now();
+        let authored = cluster.sites[site].layout.author(writer, now_us, &request);
+        authoring.push(start.elapsed());
+        if let Ok(authored) = authored {
             let kind = if authored.changed >= RIPPLE_ATTRIBUTES { "ripple".into() } else { op };
             cluster.send(site, now_us, Item::Edit(authored.edit.encode(), kind))?;
         }
@@ -139,5 +156,5 @@ pub fn play(layout: &Layout, script: impl BufRead) -> Result<(Vec<Rc<Item>>, [u8
     (0..SITES).try_for_each(|site| cluster.deliver(site, u64::MAX))?;
     let digests = cluster.sites.each_ref().map(|site| site.layout.digest());
     anyhow::ensure!(digests.iter().all(|digest| *digest == digests[0]), "the sites differ");
-    Ok((cluster.feed, digests[0]))
+    Ok(Played { feed: cluster.feed, digest: digests[0], authoring })
 }

@@ -5,8 +5,9 @@ use std::io::{self, BufWriter, ErrorKind, Write};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
+use loft_workload::hard::{self, Knot};
 use loft_workload::script::{Options, Script};
-use loft_workload::ship::{FULL_SHAPES, Ship};
+use loft_workload::ship::{FULL_RIPPLE, FULL_SHAPES, Ship};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -33,6 +34,9 @@ struct LayoutArgs {
     /// The layout's seed.
     #[arg(long, default_value_t = 1)]
     seed: u64,
+    /// Large structures that are hard on the solver, to lay beside the ship. A script works on them too.
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u8).range(..=36))]
+    knots: u8,
 }
 
 #[derive(clap::Args)]
@@ -75,6 +79,10 @@ struct ScriptArgs {
 }
 
 impl LayoutArgs {
+    fn knots(&self) -> Vec<Knot> {
+        hard::draw(self.knots.into(), FULL_RIPPLE * self.shapes.min(FULL_SHAPES) / FULL_SHAPES, self.seed)
+    }
+
     fn generate(&self) -> Result<Ship> {
         Ship::generate(
             self.shapes,
@@ -111,9 +119,14 @@ pub fn run(args: Args) -> Result<ExitCode> {
                     ripple.handle, ripple.attributes, ripple.form
                 );
             }
-            print_lines(ship.lines())
+            let knots = layout.knots();
+            knots.iter().for_each(|knot| eprintln!("a knot: {:?}, {:?}", knot.form, knot.links));
+            print_lines(ship.lines().chain(knots.iter().flat_map(Knot::lines)))
         }
-        What::Script(script) => print_lines(Script::new(&script.layout.generate()?, script.options())?),
+        What::Script(script) => {
+            let (ship, knots) = (script.layout.generate()?, script.layout.knots());
+            print_lines(Script::new(&ship, script.options())?.with_knots(&knots))
+        }
     };
     match written {
         Err(error) if error.kind() != ErrorKind::BrokenPipe => Err(error).context("cannot write the output"),

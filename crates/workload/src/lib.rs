@@ -1,9 +1,10 @@
 //! Workloads for Loft.
 //!
-//! [`ship`] generates layouts, and [`script`] people editing them. [`load`] plays a script against a cluster, and
-//! [`report`] sums up and merges what it measured. [`demo`] keeps a sample layout alive.
+//! [`ship`] generates layouts, and [`script`] people editing them. [`hard`] adds the costliest kinds of both.
+//! [`load`] plays a script against a cluster, and [`report`] sums up and merges what it measured. [`demo`] keeps a sample layout alive.
 
 pub mod demo;
+pub mod hard;
 pub mod load;
 pub mod report;
 pub mod script;

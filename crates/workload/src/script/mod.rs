@@ -19,6 +19,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::Value;
 
+use crate::hard::{self, Crew, Knot};
 use crate::ship::Ship;
 use gestures::{Gestures, RIPPLE_ROUND_US};
 use people::People;
@@ -117,6 +118,9 @@ pub struct Script<'a> {
     gestures: Gestures<'a>,
     window: u64,
     next_ripples_us: u64,
+    knots: &'a [Knot],
+    /// The rest of this second's work on the knots.
+    hard: VecDeque<hard::Step>,
     lines: VecDeque<String>,
 }
 
@@ -128,11 +132,22 @@ impl<'a> Script<'a> {
         let mut random = ChaCha8Rng::seed_from_u64(options.seed);
         let gestures =
             Gestures::new(ship, People::new(&options), &options, ChaCha8Rng::from_rng(&mut random));
-        Ok(Script { options, random, gestures, window: 0, next_ripples_us: 0, lines: VecDeque::new() })
+        let (hard, lines) = Default::default();
+        Ok(Script { options, random, gestures, window: 0, next_ripples_us: 0, knots: &[], hard, lines })
+    }
+
+    /// Adds work on these knots, over and above the rate.
+    pub fn with_knots(self, knots: &'a [Knot]) -> Self {
+        Script { knots, ..self }
     }
 
     fn fill_window(&mut self) {
         let length_us = SECOND_US / WINDOWS_PER_SECOND;
+        if self.window.is_multiple_of(WINDOWS_PER_SECOND) {
+            let (crew, second) =
+                (Crew { clients: self.gestures.people.desks }, self.window / WINDOWS_PER_SECOND);
+            self.hard.extend(hard::mixed_second(self.knots, crew, second, self.options.seed));
+        }
         let slots_before = |window: u64| self.options.rate * window / WINDOWS_PER_SECOND;
         let mut slots: Vec<_> = (slots_before(self.window)..slots_before(self.window + 1))
             .map(|_| self.window * length_us + self.random.random_range(0..length_us))
@@ -159,6 +174,7 @@ impl<'a> Script<'a> {
     fn finish(&mut self) {
         let end_us = self.options.seconds * SECOND_US;
         self.write_comings_and_goings(end_us);
+        self.write_hard(end_us);
         while let Some(step) = self.gestures.agenda.take_due(u64::MAX) {
             if step.tidies {
                 self.write(end_us, step.client, &step.edit);
@@ -172,7 +188,14 @@ impl<'a> Script<'a> {
         }
     }
 
+    fn write_hard(&mut self, before_us: u64) {
+        while let Some(step) = self.hard.pop_front_if(|step| step.at_ms < before_us / 1000) {
+            self.lines.push_back(step.to_string());
+        }
+    }
+
     fn write(&mut self, at_us: u64, client: u32, object: &Value) {
+        self.write_hard(at_us);
         let fields = &object.to_string()[1..];
         self.lines.push_back(format!("{{\"at\":{},\"client\":{client},{fields}", at_us / 1000));
     }
