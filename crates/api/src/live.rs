@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use axum::http::StatusCode;
 use loft_exchange::{Incoming, Plan};
-use loft_layout::{Layout, Op, Request, Standing, Verdict};
+use loft_layout::{Layout, Op, Rejection, Request, Standing, Verdict};
 use loft_wire::{Author, ErrorKind, FeedItem, ToCopy, ToServer, Unpacker, Vector};
 use tokio::sync::{Mutex, oneshot};
 
@@ -130,9 +130,11 @@ impl Live {
         self.wait_until(move |layout| layout.standing(first) != Standing::Pending).await?;
         self.read(|layout| {
             for verdict in &mut verdicts {
-                if let Standing::Rejected(rejection) = layout.standing(verdict.id) {
-                    verdict.rejection = Some(rejection);
-                }
+                verdict.rejection = match layout.standing(verdict.id) {
+                    Standing::Rejected(rejection) => Some(rejection),
+                    Standing::Gone => Some(Rejection::forgotten(verdict.id, verdict.constraint.clone())),
+                    Standing::Pending | Standing::Accepted => None,
+                };
             }
             verdicts
         })

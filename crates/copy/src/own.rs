@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use loft_layout::{Edit, Id, Layout, Op, Standing, Verdict, Writer, WrittenBy};
+use loft_layout::{Edit, Id, Layout, Op, Rejection, Standing, Verdict, Writer, WrittenBy};
 
 use crate::Event;
 use crate::outbox::Unsaved;
@@ -57,6 +57,7 @@ impl Own {
                 Standing::Pending => return true,
                 Standing::Accepted if self.restored.contains(&id.writer()) && is_gone() => return false,
                 Standing::Accepted => None,
+                Standing::Gone => Some(Rejection::forgotten(id, name.clone())),
                 Standing::Rejected(rejection) => Some(rejection),
             };
             let verdict = Box::new(Verdict { id, constraint: std::mem::take(name), rejection });

@@ -23,6 +23,7 @@ pub fn refused(refusal: &Refusal, id: Option<&str>) -> ObjectWriter {
         .optional("accepted", clash.then_some(false))
         .field("reason", refusal.reason.as_str())
         .optional("with", (clash || !refusal.with.is_empty()).then_some(&refusal.with))
+        .optional("more", (refusal.more > 0).then_some(refusal.more))
         .optional("item", refusal.item)
         .field("message", &refusal.message)
 }
@@ -41,6 +42,7 @@ pub fn verdict(verdict: &Verdict) -> ObjectWriter {
             .field("accepted", &false)
             .field("reason", rejection.reason.as_str())
             .field("with", &rejection.with)
+            .optional("more", (rejection.more > 0).then_some(rejection.more))
             .field("message", &rejection.message()),
     }
 }

@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 
 use loft_solver::{Attr, Clash, ClashKind, Con, Keep, RelationId, reference};
 
-use crate::{Id, Layout};
+use crate::{Id, Layout, MAX_NAMED};
 
 /// Constraints to try, by their place in the order.
 type Queue = BTreeSet<((bool, Id), Con)>;
@@ -176,9 +176,8 @@ impl Layout {
             return;
         }
         while let Err(mut clash) = self.solver.activate(con) {
-            let last = clash.with.iter().map(|&other| (self.order(other), other)).max();
+            let last = self.put_last_first(&mut clash.with);
             let Some(later) = last.filter(|last| last.0 > self.order(con)) else {
-                clash.with.sort_unstable();
                 self.waiting.insert(con, clash);
                 return;
             };
@@ -189,16 +188,38 @@ impl Layout {
 
     fn deactivate(&mut self, con: Con, keep: Option<(Attr, Keep)>, queue: &mut Queue) {
         self.solver.deactivate(con, keep);
-        let freed = self.waiting.iter().filter(|(_, clash)| clash.with.binary_search(&con).is_ok());
-        queue.extend(freed.map(|(&other, _)| (self.order(other), other)));
+        let freed = self.waiting.freed_by(con);
+        queue.extend(freed.into_iter().map(|other| (self.order(other), other)));
+    }
+
+    /// Moves to the front the constraints that a rejection would name: the last in order, since a newcomer's
+    /// clash is most likely with other newcomers. Returns the very last.
+    fn put_last_first(&self, cons: &mut [Con]) -> Option<((bool, Id), Con)> {
+        let first_unjudged = self.unjudged.keys().next();
+        let place = |&con: &Con| {
+            let id = self.solver.priority(con);
+            ((first_unjudged.is_some_and(|&first| first <= id) && self.is_unjudged(id), id), con)
+        };
+        let mut places: Vec<_> = cons.iter().map(place).collect();
+        if places.len() > MAX_NAMED {
+            places.select_nth_unstable_by(MAX_NAMED, |one, other| other.cmp(one));
+            cons.iter_mut().zip(&places).for_each(|(con, place)| *con = place.1);
+        }
+        places.into_iter().take(MAX_NAMED).max()
     }
 
     /// Checks that each waiting constraint really is kept out by active ones before it.
     pub(crate) fn check_waiting(&self) -> Result<(), String> {
-        for con in self.constraints_in_order().into_iter().filter(|&con| !self.solver.is_active(con)) {
-            let with = self.waiting.get(&con).map_or(&[][..], |clash| &clash.with);
-            let ahead =
-                with.iter().all(|&other| self.solver.is_active(other) && self.order(other) < self.order(con));
+        let (active, waiting): (Vec<Con>, Vec<Con>) =
+            self.constraints_in_order().into_iter().partition(|&con| self.solver.is_active(con));
+        for con in waiting {
+            let is_obstacle = |&other: &Con| {
+                self.waiting.get(&con).is_some_and(|obstacles| self.waiting.may_hold(obstacles, other))
+                    && self.order(other) < self.order(con)
+            };
+            let with: Vec<Con> = active.iter().copied().filter(is_obstacle).collect();
+            let named = self.waiting.get(&con).map_or(&[][..], |obstacles| &obstacles.named);
+            let ahead = named.iter().all(|other| with.contains(other));
             let all: Vec<_> = with.iter().chain([&con]).map(|&con| self.solver.to_reference(con)).collect();
             let clashes = ahead && reference::check(self.solver.attribute_slots(), &all).is_err();
             if !clashes && self.unwritten_in(con).is_empty() {

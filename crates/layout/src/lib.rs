@@ -47,6 +47,7 @@ mod unwritten;
 mod value;
 mod verdicts;
 mod view;
+mod waiting;
 mod writers;
 
 use std::collections::BTreeMap;
@@ -59,7 +60,7 @@ pub use field::Field;
 pub use loft_solver::{MAX_LENGTH, MAX_TEXT_BYTES, Priority, format_mm};
 pub use patch::Base;
 pub use request::{Reason, Refusal, Request};
-pub use ruling::{Correction, Rejection, Ruling, Standing, Verdict, Verdicts};
+pub use ruling::{Correction, MAX_NAMED, REJECTIONS_KEPT_US, Rejection, Ruling, Standing, Verdict, Verdicts};
 pub use shapes::outline::Outline;
 pub use slices::SLICES;
 pub use snapshot::SNAPSHOT_VERSION;
@@ -79,7 +80,7 @@ pub struct Layout {
     constraints: registry::Registry<false>,
     forms: forms::Forms,
     /// Constraints that do not fit, each with active ones, ahead of it in order, that keep it out.
-    waiting: BTreeMap<loft_solver::Con, loft_solver::Clash>,
+    waiting: waiting::Waiting,
     /// The definitions of each edit that has no verdicts yet, in order.
     unjudged: BTreeMap<Priority, Vec<verdicts::Definition>>,
     /// Rejections that their authors are not known to have had.

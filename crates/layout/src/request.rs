@@ -79,6 +79,8 @@ pub struct Refusal {
     pub constraint: Option<String>,
     /// For a cycle or conflict, the active constraints responsible.
     pub with: Vec<String>,
+    /// How many others are responsible too.
+    pub more: usize,
     /// For a batch, the index of the request at fault.
     pub item: Option<usize>,
 }
@@ -86,7 +88,7 @@ pub struct Refusal {
 impl Refusal {
     /// A refusal that involves no constraint.
     pub fn new(reason: Reason, message: impl Into<String>) -> Self {
-        Self { reason, message: message.into(), constraint: None, with: Vec::new(), item: None }
+        Self { reason, message: message.into(), constraint: None, with: Vec::new(), more: 0, item: None }
     }
 
     pub(crate) fn malformed(message: impl Into<String>) -> Self {

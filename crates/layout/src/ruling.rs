@@ -1,44 +1,12 @@
 //! What the arbiter decides.
 
+mod rejection;
+
 use serde::{Deserialize, Serialize};
 
+pub use self::rejection::{MAX_NAMED, REJECTIONS_KEPT_US, Rejection};
 use crate::keeps::Slot;
-use crate::{Field, Id, Priority, Reason, Writer};
-
-/// A message names this many of the constraints responsible. `with` has them all.
-const NAMED_IN_MESSAGE: usize = 8;
-
-/// A definition's final rejection.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Rejection {
-    /// Which definition.
-    pub id: Id,
-    /// The id that its author gave it.
-    pub constraint: String,
-    /// `Cycle`, `Conflict` or `Missing`.
-    pub reason: Reason,
-    /// The active constraints responsible, oldest first.
-    pub with: Vec<String>,
-}
-
-impl Rejection {
-    /// The reason in words.
-    pub fn message(&self) -> String {
-        let name = &self.constraint;
-        let mut others = self.with[..self.with.len().min(NAMED_IN_MESSAGE)].join(", ");
-        if self.with.len() > NAMED_IN_MESSAGE {
-            others += &format!(" and {} more", self.with.len() - NAMED_IN_MESSAGE);
-        }
-        match self.reason {
-            Reason::Cycle if others.is_empty() => format!("{name} would make an attribute depend on itself"),
-            Reason::Cycle => format!("{name} would close a cycle with {others}"),
-            Reason::Conflict => {
-                format!("{name} has nothing left to compute: all it could adjust is fixed by {others}")
-            }
-            _ => format!("{name} names a shape that was deleted at the same time"),
-        }
-    }
-}
+use crate::{Field, Id, Priority, Writer};
 
 /// The verdict on one definition, as a copy reports it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -60,6 +28,8 @@ pub enum Standing {
     Accepted,
     /// It was rejected.
     Rejected(Rejection),
+    /// It was rejected, or accepted and then removed, too long ago to tell which.
+    Gone,
 }
 
 /// Verdicts on all the definitions in some edits.
@@ -101,7 +71,8 @@ pub struct Ruling {
     pub verdicts: Verdicts,
     /// Corrections from earlier cuts.
     pub corrections: Vec<Correction>,
-    /// Idle writers, each with the number of its last edit.
+    /// Idle writers, each with the number of its last edit. The reserved writer 0 has a time instead: the
+    /// rejections of earlier definitions are forgotten, though their authors have not had them.
     pub retired: Vec<(Writer, u64)>,
 }
 

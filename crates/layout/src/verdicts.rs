@@ -5,7 +5,10 @@
 use loft_solver::{ClashKind, Con};
 use serde::{Deserialize, Serialize};
 
-use crate::{Id, Layout, Reason, Rejection, Ruling, Standing, Verdict, Verdicts, WrittenBy};
+use crate::{Id, Layout, Reason, Rejection, Ruling, Standing, Verdict, Verdicts, Writer, WrittenBy};
+
+/// The reserved writer that stands for every author who has stayed away.
+const NOBODY: Writer = Writer(0);
 
 /// How a definition ended before its verdict. If both happen, in either order, the greater counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -59,16 +62,40 @@ impl Layout {
         match self.rejections.get(&(id.writer(), id)) {
             Some(rejection) => Standing::Rejected(rejection.clone()),
             None if self.is_unjudged(id) => Standing::Pending,
+            None if id.time() <= self.forgotten_until_us() && self.find_constraint(id).is_none() => {
+                Standing::Gone
+            }
             None => Standing::Accepted,
+        }
+    }
+
+    /// The time of the newest definition whose rejection has been forgotten.
+    fn forgotten_until_us(&self) -> u64 {
+        let marks = self.rejections.keys().take_while(|key| key.0 == NOBODY);
+        marks.last().map_or(0, |key| key.1.time())
+    }
+
+    /// The entry for [`Ruling::retired`] that forgets the rejections of definitions from before a time, if there
+    /// are any.
+    pub fn stale_rejections(&self, before_us: u64) -> Option<(Writer, u64)> {
+        let is_stale = |&(writer, id): &(Writer, Id)| writer != NOBODY && id.time() < before_us;
+        self.rejections.keys().any(is_stale).then_some((NOBODY, before_us))
+    }
+
+    /// Leaves one mark in place of them all.
+    fn forget_rejections(&mut self, before_us: u64) {
+        let stale = self.rejections.extract_if(.., |(_, id), _| id.time() < before_us);
+        if let Some(time_us) = stale.map(|((_, id), _)| id.time()).max() {
+            let mark = Id::new(time_us, NOBODY.0, 0);
+            self.rejections.insert((NOBODY, mark), Rejection::forgotten(mark, String::new()));
         }
     }
 
     /// Why a constraint is waiting, if it is.
     pub(crate) fn clash(&self, con: Con) -> Option<Rejection> {
         let clash = self.waiting.get(&con)?;
-        let mut with = clash.with.clone();
+        let mut with = clash.named.clone();
         with.sort_unstable_by_key(|&other| self.solver.priority(other));
-        with.dedup();
         Some(Rejection {
             id: self.solver.priority(con),
             constraint: self.constraints.given_name(con.0).to_owned(),
@@ -78,6 +105,7 @@ impl Layout {
                 ClashKind::Conflict => Reason::Conflict,
             },
             with: with.into_iter().map(|other| self.constraint_name(other).into_owned()).collect(),
+            more: clash.more,
         })
     }
 
@@ -98,8 +126,7 @@ impl Layout {
                         return None;
                     }
                 } else if let Some((Fate::Missing, name)) = definition.ended.as_deref() {
-                    let (constraint, with) = (name.clone(), Vec::new());
-                    verdicts.rejected.push(Rejection { id, constraint, reason: Reason::Missing, with });
+                    verdicts.rejected.push(Rejection::blameless(id, name.clone(), Reason::Missing));
                 } else {
                     verdicts.rejected.extend(con.and_then(|con| self.clash(con)));
                 }
@@ -129,7 +156,7 @@ impl Layout {
     /// Applies the arbiter's next ruling, after all that it depends on. Returns its verdicts.
     pub fn apply_ruling(&mut self, ruling: &Ruling) -> Vec<Verdict> {
         for &(writer, seq) in &ruling.retired {
-            self.retire(writer, seq);
+            if writer == NOBODY { self.forget_rejections(seq) } else { self.retire(writer, seq) }
         }
         for correction in &ruling.corrections {
             if let Some(attr) = self.attr_for_slot(correction.shape, &correction.field) {

@@ -26,7 +26,7 @@ pub enum ClashKind {
 pub struct Clash {
     /// The rule that it would break.
     pub kind: ClashKind,
-    /// Active constraints that are enough, by themselves, to keep it out.
+    /// Active constraints that are enough, by themselves, to keep it out. No fewer of them would be.
     pub with: Vec<Con>,
 }
 
@@ -66,14 +66,13 @@ impl Solver {
 
     /// Enforces an inactive constraint, if it fits with the active ones.
     pub fn activate(&mut self, con: Con) -> Result<(), Clash> {
-        let clash = |kind, with: Vec<u32>| Clash { kind, with: with.into_iter().map(Con).collect() };
         self.taken.forget();
         self.spoil_tapes(con.0);
         self.graph.constraints[con.0].set_rigid(false);
-        self.groups.attach(&mut self.graph, con.0).map_err(|with| clash(ClashKind::Cycle, with))?;
-        if let Err(with) = self.graph.lock(con.0) {
+        if !(self.groups.attach(&mut self.graph, con.0) && self.graph.lock(con.0)) {
             self.groups.detach(&mut self.graph, con.0);
-            return Err(clash(ClashKind::Conflict, with));
+            let attrs: Vec<Attr> = self.terms(con).collect();
+            return Err(self.clash(&attrs, self.adjustable(con)).expect("it does not fit"));
         }
         self.recent.note(self.graph.node(con.0, 0), self.priority(con).into(), true);
         if self.is_planning(self.graph.node(con.0, 0)) {

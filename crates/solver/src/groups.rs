@@ -19,8 +19,8 @@ pub(crate) struct Groups {
     pub unplanned: Vec<u32>,
 }
 
-/// The second node depends on the first, or is in its group.
-struct Loop(u32, u32);
+/// A group would not be a tree, or would depend on itself.
+struct Loop;
 
 impl Solver {
     #[inline]
@@ -72,8 +72,8 @@ impl Groups {
         }
     }
 
-    /// Attaches all of a constraint's terms, or none and gives the constraints that it would close a cycle with.
-    pub fn attach(&mut self, graph: &mut Graph, constraint: u32) -> Result<(), Vec<u32>> {
+    /// Attaches all of a constraint's terms, or none if it would close a cycle. Returns whether it did.
+    pub fn attach(&mut self, graph: &mut Graph, constraint: u32) -> bool {
         let follower = graph.node(constraint, 0);
         let (terms, adjustable) =
             (graph.constraints[constraint].terms, graph.constraints[constraint].adjustable);
@@ -85,15 +85,13 @@ impl Groups {
             } else {
                 self.read(graph, follower, node)
             };
-            if let Err(Loop(from, to)) = fits {
-                let mut path = graph.path(from, to);
-                path.retain(|&other| other != constraint);
+            if fits.is_err() {
                 self.detach(graph, constraint);
-                return Err(path);
+                return false;
             }
             graph.attach_term(constraint);
         }
-        Ok(())
+        true
     }
 
     /// Detaches whatever terms of a constraint are attached.
@@ -126,7 +124,7 @@ impl Groups {
         let (low, high) = if self.order(graph, a) <= self.order(graph, b) { (a, b) } else { (b, a) };
         let level = self.order(graph, low) == self.order(graph, high);
         let order = if self.of(graph, a) == self.of(graph, b) {
-            return Err(Loop(a, b));
+            return Err(Loop);
         } else if graph.nodes[b].first_term == NONE {
             self.order(graph, a)
         } else if level || self.is_alone(graph, a) && graph.terms_at(a).all(|(_, other)| other == constraint)
@@ -145,11 +143,11 @@ impl Groups {
     /// that stayed, which the two may share if they are joined.
     fn put_after(&mut self, graph: &mut Graph, later: u32, earlier: u32) -> Result<i64, Loop> {
         if self.of(graph, later) == self.of(graph, earlier) {
-            return Err(Loop(later, earlier));
+            return Err(Loop);
         }
         let (nodes, direction, stayed) =
             match graph.race((later, Reach::Dependants), (earlier, Reach::Inputs)) {
-                Finish::Met => return Err(Loop(later, earlier)),
+                Finish::Met => return Err(Loop),
                 Finish::First(nodes) => (nodes, 1, earlier),
                 Finish::Second(nodes) => (nodes, -1, later),
             };

@@ -29,7 +29,7 @@
 //!
 //! | layer | modules | answers |
 //! |---|---|---|
-//! | structure | `graph`, `walk`, `groups`, `parts`, `locks` | does this constraint fit? |
+//! | structure | `graph`, `walk`, `groups`, `parts`, `locks`, `blame` | does this constraint fit, and why not? |
 //! | plan | `bodies`, `ranks`, `taken`, `plan`, `recent`, `replan` | which attribute does each constraint compute? |
 //! | values | `propagate`, `evaluate`, `convoys`, `tapes` | what is each attribute's value? |
 //!
@@ -39,6 +39,7 @@
 mod anticipate;
 mod attributes;
 mod batches;
+mod blame;
 mod bodies;
 mod cells;
 mod constraints;

@@ -18,10 +18,10 @@ impl Graph {
         self.constraints[constraint].lock().map(|index| self.node(constraint, index.into()))
     }
 
-    /// Locks what a newly attached constraint leaves no choice about, or gives the constraints that it conflicts with.
-    pub fn lock(&mut self, new: u32) -> Result<(), Vec<u32>> {
+    /// Locks what a newly attached constraint leaves no choice about, unless it conflicts. Returns whether it fits.
+    pub fn lock(&mut self, new: u32) -> bool {
         if self.adjustable(new).all(|node| self.is_locked(node)) {
-            return Err(self.lockers(new));
+            return false;
         }
         let mut queue: Nodes = smallvec![new];
         while let Some(constraint) = queue.pop() {
@@ -34,7 +34,7 @@ impl Graph {
                 queue.extend(self.adjusters(node).filter(|&other| other != constraint));
             }
         }
-        Ok(())
+        true
     }
 
     /// Unlocks all that rests on a constraint.
@@ -49,17 +49,16 @@ impl Graph {
         }
     }
 
-    /// The constraints that lock this one's adjustable nodes, and those that force them in turn.
-    fn lockers(&self, start: u32) -> Vec<u32> {
-        let mut found = vec![start];
+    /// The constraints that lock some nodes, and those that force them in turn.
+    pub fn lockers(&self, nodes: &[u32]) -> Vec<u32> {
+        let locker = |node| self.adjusters(node).find(|&c| self.locked_by(c) == Some(node));
+        let mut found: Vec<u32> = nodes.iter().filter_map(|&node| locker(node)).collect();
         let mut done = 0;
         while let Some(&constraint) = found.get(done) {
             let inputs = self.adjustable(constraint).filter(|&node| self.locked_by(constraint) != Some(node));
-            found.extend(
-                inputs.filter_map(|node| self.adjusters(node).find(|&c| self.locked_by(c) == Some(node))),
-            );
+            found.extend(inputs.filter_map(locker));
             done += 1;
         }
-        found.split_off(1)
+        found
     }
 }

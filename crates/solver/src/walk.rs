@@ -55,9 +55,9 @@ impl Walk {
         self.nodes
     }
 
-    /// Crosses one term, and returns its constraint, or `None` when the walk is over.
+    /// Crosses one term, or gives `None` when the walk is over.
     #[inline(always)]
-    fn step(&mut self, graph: &mut Graph) -> Option<u32> {
+    fn step(&mut self, graph: &mut Graph) -> Option<()> {
         while self.term == NONE {
             self.term = graph.nodes[*self.nodes.get(self.started)?].first_term;
             self.started += 1;
@@ -87,7 +87,7 @@ impl Walk {
                 self.nodes.push(node);
             }
         }
-        Some(handle)
+        Some(())
     }
 }
 
@@ -123,40 +123,5 @@ impl Graph {
             Finish::First(nodes) | Finish::Second(nodes) => nodes,
             Finish::Met => unreachable!("every group is a tree"),
         }
-    }
-
-    /// The constraints on a path by which `to` depends on `from`, or is in its group.
-    pub fn path(&mut self, from: u32, to: u32) -> Vec<u32> {
-        if from == to {
-            return Vec::new();
-        }
-        let mut walks = [
-            Walk::new(self, from, Reach::Dependants, MARKS[0]),
-            Walk::new(self, to, Reach::Inputs, MARKS[1]),
-        ];
-        // For each node that each walk has reached: the index of the node before it, and the constraint between them.
-        let mut came_by = [vec![(0, NONE)], vec![(0, NONE)]];
-        let mut side = 0;
-        let meeting = loop {
-            let known = walks[side].nodes.len();
-            let constraint = walks[side].step(self).expect("the path exists");
-            came_by[side].resize(walks[side].nodes.len(), (walks[side].started - 1, constraint));
-            if walks[side].met {
-                let shared =
-                    walks[side].nodes[known..].iter().find(|node| walks[1 - side].nodes.contains(node));
-                break *shared.expect("the walks have met");
-            }
-            side = 1 - side;
-        };
-        let mut path = Vec::new();
-        for (walk, came_by) in walks.into_iter().zip(&came_by) {
-            let end = walk.end(self).iter().rposition(|&node| node == meeting);
-            let back =
-                std::iter::successors(end, |&index| Some(came_by[index].0)).take_while(|&index| index != 0);
-            path.extend(back.map(|index| came_by[index].1));
-        }
-        path.sort_unstable();
-        path.dedup();
-        path
     }
 }

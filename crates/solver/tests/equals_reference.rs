@@ -113,6 +113,10 @@ impl Run {
             Err(clash) => {
                 assert!(clash.with.iter().all(|other| self.active.contains(other)));
                 assert_eq!(self.check(&clash.with, con), Err(clash.kind), "those named are enough");
+                for spared in 0..clash.with.len() {
+                    let fewer = [&clash.with[..spared], &clash.with[spared + 1..]].concat();
+                    assert_eq!(self.check(&fewer, con), Ok(()), "none of those named is a bystander");
+                }
                 self.solver.remove_constraint(con);
                 self.clashes += 1;
             }

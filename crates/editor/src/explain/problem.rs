@@ -74,6 +74,18 @@ fn definition<'a>(request: &'a Request, name: &str) -> Option<&'a String> {
     })
 }
 
+/// The constraints responsible for a clash, and how many they are. Of a long loop only some are named, so it is
+/// traced here.
+fn responsible<'a>(
+    layout: &'a Layout,
+    definition: Option<&Request>,
+    with: &[String],
+    more: usize,
+) -> (Vec<ConstraintView<'a>>, usize) {
+    let traced = definition.filter(|_| more > 0).and_then(|definition| layout.obstacles(definition));
+    (traced.unwrap_or_else(|| layout.constraints_named(with.iter()).collect()), with.len() + more)
+}
+
 fn is_piping(constraint: &ConstraintView) -> bool {
     matches!(describe(constraint).family, Family::Joint | Family::Square)
 }
@@ -104,7 +116,8 @@ impl Problem {
         let item = refusal.item.and_then(|item| items(request).get(item)).unwrap_or(request);
         let explained = match (refusal.reason, item) {
             (Reason::Cycle | Reason::Conflict, Request::Define { eq, .. }) => {
-                Some(Self::clash(layout, refusal.reason, Some((eq, request)), &refusal.with))
+                let others = responsible(layout, Some(item), &refusal.with, refusal.more);
+                Some(Self::clash(layout, refusal.reason, Some((eq, request)), others))
             }
             (_, Request::Define { constraint, eq, .. }) => {
                 // The id that the editor made up for it would mean nothing to the user.
@@ -157,8 +170,12 @@ impl Problem {
     }
 
     /// A cycle or a conflict. `tried` is the equation and the edit that it was in, if they are known.
-    fn clash(layout: &Layout, reason: Reason, tried: Option<(&String, &Request)>, with: &[String]) -> Self {
-        let mut others: Vec<ConstraintView> = layout.constraints_named(with.iter()).collect();
+    fn clash(
+        layout: &Layout,
+        reason: Reason,
+        tried: Option<(&String, &Request)>,
+        (mut others, total): (Vec<ConstraintView>, usize),
+    ) -> Self {
         let named = tried.and_then(|(eq, _)| attributes_in(eq).ok()).unwrap_or_default();
         let mut shapes: Vec<&str> = named.iter().map(|it| &*it.0).collect();
         shapes.dedup();
@@ -173,12 +190,12 @@ impl Problem {
                     format!("Nothing is left for it to move: all that it could adjust is held by {holders}.");
                 Self::new(reason, "That competes with a lock", message)
             }
-            _ if with.is_empty() => {
+            _ if total == 0 => {
                 Self::new(reason, "That would close a loop", "It would make a value depend on itself.".into())
             }
             _ => {
                 let are = if shapes.len() == 1 { "is" } else { "are" };
-                let tied = count(with.len(), "constraint");
+                let tied = count(total, "constraint");
                 let message =
                     format!("{subject} {are} already tied by {tied}, so a value would depend on itself.");
                 Self::new(reason, "That would close a loop", message)
@@ -247,14 +264,17 @@ impl Editor {
                     format!("A colleague deleted {} at the same time.", gone.unwrap_or("one of its shapes"));
                 Problem { eq: tried.map(|(eq, _)| eq.clone()), ..Problem::new(Reason::Missing, "", message) }
             }
+            Reason::Unknown => Problem::new(Reason::Unknown, "", sentence(&rejection.message())),
             reason => {
-                let clash = Problem::clash(layout, reason, tried, &rejection.with);
+                let others = responsible(layout, request.as_ref(), &rejection.with, rejection.more);
+                let clash = Problem::clash(layout, reason, tried, others);
                 Problem { message: format!("A colleague’s change came first. {}", clash.message), ..clash }
             }
         };
         problem.title = match rejection.reason {
             Reason::Cycle => "Your constraint was rejected: it closes a loop",
             Reason::Conflict => "Your constraint was rejected: it competes with a lock",
+            Reason::Unknown => "Your constraint is gone",
             _ => "Your constraint was rejected: a shape is gone",
         }
         .into();

@@ -40,6 +40,19 @@ fn a_loop_is_shown_whole_without_bystanders_and_its_fix_works() {
 }
 
 #[test]
+fn a_loop_longer_than_a_refusal_names_is_shown_whole() {
+    let spots: Vec<_> = (0..26).map(|index| (200 * index, 0)).collect();
+    let fields = ["x", "y", "w", "h"];
+    let attributes: Vec<_> =
+        fields.iter().flat_map(|it| ('A'..='Z').map(move |shape| format!("{shape}.{it}"))).collect();
+    let equations: Vec<_> = attributes.windows(2).map(|pair| format!("{} := {}", pair[1], pair[0])).collect();
+    let mut desk = Desk::boxes(&spots, &equations.iter().map(String::as_str).collect::<Vec<_>>());
+    assert!(!desk.define("A.x := Z.h"));
+    assert!(desk.problem()["message"].as_str().unwrap().contains("tied by 103 constraints"));
+    assert_eq!(drawn(&mut desk, "problem").len(), 103);
+}
+
+#[test]
 fn a_conflict_offers_the_competing_lock() {
     let mut desk = Desk::boxes(&[(0, 0), (200, 0)], &["B.x = A.x + 200", "A.x := 0"]);
     assert!(!desk.define("B.x := 300"));

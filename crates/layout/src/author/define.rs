@@ -44,7 +44,8 @@ impl Draft<'_> {
         self.push(op)?;
         let con = self.layout.find_constraint(id).expect("its shapes and attributes were checked");
         if let Some(clash) = self.layout.clash(con) {
-            return Err(Refusal { with: clash.with.clone(), ..Refusal::new(clash.reason, clash.message()) });
+            let refusal = Refusal::new(clash.reason, clash.message());
+            return Err(Refusal { with: clash.with, more: clash.more, ..refusal });
         }
         let solver = &self.layout.solver;
         if !solver.holds(con, solver.term(con, 0)) {

@@ -127,7 +127,7 @@ fn attach(graph: &mut Graph, constraint: u32) -> bool {
         let follower = graph.node(constraint, 0);
         graph.nodes[follower].up = constraint;
     }
-    graph.lock(constraint).is_ok()
+    graph.lock(constraint)
 }
 
 fn take_back(graph: &mut Graph, constraint: u32) {

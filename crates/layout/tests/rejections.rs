@@ -1,0 +1,129 @@
+//! What a rejection names, how large it is, and how long it is kept.
+
+use loft_layout::{Edit, Layout, MAX_NAMED, Reason, Rejection, Request, Ruling, Standing, Writer};
+use rand::prelude::*;
+use rand_chacha::ChaCha8Rng;
+
+fn define(name: &str, eq: &str) -> Request {
+    Request::Define { constraint: name.into(), eq: eq.into(), adjust: None, computes: None }
+}
+
+fn link(name: &str, to: usize, from: usize) -> Request {
+    define(name, &format!("S{to}.x = S{from}.right + 1"))
+}
+
+fn edit(layout: &mut Layout, writer: u64, time_us: u64, request: &Request) -> Edit {
+    layout.author(Writer::from_random(writer), time_us, request).unwrap().edit
+}
+
+fn judge(layout: &mut Layout) -> Vec<Rejection> {
+    let verdicts = layout.judge_after(&[]);
+    layout.apply_ruling(&Ruling { verdicts: verdicts.clone(), ..Ruling::default() });
+    verdicts.rejected
+}
+
+/// Boxes from S0 to S`last`, each linked to the one before, but for S`gap`.
+fn chain(last: usize, gap: usize) -> Layout {
+    let create = |at| Request::Create { shape: format!("S{at}"), kind: "box".into(), values: vec![] };
+    let links = (1..=last).filter(|&at| at != gap).map(|at| link(&format!("c{at}"), at, at - 1));
+    let mut layout = Layout::new();
+    edit(&mut layout, 1, 1, &Request::Batch((0..=last).map(create).chain(links).collect()));
+    judge(&mut layout);
+    layout
+}
+
+/// A chain whose gap a colleague has closed, and a laptop's definition that joins its ends.
+fn with_a_late_loop(last: usize) -> (Layout, Rejection) {
+    let mut layout = chain(last, 1);
+    let late = edit(&mut layout.clone(), 2, 10, &link("loop", 0, last));
+    edit(&mut layout, 3, 20, &link("bridge", 1, 0));
+    judge(&mut layout);
+    layout.apply(&late);
+    let rejection = judge(&mut layout).remove(0);
+    (layout, rejection)
+}
+
+#[test]
+fn a_cycle_blames_no_bystander() {
+    let mut layout = chain(2, 1);
+    edit(&mut layout, 1, 2, &define("width", "S1.w := S0.x / 3"));
+    let refusal = layout.author(Writer::from_random(1), 3, &define("loop", "S0.x := S1.right + 1"));
+    assert_eq!(refusal.unwrap_err().with, ["width"]);
+}
+
+#[test]
+fn a_verdict_and_a_refusal_name_the_newest_and_count_the_rest() {
+    for links in [MAX_NAMED - 1, MAX_NAMED, MAX_NAMED + 1, 500] {
+        let (mut layout, rejection) = with_a_late_loop(links);
+        let named = links.min(MAX_NAMED);
+        assert_eq!((rejection.with.len(), rejection.more), (named, links - named));
+        assert_eq!(rejection.with.last().unwrap(), "bridge");
+        assert!(rejection.message().ends_with(&format!(" and {} more", links - 8)));
+        let reloaded = Layout::load(&layout.snapshot()).unwrap();
+        assert_eq!(reloaded.standing(rejection.id), Standing::Rejected(rejection.clone()));
+
+        let refusal = layout.author(Writer::from_random(4), 30, &link("loop", 0, links)).unwrap_err();
+        assert_eq!((refusal.with, refusal.more), (rejection.with, rejection.more));
+        assert_eq!(layout.obstacles(&link("loop", 0, links)).unwrap().len(), links);
+    }
+}
+
+#[test]
+fn a_long_conflict_is_bounded_and_traced_too() {
+    let mut layout = chain(100, 0);
+    edit(&mut layout, 1, 2, &define("lock", "S0.x := 0"));
+    let second = define("second", "S100.x := 5");
+    let refusal = layout.author(Writer::from_random(1), 3, &second).unwrap_err();
+    assert_eq!((refusal.reason, refusal.with.len(), refusal.more), (Reason::Conflict, MAX_NAMED, 37));
+    assert_eq!(layout.obstacles(&second).unwrap().len(), 101);
+    assert!(layout.obstacles(&define("fits", "S100.y := 5")).is_none());
+}
+
+#[test]
+fn a_rejection_that_was_stored_with_every_name_is_cut_down() {
+    let (_, rejection) = with_a_late_loop(100);
+    let names: Vec<_> = (2..=100).map(|at| format!("c{at}")).chain(["bridge".into()]).collect();
+    let stored = postcard::to_stdvec(&(rejection.id, "loop", Reason::Cycle, names)).unwrap();
+    assert_eq!(postcard::from_bytes::<Rejection>(&stored).unwrap(), rejection);
+}
+
+#[test]
+fn definitions_that_wait_on_long_loops_take_effect_when_any_link_goes() {
+    for seed in 0..20 {
+        let (mut random, mut layout) = (ChaCha8Rng::seed_from_u64(seed), chain(300, 150));
+        let start = layout.clone();
+        edit(&mut layout, 2, 10, &link("bridge", 150, 149));
+        for writer in 10..20 {
+            let (to, from) = (random.random_range(0..140), random.random_range(160..300));
+            layout.apply(&edit(&mut start.clone(), writer, 20, &link(&format!("w{writer}"), to, from)));
+        }
+        for at in rand::seq::index::sample(&mut random, 140, 8) {
+            let constraint = format!("c{}", at + 1 + at % 2 * 155);
+            edit(&mut layout, 2, 30, &Request::Remove { constraint });
+            layout.self_check().unwrap();
+            assert_eq!(Layout::load(&layout.snapshot()).unwrap().digest(), layout.digest(), "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn a_rejection_that_nobody_hears_is_forgotten_and_its_author_is_told_that_it_is_gone() {
+    let (mut layout, rejection) = with_a_late_loop(100);
+    let newer = edit(&mut layout, 3, 30, &define("newer", "S1.y := 1")).definitions().next().unwrap();
+    judge(&mut layout);
+    edit(&mut layout, 3, 40, &Request::Remove { constraint: "newer".into() });
+    let behind = layout.clone();
+    assert_eq!(layout.stale_rejections(rejection.id.time()), None);
+    layout.apply_ruling(&Ruling {
+        retired: layout.stale_rejections(99).into_iter().collect(),
+        ..Ruling::default()
+    });
+    assert_eq!(layout.stale_rejections(u64::MAX), None);
+
+    let mut patched = behind.clone();
+    patched.merge(&layout.patch(behind.base())).unwrap();
+    for copy in [Layout::load(&layout.snapshot()).unwrap(), patched] {
+        assert_eq!([rejection.id, newer].map(|id| copy.standing(id)), [Standing::Gone, Standing::Accepted]);
+    }
+    assert_eq!(layout.standing(layout.constraint("c2").unwrap().id()), Standing::Accepted);
+}
