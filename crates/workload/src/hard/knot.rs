@@ -173,7 +173,7 @@ impl Knot {
             node.checked_sub(self.size().div_ceil(LAYERS)).filter(|_| self.form == Form::Layers)
         {
             // The signs alternate, so that a drag does not grow along the chain.
-            let sign = if node % 2 == 0 { 1 } else { -1 };
+            let sign = if node.is_multiple_of(2) { 1 } else { -1 };
             eq += &format!(" + {sign} * {} / 600", self.attribute(below));
             gap_mm -= sign * self.place_mm(below) / 600;
         }
