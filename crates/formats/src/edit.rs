@@ -38,6 +38,10 @@ fn read_nested(mut object: Object, depth: usize) -> Result<Request, FormatError>
             dy: object.take_thousandths("dy")?.unwrap_or(0),
         },
         "define" => return read_constraint(object),
+        "check" => return read_check(object),
+        "remove" if object.has("check") => {
+            Request::Uncheck { check: object.require("check", Object::take_str)? }
+        }
         "remove" => Request::Remove { constraint: object.require("constraint", Object::take_str)? },
         "delete" => Request::Delete { shape: object.require("shape", Object::take_str)? },
         "batch" if depth == MAX_BATCH_DEPTH => {
@@ -89,6 +93,12 @@ pub(crate) fn read_constraint(mut object: Object) -> Result<Request, FormatError
     Ok(request)
 }
 
+pub(crate) fn read_check(mut object: Object) -> Result<Request, FormatError> {
+    let (check, rule) =
+        (object.require("check", Object::take_str)?, object.require("rule", Object::take_str)?);
+    object.finish().map(|()| Request::Check { check, rule })
+}
+
 /// An edit as one JSON object, without a line ending.
 pub fn edit_json(request: &Request) -> String {
     let op = |name: &str| ObjectWriter::default().field("op", name);
@@ -107,6 +117,8 @@ pub fn edit_json(request: &Request) -> String {
             .optional("adjust", adjust.as_ref())
             .optional("computes", computes.as_ref()),
         Request::Remove { constraint } => op("remove").field("constraint", constraint),
+        Request::Check { check, rule } => op("check").field("check", check).field("rule", rule),
+        Request::Uncheck { check } => op("remove").field("check", check),
         Request::Delete { shape } => op("delete").field("shape", shape),
         Request::Batch(edits) => op("batch")
             .raw("edits", &format!("[{}]", edits.iter().map(edit_json).collect::<Vec<_>>().join(","))),

@@ -25,6 +25,7 @@ pub fn refused(refusal: &Refusal, id: Option<&str>) -> ObjectWriter {
         .optional("with", (clash || !refusal.with.is_empty()).then_some(&refusal.with))
         .optional("more", (refusal.more > 0).then_some(refusal.more))
         .optional("item", refusal.item)
+        .optional("rule", refusal.rule.as_ref())
         .field("message", &refusal.message)
 }
 
@@ -55,6 +56,11 @@ pub fn values(layout: &Layout, attributes: &[String], id: Option<&str>) -> Objec
             values.value(name, &layout.get(name).unwrap_or(Value::Error))
         });
     plain("values", id).raw("values", &values.finish())
+}
+
+/// A layout's problems.
+pub fn problems(layout: &Layout, id: Option<&str>) -> ObjectWriter {
+    plain("problems", id).raw("problems", &crate::problems_json(&layout.problems()))
 }
 
 /// A layout's digest.

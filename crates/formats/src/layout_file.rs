@@ -1,15 +1,15 @@
-//! The layout file: one shape or constraint a line.
+//! The layout file: one shape, constraint or check a line.
 //!
 //! Reading what [`write_layout`] wrote, and authoring it as one batch, gives the same values.
 
 use std::io::{self, BufRead, Write};
 
-use loft_layout::{ConstraintView, Layout, Request, ShapeView};
+use loft_layout::{CheckView, ConstraintView, Layout, Request, ShapeView};
 
-use crate::edit::{read_constraint, read_shape};
+use crate::edit::{read_check, read_constraint, read_shape};
 use crate::{FormatError, Lines, Object, ObjectWriter};
 
-/// A layout file as edits: every shape, then every constraint, each in file order.
+/// A layout file as edits: every shape, then every constraint and check, each in file order.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct LayoutFile {
     /// The edits, to be made as one batch.
@@ -40,13 +40,15 @@ fn read_line(text: &str) -> Result<Request, FormatError> {
     match Object::parse(text)? {
         object if object.has("shape") => read_shape(object),
         object if object.has("constraint") => read_constraint(object),
-        _ => Err(FormatError::new(r#"the object has neither "shape" nor "constraint""#)),
+        object if object.has("check") => read_check(object),
+        _ => Err(FormatError::new(r#"the object has no "shape", "constraint" or "check""#)),
     }
 }
 
-/// Writes every shape with its solved values, then every active constraint. Give it a buffered writer.
+/// Writes every shape with its solved values, then every active constraint, then every check. Give it a buffered writer.
 pub fn write_layout(layout: &Layout, mut output: impl Write) -> io::Result<()> {
-    for line in layout.shapes().map(shape_line).chain(layout.constraints().filter_map(constraint_line)) {
+    let lines = layout.shapes().map(shape_line).chain(layout.constraints().filter_map(constraint_line));
+    for line in lines.chain(layout.checks().map(check_line)) {
         writeln!(output, "{line}")?;
     }
     output.flush()
@@ -60,6 +62,16 @@ pub fn shape_line(shape: ShapeView) -> String {
 /// A constraint's line, if it is active.
 pub fn constraint_line(constraint: ConstraintView) -> Option<String> {
     constraint.output().map(|_| constraint_json(&constraint).finish())
+}
+
+/// A check's line.
+pub fn check_line(check: CheckView) -> String {
+    check_json(&check).finish()
+}
+
+/// A check, as a layout file has it.
+pub fn check_json(check: &CheckView) -> ObjectWriter {
+    ObjectWriter::default().field("check", &check.name()).field("rule", &check.rule())
 }
 
 /// A shape with its solved values.

@@ -15,14 +15,17 @@ pub mod event;
 mod layout_file;
 mod lines;
 mod object;
+mod problem;
 mod writer;
 
 pub use edit::{MAX_BATCH_DEPTH, edit_json, parse_edit, pass_over_envelope, read_edit};
 pub use layout_file::{
-    LayoutFile, constraint_json, constraint_line, read_layout, shape_json, shape_line, write_layout,
+    LayoutFile, check_json, check_line, constraint_json, constraint_line, read_layout, shape_json,
+    shape_line, write_layout,
 };
 pub use lines::{Lines, MAX_LINE_BYTES};
 pub use object::Object;
+pub use problem::{problem_json, problems_json};
 pub use writer::{ObjectWriter, hex};
 
 /// What is wrong with some input, and where.

@@ -95,7 +95,7 @@ fn a_file_saved_on_windows_reads_the_same() {
     let windows = format!("\u{feff}{}", FILE.replace('\n', "\r\n \r\n"));
     assert_eq!(read_layout(windows.as_bytes()).unwrap().edits, read_layout(FILE.as_bytes()).unwrap().edits);
     let error = read_layout(format!("{windows}{{}}").as_bytes()).unwrap_err();
-    assert_eq!(error.to_string(), r#"line 15: the object has neither "shape" nor "constraint""#);
+    assert_eq!(error.to_string(), r#"line 15: the object has no "shape", "constraint" or "check""#);
 }
 
 #[test]

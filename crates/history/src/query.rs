@@ -69,6 +69,10 @@ pub enum Event {
     Defined { constraint: String, rejected: Option<String> },
     /// It removed such a constraint, whose id is known if its definition is still remembered.
     Removed { constraint: Option<String> },
+    /// It added a check that names the shape.
+    Checked { check: String },
+    /// It removed such a check.
+    Unchecked { check: String },
     /// It deleted the shape.
     Deleted,
 }
@@ -158,20 +162,23 @@ impl State {
     /// Every change to some shapes that is not a write.
     fn structure(&mut self, shapes: &BTreeSet<Id>) -> io::Result<Vec<Change>> {
         let rows = self.find_all(shapes.iter().copied().map(Key::Structure).collect())?;
-        let defined = rows.iter().filter(|row| matches!(row.fact, Fact::Defined(_)));
+        let defined = rows.iter().filter(|row| matches!(row.fact, Fact::Defined(_) | Fact::Checked(_)));
         let fates = self.find_all(defined.map(|row| Key::Structure(row.at)).collect())?;
         let mut events = BTreeMap::new();
         for Row { key, at, fact } in rows {
             let Key::Structure(shape) = key else { continue };
+            let own = Key::Structure(at);
+            let own_fates = fates[fates.partition_point(|fate| fate.key < own)..]
+                .iter()
+                .take_while(|fate| fate.key == own);
             let event = match fact {
                 Fact::Created { kind, values } => {
                     let values = Field::standard(&kind).iter().cloned().zip(values).collect();
                     Event::Created { kind: kind.into(), values }
                 }
                 Fact::Defined(name) => {
-                    let (own, mut rejected) = (Key::Structure(at), None);
-                    let later = &fates[fates.partition_point(|fate| fate.key < own)..];
-                    for fate in later.iter().take_while(|fate| fate.key == own) {
+                    let mut rejected = None;
+                    for fate in own_fates {
                         if let Fact::Rejected(message) = &fate.fact {
                             rejected = Some(message.clone());
                         } else {
@@ -183,9 +190,15 @@ impl State {
                     }
                     Event::Defined { constraint: name.into(), rejected }
                 }
+                Fact::Checked(name) => {
+                    events.extend(
+                        own_fates.map(|it| ((it.at, shape), Event::Unchecked { check: name.to_string() })),
+                    );
+                    Event::Checked { check: name.into() }
+                }
                 Fact::Removed(_) => Event::Removed { constraint: None },
                 Fact::Deleted => Event::Deleted,
-                Fact::Named(_) | Fact::Wrote(_) | Fact::Rejected(_) => continue,
+                Fact::Named(_) | Fact::Wrote(_) | Fact::Rejected(_) | Fact::Unchecked => continue,
             };
             events.entry((at, shape)).or_insert(event);
         }

@@ -44,6 +44,9 @@ pub(crate) enum Fact {
     Removed(Id),
     Rejected(String),
     Deleted,
+    /// The check made at the row's priority, which has this id, names the shape.
+    Checked(Box<str>),
+    Unchecked,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -186,6 +189,13 @@ impl Rows {
                         self.push(Key::Structure(subject), at, &Fact::Removed(constraint));
                     }
                 }
+                Op::Check { name, shapes, .. } => {
+                    let checked = Fact::Checked(name.clone());
+                    shapes
+                        .iter()
+                        .for_each(|shape| self.push(Key::Structure(shape.resolve(here)), at, &checked));
+                }
+                Op::Uncheck { check } => self.push(Key::Structure(check.resolve(here)), at, &Fact::Unchecked),
                 Op::Delete { shape } => self.push(Key::Structure(shape.resolve(here)), at, &Fact::Deleted),
                 Op::Template(_) | Op::Heard { .. } => {}
             }

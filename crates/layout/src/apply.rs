@@ -3,6 +3,7 @@
 use loft_solver::{Attr, Keep, RelationId};
 use smallvec::SmallVec;
 
+use crate::checks::CheckRecord;
 use crate::verdicts::{Definition, Fate};
 use crate::writers::Progress;
 use crate::{Edit, Id, Layout, Op, Priority, Ref, WrittenBy};
@@ -118,6 +119,19 @@ impl Layout {
                 let id = constraint.resolve(edit);
                 self.rejections.remove(&(id.writer(), id));
             }
+            Op::Check { name, rule, shapes, gap } => {
+                if let Ok(compiled) = self.checks.compile(rule) {
+                    let shapes = shapes.iter().map(|shape| shape.resolve(edit)).collect();
+                    self.add_check(CheckRecord {
+                        id: priority,
+                        name: name.to_string(),
+                        compiled,
+                        shapes,
+                        gap: *gap,
+                    });
+                }
+            }
+            Op::Uncheck { check } => self.checks.remove_with(check.resolve(edit)),
         }
     }
 
@@ -160,6 +174,7 @@ impl Layout {
             self.note_fate(self.solver.priority(con), Fate::Missing);
             self.drop_constraint(con, None);
         }
+        self.checks.on(shape).into_iter().for_each(|check| self.checks.remove(check));
         self.drop_shape(shape);
     }
 }

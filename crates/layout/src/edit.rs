@@ -88,10 +88,14 @@ pub enum Op {
     Define { name: Box<str>, template: u32, shapes: Box<[Ref]>, gap: i64 },
     /// Removes a constraint. There is a keep if the author saw it active.
     Remove { constraint: Ref, keep: Option<Box<CarriedKeep>> },
-    /// Deletes a shape, and every constraint that still names it.
+    /// Deletes a shape, and every constraint and check that still names it.
     Delete { shape: Ref },
     /// Says that the author has had the rejection of one of its definitions.
     Heard { constraint: Ref },
+    /// Adds a check: its template, with its shapes and constant.
+    Check { name: Box<str>, rule: Box<Template>, shapes: Box<[Ref]>, gap: i64 },
+    /// Removes a check.
+    Uncheck { check: Ref },
 }
 
 impl Op {
@@ -107,14 +111,16 @@ impl Op {
                     && values.iter().all(fits)
             }
             Self::Template(_) => true,
-            Self::Define { name, shapes, gap, .. } => {
+            Self::Define { name, shapes, gap, .. } | Self::Check { name, shapes, gap, .. } => {
                 is_name(name) && shapes.iter().all(past) && loft_solver::in_range(*gap)
             }
             Self::Remove { constraint, keep } => {
                 past(constraint)
                     && keep.iter().all(|keep| past(&keep.shape) && past(&keep.above) && fits(&keep.value))
             }
-            Self::Delete { shape: one } | Self::Heard { constraint: one } => past(one),
+            Self::Delete { shape: one } | Self::Heard { constraint: one } | Self::Uncheck { check: one } => {
+                past(one)
+            }
         }
     }
 }
@@ -167,7 +173,7 @@ impl Edit {
         self.parts().filter(|(_, op)| matches!(op, Op::Define { .. })).map(|(id, _)| id)
     }
 
-    /// The other edits whose shapes or constraints it names: for each writer, the time of the latest. Its effect
+    /// The other edits whose shapes, constraints or checks it names: for each writer, the time of the latest. Its effect
     /// depends on whether they come first, so a server takes it only once it has them.
     pub fn named_edits(&self) -> Vec<(Writer, u64)> {
         let mut latest = BTreeMap::new();
@@ -180,7 +186,8 @@ impl Edit {
         for op in &self.ops {
             match op {
                 Op::Write { shape, .. } | Op::Delete { shape } => note(shape),
-                Op::Define { shapes, .. } => shapes.iter().for_each(&mut note),
+                Op::Define { shapes, .. } | Op::Check { shapes, .. } => shapes.iter().for_each(&mut note),
+                Op::Uncheck { check } => note(check),
                 Op::Remove { constraint, keep } => {
                     note(constraint);
                     keep.iter().for_each(|keep| note(&keep.shape));

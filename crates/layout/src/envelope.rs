@@ -6,6 +6,7 @@ use std::io::{Read, Write};
 
 use serde::{Deserialize, Serialize};
 
+use crate::checks::stored::CHECK_COLUMNS;
 use crate::columns::{Column, Reader};
 use crate::edit::require;
 use crate::{DecodeError, SNAPSHOT_VERSION};
@@ -43,31 +44,37 @@ fn encoded(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("a vector takes any bytes")
 }
 
-/// The bytes for [`split`].
-pub(crate) fn inflate<'a>(magic: &[u8], bytes: &'a [u8]) -> Result<Cow<'a, [u8]>, DecodeError> {
+/// The bytes for [`split`], and their version.
+pub(crate) fn inflate<'a>(magic: &[u8], bytes: &'a [u8]) -> Result<(Cow<'a, [u8]>, u8), DecodeError> {
     match bytes.strip_prefix(magic) {
-        Some([SNAPSHOT_VERSION, 0, plain @ ..]) => Ok(plain.into()),
-        Some([SNAPSHOT_VERSION, 1, packed @ ..]) => {
+        Some(&[version, ..]) if !(1..=SNAPSHOT_VERSION).contains(&version) => {
+            Err(DecodeError::Version(version))
+        }
+        Some(&[version, 0, ref plain @ ..]) => Ok((plain.into(), version)),
+        Some(&[version, 1, ref packed @ ..]) => {
             let mut plain =
                 Vec::with_capacity(packed.len().min(MOST_RESERVED_BYTES / USUAL_RATIO) * USUAL_RATIO);
             let read =
                 flate2::read::ZlibDecoder::new(packed).take(MAX_INFLATED_BYTES).read_to_end(&mut plain);
             require((plain.len() as u64) < MAX_INFLATED_BYTES, TOO_LARGE)?;
             plain.shrink_to_fit();
-            require(read.is_ok(), "the snapshot's compressed data is damaged").map(|()| plain.into())
+            require(read.is_ok(), "the snapshot's compressed data is damaged")
+                .map(|()| (plain.into(), version))
         }
-        Some(&[version, ..]) if version != SNAPSHOT_VERSION => Err(DecodeError::Version(version)),
         _ => Err(DecodeError::Invalid("this is not a Loft snapshot")),
     }
 }
 
-/// The header, and `count` columns.
+/// The header, and `count` columns followed by those of the checks, which version 1 lacks.
 pub(crate) fn split<'a, H: Deserialize<'a>>(
     plain: &'a [u8],
+    version: u8,
     count: usize,
 ) -> Result<(H, Vec<Reader<'a>>), DecodeError> {
     let mut whole = Reader::new(plain);
     let header = whole.take()?;
-    let columns = (0..count).map(|_| whole.take().map(Reader::new)).collect::<Result<_, _>>()?;
+    let stored = if version == 1 { count } else { count + CHECK_COLUMNS };
+    let mut columns: Vec<_> = (0..stored).map(|_| whole.take().map(Reader::new)).collect::<Result<_, _>>()?;
+    columns.resize_with(count + CHECK_COLUMNS, Reader::default);
     require(whole.rest.is_empty(), "bytes follow the snapshot").map(|()| (header, columns))
 }

@@ -1,4 +1,4 @@
-//! One copy's state: shapes, constraints, keeps and verdicts, as a function of the set of edits.
+//! One copy's state: shapes, constraints, checks, keeps and verdicts, as a function of the set of edits.
 //!
 //! An author turns a [`Request`] into an [`Edit`], which every other copy applies in any causal order. The
 //! arbiter's [`Ruling`]s make definitions final, and a [`Trailing`] copy settles what removals keep.
@@ -22,6 +22,7 @@
 
 mod apply;
 mod author;
+mod checks;
 mod columns;
 mod constraints;
 mod deflated;
@@ -35,6 +36,7 @@ mod keeps;
 #[cfg(feature = "model")]
 pub mod model;
 mod patch;
+mod problems;
 mod records;
 mod registry;
 mod request;
@@ -59,6 +61,7 @@ pub use equation::{NormalForm, adds_constant, plain_equation};
 pub use field::Field;
 pub use loft_solver::{MAX_LENGTH, MAX_TEXT_BYTES, Priority, format_mm};
 pub use patch::Base;
+pub use problems::{Problem, ProblemKind};
 pub use request::{Reason, Refusal, Request};
 pub use ruling::{Correction, MAX_NAMED, REJECTIONS_KEPT_US, Rejection, Ruling, Standing, Verdict, Verdicts};
 pub use shapes::outline::Outline;
@@ -66,7 +69,7 @@ pub use slices::SLICES;
 pub use snapshot::SNAPSHOT_VERSION;
 pub use trailing::{Settlement, Trailing, Understudy};
 pub use value::{Value, parse_mm};
-pub use view::{AttributeView, ConstraintView, Reach, ShapeView, attributes_in, rename_shapes};
+pub use view::{AttributeView, CheckView, ConstraintView, Reach, ShapeView, attributes_in, rename_shapes};
 pub use writers::{Writer, WrittenBy};
 
 /// The identity of a shape or constraint: the priority of the part of the edit that made it.
@@ -79,6 +82,7 @@ pub struct Layout {
     shapes: shapes::Shapes,
     constraints: registry::Registry<false>,
     forms: forms::Forms,
+    checks: checks::Checks,
     /// Constraints that do not fit, each with active ones, ahead of it in order, that keep it out.
     waiting: waiting::Waiting,
     /// The definitions of each edit that has no verdicts yet, in order.

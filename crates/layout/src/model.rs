@@ -141,7 +141,11 @@ impl Model {
                     self.shapes.remove(&shape);
                     self.writes.retain(|place, _| place.0 != shape);
                 }
-                Op::Write { .. } | Op::Define { .. } | Op::Heard { .. } => {}
+                Op::Write { .. }
+                | Op::Define { .. }
+                | Op::Heard { .. }
+                | Op::Check { .. }
+                | Op::Uncheck { .. } => {}
             }
         }
     }

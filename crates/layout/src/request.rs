@@ -18,10 +18,14 @@ pub enum Request {
     Define { constraint: String, eq: String, adjust: Option<Vec<String>>, computes: Option<String> },
     /// Removes a constraint, and moves nothing.
     Remove { constraint: String },
-    /// Deletes a shape and its constraints, and moves nothing.
+    /// Deletes a shape with its constraints and checks, and moves nothing.
     Delete { shape: String },
     /// Several requests, in order, as one atomic edit.
     Batch(Vec<Request>),
+    /// Adds a check: a rule that is watched and never enforced.
+    Check { check: String, rule: String },
+    /// Removes a check.
+    Uncheck { check: String },
 }
 
 /// Why an edit is refused or a definition rejected.
@@ -83,12 +87,33 @@ pub struct Refusal {
     pub more: usize,
     /// For a batch, the index of the request at fault.
     pub item: Option<usize>,
+    /// For a definition that can be kept as a check instead, the rule of that check.
+    pub rule: Option<Box<str>>,
 }
 
 impl Refusal {
     /// A refusal that involves no constraint.
     pub fn new(reason: Reason, message: impl Into<String>) -> Self {
-        Self { reason, message: message.into(), constraint: None, with: Vec::new(), more: 0, item: None }
+        Self {
+            reason,
+            message: message.into(),
+            constraint: None,
+            with: Vec::new(),
+            more: 0,
+            item: None,
+            rule: None,
+        }
+    }
+
+    /// The same, naming the constraint or check that it is about.
+    pub(crate) fn within(self, name: &str, text: &str) -> Self {
+        Self { message: format!("in {name}, `{text:.120}`: {self}"), ..self }
+    }
+
+    /// The same, saying that the definition can be kept as a check with this rule.
+    pub(crate) fn offering(self, rule: String) -> Self {
+        let message = format!("{}. It can be kept as a check", self.message.trim_end_matches('.'));
+        Self { message, rule: Some(rule.into()), ..self }
     }
 
     pub(crate) fn malformed(message: impl Into<String>) -> Self {

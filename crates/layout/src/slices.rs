@@ -1,6 +1,6 @@
 //! Digests of one slice of a layout, which are quick enough to take while people work.
 //!
-//! Each shape is in one slice, by its identity, and each constraint is in the slices of the shapes that it names.
+//! Each shape is in one slice, by its identity, and each constraint or check is in the slices of the shapes that it names.
 
 use fixedbitset::FixedBitSet;
 
@@ -25,7 +25,7 @@ fn is_in_slice(id: Id, slice: u32, count: u32) -> bool {
 }
 
 impl Layout {
-    /// A BLAKE3 hash of the shapes, writes, keeps, constraints and solved values in one slice, or else the
+    /// A BLAKE3 hash of the shapes, writes, keeps, constraints, checks and solved values in one slice, or else the
     /// whole [`digest`](Layout::digest). Past the last slice, the numbers start again from the first.
     pub fn digest_of(&self, slice: Option<u32>) -> [u8; 32] {
         let Some(slice) = slice else { return self.digest() };
@@ -48,6 +48,10 @@ impl Layout {
                 let (id, (relation, gap)) = (self.solver.priority(con), self.solver.equation(con));
                 out.put(&(id, self.constraints.given_name(con.0), &**self.forms.template(relation), gap));
                 out.put(&(self.is_unjudged(id), self.solver.is_active(con)));
+            }
+            for slot in self.checks.on(shape) {
+                let check = self.checks.get(slot);
+                out.put(&(check.id, self.checks.given_name(slot), &check.compiled.template, check.gap));
             }
         }
         blake3::hash(&out.bytes).into()

@@ -14,7 +14,7 @@ use crate::writers::Progress;
 use crate::{Field, Id, Layout, Priority, Rejection, Writer};
 
 /// The format of snapshots and checkpoints that this release writes.
-pub const SNAPSHOT_VERSION: u8 = 1;
+pub const SNAPSHOT_VERSION: u8 = 2;
 const MAGIC: &[u8] = b"LOFT";
 
 /// What differs between copies that show the same layout, or may, and so stays out of the digest.
@@ -70,7 +70,7 @@ impl Layout {
         self.pack(|_| true)
     }
 
-    /// A BLAKE3 hash of the shapes, writes, keeps, constraints, pending definitions and solved values.
+    /// A BLAKE3 hash of the shapes, writes, keeps, constraints, pending definitions, checks and solved values.
     pub fn digest(&self) -> [u8; 32] {
         let shapes = self.shapes.in_order();
         let mut solved = Column::default();
@@ -79,7 +79,9 @@ impl Layout {
             if field.is_text() { self.put_text(&mut solved, raw) } else { solved.put_near(raw) }
         }
         let mut hasher = blake3::Hasher::new();
-        for column in self.columns(&shapes).iter().chain([&solved]) {
+        // A layout with no checks has the digest that it had in version 1.
+        let checks = (self.checks.len() > 0).then(|| self.check_columns(|_| true));
+        for column in self.columns(&shapes).iter().chain([&solved]).chain(checks.iter().flatten()) {
             hasher.update(&(column.bytes.len() as u64).to_le_bytes()).update(&column.bytes);
         }
         hasher.finalize().into()
@@ -91,7 +93,8 @@ impl Layout {
         writers.sort_unstable();
         let rejections = self.rejections.values().cloned().collect();
         let bookkeeping = Bookkeeping { latest_time: self.latest_time, writers, rejections };
-        crate::envelope::seal(MAGIC, &bookkeeping, self.columns(&self.shapes.in_order()))
+        let columns = self.columns(&self.shapes.in_order()).into_iter().chain(self.check_columns(|_| true));
+        crate::envelope::seal(MAGIC, &bookkeeping, columns)
     }
 
     #[inline]

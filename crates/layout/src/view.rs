@@ -1,5 +1,6 @@
 //! Reading a solved layout.
 
+mod check;
 mod inspect;
 mod restate;
 mod trace;
@@ -8,11 +9,12 @@ use std::borrow::Cow;
 
 use loft_solver::{Attr, Con, ERROR};
 
+pub use self::check::CheckView;
 pub use self::inspect::{AttributeView, attributes_in, rename_shapes};
 pub use self::trace::Reach;
 use crate::equation::{Slotted, split_attribute};
 use crate::field::shorthand;
-use crate::{Edit, Field, Id, Layout, Op, Value, WrittenBy, attribute_name};
+use crate::{Edit, Field, Id, Layout, Op, Template, Value, WrittenBy, attribute_name};
 
 /// One shape.
 #[derive(Clone, Copy)]
@@ -90,16 +92,10 @@ impl<'a> ConstraintView<'a> {
         self.layout.constraint_name(self.con)
     }
 
-    /// A function that gives the id of a template's shape, and the name that its field shows if that is derived.
     fn names(&self) -> impl Fn(usize, &str) -> (Cow<'a, str>, Option<String>) + use<'a> {
         let layout = self.layout;
         let template = layout.forms.template(layout.solver.equation(self.con).0);
-        let shapes: Vec<u32> = layout.shapes_of(self.con).collect();
-        move |slot, field| {
-            let (_, typed) = template.term(slot, field);
-            let shown = layout.shapes.field_name(shapes[slot], &typed);
-            (layout.shapes.name(shapes[slot]), (shown != field).then(|| shown.into_owned()))
-        }
+        layout.names_in(template, layout.shapes_of(self.con).collect())
     }
 
     /// Its equation as its author wrote it, with the ids that its shapes show now.
@@ -138,6 +134,19 @@ impl<'a> ConstraintView<'a> {
 }
 
 impl Layout {
+    /// A function that gives the id of a template's shape, and the name that its field shows if that is derived.
+    fn names_in<'a>(
+        &'a self,
+        template: &'a Template,
+        shapes: Vec<u32>,
+    ) -> impl Fn(usize, &str) -> (Cow<'a, str>, Option<String>) + use<'a> {
+        move |slot, field| {
+            let (_, typed) = template.term(slot, field);
+            let shown = self.shapes.field_name(shapes[slot], &typed);
+            (self.shapes.name(shapes[slot]), (shown != field).then(|| shown.into_owned()))
+        }
+    }
+
     pub(crate) fn shown(&self, attr: Attr) -> Value {
         self.typed(attr, self.solver.value(attr)).shown()
     }

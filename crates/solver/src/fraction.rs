@@ -54,6 +54,11 @@ impl Fraction {
         self.numerator == 0
     }
 
+    /// How it compares with zero.
+    pub fn sign(self) -> Ordering {
+        self.numerator.cmp(&0)
+    }
+
     /// The opposite.
     pub fn negated(self) -> Self {
         Self { numerator: -self.numerator, ..self }
@@ -94,6 +99,6 @@ impl Fraction {
 
     /// Which is greater.
     pub fn compare(self, other: Self) -> Option<Ordering> {
-        Some(self.plus(other.negated())?.numerator.cmp(&0))
+        Some(self.plus(other.negated())?.sign())
     }
 }

@@ -80,7 +80,7 @@ pub use fraction::Fraction;
 pub use number::{ERROR, MAX_LENGTH, MAX_RAW, MAX_TEXT_BYTES, format_mm, in_range};
 pub use pile::MAX_HANDLES;
 pub use priority::{Priority, Rank};
-pub use relation::{Relation, Step};
+pub use relation::{Relation, Step, run_exactly};
 pub use slab::{NONE, Slab};
 pub use stamps::{MAX_STAMPS, Stamp, Stamps};
 pub use strings::{Arena, Texts, neighbourly_hash};

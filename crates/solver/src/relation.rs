@@ -154,8 +154,25 @@ impl Relation {
     }
 }
 
+fn checked(raw: i64) -> Option<i64> {
+    in_range(raw).then_some(raw)
+}
+
 fn run(steps: &[Step], text: bool, gap: i64, term: impl Fn(usize) -> i64, texts: &Texts) -> Option<Outcome> {
-    let checked = |raw: i64| in_range(raw).then_some(raw);
+    let (number, output) = run_exactly(steps, term, texts)?;
+    if text {
+        return Some(Outcome::Text(output));
+    }
+    checked(number?.to_micrometres()?.checked_add(gap)?).map(Outcome::Raw)
+}
+
+/// The number that some steps leave, not rounded, and the text that they append. `None` is the error value.
+#[inline]
+pub fn run_exactly(
+    steps: &[Step],
+    term: impl Fn(usize) -> i64,
+    texts: &Texts,
+) -> Option<(Option<Fraction>, String)> {
     let mut stack = SmallVec::<[Fraction; 8]>::new();
     let mut output = String::new();
     for step in steps {
@@ -178,10 +195,7 @@ fn run(steps: &[Step], text: bool, gap: i64, term: impl Fn(usize) -> i64, texts:
             return None;
         }
     }
-    if text {
-        return Some(Outcome::Text(output));
-    }
-    checked(stack.pop()?.to_micrometres()?.checked_add(gap)?).map(Outcome::Raw)
+    Some((stack.pop(), output))
 }
 
 fn combine(step: &Step, left: Fraction, right: Fraction) -> Option<Fraction> {

@@ -82,6 +82,7 @@ impl Step {
                     step.deleted.push(shape_request(shape));
                     shape.constraints().for_each(|constraint| step.note_removal(layout, constraint));
                 }
+                Request::Check { .. } | Request::Uncheck { .. } => {}
                 Request::Move { .. } | Request::Batch(_) => {
                     unreachable!("the editor makes flat batches of sets")
                 }

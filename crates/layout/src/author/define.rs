@@ -5,7 +5,7 @@ use loft_solver::{Attr, RelationId};
 use super::{Draft, check_name};
 use crate::equation::{Slotted, Statement, check_term_count, split_attribute};
 use crate::field::shorthand;
-use crate::{Field, Op, Reason, Refusal, Template, Value};
+use crate::{Field, Op, Reason, Ref, Refusal, Template, Value};
 
 /// To count the definitions that move something, a batch is solved after each, until it has changed this many
 /// attributes. The rest are counted against the values of that moment.
@@ -16,6 +16,18 @@ struct Source<'a> {
     statement: Statement<'a>,
     adjust: Option<&'a [String]>,
     computes: Option<&'a str>,
+}
+
+/// The shapes that an equation names, each once.
+pub(super) fn shapes_in<'a>(statement: &'a Statement) -> Result<Vec<&'a str>, Refusal> {
+    let mut names = Vec::new();
+    for (shape, _) in statement.attributes() {
+        if !names.contains(&shape) {
+            names.push(shape);
+            check_term_count(names.len())?;
+        }
+    }
+    Ok(names)
 }
 
 impl Draft<'_> {
@@ -30,22 +42,30 @@ impl Draft<'_> {
         if self.layout.constraint_named(name).is_some() {
             return Err(Refusal::new(Reason::Duplicate, format!("there is a constraint {name} already")));
         }
-        let bound = Statement::new(eq).and_then(|statement| {
-            let source = Source { statement, adjust, computes };
+        let explain = |refusal: Refusal| refusal.within(name, eq);
+        let source = Source { statement: Statement::new(eq).map_err(explain)?, adjust, computes };
+        let statement = &source.statement;
+        let op = self.bind(name, &source).map_err(|refusal| {
             // A mistake of grammar is the likelier cause of any failure, and has a place in the text as typed.
-            self.bind(name, &source)
-                .map_err(|refusal| source.statement.check_grammar().err().unwrap_or(refusal))
-        });
-        let explain =
-            |refusal: Refusal| Refusal { message: format!("in {name}, `{eq:.120}`: {refusal}"), ..refusal };
-        let op = bound.map_err(explain)?;
+            let refusal = explain(statement.check_grammar().err().unwrap_or(refusal));
+            let is_rule = statement.is_inequality() && self.bind_check(name, statement).is_ok();
+            if is_rule { refusal.offering(statement.as_rule()) } else { refusal }
+        })?;
 
         let id = self.next_priority();
         self.push(op)?;
         let con = self.layout.find_constraint(id).expect("its shapes and attributes were checked");
         if let Some(clash) = self.layout.clash(con) {
-            let refusal = Refusal::new(clash.reason, clash.message());
-            return Err(Refusal { with: clash.with, more: clash.more, ..refusal });
+            let refusal = Refusal {
+                with: clash.with.clone(),
+                more: clash.more,
+                ..Refusal::new(clash.reason, clash.message())
+            };
+            self.solve();
+            // A formula that does not hold asks for a change, which a check would never make.
+            let solver = &self.layout.solver;
+            let is_rule = !statement.is_one_way() || solver.holds(con, solver.term(con, 0));
+            return Err(if is_rule { refusal.offering(statement.as_rule()) } else { refusal });
         }
         let solver = &self.layout.solver;
         if !solver.holds(con, solver.term(con, 0)) {
@@ -58,13 +78,7 @@ impl Draft<'_> {
     }
 
     fn bind(&mut self, name: &str, source: &Source) -> Result<Op, Refusal> {
-        let mut names: Vec<&str> = Vec::new();
-        for (shape, _) in source.statement.attributes() {
-            if !names.contains(&shape) {
-                names.push(shape);
-                check_term_count(names.len())?;
-            }
-        }
+        let names = shapes_in(&source.statement)?;
         self.add_missing_output(&source.statement)?;
         let (mut relation, mut gap) = self.template(source, &names)?;
         // A shape whose attributes all cancel out takes no part, so the equation is restated without it.
@@ -76,11 +90,12 @@ impl Draft<'_> {
         if taking_part.len() < names.len() {
             (relation, gap) = self.template(source, &taking_part)?;
         }
-        let shapes = taking_part
-            .iter()
-            .map(|name| Ok(self.shape_ref(self.shape(name)?)))
-            .collect::<Result<_, Refusal>>()?;
+        let shapes = self.shape_refs(&taking_part)?;
         Ok(Op::Define { name: name.into(), template: self.templates[&relation], shapes, gap })
+    }
+
+    pub(super) fn shape_refs(&self, names: &[&str]) -> Result<Box<[Ref]>, Refusal> {
+        names.iter().map(|name| Ok(self.shape_ref(self.shape(name)?))).collect()
     }
 
     /// A formula may compute a further attribute that its shape does not have yet.
@@ -115,6 +130,27 @@ impl Draft<'_> {
         Err(Refusal::new(Reason::Unknown, problem))
     }
 
+    /// Gives a template the text of a statement over these shapes, and returns it with the gap.
+    pub(super) fn spell(
+        &self,
+        statement: &Statement,
+        names: &[&str],
+        mut template: Template,
+    ) -> Result<(Template, i64), Refusal> {
+        let mut numeric = !statement.has_text();
+        for (shape, field) in statement.attributes() {
+            if self.is_text(shape, field)? {
+                numeric = false;
+                let slot = names.iter().position(|&name| name == shape);
+                let further = slot.filter(|&slot| !template.term(slot, field).1.is_text());
+                template.texts.extend(further.map(|slot| Slotted(slot, field.to_owned())));
+            }
+        }
+        let gap;
+        (template.text, gap) = statement.template_text(names, numeric);
+        Ok((template, gap))
+    }
+
     /// Makes the template over these shapes, and adds it to the edit if it is not there yet.
     fn template(&mut self, source: &Source, names: &[&str]) -> Result<(RelationId, i64), Refusal> {
         let slot = |shape: &str| names.iter().position(|&name| name == shape);
@@ -128,7 +164,7 @@ impl Draft<'_> {
             Ok::<_, Refusal>(Slotted(slot(&shape).ok_or_else(stray)?, field.into_owned()))
         };
         check_term_count(source.adjust.map_or(0, <[_]>::len))?;
-        let mut template = Template {
+        let template = Template {
             adjust: source
                 .adjust
                 .map(|list| list.iter().map(|attribute| slotted(attribute)).collect())
@@ -136,16 +172,7 @@ impl Draft<'_> {
             computes: source.computes.map(slotted).transpose()?,
             ..Template::default()
         };
-        let mut numeric = !source.statement.has_text();
-        for (shape, field) in source.statement.attributes() {
-            if self.is_text(shape, field)? {
-                numeric = false;
-                let further = slot(shape).filter(|&slot| !template.term(slot, field).1.is_text());
-                template.texts.extend(further.map(|slot| Slotted(slot, field.to_owned())));
-            }
-        }
-        let gap;
-        (template.text, gap) = source.statement.template_text(names, numeric);
+        let (template, gap) = self.spell(&source.statement, names, template)?;
 
         let relation = self.layout.forms.acquire(&mut self.layout.solver, &template)?;
         let pushed = if self.templates.contains_key(&relation) {

@@ -3,6 +3,7 @@
 //! Each op is applied as it is made, by the code that other copies use, so the later requests of a batch see the
 //! earlier ones. If any is refused, all are undone.
 
+mod check;
 mod define;
 mod undo;
 mod writes;
@@ -110,6 +111,8 @@ impl Draft<'_> {
                     || Refusal::new(Reason::Unknown, format!("there is no constraint {constraint:.80}"));
                 self.remove(self.layout.constraint_named(constraint).ok_or_else(unknown)?)
             }
+            Request::Check { check, rule } => self.check(check, rule),
+            Request::Uncheck { check } => self.uncheck(check),
             Request::Delete { shape } => self.delete(shape),
             Request::Batch(_) if depth == MAX_NESTING => {
                 Err(Refusal::new(Reason::Limit, format!("batches are nested more than {MAX_NESTING} deep")))

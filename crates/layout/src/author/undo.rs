@@ -1,6 +1,7 @@
 //! Taking back the ops of an edit that is refused part-way.
 
 use super::Draft;
+use crate::checks::CheckRecord;
 use crate::records::{AttrRecord, ConstraintRecord, ShapeRecord};
 use crate::{Field, Id, Op, Priority};
 
@@ -8,6 +9,8 @@ pub(super) enum Undo {
     DropShape(Id),
     DropConstraint(Id),
     DropFurther(Id, Box<Field>),
+    DropCheck(Id),
+    RestoreCheck(Box<CheckRecord>),
     RestoreAttr(Id, Box<AttrRecord>),
     RestoreShape(Box<ShapeRecord>),
     RestoreConstraint(Box<ConstraintRecord>),
@@ -21,7 +24,12 @@ impl Draft<'_> {
             Some(attr) => Undo::RestoreAttr(shape, layout.attr_record(field, attr).into()),
             None => Undo::DropFurther(shape, field.clone().into()),
         };
+        let restore_check = |check| Undo::RestoreCheck(layout.check_record(check).into());
         match op {
+            Op::Check { .. } => self.undo.push(Undo::DropCheck(priority)),
+            Op::Uncheck { check } => {
+                self.undo.extend(layout.checks.find(check.resolve(edit)).map(restore_check))
+            }
             Op::Create { .. } => self.undo.push(Undo::DropShape(priority)),
             Op::Define { .. } => self.undo.push(Undo::DropConstraint(priority)),
             Op::Write { shape, field, .. } => self.undo.push(restore(shape.resolve(edit), field)),
@@ -33,6 +41,8 @@ impl Draft<'_> {
             }
             Op::Delete { shape } => {
                 let shape = layout.shapes.find(shape.resolve(edit));
+                self.undo
+                    .extend(shape.into_iter().flat_map(|shape| layout.checks.on(shape)).map(restore_check));
                 self.undo.extend(shape.map(|shape| Undo::RestoreShape(layout.shape_record(shape).into())));
             }
             Op::Template(_) | Op::Heard { .. } => {}
@@ -46,6 +56,8 @@ impl Draft<'_> {
             match undo {
                 Undo::DropShape(id) => layout.delete(id),
                 Undo::DropConstraint(id) => layout.remove(id, None),
+                Undo::DropCheck(id) => layout.checks.remove_with(id),
+                Undo::RestoreCheck(record) => drop(layout.add_check(*record)),
                 Undo::DropFurther(id, field) => {
                     layout.drop_further(layout.shapes.find(id).expect("restored"), &field)
                 }

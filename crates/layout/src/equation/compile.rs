@@ -2,9 +2,9 @@
 
 use loft_solver::Relation;
 
-use super::lexer::{Kind, tokens};
+use super::lexer::{Kind, Token, tokens};
 use super::linear::Sum;
-use super::parser::{Equation, Expr, Term, parse};
+use super::parser::{Equation, Expr, Sign, Term, parse};
 use super::template::slot_of;
 use super::{Slotted, Template, formula};
 use crate::{Reason, Refusal};
@@ -39,15 +39,24 @@ pub(crate) fn check_term_count(count: usize) -> Result<(), Refusal> {
     Ok(())
 }
 
-pub(crate) fn compile(template: &Template) -> Result<Form, Refusal> {
-    let tokens = tokens(&template.text)?;
+/// A template's equation, and how many shapes it names.
+pub(super) fn parse_template(template: &Template, tokens: &[Token]) -> Result<(Equation, usize), Refusal> {
     let mut shapes = 0;
-    let equation = parse(&template.text, &tokens, |shape, field| {
+    let equation = parse(&template.text, tokens, |shape, field| {
         let slot = slot_of(shape)?;
         shapes = shapes.max(slot + 1);
         Some(template.term(slot, field))
     })?;
-    let (terms, relation) = if equation.one_way {
+    Ok((equation, shapes))
+}
+
+pub(crate) fn compile(template: &Template) -> Result<Form, Refusal> {
+    let tokens = tokens(&template.text)?;
+    let (equation, shapes) = parse_template(template, &tokens)?;
+    if matches!(equation.sign, Sign::AtMost | Sign::AtLeast) {
+        return Err(Refusal::malformed("a constraint cannot enforce <= or >="));
+    }
+    let (terms, relation) = if equation.sign == Sign::OneWay {
         if !matches!(tokens.get(1).map(|token| &token.kind), Some(Kind::Symbol(":="))) {
             return Err(formula::not_an_attribute());
         }

@@ -5,10 +5,13 @@ use loft_solver::{Relation, Step};
 use super::parser::{Expr, Function, Term};
 use crate::Refusal;
 
-struct Program {
-    /// The output, then the inputs. An input may repeat the output, which the solver finds to be a cycle.
-    terms: Vec<Term>,
-    steps: Vec<Step>,
+#[derive(Default)]
+pub(super) struct Program {
+    /// The output if there is one, then the inputs. An input may repeat the output, which the solver finds to be a
+    /// cycle.
+    pub terms: Vec<Term>,
+    outputs: usize,
+    pub steps: Vec<Step>,
 }
 
 /// The terms and relation for `left := right`.
@@ -25,7 +28,7 @@ pub(crate) fn compile(left: Expr, right: Expr) -> Result<(Vec<Term>, Relation), 
         _ => return Err(not_an_attribute()),
     };
     let text = output.1.is_text();
-    let mut program = Program { terms: vec![output], steps: Vec::new() };
+    let mut program = Program { terms: vec![output], outputs: 1, steps: Vec::new() };
     if text { program.text(&right) } else { program.number(&right) }?;
     Ok((program.terms, Relation::formula(program.steps, text)))
 }
@@ -36,15 +39,15 @@ pub(crate) fn not_an_attribute() -> Refusal {
 
 impl Program {
     fn input(&mut self, term: &Term) -> Result<usize, Refusal> {
-        let known = self.terms[1..].iter().position(|input| input == term);
-        let index = known.map_or(self.terms.len(), |index| index + 1);
+        let known = self.terms[self.outputs..].iter().position(|input| input == term);
+        let index = known.map_or(self.terms.len(), |index| index + self.outputs);
         if known.is_none() {
             self.terms.push(term.clone());
         }
         super::compile::check_term_count(self.terms.len()).map(|()| index)
     }
 
-    fn text(&mut self, expr: &Expr) -> Result<(), Refusal> {
+    pub fn text(&mut self, expr: &Expr) -> Result<(), Refusal> {
         let step = match expr {
             Expr::Join(parts) => return parts.iter().try_for_each(|part| self.text(part)),
             Expr::Text(text) => Step::AppendText(text.clone()),
@@ -55,7 +58,7 @@ impl Program {
         Ok(())
     }
 
-    fn number(&mut self, expr: &Expr) -> Result<(), Refusal> {
+    pub fn number(&mut self, expr: &Expr) -> Result<(), Refusal> {
         let step = match expr {
             Expr::Number(number) => Step::Constant(*number),
             Expr::Attribute(term) if !term.1.is_text() => Step::Term(self.input(term)?),

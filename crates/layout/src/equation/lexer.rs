@@ -100,6 +100,10 @@ fn token(rest: &str, at: usize) -> Result<(Kind<'_>, usize), &'static str> {
             Ok((Kind::Text(text), strings.byte_offset()))
         }
         b':' if rest.starts_with(":=") => Ok((Kind::Symbol(&rest[..2]), 2)),
+        b'<' | b'>' if rest[1..].starts_with('=') => Ok((Kind::Symbol(&rest[..2]), 2)),
+        b'<' | b'>' => Err("only a check can compare, and it uses <=, >= or ="),
+        _ if rest.starts_with('≤') => Ok((Kind::Symbol("<="), '≤'.len_utf8())),
+        _ if rest.starts_with('≥') => Ok((Kind::Symbol(">="), '≥'.len_utf8())),
         b'=' | b'+' | b'-' | b'*' | b'/' | b'&' | b'(' | b')' | b',' => Ok((Kind::Symbol(&rest[..1]), 1)),
         first => {
             let problem =

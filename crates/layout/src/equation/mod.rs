@@ -6,12 +6,14 @@ mod lexer;
 mod linear;
 mod normal;
 mod parser;
+mod rule;
 mod template;
 mod typed;
 
 pub(crate) use compile::{Form, check_term_count, compile};
 pub use lexer::{attribute_name, split_attribute};
 pub use normal::{NormalForm, adds_constant};
+pub(crate) use rule::{Outcome, Rule};
 pub use template::Template;
 pub(crate) use template::{Slotted, Statement, slot_of};
 pub use typed::plain_equation;

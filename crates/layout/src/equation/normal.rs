@@ -4,7 +4,7 @@ use loft_solver::{Fraction, format_mm};
 
 use super::lexer::{attribute_name, tokens};
 use super::linear::Sum;
-use super::parser::{Equation, Expr, parse};
+use super::parser::{Equation, Expr, Sign, parse};
 use crate::Field;
 use crate::field::shorthand;
 
@@ -61,9 +61,11 @@ fn join_edges(terms: &mut Vec<(usize, String, Fraction)>, from: usize) {
 }
 
 impl NormalForm {
-    /// `None` if the equation cannot be read, or is not linear.
+    /// `None` if the equation cannot be read, is an inequality, or is not linear.
     pub fn of(eq: &str) -> Option<Self> {
-        let (Equation { left, one_way, right }, shapes) = read(eq)?;
+        let (Equation { left, sign, right }, shapes) = read(eq)?;
+        let one_way = sign == Sign::OneWay;
+        (one_way || sign == Sign::Equal).then_some(())?;
         let sum = Sum::of(&left).ok()?.minus(Sum::of(&right).ok()?).ok()?;
         let terms = sum.terms.iter().filter(|(_, coefficient)| !coefficient.is_zero());
         let mut terms: Vec<_> = terms.map(|((slot, field), by)| (*slot, field.name().into(), *by)).collect();

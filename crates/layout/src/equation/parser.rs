@@ -31,9 +31,18 @@ pub(crate) enum Expr {
     Call(Function, Vec<Expr>),
 }
 
+/// What stands between the two sides.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Sign {
+    Equal,
+    OneWay,
+    AtMost,
+    AtLeast,
+}
+
 pub(crate) struct Equation {
     pub left: Expr,
-    pub one_way: bool,
+    pub sign: Sign,
     pub right: Expr,
 }
 
@@ -52,10 +61,16 @@ pub(crate) fn parse<'a>(
 ) -> Result<Equation, Refusal> {
     let mut parser = Parser { source, rest: tokens, depth: 0, resolve };
     let left = parser.join()?;
-    let one_way = parser.take(&["=", ":="]).ok_or_else(|| parser.error("expected = or :="))? == ":=";
+    let sign = match parser.take(&["=", ":=", "<=", ">="]) {
+        Some("=") => Sign::Equal,
+        Some(":=") => Sign::OneWay,
+        Some("<=") => Sign::AtMost,
+        Some(_) => Sign::AtLeast,
+        None => return Err(parser.error("expected = or :=, or in a check =, <= or >=")),
+    };
     let right = parser.join()?;
     if parser.rest.is_empty() {
-        Ok(Equation { left, one_way, right })
+        Ok(Equation { left, sign, right })
     } else {
         Err(parser.error("expected the end"))
     }

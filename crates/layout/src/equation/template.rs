@@ -108,6 +108,20 @@ impl<'a> Statement<'a> {
         self.has_symbol(":=")
     }
 
+    /// Whether it has `<=` or `>=`.
+    pub fn is_inequality(&self) -> bool {
+        self.has_symbol("<=") || self.has_symbol(">=")
+    }
+
+    /// The same as the rule of a check, which has `=` for `:=`.
+    pub fn as_rule(&self) -> String {
+        let mut rule = self.source.to_owned();
+        if let Some(sign) = self.tokens.iter().find(|token| matches!(token.kind, Kind::Symbol(":="))) {
+            rule.replace_range(sign.span.clone(), "=");
+        }
+        rule
+    }
+
     /// Whether it has a text or joins texts.
     pub fn has_text(&self) -> bool {
         self.has_symbol("&") || self.tokens.iter().any(|token| matches!(token.kind, Kind::Text(_)))

@@ -7,6 +7,7 @@ use loft_solver::RelationId;
 use smallvec::SmallVec;
 
 use super::{Base, COLUMNS, Col, Header, MAGIC};
+use crate::checks::stored::StoredChecks;
 use crate::columns::Reader;
 use crate::edit::{LATEST_TIME, is_name, require};
 use crate::keeps::Slot;
@@ -29,8 +30,8 @@ impl Layout {
     /// A copy must not have forgotten a writer that was retired after that base. After an error the layout can be
     /// read, but may hold a part of the patch, and should be replaced.
     pub fn merge(&mut self, patch: &[u8]) -> Result<(), DecodeError> {
-        let plain = envelope::inflate(MAGIC, patch)?;
-        let (header, columns): (Header, _) = envelope::split(&plain, COLUMNS)?;
+        let (plain, version) = envelope::inflate(MAGIC, patch)?;
+        let (header, columns): (Header, _) = envelope::split(&plain, version, COLUMNS)?;
         let Header { base, writers, latest_time, unjudged, rejections, shapes, constraints } = header;
         let in_range =
             |table: &Base, time| table.0.iter().all(|(_, last)| last.time <= time && last.seq < 1 << 62);
@@ -113,6 +114,7 @@ impl<'a> Merger<'a> {
         let (mut kinds, mut fields) = (Vec::new(), Vec::new());
         (0..shapes.1).try_for_each(|_| self.merge_shape(&mut kinds, &mut fields))?;
         (0..constraints.1).try_for_each(|_| self.merge_constraint())?;
+        self.merge_checks()?;
         require(self.columns.iter().all(|column| column.rest.is_empty()), "bytes follow the patch")
     }
 
@@ -160,6 +162,26 @@ impl<'a> Merger<'a> {
                 require(slot.version.time() <= self.other.latest_time, "a keep is in the future")?;
                 let attr = shape.and_then(|shape| self.layout.attr_or_unwritten(shape, field));
                 attr.into_iter().for_each(|attr| self.layout.merge_slot(attr, &slot));
+            }
+        }
+        Ok(())
+    }
+
+    fn merge_checks(&mut self) -> Result<(), DecodeError> {
+        let layout = &mut *self.layout;
+        let StoredChecks { known, described } =
+            layout.read_checks(&mut self.columns[COLUMNS..], self.other.latest_time)?;
+        for check in layout.checks.in_order() {
+            let id = layout.checks.get(check).id;
+            let is_live =
+                known.binary_search(&id).is_ok() || described.binary_search_by_key(&id, |it| it.id).is_ok();
+            if !is_live && self.other.has_seen(id) {
+                layout.checks.remove(check);
+            }
+        }
+        for check in described {
+            if !layout.has_seen(check.id) {
+                layout.add_check(check);
             }
         }
         Ok(())

@@ -1,7 +1,7 @@
 //! Patches: what one layout has that another lacks, for when the edits between them are too many, or gone.
 //!
 //! The layout that is behind states its [`base`](Layout::base): how far each writer has got. The other leaves
-//! out of its [`patch`](Layout::patch) every shape, write, keep and constraint from an edit in that base. It lists
+//! out of its [`patch`](Layout::patch) every shape, write, keep, constraint and check from an edit in that base. It lists
 //! the identities that it still has, which takes a byte each before compression, and so tells what was removed.
 //! Any layout that has all of the base can [`merge`](Layout::merge) the patch, whatever else it has.
 
@@ -116,7 +116,8 @@ impl Layout {
             shapes: (shapes.len(), described_shapes),
             constraints: (live_constraints, constraints.len()),
         };
-        crate::envelope::seal(MAGIC, &header, maker.out)
+        let checks = self.check_columns(|id| maker.is_new(id));
+        crate::envelope::seal(MAGIC, &header, maker.out.into_iter().chain(checks))
     }
 }
 

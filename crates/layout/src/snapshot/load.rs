@@ -23,8 +23,9 @@ const MOST_RESERVED_TERMS: usize = 8;
 impl Layout {
     /// Reads a snapshot or checkpoint, and solves it.
     pub fn load(bytes: &[u8]) -> Result<Self, DecodeError> {
-        let plain = envelope::inflate(MAGIC, bytes)?;
-        let (Bookkeeping { latest_time, writers, rejections }, columns) = envelope::split(&plain, COLUMNS)?;
+        let (plain, version) = envelope::inflate(MAGIC, bytes)?;
+        let (Bookkeeping { latest_time, writers, rejections }, columns) =
+            envelope::split(&plain, version, COLUMNS)?;
         let in_range = |progress: &Progress| progress.time <= latest_time && progress.seq < 1 << 62;
         require(
             latest_time <= LATEST_TIME && writers.iter().all(|entry| in_range(&entry.1)),
@@ -153,7 +154,10 @@ impl<'a> Loader<'a> {
         }
         self.load_shapes(shapes)?;
         require(self.texts.drain(..).all(|left| left.len() == 0), "bytes follow the snapshot")?;
-        self.load_constraints(constraints, shapes, attributes)
+        self.load_constraints(constraints, shapes, attributes)?;
+        let checks = self.layout.read_checks(&mut self.columns[COLUMNS..], self.layout.latest_time)?;
+        let fit = checks.known.is_empty() && checks.described.into_iter().all(|it| self.layout.add_check(it));
+        require(fit, "a check does not match its shapes")
     }
 
     fn load_shapes(&mut self, count: usize) -> Result<(), DecodeError> {

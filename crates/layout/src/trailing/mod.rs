@@ -220,7 +220,7 @@ impl Trailing {
     /// Reads a [`checkpoint`](Trailing::checkpoint).
     pub fn load(bytes: &[u8]) -> Result<Self, DecodeError> {
         let (version, rest) = postcard::take_from_bytes(bytes)?;
-        if version != crate::SNAPSHOT_VERSION {
+        if !(1..=crate::SNAPSHOT_VERSION).contains(&version) {
             return Err(DecodeError::Version(version));
         }
         let (progress, rest): (Progress, _) = postcard::take_from_bytes(rest)?;

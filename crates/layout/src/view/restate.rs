@@ -17,7 +17,8 @@ impl Layout {
                 let id = target.resolve(edit.priority());
                 let shape = || Some(self.shape_with(id)?.name().into());
                 let constraint = || Some(self.constraint_name(self.find_constraint(id)?).into());
-                shape().or_else(constraint).or_else(|| made.get(&id).cloned())
+                let check = || Some(self.check_with(id)?.name().into());
+                shape().or_else(constraint).or_else(check).or_else(|| made.get(&id).cloned())
             };
             requests.extend(match op {
                 Op::Write { shape, field, value } => Some(match name_of(shape) {
@@ -43,9 +44,15 @@ impl Layout {
                     name_of(constraint).map(|constraint| Ok(Request::Remove { constraint }))
                 }
                 Op::Delete { shape } => name_of(shape).map(|shape| Ok(Request::Delete { shape })),
+                Op::Check { name, rule, shapes, gap } => {
+                    let shapes: Vec<_> = shapes.iter().map(name_of).collect();
+                    let check = |rule| Request::Check { check: name.to_string(), rule };
+                    filled("check", rule, &shapes, *gap).map(|rule| rule.map(check))
+                }
+                Op::Uncheck { check } => name_of(check).map(|check| Ok(Request::Uncheck { check })),
                 Op::Heard { .. } => None,
             });
-            if let Op::Create { name, .. } | Op::Define { name, .. } = op {
+            if let Op::Create { name, .. } | Op::Define { name, .. } | Op::Check { name, .. } = op {
                 made.insert(id, name.to_string());
             }
         }
@@ -61,25 +68,39 @@ fn typed(value: &Value) -> String {
     }
 }
 
-/// `None` if the template makes no sense, so that it never defined anything.
+/// A template's text, or a description if a shape is gone. `None` if it makes no sense, so that it never made anything.
+fn filled(
+    what: &str,
+    template: &Template,
+    shapes: &[Option<String>],
+    gap: i64,
+) -> Option<Result<String, String>> {
+    let is_sound = super::attributes_in(&template.text).ok()?.iter().all(|(it, _)| slot_of(it).is_some());
+    let text = is_sound.then(|| template.fill(|slot, _| (shape_in(shapes, slot), None), gap))?;
+    Some(if shapes.contains(&None) {
+        Err(format!("the {what} {text}, of which a shape is gone"))
+    } else {
+        Ok(text)
+    })
+}
+
+fn shape_in(shapes: &[Option<String>], slot: usize) -> &str {
+    shapes.get(slot).and_then(Option::as_deref).unwrap_or("gone")
+}
+
 fn definition(
     name: &str,
     template: &Template,
     shapes: &[Option<String>],
     gap: i64,
 ) -> Option<Result<Request, String>> {
-    let shape = |slot: usize| shapes.get(slot).and_then(Option::as_deref).unwrap_or("gone");
-    let is_sound = super::attributes_in(&template.text).ok()?.iter().all(|(it, _)| slot_of(it).is_some());
-    let eq = is_sound.then(|| template.fill(|slot, _| (shape(slot), None), gap))?;
-    if shapes.contains(&None) {
-        return Some(Err(format!("the constraint {eq}, of which a shape is gone")));
-    }
-    let attribute = |Slotted(slot, field): &Slotted| attribute_name(shape(*slot), field);
+    let attribute = |Slotted(slot, field): &Slotted| attribute_name(shape_in(shapes, *slot), field);
     let adjust = template.adjust.as_ref().map(|list| list.iter().map(attribute).collect());
-    Some(Ok(Request::Define {
+    let computes = template.computes.as_ref().map(attribute);
+    Some(filled("constraint", template, shapes, gap)?.map(|eq| Request::Define {
         constraint: name.into(),
         eq,
         adjust,
-        computes: template.computes.as_ref().map(attribute),
+        computes,
     }))
 }

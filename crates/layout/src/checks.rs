@@ -1,0 +1,166 @@
+//! Checks: rules that are watched and never enforced.
+//!
+//! The solver does not know of them, and they hold no outcome: each is worked out when it is read. So they cost an
+//! edit nothing unless it adds or removes one, or deletes a shape that one names.
+
+pub(crate) mod stored;
+
+use std::borrow::Cow;
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
+
+use loft_solver::{ERROR, Slab};
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+use crate::equation::{Outcome, Rule};
+use crate::registry::Registry;
+use crate::{Id, Layout, Refusal, Template};
+
+/// A template and its rule, which many checks share.
+pub(crate) struct Compiled {
+    pub template: Template,
+    pub rule: Rule,
+}
+
+#[derive(Clone)]
+pub(crate) struct Check {
+    pub id: Id,
+    pub compiled: Arc<Compiled>,
+    pub shapes: SmallVec<[u32; 4]>,
+    pub gap: i64,
+}
+
+/// A check apart from any one copy's slots.
+pub(crate) struct CheckRecord {
+    pub id: Id,
+    pub name: String,
+    pub compiled: Arc<Compiled>,
+    pub shapes: SmallVec<[Id; 2]>,
+    pub gap: i64,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Checks {
+    slab: Slab<Check>,
+    registry: Registry<true>,
+    /// The templates in use, each with how many checks use it.
+    rules: FxHashMap<Template, (Arc<Compiled>, usize)>,
+    /// Each shape, with each check that names it.
+    naming: BTreeSet<(u32, u32)>,
+}
+
+impl Checks {
+    pub fn len(&self) -> usize {
+        self.registry.len()
+    }
+
+    pub fn get(&self, check: u32) -> &Check {
+        &self.slab[check]
+    }
+
+    pub fn find(&self, id: Id) -> Option<u32> {
+        self.registry.find(id, |slot| self.slab[slot].id)
+    }
+
+    pub fn named(&self, name: &str) -> Option<u32> {
+        self.registry.named(name, |slot| self.slab[slot].id)
+    }
+
+    pub fn name(&self, check: u32) -> Cow<'_, str> {
+        self.registry.name(check, |slot| self.slab[slot].id)
+    }
+
+    pub fn given_name(&self, check: u32) -> &str {
+        self.registry.given_name(check)
+    }
+
+    pub fn in_order(&self) -> Vec<u32> {
+        self.registry.in_order(|slot| self.slab[slot].id)
+    }
+
+    /// The checks that name a shape, in order of identity.
+    pub fn on(&self, shape: u32) -> Vec<u32> {
+        let mut found: Vec<u32> = self.naming.range((shape, 0)..=(shape, u32::MAX)).map(|it| it.1).collect();
+        found.sort_unstable_by_key(|&check| self.slab[check].id);
+        found
+    }
+
+    /// The checks whose first shape is in some slots.
+    pub fn first_in(&self, shapes: Range<u32>) -> impl Iterator<Item = u32> {
+        let naming = self.naming.range((shapes.start, 0)..(shapes.end, 0));
+        naming.filter(|&&(shape, check)| self.slab[check].shapes[0] == shape).map(|&(_, check)| check)
+    }
+
+    pub fn compile(&self, template: &Template) -> Result<Arc<Compiled>, Refusal> {
+        match self.rules.get(template) {
+            Some((compiled, _)) => Ok(compiled.clone()),
+            None => Ok(Arc::new(Compiled { template: template.clone(), rule: Rule::compile(template)? })),
+        }
+    }
+
+    fn insert(&mut self, check: Check, name: &str) {
+        match self.rules.get_mut(&check.compiled.template) {
+            Some((_, uses)) => *uses += 1,
+            None => drop(self.rules.insert(check.compiled.template.clone(), (check.compiled.clone(), 1))),
+        }
+        let slot = self.slab.insert(check);
+        self.naming.extend(self.slab[slot].shapes.iter().map(|&shape| (shape, slot)));
+        self.registry.insert_identity(slot, |slot| self.slab[slot].id);
+        self.registry.insert_name(slot, name);
+    }
+
+    pub fn remove(&mut self, check: u32) {
+        let Check { id, compiled, shapes, .. } = &self.slab[check];
+        for &shape in shapes {
+            self.naming.remove(&(shape, check));
+        }
+        let (_, uses) = self.rules.get_mut(&compiled.template).expect("a template in use");
+        *uses -= 1;
+        if *uses == 0 {
+            self.rules.remove(&compiled.template);
+        }
+        self.registry.remove(check, *id);
+        self.slab.remove(check);
+    }
+
+    pub fn remove_with(&mut self, id: Id) {
+        self.find(id).into_iter().for_each(|check| self.remove(check));
+    }
+}
+
+impl Layout {
+    /// Adds a check, unless it is here already, a shape that it names is gone, or its rule needs other shapes.
+    pub(crate) fn add_check(&mut self, record: CheckRecord) -> bool {
+        let CheckRecord { id, name, compiled, shapes, gap } = record;
+        let shapes: Option<SmallVec<_>> = shapes.iter().map(|&shape| self.shapes.find(shape)).collect();
+        let fits =
+            |shapes: &SmallVec<_>| shapes.len() == compiled.rule.shapes && self.checks.find(id).is_none();
+        let Some(shapes) = shapes.filter(fits) else { return false };
+        self.checks.insert(Check { id, compiled, shapes, gap }, &name);
+        true
+    }
+
+    pub(crate) fn check_record(&self, check: u32) -> CheckRecord {
+        let Check { id, compiled, shapes, gap } = self.checks.get(check);
+        CheckRecord {
+            id: *id,
+            name: self.checks.given_name(check).to_owned(),
+            compiled: compiled.clone(),
+            shapes: shapes.iter().map(|&shape| self.shapes.id(shape)).collect(),
+            gap: *gap,
+        }
+    }
+
+    /// What a check says of the solved values. An attribute that no edit has written counts as an error.
+    pub(crate) fn judge_check(&self, check: u32) -> Outcome {
+        let Check { compiled, shapes, gap, .. } = self.checks.get(check);
+        let value = |(slot, field): &(usize, _)| {
+            let attr = self.shapes.attr(shapes[*slot], field).filter(|&attr| !self.is_unwritten(attr));
+            attr.map_or(ERROR, |attr| self.solver.value(attr))
+        };
+        let values: SmallVec<[i64; 8]> = compiled.rule.terms.iter().map(value).collect();
+        compiled.rule.judge(&values, *gap, &self.solver.texts)
+    }
+}

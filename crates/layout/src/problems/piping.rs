@@ -1,0 +1,159 @@
+//! Branches and fittings that have come off their pipes.
+//!
+//! Each is tied to its pipe in a way that lets it slide, so every constraint still holds when it slides past the end.
+
+use loft_solver::{Attr, Con, in_range};
+
+use super::{Problem, ProblemKind};
+use crate::equation::Outcome;
+use crate::field::PIPE_KIND;
+use crate::{Field, Layout, format_mm};
+
+type Point = [i64; 2];
+
+/// The fields of a pipe's start and end, by axis.
+static ENDS: [[Field; 2]; 2] = [[Field::X1, Field::Y1], [Field::X2, Field::Y2]];
+
+/// Whether a kind of shape belongs on the line of a pipe, and not beside it as a label does.
+fn is_fitting(kind: &str) -> bool {
+    matches!(kind, "flange" | "tee" | "pump") || kind.ends_with("valve")
+}
+
+/// A pipe's start and end.
+#[derive(Clone, Copy)]
+struct Line([Point; 2]);
+
+impl Line {
+    /// The axis that it runs along, if it is level or upright.
+    fn heading(self) -> Option<usize> {
+        let Self([from, to]) = self;
+        (0..2).find(|&axis| from[1 - axis] == to[1 - axis])
+    }
+
+    /// The nearest place on it, and whether the point lies beyond one of its ends.
+    fn nearest(self, point: Point) -> (Point, bool) {
+        let Self([from, to]) = self;
+        let offset = |point: Point| [0, 1].map(|axis| i128::from(point[axis] - from[axis]));
+        let (run, away) = (offset(to), offset(point));
+        let (whole, part) = (run[0] * run[0] + run[1] * run[1], away[0] * run[0] + away[1] * run[1]);
+        let along = |axis: usize| from[axis] + (run[axis] * part.clamp(0, whole) / whole.max(1)) as i64;
+        ([0, 1].map(along), !(0..=whole).contains(&part))
+    }
+}
+
+fn distance(from: Point, to: Point) -> i64 {
+    let square = |axis: usize| i128::from(to[axis] - from[axis]).pow(2);
+    (square(0) + square(1)).isqrt() as i64
+}
+
+impl Layout {
+    /// Two of a shape's numbers, unless one is an error.
+    fn pair(&self, shape: u32, fields: &[Field; 2]) -> Option<Point> {
+        let number =
+            |field| Some(self.solver.value(self.shapes.attr(shape, field)?)).filter(|&it| in_range(it));
+        Some([number(&fields[0])?, number(&fields[1])?])
+    }
+
+    fn line(&self, pipe: u32) -> Option<Line> {
+        Some(Line([self.pair(pipe, &ENDS[0])?, self.pair(pipe, &ENDS[1])?]))
+    }
+
+    pub(super) fn find_loose(&self, shape: u32, found: &mut Vec<Problem>) {
+        match self.shapes.kind(shape) {
+            PIPE_KIND => found.extend((0..2).filter_map(|end| self.loose_branch(shape, end))),
+            kind if is_fitting(kind) => found.extend(self.loose_fitting(shape)),
+            _ => {}
+        }
+    }
+
+    /// An end that is held in line with pipes across it, is free to slide along them, and is on none of them.
+    fn loose_branch(&self, branch: u32, end: usize) -> Option<Problem> {
+        let line = self.line(branch)?;
+        let (axis, at) = (line.heading()?, line.0[end]);
+        let (held, sliding) =
+            (self.shapes.attr(branch, &ENDS[end][axis])?, self.shapes.attr(branch, &ENDS[end][1 - axis])?);
+        if self.solver.constraints_at(sliding).any(|con| self.ties_to_another(con, sliding)) {
+            return None;
+        }
+        let across = |con: Con| {
+            let mut others = self.solver.terms(con).filter(|&term| term != held);
+            let (Some(side), None) = (others.next(), others.next()) else { return None };
+            let (pipe, field) = self.place(side);
+            let line = self.line(pipe).filter(|line| pipe != branch && line.heading() == Some(1 - axis))?;
+            let (nearest, _) = line.nearest(at);
+            (ENDS.iter().any(|end| end[axis] == *field) && nearest[axis] == at[axis])
+                .then_some((pipe, nearest))
+        };
+        let (pipe, nearest) = self.closest(at, self.solver.constraints_at(held).filter_map(across))?;
+        (nearest != at)
+            .then(|| self.loose(ProblemKind::Branch, self.attr_name(held), [branch, pipe], [at, nearest]))?
+    }
+
+    /// Whether a constraint may move an attribute because of another shape.
+    fn ties_to_another(&self, con: Con, attr: Attr) -> bool {
+        let solver = &self.solver;
+        solver.terms(con).take(solver.adjustable(con)).any(|term| term == attr)
+            && solver.terms(con).any(|term| solver.owner(term) != solver.owner(attr))
+    }
+
+    /// A fitting that follows some pipes one way, and is on none of them. It is on one whose line passes through it,
+    /// and if it is placed by both of the pipe's ends, its middle must lie between them.
+    fn loose_fitting(&self, fitting: u32) -> Option<Problem> {
+        let (corner, size) =
+            (self.pair(fitting, &[Field::X, Field::Y])?, self.pair(fitting, &[Field::W, Field::H])?);
+        let middle = [0, 1].map(|axis| corner[axis] + size[axis] / 2);
+        let mut pipes = Vec::new();
+        for (axis, field) in [Field::X, Field::Y].iter().enumerate() {
+            let (solver, own) = (&self.solver, self.shapes.attr(fitting, field)?);
+            let follows = |&con: &Con| solver.adjustable(con) == 1 && solver.term(con, 0) == own;
+            for con in solver.constraints_at(own).filter(follows) {
+                for pipe in solver.terms(con).map(|term| solver.owner(term)) {
+                    let reads = |end: &[Field; 2]| {
+                        solver.terms(con).any(|term| self.shapes.attr(pipe, &end[axis]) == Some(term))
+                    };
+                    if self.shapes.kind(pipe) == PIPE_KIND && ENDS.iter().any(reads) {
+                        pipes.push((pipe, self.line(pipe)?.nearest(middle), ENDS.iter().all(reads)));
+                    }
+                }
+            }
+        }
+        let is_on = |&(pipe, (nearest, is_beyond), _): &(u32, (Point, bool), bool)| {
+            let is_inside =
+                (0..2).all(|axis| (nearest[axis] - middle[axis]).abs() <= (size[axis].abs() + 1) / 2);
+            let rides = pipes.iter().any(|other| other.0 == pipe && other.2);
+            is_inside && !(is_beyond && rides && distance(nearest, middle) > 1)
+        };
+        if pipes.iter().any(is_on) {
+            return None;
+        }
+        let (pipe, nearest) =
+            self.closest(middle, pipes.iter().map(|&(pipe, (nearest, _), _)| (pipe, nearest)))?;
+        self.loose(ProblemKind::Fitting, self.shapes.name(fitting).into(), [fitting, pipe], [middle, nearest])
+    }
+
+    /// Of some pipes, each with its nearest place to a point, the nearest and then the oldest.
+    fn closest(&self, at: Point, pipes: impl Iterator<Item = (u32, Point)>) -> Option<(u32, Point)> {
+        pipes.min_by_key(|&(pipe, nearest)| (distance(at, nearest), self.shapes.id(pipe)))
+    }
+
+    /// `None` if a broken check on the two shapes says so already.
+    fn loose(
+        &self,
+        kind: ProblemKind,
+        subject: String,
+        shapes: [u32; 2],
+        gap: [Point; 2],
+    ) -> Option<Problem> {
+        let says_so = |check| {
+            self.checks.get(check).shapes.contains(&shapes[1]) && self.judge_check(check) != Outcome::Holds
+        };
+        if self.checks.on(shapes[0]).into_iter().any(says_so) {
+            return None;
+        }
+        let (id, by) = (self.shapes.id(shapes[0]), distance(gap[0], gap[1]));
+        let [own, pipe] = shapes.map(|shape| self.shapes.name(shape).into_owned());
+        let what = if kind == ProblemKind::Branch { "ends" } else { "is" };
+        let message = format!("{own} {what} {} mm off its pipe {pipe}", format_mm(by));
+        Some(Problem { kind, subject, id, by: Some(by), shapes: vec![own, pipe], gap: Some(gap), message })
+    }
+}

@@ -1,0 +1,90 @@
+//! Reading checks.
+
+use std::borrow::Cow;
+
+use super::ShapeView;
+use crate::{Id, Layout, Problem, Request};
+
+/// One check.
+#[derive(Clone, Copy)]
+pub struct CheckView<'a> {
+    layout: &'a Layout,
+    check: u32,
+}
+
+impl<'a> CheckView<'a> {
+    /// Its identity.
+    pub fn id(&self) -> Id {
+        self.layout.checks.get(self.check).id
+    }
+
+    /// The id that it shows.
+    pub fn name(&self) -> Cow<'a, str> {
+        self.layout.checks.name(self.check)
+    }
+
+    /// Its rule as its author wrote it, with the ids that its shapes show now.
+    pub fn rule(&self) -> String {
+        let check = self.layout.checks.get(self.check);
+        let template = &check.compiled.template;
+        template.fill(self.layout.names_in(template, check.shapes.to_vec()), check.gap)
+    }
+
+    /// The request that adds one like it.
+    pub fn request(&self) -> Request {
+        Request::Check { check: self.name().into(), rule: self.rule() }
+    }
+
+    /// The shapes that it names, in the order of its rule.
+    pub fn shapes(&self) -> impl Iterator<Item = ShapeView<'a>> + use<'a> {
+        let layout = self.layout;
+        layout.checks.get(self.check).shapes.iter().map(move |&shape| ShapeView { layout, shape })
+    }
+
+    /// Its entry in the problem list, if it is broken.
+    pub fn problem(&self) -> Option<Problem> {
+        Problem::of_check(self, self.layout.judge_check(self.check))
+    }
+}
+
+impl<'a> ShapeView<'a> {
+    /// The checks that name it, oldest first.
+    pub fn checks(&self) -> impl ExactSizeIterator<Item = CheckView<'a>> + use<'a> {
+        let layout = self.layout;
+        layout.checks.on(self.shape).into_iter().map(move |check| CheckView { layout, check })
+    }
+
+    /// The problems that it is the first shape of, but for checks and constraints: its error values, negative sizes
+    /// and loose ends, and whether it is off its pipe.
+    pub fn problems(&self) -> Vec<Problem> {
+        let mut found = Vec::new();
+        self.layout.find_problems_of(self.shape, &mut found);
+        found
+    }
+}
+
+impl Layout {
+    pub(crate) fn check_at(&self, check: u32) -> CheckView<'_> {
+        CheckView { layout: self, check }
+    }
+
+    /// The check that shows an id.
+    pub fn check(&self, name: &str) -> Option<CheckView<'_>> {
+        self.checks.named(name).map(|check| CheckView { layout: self, check })
+    }
+
+    /// The check with an identity.
+    pub fn check_with(&self, id: Id) -> Option<CheckView<'_>> {
+        self.checks.find(id).map(|check| CheckView { layout: self, check })
+    }
+
+    /// Every check, oldest first.
+    pub fn checks(&self) -> impl Iterator<Item = CheckView<'_>> {
+        self.checks.in_order().into_iter().map(|check| CheckView { layout: self, check })
+    }
+
+    /// How many checks there are.
+    pub fn check_count(&self) -> usize {
+        self.checks.len()
+    }
+}

@@ -1,0 +1,239 @@
+//! Checks and the problem list.
+
+use loft_layout::{Edit, Layout, Reason, Refusal, Request, Value, Writer};
+
+fn shape(name: &str, kind: &str, numbers: &[i64]) -> Request {
+    let fields = loft_layout::Field::standard(kind).iter().map(|field| field.name().to_owned());
+    let values = fields.zip(numbers.iter().map(|mm| Value::Number(mm * 1000))).collect();
+    Request::Create { shape: name.into(), kind: kind.into(), values }
+}
+
+fn check(check: &str, rule: &str) -> Request {
+    Request::Check { check: check.into(), rule: rule.into() }
+}
+
+fn uncheck(check: &str) -> Request {
+    Request::Uncheck { check: check.into() }
+}
+
+fn define(constraint: &str, eq: &str) -> Request {
+    Request::Define { constraint: constraint.into(), eq: eq.into(), adjust: None, computes: None }
+}
+
+fn follow(constraint: &str, eq: &str, only: &str) -> Request {
+    let adjust = Some(vec![only.into()]);
+    Request::Define { constraint: constraint.into(), eq: eq.into(), adjust, computes: None }
+}
+
+fn set(attribute: &str, mm: i64) -> Request {
+    Request::Set { values: vec![(attribute.into(), Value::Number(mm * 1000))] }
+}
+
+fn delete(shape: &str) -> Request {
+    Request::Delete { shape: shape.into() }
+}
+
+fn attempt(layout: &mut Layout, writer: u64, requests: &[Request]) -> Result<Edit, Refusal> {
+    Ok(layout.author(Writer::from_random(writer), 0, &Request::Batch(requests.to_vec()))?.edit)
+}
+
+fn edit(layout: &mut Layout, writer: u64, requests: &[Request]) -> Edit {
+    Edit::decode(&attempt(layout, writer, requests).unwrap().encode()).unwrap()
+}
+
+fn two_boxes() -> Layout {
+    let mut layout = Layout::new();
+    edit(&mut layout, 1, &[shape("A", "box", &[0, 0, 100, 50]), shape("B", "box", &[680, 0, 100, 50])]);
+    layout
+}
+
+fn listed(layout: &Layout) -> Vec<(String, Option<i64>)> {
+    layout.problems().iter().map(|problem| (problem.name(), problem.by)).collect()
+}
+
+fn one(name: &str, by_mm: i64) -> Vec<(String, Option<i64>)> {
+    vec![(name.into(), Some(by_mm * 1000))]
+}
+
+#[test]
+fn a_rule_is_compared_exactly_moves_nothing_and_comes_back_as_typed() {
+    let (holds, by) = (None, |um| Some(Some(um)));
+    for (rule, expected) in [
+        ("B.x >= A.right + 600", by(20_000)),
+        ("B.x >= A.right + 580", holds),
+        ("B.x <= A.right + 579.999", by(1)),
+        ("B.x ≥ 700", by(20_000)),
+        ("B.x≤700", holds),
+        ("B.x >= -5", holds),
+        ("A.y = B.y", holds),
+        ("A.x = B.x", by(680_000)),
+        ("B.x = A.x - 1", by(681_000)),
+        ("600 <= B.x - A.right", by(20_000)),
+        ("A.w / 3 = 33.333", by(1)),
+        ("A.w / 3 * 3 = A.w", holds),
+        ("A.w * A.h <= 4999", by(1000)),
+        ("abs(A.cx - B.cx) <= max(A.w, min(B.w, 7))", by(580_000)),
+        ("A.x - A.x >= 1", by(1000)),
+        ("A.w / A.x >= 0", Some(None)),
+        ("A.label = B.part", holds),
+        ("A.label & \"x\" = B.part & A.w", Some(None)),
+    ] {
+        let mut layout = two_boxes();
+        edit(&mut layout, 1, &[check("k", rule)]);
+        let found = layout.check("k").unwrap();
+        assert_eq!((found.rule(), found.problem().map(|it| it.by)), (rule.into(), expected));
+        assert_eq!(layout.get("B.x"), Some(Value::Number(680_000)));
+        assert_eq!((layout.unjudged_count(), layout.problems().len()), (0, expected.iter().count()));
+    }
+}
+
+#[test]
+fn a_bad_check_is_refused_with_its_cause_and_changes_nothing() {
+    let mut layout = two_boxes();
+    edit(&mut layout, 1, &[check("k", "A.x <= B.x"), check("j", "B.y = 3")]);
+    let before = layout.digest();
+    for (request, reason, words) in [
+        (check("new", "A.x = 1"), Reason::Duplicate, "check new already"),
+        (check("", "A.x = 1"), Reason::Malformed, "empty"),
+        (check("m", "A.x := 1"), Reason::Malformed, "not :="),
+        (check("m", "A.x > 1"), Reason::Malformed, "<=, >= or =, at column 5"),
+        (check("m", "0 <= A.x <= 1"), Reason::Malformed, "expected the end"),
+        (check("m", "1 <= 2"), Reason::Malformed, "no attribute"),
+        (check("m", "A.label <= A.part"), Reason::Malformed, "only be compared with ="),
+        (check("m", "A.label = 1"), Reason::Malformed, "a text with a number"),
+        (check("m", "A.nope = 1"), Reason::Unknown, "no attribute nope"),
+        (check("m", "B.x = 1"), Reason::Unknown, "no shape B"),
+        (uncheck("j"), Reason::Unknown, "no check j"),
+    ] {
+        let batch = [check("new", "A.y = 0"), uncheck("k"), delete("B"), request];
+        let refusal = attempt(&mut layout, 1, &batch).unwrap_err();
+        assert!(refusal.reason == reason && refusal.message.contains(words), "{refusal:?}");
+        assert_eq!(layout.digest(), before);
+    }
+}
+
+#[test]
+fn what_cannot_be_a_constraint_is_offered_as_a_check() {
+    let mut layout = two_boxes();
+    edit(&mut layout, 1, &[define("c", "B.y = A.y"), define("lock", "A.x := 0")]);
+    for (eq, rule) in [
+        ("A.y = B.y", Some("A.y = B.y")),
+        ("B.x >= A.right + 600", Some("B.x >= A.right + 600")),
+        ("B.x <= max(A.x, 3)", Some("B.x <= max(A.x, 3)")),
+        ("A.x := 0", Some("A.x = 0")),
+        ("A.x := 5", None),
+        ("B.x >= C.x", None),
+        ("B.x >= ", None),
+    ] {
+        let refusal = attempt(&mut layout, 1, &[define("d", eq)]).unwrap_err();
+        assert_eq!(refusal.rule.as_deref(), rule, "{refusal:?}");
+        assert_eq!(refusal.message.ends_with("can be kept as a check"), rule.is_some());
+        rule.into_iter().for_each(|rule| drop(edit(&mut layout, 1, &[check(eq, rule)])));
+    }
+}
+
+#[test]
+fn concurrent_checks_removals_and_deletions_agree_by_edits_patches_and_snapshots() {
+    let mut start = two_boxes();
+    edit(&mut start, 1, &[shape("C", "box", &[]), check("old", "A.x = 1"), check("other", "C.x = 2")]);
+    let (mut mine, mut theirs) = (start.clone(), start.clone());
+    let own = edit(&mut mine, 2, &[check("k", "A.x >= B.x"), check("twin", "A.y = 4"), uncheck("old")]);
+    let other = edit(&mut theirs, 3, &[delete("B"), check("twin", "C.y = 5")]);
+
+    let mut copies = Vec::new();
+    for (behind, ahead, missed) in [(&mine, &theirs, &other), (&theirs, &mine, &own)] {
+        let (mut by_edit, mut by_patch) = (behind.clone(), behind.clone());
+        by_edit.apply(missed);
+        by_patch.merge(&ahead.patch(behind.base())).unwrap();
+        copies.extend([Layout::load(&by_edit.snapshot()).unwrap(), by_edit, by_patch]);
+    }
+    copies.iter_mut().for_each(|copy| _ = copy.solve());
+    let rules: Vec<_> = copies[0].checks().map(|check| check.rule()).collect();
+    assert_eq!(rules, ["C.x = 2", "A.y = 4", "C.y = 5"]);
+    assert!(copies[0].problems()[2].name().starts_with("check:twin~"));
+    for copy in &copies {
+        assert_eq!((copy.digest(), copy.problems()), (copies[0].digest(), copies[0].problems()));
+    }
+}
+
+#[test]
+fn digests_and_slices_cover_checks_and_forget_removed_ones() {
+    let digests = |layout: &Layout| {
+        let slices: Vec<_> = (0..loft_layout::SLICES).map(|slice| layout.digest_of(Some(slice))).collect();
+        (layout.digest(), slices)
+    };
+    let mut layout = two_boxes();
+    let before = digests(&layout);
+    edit(&mut layout, 1, &[check("k", "A.x = 0")]);
+    assert!(digests(&layout).0 != before.0 && digests(&layout).1 != before.1);
+    edit(&mut layout, 1, &[uncheck("k")]);
+    assert_eq!(digests(&layout), before);
+}
+
+#[test]
+fn the_list_has_every_kind_in_order() {
+    let mut layout = two_boxes();
+    let mut other = layout.clone();
+    let rival = edit(&mut other, 3, &[define("second", "A.y = B.y")]);
+    edit(&mut layout, 2, &[define("first", "B.y = A.y")]);
+    layout.apply(&rival);
+    let pipe = shape("P 1", "pipe", &[0, 0, 9, 0, -5]);
+    let error = define("e", "B.h := 1 / A.x");
+    edit(&mut layout, 2, &[pipe, set("A.w", -500), set("A.dx", -1), error, check("k", "B.h >= 0")]);
+    let expected = [
+        ("check:k", None),
+        ("waiting:second", None),
+        ("error:B.h", None),
+        ("negative:A.w", Some(500_000)),
+        ("negative:'P 1'.bore", Some(5_000)),
+    ];
+    assert_eq!(listed(&layout), expected.map(|(name, by)| (name.to_owned(), by)));
+    assert_eq!(layout.problems()[1].shapes, ["A", "B"]);
+}
+
+#[test]
+fn a_long_list_is_whole_and_in_order_whatever_slots_its_shapes_have() {
+    let mut layout = two_boxes();
+    let names: Vec<_> = (0..1500).map(|index| format!("S{index}")).collect();
+    edit(&mut layout, 1, &Vec::from_iter(names.iter().map(|name| shape(name, "box", &[0, 0, -1]))));
+    let checks = names.iter().rev().map(|name| check(name, &format!("{name}.x >= B.x")));
+    edit(&mut layout, 1, &Vec::from_iter(checks.chain([delete("A"), shape("Z", "box", &[0, 0, -1])])));
+    assert_eq!(layout.problems().len(), 3001);
+    assert_eq!(layout.problems()[0].name(), "check:S1499");
+    assert_eq!(layout.problems(), Layout::load(&layout.snapshot()).unwrap().problems());
+}
+
+#[test]
+fn a_branch_is_loose_once_its_pipe_no_longer_reaches_it() {
+    for (along, across, main, branch) in
+        [("x", "y", [0, 0, 1000, 0], [600, 0, 600, 500]), ("y", "x", [0, 0, 0, 1000], [0, 600, 500, 600])]
+    {
+        let mut layout = Layout::new();
+        let tie = define("c", &format!("Q.{across}1 = P.{across}1"));
+        edit(&mut layout, 1, &[shape("P", "pipe", &main), shape("Q", "pipe", &branch), tie]);
+        edit(&mut layout, 1, &[set(&format!("P.{along}2"), 600)]);
+        assert_eq!(listed(&layout), []);
+        edit(&mut layout, 1, &[set(&format!("P.{along}2"), 450)]);
+        assert_eq!(listed(&layout), one(&format!("branch:Q.{across}1"), 150));
+        assert_eq!(layout.problems()[0].shapes, ["Q", "P"]);
+        edit(&mut layout, 1, &[check("k", &format!("Q.{along}1 <= P.{along}2"))]);
+        assert_eq!(listed(&layout), one("check:k", 150));
+    }
+}
+
+#[test]
+fn a_fitting_is_loose_once_it_has_left_its_pipe_and_a_label_never_is() {
+    for kind in ["valve", "flange", "tee", "text"] {
+        let mut layout = Layout::new();
+        let shapes = [shape("P", "pipe", &[0, 0, 1000, 0]), shape("V", kind, &[0, 0, 100, 80])];
+        let ride = follow("along", "V.cx = (P.x1 + P.x2) / 2 + V.dx", "V.x");
+        let centre = follow("across", "V.cy = P.y1 + V.dy", "V.y");
+        edit(&mut layout, 1, &[&shapes[..], &[set("V.dx", 500), set("V.dy", 0), ride, centre]].concat());
+        assert_eq!(listed(&layout), []);
+        let off_by = |mm| if kind == "text" { Vec::new() } else { one("fitting:V", mm) };
+        edit(&mut layout, 1, &[set("P.x2", 960)]);
+        assert_eq!(listed(&layout), off_by(20));
+        edit(&mut layout, 1, &[set("V.dx", 0), set("V.dy", 70)]);
+        assert_eq!(listed(&layout), off_by(70));
+    }
+}
