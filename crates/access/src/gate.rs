@@ -1,8 +1,9 @@
 //! Judging secrets and tokens, when they are shown and for as long as their connections last.
 
 use std::collections::HashMap;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use loft_cluster::ClusterFile;
 use loft_link::Caller;
@@ -15,8 +16,8 @@ use crate::{Denied, Directory, NewToken, Pass, User};
 
 /// The name of whoever holds the cluster's secret.
 pub(crate) const SECRET_NAME: &str = "admin";
-/// A timer does not follow a clock that is set, or a machine that sleeps.
-const EXPIRY_CHECK_INTERVAL_S: u64 = 60;
+/// A timer does not follow a date that is corrected.
+const EXPIRY_CHECK_INTERVAL_S: u64 = 10;
 
 /// One node's judge of callers. Clones share their state.
 #[derive(Clone)]
@@ -31,11 +32,9 @@ struct Inner {
     /// With the version of the register that it is from.
     directory: watch::Sender<(u64, Arc<Directory>)>,
     quotas: Mutex<HashMap<Author, Arc<Quota>>>,
-}
-
-/// This machine's time, in seconds since 1970.
-pub fn now_s() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs())
+    started: Instant,
+    /// The date at that moment. It is this machine's only until the node has learnt the cluster's.
+    started_us: AtomicU64,
 }
 
 impl Gate {
@@ -49,7 +48,28 @@ impl Gate {
             has_certificates: cluster.authority().is_some(),
             directory: watch::Sender::default(),
             quotas: Mutex::default(),
+            started: Instant::now(),
+            started_us: SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_micros() as u64).into(),
         }))
+    }
+
+    /// Takes the cluster's date, in microseconds since 1970.
+    pub fn set_date(&self, date_us: u64) {
+        self.0.started_us.store(date_us.saturating_sub(self.uptime_us()), Ordering::Relaxed);
+    }
+
+    /// The cluster's date, in microseconds since 1970.
+    pub fn date_us(&self) -> u64 {
+        self.0.started_us.load(Ordering::Relaxed) + self.uptime_us()
+    }
+
+    /// The same in seconds.
+    pub fn now_s(&self) -> u64 {
+        self.date_us() / 1_000_000
+    }
+
+    fn uptime_us(&self) -> u64 {
+        self.0.started.elapsed().as_micros() as u64
     }
 
     pub(crate) fn layout(&self) -> &str {
@@ -134,7 +154,7 @@ impl Gate {
                 }
                 Err(denied) => return denied,
             }
-            let wait_s = claims.expires_s.saturating_sub(now_s()).min(EXPIRY_CHECK_INTERVAL_S);
+            let wait_s = claims.expires_s.saturating_sub(self.now_s()).min(EXPIRY_CHECK_INTERVAL_S);
             _ = tokio::time::timeout(Duration::from_secs(wait_s), directory.changed()).await;
         }
     }
@@ -162,12 +182,13 @@ impl Gate {
     }
 
     fn judge(&self, claims: Claims) -> Result<User, Denied> {
-        if now_s() >= claims.expires_s {
-            return Err(Denied::SignIn("the sign-in has expired"));
-        }
         let directory = self.directory();
         let account = directory.accounts.get(&claims.author).filter(|it| it.generation >= claims.generation);
         let account = account.ok_or(Denied::Unavailable("this node has not heard of the user yet".into()))?;
+        // A node that has heard of users has learnt the date too.
+        if self.now_s() >= claims.expires_s {
+            return Err(Denied::SignIn("the sign-in has expired"));
+        }
         let role = account.role.ok_or(Denied::SignIn("the user has been removed"))?;
         if account.generation > claims.generation
             || directory.tokens.get(&claims.id).is_some_and(|it| it.revoked)

@@ -15,7 +15,7 @@ mod user;
 pub use change::{Change, NewToken};
 pub use denied::Denied;
 pub use directory::{Directory, ListedToken, ListedUser, Listing};
-pub use gate::{Gate, now_s};
+pub use gate::Gate;
 pub use loft_wire::{Author, Role};
 pub use provider::{Begin, Begun, Finish, Provider};
 pub use quota::Pass;

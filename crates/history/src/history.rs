@@ -20,6 +20,8 @@ use crate::segment::{self, Detail, Segment};
 
 /// How long an edit is remembered, if there is room.
 pub const RETENTION_DAYS: u64 = 400;
+/// The same in microseconds.
+pub const RETENTION_US: u64 = RETENTION_DAYS * DAY_US;
 pub(crate) const DAY_US: u64 = 24 * 3600 * 1_000_000;
 
 const PREFIX: &str = "history.";
@@ -41,7 +43,7 @@ pub struct Limits {
 impl Limits {
     /// [`RETENTION_DAYS`], within a budget.
     pub fn within(budget_bytes: u64) -> Self {
-        Self { budget_bytes, retention_us: RETENTION_DAYS * DAY_US }
+        Self { budget_bytes, retention_us: RETENTION_US }
     }
 
     pub(crate) fn recent_bytes(&self) -> u64 {

@@ -18,7 +18,7 @@ mod segment;
 mod upkeep;
 
 pub use coverage::Coverage;
-pub use history::{History, Limits, Offer, RETENTION_DAYS};
+pub use history::{History, Limits, Offer, RETENTION_DAYS, RETENTION_US};
 pub use query::{Answer, Change, Event, MAX_CHANGES, Override, Question};
 
 fn invalid(cause: impl ToString) -> std::io::Error {

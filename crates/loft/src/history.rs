@@ -20,7 +20,7 @@ pub struct Args {
     limit: u32,
     /// Only changes before this time in UTC, such as 2027-01-05 or "2027-01-05 14:30:00"
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
-    before: Option<humantime::Timestamp>,
+    before: Option<(&'static str, u128)>,
     /// List each drag once, and not frame by frame
     #[arg(long)]
     fold: bool,
@@ -32,19 +32,23 @@ pub struct Args {
     json: bool,
 }
 
-/// A time may leave out its seconds, or all but its date.
-fn parse_time(text: &str) -> Result<humantime::Timestamp, &'static str> {
+/// A time may leave out its seconds, or all but its date. Gives the query's parameter and its value.
+fn parse_time(text: &str) -> Result<(&'static str, u128), &'static str> {
+    if let Some(time_us) = text.strip_prefix('@').and_then(|number| number.parse().ok()) {
+        return Ok(("before_us", time_us));
+    }
     let parsed = ["", ":00", " 00:00:00"].iter().find_map(|rest| format!("{text}{rest}").parse().ok());
-    parsed.ok_or("a time is in UTC, and written like 2027-01-05 or \"2027-01-05 14:30:00\"")
+    let since = parsed.and_then(|time: humantime::Timestamp| time.duration_since(std::time::UNIX_EPOCH).ok());
+    since
+        .map(|since| ("before_date_us", since.as_micros()))
+        .ok_or("a time is in UTC, and written like 2027-01-05 or \"2027-01-05 14:30:00\"")
 }
 
 #[tokio::main]
 pub async fn run(Args { target, shape, limit, before, fold, sync, json }: Args) -> Result<ExitCode> {
     let mut query = vec![("shape", shape), ("limit", limit.to_string())];
     query.extend([("fold", fold.to_string()), ("sync", sync.to_string())]);
-    if let Some(before) = before {
-        query.push(("before_us", before.duration_since(std::time::UNIX_EPOCH)?.as_micros().to_string()));
-    }
+    query.extend(before.map(|(parameter, time_us)| (parameter, time_us.to_string())));
     let answer = target.open().await?.call(|node| node.get("history").query(&query)).await?.text().await?;
     print(if json { answer } else { describe(&serde_json::from_str(&answer)?) })
 }
@@ -62,7 +66,10 @@ fn describe(history: &Value) -> String {
         ));
     }
     if let (Some(last), Some(true)) = (changes.last(), history["more"].as_bool()) {
-        notes.push(format!("there are earlier changes: add --before {}", text(&last["time"])));
+        // After a wrong clock, dates are not quite in the order of the edits.
+        let (date, time_us) = (text(&last["time"]), last["time_us"].as_u64().unwrap_or_default());
+        let before = if date == loft_release::utc(time_us) { date } else { format!("@{time_us}") };
+        notes.push(format!("there are earlier changes: add --before {before}"));
     }
     let until = |key: &str| history[key].as_str().map(to_the_second);
     notes.extend(until("thinned_until").map(|it| format!("drags up to {it} may show only where they ended")));

@@ -121,6 +121,7 @@ impl<'a> Engine<'a> {
         let mut shown = Vec::new();
         self.server.set_lacks_files(!self.node.past.is_complete());
         let actions = self.server.poll(now(self.node));
+        self.node.gate.set_date(self.server.date_us());
         self.node.follow(self.server.roster());
         self.peers.drop_retired(self.server.roster());
         for action in actions {

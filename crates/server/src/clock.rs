@@ -1,22 +1,28 @@
-//! The time that copies are told.
+//! The time that copies are told, and the date.
 //!
-//! It is the median of the cluster's wall clocks, so a minority of wrong ones cannot move it. It is never
+//! The time orders edits. It is the median of the cluster's wall clocks, so a minority of wrong ones cannot move it. It is never
 //! more than [`MAX_AHEAD_US`] behind the newest edit, so an edit that was stamped by a wrong time beats only
 //! those made before it was seen. A copy's own clock cannot get that far ahead, so no copy can drag it along.
+//!
+//! A cut-off site or a modified client can push that time ahead for good, so nothing is dated or expired by it. The
+//! date is what most clocks at most sites have reached. A server that has not heard from that many since it started
+//! believes its own clock only as far as the last cut and its uptime bear it out.
 
 use loft_wire::{MAX_AHEAD_US, MAX_TIME_US};
 
+use crate::Calendar;
 use crate::context::Context;
 
 /// Offsets from the monotonic clock.
 pub(crate) struct Clock {
     median_us: i128,
     least_us: i128,
+    date_us: i128,
 }
 
 impl Clock {
     pub fn new(cx: &Context) -> Self {
-        let mut clock = Self { median_us: 0, least_us: i128::MIN };
+        let mut clock = Self { median_us: 0, least_us: i128::MIN, date_us: 0 };
         clock.adjust(cx);
         clock
     }
@@ -30,9 +36,35 @@ impl Clock {
         self.median_us = offsets[(offsets.len() - 1) / 2];
         let latest_us = i128::from(cx.replica.ledger().latest_us);
         self.least_us = self.least_us.max(latest_us - i128::from(MAX_AHEAD_US) - now_us);
+        self.date_us = i128::from(agreed_date_us(cx).unwrap_or_else(|| cautious_date_us(cx))) - now_us;
+    }
+
+    pub fn date_us(&self, cx: &Context) -> u64 {
+        (i128::from(cx.now_us()) + self.date_us).clamp(0, MAX_TIME_US.into()) as u64
     }
 
     pub fn time_us(&self, cx: &Context) -> u64 {
         (i128::from(cx.now_us()) + self.median_us.max(self.least_us)).clamp(0, MAX_TIME_US.into()) as u64
+    }
+}
+
+/// The date, once a majority of the servers at a majority of the sites have told theirs.
+pub(crate) fn agreed_date_us(cx: &Context) -> Option<u64> {
+    let wall_us = |server: usize| match cx.peers[server].offset_us {
+        _ if server == cx.config.me => cx.now.wall_us,
+        Some(offset_us) => (i128::from(cx.now_us()) + offset_us).clamp(0, MAX_TIME_US.into()) as u64,
+        None => 0,
+    };
+    let mut dates_us: Vec<u64> =
+        cx.members.serving_sites.iter().map(|&site| cx.majority_at(site, wall_us)).collect();
+    dates_us.sort_unstable();
+    dates_us.get(dates_us.len().checked_sub(1)? / 2).copied().filter(|&date_us| date_us > 0)
+}
+
+fn cautious_date_us(cx: &Context) -> u64 {
+    let rulings = &cx.replica.ledger().rulings;
+    match rulings.last_cut().time_us {
+        0 => cx.now.wall_us,
+        cut_us => cx.now.wall_us.min(Calendar::of(&rulings.register).noted_date_us(cut_us) + cx.now_us()),
     }
 }

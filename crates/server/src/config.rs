@@ -50,8 +50,10 @@ pub struct Config {
     pub rebase_after_us: u64,
     /// The least time between two reloads for forks, once there have been three.
     pub reload_pause_us: u64,
-    /// A writer is retired once its last edit is this much older than the newest edit.
+    /// A writer is retired once its last edit is this much older than the newest edit, and than the date.
     pub retire_after_us: u64,
+    /// A rejection that its author has not had is forgotten at this age.
+    pub keep_rejections_us: u64,
     /// How long a silent peer keeps the log from being trimmed, within the disk budget.
     pub keep_for_absent_us: u64,
     /// How long a snapshot or checkpoint is kept in memory for the next copy or peer that needs one.
@@ -166,6 +168,7 @@ impl Config {
             rebase_after_us: 10 * SECOND,
             reload_pause_us: 60 * SECOND,
             retire_after_us: 3_600 * SECOND,
+            keep_rejections_us: loft_layout::REJECTIONS_KEPT_US,
             keep_for_absent_us: 60 * SECOND,
             reuse_us: 10 * SECOND,
             digest_quiet_us: 5 * SECOND,

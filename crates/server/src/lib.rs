@@ -28,6 +28,7 @@
 
 mod arbiter;
 mod bulk;
+mod calendar;
 mod clock;
 mod config;
 mod context;
@@ -56,6 +57,7 @@ mod status;
 mod supply;
 mod workers;
 
+pub use calendar::Calendar;
 pub use config::Config;
 #[cfg(feature = "planted")]
 pub use config::Planted;

@@ -46,8 +46,11 @@ pub struct Status {
     pub visible: Vector,
     /// The batches and rulings that a peer has shown to its copies and this server has not.
     pub lag_batches: u64,
-    /// The server's time.
+    /// The time that it gives edits. A wrong clock can put it ahead for good.
     pub time_us: u64,
+    /// The date, which no one site can push ahead.
+    #[serde(default)]
+    pub date_us: u64,
     /// The time of the newest visible edit.
     pub latest_us: u64,
     /// Edits up to this time are settled, and their corrections are out.

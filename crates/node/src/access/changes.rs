@@ -6,7 +6,7 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
-use loft_access::{Change, Denied, Directory, Listing, NewToken, Role, User, now_s};
+use loft_access::{Change, Denied, Directory, Listing, NewToken, Role, User};
 use loft_server::{RegisterError, Write};
 
 use super::directory_in;
@@ -46,7 +46,7 @@ impl From<RegisterError> for Failure {
 
 pub async fn list(State(node): State<Arc<Node>>, user: User) -> Result<Json<Listing>, Failure> {
     user.require(Role::Administrator)?;
-    Ok(Json(directory_in(&*node.register.read()?)?.list(now_s())))
+    Ok(Json(directory_in(&*node.register.read()?)?.list(node.gate.now_s())))
 }
 
 pub async fn change(
@@ -58,7 +58,8 @@ pub async fn change(
     if let Change::SetProvider { provider: Some(provider) } = &change {
         provider.check().await?;
     }
-    let claims = update(&node, |directory| directory.apply(&change, now_s(), rand::random())).await?;
+    let claims =
+        update(&node, |directory| directory.apply(&change, node.gate.now_s(), rand::random())).await?;
     tracing::info!("{} {change}", user.name);
     Ok(Json(claims.map(|claims| node.gate.issue(&claims))))
 }

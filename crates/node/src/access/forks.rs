@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use loft_access::{Denied, User, now_s};
+use loft_access::{Denied, Gate, User};
 use loft_server::{FORKS_ALLOWED, Forks, Register};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -13,6 +13,7 @@ const SECOND_US: u64 = 1_000_000;
 
 /// One connection's view of the record of forks.
 pub struct Bar {
+    gate: Gate,
     register: watch::Receiver<Option<Arc<Register>>>,
     writers: Vec<u64>,
     until_us: u64,
@@ -22,7 +23,7 @@ impl Bar {
     pub fn new(node: &Node, writers: Vec<u64>) -> Self {
         let mut register = node.register.watch();
         register.mark_changed();
-        Self { register, writers, until_us: 0 }
+        Self { gate: node.gate.clone(), register, writers, until_us: 0 }
     }
 
     /// Checks that the connection may send edits now.
@@ -32,7 +33,7 @@ impl Bar {
             self.until_us =
                 self.writers.iter().map(|&writer| forks.barred_until_us(writer)).max().unwrap_or(0);
         }
-        match self.until_us.saturating_sub((now_s() + 1) * SECOND_US).div_ceil(60 * SECOND_US) {
+        match self.until_us.saturating_sub((self.gate.now_s() + 1) * SECOND_US).div_ceil(60 * SECOND_US) {
             0 => Ok(()),
             minutes => Err(Denied::Forbidden(format!(
                 "a client of {} sent different edits under one number {FORKS_ALLOWED} times, \
@@ -57,11 +58,11 @@ pub struct NamedFork {
 }
 
 pub fn recent_forks(node: &Node, server: &loft_server::Status) -> Vec<NamedFork> {
-    let named = server.forks.recent(server.time_us).map(|fork| NamedFork {
+    let named = server.forks.recent(server.date_us).map(|fork| NamedFork {
         user: node.gate.name_of_writer(fork.writer),
         writer: fork.writer,
-        age_s: server.time_us.saturating_sub(fork.time_us) / SECOND_US,
-        refused: server.forks.barred_until_us(fork.writer) > server.time_us,
+        age_s: server.date_us.saturating_sub(fork.time_us) / SECOND_US,
+        refused: server.forks.barred_until_us(fork.writer) > server.date_us,
     });
     named.collect()
 }

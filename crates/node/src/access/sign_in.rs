@@ -8,7 +8,7 @@ use std::sync::{Arc, LazyLock};
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::{Extension, Json};
-use loft_access::{Begin, Begun, Change, Denied, Finish, NewToken, Provider, User, now_s};
+use loft_access::{Begin, Begun, Change, Denied, Finish, NewToken, Provider, User};
 use loft_link::{Caller, Place, Places};
 use serde_json::{Value, json};
 
@@ -52,13 +52,13 @@ pub async fn finish(
         let unknown =
             || Denied::Forbidden(format!("there is no user {name} here; an administrator can add you"));
         let add = Change::AddUser { user: name.clone(), role: provider.new_users.ok_or_else(unknown)? };
-        update(
-            &node,
-            |directory| if directory.knows(&name) { Ok(None) } else { directory.apply(&add, now_s(), 0) },
-        )
+        update(&node, |directory| {
+            if directory.knows(&name) { Ok(None) } else { directory.apply(&add, node.gate.now_s(), 0) }
+        })
         .await?;
     }
-    let claims = node.gate.directory().claims(&name, None, now_s(), provider.lifetime_s, rand::random());
+    let claims =
+        node.gate.directory().claims(&name, None, node.gate.now_s(), provider.lifetime_s, rand::random());
     let token = node.gate.issue(&claims.map_err(|error| Denied::Forbidden(error.to_string()))?);
     tracing::info!("{name} signed in from {}", caller.address);
     Ok(Json(token))
@@ -69,7 +69,7 @@ pub async fn sign_out(State(node): State<Arc<Node>>, user: User) -> Result<(), F
         return Ok(());
     };
     update(&node, |directory| {
-        directory.sign_out(&claims, now_s());
+        directory.sign_out(&claims, node.gate.now_s());
         Ok(())
     })
     .await

@@ -20,7 +20,7 @@ use loft_history::{History, Limits};
 use loft_layout::{Layout, Ruling};
 use loft_release::backup::{Backup, Manifest, Writer};
 use loft_release::{AREA, Digest, Vault, utc};
-use loft_server::Seed;
+use loft_server::{Calendar, Seed, Server};
 use loft_store::{Folder, Store};
 use tokio::time::timeout;
 
@@ -44,7 +44,7 @@ async fn backup(call: Call, State(node): State<Arc<Node>>) -> Result<Response, P
     // Read after the layout, the register names every user who has edited that.
     let mut layout = live.with_copy(std::mem::take).await?;
     let (register, is_current) = releases::freshest(&node).await?;
-    let time = utc(inspect(&node, |server| server.status().time_us).await?);
+    let time = utc(inspect(&node, Server::date_us).await?);
 
     let mut files = Vec::new();
     for state in BTreeSet::from_iter(releases::all(&register).iter().map(|it| it.contents.state)) {
@@ -54,7 +54,8 @@ async fn backup(call: Call, State(node): State<Arc<Node>>) -> Result<Response, P
             Err(error) => tracing::warn!("a backup goes without a release: {error}"),
         }
     }
-    let records = register.under(Directory::PREFIX).chain(register.under(AREA));
+    let records =
+        register.under(Directory::PREFIX).chain(register.under(AREA)).chain(register.under(Calendar::KEY));
     // Tokens are signed for one cluster, and would only look valid in another.
     let records = records.filter(|(key, _)| !key.starts_with(Directory::TOKENS));
     let register = records.map(|(key, stored)| (key.into(), stored.value.clone())).collect();

@@ -11,7 +11,7 @@ use loft_formats::ObjectWriter;
 use loft_history::{Answer, Change, Event, MAX_CHANGES, Question, RETENTION_DAYS};
 use loft_layout::{AttributeView, Field, Id, Layout, MAX_NAME_BYTES, Priority, Value};
 use loft_release::utc;
-use loft_server::Server;
+use loft_server::{Calendar, Server};
 
 use super::{aside, disk_problem, inspect, unknown};
 use crate::process::Node;
@@ -52,6 +52,7 @@ async fn history(mut call: Call, State(node): State<Arc<Node>>) -> Result<Json, 
         call.take("shape", "a shape's id", |it| (it.len() <= 2 * MAX_NAME_BYTES).then(|| it.to_owned()))?;
     let name = name.ok_or_else(|| Problem::malformed("say which shape, as in history?shape=V1"))?;
     let before_us = call.take_number("before_us", 0..=u64::MAX)?.unwrap_or(u64::MAX);
+    let before_date_us = call.take_number("before_date_us", 0..=u64::MAX)?;
     let limit = call.take_number("limit", 1..=MAX_CHANGES as u64)?.unwrap_or(DEFAULT_CHANGES) as usize;
     let fold = call.take_flag("fold")?;
     let live = crate::live::of(&node);
@@ -63,6 +64,8 @@ async fn history(mut call: Call, State(node): State<Arc<Node>>) -> Result<Json, 
     let looked_for = name.clone();
     let (shape, followers) = live.read(move |layout| followers(layout, &looked_for)).await?.unzip();
     let (visible, _) = inspect(&node, Server::extent).await?;
+    let calendar = node.register.read().map(|register| Calendar::of(&register)).unwrap_or_default();
+    let before_us = before_date_us.map_or(before_us, |date_us| before_us.min(calendar.time_us(date_us)));
     let question = Question { name: name.clone(), shape, before_us, limit, fold };
     let (here, stores) = (node.clone(), node.past.stores()?);
     let _turn = node.past.history_turn.acquire().await;
@@ -75,11 +78,17 @@ async fn history(mut call: Call, State(node): State<Arc<Node>>) -> Result<Json, 
     if !answer.is_known && missing == 0 {
         return Err(unknown(format!("there is no shape {name:.80}, and the history knows of none")));
     }
-    Ok(Json(describe(&node.gate, &name, (shape, &followers.unwrap_or_default()), answer, missing)))
+    Ok(Json(describe(
+        &Stamper { gate: &node.gate, calendar },
+        &name,
+        (shape, &followers.unwrap_or_default()),
+        answer,
+        missing,
+    )))
 }
 
 fn describe(
-    gate: &Gate,
+    stamper: &Stamper,
     name: &str,
     (shape, followers): (Option<Id>, &[Follower]),
     answer: Answer,
@@ -89,7 +98,7 @@ fn describe(
         format!("[{}]", items.into_iter().map(ObjectWriter::finish).collect::<Vec<_>>().join(","))
     };
     let change = |Change { at, shape: changed, event }: &Change| {
-        let object = stamp(gate, *at);
+        let object = stamper.stamp(*at);
         let named = |values: &[(Field, Value)]| {
             let add =
                 |object: ObjectWriter, (field, value): &(Field, Value)| object.value(field.name(), value);
@@ -101,14 +110,14 @@ fn describe(
             }
             Event::Set { values, edits, overridden, standing } => {
                 let direct =
-                    overridden.iter().map(|it| stamp(gate, it.by).field("attribute", it.field.name()));
+                    overridden.iter().map(|it| stamper.stamp(it.by).field("attribute", it.field.name()));
                 let pulled = followers.iter().filter(|it| {
                     let is_other = it.at > *at && it.at.writer_number() != at.writer_number();
                     let is_elsewhere = !values.contains(&(it.field.clone(), it.value.clone()));
                     shape == Some(*changed) && standing.contains(&it.field) && is_other && is_elsewhere
                 });
                 let pulled = pulled
-                    .map(|it| stamp(gate, it.at).field("attribute", &it.name).field("through", &it.source));
+                    .map(|it| stamper.stamp(it.at).field("attribute", &it.name).field("through", &it.source));
                 let object = object.field("did", "set").raw("values", &named(values)).field("edits", edits);
                 object.raw("overridden", &list(direct.chain(pulled).collect()))
             }
@@ -123,7 +132,11 @@ fn describe(
         }
     };
     let follower = |it: &Follower| {
-        stamp(gate, it.at).field("attribute", &it.name).value("value", &it.value).field("source", &it.source)
+        stamper
+            .stamp(it.at)
+            .field("attribute", &it.name)
+            .value("value", &it.value)
+            .field("source", &it.source)
     };
     ObjectWriter::default()
         .field("shape", name)
@@ -132,18 +145,29 @@ fn describe(
         .field("more", &answer.has_more)
         .raw("follows", &list(followers.iter().map(follower).collect()))
         .field("retention_days", &RETENTION_DAYS)
-        .field("forgotten_until", &answer.forgotten_us.map(utc))
-        .field("thinned_until", &answer.thinned_us.map(utc))
+        .field("forgotten_until", &answer.forgotten_us.map(|it| stamper.date(it)))
+        .field("thinned_until", &answer.thinned_us.map(|it| stamper.date(it)))
         .field("missing_batches", &missing)
 }
 
-/// Who made an edit, and when.
-fn stamp(gate: &Gate, at: Priority) -> ObjectWriter {
-    ObjectWriter::default()
-        .field("time", &utc(at.time()))
-        .field("time_us", &at.time())
-        .field("user", &gate.name_of_writer(at.writer_number()))
-        .field("writer", &format!("{:x}", at.writer_number()))
+/// Says who made an edit, and when.
+struct Stamper<'a> {
+    gate: &'a Gate,
+    calendar: Calendar,
+}
+
+impl Stamper<'_> {
+    fn stamp(&self, at: Priority) -> ObjectWriter {
+        ObjectWriter::default()
+            .field("time", &self.date(at.time()))
+            .field("time_us", &at.time())
+            .field("user", &self.gate.name_of_writer(at.writer_number()))
+            .field("writer", &format!("{:x}", at.writer_number()))
+    }
+
+    fn date(&self, time_us: u64) -> String {
+        utc(self.calendar.date_us(time_us, self.gate.date_us()))
+    }
 }
 
 async fn writer(

@@ -102,7 +102,7 @@ async fn find(node: &Node, servers: &[Peer]) -> Result<(String, Contents), Probl
         RegisterError::NoArbiter => late("no arbiter answered: that takes a majority of all servers".into()),
         error => register_problem(error),
     })?;
-    let time = utc(inspect(node, |server| server.status().time_us).await?);
+    let time = utc(inspect(node, Server::date_us).await?);
     Ok((time, agreement(node, servers, point).await?))
 }
 

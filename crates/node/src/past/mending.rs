@@ -10,8 +10,9 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use bytes::Bytes;
-use loft_history::Coverage;
+use loft_history::{Coverage, RETENTION_US};
 use loft_release::Digest;
+use loft_server::{Calendar, Server};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{Stores, aside, inspect, peers, releases};
@@ -39,7 +40,7 @@ pub(super) async fn mend_history(node: Arc<Node>) {
             node.past.has_history.store(false, Ordering::Relaxed);
             continue;
         }
-        let read = inspect(&node, |server| (server.extent().0, server.status().time_us)).await;
+        let read = inspect(&node, |server| (server.extent().0, history_time_us(server))).await;
         let (Ok((visible, now_us)), Ok(stores)) = (read, node.past.stores()) else { continue };
         let (here, there) = (node.clone(), stores.clone());
         let missing = aside::light(move || {
@@ -74,6 +75,13 @@ pub(super) async fn mend_history(node: Arc<Node>) {
             }
         }
     }
+}
+
+/// The time against which the history measures the ages of edits: the date, with the lead that edits had when
+/// those that are now expiring were made.
+fn history_time_us(server: &Server) -> u64 {
+    let calendar = server.register().map(|register| Calendar::of(register)).unwrap_or_default();
+    calendar.time_us(server.date_us().saturating_sub(RETENTION_US)) + RETENTION_US
 }
 
 /// Copies what peers have of some items. Returns the rest, and whether none of that was on offer.

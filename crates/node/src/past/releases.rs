@@ -150,7 +150,7 @@ async fn delete(call: Call, State(node): Asked, Path((_, name)): Named) -> Resul
             (Entry::Kept(release), version) => (release, version),
             (Entry::Deleted(deletion), _) => return Ok(Json(deletion)),
         };
-        let deleted_at = utc(super::inspect(&node, |server| server.status().time_us).await?);
+        let deleted_at = utc(super::inspect(&node, loft_server::Server::date_us).await?);
         let deletion =
             Deletion { name, digest: contents.digest, deleted_by: call.user.name.clone(), deleted_at };
         let record = serde_json::to_vec(&deletion).expect("a record is plain data");

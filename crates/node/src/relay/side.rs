@@ -23,6 +23,7 @@ use crate::process::Node;
 use crate::socket;
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
+const DATE_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Sends what `say` has, and gives `hear` what the other end sends, until the connection fails.
 pub async fn exchange<M: From<Bytes>, Out: Serialize, In: DeserializeOwned>(
@@ -84,24 +85,32 @@ pub async fn visit<Out: Serialize, In: DeserializeOwned>(
     }
 }
 
-/// Keeps the relay's register up with its server's, for ever.
+/// Keeps the relay's register and date up with its server's, for ever.
 pub async fn mirror_register(node: Arc<Node>, mut upstream: Upstream) {
     loop {
-        let hear = |register: Arc<Register>| {
-            node.register.show(&register);
+        let hear = |(date_us, register): (u64, Option<Arc<Register>>)| {
+            node.gate.set_date(date_us);
+            register.inspect(|register| node.register.show(register));
             Ok(())
         };
         visit(&node, &mut upstream, Service::Register, || Ok(None::<()>), hear).await;
     }
 }
 
-/// Sends a relay the register, and again whenever it has changed.
+/// Sends a relay the register, and again whenever it has changed, and the date every few seconds.
 pub async fn serve_register<M: From<Bytes>>(
     node: &Node,
     sink: impl Sink<M, Error: std::error::Error + Send + Sync + 'static> + Unpin,
     source: impl Stream<Item = Result<Bytes>> + Unpin,
 ) -> Result<Infallible> {
-    let mut sent = None;
-    let say = || Ok(node.register.read().ok().filter(|it| sent.replace(it.version()) != Some(it.version())));
+    let (mut sent, mut date_due) = (None, Instant::now());
+    let say = || {
+        let Ok(register) = node.register.read() else { return Ok(None) };
+        let is_new = sent.replace(register.version()) != Some(register.version());
+        Ok((is_new || Instant::now() >= date_due).then(|| {
+            date_due = Instant::now() + DATE_INTERVAL;
+            (node.gate.date_us(), is_new.then_some(register))
+        }))
+    };
     exchange(sink, source, say, |()| Err(anyhow!("a relay has nothing to say of the register"))).await
 }

@@ -1,9 +1,11 @@
 //! The arbiter: whichever server leads the consensus group makes the rulings.
 
+mod ageing;
 mod chain;
 mod marks;
 mod office;
 
+pub(crate) use ageing::Aged;
 pub(crate) use chain::{Chain, Event, Link, Tag};
 pub(crate) use marks::Marks;
 pub(crate) use office::Office;

@@ -13,6 +13,7 @@ use std::sync::Arc;
 use loft_layout::{Correction, Verdicts};
 use loft_wire::{Position, Vector};
 
+use super::ageing::Ageing;
 use super::chain::{Chain, Link, Tag};
 use super::marks::Marks;
 use crate::config::planted;
@@ -31,8 +32,6 @@ const MAX_IN_FLIGHT: usize = 128;
 const MAX_UNRELEASED: usize = 8;
 /// The most changes to the register in one ruling. Others are asked for again.
 const MAX_CHANGES: usize = 32;
-/// Idle writers are looked for this many times in each retirement period.
-const RETIREMENT_CHECKS: u64 = 4;
 
 pub(crate) struct Office {
     /// Tells this term's rulings from any other's.
@@ -58,7 +57,7 @@ pub(crate) struct Office {
     successor: Option<Membership>,
     has_handed_over: bool,
     last_cut_us: u64,
-    last_retirement_us: u64,
+    ageing: Ageing,
 }
 
 impl Office {
@@ -79,7 +78,7 @@ impl Office {
             successor: None,
             has_handed_over: false,
             last_cut_us: 0,
-            last_retirement_us: cx.now_us(),
+            ageing: Ageing::new(cx, rulings),
         })
     }
 
@@ -154,7 +153,7 @@ impl Office {
         if planted!(cx.config, DropCorrection) {
             corrections.clear();
         }
-        let mut retire_before_us = None;
+        let mut aged = None;
         if settlement.is_hopeless(cx) && marks.bound_us().is_some() && is_routine(&decision) {
             if !self.in_flight.is_empty() {
                 self.awaited_ruling = self.rulings.count;
@@ -165,21 +164,17 @@ impl Office {
             self.last_cut_us = cx.now_us();
             decision.cut = self.bound_us(cx, marks).map(|bound_us| cut(cx, bound_us));
             decision.sealed = self.ended_streams(cx);
-            if cx.since(self.last_retirement_us) >= cx.config.retire_after_us / RETIREMENT_CHECKS {
-                self.last_retirement_us = cx.now_us();
-                retire_before_us = cx.replica.ledger().latest_us.checked_sub(cx.config.retire_after_us);
-            }
+            aged = self.ageing.check(cx, &self.rulings);
         }
         decision.changes = std::mem::take(&mut self.changes);
+        decision.changes.extend(self.ageing.note_lead(cx, &self.rulings));
         let ledger = cx.replica.ledger();
-        if is_routine(&decision) && retire_before_us.is_none() && self.heard.covers(&ledger.settling.batches)
-        {
+        if is_routine(&decision) && aged.is_none() && self.heard.covers(&ledger.settling.batches) {
             return;
         }
         let in_flight = self.in_flight.iter().map(|(_, verdicts)| verdicts).filter(|it| !it.is_empty());
         let (tag, rebase) = (self.tag, decision.rebase);
-        let case =
-            Case { tag, in_flight: in_flight.cloned().collect(), corrections, retire_before_us, rebase };
+        let case = Case { tag, in_flight: in_flight.cloned().collect(), corrections, aged, rebase };
         self.hearing = Some((decision, ledger.reach().batches));
         cx.work(LiveTask::Judge(case));
     }

@@ -21,7 +21,7 @@ impl Server {
     }
 
     pub(super) fn tick_audit(&mut self) {
-        let (time_us, cx) = (self.clock.time_us(&self.cx), &mut self.cx);
+        let (time_us, cx) = (self.clock.date_us(&self.cx), &mut self.cx);
         let Some(change) = self.audit.tick(cx, &mut self.shelf, &mut self.supply, time_us) else { return };
         // Its syncs wait for this change, and must go on while a third site joins this one to the arbiter.
         if !self.hand_to_arbiter(&change) {

@@ -33,6 +33,11 @@ impl Server {
         self.cx.replica.ledger().rulings.last_cut().covers(&edits)
     }
 
+    /// What to date and expire things by, in microseconds since 1970. No one site or client can push it ahead.
+    pub fn date_us(&self) -> u64 {
+        self.clock.date_us(&self.cx)
+    }
+
     /// The roster that it goes by.
     pub fn roster(&self) -> &Arc<Roster> {
         &self.cx.config.roster
@@ -63,6 +68,7 @@ impl Server {
             visible: ledger.compact(&ledger.vector),
             lag_batches: known.lead_over(&ledger.vector),
             time_us: self.clock.time_us(cx),
+            date_us: self.date_us(),
             latest_us: ledger.latest_us,
             settled_us: ledger.rulings.released.time_us,
             unsettled_us: match ledger.rulings.released.time_us.max(self.quiet_us) {

@@ -10,7 +10,7 @@ use loft_layout::{Base, Correction, Edit, Layout, Ruling, Trailing, Understudy, 
 use loft_wire::{FeedItem, ToCopy, Vector};
 
 use super::{AuditTask, Failure, Finished, Task, decode_ruling};
-use crate::arbiter::Tag;
+use crate::arbiter::{Aged, Tag};
 use crate::copies::feed_item_bytes;
 use crate::item::Item;
 use crate::ledger::Ledger;
@@ -56,7 +56,7 @@ pub(crate) struct Case {
     /// The verdicts of rulings that are not yet visible.
     pub in_flight: Vec<Arc<Verdicts>>,
     pub corrections: Vec<Correction>,
-    pub retire_before_us: Option<u64>,
+    pub aged: Option<Aged>,
     pub rebase: bool,
 }
 
@@ -161,10 +161,10 @@ impl Live {
         let ruling = Ruling {
             verdicts,
             corrections: case.corrections,
-            retired: case
-                .retire_before_us
-                .map(|before_us| layout.idle_writers(before_us))
-                .unwrap_or_default(),
+            retired: case.aged.map_or_else(Vec::new, |aged| {
+                let idle = layout.idle_writers(aged.writers_us).into_iter();
+                idle.chain(layout.stale_rejections(aged.rejections_us)).collect()
+            }),
         };
         let trailing = case.rebase.then(|| {
             let mut after = layout.clone();

@@ -43,7 +43,7 @@ function row(change: Change): HTMLElement {
     "li",
     { testid: "change" },
     h("span", {}, deed(change)),
-    h("p", { title: change.time }, `${nameOf(change)} ${when(change.time_us / 1000)}`),
+    h("p", { title: change.time }, `${nameOf(change)} ${when(Date.parse(change.time))}`),
     ...fates(change).map((fate) => h("em", { testid: "change-fate" }, fate)),
   );
 }

@@ -1,0 +1,57 @@
+//! The arbiter's part in keeping dates: it notes the lead of the cluster's time, and says what has grown old.
+
+use crate::Calendar;
+use crate::clock::agreed_date_us;
+use crate::context::Context;
+use crate::ledger::Rulings;
+use crate::register::Change;
+
+/// Idle writers are looked for this many times in each retirement period.
+const RETIREMENT_CHECKS: u64 = 4;
+
+/// Times of edits, before which writers are retired and rejections forgotten.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Aged {
+    pub writers_us: u64,
+    pub rejections_us: u64,
+}
+
+pub(super) struct Ageing {
+    /// The time of the newest edit whose lead has been looked at.
+    seen_us: u64,
+    checked_us: u64,
+}
+
+impl Ageing {
+    /// An earlier arbiter has looked at all that it cut.
+    pub fn new(cx: &Context, rulings: &Rulings) -> Self {
+        Self { seen_us: rulings.last_cut().time_us, checked_us: cx.now_us() }
+    }
+
+    /// The change to the calendar that the newest edits call for.
+    pub fn note_lead(&mut self, cx: &Context, rulings: &Rulings) -> Option<Change> {
+        let latest_us = Some(cx.replica.ledger().latest_us).filter(|&latest_us| latest_us > self.seen_us)?;
+        let (now_us, mut calendar) = (agreed_date_us(cx)?, Calendar::of(&rulings.register));
+        let is_new = calendar.note(std::mem::replace(&mut self.seen_us, latest_us), latest_us, now_us);
+        is_new.then(|| Change {
+            id: cx.stream.run ^ latest_us,
+            writes: vec![calendar.write(&rulings.register)],
+        })
+    }
+
+    /// What is old both by the date and by the newest edit, if it is time to look.
+    pub fn check(&mut self, cx: &Context, rulings: &Rulings) -> Option<Aged> {
+        if cx.since(self.checked_us) < cx.config.retire_after_us / RETIREMENT_CHECKS {
+            return None;
+        }
+        self.checked_us = cx.now_us();
+        let (now_us, calendar) = (agreed_date_us(cx)?, Calendar::of(&rulings.register));
+        let latest_us = cx.replica.ledger().latest_us;
+        let before =
+            |age_us| calendar.time_us(now_us.saturating_sub(age_us)).min(latest_us.saturating_sub(age_us));
+        Some(Aged {
+            writers_us: before(cx.config.retire_after_us),
+            rejections_us: before(cx.config.keep_rejections_us),
+        })
+    }
+}

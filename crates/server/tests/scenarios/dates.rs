@@ -1,0 +1,57 @@
+//! Dates and ages, which no one site's clocks can push.
+
+use loft_server::{Calendar, Notice};
+
+use crate::cluster::{Cluster, SECOND};
+use crate::copy::{create, set};
+
+const YEAR: u64 = 365 * 24 * 3600 * SECOND;
+
+fn assert_dates_are_right(cluster: &Cluster, within_us: u64) {
+    for server in cluster.servers() {
+        let error_us = cluster.status(server).date_us.abs_diff(cluster.time_us());
+        assert!(error_us < within_us, "the date at {server} is out by {error_us} µs");
+    }
+}
+
+#[test]
+fn a_site_that_boots_cut_off_and_two_years_ahead_dates_and_retires_nothing() {
+    let mut cluster = Cluster::tuned(3, 1, |config| config.retire_after_us = 60 * SECOND);
+    let early = cluster.open(0);
+    cluster.save(early, create("A", 0));
+    cluster.assert_agreed(&[early]);
+    cluster.until("all is settled", |it| it.status(2).settled);
+    let early_us = cluster.status(0).latest_us;
+    cluster.crash(2);
+    cluster.isolate(&[2]);
+    cluster.nodes[2].clock_error_us = 2 * YEAR;
+    cluster.start(2);
+    cluster.until("it serves", |it| it.status(2).serving);
+    let wrong = cluster.open(2);
+    let told_us = cluster.copies[wrong].time_us;
+    cluster.copies[wrong].author(told_us, &set("A.x", 1));
+    cluster.run(SECOND);
+    assert_dates_are_right(&cluster, 10 * SECOND);
+
+    cluster.nodes[2].clock_error_us = 0;
+    cluster.cut.clear();
+    cluster.run(20 * SECOND);
+    let (status, calendar) = (cluster.status(0), Calendar::of(cluster.server(1).register().unwrap()));
+    assert!(status.latest_us > cluster.time_us() + YEAR);
+    assert_dates_are_right(&cluster, SECOND);
+    assert_eq!(calendar.date_us(early_us, u64::MAX / 2), early_us);
+    assert!((early_us..status.date_us).contains(&calendar.date_us(status.latest_us, u64::MAX / 2)));
+    let is_retiring = |it: &Cluster| it.noticed(0, |it| matches!(it, Notice::Retired(_)));
+    assert!(!is_retiring(&cluster));
+    cluster.run(60 * SECOND);
+    assert!(is_retiring(&cluster));
+}
+
+#[test]
+fn a_site_with_every_clock_wrong_goes_by_the_others() {
+    let mut cluster = Cluster::new(2, 3);
+    (0..3).for_each(|server| cluster.nodes[server].clock_error_us = YEAR);
+    cluster.nodes[3].clock_error_us = YEAR;
+    cluster.run(2 * SECOND);
+    assert_dates_are_right(&cluster, SECOND);
+}
