@@ -11,6 +11,7 @@ import { type Cluster, freePort, LOFT, start } from "./harness/cluster";
 import { CLIENT, logIn, startProvider } from "./harness/provider";
 import { box, scenario } from "./harness/scenario";
 import { Tab } from "./harness/tab";
+import { becomes } from "./harness/wait";
 
 const layout = [box("A", 450, 150), box("B", 700, 300)];
 const VIEW = "view=0,0,1280,800";
@@ -218,4 +219,92 @@ scenario("only a tab that can know says that all is saved", { layout }, async ({
   await bob.says("signed-out", /revoked/);
   assert.doesNotMatch(await bob.the("signed-out").innerText(), /saved/);
   for (const tab of [ann, bob]) await tab.page.close();
+});
+
+scenario("what is half typed when a sign-in ends is never called saved", { layout }, async (scene) => {
+  const { ann, bob, cluster } = scene;
+  await openAs(ann, pageAt(cluster, 0), await addUser(cluster, "Ann", "editor"));
+  await openAs(bob, pageAt(cluster, 1), await addUser(cluster, "Bob", "editor"));
+  await ann.click("A", 2);
+  await ann.the("prompt").pressSequentially("Sea ch");
+  await bob.select("B");
+  await bob.the("equation").pressSequentially("B.x = A.ri");
+  for (const user of ["Ann", "Bob"]) await loft(cluster, "token", "revoke", "--user", user);
+  assert.match(await ann.the("signed-out").innerText(), /You have 1 unsaved edit, kept in this browser/);
+  assert.match(
+    await bob.the("signed-out").innerText(),
+    /revoked\. What you were typing .* has not been added/,
+  );
+  await bob.page.close();
+
+  const loaded = ann.page.waitForEvent("load");
+  await ann.enter("secret", await loft(cluster, "token", "create", "Ann"));
+  await loaded;
+  await ann.opened();
+  await ann.has({ "A.label": "Sea ch" });
+});
+
+scenario("a tab stays its user's, and all tabs sign out together", { layout }, async (scene) => {
+  const { ann, bob, cluster, openTab } = scene;
+  const page = pageAt(cluster, 0);
+  await openAs(ann, page, await addUser(cluster, "Ann", "editor"));
+  const eve = await openTab(0, `${page}#secret=${await addUser(cluster, "Eve", "editor")}&${VIEW}`);
+  await ann.choose("releases");
+  await ann.enter("release-name", "rev-A");
+  await ann.says("release", /released by Ann/);
+  await ann.page.reload();
+  await ann.opened();
+  await ann.says("me", /Ann/);
+  const third = await openTab(0, page);
+  await third.says("me", /Eve/);
+
+  await ann.setOnline(false);
+  await ann.click("A", 2);
+  await ann.the("prompt").pressSequentially("Bilge");
+  await eve.choose("sign-out");
+  for (const tab of [ann, eve, third]) await tab.says("cover", /Sign in to main/);
+  const kept = await ann.page.evaluate(() => Object.keys({ ...localStorage, ...sessionStorage }));
+  assert.doesNotMatch(kept.join(), /secret|offered/);
+  await openAs(ann, page, await loft(cluster, "token", "create", "Ann"));
+  await bob.has({ "A.label": "Bilge" });
+  for (const tab of [eve, third]) await tab.page.close();
+});
+
+scenario("a sign-in link works wherever it is put", { layout }, async ({ ann, cluster }) => {
+  const page = pageAt(cluster, 0);
+  const linkOf = async (name: string) => `${page}#secret=${await addUser(cluster, name, "editor")}`;
+  async function becomesUser(name: RegExp): Promise<void> {
+    await ann.the("me").filter({ hasText: name }).waitFor();
+    await ann.opened();
+    assert.doesNotMatch(ann.page.url(), /secret/);
+  }
+  await ann.page.goto(await linkOf("Ann"));
+  await becomesUser(/Ann/);
+  await loft(cluster, "token", "revoke", "--user", "Ann");
+  await ann.the("signed-out").waitFor();
+  await ann.page.goto(await linkOf("Eve"));
+  await becomesUser(/Eve/);
+
+  // A wrong link signs nobody out.
+  await ann.page.goto(`${page}#secret=wrong`);
+  await ann.the("sign-in-problem").getByText("The secret is wrong").waitFor();
+  await ann.page.reload();
+  await becomesUser(/Eve/);
+
+  await ann.choose("sign-out");
+  await ann.enter("secret", ` ${await linkOf("Ida")}&${VIEW}`);
+  await becomesUser(/Ida/);
+  await ann.choose("sign-out");
+  await ann.the("secret").waitFor();
+  await ann.page.goto(await linkOf("Ola"));
+  await becomesUser(/Ola/);
+});
+
+scenario("a double click on Remove removes one user", { layout }, async ({ ann, cluster }) => {
+  for (const name of ["Ida", "Kari", "Ola"]) await loft(cluster, "user", "add", name, "--role", "editor");
+  await ann.choose("users");
+  await ann.doubleClick(ann.the("user-remove").first(), () => becomes(() => ann.the("user-row").count(), 2));
+  await ann.enter("user-name", "Per");
+  await ann.says("users-note", /Added Per/);
+  await becomes(() => ann.the("user-row").locator("td:first-child").allInnerTexts(), ["Kari", "Ola", "Per"]);
 });

@@ -134,3 +134,70 @@ scenario("a refusal takes the canvas from an explanation", { layout }, async ({ 
   await ann.showsNo("--accent", [540, 150], [640, 175]);
   await ann.shows("--danger", [540, 150], [640, 175]);
 });
+
+const pair = [box("A", 450, 150), box("B", 700, 300, { label: "KØLE\nVAND" })];
+
+scenario("a double click acts once, except on a button that stays", { layout: pair }, async ({ ann }) => {
+  for (const eq of ["B.w = A.w", "B.h = A.h", "B.part = A.part"]) await ann.define(eq);
+  await ann.select("B");
+  await ann.sync();
+  const rows = (count: number) => becomes(() => ann.the("constraint").count(), count);
+  await rows(3);
+  await ann.doubleClick(ann.the("constraint-remove").first(), () => rows(2));
+  await ann.selection();
+  await ann.sync();
+  assert.equal((await ann.latest("panel")).shape?.constraintCount, 2);
+  await ann.doubleClick(ann.the("undo"), () => rows(3));
+  await rows(2);
+
+  await ann.doubleClick(ann.the("help-open"), () => ann.the("help").waitFor());
+  assert(await ann.the("help").isVisible());
+});
+
+scenario("what is typed is read as it was meant", { layout: pair }, async ({ ann, bob }) => {
+  await ann.define("B.x = 50,5 mm + A.right");
+  await ann.select("B");
+  await ann.says("constraint", /B is right of A/);
+  assert.equal(await ann.the("constraint-gap").inputValue(), "50.5");
+  for (const gap of [-20, 80]) {
+    await ann.enter("constraint-gap", String(gap));
+    await bob.has({ "B.x": 530 + gap });
+  }
+  await ann.define("B.cy = 600 - A.cy");
+  await ann.says("constraint", /B mirrors A about y = 300/);
+
+  await ann.the("attr-add").click();
+  await ann.the("attr-new-name").fill("x");
+  await ann.enter("attr-new-value", "0042");
+  await ann.says("problem", /is the name of B’s left edge/);
+  await ann.enter("attr-new-name", "serial");
+  await bob.has({ "B.serial": "0042", "B.x": 610 });
+  assert.equal(await ann.the("attr-label").inputValue(), "KØLE VAND");
+
+  await bob.press("/");
+  await bob.enter("search", "køle vand");
+  await becomes(() => bob.selection(), ["B"]);
+});
+
+scenario(
+  "a comparison has this tab's edits, or says that it lacks them",
+  { layout: pair },
+  async ({ ann }) => {
+    await ann.choose("releases");
+    await ann.enter("release-name", "rev-A");
+    await ann.says("release-progress", /Released rev-A/);
+    await ann.press("Escape");
+    async function compare(): Promise<void> {
+      await ann.choose("releases");
+      await ann.the("release-compare").click();
+    }
+    await ann.setOnline(false);
+    await ann.move("A", [50, 0]);
+    await compare();
+    await ann.says("differences", /leaves out your \d+ unsaved edits?\..*No shape differs/is);
+    await ann.press("Escape");
+    await ann.setOnline(true);
+    await compare();
+    await ann.says("differences", /^1 shape moved/i);
+  },
+);

@@ -42,18 +42,17 @@ fn all(layout: &Layout) -> impl Iterator<Item = ShapeView<'_>> {
 /// Writes a text without case, and with one space for each run of spaces and line breaks between its words.
 fn fold(text: &str, folded: &mut String) {
     folded.clear();
-    for word in text.split_whitespace() {
-        if !folded.is_empty() {
-            folded.push(' ');
-        }
-        if word.is_ascii() {
-            let start = folded.len();
-            folded.push_str(word);
-            folded[start..].make_ascii_lowercase();
+    for char in text.trim().chars() {
+        if char.is_whitespace() {
+            if !folded.ends_with(' ') {
+                folded.push(' ');
+            }
+        } else if char.is_ascii() {
+            folded.push(char.to_ascii_lowercase());
         } else {
             // Through both cases, ß meets SS and ς meets σ. Turkish İ leaves a dot behind.
-            let chars = word.chars().flat_map(char::to_lowercase).flat_map(char::to_uppercase);
-            folded.extend(chars.flat_map(char::to_lowercase).filter(|&char| char != '\u{307}'));
+            let chars = char.to_lowercase().flat_map(char::to_uppercase).flat_map(char::to_lowercase);
+            folded.extend(chars.filter(|&char| char != '\u{307}'));
         }
     }
 }
@@ -74,9 +73,15 @@ impl Query {
 
     /// How well a text matches: 0 if wholly, 1 at its start, and else 2.
     fn fit(&mut self, text: &str) -> Option<u8> {
-        fold(text, &mut self.text);
-        let Self { wanted, text } = self;
-        text.contains(&**wanted).then(|| u8::from(text != wanted) + u8::from(!text.starts_with(&**wanted)))
+        let (mut text, wanted) = (text, self.wanted.as_bytes());
+        // Most texts can be compared where they lie, which is quicker.
+        if !text.is_ascii() || wanted.contains(&b' ') {
+            fold(text, &mut self.text);
+            text = &self.text;
+        }
+        let at =
+            text.as_bytes().windows(wanted.len().max(1)).position(|it| it.eq_ignore_ascii_case(wanted))?;
+        Some(u8::from(text.len() > wanted.len()) + u8::from(at > 0))
     }
 }
 
@@ -132,7 +137,8 @@ impl Editor {
         }
         let prefix = unquoted(word);
         let mut query = Query::new(&prefix);
-        let fits = |shape: &ShapeView| query.fit(shape.given_name()).is_some_and(|fit| fit < 2);
+        let fits =
+            |shape: &ShapeView| prefix.is_empty() || query.fit(shape.given_name()).is_some_and(|fit| fit < 2);
         let others =
             all(layout).take_while(|_| !prefix.is_empty()).filter(|it| !self.selection.contains(it.slot()));
         let exact = layout.shape(&prefix).filter(|it| !self.selection.contains(it.slot()));

@@ -95,6 +95,8 @@ export type Requests = {
   setTheme(theme: Theme): void;
   setTool(tool: Tool, system: string): void;
   setOnline(online: boolean): void;
+  /** Answers once the page has a status that counts every edit so far. */
+  report(): void;
   /** Leaves the unsaved edits for the next tab that opens to make again, as new ones. */
   setAside(): Promise<void>;
   /** This copy, unsaved edits included. */

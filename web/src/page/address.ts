@@ -1,6 +1,6 @@
 /**
  * The page's address. Its fragment, which browsers never send, can hold `secret`, `shape` and `view`.
- * The secret is moved into this browser's storage at once, so that a link copied from the page does not give it away.
+ * The secret is taken out of it at once, so that a link copied from the page does not give it away.
  */
 
 import type { Rect } from "../model/calls";
@@ -12,29 +12,19 @@ export const layout = decodeURIComponent(location.pathname.split("/").at(-2) ?? 
 /** With `?release=NAME` the tab shows that release, and has no connection and no way to edit. */
 export const releaseName = new URLSearchParams(location.search).get("release");
 
-const SECRET_KEY = `loft/${layout}/secret`;
-
 function fragment(): URLSearchParams {
   return new URLSearchParams(location.hash.slice(1));
 }
 
-export function rememberSecret(secret: string): void {
-  localStorage.setItem(SECRET_KEY, secret);
-}
-
-export function forgetSecret(): void {
-  localStorage.removeItem(SECRET_KEY);
-}
-
-export function takeSecret(): string {
+/** The secret that the address holds, if any, which it then no longer does. */
+export function takeSecret(): string | null {
   const rest = fragment();
   const given = rest.get("secret");
-  if (given) {
-    rememberSecret(given);
+  if (given !== null) {
     rest.delete("secret");
     history.replaceState(null, "", `#${rest}`);
   }
-  return localStorage.getItem(SECRET_KEY) ?? "";
+  return given;
 }
 
 /** What the address asks to be shown. */
@@ -61,8 +51,8 @@ export function releaseLink(name: string | null): string {
 }
 
 /** The same view through another node, signed in. */
-export function linkThrough(node: Node): string {
+export function linkThrough(node: Node, secret: string): string {
   const rest = fragment();
-  rest.set("secret", takeSecret());
+  rest.set("secret", secret);
   return `${location.protocol}//${node.address}${location.pathname}#${rest}`;
 }

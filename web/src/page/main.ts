@@ -1,10 +1,12 @@
 /** The page: signs in, starts the worker, and puts the panels around the canvas. */
 
 import "./probe";
+import "./double-click";
 import type { Node } from "../model/messages";
+import { secret as ownSecret } from "./access/secret";
 import { canEdit } from "./access/session";
 import { signIn, watchSignIn } from "./access/sign-in";
-import { destination, layout, releaseName, takeSecret, viewLink } from "./address";
+import { destination, layout, releaseName, viewLink } from "./address";
 import { canvas, listenToCanvas, sendSize } from "./canvas";
 import { listenToPaste } from "./clipboard";
 import { listenToKeys } from "./commands";
@@ -40,7 +42,7 @@ async function open(): Promise<void> {
   const welcome = await signIn();
   if (!welcome) return;
   const { cluster, node, nodes, user } = welcome;
-  const [secret, readOnly] = [user.token ?? takeSecret(), !canEdit()];
+  const [secret, readOnly] = [user.token ?? ownSecret(), !canEdit()];
   document.body.classList.toggle("view-only", readOnly);
   document.body.classList.toggle("release", releaseName !== null);
   const release = releaseName === null ? null : await fetchRelease(releaseName);

@@ -4,7 +4,7 @@
  */
 
 import { when } from "../model/words";
-import { takeSecret } from "./address";
+import { secret } from "./access/secret";
 import { latest } from "./worker";
 
 /** The server's refusal. */
@@ -18,7 +18,7 @@ export class Refused extends Error {
 }
 
 export async function request(path: string, init: RequestInit = {}): Promise<Response> {
-  const headers = { authorization: `Bearer ${takeSecret()}`, ...init.headers };
+  const headers = { authorization: `Bearer ${secret()}`, ...init.headers };
   const origin = latest.status?.origin?.replace(/^ws/, "http") ?? location.origin;
   const answer = await fetch(new URL(path, origin + location.pathname), { ...init, headers }).catch(
     (error) => {

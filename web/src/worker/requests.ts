@@ -89,6 +89,7 @@ export function requests({ stage, frames, connection, minimap, memory }: Parts):
       stage.rest(tool);
     },
     setOnline: (online) => connection.setOnline(online),
+    report: () => connection.advance(),
     setAside: () => connection.setAside(),
     layoutFile() {
       const pieces: Blob[] = [];

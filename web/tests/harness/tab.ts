@@ -195,6 +195,14 @@ export class Tab {
     }
   }
 
+  /** Double-clicks where an element is, and does `between` after the first click. */
+  async doubleClick(element: Locator, between: () => Promise<void>): Promise<void> {
+    await element.click();
+    await between();
+    await this.page.mouse.down({ clickCount: 2 });
+    await this.page.mouse.up({ clickCount: 2 });
+  }
+
   async holding(key: string, action: () => Promise<void>): Promise<void> {
     await this.page.keyboard.down(key);
     await action();

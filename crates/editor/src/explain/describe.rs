@@ -120,6 +120,20 @@ fn scale(form: &NormalForm) -> i64 {
     }
 }
 
+fn is_end(field: &str) -> bool {
+    matches!(field, "x1" | "y1" | "x2" | "y2")
+}
+
+/// Whether it puts a pipe's end at some fraction of the way along another shape's side.
+fn is_on_side(form: &NormalForm) -> bool {
+    let [(_, end), one, other] = &form.named[..] else { return false };
+    let Some(axis) = axis_of(end).filter(|_| is_end(end) && form.constant == 0) else { return false };
+    let weight = |field| [one, other].iter().position(|it| it.1 == field).map(|at| form.weights[at]);
+    one.0 == other.0
+        && weight(axis.pick("x", "y")) == Some((1, 1))
+        && weight(axis.pick("w", "h")).is_some_and(|(part, whole)| (0..whole).contains(&part))
+}
+
 /// Whether the lead is a weighted mean of other positions along its axis.
 fn is_between(form: &NormalForm) -> bool {
     let axis = axis_of(&form.named[0].1);
@@ -154,6 +168,9 @@ fn title(
             (Family::Ride, format!("{shape} rides on {} in {axis}", others()))
         }
         Some(form) if form.weights == [(1, 1)] => pair_title(form),
+        Some(form) if is_on_side(form) => {
+            (Family::Joint, format!("{shape} is joined to {} in {axis}", others()))
+        }
         Some(form) if is_mirror(form) => {
             let line = format_mm(form.constant / scale(form));
             (Family::Formula, format!("{shape} mirrors {} about {axis} = {line}", others()))
@@ -165,7 +182,6 @@ fn title(
 
 fn pair_title(form: &NormalForm) -> (Family, String) {
     let ((a, first), (b, second), gap) = (&form.named[0], &form.named[1], form.constant);
-    let is_end = |field: &str| matches!(field, "x1" | "y1" | "x2" | "y2");
     let same = noun(first) == noun(second);
     let Some(axis) = pair_axis(form, 1) else {
         let family = if matches!(&**first, "label" | "part") { Family::Text } else { Family::Size };

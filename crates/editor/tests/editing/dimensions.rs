@@ -74,6 +74,8 @@ fn no_length_is_offered_where_there_is_none() {
         ("B.cx - A.cx = 7 - 7", "B and A line up at the centre"),
         ("B.x + B.w / 2 = A.cx + C.x - C.x", "B and A line up at the centre"),
         ("2 * B.cx = A.cx + C.cx", "B stays between A and C"),
+        ("P.y1 = B.cy - B.h * 0.25", "P is joined to B in y"),
+        ("P.y1 = B.cy - B.h", "P’s start y comes from B"),
         ("B.x = A.x + C.x", "B’s left edge comes from A and C"),
         ("B.x = A.x + A.x", "B’s left edge comes from A"),
         ("B.x := 10 + max(A.x, C.x) + 20", "B’s left edge comes from A and C"),

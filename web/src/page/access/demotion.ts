@@ -3,6 +3,7 @@
 import { count } from "../../model/words";
 import { h } from "../dom";
 import { button, openSheet } from "../panels/dialog";
+import { keepEdits } from "../unsaved";
 import { latest } from "../worker";
 import { me, ROLES } from "./session";
 
@@ -13,7 +14,8 @@ export function isDemotion(cause: string): boolean {
 }
 
 /** It asks first if there are unsaved edits, which a viewer's tab neither shows nor sends. */
-export function followDemotion(cause: string): void {
+export async function followDemotion(cause: string): Promise<void> {
+  await keepEdits();
   const { unsaved = 0, volatile = false } = latest.status ?? {};
   const reload = () => location.reload();
   if (unsaved === 0) {

@@ -1,7 +1,9 @@
 /** Signing in through the cluster's OpenID Connect provider. This tab keeps the state and verifier meanwhile. */
 
-import { layout, rememberSecret } from "../address";
+import { layout } from "../address";
 import { postJson, requestJson } from "../server";
+import { keepEdits } from "../unsaved";
+import { offerSecret } from "./secret";
 
 const KEY = `loft/${layout}/signing-in`;
 const redirect = location.origin + location.pathname;
@@ -17,6 +19,7 @@ export async function providerName(): Promise<string | null> {
 export async function goToProvider(): Promise<void> {
   const { url, state, verifier } = await postJson<Begun>("sign-in/begin", { redirect });
   sessionStorage.setItem(KEY, JSON.stringify({ state, verifier, hash: location.hash }));
+  await keepEdits();
   location.assign(url);
 }
 
@@ -30,5 +33,5 @@ export async function returnFromProvider(): Promise<void> {
   if (query.get("state") !== state) throw new Error("this tab did not begin that sign-in");
   const code = query.get("code");
   if (!code) throw new Error(`the provider refused: ${query.get("error_description") ?? query.get("error")}`);
-  rememberSecret((await postJson<{ token: string }>("sign-in/finish", { redirect, code, verifier })).token);
+  offerSecret((await postJson<{ token: string }>("sign-in/finish", { redirect, code, verifier })).token);
 }

@@ -1,8 +1,12 @@
 /** Who is signed in. */
 
 import type { Node } from "../../model/messages";
-import { forgetSecret, releaseName } from "../address";
+import { releaseName } from "../address";
 import { request } from "../server";
+import { keepEdits } from "../unsaved";
+import { forgetSecrets } from "./secret";
+
+const SIGN_OUT_MS = 5000;
 
 export const ROLES = ["viewer", "editor", "administrator"] as const;
 export type Role = (typeof ROLES)[number];
@@ -24,10 +28,21 @@ export function canEdit(): boolean {
   return me.role !== "viewer" && releaseName === null;
 }
 
-/** This browser forgets the token whether or not the cluster can be told to end it. */
-export async function signOut(): Promise<void> {
-  const ending = request("sign-out", { method: "POST" });
-  forgetSecret();
-  await Promise.allSettled([ending]);
+/** Signs out every tab of this browser, whether or not the cluster can be told to end the token. */
+export function signOut(): Promise<void> {
+  forgetSecrets();
+  return leave();
+}
+
+/** This tab's part in signing out. */
+export async function leave(): Promise<void> {
+  const kept = keepEdits();
+  document.body.inert = true;
+  await kept;
+  await Promise.allSettled([
+    request("sign-out", { method: "POST", signal: AbortSignal.timeout(SIGN_OUT_MS) }),
+  ]);
+  // Edits that are only in this tab make the browser ask first, and its user may stay to download them.
+  document.body.inert = false;
   location.reload();
 }

@@ -1,17 +1,32 @@
 /** Signing in: before the layout opens, and again when a sign-in ends while it is open. */
 
 import { count } from "../../model/words";
-import { forgetSecret, layout, rememberSecret, takeSecret } from "../address";
-import { fill, h } from "../dom";
+import { layout, takeSecret } from "../address";
+import { fill, h, whenChanged } from "../dom";
 import { cover, showCover } from "../panels/cover";
 import { button, openSheet } from "../panels/dialog";
 import { Refused, requestJson, sentence } from "../server";
+import { finishTyping, hasDraft, keepEdits } from "../unsaved";
 import { latest, on } from "../worker";
 import { followDemotion, isDemotion } from "./demotion";
 import { goToProvider, providerName, returnFromProvider } from "./provider";
-import { canEdit, me, type Welcome } from "./session";
+import { chooseSecret, offerSecret, onForgotten, rememberSecret, secret, withdrawOffer } from "./secret";
+import { canEdit, leave, me, type Welcome } from "./session";
 
 const RETRY_MS = 500;
+
+/** A tab's user is fixed as it loads, so it loads again. */
+async function signInWith(offered: string): Promise<void> {
+  offerSecret(offered);
+  await keepEdits();
+  location.reload();
+}
+
+/** A link that differs from the page's address only after the `#` does not load the page. */
+function followLink(): void {
+  const given = takeSecret();
+  if (given && (given !== secret() || me.name === "")) void signInWith(given);
+}
 
 function controls(problem: string): HTMLElement {
   const error = h("p", { class: "error", role: "alert", testid: "sign-in-problem" }, problem);
@@ -19,14 +34,14 @@ function controls(problem: string): HTMLElement {
     type: "password",
     autocomplete: "off",
     testid: "secret",
-    placeholder: "Paste a token",
-    "aria-label": "A token, or the cluster’s secret",
+    placeholder: "Paste a token or a link",
+    "aria-label": "A token, a sign-in link, or the cluster’s secret",
     required: true,
   });
   const submit = (event: Event) => {
     event.preventDefault();
-    rememberSecret(input.value.trim());
-    location.reload();
+    const typed = input.value.trim();
+    void signInWith(new URLSearchParams(typed.split("#")[1]).get("secret") ?? typed);
   };
   const element = h(
     "div",
@@ -61,19 +76,21 @@ async function welcome(): Promise<Welcome> {
 /** What this node tells a signed-in user. Anybody else is asked to sign in, and gets `null`. */
 export async function signIn(): Promise<Welcome | null> {
   let problem = "";
+  addEventListener("hashchange", followLink);
   try {
     await returnFromProvider();
-    const secret = takeSecret();
-    if (/[^ -~]/.test(secret)) {
-      forgetSecret();
-      throw new Error("the secret is wrong");
-    }
-    if (secret) {
+    const given = takeSecret();
+    if (given) offerSecret(given);
+    if (/[^ -~]/.test(chooseSecret())) throw new Error("the secret is wrong");
+    if (secret()) {
       const answer = await welcome();
       Object.assign(me, answer.user);
+      rememberSecret(me.number);
+      onForgotten(leave);
       return answer;
     }
   } catch (error) {
+    withdrawOffer();
     problem = sentence(error);
   }
   showCover(`Sign in to ${layout}`, controls(problem));
@@ -81,28 +98,35 @@ export async function signIn(): Promise<Welcome | null> {
   return null;
 }
 
-export function showSignedOut(): void {
-  const { cause = "", unsaved = 0, volatile = false } = latest.status ?? {};
-  const where = volatile ? "only in this tab, and closing it loses them" : "in this browser";
+function fateOfWork(): string {
+  const { cause = "", unsaved = 0, canStore = true } = latest.status ?? {};
+  const where = canStore ? "in this browser" : "only in this tab, and closing it loses them";
   const kept = `You have ${count(unsaved, "unsaved edit")}, kept ${where}. Sign in again as ${me.name} to save your work.`;
+  const draft =
+    hasDraft() && "What you were typing in the inspector has not been added, and signing in clears it.";
   // A viewer's tab does not count the edits that wait in the browser from when its user was an editor.
-  const saved = canEdit() && "All your edits are saved.";
-  openSheet(
-    "You are signed out",
-    { testid: "signed-out" },
-    h("p", {}, sentence(cause), " ", unsaved > 0 ? kept : saved),
-    controls(""),
-  );
+  const saved = canEdit() && !draft && "All your edits are saved.";
+  return [sentence(cause), unsaved > 0 ? kept : saved, draft].filter(Boolean).join(" ");
+}
+
+const fate = h("p");
+const showFate = whenChanged(fate, (text: string) => [text]);
+
+export async function showSignedOut(): Promise<void> {
+  await finishTyping();
+  showFate(fateOfWork());
+  document.querySelector<HTMLDialogElement>("[data-testid=signed-out]")?.close();
+  openSheet("You are signed out", { testid: "signed-out" }, fate, controls(""));
 }
 
 /** Says so when the cluster stops taking this tab's sign-in or lowers its role, once for each cause. */
 export function watchSignIn(): void {
   let told = "";
   on("status", ({ state, cause }) => {
+    // A drag goes on making edits under the dialog.
+    if (fate.isConnected && state === "refused") showFate(fateOfWork());
     if (cause === told || !(state === "refused" || isDemotion(cause))) return;
     told = cause;
-    if (isDemotion(cause)) return followDemotion(cause);
-    document.querySelector<HTMLDialogElement>("[data-testid=signed-out]")?.close();
-    showSignedOut();
+    void (isDemotion(cause) ? followDemotion(cause) : showSignedOut());
   });
 }

@@ -10,8 +10,10 @@ import {
 import { count, millimetres, shown } from "../../model/words";
 import { type Child, fill, h } from "../dom";
 import { requestJson, sentence } from "../server";
-import { ask } from "../worker";
+import { finishTyping } from "../unsaved";
+import { ask, latest } from "../worker";
 import { openSheet } from "./dialog";
+import { isSynced } from "./export";
 import { toast } from "./toasts";
 
 /** Of each kind of difference. */
@@ -57,6 +59,18 @@ function section(
   ];
 }
 
+/** The server compares, so this tab's edits are first given time to be saved. Says what the answer will lack. */
+async function lacking(): Promise<Child> {
+  await finishTyping();
+  if (latest.status?.unsaved && ["saving", "cut-off"].includes(latest.status.state)) {
+    await isSynced();
+    await finishTyping();
+  }
+  const { unsaved = 0 } = latest.status ?? {};
+  const text = `This leaves out your ${count(unsaved, "unsaved edit")}. Compare again once the top bar says Saved.`;
+  return unsaved > 0 && h("p", { class: "caution", role: "alert", testid: "compare-unsaved" }, text);
+}
+
 export function showComparison(name: string): void {
   const [from, to] = ["from", "to"].map((side) =>
     h("select", { testid: `compare-${side}`, on: { change: () => compare() } }),
@@ -95,10 +109,12 @@ export function showComparison(name: string): void {
     if (more) fill(result, h("p", { class: "note busy" }, "Comparing…"));
     const query = new URLSearchParams({ limit: String(limit), ...(to.value && { to: to.value }) });
     try {
+      const caution = !to.value && (await lacking());
       const found = await requestJson<Differences>(releasePath(from.value, `/compare?${query}`), { signal });
       const shapes = section("shape", found.shape_counts, found.shapes.map(shapeRow), more);
       fill(
         result,
+        caution,
         ...shapes,
         ...section("constraint", found.constraint_counts, found.constraints.map(constraintRow), more),
       );

@@ -2,6 +2,7 @@
 
 import type { Node, Status } from "../../model/messages";
 import { count } from "../../model/words";
+import { secret } from "../access/secret";
 import { canEdit } from "../access/session";
 import { linkThrough } from "../address";
 import { h, whenChanged } from "../dom";
@@ -83,7 +84,11 @@ export function status(here: Node, nodes: Node[]): HTMLElement[] {
   const visit = (node: Node) =>
     h(
       "button",
-      { type: "button", class: "link", on: { click: () => open(linkThrough(node), "_blank", "noopener") } },
+      {
+        type: "button",
+        class: "link",
+        on: { click: () => open(linkThrough(node, secret()), "_blank", "noopener") },
+      },
       `Open at ${node.site}`,
     );
   const closing = { popovertarget: "status-menu" };

@@ -1,0 +1,62 @@
+/**
+ * The secret that this tab signs in with. It is chosen as the page loads and never changes, so all that a tab does is
+ * done by the user whom it shows, whoever signs in beside it.
+ *
+ * The browser keeps each user's secret, and the latest one for new tabs. A tab keeps only its user's number, so
+ * signing out leaves no secret in a tab that is closed or asleep.
+ */
+
+import { layout } from "../address";
+
+const LATEST = `loft/${layout}/secret`;
+const [USER, OFFERED] = [`loft/${layout}/user`, `loft/${layout}/offered`];
+
+let chosen = "";
+
+export function secret(): string {
+  return chosen;
+}
+
+function keyOfUser(): string {
+  return `${LATEST}/${sessionStorage.getItem(USER)}`;
+}
+
+/** Leaves a secret for this tab's next `chooseSecret`. The browser remembers it only once the cluster has taken it. */
+export function offerSecret(offered: string): void {
+  sessionStorage.setItem(OFFERED, offered);
+}
+
+export function withdrawOffer(): void {
+  sessionStorage.removeItem(OFFERED);
+}
+
+export function chooseSecret(): string {
+  chosen =
+    sessionStorage.getItem(OFFERED) ??
+    localStorage.getItem(keyOfUser()) ??
+    localStorage.getItem(LATEST) ??
+    "";
+  return chosen;
+}
+
+/** The cluster has taken the chosen secret for this user's. */
+export function rememberSecret(user: number): void {
+  if (sessionStorage.getItem(OFFERED) !== null) localStorage.setItem(LATEST, chosen);
+  withdrawOffer();
+  sessionStorage.setItem(USER, String(user));
+  localStorage.setItem(keyOfUser(), chosen);
+}
+
+/** Every user's, since whoever comes to this browser next must find nobody signed in. */
+export function forgetSecrets(): void {
+  for (const key of Object.keys(localStorage)) {
+    if (key === LATEST || key.startsWith(`${LATEST}/`)) localStorage.removeItem(key);
+  }
+}
+
+/** Calls back when another tab makes the browser forget this one's secret. */
+export function onForgotten(listener: () => void): void {
+  addEventListener("storage", ({ key, newValue }) => {
+    if (key === null || (key === keyOfUser() && newValue === null)) listener();
+  });
+}
