@@ -124,6 +124,60 @@ paths:
               schema: { $ref: "#/components/schemas/Constraint" }
         default: { $ref: "#/components/responses/Refused" }
 
+  /checks:
+    get:
+      operationId: listChecks
+      summary: A page of checks, oldest first
+      parameters:
+        - { name: shape, in: query, description: Only those that name this shape., schema: { type: string } }
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/sync"
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: The page.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [checks, next]
+                properties:
+                  checks: { type: array, items: { $ref: "#/components/schemas/Check" } }
+                  next: { $ref: "#/components/schemas/Next" }
+        default: { $ref: "#/components/responses/Refused" }
+
+  /checks/{id}:
+    get:
+      operationId: getCheck
+      summary: One check
+      parameters:
+        - $ref: "#/components/parameters/id"
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/sync"
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: The check.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Check" }
+        default: { $ref: "#/components/responses/Refused" }
+
+  /problems:
+    get:
+      operationId: listProblems
+      summary: Broken checks, waiting constraints, error values, negative sizes and loose piping
+      parameters:
+        - $ref: "#/components/parameters/problemLimit"
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/sync"
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200": { $ref: "#/components/responses/Problems" }
+        default: { $ref: "#/components/responses/Refused" }
+
   /digest:
     get:
       operationId: getDigest
@@ -288,7 +342,8 @@ paths:
       summary: Release the layout with every edit saved so far
       description: |
         Needs the editor role, and a majority of the servers at every site. It takes a few seconds. It is refused with 409
-        `error_value` while a value is an error, and with 409 `exists` if the name is taken, as it is after a lost answer.
+        `problems` while a problem is not in `accept`, or `error_value` if one of those is an error value. It is refused
+        with 409 `exists` if the name is taken, as it is after a lost answer.
       requestBody:
         required: true
         content:
@@ -300,6 +355,7 @@ paths:
               properties:
                 name: { $ref: "#/components/schemas/ReleaseName" }
                 note: { type: string, maxLength: 500 }
+                accept: { type: array, items: { type: string }, description: The names of problems to release with. }
       responses:
         "200":
           description: The release.
@@ -363,6 +419,17 @@ paths:
         "200":
           description: The snapshot.
           content: { "application/octet-stream": {} }
+        default: { $ref: "#/components/responses/Refused" }
+
+  /releases/{name}/problems:
+    get:
+      operationId: listReleaseProblems
+      summary: The problems that a release has
+      parameters:
+        - $ref: "#/components/parameters/release"
+        - $ref: "#/components/parameters/problemLimit"
+      responses:
+        "200": { $ref: "#/components/responses/Problems" }
         default: { $ref: "#/components/responses/Refused" }
 
   /releases/{name}/compare:
@@ -469,8 +536,24 @@ components:
       in: query
       description: The most items. A page also ends once it is over 4 MiB.
       schema: { type: integer, minimum: 1, maximum: 10000, default: 1000 }
+    problemLimit:
+      name: limit
+      in: query
+      description: The most to list. The count covers all.
+      schema: { type: integer, minimum: 0, maximum: 1000000, default: 1000 }
 
   responses:
+    Problems:
+      description: The problems, in the same order on every copy.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [event, problems, count]
+            properties:
+              event: { const: problems }
+              problems: { type: array, items: { $ref: "#/components/schemas/Problem" } }
+              count: { type: integer }
     Refused:
       description: |
         400 `malformed` or `limit`; 401 `sign_in`; 403 `forbidden`; 404 `unknown`; 409 an edit that does not fit the
@@ -485,12 +568,18 @@ components:
               event: { const: refused }
               reason:
                 enum: [malformed, limit, sign_in, forbidden, unknown, duplicate, locked, cycle, conflict, cut_off, busy,
-                       exists, error_value, mismatch, unusable, unavailable, timeout]
+                       exists, problems, error_value, mismatch, unusable, unavailable, timeout]
               message: { type: string }
               constraint: { type: string, description: The definition at fault. }
               accepted: { const: false }
               with: { $ref: "#/components/schemas/With" }
               item: { type: integer, description: "In a batch, the index of the edit at fault." }
+              rule: { type: string, description: "If the definition can be kept as a check, the rule of that check." }
+              problems:
+                type: array
+                description: For a release, the first 1,000 problems that were not accepted.
+                items: { $ref: "#/components/schemas/Problem" }
+              count: { type: integer, description: How many problems were not accepted. }
 
   schemas:
     Length: { type: number, minimum: -1000000000, maximum: 1000000000 }
@@ -523,6 +612,28 @@ components:
         computes: { type: string, description: "The attribute that it computes now. Left out while it waits for room." }
         pending: { type: boolean, description: Whether its verdict is still to come. }
         holds: { type: boolean }
+
+    Check:
+      type: object
+      required: [check, rule, holds]
+      properties:
+        check: { type: string }
+        rule: { type: string }
+        holds: { type: boolean }
+
+    Problem:
+      type: object
+      required: [name, kind, shapes, message]
+      properties:
+        name: { type: string, description: What a release accepts it by., examples: ["check:k1"] }
+        kind: { enum: [check, waiting, error, negative, branch, fitting] }
+        check: { type: string, description: The check that is broken. }
+        constraint: { type: string, description: The constraint that waits. }
+        attr: { type: string, description: "The attribute that is an error, is negative, or holds a loose branch." }
+        shape: { type: string, description: The fitting that is loose. }
+        by: { type: [number, "null"], description: By how many millimetres. }
+        shapes: { type: array, items: { type: string }, description: The shapes concerned. }
+        message: { type: string }
 
     Verdict:
       type: object
@@ -587,6 +698,21 @@ components:
             op: { const: remove }
             constraint: { $ref: "#/components/schemas/Name" }
           additionalProperties: false
+        - title: Check
+          type: object
+          required: [op, check, rule]
+          properties:
+            op: { const: check }
+            check: { $ref: "#/components/schemas/Name" }
+            rule: { type: string, examples: [B.x >= A.right + 600] }
+          additionalProperties: false
+        - title: RemoveCheck
+          type: object
+          required: [op, check]
+          properties:
+            op: { const: remove }
+            check: { $ref: "#/components/schemas/Name" }
+          additionalProperties: false
         - title: Delete
           type: object
           required: [op, shape]
@@ -616,6 +742,15 @@ components:
         state: { type: string, description: "The hash of its whole state, priorities included." }
         shapes: { type: integer }
         constraints: { type: integer }
+        checks: { type: integer }
+        problems: { type: integer, description: How many problems its maker accepted. }
+        accepted:
+          type: array
+          description: Those problems, up to 4 KiB of them. `/releases/{name}/problems` lists all.
+          items:
+            type: object
+            required: [name, message]
+            additionalProperties: { type: string }
 
     Differences:
       type: object
@@ -682,7 +817,7 @@ components:
             $ref: "#/components/schemas/Stamp"
             required: [did]
             properties:
-              did: { enum: [create, set, define, remove, delete] }
+              did: { enum: [create, set, define, remove, check, uncheck, delete] }
               kind: { type: string }
               values: { type: object, additionalProperties: { type: [number, string, "null"] } }
               edits: { type: integer, description: How many frames of a drag it stands for. }
@@ -695,6 +830,7 @@ components:
                     attribute: { type: string }
                     through: { type: string, description: "What that edit set, if it acted through constraints." }
               constraint: { type: [string, "null"] }
+              check: { type: string }
               rejected: { type: string, description: Why the definition was rejected. }
         more: { type: boolean, description: Whether there are earlier changes. }
         follows:

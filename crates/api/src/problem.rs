@@ -21,6 +21,11 @@ impl Problem {
         Self { status, event }
     }
 
+    /// The same with further fields.
+    pub fn with(self, fields: impl FnOnce(ObjectWriter) -> ObjectWriter) -> Self {
+        Self { event: fields(self.event), ..self }
+    }
+
     /// The request cannot be read.
     pub fn malformed(message: impl AsRef<str>) -> Self {
         Self::new(StatusCode::BAD_REQUEST, Reason::Malformed.as_str(), message)

@@ -3,8 +3,9 @@
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
-use loft_formats::{ObjectWriter, constraint_json, event, shape_json};
-use loft_layout::{ConstraintView, Id, Layout, Reason};
+use axum::response::{IntoResponse, Response};
+use loft_formats::{ObjectWriter, check_json, constraint_json, event, shape_json};
+use loft_layout::{CheckView, ConstraintView, Id, Layout, Reason};
 
 use crate::call::{Answer, Call};
 use crate::draft::EditId;
@@ -15,6 +16,7 @@ const DEFAULT_PAGE_ITEMS: u64 = 1_000;
 const MAX_PAGE_ITEMS: u64 = 10_000;
 /// A page ends with the item that takes it past this size.
 const PAGE_BYTES: usize = 4 << 20;
+const MAX_PROBLEMS: u64 = 1_000_000;
 
 type Named = Result<Path<(String, String)>, PathRejection>;
 
@@ -52,6 +54,10 @@ fn name_in(path: Named) -> Result<String, Problem> {
 
 fn describe(constraint: &ConstraintView) -> ObjectWriter {
     constraint_json(constraint).field("pending", &constraint.is_pending()).field("holds", &constraint.holds())
+}
+
+fn describe_check(check: &CheckView) -> ObjectWriter {
+    check_json(check).field("holds", &check.problem().is_none())
 }
 
 pub async fn values(State(live): State<Live>, mut call: Call) -> Answer {
@@ -106,6 +112,49 @@ pub async fn constraints(State(live): State<Live>, mut call: Call) -> Answer {
         Ok(page.of("constraints", constraints.map(|constraint| (constraint.id(), constraint)), describe))
     })
     .await
+}
+
+pub async fn check(State(live): State<Live>, call: Call, path: Named) -> Answer {
+    let name = name_in(path)?;
+    answer(live, call, move |layout| {
+        Ok(describe_check(&layout.check(&name).ok_or_else(|| unknown("check", &name))?))
+    })
+    .await
+}
+
+pub async fn checks(State(live): State<Live>, mut call: Call) -> Answer {
+    let (page, shape) = (Page::asked_in(&mut call)?, call.take_text("shape")?);
+    answer(live, call, move |layout| {
+        let checks: Box<dyn Iterator<Item = CheckView>> = match &shape {
+            Some(name) => Box::new(layout.shape(name).ok_or_else(|| unknown("shape", name))?.checks()),
+            None => Box::new(layout.checks()),
+        };
+        Ok(page.of("checks", checks.map(|check| (check.id(), check)), describe_check))
+    })
+    .await
+}
+
+pub async fn problems(State(live): State<Live>, mut call: Call) -> Result<Response, Problem> {
+    let listing = ProblemListing::asked_in(&mut call)?;
+    catch_up(&live, &mut call).await?;
+    call.in_time("the layout, which is busy", live.with_copy(move |layout| listing.of(&layout.problems())))
+        .await
+}
+
+/// How many of a layout's problems to answer with.
+#[derive(Clone, Copy, Debug)]
+pub struct ProblemListing(usize);
+
+impl ProblemListing {
+    /// Takes `limit` from the query.
+    pub fn asked_in(call: &mut Call) -> Result<Self, Problem> {
+        Ok(Self(call.take_number("limit", 0..=MAX_PROBLEMS)?.unwrap_or(DEFAULT_PAGE_ITEMS) as usize))
+    }
+
+    /// The answer.
+    pub fn of(self, problems: &[loft_layout::Problem]) -> Response {
+        Json(event::problems(problems, self.0, None)).into_response()
+    }
 }
 
 /// Part of a list that is in order of identity. Edits between pages cannot make an item be missed or repeated.

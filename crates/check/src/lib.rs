@@ -1,6 +1,6 @@
 //! Checks a layout file from the outside, with its own equation parser and exact arithmetic.
 //!
-//! It solves nothing: it takes the values in the file and asks whether they satisfy the constraints in the file,
+//! It solves nothing: it takes the values in the file and asks whether they satisfy its constraints and checks,
 //! and whether those constraints are a set that Loft should have accepted.
 //!
 //! ```
@@ -23,6 +23,7 @@ mod number;
 mod parse;
 mod record;
 mod report;
+mod rule;
 mod shapes;
 
 use std::io::{self, BufRead};
@@ -38,7 +39,7 @@ use shapes::Shapes;
 pub fn check(input: impl BufRead) -> io::Result<Report> {
     let mut report = Report::new();
     let mut shapes = Shapes::default();
-    let mut constraints = Vec::new();
+    let (mut constraints, mut checks) = (Vec::new(), Vec::new());
     for (index, bytes) in input.split(b'\n').enumerate() {
         let (line, bytes) = (index + 1, bytes?);
         if bytes.trim_ascii().is_empty() {
@@ -52,11 +53,19 @@ pub fn check(input: impl BufRead) -> io::Result<Report> {
                 }
             }
             Ok(Record::Constraint(constraint)) => constraints.push((line, constraint)),
+            Ok(Record::Check { id, rule }) => checks.push((line, id, rule)),
             Err(message) => report.add(line, "", Kind::Malformed.because(message)),
         }
     }
     report.constraints = constraints.len();
     check_constraints(&constraints, &mut shapes, &mut report);
+    report.checks = checks.len();
+    let mut ids = FxHashSet::default();
+    for (line, id, rule) in &checks {
+        let duplicate = (!ids.insert(id)).then(|| Kind::Duplicate.because("an earlier check has this id"));
+        let flaws = duplicate.into_iter().chain(rule::judge(rule, &mut shapes).err());
+        flaws.for_each(|flaw| report.add(*line, id, flaw));
+    }
     for (line, name) in shapes.unexplained_errors() {
         report.add(line, &name, Kind::Violated.because("it is an error value"));
     }

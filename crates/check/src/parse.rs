@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! equation = join ("=" | ":=") join
+//! rule     = join ("=" | "<=" | ">=") join
 //! join     = sum {"&" sum}
 //! sum      = product {("+" | "-") product}
 //! product  = factor {("*" | "/") factor}
@@ -9,6 +10,7 @@
 //! ```
 
 use std::borrow::Cow;
+use std::cmp::Ordering;
 
 use crate::number::{self, Number};
 
@@ -68,6 +70,21 @@ pub fn equation(text: &str) -> Result<Equation<'_>, String> {
     let right = parser.join()?;
     parser.end()?;
     Ok(Equation { left, one_way, right })
+}
+
+/// The two sides of a check, and how the left may compare with the right besides being equal.
+pub fn rule(text: &str) -> Result<(Expr<'_>, Ordering, Expr<'_>), String> {
+    let mut parser = Parser { rest: text, depth: 0 };
+    let left = parser.join()?;
+    let allowed = if parser.eat("<=") || parser.eat("≤") {
+        Ordering::Less
+    } else if parser.eat(">=") || parser.eat("≥") {
+        Ordering::Greater
+    } else {
+        parser.expect("=").map(|()| Ordering::Equal)?
+    };
+    let right = parser.join()?;
+    parser.end().map(|()| (left, allowed, right))
 }
 
 pub fn name(text: &str) -> Result<Name<'_>, String> {

@@ -31,6 +31,7 @@ pub struct Constraint {
 pub enum Record {
     Shape(Shape),
     Constraint(Constraint),
+    Check { id: String, rule: String },
 }
 
 type Fields<'a> = BTreeMap<String, &'a RawValue>;
@@ -55,8 +56,10 @@ impl Record {
                 adjust: take(&mut fields, "adjust")?,
                 computes: take(&mut fields, "computes")?,
             }))
+        } else if fields.contains_key("check") {
+            Ok(Record::Check { id: take_text(&mut fields, "check")?, rule: take_text(&mut fields, "rule")? })
         } else {
-            Err("neither a shape nor a constraint".into())
+            Err("not a shape, a constraint or a check".into())
         }
     }
 }

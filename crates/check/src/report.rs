@@ -12,9 +12,11 @@ const LISTED_PER_KIND: usize = 20;
 pub enum Kind {
     /// A constraint does not hold, or a value is an error.
     Violated,
-    /// A constraint names a shape that the file lacks.
+    /// A check does not hold.
+    Broken,
+    /// A constraint or a check names a shape that the file lacks.
     Dangling,
-    /// Two shapes, or two constraints, have one id.
+    /// Two shapes, two constraints or two checks have one id.
     Duplicate,
     /// Two constraints compute one attribute.
     Conflict,
@@ -43,7 +45,7 @@ pub struct Problem {
     pub kind: Kind,
     /// The line of the file, from 1.
     pub line: usize,
-    /// The shape, constraint or attribute, where known.
+    /// The shape, constraint, check or attribute, where known.
     pub id: String,
     /// The cause, in words.
     pub message: String,
@@ -71,6 +73,10 @@ pub struct Report {
     pub without_computes: usize,
     /// The count of [`Kind::Violated`].
     pub violated: usize,
+    /// Checks in the file.
+    pub checks: usize,
+    /// The count of [`Kind::Broken`].
+    pub broken: usize,
     /// The count of [`Kind::Dangling`].
     pub dangling: usize,
     /// The count of [`Kind::Duplicate`].
@@ -94,6 +100,7 @@ impl Report {
         self.ok = false;
         let count = match kind {
             Kind::Violated => &mut self.violated,
+            Kind::Broken => &mut self.broken,
             Kind::Dangling => &mut self.dangling,
             Kind::Duplicate => &mut self.duplicates,
             Kind::Conflict => &mut self.conflicts,

@@ -2,7 +2,7 @@
 //!
 //! An `id` is the JSON text of the request's own `id`, which is repeated untouched.
 
-use loft_layout::{Layout, Reason, Refusal, Value, Verdict};
+use loft_layout::{Layout, Problem, Reason, Refusal, Value, Verdict};
 
 use crate::{FormatError, ObjectWriter};
 
@@ -58,9 +58,9 @@ pub fn values(layout: &Layout, attributes: &[String], id: Option<&str>) -> Objec
     plain("values", id).raw("values", &values.finish())
 }
 
-/// A layout's problems.
-pub fn problems(layout: &Layout, id: Option<&str>) -> ObjectWriter {
-    plain("problems", id).raw("problems", &crate::problems_json(&layout.problems()))
+/// The first `limit` of a layout's problems.
+pub fn problems(problems: &[Problem], limit: usize, id: Option<&str>) -> ObjectWriter {
+    crate::with_problems(plain("problems", id), problems, limit)
 }
 
 /// A layout's digest.

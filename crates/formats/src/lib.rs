@@ -25,7 +25,7 @@ pub use layout_file::{
 };
 pub use lines::{Lines, MAX_LINE_BYTES};
 pub use object::Object;
-pub use problem::{problem_json, problems_json};
+pub use problem::{problem_json, with_problems};
 pub use writer::{ObjectWriter, hex};
 
 /// What is wrong with some input, and where.

@@ -24,8 +24,8 @@ pub fn problem_json(problem: &Problem) -> ObjectWriter {
         .field("message", &problem.message)
 }
 
-/// A list of problems.
-pub fn problems_json(problems: &[Problem]) -> String {
-    let objects: Vec<_> = problems.iter().map(|problem| problem_json(problem).finish()).collect();
-    format!("[{}]", objects.join(","))
+/// Adds the first `limit` of some problems to an object, and how many there are.
+pub fn with_problems(object: ObjectWriter, problems: &[Problem], limit: usize) -> ObjectWriter {
+    let listed: Vec<_> = problems.iter().take(limit).map(|problem| problem_json(problem).finish()).collect();
+    object.raw("problems", &format!("[{}]", listed.join(","))).field("count", &problems.len())
 }

@@ -87,7 +87,7 @@ impl Problem {
             by,
             shapes: check.shapes().map(|shape| shape.name().into()).collect(),
             gap: None,
-            message: format!("{} {how}", check.rule()),
+            message: format!("{:.160} {how}", check.rule()),
         })
     }
 }
@@ -145,7 +145,7 @@ impl Layout {
             }
             let subject = self.attr_name(attr);
             let (kind, by, message) = if is_error {
-                (ProblemKind::Error, None, format!("{subject} is out of range, too long, or divided by zero"))
+                (ProblemKind::Error, None, format!("the value of {subject} is an error"))
             } else {
                 (ProblemKind::Negative, Some(-raw), format!("{subject} is {} mm, below zero", format_mm(raw)))
             };

@@ -7,7 +7,7 @@ use std::process::ExitCode;
 
 use anyhow::Context;
 
-/// Check that every constraint in a layout file holds.
+/// Check that every constraint and check in a layout file holds.
 ///
 /// Also finds dangling names, duplicate ids, two constraints that compute one attribute, and cycles. Prints a
 /// summary as one line of JSON, and exits with 1 if there is any problem.

@@ -105,6 +105,8 @@ fn deed(change: &Value) -> String {
         "set" => format!("set {values}"),
         "define" => format!("defined {constraint}"),
         "remove" => format!("removed {constraint}"),
+        "check" => format!("added the check {}", text(&change["check"])),
+        "uncheck" => format!("removed the check {}", text(&change["check"])),
         _ => "deleted it".into(),
     }
 }

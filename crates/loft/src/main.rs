@@ -17,6 +17,7 @@ mod init;
 mod load;
 mod logging;
 mod new_folder;
+mod problems;
 mod release;
 mod remote;
 mod report;
@@ -75,6 +76,7 @@ enum Command {
     Client(client::Args),
     Import(import::Args),
     Export(export::Args),
+    Problems(problems::Args),
     Release(release::Args),
     History(history::Args),
     Backup(backup::Args),
@@ -108,6 +110,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Check(args) => check::run(args),
         Command::Client(args) => client::run(args),
         Command::Export(args) => export::run(args),
+        Command::Problems(args) => problems::run(args),
         Command::Release(args) => release::run(args),
         Command::History(args) => history::run(args),
         Command::Backup(args) => backup::run(args),

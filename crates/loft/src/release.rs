@@ -3,6 +3,7 @@
 mod compare;
 mod verify;
 
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
@@ -25,7 +26,7 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Release the layout with every edit saved so far. It needs every site, and no value may be an error
+    /// Release the layout with every edit saved so far. It needs every site, and each problem must be accepted
     Create {
         #[command(flatten)]
         target: Target,
@@ -35,6 +36,12 @@ enum Action {
         /// A line about it
         #[arg(long, value_name = "TEXT", default_value = "", hide_default_value = true)]
         note: String,
+        /// Release in spite of this problem, named as `loft problems` names it. Repeat it for more
+        #[arg(long, value_name = "PROBLEM")]
+        accept: Vec<String>,
+        /// Accept the problems in this file, which `loft problems --json` wrote
+        #[arg(long, value_name = "FILE")]
+        accept_listed: Option<PathBuf>,
         /// Print its record as JSON
         #[arg(long)]
         json: bool,
@@ -87,15 +94,19 @@ fn parse_attribute(text: &str) -> Result<String, String> {
     loft_layout::split_attribute(text).map(|_| text.into()).map_err(|refusal| refusal.message)
 }
 
-fn parse_name(name: &str) -> Result<String> {
+pub fn parse_name(name: &str) -> Result<String> {
     check_name(name).map(|()| name.into())
 }
 
 #[tokio::main]
 pub async fn run(args: Args) -> Result<ExitCode> {
     match args.action {
-        Action::Create { target, name, note, json } => {
-            let (remote, wanted) = (target.open().await?, json!({"name": name, "note": note}));
+        Action::Create { target, name, note, mut accept, accept_listed, json } => {
+            accept.extend(
+                accept_listed.as_deref().map(crate::problems::names_in).transpose()?.into_iter().flatten(),
+            );
+            let (remote, wanted) =
+                (target.open().await?, json!({"name": name, "note": note, "accept": accept}));
             let release = remote.call(|node| node.post("releases").json(&wanted)).await?.json().await?;
             print(if json { serde_json::to_string(&release)? } else { describe(&remote, &release) })
         }
@@ -137,17 +148,30 @@ async fn open(remote: &Remote, name: &str) -> Result<Layout> {
     Ok(layout)
 }
 
-fn describe(remote: &Remote, Release { name, note, user, time, sites, contents }: &Release) -> String {
+fn describe(
+    remote: &Remote,
+    Release { name, note, user, time, sites, contents, accepted }: &Release,
+) -> String {
     let cluster = remote.cluster();
     let mut lines = vec![
         format!("release  {name}"),
         format!("digest   {}", contents.digest),
-        format!("holds    {} shapes and {} constraints", contents.shapes, contents.constraints),
+        match contents.checks {
+            0 => format!("holds    {} shapes and {} constraints", contents.shapes, contents.constraints),
+            checks => format!(
+                "holds    {} shapes, {} constraints and {checks} checks",
+                contents.shapes, contents.constraints
+            ),
+        },
         format!("made     {} UTC by {}", to_the_second(time), printable(user)),
         format!("agreed   at {}", sites.join(", ")),
         format!("open     {}?release={name}", cluster.page_at(&cluster.nodes[0].address)),
     ];
     lines.extend((!note.is_empty()).then(|| format!("note     {}", printable(note))));
+    lines.extend(accepted.iter().map(|it| printable(&format!("accepted {} ({})", it.name, it.message))));
+    if let more @ 1.. = contents.problems.saturating_sub(accepted.len()) {
+        lines.push(format!("accepted {more} more, which `loft problems --release {name}` lists"));
+    }
     lines.join("\n")
 }
 

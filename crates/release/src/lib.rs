@@ -6,19 +6,21 @@
 //! let mut layout = Layout::new();
 //! let valve = Request::Create { shape: "V1".into(), kind: "valve".into(), values: vec![] };
 //! layout.author(Writer::from_random(7), 1_000, &valve).unwrap();
-//! let digest = loft_release::Contents::of(&layout).unwrap().digest;
+//! let digest = loft_release::Contents::of(&layout).digest;
 //!
 //! let mut file = Vec::new();
 //! loft_formats::write_layout(&layout, &mut file).unwrap();
 //! assert_eq!(loft_release::digest_of_file(&file[..]).unwrap(), digest);
 //! ```
 
+mod acceptance;
 pub mod backup;
 mod compare;
 mod digest;
 mod record;
 mod vault;
 
+pub use acceptance::{Accepted, accept};
 pub use compare::compare;
 pub use digest::{Digest, digest_of_file};
 pub use record::{AREA, Contents, Deletion, Release, check_name, check_note, key_of, utc};

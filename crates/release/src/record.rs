@@ -4,18 +4,16 @@
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
-use loft_layout::{Layout, Value};
+use loft_layout::Layout;
 use serde::{Deserialize, Serialize};
 
-use crate::Digest;
+use crate::{Accepted, Digest};
 
 /// The start of every release's key in the register.
 pub const AREA: &str = "releases/";
 
 const MAX_NAME_BYTES: usize = 64;
 const MAX_NOTE_CHARS: usize = 500;
-/// A refusal names this many of the values in error.
-const NAMED_ERRORS: usize = 8;
 
 /// A named, settled state of the layout.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,6 +31,9 @@ pub struct Release {
     /// What is in it.
     #[serde(flatten)]
     pub contents: Contents,
+    /// The first of its problems, all of which its maker accepted by name.
+    #[serde(default)]
+    pub accepted: Vec<Accepted>,
 }
 
 /// What is left of a deleted release. It does not read as a [`Release`], so lists and backups pass over it.
@@ -59,26 +60,25 @@ pub struct Contents {
     pub shapes: usize,
     /// How many active constraints.
     pub constraints: usize,
+    /// How many checks.
+    #[serde(default)]
+    pub checks: usize,
+    /// How many problems.
+    #[serde(default)]
+    pub problems: usize,
 }
 
 impl Contents {
-    /// Works them out, or says why the layout is not fit to be released.
-    pub fn of(layout: &Layout) -> Result<Self, String> {
-        let attributes = layout.shapes().flat_map(|shape| shape.attributes());
-        let mut errors = attributes.filter(|attribute| attribute.value() == Value::Error);
-        let named: Vec<String> = errors.by_ref().take(NAMED_ERRORS).map(|it| it.name()).collect();
-        match (named.len(), named.join(", "), errors.count()) {
-            (0, ..) => {}
-            (1, name, _) => return Err(format!("the value of {name} is an error")),
-            (_, names, 0) => return Err(format!("the values of {names} are errors")),
-            (_, names, more) => return Err(format!("the values of {names} and {more} more are errors")),
-        }
-        Ok(Self {
+    /// Works them out.
+    pub fn of(layout: &Layout) -> Self {
+        Self {
             digest: Digest::of_export(layout),
             state: Digest(layout.digest()),
             shapes: layout.shape_count(),
             constraints: layout.constraints().filter(|constraint| constraint.output().is_some()).count(),
-        })
+            checks: layout.check_count(),
+            problems: layout.problems().len(),
+        }
     }
 }
 

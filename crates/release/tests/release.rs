@@ -2,7 +2,7 @@
 
 use loft_layout::{Layout, Writer};
 use loft_release::backup::{self, Backup, Manifest};
-use loft_release::{Contents, Digest, Vault, compare, digest_of_file};
+use loft_release::{Contents, Digest, Vault, accept, compare, digest_of_file};
 use serde_json::{Value, json};
 
 fn edited(mut layout: Layout, edits: &str) -> Layout {
@@ -27,7 +27,7 @@ fn sample() -> Layout {
 fn a_file_keeps_its_digest_when_saved_on_windows_and_loses_it_for_a_micrometre() {
     let (layout, mut file) = (sample(), Vec::new());
     loft_formats::write_layout(&layout, &mut file).unwrap();
-    let (digest, text) = (Contents::of(&layout).unwrap().digest, String::from_utf8(file).unwrap());
+    let (digest, text) = (Contents::of(&layout).digest, String::from_utf8(file).unwrap());
     let of = |text: String| digest_of_file(text.as_bytes()).unwrap();
     assert_eq!(digest.0, *blake3::hash(text.as_bytes()).as_bytes());
     assert_eq!(of(format!("\u{feff}{}\r\n", text.replace('\n', "\r\n"))), digest);
@@ -38,7 +38,21 @@ fn a_file_keeps_its_digest_when_saved_on_windows_and_loses_it_for_a_micrometre()
 #[test]
 fn a_layout_with_an_error_value_is_refused_by_name() {
     let layout = edited(sample(), r#"{"op":"define","constraint":"c3","eq":"T1.w := V1.w / T1.h"}"#);
-    assert_eq!(Contents::of(&layout), Err("the value of T1.w is an error".into()));
+    let unaccepted = accept(layout.problems(), &["T1.w".into(), "error:T1.h".into()].into()).unwrap_err();
+    assert_eq!(Vec::from_iter(unaccepted.iter().map(|it| &it.message)), ["the value of T1.w is an error"]);
+    let accepted = accept(layout.problems(), &["error:T1.w".into(), "check:gone".into()].into()).unwrap();
+    assert_eq!((accepted.len(), &*accepted[0].name, Contents::of(&layout).problems), (1, "error:T1.w", 1));
+}
+
+#[test]
+fn any_number_of_problems_can_be_accepted_and_their_record_stays_small() {
+    let check = |index| format!(r#"{{"op":"check","check":"k{index}","rule":"V1.x >= 11"}}"#);
+    let layout = edited(sample(), &Vec::from_iter((0..5_000).map(check)).join("\n"));
+    let names = |count| (0..count).map(|index| format!("k{index}")).collect();
+    assert_eq!(accept(layout.problems(), &names(4_999)).unwrap_err()[0].name(), "check:k4999");
+    let accepted = accept(layout.problems(), &names(5_000)).unwrap();
+    assert_eq!(accepted[0].message, "V1.x >= 11 is out by 1 mm");
+    assert!(serde_json::to_vec(&accepted).unwrap().len() < 8 << 10);
 }
 
 #[test]

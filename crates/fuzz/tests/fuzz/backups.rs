@@ -15,11 +15,19 @@ fn parts() -> Input {
     let mut layout = sample::replay(&sample::history()[..1]).0;
     layout.apply_ruling(&Ruling { verdicts: layout.clone().judge(&[]).unwrap(), ..Ruling::default() });
     layout.solve();
-    let contents = Contents::of(&layout).unwrap();
+    let contents = Contents::of(&layout);
     let (state, checkpoint, mut file) = (contents.state, layout.checkpoint(), layout.snapshot());
     file.extend(blake3::keyed_hash(&state.0, &file).as_bytes());
     let [name, note, user, time] = ["r1", "a note", "ann", "2027-01-05T15:07:24.000000Z"].map(String::from);
-    let release = Release { name, note, user, time: time.clone(), sites: vec!["a".into()], contents };
+    let release = Release {
+        name,
+        note,
+        user,
+        time: time.clone(),
+        sites: vec!["a".into()],
+        contents,
+        accepted: Vec::new(),
+    };
     let manifest = Manifest {
         cluster: "c".into(),
         layout: "main".into(),

@@ -21,6 +21,7 @@ enum Command {
     Edit(Request),
     Get(Vec<String>),
     Digest,
+    Problems,
     Export(String),
     Sync { timeout_us: Option<i64> },
     SetOnline(bool),
@@ -30,6 +31,7 @@ fn read_command(mut object: Object) -> Result<Command, FormatError> {
     let command = match object.op().as_deref() {
         Some("get") => Command::Get(object.require("attrs", Object::take_strs)?),
         Some("digest") => Command::Digest,
+        Some("problems") => Command::Problems,
         Some("export") => Command::Export(object.require("path", Object::take_str)?),
         Some("sync") => Command::Sync { timeout_us: object.take_thousandths("timeout_ms")? },
         Some(op @ ("online" | "offline")) => Command::SetOnline(op == "online"),
@@ -131,6 +133,7 @@ impl Session {
             },
             Ok(Command::Get(attributes)) => event::values(self.client.layout(), &attributes, id),
             Ok(Command::Digest) => event::digest(&self.client.layout().digest(), id),
+            Ok(Command::Problems) => event::problems(&self.client.layout().problems(), usize::MAX, id),
             Ok(Command::Export(path)) => {
                 let write = |file| loft_formats::write_layout(self.client.layout(), BufWriter::new(file));
                 match File::create(&path).and_then(write) {

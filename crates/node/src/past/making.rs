@@ -1,15 +1,15 @@
 //! Making a release. Any server can lead this, and if it stops part-way there is simply no release.
 //!
 //! 1. It waits until it has all that any site had saved, and until a cut takes all that in.
-//! 2. It makes a point, after that cut.
+//! 2. It makes a point, after that cut, unless it can see a problem that is not accepted.
 //! 3. It waits until a majority of every site have found the same there, and have it on disk.
-//! 4. It writes the name in the register, unless that has it already.
+//! 4. It writes the name in the register, unless that has it already or the point has such a problem.
 //!
 //! While a site's servers change, its majority is one of the old set and one of the new. The name is written only
 //! under the roster that was counted by, so no change can retire every holder of the file. Under another, it
 //! starts again at 2.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,6 +17,8 @@ use axum::http::StatusCode;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use loft_api::Problem;
+use loft_formats::with_problems;
+use loft_layout::ProblemKind;
 use loft_release::{Contents, Deletion, Release, key_of, utc};
 use loft_roster::Stage;
 use loft_server::{Register, RegisterError, Server, Write};
@@ -24,6 +26,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use super::inspect;
 use super::peers::{self, Peer};
+use super::releases::problems_in;
 use super::witness::{Finding, point_write};
 use crate::process::Node;
 
@@ -32,11 +35,15 @@ const FINDING_PATIENCE: Duration = Duration::from_secs(90);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// One change of servers has three rosters, and other releases can get in the way too.
 const ATTEMPTS: usize = 16;
+/// A refusal lists so many problems, and its message has the first few.
+const LISTED_PROBLEMS: usize = 1_000;
+const WORDED_PROBLEMS: usize = 8;
 
 pub(super) async fn make(
     node: &Arc<Node>,
     name: String,
     note: String,
+    accept: &BTreeSet<String>,
     user: String,
 ) -> Result<Release, Problem> {
     let _turn = node.past.making_turn.try_acquire().map_err(|_| {
@@ -48,6 +55,10 @@ pub(super) async fn make(
     })?;
     require_free(&*node.register.read().map_err(register_problem)?, &name)?;
     settle(node).await?;
+    // Every server stores a point, so a refusal that can be foreseen makes none. Only unsettled constraints wait.
+    let mut foreseen = crate::live::of(node).with_copy(|layout| layout.problems()).await?;
+    foreseen.retain(|problem| problem.kind != ProblemKind::Waiting);
+    loft_release::accept(foreseen, accept).map_err(unaccepted)?;
     let mut listings = node.listing.subscribe();
     for _ in 0..ATTEMPTS {
         let listing = listings.borrow_and_update().clone();
@@ -56,9 +67,19 @@ pub(super) async fn make(
             found = find(node, &servers) => found?,
             _ = listings.wait_for(|it| it.roster.version != version) => continue,
         };
+        let problems =
+            if contents.problems > 0 { problems_in(node, contents.state).await? } else { Vec::new() };
+        let accepted = loft_release::accept(problems, accept).map_err(unaccepted)?;
         let sites = by_site(&servers).into_keys().map(String::from).collect();
-        let release =
-            Release { name: name.clone(), note: note.clone(), user: user.clone(), time, sites, contents };
+        let release = Release {
+            name: name.clone(),
+            note: note.clone(),
+            user: user.clone(),
+            time,
+            sites,
+            contents,
+            accepted,
+        };
         let register = node.register.read().map_err(register_problem)?;
         require_free(&register, &name)?;
         if register.roster().is_some_and(|roster| roster.version > version) {
@@ -76,6 +97,21 @@ pub(super) async fn make(
         }
     }
     Err(late("the cluster's servers kept changing".into()))
+}
+
+fn unaccepted(problems: Vec<loft_layout::Problem>) -> Problem {
+    let mut lines = vec![match problems.len() {
+        1 => "nothing was released: mend this problem, or accept it by name".into(),
+        count => format!("nothing was released: mend these {count} problems, or accept them by name"),
+    }];
+    lines.extend(problems.iter().take(WORDED_PROBLEMS).map(|it| format!("{} ({})", it.name(), it.message)));
+    lines.extend(
+        (problems.len() > WORDED_PROBLEMS).then(|| format!("and {} more", problems.len() - WORDED_PROBLEMS)),
+    );
+    let has_error = problems.iter().any(|problem| problem.kind == ProblemKind::Error);
+    let message = format!("{}: {}", lines[0], lines[1..].join("; "));
+    refused(if has_error { "error_value" } else { "problems" }, message)
+        .with(|event| with_problems(event, &problems, LISTED_PROBLEMS))
 }
 
 fn require_free(register: &Register, name: &str) -> Result<(), Problem> {
@@ -148,9 +184,6 @@ async fn agreement(node: &Node, servers: &[Peer], point: u64) -> Result<Contents
         findings.push(finding);
         match tally(servers, &findings) {
             Tally::Agreed(contents) => return Ok(contents),
-            Tally::Unfit(cause) => {
-                return Err(refused("error_value", format!("nothing was released: {cause}")));
-            }
             Tally::Differ(one, other) => {
                 let message = format!("nothing was released: {one} and {other} computed different digests");
                 tracing::error!("{message}");
@@ -170,7 +203,6 @@ async fn agreement(node: &Node, servers: &[Peer], point: u64) -> Result<Contents
 #[derive(Debug, PartialEq, Eq)]
 enum Tally {
     Agreed(Contents),
-    Unfit(String),
     /// These two servers found different things at one ruling.
     Differ(String, String),
     /// These sites have no majority yet.
@@ -188,11 +220,8 @@ fn tally(servers: &[Peer], findings: &[(Peer, Finding)]) -> Tally {
     }
     let holds =
         |server: &Peer| there().any(|(peer, finding)| peer == server && finding.disk_problem.is_none());
-    match (found.contents.clone(), lacking(servers, holds)) {
-        (Err(cause), _) => Tally::Unfit(cause),
-        (Ok(contents), sites) if sites.is_empty() => Tally::Agreed(contents),
-        (_, sites) => Tally::Lacking(sites),
-    }
+    let sites = lacking(servers, holds);
+    if sites.is_empty() { Tally::Agreed(found.contents.clone()) } else { Tally::Lacking(sites) }
 }
 
 /// It leaves out a site that is still being added.
@@ -251,18 +280,21 @@ mod tests {
         let finding = |&(index, ruling, digest, is_kept): &(usize, u64, u8, bool)| {
             (
                 peer(index),
-                Finding {
-                    ruling,
-                    contents: Ok(contents(digest)),
-                    disk_problem: (!is_kept).then(String::new),
-                },
+                Finding { ruling, contents: contents(digest), disk_problem: (!is_kept).then(String::new) },
             )
         };
         tally(&Vec::from_iter((0..6).map(peer)), &Vec::from_iter(findings.iter().map(finding)))
     }
 
     fn contents(digest: u8) -> Contents {
-        Contents { digest: Digest([digest; 32]), state: Digest([0; 32]), shapes: 1, constraints: 0 }
+        Contents {
+            digest: Digest([digest; 32]),
+            state: Digest([0; 32]),
+            shapes: 1,
+            constraints: 0,
+            checks: 0,
+            problems: 0,
+        }
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! The routes for releases: listing, making, opening, exporting, comparing and deleting.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use axum::body::Body;
@@ -11,7 +12,7 @@ use axum::routing::get;
 use axum::{Json, Router};
 use bytes::Bytes;
 use loft_access::Role;
-use loft_api::{Call, Download, Problem};
+use loft_api::{Call, Download, Problem, ProblemListing};
 use loft_exchange::{Area, Format};
 use loft_layout::Layout;
 use loft_release::{AREA, Deletion, Digest, Release, Vault, check_name, check_note, key_of, utc};
@@ -24,7 +25,8 @@ use super::making::{make, register_problem};
 use super::{aside, mending, unknown};
 use crate::process::Node;
 
-const MAX_BODY_BYTES: usize = 8 << 10;
+/// Room for the names of some 300,000 problems.
+const MAX_BODY_BYTES: usize = 8 << 20;
 const DEFAULT_DIFFERENCES: u64 = 1_000;
 const MAX_DIFFERENCES: u64 = 1_000_000;
 
@@ -38,6 +40,7 @@ pub(super) fn routes() -> Router<Arc<Node>> {
         .route("/layouts/{layout}/releases/{name}/snapshot", get(snapshot))
         .route("/layouts/{layout}/releases/{name}/export", get(export))
         .route("/layouts/{layout}/releases/{name}/compare", get(compare))
+        .route("/layouts/{layout}/releases/{name}/problems", get(problems))
 }
 
 /// Every release, the newest first.
@@ -114,6 +117,24 @@ pub(super) async fn layout_turn(node: &Node) -> OwnedSemaphorePermit {
     node.past.layout_turns.clone().acquire_owned().await.expect("it is never closed")
 }
 
+/// The problems of a state that some server has stored.
+pub(super) async fn problems_in(node: &Node, state: Digest) -> Result<Vec<loft_layout::Problem>, Problem> {
+    let turn = layout_turn(node).await;
+    let snapshot = Snapshot::of(node, state).await?;
+    aside::light(move || {
+        let _turn = turn;
+        Ok(snapshot.load()?.problems())
+    })
+    .await
+}
+
+async fn problems(mut call: Call, State(node): Asked, Path((_, name)): Named) -> Result<Response, Problem> {
+    let listing = ProblemListing::asked_in(&mut call)?;
+    call.finish_query()?;
+    let found = problems_in(&node, find(&node, &name).await?.contents.state).await?;
+    Ok(aside::light(move || listing.of(&found)).await)
+}
+
 async fn list(call: Call, State(node): Asked) -> Result<Response, Problem> {
     call.finish_query()?;
     let (register, is_current) = freshest(&node).await?;
@@ -127,13 +148,17 @@ async fn create(call: Call, State(node): Asked, body: Body) -> Result<Json<Relea
         name: String,
         #[serde(default)]
         note: String,
+        #[serde(default)]
+        accept: BTreeSet<String>,
     }
     call.user.require(Role::Editor)?;
     call.finish_query()?;
-    let Wanted { name, note } = serde_json::from_str(&call.text(body, MAX_BODY_BYTES).await?)
-        .map_err(|error| Problem::malformed(format!("the body must be {{\"name\", \"note\"}}: {error}")))?;
+    let Wanted { name, note, accept } = serde_json::from_str(&call.text(body, MAX_BODY_BYTES).await?)
+        .map_err(|error| {
+            Problem::malformed(format!("the body must be {{\"name\", \"note\", \"accept\"}}: {error}"))
+        })?;
     check_name(&name).and(check_note(&note)).map_err(|error| Problem::malformed(error.to_string()))?;
-    make(&node, name, note, call.user.name.clone()).await.map(Json)
+    make(&node, name, note, &accept, call.user.name.clone()).await.map(Json)
 }
 
 async fn record(call: Call, State(node): Asked, Path((_, name)): Named) -> Result<Json<Release>, Problem> {

@@ -26,8 +26,7 @@ const KEPT_FINDINGS: usize = 64;
 pub(super) struct Finding {
     /// The ruling. A change to the register that is sent twice can be in two.
     pub ruling: u64,
-    /// Or why the state cannot be released.
-    pub contents: Result<Contents, String>,
+    pub contents: Contents,
     /// Why its snapshot is not on this server's disk, if it is not.
     pub disk_problem: Option<String>,
 }
@@ -98,7 +97,7 @@ pub(super) async fn examine_points(node: Arc<Node>) {
         let finding = aside::light(move || {
             layout.solve();
             let contents = Contents::of(&layout);
-            let failure = contents.as_ref().ok().and_then(|it| stores.vault.keep(it.state, &layout).err());
+            let failure = stores.vault.keep(contents.state, &layout).err();
             Finding { ruling, contents, disk_problem: failure.map(|error| error.to_string()) }
         });
         let finding = finding.await;
