@@ -21,6 +21,8 @@ pub struct Picture {
     pub values: BTreeMap<Place, Value>,
     /// What each active constraint computes.
     pub computes: BTreeMap<Id, Place>,
+    /// The shapes that each check names.
+    pub checks: BTreeMap<Id, Vec<Id>>,
 }
 
 /// What a solved layout shows.
@@ -35,6 +37,10 @@ pub fn observe(layout: &Layout) -> Picture {
     Picture {
         values: attrs.map(|(_, attr)| (place(attr), layout.shown(attr))).collect(),
         computes: active.map(|con| (layout.solver.priority(con), place(layout.solver.output(con)))).collect(),
+        checks: layout
+            .checks()
+            .map(|check| (check.id(), check.shapes().map(|it| it.id()).collect()))
+            .collect(),
     }
 }
 
@@ -44,6 +50,7 @@ struct Model {
     writes: BTreeMap<Place, (Rank, Value)>,
     keeps: BTreeMap<Place, (Rank, Value)>,
     constraints: BTreeMap<Id, (Form, Vec<Id>, i64)>,
+    checks: BTreeMap<Id, Vec<Id>>,
 }
 
 struct Solved {
@@ -130,6 +137,13 @@ impl Model {
                 Op::Remove { constraint, .. } => {
                     self.remove(constraint.resolve(base), priority, lifts.next().expect("endless"));
                 }
+                Op::Check { shapes, .. } => {
+                    let shapes: Vec<Id> = shapes.iter().map(|shape| shape.resolve(base)).collect();
+                    if shapes.iter().all(|shape| self.shapes.contains(shape)) {
+                        self.checks.insert(priority, shapes);
+                    }
+                }
+                Op::Uncheck { check } => drop(self.checks.remove(&check.resolve(base))),
                 Op::Delete { shape } => {
                     let shape = shape.resolve(base);
                     let named =
@@ -139,13 +153,10 @@ impl Model {
                         self.remove(id, priority, lift);
                     }
                     self.shapes.remove(&shape);
+                    self.checks.retain(|_, shapes| !shapes.contains(&shape));
                     self.writes.retain(|place, _| place.0 != shape);
                 }
-                Op::Write { .. }
-                | Op::Define { .. }
-                | Op::Heard { .. }
-                | Op::Check { .. }
-                | Op::Uncheck { .. } => {}
+                Op::Write { .. } | Op::Define { .. } | Op::Heard { .. } => {}
             }
         }
     }
@@ -162,5 +173,6 @@ pub fn replay(edits: &[Edit], rulings: &[Ruling]) -> Picture {
     Picture {
         values: values.into_iter().map(|(place, value)| (place, value.shown())).collect(),
         computes: outputs.into_iter().map(|(id, (place, _))| (id, place)).collect(),
+        checks: model.checks,
     }
 }

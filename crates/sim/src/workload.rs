@@ -37,8 +37,33 @@ pub fn request(dice: &mut Dice, habits: &Habits, layout: &Layout) -> Request {
     if author.dice.percent(10) {
         Request::Batch((0..author.dice.within(2..=4)).map(|_| author.single()).collect())
     } else {
-        author.single()
+        with_checks(author.single(), layout)
     }
+}
+
+/// A definition brings a check of much the same rule, and a removal takes a check with it.
+fn with_checks(request: Request, layout: &Layout) -> Request {
+    let more = match &request {
+        Request::Define { constraint, eq, .. } => {
+            let is_text = [".label", ".part"].iter().any(|field| eq.contains(field));
+            let sign = [" = ", " <= ", " >= "][if is_text { 0 } else { eq.len() % 3 }];
+            let (check, rule) = (constraint[..2].to_owned(), eq.replace(" := ", " = ").replace(" = ", sign));
+            let replaced = layout.check(&check).map(|_| Request::Uncheck { check: check.clone() });
+            // Removing one that shares its id would only uncover the next.
+            let is_shared = layout.checks().any(|it| it.name().starts_with(&format!("{check}~")));
+            if is_shared {
+                Vec::new()
+            } else {
+                replaced.into_iter().chain([Request::Check { check, rule }]).collect()
+            }
+        }
+        Request::Remove { constraint } => {
+            let check = layout.checks().nth(constraint.len());
+            check.map(|it| Request::Uncheck { check: it.name().into() }).into_iter().collect()
+        }
+        _ => Vec::new(),
+    };
+    if more.is_empty() { request } else { Request::Batch([request].into_iter().chain(more).collect()) }
 }
 
 #[derive(Clone)]

@@ -88,7 +88,7 @@ pub struct Exported {
     pub left_out: Vec<String>,
 }
 
-/// Writes a layout, or the shapes that reach into a region and the constraints among them.
+/// Writes a layout, or the shapes that reach into a region and the constraints and checks among them.
 pub fn export(
     layout: &Layout,
     format: Format,

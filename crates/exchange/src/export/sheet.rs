@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use loft_editor::print::{Print, prints};
-use loft_formats::constraint_line;
-use loft_layout::Layout;
+use loft_formats::{check_line, constraint_line};
+use loft_layout::{ConstraintView, Layout, ShapeView};
 
 use crate::Area;
 
@@ -54,19 +54,20 @@ impl<'a> Sheet<'a> {
         slots
     }
 
-    /// For each constraint that names only its shapes: the slot of the newest of them, and its line in a layout
+    /// For each constraint and check that names only its shapes: the slot of the newest of them, and its line in a layout
     /// file. The order of its terms must not count, since a layout file does not keep that.
     pub fn constraint_lines(&self) -> impl Iterator<Item = (usize, String)> {
         let slots = self.by_slot();
-        let constraints = self.layout.constraints();
-        constraints
-            .filter(move |constraint| {
-                constraint.terms().all(|term| slots[term.shape().slot() as usize].is_some())
-            })
-            .filter_map(|it| {
-                let newest = it.terms().map(|term| term.shape()).max_by_key(|shape| shape.id())?;
-                Some((newest.slot() as usize, constraint_line(it)?))
-            })
+        let newest = move |shapes: &mut dyn Iterator<Item = ShapeView<'a>>| {
+            let held = shapes.map(|shape| slots[shape.slot() as usize].map(|_| (shape.id(), shape.slot())));
+            Some(held.reduce(|one, other| Some(one?.max(other?)))??.1 as usize)
+        };
+        let checks: Vec<_> =
+            self.layout.checks().filter_map(|it| Some((newest(&mut it.shapes())?, check_line(it)))).collect();
+        let line = move |it: ConstraintView<'a>| {
+            Some((newest(&mut it.terms().map(|term| term.shape()))?, constraint_line(it)?))
+        };
+        self.layout.constraints().filter_map(line).chain(checks)
     }
 
     pub fn layers(&self) -> Vec<Layer<'_>> {

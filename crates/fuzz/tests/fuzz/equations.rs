@@ -18,6 +18,10 @@ const WORDS: &[&str] = &[
     "'it''s'.y",
     " = ",
     " := ",
+    " <= ",
+    " >= ",
+    "≥",
+    "<",
     " + ",
     " - ",
     "-",
@@ -96,6 +100,41 @@ fn equations() {
     let examples = examples.map(pieces).into();
     Target {
         name: "equations",
+        cases: 50_000,
+        examples,
+        words: WORDS,
+        base_bytes: 1 << 20,
+        bytes_per_byte: 1024,
+        run: &run,
+    }
+    .fuzz();
+}
+
+#[test]
+fn rules() {
+    let writer = Writer::from_random(1);
+    let mut base = Layout::new();
+    base.author(writer, 1, &sample::shapes()).unwrap();
+    let run = |input: &Input| {
+        let (mut mine, mut again) = (base.clone(), base.clone());
+        if mine.author(writer, 2, &sample::check("k", &String::from_utf8_lossy(&input.concat()))).is_err() {
+            assert!(mine.digest() == base.digest(), "a refusal must change nothing");
+            return false;
+        }
+        sample::assert_sound(&mine);
+        again.author(writer, 2, &mine.check("k").unwrap().request()).expect("an exported rule must import");
+        assert_eq!(again.problems(), mine.problems());
+        true
+    };
+    let examples = [
+        "B.x >= A.right + 600",
+        "abs(C.cx - 'it''s'.cx) / 3 <= max(A.gap, 2e1) * B.gap - 0.5",
+        "A.label & \"é\" = B.part & A.w",
+        "P.x1 = -12",
+    ];
+    let examples = examples.map(|rule| pieces(&[rule])).into();
+    Target {
+        name: "rules",
         cases: 50_000,
         examples,
         words: WORDS,

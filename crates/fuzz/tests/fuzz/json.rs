@@ -51,6 +51,9 @@ fn edits() {
         sample::define("c", "B.x = A.right + 50"),
         Request::Move { shapes: vec!["A".into(), "P".into()], dx: 1500, dy: -2 },
         Request::Remove { constraint: "base".into() },
+        sample::check("k", "B.x >= A.right + 600"),
+        sample::check("j", "B.label = C.part"),
+        Request::Uncheck { check: "j".into() },
         Request::Delete { shape: "A".into() },
     ];
     fuzz("json-edits", vec![requests.iter().map(|request| edit_json(request).into()).collect()], &|lines| {

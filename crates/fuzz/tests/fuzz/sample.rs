@@ -15,6 +15,10 @@ pub fn define(constraint: &str, eq: &str) -> Request {
     Request::Define { constraint: constraint.into(), eq: eq.into(), adjust: None, computes: None }
 }
 
+pub fn check(check: &str, rule: &str) -> Request {
+    Request::Check { check: check.into(), rule: rule.into() }
+}
+
 fn create(shape: &str, kind: &str, size: i64) -> Request {
     let values = vec![("label".into(), Value::Text(shape.into())), ("gap".into(), Value::Number(size))];
     Request::Create { shape: shape.into(), kind: kind.into(), values }
@@ -38,7 +42,15 @@ pub fn history() -> Vec<Step> {
     let rounds = [
         [vec![shapes()], vec![]],
         [
-            vec![define("ab", "B.x = A.right + 50"), define("t", "C.label := \"PN \" & A.part")],
+            vec![
+                define("ab", "B.x = A.right + 50"),
+                define("t", "C.label := \"PN \" & A.part"),
+                Request::Batch(vec![
+                    check("k", "B.x >= A.right + 600"),
+                    check("j", "A.label = B.part"),
+                    check("i", "P.x2 <= D.gap / 3"),
+                ]),
+            ],
             vec![
                 define("ba", "A.x = B.x + 1"),
                 define("m", "C.cx = (A.cx + D.cx) / 2"),
@@ -55,7 +67,11 @@ pub fn history() -> Vec<Step> {
                 define("x", "C.y = B.y"),
                 remove("l"),
             ],
-            vec![define("y", "B.y = C.y + 2"), create("E", "valve", 3)],
+            vec![
+                define("y", "B.y = C.y + 2"),
+                create("E", "valve", 3),
+                Request::Uncheck { check: "j".into() },
+            ],
         ],
     ];
     let (mut arbiter, mut trailing, mut steps) = (Layout::new(), Trailing::new(), Vec::new());
@@ -129,7 +145,8 @@ pub fn exercise(mut layout: Layout) {
             .0
     };
     let constraints: Vec<String> = layout.constraints().map(read).collect();
-    std::hint::black_box((layout.digest(), layout.snapshot(), layout.violated()));
+    std::hint::black_box((layout.digest(), layout.snapshot(), layout.violated(), layout.problems()));
+    layout.checks().for_each(|check| drop(check.rule()));
     if let Some(verdicts) = layout.judge(&[]) {
         layout.apply_ruling(&Ruling { verdicts, retired: layout.idle_writers(END_US), ..Ruling::default() });
         layout.solve();

@@ -79,6 +79,14 @@ pub fn random_request(layout: &Layout, random: &mut ChaCha8Rng, depth: u32) -> R
         }
         65..75 => Request::Move { shapes: vec![a, b], dx: random.random_range(-9..9), dy: 0 },
         75..82 => Request::Set { values: vec![write(&a, random), write(&b, random)] },
+        94..98 => Request::Check {
+            check: format!("k{}", random.random_range(0..20)),
+            rule: format!("{} >= {} + 1", attribute_name(&a, "x"), attribute_name(&b, "right")),
+        },
+        98.. => {
+            let check = layout.checks().choose(random).map(|check| check.name().into_owned());
+            Request::Uncheck { check: check.unwrap_or_default() }
+        }
         _ => Request::Set { values: vec![write(&a, random)] },
     }
 }

@@ -25,15 +25,26 @@ pub fn applied_once(copy: usize, loaded: &Edits, unsaved: &[usize]) -> Checked {
 }
 
 /// The layout passes its own check against the reference solver, and the independent checker of layout files.
-/// A constraint fails to hold only by way of an error value, which the workload provokes.
+/// A constraint fails to hold only by way of an error value, which the workload provokes. Both find the same
+/// checks broken.
 pub fn sound(layout: &Layout) -> Checked {
     layout.self_check().map_err(|problem| Violation::new(Check::Convergence, problem))?;
     let file = export(layout);
     let report = loft_check::check(file.as_bytes()).expect("reading from memory cannot fail");
     let has_errors = file.contains(":null");
-    let excused = |problem: &&loft_check::Problem| has_errors && problem.message.contains("error value");
+    let excused = |problem: &&loft_check::Problem| {
+        problem.kind == loft_check::Kind::Broken || has_errors && problem.message.contains("error value")
+    };
     let problem = report.problems.iter().find(|problem| !excused(problem));
     ensure!(problem.is_none(), Check::Convergence, "the independent checker says {problem:?} of\n{file}");
+    let broken: Vec<_> = layout.checks().filter_map(|check| check.problem()).collect();
+    let found = report.problems.iter().filter(|problem| problem.kind == loft_check::Kind::Broken);
+    let agrees = |(own, found): (&loft_layout::Problem, &loft_check::Problem)| {
+        own.subject == found.id
+            && own.by.is_none_or(|by| found.message.contains(&format!(" {} mm", loft_layout::format_mm(by))))
+    };
+    let is_same = report.broken == broken.len() && broken.iter().zip(found).all(agrees);
+    ensure!(is_same, Check::Convergence, "the independent checker does not find just {broken:?} in\n{file}");
     Ok(())
 }
 

@@ -2,6 +2,7 @@
 
 mod backups;
 mod history;
+mod problems;
 mod releases;
 mod stored;
 
