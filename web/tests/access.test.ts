@@ -188,6 +188,18 @@ scenario("people sign in through a provider, and out again", { layout }, async (
   await ann.choose("sign-out");
   await ann.the("provider").waitFor();
   assert.equal(await status(), 401);
+
+  await signInAs("kari+heir");
+  await ann.page.getByText("is another account at the provider").waitFor();
+  await loft(cluster, "user", "add", "ola@yard.example", "--role", "editor");
+  await signInAs("ola+stated");
+  await ann.page.getByText("does not say that ola@yard.example is verified").waitFor();
+  await signInAs("ola+silent");
+  await ann.says("me", /ola@yard.example/);
+  await ann.choose("sign-out");
+  await loft(cluster, "user", "link", "kari@yard.example", "kari+heir");
+  await signInAs("kari+heir");
+  await ann.says("me", /Kari@yard.example/);
   await ann.page.close();
 });
 

@@ -21,7 +21,7 @@ const MAX_PRUNED: usize = 500;
 #[serde(tag = "op", rename_all = "snake_case", deny_unknown_fields)]
 #[expect(missing_docs, reason = "the fields are described with their variants")]
 pub enum Change {
-    /// Adds a user, or brings back a removed one, without the old tokens.
+    /// Adds a user, or brings back a removed one, without the old tokens or link.
     AddUser { user: String, role: Role },
     /// Changes a user's role. No token allows more than the role that it was made with.
     SetRole { user: String, role: Role },
@@ -33,6 +33,8 @@ pub enum Change {
     RevokeToken { id: String },
     /// Ends all of a user's tokens and sign-ins.
     RevokeAll { user: String },
+    /// Says who a user is at the provider, by the `sub` that it gives.
+    Link { user: String, subject: String },
     /// Sets or removes the OpenID Connect provider.
     SetProvider { provider: Option<Provider> },
 }
@@ -47,6 +49,7 @@ impl std::fmt::Display for Change {
             Self::CreateToken { user, .. } => write!(formatter, "made a token for {user}"),
             Self::RevokeToken { id } => write!(formatter, "revoked the token {id}"),
             Self::RevokeAll { user } => write!(formatter, "revoked all tokens of {user}"),
+            Self::Link { user, subject } => write!(formatter, "linked {user} to the subject {subject:?}"),
             Self::SetProvider { .. } => write!(formatter, "changed the provider"),
         }
     }
@@ -89,6 +92,7 @@ impl Directory {
                 issued.context("no token has that id; `loft token list` shows the ids")?.revoked = true;
             }
             Change::RevokeAll { user } => self.revoke_all(self.present(user)?.0),
+            Change::Link { user, subject } => self.link(user, subject)?,
             Change::SetProvider { provider } => self.provider = provider.clone(),
         }
         Ok(None)
@@ -109,11 +113,6 @@ impl Directory {
         self.tokens.contains_key(&claims.id)
     }
 
-    /// Whether anybody has ever had this name.
-    pub fn knows(&self, name: &str) -> bool {
-        self.find(name).is_some()
-    }
-
     /// The claims of a new token. They are recorded nowhere.
     pub fn claims(
         &self,
@@ -131,11 +130,14 @@ impl Directory {
         Ok(Claims { author, role, generation, expires_s: now_s + lifetime_s, id })
     }
 
-    fn add(&mut self, name: &str, role: Role) -> Result<()> {
+    pub(crate) fn add(&mut self, name: &str, role: Role) -> Result<()> {
         check_name(name)?;
         match self.find(name) {
             Some((_, Account { name, role: Some(_), .. })) => bail!("there is a user {name} already"),
-            Some((author, _)) => self.account(author).role = Some(role),
+            Some((author, _)) => {
+                let account = self.account(author);
+                (account.role, account.subject) = (Some(role), None);
+            }
             None => {
                 let author = Author(self.accounts.len() as u16 + 1);
                 ensure!(
@@ -143,18 +145,21 @@ impl Directory {
                     "a cluster can have {} users, removed ones included",
                     Author::MAX.0
                 );
-                self.accounts.insert(author, Account { name: name.into(), role: Some(role), generation: 0 });
+                self.accounts.insert(
+                    author,
+                    Account { name: name.into(), role: Some(role), generation: 0, subject: None },
+                );
             }
         }
         Ok(())
     }
 
-    fn present(&self, name: &str) -> Result<(Author, Role)> {
+    pub(crate) fn present(&self, name: &str) -> Result<(Author, Role)> {
         let (author, account) = self.find(name).with_context(|| format!("there is no user {name:?}"))?;
         Ok((author, account.role.with_context(|| format!("the user {name} has been removed"))?))
     }
 
-    fn account(&mut self, author: Author) -> &mut Account {
+    pub(crate) fn account(&mut self, author: Author) -> &mut Account {
         self.accounts.get_mut(&author).expect("accounts are never dropped")
     }
 
@@ -167,7 +172,7 @@ impl Directory {
         self.tokens.insert(id, Issued { author, role, expires_s, revoked });
     }
 
-    fn revoke_all(&mut self, author: Author) {
+    pub(crate) fn revoke_all(&mut self, author: Author) {
         self.account(author).generation += 1;
         self.tokens.retain(|_, issued| issued.author != author);
     }

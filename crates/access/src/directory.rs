@@ -6,6 +6,7 @@ use loft_wire::{Author, Role};
 use serde::{Deserialize, Serialize};
 
 use crate::Provider;
+use crate::link::Subject;
 
 const USERS: &str = "access/users/";
 const TOKENS: &str = "access/tokens/";
@@ -20,6 +21,9 @@ pub(crate) struct Account {
     pub role: Option<Role>,
     /// Tokens of an earlier generation are revoked.
     pub generation: u32,
+    /// Who it is at the provider, from the first sign-in on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub subject: Option<Subject>,
 }
 
 /// A token that an administrator made, or one from a sign-in that has been ended.

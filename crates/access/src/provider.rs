@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use loft_link::reqwest::{self, Url};
 use loft_wire::Role;
 use openidconnect::core::{
@@ -18,6 +18,8 @@ use openidconnect::{
     Scope, TokenResponse,
 };
 use serde::{Deserialize, Serialize};
+
+use crate::link::{Identity, Name, Subject};
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -39,7 +41,7 @@ pub struct Provider {
     pub client_id: String,
     /// If it gave Loft one.
     pub client_secret: Option<String>,
-    /// Whether a user's name is the claim `preferred_username`, and not a verified `email`.
+    /// Whether a user's name is the claim `preferred_username`, and not `email`.
     pub by_username: bool,
     /// The role of somebody who is not a user yet. Without one, only users can sign in.
     pub new_users: Option<Role>,
@@ -93,14 +95,15 @@ impl Provider {
         let nonce = nonce_of(verifier.secret());
         let (url, state, _) = client
             .authorize_url(CoreAuthenticationFlow::AuthorizationCode, CsrfToken::new_random, || nonce)
-            .add_scope(Scope::new(if self.by_username { "profile" } else { "email" }.into()))
+            .add_scope(Scope::new("profile".into()))
+            .add_scopes((!self.by_username).then(|| Scope::new("email".into())))
             .set_pkce_challenge(challenge)
             .url();
         Ok(Begun { url: url.into(), state: state.into_secret(), verifier: verifier.into_secret() })
     }
 
-    /// The second step. Returns the name that the provider vouches for.
-    pub async fn finish(&self, Finish { redirect, code, verifier }: Finish) -> Result<String> {
+    /// The second step. Returns who has signed in.
+    pub async fn finish(&self, Finish { redirect, code, verifier }: Finish) -> Result<Identity> {
         let (client, http) = self.discover().await?;
         let (client, nonce) = (client.set_redirect_uri(RedirectUrl::new(redirect)?), nonce_of(&verifier));
         let exchange = client.exchange_code(AuthorizationCode::new(code))?;
@@ -109,17 +112,19 @@ impl Provider {
         let id_token = answer.id_token().context("the provider sent no ID token")?;
         let claims =
             id_token.claims(&client.id_token_verifier(), &nonce).context("the ID token is no good")?;
-        if let Some(name) = self.name_in(claims.preferred_username(), claims.email(), claims.email_verified())
+        let mut name = self.name_in(claims.preferred_username(), claims.email(), claims.email_verified());
+        if !matches!(name, Name::Vouched(_))
+            && claims.email_verified() != Some(false)
+            && let Ok(request) =
+                client.user_info(answer.access_token().clone(), Some(claims.subject().clone()))
         {
-            return Ok(name);
+            let info: CoreUserInfoClaims = request.request_async::<_, _, CoreGenderClaim>(&http).await?;
+            let (username, email) = (info.preferred_username().or(claims.preferred_username()), info.email());
+            name = self.name_in(username, email.or(claims.email()), email.and(info.email_verified()));
         }
-        let request = client.user_info(answer.access_token().clone(), Some(claims.subject().clone()))?;
-        let info: CoreUserInfoClaims = request.request_async::<_, _, CoreGenderClaim>(&http).await?;
-        self.name_in(info.preferred_username(), info.email(), info.email_verified()).ok_or_else(|| {
-            anyhow!(
-                "the provider gave no {}",
-                if self.by_username { "user name" } else { "verified email address" }
-            )
+        Ok(Identity {
+            subject: Subject { issuer: self.issuer.clone(), sub: claims.subject().to_string() },
+            name,
         })
     }
 
@@ -128,10 +133,11 @@ impl Provider {
         username: Option<&openidconnect::EndUserUsername>,
         email: Option<&openidconnect::EndUserEmail>,
         is_verified: Option<bool>,
-    ) -> Option<String> {
+    ) -> Name {
+        let username = username.map(|name| name.as_str());
         match self.by_username {
-            true => username.map(|name| name.to_string()),
-            false => email.filter(|_| is_verified == Some(true)).map(|email| email.to_string()),
+            true => username.map_or(Name::Unusable, |name| Name::Vouched(name.into())),
+            false => Name::of_address(email.map(|email| email.as_str()), is_verified, username),
         }
     }
 

@@ -66,6 +66,8 @@ pub struct Offer {
 pub struct History {
     pub(crate) limits: Limits,
     state: Mutex<State>,
+    /// Held by whoever may remove sound segments, or needs them to stay.
+    pub(crate) upkeep: Mutex<()>,
 }
 
 pub(crate) struct State {
@@ -96,7 +98,7 @@ impl History {
                 Err(error) => state.discard_if_damaged(number, error)?,
             }
         }
-        Ok(Self { limits, state: Mutex::new(state) })
+        Ok(Self { limits, state: Mutex::new(state), upkeep: Mutex::default() })
     }
 
     /// Takes the items that `take` gives, which have become visible. Any that it has already are passed over.
@@ -124,7 +126,7 @@ impl History {
         Ok(())
     }
 
-    /// Starts the history of a restored layout: all that led to it counts as past the retention.
+    /// Starts the history of a layout that was restored without one: all that led to it counts as past the retention.
     pub fn begin_at(&self, layout: &Layout, vector: &Vector) -> io::Result<()> {
         let mut rows = Rows::default();
         rows.cover(&Coverage::of(vector), layout.latest_time());

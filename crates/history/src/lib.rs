@@ -9,6 +9,7 @@
 //!
 //! Rows may be held twice, since segments from peers overlap. Readers drop the repeats.
 
+mod archive;
 mod coverage;
 mod history;
 mod journal;
@@ -17,6 +18,7 @@ mod rows;
 mod segment;
 mod upkeep;
 
+pub use archive::Archive;
 pub use coverage::Coverage;
 pub use history::{History, Limits, Offer, RETENTION_DAYS, RETENTION_US};
 pub use query::{Answer, Change, Event, MAX_CHANGES, Override, Question};

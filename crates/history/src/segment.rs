@@ -80,9 +80,38 @@ pub(crate) fn pack(rows: &mut Rows, detail: Detail) -> io::Result<Vec<u8>> {
             (keys, time_us) = (None, 0);
         }
     }
-    encode(&footer, &mut plain);
-    file.extend([&plain[..], &(plain.len() as u32).to_le_bytes(), &footer_checksum(&plain)].concat());
-    Ok(file)
+    Ok(footer.after(file))
+}
+
+/// A segment's file, made to stand for other items.
+pub(crate) fn with_coverage(mut file: Vec<u8>, coverage: Coverage) -> io::Result<Vec<u8>> {
+    let read_at = |into: &mut [u8], offset: u64| (&file[offset as usize..]).read_exact(into);
+    let (start, footer) = Footer::read(file.len() as u64, read_at)?;
+    file.truncate(start as usize);
+    Ok(Footer { coverage, ..footer }.after(file))
+}
+
+impl Footer {
+    fn after(&self, mut blocks: Vec<u8>) -> Vec<u8> {
+        let mut plain = Vec::new();
+        encode(self, &mut plain);
+        blocks.extend([&plain[..], &(plain.len() as u32).to_le_bytes(), &footer_checksum(&plain)].concat());
+        blocks
+    }
+
+    /// The footer of a file of some size, and where it starts.
+    fn read(size_bytes: u64, read_at: impl Fn(&mut [u8], u64) -> io::Result<()>) -> io::Result<(u64, Self)> {
+        let before = |end: u64, count: u64| end.checked_sub(count).ok_or_else(|| invalid("it is cut short"));
+        let (end, mut trailer) = (before(size_bytes, TRAILER_BYTES)?, [[0; 4]; 2]);
+        read_at(trailer.as_flattened_mut(), end)?;
+        let start = before(end, u32::from_le_bytes(trailer[0]).into())?;
+        let mut footer = vec![0; (end - start) as usize];
+        read_at(&mut footer, start)?;
+        if footer_checksum(&footer) != trailer[1] {
+            return Err(invalid("its footer's checksum is wrong"));
+        }
+        Ok((start, postcard::from_bytes(&footer).map_err(invalid)?))
+    }
 }
 
 fn footer_checksum(footer: &[u8]) -> [u8; 4] {
@@ -93,16 +122,23 @@ impl Segment {
     pub fn open(path: &Path) -> io::Result<Self> {
         let file = File::open(path)?;
         let size_bytes = file.metadata()?.len();
-        let before = |end: u64, count: u64| end.checked_sub(count).ok_or_else(|| invalid("it is cut short"));
-        let (end, mut trailer) = (before(size_bytes, TRAILER_BYTES)?, [[0; 4]; 2]);
-        file.read_exact_at(trailer.as_flattened_mut(), end)?;
-        let start = before(end, u32::from_le_bytes(trailer[0]).into())?;
-        let mut footer = vec![0; (end - start) as usize];
-        file.read_exact_at(&mut footer, start)?;
-        if footer_checksum(&footer) != trailer[1] {
-            return Err(invalid("its footer's checksum is wrong"));
+        let (_, footer) = Footer::read(size_bytes, |into, offset| file.read_exact_at(into, offset))?;
+        Ok(Self { path: path.into(), size_bytes, footer })
+    }
+
+    /// Checks every block's checksum.
+    pub fn check(&self) -> io::Result<()> {
+        let file = File::open(&self.path)?;
+        self.footer.blocks.iter().try_for_each(|block| self.packed(&file, block).map(drop))
+    }
+
+    fn packed(&self, file: &File, block: &Block) -> io::Result<Vec<u8>> {
+        let mut packed = vec![0; self.size_bytes.min(block.size_bytes.into()) as usize];
+        file.read_exact_at(&mut packed, block.offset)?;
+        if crc32fast::hash(&packed) != block.checksum {
+            return Err(invalid("a block's checksum is wrong"));
         }
-        Ok(Self { path: path.into(), size_bytes, footer: postcard::from_bytes(&footer).map_err(invalid)? })
+        Ok(packed)
     }
 
     /// The rows under some keys, which are in order.
@@ -135,11 +171,7 @@ impl Segment {
         }
         let file = File::open(&self.path)?;
         for block in blocks {
-            let mut packed = vec![0; self.size_bytes.min(block.size_bytes.into()) as usize];
-            file.read_exact_at(&mut packed, block.offset)?;
-            if crc32fast::hash(&packed) != block.checksum {
-                return Err(invalid("a block's checksum is wrong"));
-            }
+            let packed = self.packed(&file, block)?;
             let mut plain = Vec::with_capacity(2 * BLOCK_BYTES);
             DeflateDecoder::new(&packed[..]).take(MAX_EDIT_BYTES as u64).read_to_end(&mut plain)?;
             let (mut rest, mut key, mut time_us) = (&plain[..], block.first, 0u64);

@@ -22,8 +22,9 @@ const RESERVE: u64 = 3;
 type Numbered = (u64, Arc<Segment>);
 
 impl History {
-    /// Does what its limits call for at this time. Call it every few seconds, from one thread.
+    /// Does what its limits call for at this time. Call it every few seconds.
     pub fn tidy(&self, now_us: u64) -> io::Result<()> {
+        let Ok(_upkeep) = self.upkeep.try_lock() else { return Ok(()) };
         let mut state = self.lock();
         if !state.recent.coverage.is_empty()
             && now_us.saturating_sub(*state.recent_since_us.get_or_insert(now_us)) > DAY_US

@@ -222,3 +222,27 @@ fn a_shape_made_before_the_retention_is_found_for_as_long_as_its_deletion_is_rem
     history.tidy(4 * year_us).unwrap();
     assert!(!history.ask(&about("A")).unwrap().is_known);
 }
+
+#[test]
+fn an_archive_has_exactly_its_layouts_edits_and_a_restored_one_can_be_copied_whole() {
+    let mut past = Past::of_drags(200);
+    let (layout, visible) = (past.layout.clone(), past.vector.clone());
+    let expected = lines(recorded(&past.items, ROOMY).1.ask(&about("S3")).unwrap());
+    past.edit(1, 9_000 * SECOND, set("S3.x", 1));
+    let (_folder, history) = recorded(&past.items, 1 << 20);
+    let archive = history.archive(&layout, &visible).unwrap();
+    assert!(archive.sizes().len() > 1 && archive.missing == 0);
+
+    let [(_one, restored), (_other, wiped)] = [(); 2].map(|()| recorded(&[], ROOMY));
+    let (stream, mut seed) = (StreamId { server: 0, run: 9 }, Vector::default());
+    for (file, seq) in archive.files().zip(1..) {
+        restored.restore(file.unwrap(), stream, seq).unwrap();
+        seed.advance(stream, seq);
+    }
+    for offer in restored.offers(&wiped.missing(&seed)).unwrap() {
+        assert!(offer.coverage.meets(&wiped.missing(&seed)));
+        wiped.adopt(&restored.read_segment(offer.number).unwrap()).unwrap();
+    }
+    assert_eq!(lines(wiped.ask(&about("S3")).unwrap()), expected);
+    assert_eq!(restored.missing(&visible).count(), visible.get(STREAM), "the old items are not claimed");
+}

@@ -13,7 +13,7 @@ use loft_release::backup::{Backup, Manifest};
 use crate::remote::Target;
 use crate::terminal::{print, printable, to_the_second};
 
-/// Back up a running cluster's layout, releases and users to one file, or check such a file
+/// Back up a running cluster's layout, history, releases and users to one file, or check such a file
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
@@ -94,7 +94,16 @@ pub fn describe(manifest: &Manifest) -> String {
         format!(
             "holds     {shapes} shapes, {constraints} constraints, {releases} releases and {users} users"
         ),
+        match manifest.history.iter().sum::<u64>() {
+            0 => "history   none".into(),
+            size_bytes => format!("history   {size_bytes} bytes"),
+        },
     ];
+    if manifest.history_missing > 0 {
+        let missing = manifest.history_missing;
+        lines
+            .push(format!("WARNING   the server's history lacked {missing} batches; another's may be whole"));
+    }
     if !manifest.has_every_site {
         lines.push(
             "WARNING   a site was out of reach, so the latest edits, releases and users may be missing"

@@ -50,6 +50,14 @@ enum Command {
         /// The user
         name: String,
     },
+    /// Says who a user is at the provider, where signing in could not tell. A refused sign-in shows the subject
+    Link {
+        /// The user
+        name: String,
+        /// The provider's `sub` for that person
+        #[arg(allow_hyphen_values = true)]
+        subject: String,
+    },
     /// Lets people sign in through an OpenID Connect provider
     Provider(ProviderArgs),
 }
@@ -68,7 +76,7 @@ struct ProviderArgs {
     /// Add anybody who signs in, with this role. Otherwise only users can sign in
     #[arg(long, value_name = "ROLE")]
     new_users: Option<Role>,
-    /// Know people by `preferred_username`, not by verified email. Only where they cannot change it themselves
+    /// Know people by `preferred_username`, not by email. Only where they cannot change it themselves
     #[arg(long)]
     by_username: bool,
     /// How long a sign-in lasts
@@ -106,6 +114,10 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         Command::Remove { name } => {
             change(&link, &Change::RemoveUser { user: name.clone() }).await?;
             eprintln!("Removed {name}.");
+        }
+        Command::Link { name, subject } => {
+            change(&link, &Change::Link { user: name.clone(), subject }).await?;
+            eprintln!("That account at the provider now signs in as {name}, and no other does.");
         }
         Command::Provider(args) => set_provider(&link, args).await?,
     }

@@ -3,7 +3,7 @@
 //! | part | holds |
 //! |---|---|
 //! | head | `LOFT BACKUP\n`, the format's version, the manifest's size, the [`Manifest`], and a hash of those |
-//! | body | the layout's checkpoint, then each release's file, at the sizes that the manifest gives |
+//! | body | the layout's checkpoint, each release's file and the history's files, at the sizes that the manifest gives |
 //! | end | a hash of all before it |
 //!
 //! The head's hash is checked before its version, so a flipped bit is never taken for a newer format. No size is
@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use crate::{AREA, Digest, Release};
 
 const MAGIC: &[u8; 12] = b"LOFT BACKUP\n";
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 const PREFIX_BYTES: usize = MAGIC.len() + 8;
 const HASH_BYTES: u64 = 32;
 const MAX_MANIFEST_BYTES: u64 = 32 << 20;
@@ -52,6 +52,10 @@ pub struct Manifest {
     pub layout_bytes: u64,
     /// The state and size of each release's file.
     pub files: Vec<(Digest, u64)>,
+    /// The size of each of the history's files.
+    pub history: Vec<u64>,
+    /// How many batches and rulings the history lacks.
+    pub history_missing: u64,
 }
 
 impl Manifest {
@@ -148,13 +152,15 @@ impl Backup {
         let is_sound = read_at(&file, head_bytes, HASH_BYTES)? == blake3::hash(&head).as_bytes();
         ensure!(is_sound, "it is damaged: the checksum of its head is wrong");
         ensure!(
-            version == VERSION,
-            "it has backup format {version}, and this program reads format {VERSION}"
+            (1..=VERSION).contains(&version),
+            "it has backup format {version}, and this program reads formats up to {VERSION}"
         );
-        let manifest: Manifest =
-            postcard::from_bytes(&head[PREFIX_BYTES..]).context("its head is unreadable")?;
+        // Format 1 ends before the manifest's last two fields, which are empty.
+        let manifest = [&head[PREFIX_BYTES..], if version == 1 { &[0, 0] } else { &[] }].concat();
+        let manifest: Manifest = postcard::from_bytes(&manifest).context("its head is unreadable")?;
 
-        let parts = manifest.files.iter().map(|(_, size_bytes)| *size_bytes);
+        let parts =
+            manifest.files.iter().map(|(_, size_bytes)| *size_bytes).chain(manifest.history.iter().copied());
         let whole_bytes =
             parts.chain([manifest.layout_bytes, body_start]).fold(HASH_BYTES, u64::saturating_add);
         ensure!(size_bytes >= whole_bytes, "it is cut short: it has {size_bytes} of its {whole_bytes} bytes");
@@ -180,10 +186,24 @@ impl Backup {
 
     /// Each release's state and file, read one at a time.
     pub fn files(&self) -> impl Iterator<Item = io::Result<(Digest, Vec<u8>)>> {
+        let files = self.manifest.files.iter().zip(self.parts());
+        files.map(|(&(state, _), (offset, size_bytes))| Ok((state, read_at(&self.file, offset, size_bytes)?)))
+    }
+
+    /// The history's files, read one at a time.
+    pub fn history(&self) -> impl Iterator<Item = io::Result<Vec<u8>>> {
+        let parts = self.parts().skip(self.manifest.files.len());
+        parts.map(|(offset, size_bytes)| read_at(&self.file, offset, size_bytes))
+    }
+
+    /// The offset and size of each part after the layout.
+    fn parts(&self) -> impl Iterator<Item = (u64, u64)> {
         let mut end = self.body_start + self.manifest.layout_bytes;
-        self.manifest.files.iter().map(move |&(state, size_bytes)| {
+        let sizes =
+            self.manifest.files.iter().map(|(_, size_bytes)| size_bytes).chain(&self.manifest.history);
+        sizes.map(move |&size_bytes| {
             end += size_bytes;
-            Ok((state, read_at(&self.file, end - size_bytes, size_bytes)?))
+            (end - size_bytes, size_bytes)
         })
     }
 }

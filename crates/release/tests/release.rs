@@ -125,9 +125,11 @@ fn backup_of(layout: &Layout) -> Vec<u8> {
         register: vec![("access/x".into(), "y".into())],
         layout_bytes: checkpoint.len() as u64,
         files: vec![(Digest([1; 32]), 3), (Digest([2; 32]), 2)],
+        history: vec![4],
+        history_missing: 0,
     };
     let mut writer = backup::Writer::begin(&mut file, &manifest).unwrap();
-    [&checkpoint[..], b"one", b"to"].iter().for_each(|part| writer.put(part).unwrap());
+    [&checkpoint[..], b"one", b"to", b"past"].iter().for_each(|part| writer.put(part).unwrap());
     writer.finish().unwrap();
     file
 }
@@ -144,6 +146,7 @@ fn a_backup_reads_back() {
     assert_eq!(backup.layout().unwrap().digest(), sample().digest());
     let files: Vec<_> = backup.files().map(|file| file.unwrap().1).collect();
     assert_eq!(files, [&b"one"[..], b"to"]);
+    assert_eq!(backup.history().map(Result::unwrap).collect::<Vec<_>>(), [b"past"]);
 }
 
 #[test]
@@ -163,7 +166,7 @@ fn every_flipped_byte_and_every_early_end_of_a_backup_is_refused_with_the_cause(
 
 #[test]
 fn a_backup_in_a_later_format_says_so() {
-    let head = [&b"LOFT BACKUP\n"[..], &2u32.to_le_bytes(), &0u32.to_le_bytes()].concat();
+    let head = [&b"LOFT BACKUP\n"[..], &3u32.to_le_bytes(), &0u32.to_le_bytes()].concat();
     let problem = opened(&[&head[..], blake3::hash(&head).as_bytes()].concat()).err().unwrap();
-    assert_eq!(problem, "it has backup format 2, and this program reads format 1");
+    assert_eq!(problem, "it has backup format 3, and this program reads formats up to 2");
 }

@@ -1,7 +1,7 @@
 //! The first checkpoints of a cluster that starts from a backup.
 //!
-//! The layout stands for the one batch of a stream that no server ever runs. That batch is judged, settled and
-//! trimmed already, so the cluster starts as an old one would, and a server that lacks it merges a peer's checkpoint.
+//! The layout stands for the batches of a stream that no server ever runs. They are judged, settled and
+//! trimmed already, so the cluster starts as an old one would, and a server that lacks them merges a peer's checkpoint.
 
 use std::sync::Arc;
 
@@ -25,6 +25,7 @@ impl Seed {
     /// The layout must have no pending definition. Seeds with the same `id` must be the same.
     pub fn new(
         id: u64,
+        batches: u64,
         layout: &Layout,
         records: impl Iterator<Item = (String, Bytes)>,
     ) -> Result<Self, String> {
@@ -37,7 +38,7 @@ impl Seed {
         register.outcome(id).expect("it was just applied").map_err(|error| error.to_string())?;
 
         let mut ledger = Ledger { latest_us: layout.latest_time(), ..Ledger::default() };
-        ledger.vector.advance(StreamId { server: 0, run: id }, 1);
+        ledger.vector.advance(StreamId { server: 0, run: id }, batches);
         for (writer, seq, time_us) in layout.last_edits() {
             ledger.writers.advance(writer.get(), seq, time_us);
         }

@@ -8,6 +8,14 @@ import type { Page } from "playwright-core";
 
 export const CLIENT = { id: "loft", secret: "known-to-the-provider" };
 
+/** The logins `kari+heir`, `kari+silent` and `kari+stated` are other people with the address of `kari`. */
+function addressOf(login: string): Record<string, string | boolean> {
+  const [name, kind] = login.split("+");
+  const email = `${name}@yard.example`;
+  if (kind === "silent") return { email, preferred_username: email };
+  return kind === "stated" ? { email } : { email, email_verified: name !== "unverified" };
+}
+
 /** A `quirky` one takes the client's secret only in a request's body, and gives `updated_at` as text. */
 export async function startProvider(
   redirects: string[],
@@ -22,11 +30,11 @@ export async function startProvider(
     clients: [{ client_id: CLIENT.id, client_secret: CLIENT.secret, redirect_uris: redirects }],
     clientAuthMethods: [method],
     clientDefaults: { token_endpoint_auth_method: method },
-    claims: { email: ["email", "email_verified", "updated_at"] },
+    claims: { email: ["email", "email_verified", "updated_at"], profile: ["preferred_username"] },
     pkce: { required: () => true },
     findAccount: (_, sub) => ({
       accountId: sub,
-      claims: () => ({ sub, email: `${sub}@yard.example`, email_verified: sub !== "unverified", updated_at }),
+      claims: () => ({ sub, updated_at, ...addressOf(sub) }),
     }),
   });
   // It would otherwise take the secret either way.

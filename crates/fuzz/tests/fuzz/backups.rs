@@ -40,6 +40,8 @@ fn parts() -> Input {
         register: vec![(key_of("r1"), serde_json::to_vec(&release).unwrap().into())],
         layout_bytes: checkpoint.len() as u64,
         files: vec![(state, file.len() as u64)],
+        history: Vec::new(),
+        history_missing: 0,
     };
     vec![postcard::to_stdvec(&manifest).unwrap(), checkpoint, file]
 }
@@ -62,7 +64,7 @@ fn restore(bytes: &[u8]) -> Option<Digest> {
         Vault::snapshot_in(state, &file).ok()?;
     }
     let layout = backup.layout().ok()?;
-    Seed::new(1, &layout, backup.manifest.register.iter().cloned()).ok()?;
+    Seed::new(1, 1, &layout, backup.manifest.register.iter().cloned()).ok()?;
     Some(Digest(layout.digest()))
 }
 

@@ -1,6 +1,6 @@
 //! The routes for signing in through the provider, which anybody may call, and for signing out.
 //!
-//! A user who is known already needs no arbiter to sign in.
+//! A user who has signed in before needs no arbiter to do it again.
 
 use std::net::IpAddr;
 use std::sync::{Arc, LazyLock};
@@ -8,7 +8,7 @@ use std::sync::{Arc, LazyLock};
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::{Extension, Json};
-use loft_access::{Begin, Begun, Change, Denied, Finish, NewToken, Provider, User};
+use loft_access::{Begin, Begun, Denied, Directory, Finish, NewToken, Provider, User};
 use loft_link::{Caller, Place, Places};
 use serde_json::{Value, json};
 
@@ -47,16 +47,16 @@ pub async fn finish(
     Json(request): Json<Finish>,
 ) -> Result<Json<NewToken>, Failure> {
     let (provider, _place) = provider(&node, &caller)?;
-    let name = provider.finish(request).await?;
-    if !node.gate.directory().knows(&name) {
-        let unknown =
-            || Denied::Forbidden(format!("there is no user {name} here; an administrator can add you"));
-        let add = Change::AddUser { user: name.clone(), role: provider.new_users.ok_or_else(unknown)? };
-        update(&node, |directory| {
-            if directory.knows(&name) { Ok(None) } else { directory.apply(&add, node.gate.now_s(), 0) }
-        })
-        .await?;
-    }
+    let identity = provider.finish(request).await?;
+    let name = match node.gate.directory().linked(&identity) {
+        Some(name) => name,
+        None => {
+            // A refusal needs no arbiter.
+            let tried = Directory::clone(&node.gate.directory()).enrol(&identity, provider.new_users);
+            tried.map_err(|error| Denied::Forbidden(error.to_string()))?;
+            update(&node, |directory| directory.enrol(&identity, provider.new_users)).await?
+        }
+    };
     let claims =
         node.gate.directory().claims(&name, None, node.gate.now_s(), provider.lifetime_s, rand::random());
     let token = node.gate.issue(&claims.map_err(|error| Denied::Forbidden(error.to_string()))?);

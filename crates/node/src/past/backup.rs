@@ -4,6 +4,7 @@
 //! that have no verdict yet are given the one that an arbiter would give there.
 
 use std::collections::BTreeSet;
+use std::io;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -41,6 +42,7 @@ async fn backup(call: Call, State(node): State<Arc<Node>>) -> Result<Response, P
     let (live, stores) = (crate::live::of(&node), node.past.stores()?);
     let has_every_site = timeout(SYNC_PATIENCE, live.sync()).await.ok().transpose()?.is_some();
     let turn = releases::layout_turn(&node).await;
+    let (visible, _) = inspect(&node, Server::extent).await?;
     // Read after the layout, the register names every user who has edited that.
     let mut layout = live.with_copy(std::mem::take).await?;
     let (register, is_current) = releases::freshest(&node).await?;
@@ -63,6 +65,8 @@ async fn backup(call: Call, State(node): State<Arc<Node>>) -> Result<Response, P
         (node.cluster.cluster.clone(), node.cluster.layout.clone(), node.name().into());
     Ok(aside::download(&format!("{name}.loftbackup"), "application/octet-stream", move |output| {
         let _turn = turn;
+        node.past.shown.empty_into(&stores.history)?;
+        let history = stores.history.archive(&layout, &visible)?;
         let verdicts = layout.judge(&[]).expect("no verdict is in flight");
         layout.apply_ruling(&Ruling { verdicts, ..Ruling::default() });
         layout.solve();
@@ -79,11 +83,14 @@ async fn backup(call: Call, State(node): State<Arc<Node>>) -> Result<Response, P
             register,
             layout_bytes: checkpoint.len() as u64,
             files,
+            history: history.sizes(),
+            history_missing: history.missing,
         };
         drop(layout);
         let mut writer = Writer::begin(output, &manifest)?;
         writer.put(&checkpoint)?;
         manifest.files.iter().try_for_each(|&(state, _)| writer.put(&stores.vault.read(state)?))?;
+        history.files().try_for_each(|file| writer.put(&file?))?;
         writer.finish()
     }))
 }
@@ -101,8 +108,10 @@ impl Restore {
         let backup = Backup::open(path)?;
         let layout = backup.layout()?;
         let id = u64::from_le_bytes(*backup.checksum.0.first_chunk().expect("32 bytes"));
-        let seed =
-            Seed::new(id, &layout, backup.manifest.register.iter().cloned()).map_err(anyhow::Error::msg)?;
+        // Each of the history's files stands for a batch, and what it lacked is still lacking.
+        let Manifest { history, history_missing, register, .. } = &backup.manifest;
+        let batches = (history.len() as u64).saturating_add(*history_missing).clamp(1, u32::MAX.into());
+        let seed = Seed::new(id, batches, &layout, register.iter().cloned()).map_err(anyhow::Error::msg)?;
         Ok(Self { backup, layout, seed })
     }
 
@@ -121,7 +130,7 @@ impl Restore {
             );
             Store::create_with(Folder::lock(dir)?, &identity(cluster, name), |store| {
                 self.seed.plant(store)?;
-                History::open(dir, Limits::within(u64::MAX))?.begin_at(&self.layout, self.seed.vector())?;
+                self.restore_history(&History::open(dir, Limits::within(u64::MAX))?)?;
                 let vault = Vault::open(dir)?;
                 for file in self.backup.files() {
                     file.and_then(|(state, file)| vault.write(state, &file))?;
@@ -130,5 +139,14 @@ impl Restore {
             })
         };
         create().with_context(|| format!("cannot restore into {}", dir.display()))
+    }
+
+    fn restore_history(&self, history: &History) -> io::Result<()> {
+        let vector = self.seed.vector();
+        if self.manifest().history.is_empty() {
+            return history.begin_at(&self.layout, vector);
+        }
+        let stream = vector.iter().next().expect("a seed has one stream").stream;
+        self.backup.history().zip(1..).try_for_each(|(file, seq)| history.restore(file?, stream, seq))
     }
 }

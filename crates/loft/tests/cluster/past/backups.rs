@@ -6,10 +6,10 @@ use std::process::Command;
 use serde_json::json;
 
 use super::{beside, command, copy_for, json_of, offline, output_of, run, wipe};
-use crate::harness::{Api, Cluster, assert_converged, failure_of, free_address};
+use crate::harness::{Api, Cluster, assert_converged, eventually, failure_of, free_address};
 
 #[test]
-fn a_restored_cluster_has_the_same_digest_releases_and_users_and_goes_on_working() {
+fn a_restored_cluster_has_the_same_digest_history_releases_and_users_and_goes_on_working() {
     let old = Cluster::start(&["--servers", "1"]);
     let mut ann = copy_for(&old, "ann");
     ["A", "B", "C"].into_iter().for_each(|shape| ann.save_box(shape, 0));
@@ -32,6 +32,11 @@ fn a_restored_cluster_has_the_same_digest_releases_and_users_and_goes_on_working
     assert!(run(&new, "user list").contains("ann"));
     assert_eq!(json_of(&new, "history C")["follows"][0]["user"], "ann");
 
+    let histories = |cluster: &Cluster| ["A", "B", "C"].map(|it| json_of(cluster, &format!("history {it}")));
+    assert_eq!(histories(&new), histories(&old));
+    let kept = json_of(&old, "history A")["changes"].take();
+    assert_eq!(kept[1]["values"], json!({"x": 5}));
+
     wipe(&mut new, "b-1");
     copies[0].save(json!({"op": "define", "constraint": "c3", "eq": "B.y = A.y + 1"}));
     copies[0].save(json!({"op": "delete", "shape": "C"}));
@@ -41,6 +46,12 @@ fn a_restored_cluster_has_the_same_digest_releases_and_users_and_goes_on_working
     assert_eq!(run(&new, "release show r2 B.x B.y").trim(), r#"{"B.x":55,"B.y":1}"#);
     let history = json_of(&new, "history C --site a");
     assert_eq!((&history["changes"][0]["did"], &history["missing_batches"]), (&json!("delete"), &json!(0)));
+    eventually("the wiped server has the old history", || {
+        Api::at(&new, "b-1").get("history?shape=A")["changes"]
+            .as_array()
+            .unwrap()
+            .ends_with(kept.as_array().unwrap())
+    });
     let server = Api::at(&new, "a-1").get("status")["server"].take();
     assert_eq!([&server["overdue"], &server["rebases"]], [0, 0]);
 }
