@@ -462,6 +462,7 @@ paths:
           description: The most changes, besides any others of the last one's microsecond.
           schema: { type: integer, minimum: 1, maximum: 10000, default: 100 }
         - { name: before_us, in: query, description: The last `time_us` of the page before., schema: { type: integer } }
+        - { name: before_date_us, in: query, description: "Only changes before this date, in microseconds since 1970.", schema: { type: integer } }
         - { name: fold, in: query, description: List each drag once., schema: { type: boolean, default: false } }
         - $ref: "#/components/parameters/sync"
         - $ref: "#/components/parameters/timeout"
@@ -573,6 +574,7 @@ components:
               constraint: { type: string, description: The definition at fault. }
               accepted: { const: false }
               with: { $ref: "#/components/schemas/With" }
+              more: { type: integer, description: "How many are responsible beyond the 64 in `with`." }
               item: { type: integer, description: "In a batch, the index of the edit at fault." }
               rule: { type: string, description: "If the definition can be kept as a check, the rule of that check." }
               problems:
@@ -642,8 +644,9 @@ components:
         event: { const: verdict }
         constraint: { type: string }
         accepted: { type: boolean }
-        reason: { enum: [cycle, conflict, missing] }
+        reason: { enum: [cycle, conflict, missing, unknown] }
         with: { $ref: "#/components/schemas/With" }
+        more: { type: integer, description: "How many are responsible beyond the 64 in `with`." }
         message: { type: string }
 
     Draft:
@@ -801,7 +804,7 @@ components:
       required: [time, time_us, user, writer]
       properties:
         time: { type: string, format: date-time }
-        time_us: { type: integer }
+        time_us: { type: integer, description: "Its place in the order of edits. A wrong clock can put it ahead of `time`." }
         user: { type: string }
         writer: { type: string }
 
