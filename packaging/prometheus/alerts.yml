@@ -31,7 +31,7 @@ groups:
         for: 5m
         labels: { severity: page }
         annotations:
-          summary: "Settlement is minutes behind: a site is cut off. After an hour its edits become overdue."
+          summary: "Settlement is minutes behind: a site is cut off. After an hour settlement goes on without it."
 
       - alert: LoftSlowDisk
         expr: histogram_quantile(0.99, rate(loft_work_seconds_bucket{lane="log"}[5m])) > 0.1

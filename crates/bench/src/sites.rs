@@ -2,14 +2,14 @@
 //!
 //! One author would never make a late edit, or a keep that needs correcting. Those are what a copy finds slowest.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io::BufRead;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use loft_formats::{Object, read_edit};
-use loft_layout::{Edit, Layout, Ruling, Trailing, Writer};
+use loft_layout::{Edit, Layout, Retention, Ruling, Trailing, Writer};
 
 const SITES: usize = 3;
 const START_US: u64 = 1_800_000_000_000_000;
@@ -110,7 +110,10 @@ impl Cluster {
         let verdicts = self.sites[0].layout.judge(&[]).expect("no verdict is in flight");
         let mut ruling = Ruling { verdicts, ..Ruling::default() };
         self.trailing.note(&ruling);
-        ruling.corrections = self.trailing.cut(now_us - GRACE_US).corrections;
+        // Nothing is overdue, so no past is needed.
+        let retention = Some(Retention { total_bytes: 0, volume_bytes: 0 });
+        ruling.corrections =
+            self.trailing.cut(now_us - GRACE_US, retention, &mut BTreeMap::new())?.corrections;
         self.sites[0].layout.apply_ruling(&ruling);
         self.send(0, now_us, Item::Ruling(ruling))
     }

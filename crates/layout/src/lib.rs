@@ -63,11 +63,13 @@ pub use loft_solver::{MAX_LENGTH, MAX_TEXT_BYTES, Priority, format_mm};
 pub use patch::Base;
 pub use problems::{Problem, ProblemKind};
 pub use request::{Reason, Refusal, Request};
-pub use ruling::{Correction, MAX_NAMED, REJECTIONS_KEPT_US, Rejection, Ruling, Standing, Verdict, Verdicts};
+pub use ruling::{
+    Belated, Correction, MAX_NAMED, REJECTIONS_KEPT_US, Rejection, Ruling, Standing, Verdict, Verdicts,
+};
 pub use shapes::outline::Outline;
 pub use slices::SLICES;
 pub use snapshot::SNAPSHOT_VERSION;
-pub use trailing::{Settlement, Trailing, Understudy};
+pub use trailing::{AnnalsError, Library, Retention, Settlement, Trailing, Understudy, Volume};
 pub use value::{Value, parse_mm};
 pub use view::{AttributeView, CheckView, ConstraintView, Reach, ShapeView, attributes_in, rename_shapes};
 pub use writers::{Writer, WrittenBy};

@@ -9,7 +9,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use loft_solver::{Rank, Texts, reference};
 
 use crate::equation::{Form, compile};
-use crate::{Edit, Field, Id, Layout, Op, Priority, Ruling, Value};
+use crate::{Belated, Edit, Field, Id, Layout, Op, Priority, Ruling, Value};
+
+/// More keeps than one edit of a test makes.
+const PARTS_PER_EDIT: u32 = 1 << 10;
 
 /// An attribute: its shape's identity and its field.
 pub type Place = (Id, Field);
@@ -56,9 +59,32 @@ struct Model {
 struct Solved {
     values: BTreeMap<Place, Value>,
     outputs: BTreeMap<Id, (Place, Rank)>,
+    /// The adjustable attributes of each active constraint.
+    links: Vec<Vec<Place>>,
 }
 
 impl Model {
+    /// Takes a layout with no pending definition as settled.
+    fn of(layout: &Layout) -> Self {
+        let mut model = Self::default();
+        for shape in layout.shapes.slots() {
+            let id = layout.shapes.id(shape);
+            model.shapes.insert(id);
+            for (field, attr) in layout.shapes.attrs(shape).filter(|&(_, attr)| !layout.is_unwritten(attr)) {
+                let held = layout.attr_record(field, attr);
+                model.writes.insert((id, field.clone()), (held.priority.into(), held.written));
+                model.keeps.extend(held.slot.and_then(|slot| Some(((id, field.clone()), slot.keep?))));
+            }
+        }
+        for con in layout.constraints_in_order() {
+            let (relation, gap) = layout.solver.equation(con);
+            let form = compile(layout.forms.template(relation)).expect("it has compiled before");
+            let shapes = layout.shapes_of(con).map(|shape| layout.shapes.id(shape)).collect();
+            model.constraints.insert(layout.solver.priority(con), (form, shapes, gap));
+        }
+        model
+    }
+
     fn solve(&self) -> Solved {
         let mut texts = Texts::default();
         let places: Vec<&Place> = self.writes.keys().collect();
@@ -88,7 +114,11 @@ impl Model {
             (place.clone(), Value::from_raw(raw, place.1.is_text(), &texts))
         };
         let output = |&index: &usize| (places[index].clone(), solution.ranks[index]);
+        let link = |it: &reference::Constraint| {
+            it.attributes[..it.relation.adjustable()].iter().map(|&index| places[index].clone()).collect()
+        };
         Solved {
+            links: active.iter().map(link).collect(),
             values: places.iter().zip(&solution.values).map(value).collect(),
             outputs: active
                 .iter()
@@ -98,18 +128,44 @@ impl Model {
         }
     }
 
-    fn remove(&mut self, id: Id, priority: Priority, lift: Priority) {
+    fn remove(&mut self, id: Id, priority: Priority, lift: Priority, is_belated: bool) {
         let solved = self.solve();
         if let Some((place, rank)) = solved.outputs.get(&id) {
-            let wish = if *rank == Rank::LOCKED { priority } else { rank.wish };
+            let wish = if *rank == Rank::LOCKED || is_belated && rank.wish > priority {
+                priority
+            } else {
+                rank.wish
+            };
             self.keeps.insert(place.clone(), (Rank { wish, lift }, solved.values[place].clone()));
         }
         self.constraints.remove(&id);
     }
 
-    fn apply(&mut self, edit: &Edit, rejected: &BTreeSet<Id>) {
-        let base = edit.priority();
-        let (mut forms, mut lifts) = (Vec::new(), (1..).map(|count| base.with_part(count)));
+    /// Puts a write above the keeps of its group, if it would show without them.
+    fn lift(&mut self, place: &Place, lift: Priority) {
+        let (rank, value) = self.writes[place].clone();
+        let (links, mut group) = (self.solve().links, BTreeSet::from([place.clone()]));
+        for _ in &links {
+            let joined = links.iter().filter(|link| link.iter().any(|it| group.contains(it)));
+            group.extend(joined.flatten().cloned().collect::<Vec<_>>());
+        }
+        let shows = |model: &Self| {
+            model.keeps.get(place).is_none_or(|keep| keep.0 < rank)
+                && model.solve().outputs.values().all(|(output, _)| output != place)
+        };
+        let showed = shows(self);
+        let above: Vec<_> =
+            self.keeps.extract_if(.., |it, keep| group.contains(it) && keep.0 > rank).collect();
+        let wish = above.iter().map(|(_, keep)| keep.0.wish).max().filter(|_| !showed && shows(self));
+        self.keeps.extend(above);
+        self.keeps.extend(wish.map(|wish| (place.clone(), (Rank { wish, lift }, value))));
+    }
+
+    /// `placed` orders the keeps of a belated edit.
+    fn apply(&mut self, edit: &Edit, rejected: &BTreeSet<Id>, placed: Option<Priority>) {
+        let (base, is_belated) = (edit.priority(), placed.is_some());
+        let start = placed.unwrap_or(base);
+        let (mut forms, mut lifts) = (Vec::new(), (1..).map(|count| start.with_part(start.part() + count)));
         for (priority, op) in edit.parts() {
             match op {
                 Op::Create { kind, values, .. } => {
@@ -121,8 +177,11 @@ impl Model {
                 }
                 Op::Write { shape, field, value } if self.shapes.contains(&shape.resolve(base)) => {
                     let place = (shape.resolve(base), field.clone());
-                    if field.can_be_added() || self.writes.contains_key(&place) {
-                        self.writes.insert(place, (priority.into(), value.clone()));
+                    if self.writes.get(&place).map_or(field.can_be_added(), |held| held.0 < priority.into()) {
+                        self.writes.insert(place.clone(), (priority.into(), value.clone()));
+                        if is_belated {
+                            self.lift(&place, lifts.next().expect("endless"));
+                        }
                     }
                 }
                 Op::Template(template) => {
@@ -135,7 +194,12 @@ impl Model {
                     }
                 }
                 Op::Remove { constraint, .. } => {
-                    self.remove(constraint.resolve(base), priority, lifts.next().expect("endless"));
+                    self.remove(
+                        constraint.resolve(base),
+                        priority,
+                        lifts.next().expect("endless"),
+                        is_belated,
+                    );
                 }
                 Op::Check { shapes, .. } => {
                     let shapes: Vec<Id> = shapes.iter().map(|shape| shape.resolve(base)).collect();
@@ -150,7 +214,7 @@ impl Model {
                         self.constraints.iter().filter(|(_, constraint)| constraint.1.contains(&shape));
                     for (id, lift) in named.map(|(&id, _)| id).collect::<Vec<_>>().into_iter().zip(&mut lifts)
                     {
-                        self.remove(id, priority, lift);
+                        self.remove(id, priority, lift, is_belated);
                     }
                     self.shapes.remove(&shape);
                     self.checks.retain(|_, shapes| !shapes.contains(&shape));
@@ -162,14 +226,30 @@ impl Model {
     }
 }
 
-/// What every copy must show once these edits are settled, none of them overdue. Duplicates are ignored.
+/// What every copy must show once these edits are settled. Duplicates are ignored.
 pub fn replay(edits: &[Edit], rulings: &[Ruling]) -> Picture {
+    replay_from(&Layout::new(), edits, rulings)
+}
+
+/// The same, for the edits since a layout that was taken as settled.
+///
+/// Those that a ruling calls belated come where it says, and under the last resort.
+pub fn replay_from(start: &Layout, edits: &[Edit], rulings: &[Ruling]) -> Picture {
     let rejected =
         rulings.iter().flat_map(|ruling| &ruling.verdicts.rejected).map(|rejection| rejection.id).collect();
-    let in_order: BTreeMap<Priority, &Edit> = edits.iter().map(|edit| (edit.priority(), edit)).collect();
-    let mut model = Model::default();
-    in_order.values().for_each(|edit| model.apply(edit, &rejected));
-    let Solved { values, outputs } = model.solve();
+    let turn = |edit: &Edit| {
+        let is_among =
+            |it: &&Belated| it.writer == edit.writer && (it.first_us..=it.last_us).contains(&edit.time);
+        let belated = rulings.iter().flat_map(|ruling| &ruling.belated).find(is_among);
+        (belated.map_or((edit.time, None), |it| (it.at_us, Some(it.cut_us))), edit.priority())
+    };
+    let in_order: BTreeMap<_, &Edit> = edits.iter().map(|edit| (turn(edit), edit)).collect();
+    let mut model = Model::of(start);
+    for (index, (((at_us, cut_us), _), edit)) in (0..).zip(in_order) {
+        let placed = cut_us.map(|_| Priority::new(at_us, Priority::MAX_WRITER, index * PARTS_PER_EDIT));
+        model.apply(edit, &rejected, placed);
+    }
+    let Solved { values, outputs, .. } = model.solve();
     Picture {
         values: values.into_iter().map(|(place, value)| (place, value.shown())).collect(),
         computes: outputs.into_iter().map(|(id, (place, _))| (id, place)).collect(),

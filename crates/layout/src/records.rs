@@ -3,11 +3,13 @@
 use std::sync::Arc;
 
 use loft_solver::{Attr, Con};
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::keeps::Slot;
 use crate::{Field, Id, Layout, Priority, Template, Value};
 
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct AttrRecord {
     pub field: Field,
     pub written: Value,
@@ -15,19 +17,29 @@ pub(crate) struct AttrRecord {
     pub slot: Option<Slot>,
 }
 
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct ShapeRecord {
-    id: Id,
+    pub id: Id,
     name: String,
     kind: String,
     attrs: Vec<AttrRecord>,
 }
 
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct ConstraintRecord {
     pub id: Id,
     pub name: String,
     template: Arc<Template>,
     shapes: SmallVec<[Id; 2]>,
     gap: i64,
+}
+
+impl ShapeRecord {
+    pub fn without_slots(&self) -> Self {
+        let mut record = self.clone();
+        record.attrs.iter_mut().for_each(|attr| attr.slot = None);
+        record
+    }
 }
 
 impl Layout {

@@ -2,7 +2,7 @@
 
 mod rejection;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 pub use self::rejection::{MAX_NAMED, REJECTIONS_KEPT_US, Rejection};
 use crate::keeps::Slot;
@@ -64,6 +64,23 @@ pub struct Correction {
     pub(crate) slot: Slot,
 }
 
+/// One writer's edits in one cut that were older than settlement could go back. They were settled by the last resort.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Belated {
+    /// Who made them.
+    pub writer: Writer,
+    /// How many there were.
+    pub edits: u64,
+    /// The time of the first.
+    pub first_us: u64,
+    /// The time of the last.
+    pub last_us: u64,
+    /// They took effect after all that was settled up to this time, in priority order with the others of their cut.
+    pub at_us: u64,
+    /// The bound of their cut.
+    pub cut_us: u64,
+}
+
 /// The part of an entry in the arbiter's log that changes a layout.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ruling {
@@ -74,11 +91,22 @@ pub struct Ruling {
     /// Idle writers, each with the number of its last edit. The reserved writer 0 has a time instead: the
     /// rejections of earlier definitions are forgotten, though their authors have not had them.
     pub retired: Vec<(Writer, u64)>,
+    /// The edits of those cuts that could not be settled in priority order, for their authors to hear of.
+    #[serde(deserialize_with = "unless_ended")]
+    pub belated: Vec<Belated>,
+}
+
+/// A ruling that release 0.1.0 logged ends before this list.
+fn unless_ended<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Belated>, D::Error> {
+    Ok(Vec::deserialize(deserializer).unwrap_or_default())
 }
 
 impl Ruling {
     /// Whether it changes nothing.
     pub fn is_empty(&self) -> bool {
-        self.verdicts.is_empty() && self.corrections.is_empty() && self.retired.is_empty()
+        self.verdicts.is_empty()
+            && self.corrections.is_empty()
+            && self.retired.is_empty()
+            && self.belated.is_empty()
     }
 }

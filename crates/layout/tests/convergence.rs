@@ -2,10 +2,12 @@
 
 mod support;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use loft_layout::model::{observe, replay};
-use loft_layout::{Edit, Layout, Request, Ruling, Trailing, Value, Verdicts, Writer, attribute_name};
+use loft_layout::{
+    Edit, Layout, Request, Retention, Ruling, Settlement, Trailing, Value, Verdicts, Writer, attribute_name,
+};
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
 use support::{random_request, seeds};
@@ -68,6 +70,8 @@ struct Run {
     /// The first is the arbiter's.
     copies: Vec<Copy>,
     trailing: Trailing,
+    retention: Retention,
+    library: BTreeMap<String, Vec<u8>>,
     /// Rulings that the arbiter has proposed and not yet applied.
     in_flight: Vec<usize>,
     clock: u64,
@@ -168,7 +172,7 @@ impl Run {
     }
 
     /// Cuts what the arbiter has, and returns how many edits were overdue.
-    fn settle(&mut self, bound_us: u64) -> usize {
+    fn settle(&mut self, bound_us: u64) -> u64 {
         self.land();
         self.judge();
         self.land();
@@ -178,9 +182,15 @@ impl Run {
             }
         }
         self.trailing = Trailing::load(&self.trailing.checkpoint()).unwrap();
-        let settlement = self.trailing.cut(bound_us);
-        self.propose(Ruling { corrections: settlement.corrections, ..Ruling::default() });
-        settlement.overdue.len()
+        let (retention, library) = (Some(self.retention), &mut self.library);
+        while self.random.random() {
+            let step_us = bound_us.saturating_sub(self.random.random_range(1..400));
+            self.trailing.step(step_us, retention, library).unwrap();
+        }
+        let Settlement { corrections, overdue, belated } =
+            self.trailing.cut(bound_us, retention, library).unwrap();
+        self.propose(Ruling { corrections, belated, ..Ruling::default() });
+        overdue
     }
 
     /// Two copies merged, and a fresh copy given the same changes in another order, have the same bytes.
@@ -203,11 +213,14 @@ impl Run {
 }
 
 /// Plays a run to its end, and checks that all copies agree. Also returns how many edits were overdue.
-fn converge(seed: u64, with_forgeries: bool) -> (Run, usize) {
+fn converge(seed: u64, with_forgeries: bool) -> (Run, u64) {
     let random = ChaCha8Rng::seed_from_u64(seed);
     let copies = vec![Copy::default(); 4];
+    let total_bytes = [u64::MAX, u64::MAX, 1_500, 300, 0][seed as usize % 5];
+    let (retention, library) = (Retention { total_bytes, volume_bytes: 200 }, BTreeMap::new());
+    let trailing = Trailing::new();
     let mut run =
-        Run { random, history: vec![], copies, trailing: Trailing::new(), in_flight: vec![], clock: 1 };
+        Run { random, history: vec![], copies, trailing, retention, library, in_flight: vec![], clock: 1 };
     let mut overdue = 0;
     for _ in 0..220 {
         run.clock += 10;
@@ -219,6 +232,7 @@ fn converge(seed: u64, with_forgeries: bool) -> (Run, usize) {
         match run.random.random_range(0..100) {
             0..15 if copy > 0 && with_forgeries => run.forge(copy),
             0..60 if copy > 0 => run.edit(copy),
+            60..72 if seed % 4 > 1 => overdue += run.settle(run.clock),
             0..85 => {
                 let wanted = &run.everything() - &run.in_flight.iter().copied().collect();
                 let count = run.random.random_range(1..25);
@@ -246,7 +260,7 @@ fn converge(seed: u64, with_forgeries: bool) -> (Run, usize) {
 
 #[test]
 fn every_causal_order_gives_the_same_bytes_and_settles_to_the_serial_result() {
-    let (mut exact, mut with_overdue, mut corrections, mut rejections) = (0, 0, 0, 0);
+    let (mut with_belated, mut with_overdue, mut corrections, mut rejections) = (0, 0, 0, 0);
     for seed in seeds(600) {
         let (run, overdue) = converge(seed, false);
         // The replay would leave out a constraint that waits for an attribute, just as a layout does.
@@ -260,17 +274,16 @@ fn every_causal_order_gives_the_same_bytes_and_settles_to_the_serial_result() {
         }
         corrections += rulings.iter().map(|ruling| ruling.corrections.len()).sum::<usize>();
         rejections += rulings.iter().map(|ruling| ruling.verdicts.rejected.len()).sum::<usize>();
-        if overdue == 0 {
-            assert_eq!(observe(&run.copies[0].layout), replay(&edits, &rulings));
-            exact += 1;
-        } else {
-            with_overdue += 1;
-        }
+        assert_eq!(observe(&run.copies[0].layout), replay(&edits, &rulings), "seed {seed}");
+        let has_belated = rulings.iter().any(|ruling| !ruling.belated.is_empty());
+        assert!(!has_belated || run.retention.total_bytes < u64::MAX, "seed {seed}");
+        with_belated += usize::from(has_belated);
+        with_overdue += usize::from(overdue > 0 && !has_belated);
     }
     println!(
-        "{exact} exact, {with_overdue} with overdue edits, {corrections} corrections, {rejections} rejections"
+        "{with_overdue} overdue, {with_belated} belated, {corrections} corrections, {rejections} rejections"
     );
-    assert!(exact > 0 && with_overdue > 0 && corrections > 0 && rejections > 0, "the runs reach every case");
+    assert!([with_overdue, with_belated, corrections, rejections].iter().all(|&count| count > 0));
 }
 
 #[test]
@@ -311,7 +324,7 @@ fn with_one_author_a_removal_moves_nothing_and_needs_no_correction() {
             }
             trailing.add(authored.edit);
         }
-        assert_eq!(trailing.cut(1_000).corrections, []);
+        assert_eq!(trailing.cut(1_000, Some(Retention::ALL), &mut BTreeMap::new()).unwrap().corrections, []);
     }
     assert!(removals > 0);
 }

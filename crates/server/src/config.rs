@@ -89,7 +89,8 @@ pub struct Config {
     pub index_step_bytes: u64,
     /// A checkpoint is written each time the log has grown by this much.
     pub checkpoint_bytes: u64,
-    /// The log is trimmed to keep the data folder under this, even if that makes edits overdue.
+    /// The log is trimmed to keep the data folder under this, even if that forces a rebase. Up to half of it holds the past
+    /// edits from which settlement is taken up again.
     pub disk_budget_bytes: u64,
 
     /// Whether to give a [`Notice::Visible`](crate::Notice::Visible) for every batch and ruling.

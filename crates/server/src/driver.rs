@@ -72,6 +72,8 @@ pub enum Notice {
     FetchedTrailing(usize),
     /// This many batches were read from a peer's log for the trailing copy.
     ReadForTrailing(usize),
+    /// A volume of past edits was copied from a peer.
+    CopiedVolume,
     /// A checkpoint of the live layout is on disk.
     Checkpointed,
     /// The log was trimmed.
@@ -137,7 +139,10 @@ impl Notice {
 
     /// Whether it can happen many times a second in a healthy cluster.
     pub fn is_routine(&self) -> bool {
-        matches!(self, Notice::GapFilled(_) | Notice::ReadForTrailing(_) | Notice::Visible(_))
+        matches!(
+            self,
+            Notice::GapFilled(_) | Notice::ReadForTrailing(_) | Notice::CopiedVolume | Notice::Visible(_)
+        )
     }
 }
 
@@ -158,6 +163,7 @@ impl fmt::Display for Notice {
             Notice::Merged(peer) => write!(f, "merged a patch from server {peer}"),
             Notice::FetchedTrailing(peer) => write!(f, "took over the trailing copy of server {peer}"),
             Notice::ReadForTrailing(count) => write!(f, "read {count} batches from a peer for settlement"),
+            Notice::CopiedVolume => write!(f, "copied a volume of past edits from a peer"),
             Notice::Checkpointed => write!(f, "wrote a checkpoint"),
             Notice::Trimmed { forced: false } => write!(f, "trimmed the log"),
             Notice::Trimmed { forced: true } => write!(f, "trimmed the log early, for the disk budget"),

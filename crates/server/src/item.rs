@@ -4,6 +4,7 @@
 //! since then. Items never change once made.
 
 use bytes::Bytes;
+use loft_layout::Retention;
 use loft_wire::{Position, StreamId, Vector};
 use serde::{Deserialize, Serialize};
 
@@ -60,6 +61,8 @@ pub struct Cut {
     pub step_edits: u64,
     /// How far each step stays behind the batches taken in.
     pub grace_us: u64,
+    /// How much of their past the trailing copies keep. A cut that release 0.1.0 made has none.
+    pub retention: Option<Retention>,
 }
 
 /// A ruling, with the parts that concern servers and not layouts.
@@ -76,6 +79,7 @@ pub struct Decision {
     /// The streams that it seals.
     pub sealed: Vec<Position>,
     /// A new cut.
+    #[serde(with = "crate::record::stored_cut")]
     pub cut: Option<Cut>,
     /// It carries the corrections of the cuts up to the ruling of this number. 0 if it carries none.
     pub released: u64,

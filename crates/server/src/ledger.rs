@@ -1,16 +1,17 @@
 //! The little that a server knows about the visible edits without holding a layout.
 //!
-//! But for its doubts, a ledger is a function of the set of visible items. It is checkpointed with the live
+//! But for its doubts and its `settling`, a ledger is a function of the set of visible items. It is checkpointed with the live
 //! layout, and two ledgers merge as their layouts do.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use loft_layout::Edit;
 use loft_wire::{FeedItem, Position, Seals, Tally, Vector, Writers};
 use serde::{Deserialize, Serialize};
 
 use crate::forks::{Doubts, Prints, Span};
-use crate::item::{BySource, Decision, Item};
+use crate::item::{BySource, Decision, Entry, Item};
 use crate::register::Register;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -21,7 +22,7 @@ pub(crate) struct Ledger {
     pub latest_us: u64,
     /// Each writer's last edit, retired or not.
     pub writers: Writers,
-    /// Covers every batch that defines, removes or deletes.
+    /// Covers every batch that defines, removes or deletes, and every edit that is earlier than one of those.
     pub settling: Reach,
     pub rulings: Rulings,
     pub doubts: Doubts,
@@ -96,9 +97,14 @@ impl Ledger {
         match item {
             Item::Batch(batch) => {
                 self.latest_us = self.latest_us.max(batch.time_us);
+                let is_earlier = |edit: &Entry| {
+                    Edit::heading(&edit.bytes).is_ok_and(|(.., time_us)| time_us <= self.settling.time_us)
+                };
                 if batch.settles {
-                    self.settling.batches.advance(batch.stream, batch.seq);
+                    self.settling.batches = self.vector.iter().collect();
                     self.settling.time_us = self.settling.time_us.max(batch.time_us);
+                } else if batch.edits.iter().any(is_earlier) {
+                    self.settling.batches.advance(batch.stream, batch.seq);
                 }
                 let (at, mut is_doubtful) = (Position { stream: batch.stream, seq: batch.seq }, false);
                 let new = batch.edits.iter().filter(|edit| {
@@ -126,8 +132,10 @@ impl Ledger {
         self.vector.join(&other.vector);
         self.latest_us = self.latest_us.max(other.latest_us);
         self.writers.merge(&other.writers);
-        self.settling.batches.join(&other.settling.batches);
         self.settling.time_us = self.settling.time_us.max(other.settling.time_us);
+        if self.settling.time_us > 0 {
+            self.settling.batches = self.vector.iter().collect();
+        }
         if other.rulings.count > self.rulings.count {
             self.rulings = other.rulings.clone();
         }

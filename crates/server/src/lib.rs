@@ -55,6 +55,7 @@ mod shelf;
 mod spool;
 mod status;
 mod supply;
+mod volumes;
 mod workers;
 
 pub use calendar::Calendar;

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use loft_layout::Base;
 use loft_wire::Vector;
 use serde::{Deserialize, Serialize};
@@ -37,6 +38,7 @@ impl Message {
                 Message::AskPatch { base, .. } => base.size_bytes(),
                 Message::Patch { patch, .. } => patch.layout.len(),
                 Message::Trailing(checkpoint) => checkpoint.trailing.len(),
+                Message::Volume { contents, .. } => contents.as_ref().map_or(0, Bytes::len),
                 Message::Consensus { message, .. } => message.size_bytes(),
                 Message::Membership(membership) => membership.size_bytes(),
                 Message::Change(change) | Message::Forward(change) => change.size_bytes(),
@@ -92,6 +94,16 @@ pub(crate) enum Message {
     /// Asks for a trailing copy that has come at least this far.
     AskTrailing(Extent),
     Trailing(Arc<TrailingCheckpoint>),
+    /// Asks for a volume of the trailing copy's past edits.
+    AskVolume {
+        id: u64,
+        name: String,
+    },
+    /// With no contents if the sender lacks it.
+    Volume {
+        id: u64,
+        contents: Option<Bytes>,
+    },
     /// Asks the arbiter to put this in a ruling.
     Change(Change),
     /// The same from a server that cannot reach the arbiter, for a peer to hand on. It makes one hop at most.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use loft_layout::Correction;
+use loft_layout::{Belated, Correction};
 use loft_wire::Vector;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -13,7 +13,9 @@ use crate::ledger::Ledger;
 use crate::members::Membership;
 use crate::message::Extent;
 
-const FORMAT: u32 = 4;
+const FORMAT: u32 = 5;
+/// The oldest that is read. A cut in it has no retention, and an outcome no belated edits.
+const RELEASED_FORMAT: u32 = 4;
 
 /// The blob that holds a [`Checkpoint`].
 pub(crate) const LIVE_BLOB: &str = "live";
@@ -67,6 +69,19 @@ pub(crate) struct TrailingCheckpoint {
     pub trailing: Bytes,
 }
 
+impl TrailingCheckpoint {
+    pub fn decode(bytes: &[u8]) -> Result<Self, String> {
+        if postcard::from_bytes(bytes) != Ok(RELEASED_FORMAT) {
+            return decode(bytes);
+        }
+        let (epoch, done, judged, outcomes, trailing): (_, _, _, Vec<_>, _) = decode(bytes)?;
+        let outcome =
+            |(number, corrections, overdue)| Outcome { number, corrections, overdue, belated: vec![] };
+        let outcomes = outcomes.into_iter().map(outcome).map(Arc::new).collect();
+        Ok(Self { place: Place { epoch, done, judged, outcomes }, trailing })
+    }
+}
+
 /// How far a trailing copy has come.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Place {
@@ -93,6 +108,7 @@ pub(crate) struct Outcome {
     pub number: u64,
     pub corrections: Vec<Correction>,
     pub overdue: u64,
+    pub belated: Vec<Belated>,
 }
 
 pub(crate) fn encode<T: Serialize>(value: &T) -> Vec<u8> {
@@ -101,7 +117,41 @@ pub(crate) fn encode<T: Serialize>(value: &T) -> Vec<u8> {
 
 pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, String> {
     match postcard::take_from_bytes::<u32>(bytes).map_err(|error| error.to_string())? {
-        (FORMAT, body) => postcard::from_bytes(body).map_err(|error| error.to_string()),
+        (RELEASED_FORMAT..=FORMAT, body) => postcard::from_bytes(body).map_err(|error| error.to_string()),
         (found, _) => Err(format!("it has server format {found}, and this program reads format {FORMAT}")),
+    }
+}
+
+/// A ruling's cut, if any, in a form whose first two cases are format 4's.
+pub(crate) mod stored_cut {
+    use loft_layout::Retention;
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    use crate::item::Cut;
+
+    #[derive(Serialize, Deserialize)]
+    enum Stored {
+        None,
+        WithoutRetention(u64, u64, u64),
+        Whole(u64, u64, u64, Retention),
+    }
+
+    pub fn serialize<S: Serializer>(cut: &Option<Cut>, serializer: S) -> Result<S::Ok, S::Error> {
+        let stored =
+            cut.map_or(Stored::None, |Cut { bound_us, step_edits, grace_us, retention }| match retention {
+                None => Stored::WithoutRetention(bound_us, step_edits, grace_us),
+                Some(retention) => Stored::Whole(bound_us, step_edits, grace_us, retention),
+            });
+        stored.serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Cut>, D::Error> {
+        let cut =
+            |bound_us, step_edits, grace_us, retention| Cut { bound_us, step_edits, grace_us, retention };
+        Ok(match Stored::deserialize(deserializer)? {
+            Stored::None => None,
+            Stored::WithoutRetention(bound, step, grace) => Some(cut(bound, step, grace, None)),
+            Stored::Whole(bound, step, grace, retention) => Some(cut(bound, step, grace, Some(retention))),
+        })
     }
 }

@@ -7,7 +7,6 @@ use bytes::Bytes;
 use loft_layout::{Layout, Trailing};
 use loft_store::{Condition, Handle, Position, Store};
 use loft_wire::{StreamId, Vector};
-use serde::de::DeserializeOwned;
 
 use crate::context::Context;
 use crate::copies::Feed;
@@ -19,7 +18,7 @@ use crate::peers::Peer;
 use crate::record::{self, Checkpoint, LIVE_BLOB, Place, Record, TRAILING_BLOB, TrailingCheckpoint};
 use crate::replica::{Merged, Replica};
 use crate::shelf::Shelf;
-use crate::workers::{Archive, Failure, Live, LiveTask, Log, Machine, Settler};
+use crate::workers::{Archive, Blobs, Failure, Live, LiveTask, Log, Machine, Settler};
 use crate::{Action, Config, Notice, Now, Server, Worker};
 
 /// Why a server cannot start.
@@ -50,7 +49,7 @@ fn unusable(part: impl ToString, cause: impl ToString) -> StartError {
 pub fn start(mut config: Config, store: Store, now: Now) -> Result<(Server, [Worker; 4]), StartError> {
     config.check().map_err(StartError::Config)?;
     let folder = store.handle().clone();
-    let (replica, layout) = match read_blob::<Checkpoint>(&folder, LIVE_BLOB)? {
+    let (replica, layout) = match read_blob(&folder, LIVE_BLOB, record::decode::<Checkpoint>)? {
         Some(it) => {
             let mut replica = Replica::at_checkpoint(it.ledger);
             replica.offer(&config, it.pending);
@@ -58,7 +57,7 @@ pub fn start(mut config: Config, store: Store, now: Now) -> Result<(Server, [Wor
         }
         None => (Replica::default(), Layout::new()),
     };
-    let (place, trailing) = match read_blob::<TrailingCheckpoint>(&folder, TRAILING_BLOB)? {
+    let (place, trailing) = match read_blob(&folder, TRAILING_BLOB, TrailingCheckpoint::decode)? {
         Some(it) => {
             (it.place, Trailing::load(&it.trailing).map_err(|cause| unusable("the trailing copy", cause))?)
         }
@@ -66,7 +65,7 @@ pub fn start(mut config: Config, store: Store, now: Now) -> Result<(Server, [Wor
     };
     let mut shelf = Shelf::default();
     (shelf.live, shelf.trailing) = (replica.accepted().clone(), place.done.clone());
-    shelf.blob_bytes = folder.usage().blob_bytes;
+    shelf.blobs = Blobs::of(&folder);
     let mut replay = Replay {
         feed: Feed::starting_at(replica.visible().clone()),
         forks_version: Forks::version(&replica.ledger().rulings.register),
@@ -97,20 +96,26 @@ pub fn start(mut config: Config, store: Store, now: Now) -> Result<(Server, [Wor
         actions: replay.actions,
         config,
     };
+    let settler = Settler::new(folder.clone(), cx.config.window_bytes, trailing, place);
+    let progress = settler.progress();
     let machines = [
         Machine::Log(Box::new(Log::new(store, cx.config.segment_bytes))),
-        Machine::Archive(Archive { folder: folder.clone() }),
+        Machine::Archive(Archive { folder }),
         Machine::Live(replay.live),
-        Machine::Trailing(Box::new(Settler::new(folder, cx.config.window_bytes, trailing, place.clone()))),
+        Machine::Trailing(Box::new(settler)),
     ];
-    let server = Server::new(cx, shelf, replay.feed, place, replay.consensus, condition == Condition::Fresh);
+    let server =
+        Server::new(cx, shelf, replay.feed, progress, replay.consensus, condition == Condition::Fresh);
     Ok((server, machines.map(Worker::new)))
 }
 
-fn read_blob<T: DeserializeOwned>(folder: &Handle, name: &str) -> Result<Option<T>, StartError> {
-    let decode = |bytes: Vec<u8>| {
-        record::decode(&bytes).map_err(|cause| unusable(format!("the {name} checkpoint"), cause))
-    };
+fn read_blob<T>(
+    folder: &Handle,
+    name: &str,
+    decode: fn(&[u8]) -> Result<T, String>,
+) -> Result<Option<T>, StartError> {
+    let decode =
+        |bytes: Vec<u8>| decode(&bytes).map_err(|cause| unusable(format!("the {name} checkpoint"), cause));
     folder.read_blob(name)?.map(decode).transpose()
 }
 

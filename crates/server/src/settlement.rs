@@ -4,9 +4,12 @@
 //! arbiter's then reads from a peer's log, or takes over any trailing copy that is further on. The others
 //! wait until a peer's has passed the whole hole and take that over, so that a long cut is worked through
 //! once and not at every server.
+//!
+//! It is stuck too while a cut waits for [volumes](crate::volumes), until those come or a peer has passed the cut.
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use loft_wire::Vector;
 
 use crate::Notice;
@@ -18,6 +21,7 @@ use crate::request::{Request, WHOLE_LAYOUT};
 use crate::shelf::Shelf;
 use crate::spool::Spool;
 use crate::supply::{Reader, Supply};
+use crate::volumes::Volumes;
 use crate::workers::{Need, Progress, TrailingTask};
 
 #[derive(Default)]
@@ -28,14 +32,24 @@ pub(crate) struct Settlement {
     working: usize,
     is_reading: bool,
     request: Request,
+    volumes: Volumes,
     is_stuck: bool,
     /// Since when it has been stuck with no peer able to help.
     hopeless_us: Option<u64>,
 }
 
 impl Settlement {
-    pub fn new(place: Place) -> Self {
-        Self { progress: Progress { place, need: None }, ..Self::default() }
+    pub fn new(progress: Progress) -> Self {
+        Self { progress, ..Self::default() }
+    }
+
+    /// It could take settlement up again for any edit after this time.
+    pub fn reach_us(&self) -> u64 {
+        self.progress.past.from_us
+    }
+
+    fn is_in_cut(&self) -> bool {
+        self.progress.need.is_some() || self.progress.past.awaited > 0
     }
 
     pub fn place(&self) -> &Place {
@@ -48,7 +62,7 @@ impl Settlement {
 
     /// How far the trailing copy has come, if a peer could have it.
     pub fn on_offer(&self) -> Option<Extent> {
-        (!self.is_stuck || self.progress.need.is_none()).then(|| self.place().extent())
+        (!self.is_stuck || !self.is_in_cut()).then(|| self.place().extent())
     }
 
     pub fn is_hopeless(&self, cx: &Context) -> bool {
@@ -87,22 +101,29 @@ impl Settlement {
         }
     }
 
+    pub fn volume_came(&mut self, cx: &mut Context, peer: usize, id: u64, contents: Option<Bytes>) {
+        self.volumes.answered(peer, id);
+        contents.into_iter().for_each(|contents| self.work(cx, TrailingTask::Shelve(contents)));
+    }
+
     pub fn install(&mut self, cx: &mut Context, checkpoint: Arc<TrailingCheckpoint>) {
         self.work(cx, TrailingTask::Install(checkpoint));
     }
 
     pub fn poll(&mut self, cx: &mut Context, shelf: &Shelf, supply: &mut Supply, is_arbiter: bool) {
-        let is_in_cut = self.progress.need.is_some();
-        if self.working > usize::from(is_in_cut) {
+        if self.working > usize::from(self.progress.need.is_some()) {
             return;
         }
-        if !is_in_cut && shelf.wants_trailing_checkpoint(&self.place().done) {
+        if self.working == 0 {
+            self.volumes.poll(cx, &self.progress.past);
+        }
+        if !self.is_in_cut() && shelf.wants_trailing_checkpoint(&self.place().done) {
             return self.work(cx, TrailingTask::Save);
         }
         // A trailing copy from before a rebase is given nothing more.
         let is_current = self.place().epoch >= cx.replica.ledger().rulings.epoch;
-        let mut is_stuck = !is_current;
-        if let Some(need) = self.need(cx).filter(|_| is_current) {
+        let mut is_stuck = !is_current || self.progress.past.awaited > 0;
+        if let Some(need) = self.need(cx).filter(|_| !is_stuck) {
             let logged = cx.replica.floor().at(need.starved)..cx.replica.accepted().at(need.starved);
             is_stuck = !logged.contains(&need.after.at(need.starved));
             self.read_own_log(cx, shelf, supply, &need);
@@ -112,7 +133,10 @@ impl Settlement {
         }
         if self.working == 0 {
             self.is_stuck = is_stuck;
-            let has_hope = !is_stuck || self.request.is_open(cx) || self.fetch(cx, is_arbiter);
+            let has_hope = !is_stuck
+                || self.request.is_open(cx)
+                || self.fetch(cx, is_arbiter)
+                || self.volumes.may_come(&self.progress.past);
             self.hopeless_us = (is_arbiter && !has_hope).then(|| self.hopeless_us.unwrap_or(cx.now_us()));
         }
     }

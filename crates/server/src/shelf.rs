@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use loft_layout::Retention;
 use loft_store::Position;
 use loft_wire::Vector;
 
@@ -14,10 +15,12 @@ use crate::config::planted;
 use crate::context::Context;
 use crate::item::{BySource, Item};
 use crate::record::Checkpoint;
-use crate::workers::ArchiveTask;
+use crate::workers::{ArchiveTask, Blobs};
 
 /// A batch is large if this many of them would make a checkpoint due.
 const LARGE_SHARE: u64 = 16;
+/// Volumes of past edits are smaller than segments, since the newest is in memory and in every checkpoint.
+const VOLUMES_IN_A_SEGMENT: u64 = 4;
 
 /// A place in the log.
 #[derive(Clone, Default)]
@@ -46,7 +49,7 @@ pub(crate) struct Shelf {
     /// The start of every segment but the first.
     boundaries: VecDeque<Mark>,
     written_bytes: u64,
-    pub blob_bytes: u64,
+    pub blobs: Blobs,
     saving: Saving,
     /// What the two checkpoints on disk cover.
     pub live: Vector,
@@ -83,7 +86,15 @@ impl Shelf {
     }
 
     pub fn disk_bytes(&self) -> u64 {
-        self.written_bytes - self.marks[0].written_bytes + self.blob_bytes
+        self.written_bytes - self.marks[0].written_bytes
+            + self.blobs.checkpoint_bytes
+            + self.blobs.volume_bytes
+    }
+
+    /// Past edits get half of what the checkpoints leave. The rest is for a log that must outlast a partition.
+    pub fn retention(&self, cx: &Context) -> Retention {
+        let total_bytes = cx.config.disk_budget_bytes.saturating_sub(self.reserve_bytes(cx)) / 2;
+        Retention { total_bytes, volume_bytes: cx.config.segment_bytes / VOLUMES_IN_A_SEGMENT }
     }
 
     /// Takes an item that has become visible.
@@ -172,9 +183,13 @@ impl Shelf {
     }
 
     /// Room is left for a checkpoint being replaced, and for what is written meanwhile.
+    fn reserve_bytes(&self, cx: &Context) -> u64 {
+        2 * (self.blobs.checkpoint_bytes + cx.config.segment_bytes)
+    }
+
     fn is_over_budget(&self, cx: &Context, start: &Mark) -> bool {
-        let reserve_bytes = 2 * (self.blob_bytes + cx.config.segment_bytes);
-        self.written_bytes - start.written_bytes + reserve_bytes > cx.config.disk_budget_bytes
+        let log_bytes = self.written_bytes - start.written_bytes;
+        log_bytes + self.blobs.volume_bytes + self.reserve_bytes(cx) > cx.config.disk_budget_bytes
     }
 }
 

@@ -63,6 +63,9 @@ pub struct Status {
     pub trailing_rulings: u64,
     /// Edits that missed their cut, since the cluster began. After a rebase it is a lower bound.
     pub overdue: u64,
+    /// How late an edit can be, and still be settled in priority order from this server's past edits. `None` if
+    /// they go back to the layout's beginning.
+    pub reach_us: Option<u64>,
     /// How often settlement has restarted from the live layout.
     pub rebases: u64,
     /// Whether its layout may differ from others' because of a fork. A `Sync` waits meanwhile.

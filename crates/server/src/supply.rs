@@ -1,11 +1,12 @@
 //! Answering requests for items, patches and trailing copies, from peers and from this server's own trailing copy.
 //!
-//! Each reader has at most one disk read and one patch outstanding, and one checkpoint of the trailing copy is made
+//! Each reader has at most one disk read, one volume and one patch outstanding, and one checkpoint of the trailing copy is made
 //! at a time and shared by all who ask, so no peer can make work pile up.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use loft_layout::Base;
 use loft_wire::Vector;
 
@@ -39,6 +40,7 @@ impl Purpose {
 pub(crate) struct Supply {
     reading: BTreeSet<(usize, Purpose)>,
     patching: BTreeSet<usize>,
+    lending: BTreeSet<usize>,
     /// The last checkpoint of the trailing copy, with when it was made, and the peers that wait for the next.
     trailing: Option<(u64, Arc<TrailingCheckpoint>)>,
     awaiting_trailing: BTreeSet<usize>,
@@ -122,6 +124,17 @@ impl Supply {
         let waiting = std::mem::take(&mut self.awaiting_trailing);
         cx.send_each(|_, peer| waiting.contains(&peer), &Message::Trailing(checkpoint.clone()));
         self.trailing = Some((cx.now_us(), checkpoint));
+    }
+
+    pub fn ask_volume(&mut self, cx: &mut Context, peer: usize, id: u64, name: String) {
+        if self.lending.insert(peer) {
+            cx.work(ArchiveTask::ReadVolume { peer, id, name });
+        }
+    }
+
+    pub fn volume_read(&mut self, cx: &mut Context, peer: usize, id: u64, contents: Option<Bytes>) {
+        self.lending.remove(&peer);
+        cx.send(peer, Message::Volume { id, contents });
     }
 
     pub fn expire(&mut self, cx: &Context) {

@@ -275,6 +275,7 @@ impl World<'_> {
         forks::recorded(history, &status.forks, history.has_mended)?;
         convergence::sound(&expected)?;
         let verdicts = verdicts::final_and_complete(history, &expected, &mut self.tally)?;
+        oracle::last_resort_had_cause(history)?;
         oracle::settled(history, &kept, &expected, &mut self.tally)?;
         for (copy, desk) in self.desks.iter().enumerate() {
             verdicts::reported(history, &verdicts, copy, desk)?;

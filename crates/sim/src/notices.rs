@@ -112,6 +112,7 @@ fn path(notice: &Notice) -> Option<&'static str> {
         Notice::Merged(_) => "merged a peer's patch",
         Notice::FetchedTrailing(_) => "took over a peer's trailing copy",
         Notice::ReadForTrailing(_) => "read a peer's log for settlement",
+        Notice::CopiedVolume => "copied past edits from a peer",
         Notice::Checkpointed => "wrote a checkpoint",
         Notice::Trimmed { forced: false } => "trimmed the log",
         Notice::Trimmed { forced: true } => "trimmed the log early for the disk budget",

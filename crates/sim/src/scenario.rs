@@ -122,7 +122,7 @@ impl Scenario {
 /// rarer than by default, since they are most of a run's cost.
 fn server_config(dice: &mut Dice, sites: Vec<usize>) -> Config {
     let usual = Config::new(0, sites, 0);
-    // Half of all runs never cut a corner on settlement, so that the oracle can demand the exact result.
+    // Half of all runs never cut a corner on settlement, so that it is held to the plain order of priority.
     let hasty = dice.percent(50);
     let segment_bytes = dice.pick(&[300, 1_000, 4_000]);
     let mut tiny_or = |tiny: usize, usual: usize| if dice.percent(40) { dice.index(tiny) + 1 } else { usual };

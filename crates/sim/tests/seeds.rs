@@ -19,6 +19,7 @@ const PATHS: &[&str] = &[
     "a folder with unsaved edits was cloned",
     "a peer showed a disk to be old",
     "an edit was saved again after a retry",
+    "copied past edits from a peer",
     "corrected a keep",
     "filled a gap",
     "gave up waiting for a site",
@@ -53,8 +54,14 @@ fn the_fixed_seeds_keep_every_promise_and_reach_every_path() {
     for path in PATHS {
         assert!(summary.tally.times(Section::Path, path) > 0, "no seed took the path: {path}");
     }
-    let exact = summary.tally.times(Section::Check, "nothing overdue: equals the replay exactly");
-    assert!(exact > SEEDS / 3, "only {exact} seeds were held to the exact result");
+    let kinds = [
+        "equals the replay, with nothing overdue",
+        "equals the replay, with overdue edits",
+        "equals the replay, with edits under the last resort",
+        "equals the replay since a rebase",
+    ];
+    let exact = kinds.map(|kind| summary.tally.times(Section::Check, kind));
+    assert!(exact.iter().sum::<u64>() == SEEDS && !exact.contains(&0), "held to the exact result: {exact:?}");
 }
 
 #[test]

@@ -122,6 +122,11 @@ impl Handle {
         })
     }
 
+    /// Each blob's name and size.
+    pub fn blobs(&self) -> Vec<(String, u64)> {
+        self.sizes().blobs.clone().into_iter().collect()
+    }
+
     /// The space taken, for the disk budget.
     pub fn usage(&self) -> Usage {
         let sizes = self.sizes();

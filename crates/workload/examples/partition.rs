@@ -5,11 +5,12 @@
 //!
 //! Usage: `partition [SECONDS]`
 
+use std::collections::BTreeMap;
 use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use loft_formats::{Object, read_edit, read_layout};
-use loft_layout::{Edit, Layout, Request, Ruling, Trailing, Writer};
+use loft_layout::{Edit, Layout, Request, Retention, Ruling, Trailing, Writer};
 use loft_workload::script::{Options, Script};
 use loft_workload::ship::{FULL_SHAPES, Ship};
 
@@ -59,7 +60,7 @@ fn play(script: Script, sides: &mut [Layout; 2]) -> Result<Vec<Vec<u8>>> {
 }
 
 fn settle(trailing: &mut Trailing, edits: &[Vec<u8>]) -> Result<Ruling> {
-    let mut ruling = Ruling::default();
+    let (retention, mut library) = (Some(Retention::ALL), BTreeMap::new());
     for step in edits.chunks(STEP_EDITS) {
         let mut time_us = 0;
         for bytes in step {
@@ -67,10 +68,10 @@ fn settle(trailing: &mut Trailing, edits: &[Vec<u8>]) -> Result<Ruling> {
             time_us = edit.time;
             trailing.add(edit);
         }
-        ruling.corrections.extend(trailing.cut(time_us - 1_000_000).corrections);
+        trailing.step(time_us - 1_000_000, retention, &mut library)?;
     }
-    ruling.corrections.extend(trailing.cut(2 * EPOCH_US).corrections);
-    Ok(ruling)
+    let corrections = trailing.cut(2 * EPOCH_US, retention, &mut library)?.corrections;
+    Ok(Ruling { corrections, ..Ruling::default() })
 }
 
 fn main() -> Result<()> {

@@ -37,7 +37,8 @@ fn edits_under_an_honest_arbiter() {
             edits.iter().for_each(|edit| _ = layout.overridden(edit));
             let mut ruling = Ruling { verdicts: layout.judge(&[]).unwrap_or_default(), ..Ruling::default() };
             trailing.note(&ruling);
-            ruling.corrections = trailing.cut(layout.latest_time().min(END_US)).corrections;
+            ruling.corrections =
+                sample::cut(&mut trailing, layout.latest_time().min(END_US)).unwrap().corrections;
             layout.apply_ruling(&ruling);
             layout.solve();
         }
@@ -61,7 +62,7 @@ fn rulings() {
         };
         let Some(steps) = history.iter().map(substitute).collect::<Option<Vec<_>>>() else { return false };
         let (layout, mut trailing) = sample::replay(&steps);
-        trailing.cut(END_US);
+        sample::cut(&mut trailing, END_US).unwrap();
         sample::exercise(layout);
         true
     });

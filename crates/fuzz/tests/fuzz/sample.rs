@@ -1,6 +1,8 @@
 //! A small history with every kind of op, verdict and correction, and what to expect of any layout.
 
-use loft_layout::{Edit, Layout, Request, Ruling, Trailing, Value, Writer};
+use loft_layout::{
+    AnnalsError, Edit, Layout, Request, Retention, Ruling, Settlement, Trailing, Value, Writer,
+};
 
 /// Later than every edit in the sample.
 pub const END_US: u64 = 10_000;
@@ -93,7 +95,7 @@ pub fn history() -> Vec<Step> {
             arbiter.solve();
             let mut ruling = Ruling { verdicts: arbiter.judge(&[]).unwrap(), ..Ruling::default() };
             trailing.note(&ruling);
-            ruling.corrections = trailing.cut(round * 1000).corrections;
+            ruling.corrections = cut(&mut trailing, round * 1000).unwrap().corrections;
             ruling.retired = arbiter.idle_writers(round * 1000 - 150);
             arbiter.apply_ruling(&ruling);
             arbiter.solve();
@@ -157,4 +159,9 @@ pub fn exercise(mut layout: Layout) {
     for request in moves.into_iter().chain(removals).chain(deletes) {
         _ = layout.author(Writer::from_random(99), END_US, &request);
     }
+}
+
+/// A cut of a trailing copy whose past is too short to fill a volume.
+pub fn cut(trailing: &mut Trailing, bound_us: u64) -> Result<Settlement, AnnalsError> {
+    trailing.cut(bound_us, Some(Retention::ALL), &mut std::collections::BTreeMap::new())
 }

@@ -78,11 +78,12 @@ fn compressed_snapshots() {
 #[test]
 fn trailing_checkpoints() {
     let (_, mut trailing) = sample::replay(&sample::history());
-    trailing.cut(2000);
+    sample::cut(&mut trailing, 2000).unwrap();
     fuzz("trailing", vec![vec![trailing.checkpoint()]], 1024, &|input| {
         let Ok(mut trailing) = Trailing::load(&input.concat()) else { return false };
-        trailing.absorb_overdue();
-        trailing.cut(END_US);
+        if sample::cut(&mut trailing, END_US).is_err() {
+            return false;
+        }
         std::hint::black_box(trailing.checkpoint());
         true
     });

@@ -10,6 +10,8 @@ use rustc_hash::FxHashMap;
 use super::upstream::{Basins, Upstream};
 use crate::{Field, Id, Layout, Priority, Value};
 
+const MAX_WAITING_WRITES: usize = 1_000;
+
 #[derive(Clone, Default)]
 pub(super) struct Deferred {
     /// The highest write of a number to each attribute. It is empty between cuts.
@@ -51,6 +53,13 @@ impl Deferred {
         for basin in basins {
             let writes = self.writes.extract_if(|attr, _| basin.contains(attr.index()));
             writes.for_each(|(attr, write)| make(layout, attr, write));
+        }
+    }
+
+    /// Makes every write if so many wait that looking through them costs more.
+    pub fn shorten(&mut self, layout: &mut Layout) {
+        if self.writes.len() > MAX_WAITING_WRITES {
+            self.make_all(layout);
         }
     }
 

@@ -3,30 +3,46 @@
 //! It is a deterministic function of the calls made on it. Wherever its keep differs from the author's, the slots
 //! of both are *touched*. At the end of a cut each touched slot becomes a correction, versioned just above the
 //! cut's bound: so it supersedes the keep of every removal settled so far, and of none that is still to come.
+//!
+//! An overdue edit is taken in as any copy would take it. At the end of its cut, one [replay](replay) of the
+//! [annals](annals) finds the keeps that all such edits change, and those become corrections too.
 
+mod annals;
 mod deferred;
 mod forked;
+mod notes;
+mod replay;
+mod stepper;
 mod understudy;
 mod upstream;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use self::annals::{Annals, Draft};
+pub use self::annals::{AnnalsError, Library, Retention, Volume};
 use self::deferred::Deferred;
 use self::forked::Forked;
+use self::notes::{Kept, Place};
+use self::replay::{Reopened, replay};
+use self::stepper::{Changes, Rule, Stepper};
 pub use self::understudy::Understudy;
-use crate::apply::Context;
 use crate::keeps::Slot;
-use crate::{CarriedKeep, Correction, DecodeError, Edit, Field, Id, Layout, Op, Priority, Ruling, Writer};
+use crate::{Belated, Correction, DecodeError, Edit, Id, Layout, Op, Priority, Ruling, Writer};
+
+/// The format of checkpoints. Format 1 has no annals.
+const FORMAT: u8 = 2;
 
 /// What a cut found.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Settlement {
     /// The corrections to release.
     pub corrections: Vec<Correction>,
-    /// The edits, as (writer, number), that had missed their own cut.
-    pub overdue: Vec<(Writer, u64)>,
+    /// How many edits had missed their own cut.
+    pub overdue: u64,
+    /// Those of them that were older than the horizon.
+    pub belated: Vec<Belated>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -36,8 +52,9 @@ struct Progress {
     buffered: Vec<Edit>,
     /// Rejected definitions in edits that are still to be applied.
     rejected: BTreeSet<Id>,
-    touched: BTreeSet<(Id, Field)>,
-    overdue: Vec<(Writer, u64)>,
+    /// Empty between cuts. Checkpoints have them all the same.
+    unused: (Vec<Place>, Vec<(Writer, u64)>),
+    /// How many overdue removals have been settled at the bound, by cuts that keep no past.
     overdue_removals: u32,
 }
 
@@ -46,8 +63,14 @@ struct Progress {
 pub struct Trailing {
     layout: Layout,
     progress: Progress,
+    annals: Annals,
     deferred: Deferred,
     forked: Forked,
+    /// Of the cut in hand.
+    changes: Changes,
+    reopened: Reopened,
+    belated: BTreeMap<Writer, Belated>,
+    settlement: Settlement,
 }
 
 impl Trailing {
@@ -60,6 +83,7 @@ impl Trailing {
     pub fn rebase(layout: Layout) -> Self {
         Self {
             progress: Progress { bound_us: layout.latest_time, ..Progress::default() },
+            annals: Annals::starting_at(layout.latest_time),
             layout,
             ..Self::default()
         }
@@ -91,128 +115,147 @@ impl Trailing {
         }
     }
 
-    /// Settles the buffered edits that are overdue, ahead of the next cut, which reports them.
-    pub fn absorb_overdue(&mut self) {
-        self.settle_up_to(self.progress.bound_us);
+    /// The volumes that it can go back through, oldest first.
+    pub fn volumes(&self) -> impl DoubleEndedIterator<Item = &Volume> {
+        self.annals.volumes.iter()
+    }
+
+    /// How far it can go back with no volume.
+    pub fn recent_from_us(&self) -> u64 {
+        self.annals.open_from_us()
+    }
+
+    /// The volumes that a cut would read now.
+    pub fn volumes_needed(&self) -> impl Iterator<Item = &Volume> {
+        let new = self.progress.buffered.iter().map(|edit| edit.time).filter(|&time| time <= self.bound());
+        self.annals.volumes_for(new.chain(self.reopened.from_us).min().unwrap_or(u64::MAX))
+    }
+
+    /// Settles a part of a long cut: the buffered edits that are overdue, or up to a time. It reads no volume.
+    ///
+    /// A cut with no retention is one that release 0.1.0 made. It keeps no past, and settles an overdue edit at the
+    /// bound with no last resort, so that it still comes to what was released for it.
+    pub fn step(
+        &mut self,
+        bound_us: u64,
+        retention: Option<Retention>,
+        library: &mut dyn Library,
+    ) -> Result<(), AnnalsError> {
+        let bound_us = bound_us.max(self.progress.bound_us);
+        self.settle_up_to(bound_us, retention.is_some());
+        self.end_step(bound_us, BTreeMap::new(), retention, library)
     }
 
     /// Settles the buffered edits up to and including a time. The bound always moves on by at least a microsecond.
-    pub fn cut(&mut self, bound_us: u64) -> Settlement {
+    pub fn cut(
+        &mut self,
+        bound_us: u64,
+        retention: Option<Retention>,
+        library: &mut dyn Library,
+    ) -> Result<Settlement, AnnalsError> {
         let bound_us = bound_us.max(self.progress.bound_us + 1);
-        self.settle_up_to(bound_us);
-        (self.progress.bound_us, self.progress.overdue_removals) = (bound_us, 0);
-        let version = Priority::new(bound_us, Priority::MAX_WRITER, Priority::MAX_PART);
-        let mut corrections = Vec::new();
-        for (shape, field) in std::mem::take(&mut self.progress.touched) {
-            if let Some(attr) = self.layout.attr_for_slot(shape, &field) {
-                let slot = Slot { version, keep: self.layout.slot(attr).and_then(|slot| slot.keep) };
-                self.layout.merge_slot(attr, &slot);
-                corrections.push(Correction { shape, field, slot });
-            }
-        }
-        self.layout.solve();
-        Settlement { corrections, overdue: std::mem::take(&mut self.progress.overdue) }
+        self.settle_up_to(bound_us, retention.is_some());
+        let replayed = replay(&self.layout, &mut self.annals, std::mem::take(&mut self.reopened), library)?;
+        let mut amendment = Draft::default();
+        amendment.notes.tracks = replayed.tracks;
+        self.annals.append(amendment, bound_us);
+        self.end_step(bound_us, replayed.keeps, retention, library)?;
+        let belated = std::mem::take(&mut self.belated).into_values();
+        self.settlement.belated = belated.map(|it| Belated { cut_us: bound_us, ..it }).collect();
+        Ok(std::mem::take(&mut self.settlement))
     }
 
-    fn settle_up_to(&mut self, bound_us: u64) {
+    fn end_step(
+        &mut self,
+        bound_us: u64,
+        mut keeps: BTreeMap<Place, Kept>,
+        retention: Option<Retention>,
+        library: &mut dyn Library,
+    ) -> Result<(), AnnalsError> {
+        if bound_us > self.progress.bound_us {
+            (self.progress.bound_us, self.progress.overdue_removals) = (bound_us, 0);
+            for place in std::mem::take(&mut self.changes.touched) {
+                keeps.entry(place).or_insert_with_key(|place| self.layout.kept(place));
+            }
+            let version = Priority::new(bound_us, Priority::MAX_WRITER, Priority::MAX_PART);
+            for ((shape, field), keep) in keeps {
+                if let Some(attr) = self.layout.attr_for_slot(shape, &field) {
+                    let slot = Slot { version, keep };
+                    self.layout.merge_slot(attr, &slot);
+                    self.settlement.corrections.push(Correction { shape, field, slot });
+                }
+            }
+            self.layout.solve();
+        }
+        match retention {
+            Some(it) => self.annals.bind(it, self.reopened.from_us.unwrap_or(u64::MAX), library)?,
+            None => self.annals = Annals::starting_at(bound_us),
+        }
+        Ok(())
+    }
+
+    fn settle_up_to(&mut self, bound_us: u64, has_past: bool) {
         let mut buffered = std::mem::take(&mut self.progress.buffered);
         buffered.sort_by_key(Edit::priority);
         buffered.dedup_by(|edit, before| self.forked.is_repeat(edit, before));
         self.progress.buffered = buffered.split_off(buffered.partition_point(|edit| edit.time <= bound_us));
+        let mut draft = Draft::default();
         for edit in buffered {
             if self.forked.is_new(&self.layout, &edit) {
-                self.settle(&edit);
+                self.settle(&edit, &mut draft, has_past);
             }
         }
         self.deferred.make_all(&mut self.layout);
+        let track = std::mem::take(&mut self.changes.track);
+        draft.notes.tracks.extend((!track.is_empty()).then_some((self.annals.next_number, track)));
+        self.annals.append(draft, bound_us);
     }
 
-    fn settle(&mut self, edit: &Edit) {
-        if edit.time <= self.progress.bound_us {
-            self.progress.overdue.push((edit.writer, edit.seq));
+    fn settle(&mut self, edit: &Edit, draft: &mut Draft, has_past: bool) {
+        let is_overdue = edit.time <= self.progress.bound_us;
+        self.settlement.overdue += u64::from(is_overdue);
+        if is_overdue && has_past {
+            self.reopen(edit);
         }
-        let mut context = Context { accepted: true, ..Context::new(edit.priority()) };
-        // Removals that the author did not know of shift the versions of all that follow in the edit.
-        let mut shifted = false;
-        for (priority, op) in edit.parts() {
-            match op {
-                Op::Write { shape, field, value }
-                    if self.deferred.take(
-                        &mut self.layout,
-                        shape.resolve(context.edit),
-                        field,
-                        value,
-                        priority,
-                    ) => {}
-                Op::Define { .. } if self.progress.rejected.remove(&priority) => {}
-                Op::Define { .. } => {
-                    self.deferred.basins.note_definition(priority);
-                    self.layout.apply_op(&mut context, priority, op);
-                }
-                Op::Remove { constraint, keep } => {
-                    self.remove(
-                        &mut context,
-                        priority,
-                        constraint.resolve(edit.priority()),
-                        keep.as_deref(),
-                        shifted,
-                    );
-                }
-                Op::Delete { shape } => {
-                    let shape = self.layout.shapes.find(shape.resolve(edit.priority()));
-                    for con in shape.map(|shape| self.layout.constraints_on(shape)).unwrap_or_default() {
-                        self.remove(&mut context, priority, self.layout.solver.priority(con), None, true);
-                        shifted = true;
-                    }
-                    shape.into_iter().for_each(|shape| self.deferred.forget(&self.layout, shape));
-                    self.layout.apply_op(&mut context, priority, op);
-                }
-                _ => self.layout.apply_op(&mut context, priority, op),
+        draft.push(edit, is_overdue);
+        let Progress { bound_us, rejected, overdue_removals, .. } = &mut self.progress;
+        let rule = if is_overdue && !has_past {
+            Rule::Placed { at_us: *bound_us, count: overdue_removals, is_last_resort: false }
+        } else if self.reopened.is_certain {
+            // The replay will work these keeps out.
+            Rule::Carried
+        } else {
+            Rule::Exact
+        };
+        let (layout, deferred, changes) = (&mut self.layout, &mut self.deferred, &mut self.changes);
+        Stepper { layout, deferred, changes, rule }.apply(edit, |layout, id, op| {
+            let is_rejected = matches!(op, Op::Define { .. }) && rejected.remove(&id);
+            match is_rejected {
+                true => draft.notes.rejected.push(id),
+                false => draft.notes.before(layout, edit.priority(), op),
             }
-        }
-        self.layout.release_templates(context);
+            !is_rejected
+        });
         self.layout.count_edit(edit);
     }
 
-    fn remove(
-        &mut self,
-        context: &mut Context,
-        priority: Priority,
-        id: Id,
-        carried: Option<&CarriedKeep>,
-        shifted: bool,
-    ) {
-        let (layout, progress, edit) = (&mut self.layout, &mut self.progress, context.edit);
-        let own = layout.find_constraint(id).and_then(|con| {
-            self.deferred.make_for(layout, con);
-            layout.solve();
-            layout.keep_for(con, priority)
-        });
-        // An overdue removal happens where the trailing copy stands: after all that is settled, before all that is not.
-        let overdue = edit.time() <= progress.bound_us;
-        let version = if overdue {
-            progress.overdue_removals += 1;
-            Priority::new(progress.bound_us, Priority::MAX_WRITER, progress.overdue_removals)
-        } else {
-            context.next_removal()
-        };
-        if overdue || shifted || own.as_ref() != carried {
-            progress
-                .touched
-                .extend(own.iter().chain(carried).map(|keep| (keep.shape.resolve(edit), keep.field.clone())));
+    fn reopen(&mut self, edit: &Edit) {
+        let (writer, at_us) = (edit.writer, self.annals.horizon_us());
+        self.reopened.add(edit, edit.time <= at_us);
+        if edit.time <= at_us {
+            let none =
+                Belated { writer, edits: 0, first_us: edit.time, last_us: edit.time, at_us, cut_us: 0 };
+            let all = self.belated.entry(writer).or_insert(none);
+            (all.first_us, all.last_us) = (all.first_us.min(edit.time), all.last_us.max(edit.time));
+            all.edits += 1;
         }
-        let keep = own.and_then(|own| {
-            let attr = layout.kept_attr(&own, edit)?;
-            Some(layout.claim_slot(attr, &own, edit, version))
-        });
-        layout.remove(id, keep);
     }
 
-    /// The whole state, buffered edits included.
+    /// The whole state between two cuts, with the buffered edits and without the volumes' contents.
     pub fn checkpoint(&self) -> Vec<u8> {
         let layout = self.layout.checkpoint();
-        let mut bytes = postcard::to_stdvec(&(crate::SNAPSHOT_VERSION, &self.progress))
-            .expect("a vector takes any bytes");
+        let mut bytes =
+            postcard::to_stdvec(&(FORMAT, &self.progress, &self.annals)).expect("a vector takes any bytes");
         bytes.extend(layout);
         bytes
     }
@@ -220,7 +263,7 @@ impl Trailing {
     /// Reads a [`checkpoint`](Trailing::checkpoint).
     pub fn load(bytes: &[u8]) -> Result<Self, DecodeError> {
         let (version, rest) = postcard::take_from_bytes(bytes)?;
-        if !(1..=crate::SNAPSHOT_VERSION).contains(&version) {
+        if !(1..=FORMAT).contains(&version) {
             return Err(DecodeError::Version(version));
         }
         let (progress, rest): (Progress, _) = postcard::take_from_bytes(rest)?;
@@ -228,6 +271,10 @@ impl Trailing {
             progress.bound_us <= crate::edit::LATEST_TIME && progress.overdue_removals < Priority::MAX_PART;
         crate::edit::require(in_range, "the trailing copy's bound is out of range")?;
         progress.buffered.iter().try_for_each(Edit::validate)?;
-        Ok(Self { layout: Layout::load(rest)?, progress, ..Self::default() })
+        let (annals, rest) = match version {
+            1 => (Annals::starting_at(progress.bound_us), rest),
+            _ => postcard::take_from_bytes(rest)?,
+        };
+        Ok(Self { layout: Layout::load(rest)?, progress, annals, ..Self::default() })
     }
 }

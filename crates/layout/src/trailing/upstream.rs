@@ -4,10 +4,13 @@
 //! and a long one is remembered as a *basin*: a set that holds everything upstream of each of its members. A basin
 //! may hold too much, as after a removal, which costs only time.
 
+use std::collections::BTreeSet;
+
 use fixedbitset::FixedBitSet;
 use loft_solver::{Attr, Con, Solver};
 use rustc_hash::FxHashSet;
 
+use super::notes::Place;
 use crate::{Id, Layout};
 
 /// Debug builds use low numbers, so that tests on small layouts make and drop basins.
@@ -94,4 +97,34 @@ fn walk(solver: &Solver, con: Con, mut visit: impl FnMut(Attr) -> bool) {
             }
         }
     }
+}
+
+/// The attributes that can be reached from some, through each constraint that `passes` from the one before.
+fn spread(solver: &Solver, mut stack: Vec<Attr>, passes: impl Fn(Con, Attr) -> bool) -> FxHashSet<Attr> {
+    let mut reached: FxHashSet<Attr> = stack.iter().copied().collect();
+    while let Some(attr) = stack.pop() {
+        for con in solver.constraints_at(attr).filter(|&con| passes(con, attr)) {
+            stack.extend(adjustable(solver, con).filter(|&term| reached.insert(term)));
+        }
+    }
+    reached
+}
+
+pub(super) fn group_of(solver: &Solver, attr: Attr) -> FxHashSet<Attr> {
+    spread(solver, vec![attr], |con, attr| adjustable(solver, con).any(|term| term == attr))
+}
+
+/// Whether writes can have borne on a constraint that has since ended, given the shapes that those named.
+///
+/// The way to the first of those is through constraints that the layout still has.
+pub(super) fn reaches(layout: &Layout, written: BTreeSet<Place>, mut freed: BTreeSet<Id>) -> bool {
+    if freed.is_empty() {
+        return false;
+    }
+    let id = |shape| layout.shapes.id(shape);
+    freed.extend(layout.waiting.keys().flat_map(|&con| layout.shapes_of(con)).map(id));
+    let attrs = written.iter().filter_map(|(shape, field)| layout.attr_of(*shape, field)).collect();
+    let downstream = spread(&layout.solver, attrs, |_, _| true).into_iter();
+    let shapes = downstream.map(|attr| id(layout.solver.owner(attr)));
+    written.iter().map(|&(shape, _)| shape).chain(shapes).any(|shape| freed.contains(&shape))
 }

@@ -10,8 +10,10 @@ use serde_json::{Value, json};
 
 use super::health::{Digests, Health, Survey, is_serving, problem};
 
-const COLUMNS: [&str; 11] =
-    ["node", "arbiter", "peers", "copies", "lag", "settled", "overdue", "memory", "disk", "digest", "state"];
+const COLUMNS: [&str; 12] = [
+    "node", "arbiter", "peers", "copies", "lag", "settled", "overdue", "reach", "memory", "disk", "digest",
+    "state",
+];
 
 pub fn json(survey: &Survey) -> Value {
     json!({
@@ -109,6 +111,10 @@ fn row(survey: &Survey, node: &Node, answer: &Result<NodeStatus>) -> [String; CO
             behind_us => format!("{:.1} s behind", behind_us as f64 / 1e6),
         }),
         server.map(|server| server.overdue.to_string()),
+        server.map(|server| match server.reach_us.map(|reach_us| reach_us / 60_000_000) {
+            None => "all".into(),
+            Some(minutes) => format!("{} h {} min", minutes / 60, minutes % 60),
+        }),
         status.map(|status| mebibytes(status.memory_bytes)),
         server.map(|server| mebibytes(server.disk_bytes)),
         status

@@ -4,13 +4,14 @@
 //! - A ruling is judged against everything visible, and depends on it.
 //! - It is proposed only once the majorities of two sites hold all of that.
 //! - Corrections come only from cuts that are committed and visible.
+//! - No cut is made while the trailing copy is at work on one, so overdue edits that come meanwhile share a replay.
 //! - With nothing to judge, cut, release, seal or change, no ruling is made.
 //! - It hands over to a new panel only once the majorities of two sites hold its last ruling.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use loft_layout::{Correction, Verdicts};
+use loft_layout::{Belated, Correction, Retention, Verdicts};
 use loft_wire::{Position, Vector};
 
 use super::ageing::Ageing;
@@ -101,7 +102,14 @@ impl Office {
         self.successor = Some(successor);
     }
 
-    pub fn poll(&mut self, cx: &mut Context, chain: &mut Chain, marks: &Marks, settlement: &Settlement) {
+    pub fn poll(
+        &mut self,
+        cx: &mut Context,
+        chain: &mut Chain,
+        marks: &Marks,
+        settlement: &Settlement,
+        retention: Retention,
+    ) {
         let visible_rulings = cx.replica.visible().rulings;
         self.in_flight.retain(|(number, _)| *number > visible_rulings);
         while let Some(draft) = self.drafts.front()
@@ -122,7 +130,7 @@ impl Office {
             && self.in_flight.len() < MAX_IN_FLIGHT
             && visible_rulings >= self.awaited_ruling
         {
-            self.hear(cx, marks, settlement);
+            self.hear(cx, marks, settlement, retention);
         }
     }
 
@@ -147,9 +155,9 @@ impl Office {
     }
 
     /// Gives the live lane a case, if there is anything to rule on.
-    fn hear(&mut self, cx: &mut Context, marks: &Marks, settlement: &Settlement) {
+    fn hear(&mut self, cx: &mut Context, marks: &Marks, settlement: &Settlement, retention: Retention) {
         let mut decision = Decision { number: self.rulings.count + 1, ..Decision::default() };
-        let mut corrections = self.release(settlement.place(), &mut decision);
+        let (mut corrections, belated) = self.release(settlement.place(), &mut decision);
         if planted!(cx.config, DropCorrection) {
             corrections.clear();
         }
@@ -159,10 +167,10 @@ impl Office {
                 self.awaited_ruling = self.rulings.count;
                 return;
             }
-            self.rebase(cx, &mut decision);
-        } else if cx.since(self.last_cut_us) >= cx.config.cut_interval_us {
+            self.rebase(cx, retention, &mut decision);
+        } else if cx.since(self.last_cut_us) >= cx.config.cut_interval_us && !is_cutting(cx, settlement) {
             self.last_cut_us = cx.now_us();
-            decision.cut = self.bound_us(cx, marks).map(|bound_us| cut(cx, bound_us));
+            decision.cut = self.bound_us(cx, marks).map(|bound_us| cut(cx, bound_us, retention));
             decision.sealed = self.ended_streams(cx);
             aged = self.ageing.check(cx, &self.rulings);
         }
@@ -174,21 +182,22 @@ impl Office {
         }
         let in_flight = self.in_flight.iter().map(|(_, verdicts)| verdicts).filter(|it| !it.is_empty());
         let (tag, rebase) = (self.tag, decision.rebase);
-        let case = Case { tag, in_flight: in_flight.cloned().collect(), corrections, aged, rebase };
+        let case = Case { tag, in_flight: in_flight.cloned().collect(), corrections, belated, aged, rebase };
         self.hearing = Some((decision, ledger.reach().batches));
         cx.work(LiveTask::Judge(case));
     }
 
     /// Puts in the outcomes of the cuts that the trailing copy has worked through and no ruling has carried.
-    fn release(&self, place: &Place, decision: &mut Decision) -> Vec<Correction> {
+    fn release(&self, place: &Place, decision: &mut Decision) -> (Vec<Correction>, Vec<Belated>) {
         let first = self.rulings.unreleased.front().map_or(u64::MAX, |(number, _)| *number);
-        let mut corrections = Vec::new();
+        let (mut corrections, mut belated) = (Vec::new(), Vec::new());
         for outcome in place.outcomes.iter().filter(|outcome| outcome.number >= first) {
             decision.released = outcome.number;
             decision.overdue += outcome.overdue;
             corrections.extend_from_slice(&outcome.corrections);
+            belated.extend_from_slice(&outcome.belated);
         }
-        corrections
+        (corrections, belated)
     }
 
     /// The bound for a new cut, if one would achieve anything.
@@ -202,10 +211,10 @@ impl Office {
         (bound_us >= all.time_us && !last.covers(&all)).then_some(last.time_us + 1)
     }
 
-    fn rebase(&self, cx: &Context, decision: &mut Decision) {
+    fn rebase(&self, cx: &Context, retention: Retention, decision: &mut Decision) {
         let all = cx.replica.ledger().reach();
         decision.rebase = true;
-        decision.cut = Some(cut(cx, all.time_us.max(self.rulings.last_cut().time_us + 1)));
+        decision.cut = Some(cut(cx, all.time_us.max(self.rulings.last_cut().time_us + 1), retention));
         // Each batch has at least one edit, and an earlier cut may have left some unsettled.
         decision.overdue = all.batches.lead_over(&self.rulings.released.batches).max(1);
     }
@@ -232,6 +241,17 @@ fn is_routine(decision: &Decision) -> bool {
         && decision.changes.is_empty()
 }
 
-fn cut(cx: &Context, bound_us: u64) -> Cut {
-    Cut { bound_us, step_edits: cx.config.cut_step_edits, grace_us: cx.config.grace_us }
+/// Whether the trailing copy has yet to work through a visible cut.
+fn is_cutting(cx: &Context, settlement: &Settlement) -> bool {
+    let last = cx.replica.ledger().rulings.unreleased.back();
+    last.is_some_and(|(number, _)| *number > settlement.place().done.rulings)
+}
+
+fn cut(cx: &Context, bound_us: u64, retention: Retention) -> Cut {
+    Cut {
+        bound_us,
+        step_edits: cx.config.cut_step_edits,
+        grace_us: cx.config.grace_us,
+        retention: Some(retention),
+    }
 }

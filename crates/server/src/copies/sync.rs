@@ -2,8 +2,8 @@
 //!
 //! A saved batch is held by a majority of its site, so the reports that any majority of each site makes
 //! after the request name all that was saved before it. Once that is visible, the answer waits for the
-//! release of a cut that covers every definition and removal then visible, and for any doubt about a fork
-//! to be closed.
+//! release of a cut that covers every definition and removal then visible, with every earlier edit, which can
+//! change what a removal keeps. It also waits for any doubt about a fork to be closed.
 //!
 //! A server that gets no such reports from some site puts a *question* in its own. Any peer that reaches every
 //! site answers with what it would wait for, had the request come to it.

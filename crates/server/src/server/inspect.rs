@@ -78,6 +78,9 @@ impl Server {
             settled: ledger.rulings.released.covers(&ledger.reach()) && !ledger.doubts.is_open,
             trailing_rulings: self.settlement.place().done.rulings,
             overdue: ledger.rulings.overdue,
+            reach_us: Some(self.settlement.reach_us())
+                .filter(|&from_us| from_us > 0)
+                .map(|from_us| self.clock.time_us(cx).saturating_sub(from_us)),
             rebases: ledger.rulings.rebases,
             in_doubt: ledger.doubts.is_open,
             forks: Forks::of(&ledger.rulings.register),

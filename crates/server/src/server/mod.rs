@@ -21,12 +21,11 @@ use crate::gaps::Gaps;
 use crate::join::Join;
 use crate::members::Steward;
 use crate::message::{Message, Purpose};
-use crate::record::Place;
 use crate::register::{Change, Requests};
 use crate::settlement::Settlement;
 use crate::shelf::Shelf;
 use crate::supply::{Reader, Supply, send_items, send_stock};
-use crate::workers::{ArchiveTask, Finished, LogTask, Synced};
+use crate::workers::{ArchiveTask, Finished, LogTask, Progress, Synced};
 use crate::{CopyId, Done, Notice, Now, PeerMessage};
 
 /// One server of one layout. Give it every input that is ready, then [`poll`](Self::poll) it once.
@@ -79,7 +78,7 @@ impl Server {
         cx: Context,
         shelf: Shelf,
         feed: Feed,
-        place: Place,
+        progress: Progress,
         consensus: Vec<Bytes>,
         is_founder: bool,
     ) -> Self {
@@ -93,7 +92,7 @@ impl Server {
             gaps: Gaps::default(),
             supply: Supply::default(),
             shelf,
-            settlement: Settlement::new(place),
+            settlement: Settlement::new(progress),
             audit: Audit::default(),
             forks_version: Forks::version(&cx.replica.ledger().rulings.register),
             chain: Chain::new(consensus),
@@ -235,6 +234,8 @@ impl Server {
             Message::AskPatch { vector, base } => self.supply.ask_patch(cx, from, vector, base),
             Message::Patch { patch, pending } => self.take_patch(from, patch, pending),
             Message::AskTrailing(wanted) => self.supply.ask_trailing(cx, from, &wanted),
+            Message::AskVolume { id, name } => self.supply.ask_volume(cx, from, id, name),
+            Message::Volume { id, contents } => self.settlement.volume_came(cx, from, id, contents),
             Message::Trailing(checkpoint) => self.settlement.fetched(cx, from, checkpoint),
         }
     }
@@ -271,13 +272,11 @@ impl Server {
                 }
             }
             Finished::Vetted(copy, edits) => self.copies.vetted(cx, self.clock.time_us(cx), copy, edits),
-            Finished::LiveSaved { vector, blob_bytes } => {
-                self.shelf.blob_bytes = blob_bytes;
-                self.shelf.saved(cx, vector);
-            }
-            Finished::TrailingSaved { done, blob_bytes } => {
-                (self.shelf.trailing, self.shelf.blob_bytes) = (done, blob_bytes)
-            }
+            Finished::LiveSaved { vector } => self.shelf.saved(cx, vector),
+            Finished::TrailingSaved { done } => self.shelf.trailing = done,
+            Finished::Blobs(blobs) => self.shelf.blobs = blobs,
+            Finished::VolumeRead { peer, id, contents } => self.supply.volume_read(cx, peer, id, contents),
+            Finished::VolumeCopied => cx.notice(Notice::CopiedVolume),
             Finished::Snapshot { vector, frames } => self.copies.snapshot_made(cx, vector, frames),
             Finished::Checkpoint(checkpoint) => self.shelf.save(checkpoint),
             Finished::Base { peer, vector, base } => cx.send(peer, Message::AskPatch { vector, base }),

@@ -188,7 +188,8 @@ impl Server {
         let changes = self.requests.poll(&mut self.cx, self.chain.arbiter());
         if let Some(office) = &mut self.office {
             changes.into_iter().for_each(|change| office.request(change));
-            office.poll(&mut self.cx, &mut self.chain, &self.marks, &self.settlement);
+            let retention = self.shelf.retention(&self.cx);
+            office.poll(&mut self.cx, &mut self.chain, &self.marks, &self.settlement, retention);
         }
     }
 

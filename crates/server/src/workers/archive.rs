@@ -6,7 +6,8 @@ use bytes::Bytes;
 use loft_store::{Handle, Position};
 use loft_wire::Vector;
 
-use super::{Failure, Finished, Task};
+use super::library::read_volume;
+use super::{Blobs, Failure, Finished, Task};
 use crate::CopyId;
 use crate::copies::vet;
 use crate::item::{BySource, Item};
@@ -19,6 +20,7 @@ use crate::supply::Reader;
 pub(crate) enum ArchiveTask {
     Read(Read),
     Save(Arc<Checkpoint>),
+    ReadVolume { peer: usize, id: u64, name: String },
     Trim { first_kept: u64 },
     Vet(CopyId, Vec<Bytes>),
 }
@@ -53,8 +55,8 @@ pub(crate) struct Archive {
 }
 
 impl Archive {
-    pub fn run(&self, task: ArchiveTask) -> Result<Option<Finished>, Failure> {
-        Ok(Some(match task {
+    pub fn run(&self, task: ArchiveTask, results: &mut Vec<Finished>) -> Result<(), Failure> {
+        let finished = match task {
             ArchiveTask::Read(read) if read.reader.purpose == Purpose::Trailing => {
                 let (reader, mut spool) = (read.reader, Spool::default());
                 self.read(read, |item| {
@@ -74,17 +76,19 @@ impl Archive {
             }
             ArchiveTask::Save(checkpoint) => {
                 self.folder.write_blob(LIVE_BLOB, &record::encode(&checkpoint))?;
-                Finished::LiveSaved {
-                    vector: checkpoint.covered(),
-                    blob_bytes: self.folder.usage().blob_bytes,
-                }
+                results.push(Finished::Blobs(Blobs::of(&self.folder)));
+                Finished::LiveSaved { vector: checkpoint.covered() }
             }
-            ArchiveTask::Trim { first_kept } => {
-                self.folder.trim(first_kept)?;
-                return Ok(None);
-            }
+            ArchiveTask::ReadVolume { peer, id, name } => Finished::VolumeRead {
+                peer,
+                id,
+                contents: read_volume(&self.folder, &name)?.map(Bytes::from),
+            },
+            ArchiveTask::Trim { first_kept } => return Ok(self.folder.trim(first_kept)?),
             ArchiveTask::Vet(copy, edits) => Finished::Vetted(copy, vet(edits)),
-        }))
+        };
+        results.push(finished);
+        Ok(())
     }
 
     /// `take` returns the size of all that it has taken.

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use loft_layout::{Base, Correction, Edit, Layout, Ruling, Trailing, Understudy, Verdicts};
+use loft_layout::{Base, Belated, Correction, Edit, Layout, Ruling, Trailing, Understudy, Verdicts};
 use loft_wire::{FeedItem, ToCopy, Vector};
 
 use super::{AuditTask, Failure, Finished, Task, decode_ruling};
@@ -56,6 +56,7 @@ pub(crate) struct Case {
     /// The verdicts of rulings that are not yet visible.
     pub in_flight: Vec<Arc<Verdicts>>,
     pub corrections: Vec<Correction>,
+    pub belated: Vec<Belated>,
     pub aged: Option<Aged>,
     pub rebase: bool,
 }
@@ -161,6 +162,7 @@ impl Live {
         let ruling = Ruling {
             verdicts,
             corrections: case.corrections,
+            belated: case.belated,
             retired: case.aged.map_or_else(Vec::new, |aged| {
                 let idle = layout.idle_writers(aged.writers_us).into_iter();
                 idle.chain(layout.stale_rejections(aged.rejections_us)).collect()

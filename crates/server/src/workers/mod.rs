@@ -5,6 +5,7 @@
 
 mod archive;
 mod audit;
+mod library;
 mod live;
 mod log;
 mod trailing;
@@ -17,6 +18,7 @@ use loft_wire::Vector;
 
 pub(crate) use self::archive::{Archive, ArchiveTask, Read};
 pub(crate) use self::audit::AuditTask;
+pub(crate) use self::library::{Blobs, Past};
 pub(crate) use self::live::{Case, Judgement, Live, LiveTask};
 pub(crate) use self::log::{Condition, Log, LogTask, Synced};
 pub(crate) use self::trailing::{Need, Progress, Settler, TrailingTask};
@@ -107,8 +109,11 @@ pub(crate) enum Finished {
     Read(Reader, Vec<Arc<Item>>),
     Spooled(Reader, Spool),
     Vetted(CopyId, Result<Vec<Vetted>, String>),
-    LiveSaved { vector: Vector, blob_bytes: u64 },
-    TrailingSaved { done: Vector, blob_bytes: u64 },
+    LiveSaved { vector: Vector },
+    TrailingSaved { done: Vector },
+    Blobs(Blobs),
+    VolumeRead { peer: usize, id: u64, contents: Option<Bytes> },
+    VolumeCopied,
     Snapshot { vector: Vector, frames: Vec<Bytes> },
     Checkpoint(Arc<Checkpoint>),
     Base { peer: usize, vector: Vector, base: Base },
@@ -196,7 +201,7 @@ impl Machine {
         for job in jobs {
             match (&mut *self, job.task) {
                 (Machine::Log(log), Task::Log(task)) => log.append(task)?,
-                (Machine::Archive(archive), Task::Archive(task)) => results.extend(archive.run(task)?),
+                (Machine::Archive(archive), Task::Archive(task)) => archive.run(task, results)?,
                 (Machine::Live(live), Task::Live(task)) => results.extend(live.run(task)?),
                 (Machine::Trailing(settler), Task::Trailing(task)) => settler.run(task, results)?,
                 _ => panic!("a job was given to another lane's worker"),

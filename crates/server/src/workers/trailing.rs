@@ -3,15 +3,19 @@
 //! The result is a function of the rulings alone, however the items are handed in. A cut may span hours,
 //! so its batches are merged by time across their streams, a window at a time, and settled in steps. A
 //! batch's time is at least that of all it depends on, so each step takes in a causally closed set.
+//!
+//! A cut with overdue edits ends only once this server has the volumes of past edits that it goes back through.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use loft_layout::{Edit, Layout, Trailing};
+use bytes::Bytes;
+use loft_layout::{Edit, Layout, Settlement, Trailing};
 use loft_store::Handle;
 use loft_wire::{StreamId, Vector};
 
-use super::{Failure, Finished, Task, decode_ruling};
+use super::library::Shelved;
+use super::{Blobs, Failure, Finished, Past, Task, decode_ruling};
 use crate::forks::Span;
 use crate::item::{BySource, Cut, Decision, Item, Source};
 use crate::record::{self, Outcome, Place, TRAILING_BLOB, TrailingCheckpoint};
@@ -27,6 +31,8 @@ pub(crate) enum TrailingTask {
     /// Rulings or batches that were asked for. Any others are ignored.
     Take(Spool),
     Install(Arc<TrailingCheckpoint>),
+    /// A volume from a peer.
+    Shelve(Bytes),
     Save,
     /// Makes a checkpoint for a peer, once no cut is in hand. It gives no `Progress`.
     Export,
@@ -45,6 +51,7 @@ pub(crate) struct Progress {
     pub place: Place,
     /// What the cut in hand is waiting for. Without one, the next ruling is awaited.
     pub need: Option<Need>,
+    pub past: Past,
 }
 
 /// There is room for the items in `upto` and not in `after`, and no going on without `starved`'s next.
@@ -65,7 +72,8 @@ impl Need {
 /// A cut in hand.
 struct Cutting {
     cut: Cut,
-    outcome: Outcome,
+    /// The ruling that made it.
+    number: u64,
     /// What has been read.
     loaded: Vector,
     /// The streams that have more to give.
@@ -77,6 +85,7 @@ struct Cutting {
 
 pub(crate) struct Settler {
     folder: Handle,
+    library: Shelved,
     window_bytes: usize,
     trailing: Trailing,
     place: Place,
@@ -94,6 +103,7 @@ pub(crate) struct Settler {
 impl Settler {
     pub fn new(folder: Handle, window_bytes: usize, trailing: Trailing, place: Place) -> Self {
         Self {
+            library: Shelved::new(folder.clone()),
             folder,
             window_bytes,
             trailing,
@@ -109,6 +119,12 @@ impl Settler {
 
     pub fn layout(&self) -> &Layout {
         self.trailing.layout()
+    }
+
+    pub fn progress(&self) -> Progress {
+        let is_waiting = self.cutting.as_ref().is_some_and(|cutting| cutting.queues.is_empty());
+        let past = self.library.past(&self.trailing, is_waiting);
+        Progress { place: self.place.clone(), need: self.need(), past }
     }
 
     pub fn when_settled(&mut self, time_us: u64, watcher: Watcher) {
@@ -141,6 +157,12 @@ impl Settler {
                 self.advance(results)?;
                 None
             }
+            TrailingTask::Shelve(contents) => {
+                results
+                    .extend(self.library.offer(&self.trailing, contents)?.then_some(Finished::VolumeCopied));
+                self.advance(results)?;
+                None
+            }
             TrailingTask::Install(checkpoint) => {
                 // The old copy goes first, so that memory never holds both.
                 self.trailing = Trailing::new();
@@ -154,11 +176,11 @@ impl Settler {
         };
         if let Some(checkpoint) = to_save {
             self.folder.write_blob(TRAILING_BLOB, &record::encode(&checkpoint))?;
-            let (done, blob_bytes) = (checkpoint.place.done.clone(), self.folder.usage().blob_bytes);
-            results.push(Finished::TrailingSaved { done, blob_bytes });
+            self.library.weed(&self.trailing)?;
+            results.push(Finished::TrailingSaved { done: checkpoint.place.done.clone() });
         }
         self.make_understudy(results);
-        results.push(Finished::Progress(Progress { place: self.place.clone(), need: self.need() }));
+        results.extend([Finished::Blobs(Blobs::of(&self.folder)), Finished::Progress(self.progress())]);
         Ok(())
     }
 
@@ -213,13 +235,16 @@ impl Settler {
     fn advance(&mut self, results: &mut Vec<Finished>) -> Result<(), Failure> {
         loop {
             if let Some(cutting) = &mut self.cutting {
-                cutting.take_in(&mut self.trailing, &self.place.judged)?;
+                cutting.take_in(&mut self.trailing, &mut self.library, &self.place.judged)?;
             }
-            if let Some(mut cutting) = self.cutting.take_if(|cutting| cutting.queues.is_empty()) {
-                cutting.step(&mut self.trailing, cutting.cut.bound_us);
-                self.place.done = cutting.loaded;
-                self.place.done.rulings = cutting.outcome.number;
-                self.place.outcomes.push(Arc::new(cutting.outcome));
+            let can_end =
+                |it: &mut Cutting| it.queues.is_empty() && self.library.lacked_by_cut(&self.trailing) == 0;
+            if let Some(Cutting { cut, number, loaded, .. }) = self.cutting.take_if(can_end) {
+                let Settlement { corrections, overdue, belated } =
+                    self.trailing.cut(cut.bound_us, cut.retention, &mut self.library)?;
+                self.place.done = loaded;
+                self.place.done.rulings = number;
+                self.place.outcomes.push(Arc::new(Outcome { number, corrections, overdue, belated }));
                 self.show_watchers();
                 self.export(results);
                 self.make_understudy(results);
@@ -247,7 +272,7 @@ impl Settler {
                 let streams = self.place.judged.beyond(&self.place.done);
                 self.cutting = Some(Cutting {
                     cut,
-                    outcome: Outcome { number: decision.number, ..Outcome::default() },
+                    number: decision.number,
                     loaded: self.place.done.clone(),
                     queues: streams.iter().map(|at| (at.stream, Queue::default())).collect(),
                     time_us: 0,
@@ -271,7 +296,12 @@ impl Settler {
 
 impl Cutting {
     /// Takes in batches, earliest first, for as long as it is known which is the earliest.
-    fn take_in(&mut self, trailing: &mut Trailing, last: &Vector) -> Result<(), Failure> {
+    fn take_in(
+        &mut self,
+        trailing: &mut Trailing,
+        library: &mut Shelved,
+        last: &Vector,
+    ) -> Result<(), Failure> {
         // An empty queue sorts first, and stops the merge.
         let time_of = |queue: &Queue| queue.head().map(|(time_us, _)| time_us);
         while let Some((&stream, queue)) = self.queues.iter().min_by_key(|(_, queue)| time_of(queue))
@@ -281,7 +311,8 @@ impl Cutting {
                 // The last step must have a bound of its own, and bounds only rise.
                 let bound_us =
                     self.time_us.saturating_sub(self.cut.grace_us).min(self.cut.bound_us.saturating_sub(1));
-                self.step(trailing, bound_us);
+                trailing.step(bound_us, self.cut.retention, library)?;
+                self.step_edits = 0;
             }
             let queue = self.queues.get_mut(&stream).expect("it was just found");
             for _ in 0..edits {
@@ -295,16 +326,5 @@ impl Cutting {
             self.step_edits += edits as u64;
         }
         Ok(())
-    }
-
-    fn step(&mut self, trailing: &mut Trailing, bound_us: u64) {
-        self.step_edits = 0;
-        if bound_us > trailing.bound() {
-            let settlement = trailing.cut(bound_us);
-            self.outcome.corrections.extend(settlement.corrections);
-            self.outcome.overdue += settlement.overdue.len() as u64;
-        } else {
-            trailing.absorb_overdue();
-        }
     }
 }

@@ -89,14 +89,14 @@ fn a_keep_is_corrected_after_a_partition_however_the_edits_get_across() {
 }
 
 #[test]
-fn the_edits_of_a_site_that_was_given_up_on_are_overdue() {
+fn the_edits_of_a_site_that_was_given_up_on_are_overdue_and_still_take_their_turn() {
     let (mut cluster, west, east) = linked(|config| config.give_up_us = SECOND);
     race_a_removal(&mut cluster, west, east);
     cluster.assert_agreed(&[west, east]);
     cluster.until("all is settled", |it| it.status(0).settled);
     assert!(cluster.noticed(0, |it| matches!(it, Notice::GaveUp(2))));
     assert!(cluster.status(0).overdue > 0);
-    assert_eq!(["A.x", "B.x"].map(|name| cluster.copies[west].get(name)), [Some(7), Some(0)]);
+    assert_eq!(["A.x", "B.x"].map(|name| cluster.copies[west].get(name)), [Some(7), Some(7)]);
 }
 
 #[test]
@@ -109,7 +109,7 @@ fn a_late_laptop_is_settled_in_an_idle_cluster() {
     cluster.until("all is settled", |it| it.status(0).settled);
     cluster.connect(east, 2);
     cluster.assert_agreed(&[west, east]);
-    assert_eq!((cluster.copies[east].get("B.x"), cluster.status(0).overdue), (Some(7), 1));
+    assert_eq!((cluster.copies[east].get("B.x"), cluster.status(0).overdue), (Some(0), 1));
 }
 
 #[test]

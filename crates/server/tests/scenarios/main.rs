@@ -8,6 +8,7 @@ mod dates;
 mod forks;
 mod history;
 mod members;
+mod overdue;
 mod register;
 mod restart;
 mod saving;

@@ -1,8 +1,8 @@
 //! The promise of settlement: the layout at rest is that of the saved edits, applied one at a time in priority order.
 //!
 //! The replay works out every keep itself with the reference solver, and takes only the verdicts from the cluster.
-//! An overdue edit gives up that promise for values. The shapes and constraints must still be the replay's, and the
-//! values those of the servers' trailing copies.
+//! It starts from nothing, or from what a copy held at the last rebase. Edits that were older than the servers could go
+//! back are replayed under the last resort, which must have its cause.
 
 use std::fmt::Write;
 
@@ -12,31 +12,33 @@ use loft_layout::model::{self, Picture};
 use super::convergence::difference;
 use super::{Check, Checked, ensure, forks};
 use crate::Tally;
-use crate::history::{Edits, History};
+use crate::history::{Contents, Edits, History, Ruled};
+
+/// More than servers keep with an edit of what it displaced.
+const MOST_NOTED_BYTES: u64 = 1_000;
 
 pub fn settled(history: &History, kept: &Edits, at_rest: &Layout, tally: &mut Tally) -> Checked {
-    let edits: Vec<_> = kept.ones().map(|edit| history.edits[edit].edit.clone()).collect();
     let rulings: Vec<_> = history.rulings.iter().map(|ruled| ruled.ruling.clone()).collect();
-    let (found, replayed) = (model::observe(at_rest), model::replay(&edits, &rulings));
     let counted: u64 = history.rulings.iter().map(|ruled| ruled.decision.overdue).sum();
-    let rebased = history.has_rebased();
-    if counted == 0 && !rebased {
-        tally.check("nothing overdue: equals the replay exactly");
-        equal("the layout at rest", &found, "the replay in priority order", &replayed)?;
-    } else if rebased && history.has_forked() {
+    let (found, rebased) = (model::observe(at_rest), history.has_rebased());
+    if rebased && history.has_forked() {
         // The live layout that was taken as settled may have merged a patch from the other side of a fork.
         tally.path("rebased after a fork");
         forks::others_were_spared(history, &found, &rulings)?;
     } else {
-        tally.check("something overdue: has the replay's structure");
-        let same = found.values.keys().eq(replayed.values.keys())
-            && found.computes.keys().eq(replayed.computes.keys());
-        ensure!(
-            same,
-            Check::Settlement,
-            "the shapes or constraints are not the replay's: {}",
-            compare(&found, &replayed)
-        );
+        let rebase = history.rulings.iter().rfind(|ruled| ruled.decision.rebase);
+        let start = rebase.map(|it| Contents { edits: it.cut.clone(), rulings: it.decision.number });
+        let start = start.unwrap_or_default();
+        let edits: Vec<_> =
+            kept.difference(&start.edits).map(|edit| history.edits[edit].edit.clone()).collect();
+        let replayed = model::replay_from(&history.rebuild(&start), &edits, &rulings);
+        tally.check(match rulings.iter().any(|ruling| !ruling.belated.is_empty()) {
+            true => "equals the replay, with edits under the last resort",
+            false if rebased => "equals the replay since a rebase",
+            false if counted > 0 => "equals the replay, with overdue edits",
+            false => "equals the replay, with nothing overdue",
+        });
+        equal("the layout at rest", &found, "the replay in priority order", &replayed)?;
     }
     let missed = missed_their_cut(history).intersection_count(kept) as u64;
     ensure!(
@@ -47,7 +49,29 @@ pub fn settled(history: &History, kept: &Edits, at_rest: &Layout, tally: &mut Ta
     Ok(())
 }
 
-/// Counting an edit as overdue excuses it from the exact comparison, so that must not happen without a cause.
+/// The last resort is only for edits from before a rebase, or from before a past that had filled its budget.
+pub fn last_resort_had_cause(history: &History) -> Checked {
+    let (mut rebased_us, mut least_bytes) = (0, u64::MAX);
+    for Ruled { decision, ruling, .. } in &history.rulings {
+        if let Some(cut) = decision.cut {
+            rebased_us = if decision.rebase { cut.bound_us } else { rebased_us };
+            least_bytes = least_bytes.min(cut.retention.map_or(0, |retention| retention.total_bytes));
+        }
+        for belated in &ruling.belated {
+            let all = history.edits.iter().map(|made| made.bytes.len() as u64 + MOST_NOTED_BYTES);
+            let has_cause = belated.at_us <= rebased_us || all.sum::<u64>() > least_bytes;
+            ensure!(
+                has_cause && belated.last_us <= belated.at_us,
+                Check::Settlement,
+                "ruling {} has {belated:?}, which servers could go back for",
+                decision.number
+            );
+        }
+    }
+    Ok(())
+}
+
+/// An overdue edit costs a replay, so none may be so without a cause.
 pub fn nothing_overdue(history: &History) -> Checked {
     let overdue =
         history.rulings.iter().find(|ruled| ruled.decision.overdue > 0).map(|ruled| ruled.decision.number);

@@ -1,6 +1,6 @@
 //! `sync` ends only when the copy has all that any site had saved when it asked, with the verdicts and corrections.
 
-use loft_layout::Op;
+use loft_layout::{Edit, Op};
 
 use super::{Check, Checked, ensure};
 use crate::history::{Contents, Edits, History, lacking};
@@ -10,14 +10,24 @@ pub fn answered(history: &History, copy: usize, wanted: &Edits, holds: &Contents
     let missing = lacking(&holds.edits, wanted);
     ensure!(missing.is_empty(), Check::Sync, "c{copy} was synced without edits {missing:?}");
     let rulings = &history.rulings[..holds.rulings as usize];
-    for index in wanted.ones().filter(|&index| !history.is_forged(index)) {
+    let removes =
+        |edit: &&Edit| edit.ops.iter().any(|op| matches!(op, Op::Remove { .. } | Op::Delete { .. }));
+    let honest = wanted.ones().filter(|&index| !history.is_forged(index));
+    let edits = honest.clone().map(|index| &history.edits[index].edit);
+    let last_removal = edits.filter(removes).map(Edit::priority).max();
+    for index in honest {
         let edit = &history.edits[index].edit;
         let judged = || rulings.iter().any(|ruled| ruled.ruling.verdicts.edits.contains(&edit.priority()));
         let defines = edit.definitions().next().is_some();
         ensure!(!defines || judged(), Check::Sync, "c{copy} was synced without the verdicts on edit {index}");
         let corrected = || rulings.iter().any(|ruled| ruled.released.contains(index));
-        let removes = edit.ops.iter().any(|op| matches!(op, Op::Remove { .. } | Op::Delete { .. }));
-        ensure!(!removes || corrected(), Check::Sync, "c{copy} was synced before edit {index} was settled");
+        // An edit can change what any later removal keeps.
+        let can_matter = Some(edit.priority()) <= last_removal;
+        ensure!(
+            !can_matter || corrected(),
+            Check::Sync,
+            "c{copy} was synced before edit {index} was settled"
+        );
     }
     Ok(())
 }

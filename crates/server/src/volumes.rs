@@ -1,0 +1,68 @@
+//! Copying from peers the volumes of past edits that this server lacks, as after it takes over a trailing copy.
+//!
+//! One is asked for at a time, of each peer in turn, and of this site's first.
+
+use std::collections::BTreeSet;
+
+use crate::context::Context;
+use crate::message::Message;
+use crate::request::{Request, WHOLE_LAYOUT};
+use crate::workers::Past;
+
+/// Once every peer has been asked for every volume in vain, so many silences pass before they are asked again.
+const PAUSE_SILENCES: u64 = 3;
+
+#[derive(Default)]
+pub(crate) struct Volumes {
+    request: Request,
+    /// The volume in hand, and the peers that have been asked for it.
+    wanted: Option<(String, BTreeSet<usize>)>,
+    /// Those that no peer had in this round, and in any.
+    skipped: BTreeSet<String>,
+    missed: BTreeSet<String>,
+    paused_until_us: u64,
+}
+
+impl Volumes {
+    /// Whether the volumes that a cut waits for may yet come.
+    pub fn may_come(&self, past: &Past) -> bool {
+        past.awaited > 0 && !past.lacking[..past.awaited].iter().any(|name| self.missed.contains(name))
+    }
+
+    pub fn answered(&mut self, peer: usize, id: u64) {
+        self.request.answered(peer, Some(id));
+    }
+
+    pub fn poll(&mut self, cx: &mut Context, past: &Past) {
+        if past.lacking.is_empty() {
+            self.missed.clear();
+            return;
+        }
+        let is_paused = cx.now_us() < self.paused_until_us && !self.may_come(past);
+        if is_paused || self.request.is_open(cx) {
+            return;
+        }
+        self.wanted.take_if(|(name, _)| !past.lacking.contains(name));
+        // A site's servers start at different places, so that most volumes cross from another site only once.
+        let start = if past.awaited > 0 { 0 } else { cx.config.me % 3 * past.lacking.len() / 3 };
+        let mut names = past.lacking[start..].iter().chain(&past.lacking[..start]);
+        let next = || Some((names.find(|&name| !self.skipped.contains(name))?.clone(), BTreeSet::new()));
+        let Some((name, mut asked)) = self.wanted.take().or_else(next) else {
+            self.skipped.clear();
+            self.paused_until_us = cx.now_us() + PAUSE_SILENCES * cx.config.silence_us;
+            return;
+        };
+        match self.request.choose(cx, cx.reachable().filter(|peer| !asked.contains(peer))) {
+            Some(peer) => {
+                let id = self.request.open(cx, peer, WHOLE_LAYOUT);
+                cx.send(peer, Message::AskVolume { id, name: name.clone() });
+                asked.insert(peer);
+                self.wanted = Some((name, asked));
+            }
+            None => {
+                self.missed.insert(name.clone());
+                self.skipped.insert(name);
+            }
+        }
+    }
+}
