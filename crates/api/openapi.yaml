@@ -292,6 +292,22 @@ paths:
           in: query
           description: For a drawing, add another copy of pages that the layout has already.
           schema: { type: boolean, default: false }
+        - name: encoding
+          in: query
+          description: The encoding of a part list or drawing that has no byte order mark, such as `windows-1250`.
+          schema: { type: string, default: utf-8 }
+        - name: overwrite
+          in: query
+          description: For a part list, also make the changes that clash with others' changes since its export.
+          schema: { type: boolean, default: false }
+        - name: preview
+          in: query
+          description: Change nothing, and answer with the report and its `fingerprint`.
+          schema: { type: boolean, default: false }
+        - name: expect
+          in: query
+          description: The `fingerprint` of a part list's preview. If its changes differ now, the answer is 409.
+          schema: { type: string }
         - name: return_up_to
           in: query
           description: If the edit has no more parts than this, answer with it and do not save it.
@@ -306,17 +322,20 @@ paths:
           application/octet-stream: {}
       responses:
         "200":
-          description: The import is saved and judged, unless the answer has a `batch`.
+          description: The import is saved and judged, unless it is a preview or the answer has a `batch`.
           content:
             application/json:
               schema:
                 type: object
                 required: [event, report]
                 properties:
-                  event: { enum: [imported, planned] }
+                  event: { enum: [imported, planned, previewed] }
+                  fingerprint: { type: string }
                   report:
                     type: object
-                    description: "`shapes`, `constraints`, `moved`, `errors`, `updated`, `bounds` and `notes`."
+                    description: >-
+                      `shapes`, `constraints`, `moved`, `errors`, `updated`, `clashed`, `bounds` and `notes`. `changes` and
+                      `clashes` list the first 10,000 of each, with `attribute`, `line`, `from` and `to`.
                   rejected: { type: array, items: { type: string }, description: Why constraints were rejected. }
                   batch: { $ref: "#/components/schemas/Edit" }
         default: { $ref: "#/components/responses/Refused" }
@@ -771,7 +790,6 @@ components:
             properties:
               shape: { type: string }
               kind: { type: string }
-              was_kind: { type: string }
               how: { enum: [removed, added, changed, moved], description: "`moved`: as a whole, with no other difference." }
               dx: { type: number }
               dy: { type: number }
@@ -821,6 +839,7 @@ components:
             required: [did]
             properties:
               did: { enum: [create, set, define, remove, check, uncheck, delete] }
+              other_shape: { const: true, description: "It was done to another shape, which had the same id." }
               kind: { type: string }
               values: { type: object, additionalProperties: { type: [number, string, "null"] } }
               edits: { type: integer, description: How many frames of a drag it stands for. }

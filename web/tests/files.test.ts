@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
+import type { Route } from "playwright-core";
 import { box, scenario } from "./harness/scenario";
 import type { Tab } from "./harness/tab";
 import { becomes } from "./harness/wait";
@@ -64,10 +65,71 @@ scenario(
     await becomes(() => ann.the("import-state").textContent(), "Line 3: A has a different part on line 2.");
     await drop(ann, "parts.csv", "id;part\r\nA;K-1\r\nB;Ø 2\r\n");
     await ann.the("import-go").click();
+    await ann.the("import-apply").click();
     assert.equal(await ann.the("import-summary").textContent(), "Updated 2 values.");
     await becomes(() => bob.values("A.part", "B.part"), ["K-1", "Ø 2"]);
   },
 );
+
+scenario("shows a list's changes and clashes before it makes them", { layout }, async ({ ann, bob }) => {
+  const relabel = async (shape: string, label: string) => {
+    await bob.select(shape);
+    await bob.enter("attr-label", label);
+    await bob.sync();
+  };
+  const rows = (id: string) => ann.the(id).locator("td").allTextContents();
+  await ann.choose("export");
+  await ann.the("export-format").selectOption("csv");
+  const [, list] = await exported(ann);
+  await relabel("B", "Bob’s");
+  await drop(ann, "parts.csv", list.replace(/^([AB],box,,)[^,]*/gm, "$1Ann’s"));
+  await ann.the("import-go").click();
+  await ann.says("import-preview", /will change 1 value/);
+  assert.deepEqual(await rows("import-changes"), ["2", "A.label", "", "Ann’s"]);
+  assert.deepEqual(await rows("import-clashes"), ["3", "B.label", "Bob’s", "Ann’s"]);
+  assert.deepEqual(await bob.values("A.label", "B.label"), ["", "Bob’s"]);
+
+  await ann.the("import-overwrite").click();
+  await ann.says("import-preview", /will change 2 values/);
+  await relabel("A", "Later");
+  await ann.the("import-apply").click();
+  await ann.says("import-state", /Someone has changed these values since they were shown/);
+  await ann.the("import-go").click();
+  await ann.says("import-preview", /changes nothing/);
+  await ann.the("import-overwrite").click();
+  await ann.the("import-apply").click();
+  await becomes(() => bob.values("A.label", "B.label"), ["Ann’s", "Ann’s"]);
+});
+
+scenario("asks for the encoding of a list that is not Unicode", { layout }, async ({ ann, bob }) => {
+  const buffer = Buffer.from("id;label\r\nA;g\xb3\xf3wny\r\n", "latin1");
+  await ann.choose("import");
+  await ann.the("import-file").setInputFiles({ name: "parts.csv", mimeType: "", buffer });
+  await ann.the("import-go").click();
+  await ann.says("import-state", /Line 2: .*name its encoding/);
+  await ann.the("import-encoding").selectOption("windows-1250");
+  await ann.the("import-go").click();
+  await ann.the("import-apply").click();
+  await becomes(() => bob.values("A.label"), ["główny"]);
+});
+
+scenario("says how an import ended though its dialog was closed", {}, async ({ ann }) => {
+  for (const [text, id, outcome] of [
+    [DRAWING.slice(0, -5), "import-state", /XML is damaged/],
+    [DRAWING, "import-summary", /Added 2 shapes/],
+  ] as const) {
+    const closeFirst = async (route: Route) => {
+      await ann.the("sheet-close").click();
+      await ann.the("import").waitFor({ state: "detached" });
+      await route.continue();
+    };
+    await ann.page.route(/\/import\?/, closeFirst, { times: 1 });
+    await drop(ann, "plant.drawio", text);
+    await ann.the("import-go").click();
+    await ann.says(id, outcome);
+    assert.ok(await ann.the(id).isVisible());
+  }
+});
 
 scenario("exports everything, the view or a region", { layout }, async ({ ann }) => {
   const ids = (list: string) =>

@@ -9,12 +9,12 @@ use std::str::FromStr;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::header::{CONTENT_DISPOSITION, CONTENT_LENGTH, CONTENT_TYPE};
-use axum::http::{HeaderMap, HeaderName};
+use axum::http::{HeaderMap, HeaderName, StatusCode};
 use axum::response::{IntoResponse, Response};
 use futures_util::StreamExt;
 use loft_access::Role;
-use loft_exchange::{Area, Exported, Format, Incoming, Placing};
-use loft_formats::{edit_json, event};
+use loft_exchange::{Area, Exported, Format, ImportOptions, Incoming};
+use loft_formats::{FormatError, edit_json, event};
 use loft_layout::Layout;
 use tokio::io::AsyncWriteExt;
 use tokio::sync::Semaphore;
@@ -29,6 +29,7 @@ const MAX_UPLOAD_BYTES: usize = 128 << 20;
 const MOST_PARTS_RETURNED: u64 = 50_000;
 /// The edit of a file that is larger than this is never returned.
 const MOST_BYTES_RETURNED: u64 = 8 << 20;
+const MOST_CHANGES_LISTED: usize = 10_000;
 
 static IMPORT_TURN: Semaphore = Semaphore::const_new(1);
 
@@ -87,14 +88,17 @@ pub async fn import(State(live): State<Live>, mut call: Call, headers: HeaderMap
     call.user.require(Role::Editor)?;
     let name = call.take_text("name")?.unwrap_or_default();
     let (scale, at) = (take(&mut call, "scale")?.unwrap_or_default(), take(&mut call, "at")?);
-    let placing = Placing { scale, at, again: call.take_flag("again")? };
+    let (again, overwrite) = (call.take_flag("again")?, call.take_flag("overwrite")?);
+    let encoding = take(&mut call, "encoding")?.unwrap_or_default();
+    let options = ImportOptions { scale, at, again, encoding, overwrite };
+    let (is_preview, expected) = (call.take_flag("preview")?, call.take_text("expect")?);
     let most_returned = call.take_number("return_up_to", 0..=MOST_PARTS_RETURNED)?.unwrap_or(0);
     catch_up(&live, &mut call).await?;
     let (file, size_bytes) = call.in_time("the request's body", receive(&headers, body)).await?;
 
     let drafting = async {
         let turn = IMPORT_TURN.acquire().await;
-        let read = move || (Incoming::read(name.as_ref(), size_bytes, file, placing), turn);
+        let read = move || (Incoming::read(name.as_ref(), size_bytes, file, options), turn);
         let failed = |_| Problem::unavailable("the file could not be read");
         let (incoming, turn) = tokio::task::spawn_blocking(read).await.map_err(failed)?;
         Ok((live.draft_import(call.user.author, incoming?).await?, turn))
@@ -102,7 +106,15 @@ pub async fn import(State(live): State<Live>, mut call: Call, headers: HeaderMap
     let ((mut plan, draft), _turn) =
         call.in_time("the file to be converted. Nothing has changed", drafting).await?;
     plan.report.moved = draft.as_ref().map_or(0, |draft| draft.moved);
+    let outdated = |error: FormatError| Problem::new(StatusCode::CONFLICT, "changed", error.to_string());
+    plan.report.expect(expected.as_deref()).map_err(outdated)?;
+    let fingerprint = is_preview.then(|| plan.report.fingerprint());
+    plan.report.changes.truncate(MOST_CHANGES_LISTED);
+    plan.report.clashes.truncate(MOST_CHANGES_LISTED);
     let answer = |kind| event::plain(kind, None).field("report", &plan.report);
+    if let Some(fingerprint) = fingerprint {
+        return Ok(Json(answer("previewed").field("fingerprint", &fingerprint)));
+    }
     let Some(draft) = draft else { return Ok(Json(answer("imported"))) };
     let parts = plan.report.shapes + plan.report.constraints + plan.report.updated.unwrap_or(0);
     if parts as u64 <= most_returned && size_bytes.max(draft.edit.len() as u64) <= MOST_BYTES_RETURNED {

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use loft_cluster::ClusterFile;
-use loft_exchange::{Incoming, Placing, Report};
+use loft_exchange::{ImportOptions, Incoming, Report};
 use loft_layout::{Layout, Reason, Rejection};
 
 use crate::{Client, Event, Options, heavy};
@@ -13,6 +13,7 @@ use crate::{Client, Event, Options, heavy};
 pub struct Import {
     path: PathBuf,
     file: Incoming,
+    expected: Option<String>,
 }
 
 /// What an import did.
@@ -37,13 +38,28 @@ impl std::fmt::Display for Imported {
 impl Import {
     /// Reads a file. No cluster is needed yet.
     pub fn read(path: &Path) -> Result<Import> {
-        Import::read_placed(path, Placing::default())
+        Import::read_with(path, ImportOptions::default())
     }
 
-    /// The same, but a drawing goes where `placing` says.
-    pub fn read_placed(path: &Path, placing: Placing) -> Result<Import> {
-        let file = Incoming::open(path, placing).with_context(|| cannot_import(path))?;
-        Ok(Import { path: path.to_owned(), file })
+    /// The same, with its user's choices.
+    pub fn read_with(path: &Path, options: ImportOptions) -> Result<Import> {
+        let file = Incoming::open(path, options).with_context(|| cannot_import(path))?;
+        Ok(Import { path: path.to_owned(), file, expected: None })
+    }
+
+    /// Whether it is a part list.
+    pub fn is_list(&self) -> bool {
+        self.file.is_list()
+    }
+
+    /// It is refused unless its changes are still those of a preview.
+    pub fn expecting(self, preview: &Report) -> Import {
+        Import { expected: Some(preview.fingerprint()), ..self }
+    }
+
+    /// What it would do to a layout. Nothing changes.
+    pub fn preview(self, layout: &Layout) -> Result<Report> {
+        Ok(self.file.plan(layout).with_context(|| cannot_import(&self.path))?.report)
     }
 
     /// Makes the edit on a layout that belongs to no cluster.
@@ -64,6 +80,7 @@ impl Import {
         let mut client = Client::open(cluster, site, Options::default()).await?;
         let plan =
             heavy(|| self.file.plan(client.layout())).await.with_context(|| cannot_import(&self.path))?;
+        plan.report.expect(self.expected.as_deref()).with_context(|| cannot_import(&self.path))?;
         let mut imported = Imported { report: plan.report.clone(), rejected: Vec::new() };
         if plan.is_empty() {
             return Ok(imported);

@@ -8,12 +8,12 @@ use std::error::Error;
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
-use loft_exchange::{Format, Incoming, Placing, export};
+use loft_exchange::{Format, ImportOptions, Incoming, export};
 use loft_layout::Layout;
 
 fn import(path: &Path, layout: &mut Layout) {
     let started = Instant::now();
-    let incoming = Incoming::open(path, Placing::default());
+    let incoming = Incoming::open(path, ImportOptions::default());
     let read = started.elapsed();
     let outcome = incoming.and_then(|file| file.plan(layout)?.apply(layout));
     let outcome = outcome.map_or_else(|error| error.to_string(), |report| report.summary());

@@ -10,17 +10,21 @@ use loft_layout::{Layout, Refusal, Request, Value, Writer, parse_mm};
 
 use crate::drawio::{self, Drawing};
 use crate::parts::PartList;
-use crate::{Area, Report, text};
+use crate::{Area, Encoding, Report};
 
-/// Where a drawing goes. Other files have no use for it.
+/// What the user of an import has chosen.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Placing {
-    /// Its size.
+pub struct ImportOptions {
+    /// A drawing's size.
     pub scale: Scale,
     /// The place for its origin. Without one, it keeps its coordinates unless it would cover other shapes.
     pub at: Option<Point>,
     /// Whether to add pages that the layout has already.
     pub again: bool,
+    /// The encoding of a part list or a drawing.
+    pub encoding: Encoding,
+    /// Whether a part list's changes replace what others have changed since its export.
+    pub overwrite: bool,
 }
 
 /// Millimetres to one of draw.io's units.
@@ -87,10 +91,10 @@ const OTHER_FILES: [(&[u8], &str); 5] = [
 
 impl Incoming {
     /// Reads the file at a path.
-    pub fn open(path: &Path, placing: Placing) -> Result<Incoming, FormatError> {
+    pub fn open(path: &Path, options: ImportOptions) -> Result<Incoming, FormatError> {
         let opened = File::open(path).and_then(|file| Ok((file.metadata()?.len(), file)));
         let (size, file) = opened.map_err(|error| FormatError::new(error.to_string()))?;
-        Incoming::read(path, size, file, placing)
+        Incoming::read(path, size, file, options)
     }
 
     /// Reads a file, whose kind its content shows, or else its name. `size_bytes` is 0 if it is not known.
@@ -98,14 +102,14 @@ impl Incoming {
         name: &Path,
         size_bytes: u64,
         input: impl Read,
-        placing: Placing,
+        options: ImportOptions,
     ) -> Result<Incoming, FormatError> {
         let mut input = BufReader::with_capacity(1 << 16, input);
         let start = input.fill_buf().map_err(|error| FormatError::new(error.to_string()))?;
         if let Some((_, advice)) = OTHER_FILES.iter().find(|(signature, _)| start.starts_with(signature)) {
             return Err(FormatError::new(*advice));
         }
-        let first = text::marked(start).0.decode(start).0.trim_start().chars().next();
+        let first = options.encoding.0.decode(start).0.trim_start().chars().next();
         let extension = name.extension().and_then(|extension| extension.to_str()).map(str::to_lowercase);
         let mut report = Report::default();
         let content = match (first, extension.as_deref()) {
@@ -114,17 +118,22 @@ impl Incoming {
             }
             (None, _) => return Err(FormatError::new("the file is empty")),
             (_, Some("csv" | "tsv")) if first != Some('<') => {
-                Content::Parts(PartList::read(input, size_bytes, &mut report)?)
+                Content::Parts(PartList::read(input, size_bytes, options, &mut report)?)
             }
             (Some('<'), _) | (_, Some("drawio" | "dio" | "xml" | "svg" | "png")) => {
-                Content::Drawing(Drawing::read(input, size_bytes, placing, &mut report)?)
+                Content::Drawing(Drawing::read(input, size_bytes, options, &mut report)?)
             }
             _ if start.starts_with(drawio::PNG) => {
-                Content::Drawing(Drawing::read(input, size_bytes, placing, &mut report)?)
+                Content::Drawing(Drawing::read(input, size_bytes, options, &mut report)?)
             }
-            _ => Content::Parts(PartList::read(input, size_bytes, &mut report)?),
+            _ => Content::Parts(PartList::read(input, size_bytes, options, &mut report)?),
         };
         Ok(Incoming { content, report })
+    }
+
+    /// Whether it is a part list.
+    pub fn is_list(&self) -> bool {
+        matches!(self.content, Content::Parts(_))
     }
 
     /// Works out what to add to a layout, or to change in it.

@@ -4,20 +4,20 @@
 //! limit. [`Incoming::plan`] fits what was read to a layout, as one request and a report.
 //!
 //! ```
-//! use loft_exchange::{Format, Incoming, Placing, export};
+//! use loft_exchange::{Format, Incoming, ImportOptions, export};
 //! use loft_layout::Layout;
 //!
 //! let drawing = r#"<mxGraphModel><root><mxCell id="V1" vertex="1" style="shape=mxgraph.pid2valves.valve">
 //!     <mxGeometry x="10" y="20" width="100" height="60" as="geometry"/></mxCell></root></mxGraphModel>"#;
 //! let mut layout = Layout::new();
 //! for (name, text) in [("plant.drawio", drawing), ("parts.csv", "id;part\nV1;KW-1001")] {
-//!     let incoming = Incoming::read(name.as_ref(), 0, text.as_bytes(), Placing::default()).unwrap();
+//!     let incoming = Incoming::read(name.as_ref(), 0, text.as_bytes(), ImportOptions::default()).unwrap();
 //!     incoming.plan(&layout).unwrap().apply(&mut layout).unwrap();
 //! }
 //!
 //! let mut list = Vec::new();
 //! export(&layout, Format::Csv, None, &mut list).unwrap();
-//! assert!(list.ends_with(b"V1,valve,,,KW-1001,,,10,20,100,60\r\n"));
+//! assert!(String::from_utf8(list).unwrap().contains("V1,valve,,,KW-1001,,,10,20,100,60,"));
 //! ```
 
 mod area;
@@ -30,5 +30,6 @@ mod text;
 
 pub use area::Area;
 pub use export::{Exported, Format, export};
-pub use import::{Incoming, Placing, Plan, Point, Scale};
-pub use report::{Note, Report};
+pub use import::{ImportOptions, Incoming, Plan, Point, Scale};
+pub use report::{Change, Note, Report};
+pub use text::Encoding;

@@ -1,7 +1,8 @@
-//! What an import did, and what it could not carry over. A report's size does not grow with the file's.
+//! What an import did, and what it could not carry over. Its notes do not grow with the file.
 
 use std::fmt::{self, Display};
 
+use loft_formats::FormatError;
 use serde::Serialize;
 
 const MOST_EXAMPLES: usize = 8;
@@ -20,10 +21,29 @@ pub struct Report {
     pub errors: usize,
     /// For a part list, how many values it changed.
     pub updated: Option<usize>,
+    /// Each of those.
+    pub changes: Vec<Change>,
+    /// How many of its changes are not made, since someone has changed the same values since its export.
+    pub clashed: usize,
+    /// Each of those.
+    pub clashes: Vec<Change>,
     /// Two corners of what encloses the new shapes, in whole millimetres.
     pub bounds: Option<[[i64; 2]; 2]>,
     /// Whatever else its user should know.
     pub notes: Vec<Note>,
+}
+
+/// A value that a part list would change.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Change {
+    /// Its full name.
+    pub attribute: String,
+    /// The list's line.
+    pub line: usize,
+    /// What the layout has.
+    pub from: String,
+    /// What the list has.
+    pub to: String,
 }
 
 /// One thing that happened, any number of times.
@@ -51,6 +71,23 @@ impl Report {
             if !note.examples.contains(&example) {
                 note.examples.push(example);
             }
+        }
+    }
+
+    /// A hash of a part list's changes. It differs if anyone has changed one of those values.
+    pub fn fingerprint(&self) -> String {
+        let mut hasher = blake3::Hasher::new();
+        serde_json::to_writer(&mut hasher, &self.changes).expect("they are plain data");
+        hasher.finalize().to_hex()[..32].into()
+    }
+
+    /// Refuses changes that are not the ones that their user was shown.
+    pub fn expect(&self, fingerprint: Option<&str>) -> Result<(), FormatError> {
+        let cause = "someone has changed these values since they were shown. Nothing was imported: look at them again";
+        if fingerprint.is_none_or(|it| it == self.fingerprint()) {
+            Ok(())
+        } else {
+            Err(FormatError::new(cause))
         }
     }
 

@@ -2,11 +2,9 @@
 
 use std::borrow::Cow;
 use std::io::Read;
+use std::str::FromStr;
 
-use encoding_rs::{Encoding, UTF_8, UTF_16BE, UTF_16LE, WINDOWS_1252};
 use loft_formats::FormatError;
-
-use crate::Report;
 
 /// Reads everything, or refuses once it is clear that there is too much. `size` is 0 if it is not known.
 pub fn read_at_most(
@@ -28,32 +26,40 @@ pub fn read_at_most(
     if bytes.len() > limit_bytes { Err(too_large()) } else { Ok(bytes) }
 }
 
-/// The encoding that the start of a file shows, and the length of its byte order mark.
-pub fn marked(bytes: &[u8]) -> (&'static Encoding, usize) {
-    Encoding::for_bom(bytes).unwrap_or(match bytes {
-        [1..=255, 0, 1..=255, 0, ..] => (UTF_16LE, 0),
-        [0, 1..=255, 0, 1..=255, ..] => (UTF_16BE, 0),
-        _ => (UTF_8, 0),
-    })
+/// The encoding of a file that has no byte order mark. It is never guessed, since most bytes are text in any.
+#[derive(Clone, Copy, Debug)]
+pub struct Encoding(pub(crate) &'static encoding_rs::Encoding);
+
+impl Default for Encoding {
+    fn default() -> Self {
+        Encoding(encoding_rs::UTF_8)
+    }
 }
 
-/// Text with no mark that is not UTF-8 is taken as Windows-1252, which is what Excel saves in the west.
-pub fn decode<'a>(bytes: &'a [u8], report: &mut Report) -> Result<Cow<'a, str>, FormatError> {
-    let (encoding, mark) = marked(bytes);
-    let text = match encoding.decode_without_bom_handling_and_without_replacement(&bytes[mark..]) {
-        Some(text) => text,
-        None if encoding == UTF_8 && mark == 0 => {
-            report.note("text that is not UTF-8, whose accents need checking", "read as Windows-1252");
-            WINDOWS_1252.decode_without_bom_handling(bytes).0
-        }
-        None => {
-            return Err(FormatError::new(format!("it starts as {} text, but is damaged", encoding.name())));
-        }
-    };
-    if text.contains('\0') {
-        return Err(FormatError::new("it is not text: Loft imports .jsonl, draw.io and CSV files"));
+impl FromStr for Encoding {
+    type Err = String;
+
+    fn from_str(name: &str) -> Result<Self, String> {
+        let known = encoding_rs::Encoding::for_label_no_replacement(name.as_bytes());
+        known.map(Encoding).ok_or_else(|| format!("an encoding is named like {SOME_ENCODINGS}"))
     }
-    Ok(text)
+}
+
+const SOME_ENCODINGS: &str =
+    "windows-1252 (Western Europe), windows-1250 (Central Europe), shift_jis or utf-16le";
+
+impl Encoding {
+    pub(crate) fn decode(self, bytes: &[u8]) -> Result<Cow<'_, str>, FormatError> {
+        let (text, used, is_damaged) = self.0.decode(bytes);
+        let Some(at) = text.find(|char| char == '\0' || is_damaged && char == '\u{fffd}') else {
+            return Ok(text);
+        };
+        let cause = format!(
+            "it is not text in {}: save it as UTF-8, or name its encoding, such as {SOME_ENCODINGS}",
+            used.name()
+        );
+        Err(FormatError::new(cause).on_line(text[..at].matches('\n').count() + 1))
+    }
 }
 
 /// The start of a text, in at most so many bytes.

@@ -55,7 +55,10 @@ pub async fn run(Args { target, shape, limit, before, fold, sync, json }: Args) 
 
 fn describe(history: &Value) -> String {
     let changes = each(&history["changes"]);
-    let row = |change: &Value| [when(change), text(&change["user"]), deed(change), fate(change)];
+    let row = |change: &Value| {
+        let whose = if change["other_shape"] == true { "another shape with this id: " } else { "" };
+        [when(change), text(&change["user"]), format!("{whose}{}", deed(change)), fate(change)]
+    };
     let mut notes = Vec::new();
     for it in each(&history["follows"]) {
         let (attribute, source, user) = (text(&it["attribute"]), text(&it["source"]), text(&it["user"]));

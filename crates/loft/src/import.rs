@@ -1,13 +1,15 @@
 //! `loft import`: adds a file to a running cluster's layout, or to a layout file.
 
+use std::io::{IsTerminal, stdin};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::Result;
-use loft_client::{ClusterFile, Import};
-use loft_exchange::{Placing, Point, Scale};
+use anyhow::{Result, ensure};
+use loft_client::{Client, ClusterFile, Import, Options};
+use loft_exchange::{Change, Encoding, ImportOptions, Point, Report, Scale};
 
 use crate::export::{Output, layout_from};
+use crate::terminal::{print, table};
 
 /// Load a layout file, a draw.io drawing or a CSV part list as one edit, and wait until it is saved and judged.
 #[derive(clap::Args)]
@@ -33,6 +35,18 @@ pub struct Args {
     /// For a drawing, add another copy of pages that the layout has already.
     #[arg(long)]
     again: bool,
+    /// For a file that is not Unicode, its encoding, such as windows-1252 or windows-1250.
+    #[arg(long, value_name = "NAME", default_value = "utf-8")]
+    encoding: Encoding,
+    /// For a part list, also make the changes that clash with what others have changed since its export.
+    #[arg(long)]
+    overwrite: bool,
+    /// Only say what would change.
+    #[arg(long)]
+    dry_run: bool,
+    /// At a terminal, make a part list's changes without asking.
+    #[arg(long, short, conflicts_with = "dry_run")]
+    yes: bool,
     /// A layout file (.jsonl), a drawing (.drawio, .xml, .drawio.svg, .drawio.png) or a part list (.csv, .tsv).
     #[arg(value_name = "FILE")]
     file: PathBuf,
@@ -41,22 +55,84 @@ pub struct Args {
 pub fn run(args: Args) -> Result<ExitCode> {
     let cluster = args.output.is_none().then(|| ClusterFile::read(&args.cluster)).transpose()?;
     eprintln!("reading {}", args.file.display());
-    let import =
-        Import::read_placed(&args.file, Placing { scale: args.scale, at: args.at, again: args.again })?;
+    let Args { scale, at, again, encoding, overwrite, .. } = args;
+    let read = || Import::read_with(&args.file, ImportOptions { scale, at, again, encoding, overwrite });
+    let (mut import, mut is_shown) = (read()?, false);
     let imported = if let Some(cluster) = cluster {
-        let site = args.site.as_deref().unwrap_or(cluster.sites()[0]);
-        crate::client::runtime()?.block_on(import.send(&cluster, site, |stage| eprintln!("{stage}")))?
+        let (site, runtime) = (args.site.as_deref().unwrap_or(cluster.sites()[0]), crate::client::runtime()?);
+        if args.dry_run || import.is_list() && !args.yes && stdin().is_terminal() {
+            let opening =
+                async { import.preview(Client::open(&cluster, site, Options::default()).await?.layout()) };
+            let preview = runtime.block_on(opening)?;
+            if args.dry_run || preview.changes.is_empty() {
+                return show_preview(&preview);
+            }
+            confirm(&preview)?;
+            (import, is_shown) = (read()?.expecting(&preview), true);
+        }
+        runtime.block_on(import.send(&cluster, site, |stage| eprintln!("{stage}")))?
     } else {
         let output = Output { output: args.output, format: None, region: None };
         output.format()?;
         let mut layout = layout_from(args.into.as_slice())?;
+        if args.dry_run {
+            return show_preview(&import.preview(&layout)?);
+        }
         let imported = import.apply(&mut layout)?;
         output.write(&layout)?;
         imported
     };
+    if !is_shown {
+        eprint!("{}", tables(&imported.report));
+    }
     for rejection in &imported.rejected {
         eprintln!("loft: {}", rejection.message());
     }
-    println!("{imported}");
-    Ok(if imported.rejected.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    print(&imported)?;
+    Ok(status(imported.rejected.is_empty() && imported.report.clashed == 0))
+}
+
+fn status(is_whole: bool) -> ExitCode {
+    if is_whole { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+/// A part list's changes and clashes.
+fn tables(report: &Report) -> String {
+    let row = |it: &Change| [it.line.to_string(), it.attribute.clone(), it.from.clone(), it.to.clone()];
+    let mut text = String::new();
+    if !report.changes.is_empty() {
+        text += &(table(["line", "attribute", "from", "to"], report.changes.iter().map(row)) + "\n");
+    }
+    if !report.clashes.is_empty() {
+        text += "These clash with changes made since the export. To replace those, add --overwrite.\n";
+        text +=
+            &(table(["line", "attribute", "the layout has", "the list has"], report.clashes.iter().map(row))
+                + "\n");
+    }
+    text
+}
+
+fn described(preview: &Report) -> String {
+    tables(preview) + &String::from_iter(preview.notes.iter().map(|note| format!("- {note}\n")))
+}
+
+fn counted(preview: &Report) -> String {
+    match preview.updated {
+        Some(1) => "update 1 value".into(),
+        Some(count) => format!("update {count} values"),
+        None => format!("add {} shapes and {} constraints", preview.shapes, preview.constraints),
+    }
+}
+
+fn show_preview(preview: &Report) -> Result<ExitCode> {
+    print(format!("{}would {}; nothing has changed", described(preview), counted(preview)))?;
+    Ok(status(preview.clashed == 0))
+}
+
+fn confirm(preview: &Report) -> Result<()> {
+    eprint!("{}{}? [y/N] ", described(preview), counted(preview));
+    let mut answer = String::new();
+    stdin().read_line(&mut answer)?;
+    ensure!(matches!(&*answer.trim().to_lowercase(), "y" | "yes"), "nothing has changed");
+    Ok(())
 }

@@ -1,4 +1,5 @@
-//! What differs between two layouts. Shapes and constraints are matched by the ids that they show.
+//! What differs between two layouts. Shapes and constraints are matched by the ids that they show, but a
+//! shape that only took over the id of a deleted one is not taken for it.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -11,7 +12,7 @@ use loft_layout::{ConstraintView, Field, Layout, ShapeView, Value, format_mm};
 enum How {
     Removed,
     Added,
-    /// Its kind, size, text or equation differs, or a pipe's ends moved apart.
+    /// Its size, text or equation differs, or a pipe's ends moved apart.
     Changed,
     /// All its positions shifted together, and nothing else differs.
     Moved,
@@ -35,8 +36,8 @@ type Constraints<'a> = (How, Option<ConstraintView<'a>>, Option<ConstraintView<'
 
 /// The differences as one JSON object: counts of all, and the first `limit` shapes and constraints of each kind.
 pub fn compare(from: &Layout, to: &Layout, limit: usize) -> String {
-    let added = to.shapes().filter(|it| from.shape(&it.name()).is_none()).map(|it| (None, Some(it)));
-    let pairs = from.shapes().map(|it| (Some(it), to.shape(&it.name()))).chain(added);
+    let added = to.shapes().filter(|&it| counterpart(it, from).is_none()).map(|it| (None, Some(it)));
+    let pairs = from.shapes().map(|it| (Some(it), counterpart(it, to))).chain(added);
     let mut shapes: Vec<Shapes> = pairs.filter_map(|(from, to)| Shapes::between(from, to)).collect();
     shapes.sort_by_key(|it| (it.how, Reverse(it.distance_um)));
     let constraints = changed_constraints(from, to);
@@ -59,6 +60,12 @@ pub fn compare(from: &Layout, to: &Layout, limit: usize) -> String {
         .finish()
 }
 
+/// The same shape in another layout, or one just like it, as undoing a deletion makes.
+fn counterpart<'a>(shape: ShapeView, other: &'a Layout) -> Option<ShapeView<'a>> {
+    let is_same = |it: &ShapeView| it.id() == shape.id() || differing(shape, *it).is_empty();
+    other.shape(&shape.name()).filter(|it| it.kind() == shape.kind() && is_same(it))
+}
+
 fn first<T>(sorted: &[T], limit: usize, how: fn(&T) -> How) -> impl Iterator<Item = &T> {
     sorted.chunk_by(move |a, b| how(a) == how(b)).flat_map(move |alike| alike.iter().take(limit))
 }
@@ -74,13 +81,12 @@ impl<'a> Shapes<'a> {
             });
         };
         let differing = differing(old, new);
-        if differing.is_empty() && old.kind() == new.kind() {
+        if differing.is_empty() {
             return None;
         }
         let shifts = shifts(old, new);
         let is_position = |name: &str| corners(old).iter().flatten().any(|field| field.name() == name);
-        let is_rigid = old.kind() == new.kind()
-            && shifts.first() == shifts.last()
+        let is_rigid = shifts.first() == shifts.last()
             && differing.iter().all(|(name, from, to)| is_position(name) && distance(from, to).is_some());
         let length = |&(dx, dy): &(i64, i64)| {
             let doubled = (4 * (i128::from(dx).pow(2) + i128::from(dy).pow(2))).isqrt();
@@ -97,7 +103,6 @@ impl<'a> Shapes<'a> {
             .field("kind", shape.kind())
             .field("how", self.how.word());
         let (Some(old), Some(new)) = (self.from, self.to) else { return object.finish() };
-        object = object.optional("was_kind", Some(old.kind()).filter(|&kind| kind != new.kind()));
         if let (How::Moved, Some(&(dx, dy))) = (self.how, shifts(old, new).first()) {
             object = object.raw("dx", &format_mm(dx)).raw("dy", &format_mm(dy));
         }

@@ -85,6 +85,20 @@ fn a_comparison_says_what_moved_and_by_how_much() {
 }
 
 #[test]
+fn a_shape_that_takes_the_id_of_a_deleted_one_is_another_shape_unless_it_is_just_like_it() {
+    for (again, expected) in [(r#""tank","x":500"#, 1), (r#""pump""#, 1), (r#""tank""#, 0)] {
+        let edits = format!(
+            "{{\"op\":\"delete\",\"shape\":\"T1\"}}\n{{\"op\":\"create\",\"shape\":\"T1\",\"kind\":{again}}}"
+        );
+        let found: Value = serde_json::from_str(&compare(&sample(), &edited(sample(), &edits), 10)).unwrap();
+        assert_eq!(
+            found["shape_counts"],
+            json!({"removed": expected, "added": expected, "changed": 0, "moved": 0})
+        );
+    }
+}
+
+#[test]
 fn a_constraint_that_is_defined_again_differs_only_if_its_equation_does() {
     let after = edited(
         sample(),

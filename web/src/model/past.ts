@@ -20,7 +20,6 @@ export type Release = {
 export type ShapeDifference = {
   shape: string;
   kind: string;
-  was_kind?: string;
   how: "removed" | "added" | "changed" | "moved";
   dx?: number;
   dy?: number;
@@ -41,8 +40,7 @@ export type Differences = {
 /** Who made an edit, and when. */
 export type Stamp = { time: string; time_us: number; user: string; writer: string };
 
-export type Change = Stamp &
-  (
+export type Change = Stamp & { other_shape?: true } & (
     | { did: "create"; kind: string }
     | {
         did: "set";

@@ -142,6 +142,8 @@ scenario("large files", { layout: labelled }, async ({ ann, cluster }) => {
   const buffer = Buffer.from("id;part\nA;K-1\n");
   await ann.the("import-file").setInputFiles({ name: "parts.csv", mimeType: "", buffer });
   await slowly(ann, /\/import\?/, "importing", () => ann.the("import-go").click());
+  await shot(ann, "import-preview");
+  await ann.the("import-apply").click();
   await ann.the("import-done").click();
   await ann.choose("export");
   await slowly(ann, /\/export\?/, "exporting", () => ann.the("export-go").click());

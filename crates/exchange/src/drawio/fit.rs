@@ -13,7 +13,7 @@ use super::piece::Piece;
 use super::sketch::Sketch;
 use super::ties::{ENDS, OFFSETS, SIDES, Tie};
 use crate::text::cut;
-use crate::{Area, Placing, Report};
+use crate::{Area, ImportOptions, Report};
 
 /// The attribute that names the page that a shape came from, with a hash of the page's content.
 const ORIGIN: &str = "imported_from";
@@ -43,7 +43,7 @@ impl Names {
 
 pub fn fit(
     pages: Vec<Sketch>,
-    placing: Placing,
+    options: ImportOptions,
     layout: &Layout,
     report: &mut Report,
 ) -> Result<Vec<Request>, FormatError> {
@@ -58,20 +58,20 @@ pub fn fit(
         let origin = page.constraints.is_none().then(|| origin(&page));
         let is_there =
             |piece: &Piece| layout.shape(&piece.id).is_some_and(|shape| shape.kind() == piece.kind);
-        if !placing.again
+        if !options.again
             && origin.as_ref().map_or_else(|| page.pieces.iter().all(is_there), |it| origins.contains(&**it))
         {
             report.note("pages left out, since the layout has them already", &page.name);
             continue;
         }
-        let mut shift = placing.at.map_or([0; 2], |at| at.0);
-        let may_move = placing.at.is_none() && (origin.is_some() || page.pieces.iter().any(is_there));
+        let mut shift = options.at.map_or([0; 2], |at| at.0);
+        let may_move = options.at.is_none() && (origin.is_some() || page.pieces.iter().any(is_there));
         let wanted = shifted(bounds, shift);
         let covered =
             added.iter().chain(if may_move { &shapes[..] } else { &[] }).any(|area| wanted.meets(*area));
         let others = if may_move { extent } else { added.iter().copied().reduce(Area::union) };
         if let Some(others) = others.filter(|_| covered) {
-            let step = (100_000.0 * placing.scale.0) as i64;
+            let step = (100_000.0 * options.scale.0) as i64;
             shift[0] += (others.max[0] - wanted.min[0]).div_euclid(step) * step + 2 * step;
             let moved = format_args!("{} by {} mm", page.name, format_mm(shift[0]));
             report.note("pages put further right, so as not to cover other shapes", moved);

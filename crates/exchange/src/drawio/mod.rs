@@ -30,20 +30,20 @@ use loft_layout::{Layout, Request};
 use self::document::Document;
 use self::sketch::{Sketch, Sketcher};
 pub use self::wrapping::PNG;
-use crate::{Placing, Report, text};
+use crate::{ImportOptions, Report, text};
 
 const MAX_FILE_BYTES: usize = 256 << 20;
 
 pub struct Drawing {
     pages: Vec<Sketch>,
-    placing: Placing,
+    options: ImportOptions,
 }
 
 impl Drawing {
     pub fn read(
         input: impl Read,
         size_bytes: u64,
-        placing: Placing,
+        options: ImportOptions,
         report: &mut Report,
     ) -> Result<Self, FormatError> {
         let (bytes, mut document) =
@@ -52,22 +52,22 @@ impl Drawing {
             let xml = document.inflater.png(&bytes)?;
             document.read(&xml, 1, report)?;
         } else {
-            document.read(&text::decode(&bytes, report)?, 0, report)?;
+            document.read(&options.encoding.decode(&bytes)?, 0, report)?;
         }
         drop(bytes);
         if document.pages.is_empty() {
             return Err(FormatError::new("it holds no draw.io diagram"));
         }
-        let mut sketcher = Sketcher { report, unit: placing.scale.0 * 1000.0, shapes: 0, bytes: 0 };
+        let mut sketcher = Sketcher { report, unit: options.scale.0 * 1000.0, shapes: 0, bytes: 0 };
         let pages: Vec<Sketch> =
             document.pages.into_iter().map(|page| sketcher.sketch(page)).collect::<Result<_, _>>()?;
         match report.notes.first().filter(|_| pages.iter().all(|page| page.pieces.is_empty())) {
             Some(note) => Err(FormatError::new(format!("nothing in it can be imported: {note}"))),
-            None => Ok(Drawing { pages, placing }),
+            None => Ok(Drawing { pages, options }),
         }
     }
 
     pub fn fit(self, layout: &Layout, report: &mut Report) -> Result<Vec<Request>, FormatError> {
-        fit::fit(self.pages, self.placing, layout, report)
+        fit::fit(self.pages, self.options, layout, report)
     }
 }

@@ -8,8 +8,10 @@ use loft_layout::{Value, format_mm};
 
 use super::sheet::Sheet;
 use crate::Area;
+use crate::parts::merge::as_text;
+use crate::parts::stamp::{MARKED, Mark, STAMP, Stamp};
 
-pub const COLUMNS: [&str; 11] = [
+const COLUMNS: [&str; 12] = [
     "id",
     "kind",
     "system",
@@ -21,7 +23,10 @@ pub const COLUMNS: [&str; 11] = [
     "y_mm",
     "width_mm",
     "height_mm",
+    STAMP,
 ];
+/// The columns that an import cannot change.
+pub const FIXED: [&str; 6] = ["kind", "length_mm", "x_mm", "y_mm", "width_mm", "height_mm"];
 /// What stands for a value that is an error.
 pub const ERROR: &str = "#error";
 
@@ -37,13 +42,11 @@ pub fn write(sheet: &Sheet, output: &mut impl Write) -> io::Result<()> {
     table.flush()
 }
 
-fn row(print: &Print) -> [String; 11] {
+fn row(print: &Print) -> [String; 12] {
     let shape = print.shape;
     let cell = |field: &str| match shape.value(field) {
         Some(Value::Text(text)) => guarded(&text).into_owned(),
-        Some(Value::Number(number)) => format_mm(number),
-        Some(Value::Error) => ERROR.into(),
-        None => String::new(),
+        other => as_text(other.as_ref()),
     };
     let [id, kind] = [&shape.name(), shape.kind()].map(|text| guarded(text).into_owned());
     let [length, x, y, width, height] = match print.symbol() {
@@ -51,7 +54,24 @@ fn row(print: &Print) -> [String; 11] {
         "pipe" => [format_mm(length(print)), cell("x1"), cell("y1"), String::new(), String::new()],
         _ => [String::new(), cell("x"), cell("y"), cell("w"), cell("h")],
     };
-    [id, kind, cell("system"), cell("label"), cell("part"), cell("bore"), length, x, y, width, height]
+    let stamp = Stamp(MARKED.map(|field| match field {
+        "rest" => Mark::of(&shape.name(), &[shape.kind().trim(), &length, &x, &y, &width, &height].join(" ")),
+        _ => Mark::of(&shape.name(), &as_text(shape.value(field).as_ref())),
+    }));
+    [
+        id,
+        kind,
+        cell("system"),
+        cell("label"),
+        cell("part"),
+        cell("bore"),
+        length,
+        x,
+        y,
+        width,
+        height,
+        stamp.to_string(),
+    ]
 }
 
 /// To the nearest micrometre.

@@ -5,6 +5,8 @@ use std::io::{Read, Take};
 use csv::{Reader, ReaderBuilder, StringRecord};
 use loft_formats::FormatError;
 
+use super::stamp::STAMP;
+use crate::export::parts::FIXED;
 use crate::report::shown;
 
 /// The headings must be within this many rows, and bytes, of the top.
@@ -14,11 +16,12 @@ const MOST_TITLE_BYTES: usize = 256 << 10;
 const MAX_ROW_BYTES: u64 = 1 << 20;
 const SEPARATORS: [u8; 4] = [b',', b';', b'\t', b'|'];
 
-/// The headings of the column of ids, and of each attribute, the best first. Only letters and digits count.
+/// The headings of the column of ids, and of each attribute, the best first. Beside a `Part No`, a `Part`
+/// says what the part is.
 const ID: &[&str] = &["id", "shape", "shapeid", "tag", "tagno", "tagnumber", "item", "itemid"];
 const FIELDS: [(&str, &[&str]); 4] = [
     ("label", &["label", "description", "name"]),
-    ("part", &["part", "partnumber", "partno", "partnr", "partnum", "pn"]),
+    ("part", &["partnumber", "partno", "partnr", "partnum", "partcode", "partid", "part", "pn"]),
     ("system", &["system"]),
     ("bore", &["bore", "boremm"]),
 ];
@@ -33,6 +36,11 @@ pub struct Table<'a> {
     pub id: usize,
     /// Each attribute that has a column, and that column.
     pub fields: Vec<(&'static str, usize)>,
+    pub stamp: Option<usize>,
+    /// The columns of an export that an import cannot change, if it has them all.
+    pub fixed: Option<[usize; FIXED.len()]>,
+    /// The last row as the file has it.
+    raw: &'a str,
 }
 
 fn reader(text: &str, separator: u8) -> Reader<Take<&[u8]>> {
@@ -43,16 +51,34 @@ fn reader(text: &str, separator: u8) -> Reader<Take<&[u8]>> {
         .from_reader(text.as_bytes().take(u64::MAX))
 }
 
+/// A heading's letters and digits, and any sign that changes its meaning.
+fn plain(heading: &str) -> String {
+    let heading = heading.to_lowercase().replace(['°', 'º'], "o");
+    let letters = heading.replace(|char: char| !char.is_alphanumeric(), "");
+    let is_idle = |char: char| char.is_alphanumeric() || char.is_whitespace() || "_-.,:/*()[]".contains(char);
+    match &*letters {
+        "part" if heading.contains(['#', '№']) => "partno".into(),
+        // Inches and feet are written with quotes.
+        "bore" if !heading.chars().all(is_idle) => heading,
+        _ => letters,
+    }
+}
+
+/// Whether a heading is that of a bore in some other unit.
+pub fn is_foreign_bore(heading: &str) -> bool {
+    plain(heading).strip_prefix("bore").is_some_and(|unit| !matches!(unit, "" | "mm"))
+}
+
 /// The columns with the best heading that the row has.
 fn columns(row: &StringRecord, headings: &[&str]) -> Vec<usize> {
-    let plain = |cell: &str| cell.to_lowercase().replace(|char: char| !char.is_alphanumeric(), "");
     let cells: Vec<String> = row.iter().map(plain).collect();
     let best = headings.iter().find(|heading| cells.iter().any(|cell| cell == *heading));
     (0..cells.len()).filter(|&column| best.is_some_and(|best| cells[column] == *best)).collect()
 }
 
 fn is_headings(row: &StringRecord) -> bool {
-    !columns(row, ID).is_empty() && FIELDS.iter().any(|(_, headings)| !columns(row, headings).is_empty())
+    let has_field = || FIELDS.iter().any(|(_, headings)| !columns(row, headings).is_empty());
+    !columns(row, ID).is_empty() && (has_field() || row.iter().any(is_foreign_bore))
 }
 
 impl<'a> Table<'a> {
@@ -74,8 +100,18 @@ impl<'a> Table<'a> {
             )));
         };
         let (reader, headings) = (reader(text, separator), StringRecord::new());
-        let mut table =
-            Table { text, reader, counted: (0, 1), separator, headings, id: 0, fields: Vec::new() };
+        let mut table = Table {
+            text,
+            reader,
+            counted: (0, 1),
+            separator,
+            headings,
+            id: 0,
+            fields: Vec::new(),
+            stamp: None,
+            fixed: None,
+            raw: "",
+        };
         let (mut headings, mut line) = (StringRecord::new(), None);
         for _ in 0..=title_rows {
             line = table.next_row(&mut headings)?;
@@ -91,7 +127,28 @@ impl<'a> Table<'a> {
         for (field, names) in FIELDS {
             table.fields.extend(only(names)?.map(|column| (field, column)));
         }
+        table.stamp = only(&[&plain(STAMP)])?;
+        let fixed =
+            FIXED.iter().filter_map(|name| headings.iter().position(|heading| heading.trim() == *name));
+        table.fixed = Vec::from_iter(fixed).try_into().ok();
         Ok(Table { headings, ..table })
+    }
+
+    /// The headings of the columns that mean nothing to an import.
+    pub fn unread(&self) -> impl Iterator<Item = &str> {
+        let is_read = |column| {
+            column == self.id || Some(column) == self.stamp || self.fields.iter().any(|it| it.1 == column)
+        };
+        let headings = self.headings.iter().enumerate().filter(move |&(column, _)| !is_read(column));
+        let is_exported = |heading: &&str| self.fixed.is_some() && FIXED.contains(heading);
+        headings.map(|(_, heading)| heading.trim()).filter(move |it| !it.is_empty() && !is_exported(it))
+    }
+
+    /// What stands in the column of ids on each of the last row's lines after its first, where it has several cells.
+    pub fn further_ids(&self) -> Vec<String> {
+        let separator = char::from(self.separator);
+        let lines = self.raw.split(['\n', '\r']).skip(1).filter(|line| line.contains(separator));
+        lines.take(64).filter_map(|line| line.split(separator).nth(self.id)).map(Into::into).collect()
     }
 
     /// Reads a row, and returns the line that it starts on.
@@ -110,8 +167,17 @@ impl<'a> Table<'a> {
             let quoted = format!("\"{}\"", cell.replace('"', "\"\""));
             cell.contains(['\n', '\r']) && !raw.contains(&quoted)
         };
+        // Two ditto marks, one under the other, are sound quotes round the rest of one row and the start of the next.
+        let ends = [char::from(self.separator), '\n', '\r'];
+        let is_between_dittos = |cell: &str| {
+            let cell = cell.trim_matches(' ');
+            cell.starts_with(ends) && cell.ends_with(ends[0]) && cell.contains(['\n', '\r'])
+        };
+        self.raw = raw;
         let cause = if row.iter().filter(|cell| cell.contains(['\n', '\r'])).take(64).any(swallowed) {
             "a cell opens a quote (\") and does not close it"
+        } else if row.iter().any(is_between_dittos) {
+            "a ditto mark (\") is read as a quote, and takes in the next row: type the value out"
         } else if self.reader.get_ref().limit() == 0 {
             "the row is longer than the limit of 1 MiB"
         } else {

@@ -67,8 +67,9 @@ fn a_refusal_names_its_cause() {
         let message = refusal("file.drawio", file);
         assert!(message.contains(cause), "{message}");
     }
-    for (name, limit) in [("big.drawio", "256 MiB"), ("big.csv", "64 MiB")] {
-        let error = Incoming::read(name.as_ref(), 1 << 30, &b"x"[..], Placing::default()).err().unwrap();
+    for (name, limit) in [("big.drawio", "256 MiB"), ("big.csv", "128 MiB")] {
+        let error =
+            Incoming::read(name.as_ref(), 1 << 30, &b"x"[..], ImportOptions::default()).err().unwrap();
         assert!(error.cause.contains(limit), "{error}");
     }
 }

@@ -167,8 +167,13 @@ fn a_page_is_added_once_and_never_over_other_shapes() {
 
     import(&mut layout, "far.drawio", page(5000)).unwrap();
     assert_eq!(bounds(&layout, "A_3")[0], 5000);
-    let placing = Placing { scale: "10".parse().unwrap(), at: Some("-7,1.5".parse().unwrap()), again: true };
-    assert_eq!(import_placed(&mut layout, "far.drawio", page(10).as_bytes(), placing).unwrap().moved, 0);
+    let options = ImportOptions {
+        scale: "10".parse().unwrap(),
+        at: Some("-7,1.5".parse().unwrap()),
+        again: true,
+        ..ImportOptions::default()
+    };
+    assert_eq!(import_with(&mut layout, "far.drawio", page(10).as_bytes(), options).unwrap().moved, 0);
     assert_eq!(numbers(&layout, "A_4", ["x", "y", "w"]), [93.0, 1.5, 500.0]);
 }
 

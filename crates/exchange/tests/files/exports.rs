@@ -22,11 +22,11 @@ fn a_drawio_export_comes_back_exactly_and_only_once() {
     sorted_lines(&back).into_iter().zip(sorted_lines(&layout)).for_each(|(back, was)| assert_eq!(back, was));
     assert_eq!(import(&mut back, "sample.drawio", &file).unwrap().shapes, 0);
 
-    let again = import_placed(
+    let again = import_with(
         &mut back,
         "sample.drawio",
         file.as_bytes(),
-        Placing { again: true, ..Placing::default() },
+        ImportOptions { again: true, ..ImportOptions::default() },
     );
     assert_eq!((again.unwrap().moved, back.shape_count(), back.violated()), (0, layout.shape_count() * 2, 0));
 }
@@ -84,7 +84,7 @@ fn a_csv_export_holds_no_formula_and_restores_every_text() {
     let (mut layout, _) = open("sample.jsonl", SAMPLE);
     let file = export(&layout, Format::Csv, None);
     assert!(
-        file.contains("\r\nP2,pipe,fuel,,,25,500,-300,-400,,\r\n") && file.contains("'=HYPERLINK("),
+        file.contains("\r\nP2,pipe,fuel,,,25,500,-300,-400,,,L") && file.contains("'=HYPERLINK("),
         "{file}"
     );
     for row in csv::Reader::from_reader(file.as_bytes()).records() {
@@ -95,7 +95,7 @@ fn a_csv_export_holds_no_formula_and_restores_every_text() {
 
     let blank = SAMPLE.replace("\"label\"", "\"was\"").replace("\"part\"", "\"part was\"");
     let (mut blank, _) = open("blank.jsonl", blank);
-    import(&mut blank, "parts.csv", &file).unwrap();
+    import(&mut blank, "parts.csv", file.replace("as_exported", "unstamped")).unwrap();
     assert_eq!(export(&blank, Format::Csv, None), file);
 }
 
@@ -123,7 +123,7 @@ fn a_shape_whose_place_is_an_error_is_left_out_of_drawings_and_named() {
     let (layout, _) = open("error.jsonl", r#"{"shape":"P","kind":"pipe","x1":null,"x2":5}"#);
     let exported = loft_exchange::export(&layout, Format::Dxf, None, Vec::new()).unwrap();
     assert_eq!((exported.shapes, exported.left_out), (0, vec!["P".to_owned()]));
-    assert!(export(&layout, Format::Csv, None).ends_with("P,pipe,,,,0,#error,#error,0,,\r\n"));
+    assert!(export(&layout, Format::Csv, None).contains("P,pipe,,,,0,#error,#error,0,,,L"));
 }
 
 #[test]

@@ -17,7 +17,7 @@ fn every_dialect_gives_the_same_result() {
     let tabs = "Tag\tLabel\tPart number\tBore\r\n V1 \tKühler, 2\" €\t K-1\r\nRør 1\t\t\t60,30 mm\r\n";
     let utf16 =
         |text: &str, bytes: fn(u16) -> [u8; 2]| text.encode_utf16().flat_map(bytes).collect::<Vec<u8>>();
-    let files: [Vec<u8>; 11] = [
+    let files: [Vec<u8>; 9] = [
         commas.into(),
         format!("\u{feff}{commas}").into(),
         commas.replace('\n', "\r").into(),
@@ -25,15 +25,13 @@ fn every_dialect_gives_the_same_result() {
         format!("{commas}{commas}").into(),
         semicolons.into(),
         format!("\u{feff}sep=;\r\nHull 512, parts, rev. B;;;\r\n;;;\r\n\r\n{semicolons}").into(),
-        encoding_rs::WINDOWS_1252.encode(semicolons).0.into(),
         utf16(&format!("\u{feff}{tabs}"), u16::to_le_bytes),
         utf16(&format!("\u{feff}{tabs}"), u16::to_be_bytes),
-        utf16(tabs, u16::to_le_bytes),
     ];
     for (index, file) in files.into_iter().enumerate() {
         let mut layout = plant();
         let report = import(&mut layout, "parts.txt", file).unwrap();
-        assert_eq!((report.updated, report.notes.len()), (Some(3), usize::from(index == 7)), "file {index}");
+        assert_eq!((report.updated, report.notes.len()), (Some(3), 0), "file {index}");
         assert_eq!([text(&layout, "V1.label"), text(&layout, "Tag.label")], ["Kühler, 2\" €", "PN K-1"]);
         assert_eq!(numbers(&layout, "Rør 1", ["bore"]), [60.3]);
     }
@@ -49,6 +47,16 @@ fn a_list_that_cannot_be_trusted_changes_nothing_and_says_why() {
         ("id,bore\nRør 1,\"1,2.5\"\n", "line 2: the bore 1,2.5 is not a length"),
         ("id;bore\nRør 1;1.200\n", "line 2: the bore 1.200 could have a decimal point"),
         ("id,bore\nRør 1,\"1,200\"\n", "line 2: the bore 1,200 could have"),
+        ("id,bore\nRør 1,2'\n", "line 2: the bore 2' is not a length"),
+        ("id,bore\nRør 1,2''\n", "line 2: the bore 2'' is not a length"),
+        ("id,bore\nRør 1,2 5\n", "line 2: the bore 2 5 is not a length"),
+        ("id,label,part\nV1,Gate,A\nV2,\",B\nV3,\",C\n", "line 3: a ditto mark"),
+        ("id;part;label\r\nV2;B;\"\r\nV3;C;\"\r\n", "line 2: a ditto mark"),
+        (
+            "id,label,part\nV1,\"2 inch,A\nTag,3\",B\n",
+            "line 2: a cell opens a quote (\") that takes in the row of Tag",
+        ),
+        ("id,part,as_exported\nV1,A,L12\n", "line 2: the as_exported cell has been changed"),
         ("id,bore\nRør 1,DN50\n", "line 2: the bore DN50 is not a length"),
         ("Title\nPos;Benennung\n1;x\n", "likeliest row here is: Pos | Benennung"),
         ("id,part,Part\nV1,A,B\n", "line 1: two columns are headed Part"),
@@ -90,4 +98,85 @@ fn a_failed_lookup_does_not_replace_a_value() {
     assert_eq!(["V1.label", "V1.part", "'Rør 1'.label"].map(|it| text(&layout, it)), ["#2", "00123", ""]);
     assert!(note(&report, "left as they are, since their cells").contains("(3): V1.part on line 2"));
     assert_eq!(report.summary(), "updated 1 value");
+}
+
+#[test]
+fn a_list_that_is_not_unicode_needs_its_encoding_named() {
+    for (name, label) in
+        [("windows-1252", "Kühler"), ("cp1250", "Zawór główny"), ("shift_jis", "海水"), ("utf-16le", "Ø")]
+    {
+        let list = format!("id;label\r\nV1;{label}\r\n");
+        let file: Vec<u8> = match name {
+            "utf-16le" => list.encode_utf16().flat_map(u16::to_le_bytes).collect(),
+            _ => encoding_rs::Encoding::for_label(name.as_bytes()).unwrap().encode(&list).0.into(),
+        };
+        let mut layout = plant();
+        assert!(import(&mut layout, "parts.csv", &file).unwrap_err().contains("name its encoding"), "{name}");
+        let options = ImportOptions { encoding: name.parse().unwrap(), ..ImportOptions::default() };
+        import_with(&mut layout, "parts.csv", &file, options).unwrap();
+        assert_eq!(text(&layout, "V1.label"), label);
+    }
+}
+
+#[test]
+fn a_bore_is_read_only_in_millimetres_and_above_zero() {
+    for unit in ["(\")", "\"", "''", "[in]", "(inch)", "″", "(”)", "(')", "(cm)", "m", "(%)"] {
+        let report = import(&mut plant(), "parts.csv", format!("id,Bore {unit}\nRør 1,2\n")).unwrap();
+        assert!(
+            report.updated == Some(0) && note(&report, "columns that were not").ends_with(unit),
+            "{unit}"
+        );
+    }
+    for bore in ["-50", "0", "−0.5"] {
+        let report = import(&mut plant(), "parts.csv", format!("id,bore\nRør 1,{bore}\n")).unwrap();
+        assert!(report.updated == Some(0) && report.notes[0].text.ends_with("more than 0"), "{bore}");
+    }
+    for bore in ["1 200", "1'200", "1\u{a0}200,0 mm"] {
+        let mut layout = plant();
+        import(&mut layout, "parts.csv", format!("id;Bore [mm]:\nRør 1;{bore}\n")).unwrap();
+        assert_eq!(numbers(&layout, "Rør 1", ["bore"]), [1200.0]);
+    }
+}
+
+#[test]
+fn beside_a_column_of_part_numbers_part_is_not_one() {
+    for heading in ["Part No", "PART NUMBER", "Part #", "Part-Nr.", "Part №", "Part N°", "Part code"] {
+        let mut layout = plant();
+        let report =
+            import(&mut layout, "parts.csv", format!("id,part,{heading}\nV1,Gate valve,KW-1\n")).unwrap();
+        assert_eq!((&*text(&layout, "V1.part"), &*report.notes[0].examples[0]), ("KW-1", "part"));
+    }
+}
+
+/// The part number after a list gives another, and whether that was reported.
+fn after(old: &str, cell: &str) -> (String, bool) {
+    let (mut layout, _) = open("a.jsonl", format!(r#"{{"shape":"V","kind":"valve","part":{old:?}}}"#));
+    let report =
+        import(&mut layout, "parts.csv", format!("id\tpart\nV\t\"{}\"\n", cell.replace('"', "\"\"")))
+            .unwrap();
+    (text(&layout, "V.part"), !report.notes.is_empty())
+}
+
+#[test]
+fn what_a_spreadsheet_makes_of_a_value_does_not_replace_it() {
+    let pairs = "10-12>12-Oct|3/4>04-Mar|3/4>03. Apr|10-12>10.des|10-12>10/12/2027|10-12>2027-10-12|10-12>12.10.27|\
+        10-12>46672|3/4>46450|1-2-3>01/02/2003|2024-01-05>1/5/2024|12-2040>Dec-40|MAR1>01-Mar|SEPT2>2-Sep|1.5>01. Mai|\
+        10-12>10月12日|>12-Oct|1:50>01:50:00|1:50>1:50 AM|4711.10>4711.1|4711.10>4711,1|5.0>5|00420>420|420>420.0|+49>49|\
+        1234567890123456789>1234567890123450000|1234567890123456>1234567890123450|>1234567890123450000|\
+        1234567890123456789>1234567890123456800|0.123456789012>0.123456789|12E3>12000|12E3>1.20E+04|1234567>1,234,567|\
+        1.250>1250|(123)>-123|10%>0.1|10%>10.00%|1 1/2>1.5|true>TRUE|A>#####|A>Err:502|A>\"|A>〃|główny>g?ówny|Kühler>KÃ¼hler";
+    for (old, cell) in pairs.split('|').filter_map(|pair| pair.split_once('>')) {
+        assert_eq!(after(old, cell), (old.into(), true), "{cell}");
+    }
+}
+
+#[test]
+fn what_a_person_makes_of_a_value_does() {
+    let pairs = "10-12>10-13|10-12>12-10|10-12>10-12-3|10-12-5>10-12-6|3/4>1/2|420>00420|4711.1>4711.10|4711.10>4711.11|\
+        1234567890123456789>1234567890123456788|123456789012345>123456789012346|123456789>123456780|A>DEC-10|A>46672|\
+        4711.10>46672|1:50>1:100|A>2027-01-05|A>1234567890123450|1.2.3>1.2.4|1-2-3>3-2-1|Kühler>Kuehler|A>Why?|10>100";
+    for (old, cell) in pairs.split('|').filter_map(|pair| pair.split_once('>')) {
+        assert_eq!(after(old, cell), (cell.into(), false), "{old}");
+    }
+    assert_eq!(after("A", "=\"00420\""), ("00420".into(), false));
 }

@@ -5,19 +5,25 @@ mod drawings;
 mod dxf;
 mod exports;
 mod lists;
+mod round_trips;
 mod routes;
 mod symbols;
 
-use loft_exchange::{Format, Incoming, Placing, Report};
+use loft_exchange::{Format, ImportOptions, Incoming, Report};
 use loft_layout::{Layout, Request, Value, Writer};
 
-fn import_placed(layout: &mut Layout, name: &str, file: &[u8], placing: Placing) -> Result<Report, String> {
-    let plan = Incoming::read(name.as_ref(), 0, file, placing).and_then(|file| file.plan(layout));
+fn import_with(
+    layout: &mut Layout,
+    name: &str,
+    file: &[u8],
+    options: ImportOptions,
+) -> Result<Report, String> {
+    let plan = Incoming::read(name.as_ref(), 0, file, options).and_then(|file| file.plan(layout));
     plan.and_then(|plan| plan.apply(layout)).map_err(|error| error.to_string())
 }
 
 fn import(layout: &mut Layout, name: &str, file: impl AsRef<[u8]>) -> Result<Report, String> {
-    import_placed(layout, name, file.as_ref(), Placing::default())
+    import_with(layout, name, file.as_ref(), ImportOptions::default())
 }
 
 /// A drawing's import moves nothing, and leaves every constraint holding.

@@ -5,7 +5,7 @@ use std::io::Read;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use flate2::Compression;
 use flate2::read::{DeflateEncoder, ZlibEncoder};
-use loft_exchange::{Format, Incoming, Placing, export};
+use loft_exchange::{Format, ImportOptions, Incoming, export};
 use loft_fuzz::{Input, Target};
 use loft_layout::Layout;
 
@@ -36,7 +36,8 @@ fn utf16(text: &str) -> Vec<u8> {
 /// A refusal changes nothing. What is imported is solved rightly, and can be exported in every format.
 fn import(before: &Layout, name: &str, file: &[u8]) -> bool {
     let mut layout = before.clone();
-    let plan = Incoming::read(name.as_ref(), 0, file, Placing::default()).and_then(|file| file.plan(&layout));
+    let plan =
+        Incoming::read(name.as_ref(), 0, file, ImportOptions::default()).and_then(|file| file.plan(&layout));
     if plan.and_then(|plan| plan.apply(&mut layout)).is_err() {
         assert!(layout.digest() == before.digest(), "a refused import must change nothing");
         return false;

@@ -72,8 +72,7 @@ fn shape_detail(shape: &Value) -> String {
         let by = change.get("by").map(|by| format!(" ({})", signed(by))).unwrap_or_default();
         format!("{name} {} -> {}{by}", side(change, "from"), side(change, "to"))
     };
-    let kind = shape.get("was_kind").map(|was| format!("{} -> {}", text(was), text(&shape["kind"])));
-    kind.into_iter().chain(values.iter().map(value)).collect::<Vec<_>>().join(", ")
+    values.iter().map(value).collect::<Vec<_>>().join(", ")
 }
 
 fn constraint_detail(constraint: &Value) -> String {

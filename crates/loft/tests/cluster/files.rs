@@ -65,3 +65,61 @@ fn a_cluster_and_a_file_take_the_same_imports_and_give_the_same_exports() {
     let (status, text) = api.text("import", Some("\n{\"shape\":\"V\",\"kind\":\"box\"}".into()));
     assert!(status == 400 && text.contains("line 2: there is a shape V already"), "{text}");
 }
+
+#[test]
+fn a_list_is_shown_before_it_is_imported_and_leaves_newer_values_alone() {
+    let (cluster, folder) =
+        (Cluster::start(&["--sites", "1", "--servers", "1"]), tempfile::tempdir().unwrap());
+    std::fs::copy(cluster.path(), folder.path().join("cluster.json")).unwrap();
+    let run = |line: &str, file: &str| {
+        std::fs::write(folder.path().join("file"), file).unwrap();
+        let output = loft().current_dir(&folder).args(line.split(' ')).output().unwrap();
+        (output.status.success(), String::from_utf8([output.stderr, output.stdout].concat()).unwrap())
+    };
+    let shapes = ["A", "B", "C"].map(|id| format!(r#"{{"shape":"{id}","kind":"box","part":"{id}-1"}}"#));
+    assert!(run("import file", &shapes.join("\n")).0);
+    let list = run("export --format csv", "").1.replace("A-1", "A-2").replace("B-1", "B-2");
+    assert!(run("import file", "id,part\nB,B-3\nC,C-3").0);
+    let parts = || ["A.part", "B.part", "C.part"].map(|part| cluster.copy("a").sync().get(part));
+
+    let (is_whole, shown) = run("import --dry-run file", &list);
+    let words = Vec::from_iter(shown.split_whitespace()).join(" ");
+    assert!(!is_whole && words.contains("2 A.part A-1 A-2") && words.contains("3 B.part B-3 B-2"), "{shown}");
+    let api = Api::at(&cluster, "a-1");
+    let preview: Value =
+        serde_json::from_str(&api.text("import?preview=true", Some(list.clone())).1).unwrap();
+    assert_eq!(
+        (&preview["report"]["changes"][0]["to"], &preview["report"]["clashed"]),
+        (&"A-2".into(), &1.into())
+    );
+    assert_eq!(parts(), ["A-1", "B-3", "C-3"]);
+
+    let expecting = format!("import?expect={}", preview["fingerprint"].as_str().unwrap());
+    assert_eq!(api.text(&format!("{expecting}&overwrite=true"), Some(list.clone())).0, 409);
+    assert_eq!(api.text(&expecting, Some(list.clone())).0, 200);
+    assert!(!run("import file", &list).0);
+    assert_eq!(parts(), ["A-2", "B-3", "C-3"]);
+    assert!(run("import --overwrite file", &list).0);
+    assert_eq!(parts(), ["A-2", "B-2", "C-3"]);
+}
+
+#[test]
+fn an_imported_shape_is_not_taken_for_a_deleted_one_that_had_its_id() {
+    let cluster = Cluster::start(&["--sites", "1", "--servers", "1"]);
+    let run = |line: &str| output_of(loft().args(line.split(' ')).arg("--cluster").arg(cluster.path()));
+    let api = Api::at(&cluster, "a-1");
+    assert_eq!(api.text("import", Some(r#"{"shape":"V","kind":"box"}"#.into())).0, 200);
+    run("release create before");
+    api.edit(serde_json::json!({"op": "delete", "shape": "V"}));
+    assert_eq!(api.text("import", Some(DRAWING.into())).0, 200);
+
+    let history = run("history V --sync");
+    let others =
+        Vec::from_iter(history.lines().filter_map(|line| line.split_once("another shape with this id: ")));
+    assert_eq!(Vec::from_iter(others.iter().map(|it| &it.1[..7])), ["deleted", "created"], "{history}");
+    let compared: Value = serde_json::from_str(&run("release compare before --json")).unwrap();
+    assert_eq!(
+        compared["shape_counts"],
+        serde_json::json!({"removed": 1, "added": 2, "changed": 0, "moved": 0})
+    );
+}

@@ -97,8 +97,9 @@ fn describe(
     let list = |items: Vec<ObjectWriter>| {
         format!("[{}]", items.into_iter().map(ObjectWriter::finish).collect::<Vec<_>>().join(","))
     };
+    let meant = shape.or(answer.changes.iter().map(|change| change.shape).max());
     let change = |Change { at, shape: changed, event }: &Change| {
-        let object = stamper.stamp(*at);
+        let object = stamper.stamp(*at).optional("other_shape", (Some(*changed) != meant).then_some(true));
         let named = |values: &[(Field, Value)]| {
             let add =
                 |object: ObjectWriter, (field, value): &(Field, Value)| object.value(field.name(), value);

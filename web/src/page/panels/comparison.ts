@@ -23,14 +23,14 @@ function signed(length: number): string {
   return (length > 0 ? "+" : "") + millimetres(length);
 }
 
-function detail({ how, kind, was_kind, dx = 0, dy = 0, distance = 0, values }: ShapeDifference): string {
+function detail({ how, kind, dx = 0, dy = 0, distance = 0, values }: ShapeDifference): string {
   if (how === "moved") return `${millimetres(distance)} mm (x ${signed(dx)}, y ${signed(dy)})`;
   if (!values) return kind;
   const changes = Object.entries(values).map(
     ([name, { from, to, by }]) =>
       `${name} ${shown(from)} → ${shown(to)}${by === undefined ? "" : ` (${signed(by)})`}`,
   );
-  return [...(was_kind ? [`${was_kind} → ${kind}`] : []), ...changes].join(", ");
+  return changes.join(", ");
 }
 
 function section(

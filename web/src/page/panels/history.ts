@@ -42,7 +42,7 @@ function row(change: Change): HTMLElement {
   return h(
     "li",
     { testid: "change" },
-    h("span", {}, deed(change)),
+    h("span", {}, change.other_shape ? `Another shape with this id: ${deed(change)}` : deed(change)),
     h("p", { title: change.time }, `${nameOf(change)} ${when(Date.parse(change.time))}`),
     ...fates(change).map((fate) => h("em", { testid: "change-fate" }, fate)),
   );

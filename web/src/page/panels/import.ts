@@ -1,58 +1,40 @@
 /**
- * The dialog that imports a file, which is chosen or dropped on the page, and its report.
+ * The dialog that imports a file, which is chosen or dropped on the page, and which shows a part list's changes first.
  *
  * The server converts the file. It hands back an edit of ordinary size, which this tab makes, so it can be undone.
  */
 
 import type { Point, Rect } from "../../model/calls";
-import { count } from "../../model/words";
 import { canEdit } from "../access/session";
 import { type Child, fill, h } from "../dom";
 import { requestJson, sentence } from "../server";
 import { call, send } from "../worker";
 import { button, openSheet } from "./dialog";
 import { isSynced, LONGEST_WAIT_MS } from "./export";
-
-type Report = {
-  shapes: number;
-  constraints: number;
-  moved: number;
-  updated: number | null;
-  bounds: [Point, Point] | null;
-  notes: { text: string; count: number; examples: string[] }[];
-};
-type Answer = { report: Report; batch?: unknown; rejected?: string[] };
+import { type Answer, outcomeOf, previewOf } from "./import-report";
 
 const MOST_PARTS_UNDONE = "50000";
 const MAX_FILE_MIB = 128;
 const LEAST_MARGIN_MM = 50;
 const EXTENSIONS = ".drawio,.dio,.xml,.svg,.png,.csv,.tsv,.txt,.jsonl";
-
-function summary({ shapes, constraints, moved, updated }: Report): string {
-  if (updated !== null) return `Updated ${count(updated, "value")}.`;
-  if (shapes + constraints === 0) return "Nothing was added.";
-  const moves = moved > 0 ? ` Of those, ${moved} moved their follower.` : "";
-  return `Added ${count(shapes, "shape")} and ${count(constraints, "constraint")}.${moves}`;
-}
-
-function reportOf({ report, batch, rejected }: Answer): Child[] {
-  const note = ({ text, count, examples }: Report["notes"][number]) =>
-    h(
-      "details",
-      {},
-      h("summary", {}, `${text[0].toUpperCase()}${text.slice(1)} `, h("b", {}, `(${count})`)),
-      h("p", {}, examples.join(", ")),
-    );
-  return [
-    h("p", { testid: "import-summary" }, summary(report)),
-    ...(rejected ?? []).slice(0, 5).map((text) => h("p", { class: "error" }, text)),
-    report.notes.length > 0 &&
-      h("div", { class: "notes", testid: "import-notes" }, ...report.notes.map(note)),
-    !batch &&
-      rejected &&
-      h("p", { class: "note" }, "An import of this size is saved at once, and cannot be undone."),
-  ];
-}
+/** A file with any other name may be a part list. */
+const NOT_A_LIST = /\.(drawio|dio|xml|svg|png|jsonl)$/i;
+const ENCODINGS = {
+  "utf-8": "Unicode",
+  "windows-1252": "Western Europe (Windows-1252)",
+  "windows-1250": "Central Europe (Windows-1250)",
+  "windows-1257": "Baltic (Windows-1257)",
+  "windows-1251": "Cyrillic (Windows-1251)",
+  "windows-1253": "Greek (Windows-1253)",
+  "windows-1254": "Turkish (Windows-1254)",
+  "windows-1258": "Vietnamese (Windows-1258)",
+  macintosh: "Western Europe (Mac)",
+  shift_jis: "Japanese (Shift JIS)",
+  "euc-kr": "Korean (EUC-KR)",
+  gbk: "Simplified Chinese (GBK)",
+  big5: "Traditional Chinese (Big5)",
+  "utf-16le": "UTF-16 with no byte order mark",
+};
 
 function withMargin([left, top]: Point, [right, bottom]: Point): Rect {
   const [across, down] = [(right - left) / 20 + LEAST_MARGIN_MM, (bottom - top) / 8 + LEAST_MARGIN_MM];
@@ -68,7 +50,7 @@ async function importFile(file: File, options: Record<string, string>): Promise<
   if (answer.batch && !(await call("import", { text: JSON.stringify(answer.batch) })))
     throw new Error("the import was refused, and nothing has changed; close this to see why");
   const [min, max] = answer.report.bounds ?? [];
-  if (min && max) send("setView", withMargin(min, max), true);
+  if (min && max && !options.preview) send("setView", withMargin(min, max), true);
   return answer;
 }
 
@@ -90,11 +72,15 @@ export function showImport(dropped?: FileList): void {
     h("label", {}, "Millimetres to one pixel of the drawing", scale),
     h("label", {}, again, "Add another copy of pages that are here already"),
   );
+  const option = ([value, label]: [string, string]) => h("option", { value }, label);
+  const encoding = h("select", { testid: "import-encoding" }, ...Object.entries(ENCODINGS).map(option));
+  const encodingField = h("label", { hidden: true }, "The file’s encoding", encoding);
   const chosen = () => {
     const { name = "", size = 0 } = chooser.files?.[0] ?? {};
     const isTooLarge = size > MAX_FILE_MIB << 20;
     drawing.hidden = drawing.disabled = isTooLarge || /^$|\.(csv|tsv|jsonl)$/i.test(name);
-    [state.hidden, go.disabled] = [true, isTooLarge];
+    encodingField.hidden = isTooLarge || /^$|\.jsonl$/i.test(name);
+    [state.hidden, go.disabled, encoding.value] = [true, isTooLarge, "utf-8"];
     if (!isTooLarge) return;
     say(
       `This file is ${Math.ceil(size / 2 ** 20)} MiB, and the editor takes up to ${MAX_FILE_MIB}. `,
@@ -107,38 +93,65 @@ export function showImport(dropped?: FileList): void {
   const say = (text: string, tone = "note") =>
     Object.assign(state, { textContent: text, className: tone, hidden: false });
   const go = h("button", { class: "button primary", testid: "import-go" }, "Import");
-  const submit = async (event: Event) => {
-    event.preventDefault();
-    go.disabled = chooser.disabled = true;
-    say("Importing…", "note busy");
-    try {
-      const options = {
-        scale: drawing.hidden ? "1" : scale.value,
-        again: String(!drawing.hidden && again.checked),
-      };
-      const report = reportOf(await importFile(chooser.files?.[0] as File, options));
-      const done = button("Done", () => dialog.close(), { class: "primary", testid: "import-done" });
-      fill(form, ...report, h("footer", {}, done));
-      done.focus();
-    } catch (error) {
-      say(sentence(error), "error");
-      go.disabled = chooser.disabled = false;
-    }
-  };
-  const form = h(
-    "form",
-    { on: { submit } },
-    h(
-      "p",
-      { class: "note" },
-      "A draw.io drawing, a CSV part list or a Loft layout file. You can also drop one on the page.",
-    ),
+  const prompt =
+    "A draw.io drawing, a CSV part list or a Loft layout file. You can also drop one on the page.";
+  const choices = [
+    h("p", { class: "note" }, prompt),
     chooser,
     drawing,
+    encodingField,
     state,
     h("footer", {}, go),
-  );
-  const dialog = openSheet("Import", { testid: "import" }, form);
+  ];
+
+  /** An import goes on when its dialog is closed, so the dialog comes back to say how it ended. */
+  const show = (...content: Child[]) => {
+    fill(form, ...content);
+    if (!dialog.open) dialog = openSheet("Import", { testid: "import" }, form);
+    form.querySelector<HTMLElement>(".primary")?.focus();
+  };
+  const done = () => button("Done", () => dialog.close(), { class: "primary", testid: "import-done" });
+
+  async function run(asked: Record<string, string>): Promise<void> {
+    fill(form, ...choices);
+    go.disabled = chooser.disabled = true;
+    say(asked.preview ? "Comparing…" : "Importing…", "note busy");
+    const options = {
+      scale: drawing.hidden ? "1" : scale.value,
+      again: String(!drawing.hidden && again.checked),
+      encoding: encoding.value,
+      ...asked,
+    };
+    const answer = await importFile(chooser.files?.[0] as File, options).catch(sentence);
+    if (asked.preview && !dialog.open) return;
+    if (typeof answer === "string") {
+      say(answer, "error");
+      go.disabled = chooser.disabled = false;
+      show(...choices);
+    } else if (!asked.preview) show(...outcomeOf(answer), h("footer", {}, done()));
+    else if (answer.report.updated === null) await run({});
+    else offer(answer, asked.overwrite ?? "false");
+  }
+
+  function offer({ report, fingerprint = "" }: Answer, overwrite: string): void {
+    const apply = () => run({ overwrite, expect: fingerprint });
+    const replace = () => run({ overwrite: "true", preview: "true" });
+    const buttons = [
+      report.clashed > 0 && button("Use the list’s values…", replace, { testid: "import-overwrite" }),
+      !!report.updated && button("Cancel", () => dialog.close(), { testid: "import-cancel" }),
+      report.updated
+        ? button("Make the changes", apply, { class: "primary", testid: "import-apply" })
+        : done(),
+    ];
+    show(...previewOf(report), h("footer", {}, ...buttons));
+  }
+
+  const submit = (event: Event) => {
+    event.preventDefault();
+    void run(NOT_A_LIST.test(chooser.files?.[0].name ?? "") ? {} : { preview: "true" });
+  };
+  const form: HTMLFormElement = h("form", { on: { submit } }, ...choices);
+  let dialog = openSheet("Import", { testid: "import" }, form);
   if (!dropped) return;
   chooser.files = dropped;
   chosen();

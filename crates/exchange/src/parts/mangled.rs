@@ -1,0 +1,158 @@
+//! Cells that a spreadsheet wrote, and its user did not.
+
+use encoding_rs::WINDOWS_1252;
+
+/// What Excel saves for a formula that failed: in English, then its commonest in German, French, Dutch, the Nordic
+/// languages, Italian, Spanish and Polish.
+const FORMULA_ERRORS: &str = "#N/A #REF! #VALUE! #NAME? #DIV/0! #NUM! #NULL! #SPILL! #CALC! #ERROR! \
+    #NV #BEZUG! #WERT! #VALEUR! #NOM? #N/B #VERW! #WAARDE! #I/T #VERDI! #SAKNAS! #PUUTTUU! #N/D #N/D!";
+/// The months as spreadsheets shorten them in those languages.
+const MONTHS: [&str; 12] = [
+    "jan january janv gen ene sty tammi",
+    "feb february févr lut helmi",
+    "mar march mär mrz märz mars mrt maalis",
+    "apr april avr abr kwi huhti",
+    "may mai mei maj mag touko",
+    "jun june juni juin giu cze kesä",
+    "jul july juli juil lug lip heinä",
+    "aug august août ago sie elo",
+    "sep sept september set wrz syys",
+    "oct october okt ott paź loka",
+    "nov november lis marras",
+    "dec december dez déc des dic gru joulu",
+];
+const DITTOS: [&str; 12] = ["\"", "\"\"", "''", "“", "”", "„", "〃", "-\"-", "-„-", "ditto", "dito", "do."];
+/// A spreadsheet keeps this many digits of a number, and shows at least this many of a fraction that it rounds.
+const KEPT_DIGITS: usize = 15;
+const SHOWN_DIGITS: usize = 8;
+/// Its numbers for the days from 1900 to 2099 that have five digits.
+const DAY_NUMBERS: std::ops::Range<u32> = 10_000..73_051;
+
+/// A column that is too narrow is saved as `####`, and LibreOffice has errors such as `Err:502`.
+pub fn is_formula_error(cell: &str) -> bool {
+    let is_overflow = cell.len() > 2 && cell.bytes().all(|byte| byte == b'#');
+    is_overflow
+        || cell.starts_with('#') && FORMULA_ERRORS.split(' ').any(|error| error == cell)
+        || cell.strip_prefix("Err:").is_some_and(|code| code.parse::<u16>().is_ok())
+}
+
+/// Two ditto marks side by side are read as quotes round the separator.
+pub fn is_ditto(cell: &str) -> bool {
+    matches!(cell, "," | ";" | "|") || DITTOS.iter().any(|ditto| ditto.eq_ignore_ascii_case(cell))
+}
+
+/// Whether `cell` is what a spreadsheet makes of `old`, or is a form that only a spreadsheet writes.
+pub fn is_mangled(old: &str, cell: &str) -> bool {
+    let is_truth = matches!(cell, "TRUE" | "FALSE") && old.eq_ignore_ascii_case(cell);
+    is_truth || is_renumbered(old, cell) || is_dated(old, cell)
+}
+
+/// Whether `cell` is `old` with its accents lost, by saving or opening it in the wrong encoding.
+pub fn is_garbled(old: &str, cell: &str) -> bool {
+    let is_lost = |(was, is): (char, char)| was == is || !was.is_ascii() && matches!(is, '?' | '\u{fffd}');
+    !old.is_ascii()
+        && (old.chars().count() == cell.chars().count() && old.chars().zip(cell.chars()).all(is_lost)
+            || WINDOWS_1252.decode_without_bom_handling(old.as_bytes()).0 == cell)
+}
+
+/// What a spreadsheet could take a text to be worth, with a decimal point or a decimal comma.
+fn worths(text: &str) -> Vec<f64> {
+    if let Some(inner) = text.strip_prefix('(').and_then(|rest| rest.strip_suffix(')')) {
+        return worths(inner.trim_matches(['(', ')'])).into_iter().map(|worth| -worth).collect();
+    }
+    if let Some((above, below)) = text.split_once('/') {
+        let (whole, above) = above.split_once(' ').unwrap_or(("0", above));
+        let parts = [whole, above, below].map(|part| part.parse::<u32>().map(f64::from));
+        return if let [Ok(whole), Ok(above), Ok(below)] = parts {
+            vec![whole + above / below]
+        } else {
+            vec![]
+        };
+    }
+    let scale = if text.ends_with('%') { 0.01 } else { 1.0 };
+    let bare = text.trim_matches(['%', '$', '€', '£', ' ']).replace([' ', '\u{a0}', '\u{202f}'], "");
+    let readings = [(',', '.'), ('.', ',')].into_iter().filter_map(|(thousands, decimal)| {
+        let mut groups = bare.split(decimal).next()?.split(thousands).skip(1);
+        let is_sound = groups.all(|group| group.len() == 3)
+            && !bare.split_once(decimal).is_some_and(|it| it.1.contains(thousands));
+        is_sound.then(|| bare.replace(thousands, "").replace(decimal, ".").parse::<f64>().ok())?
+    });
+    readings.filter(|worth| worth.is_finite()).map(|worth| worth * scale).collect()
+}
+
+/// `00420` becomes `420`, `4711.10` becomes `4711.1`, and a long number is rounded or becomes `1.23457E+14`.
+fn is_renumbered(old: &str, cell: &str) -> bool {
+    let now = worths(cell);
+    let digits = |text: &str| text.replace(|char: char| !char.is_ascii_digit(), "").trim_matches('0').len();
+    let is_whole = cell.bytes().all(|byte| byte.is_ascii_digit());
+    let is_cut =
+        is_whole && cell.len() > KEPT_DIGITS + 1 && digits(cell) <= KEPT_DIGITS && !cell.starts_with('0');
+    let has_exponent = ["E+", "e+"].iter().any(|sign| cell.contains(sign));
+    if !now.is_empty() && (is_cut || has_exponent) {
+        return true;
+    }
+    // No spreadsheet adds zeros in front, or to a fraction: that is someone putting them back.
+    let is_padded = cell.starts_with('0')
+        && cell.trim_start_matches('0') == old.trim_start_matches('0')
+        && cell.len() > old.len()
+        || old.contains(['.', ','])
+            && cell.strip_prefix(old).is_some_and(|rest| rest.bytes().all(|it| it == b'0'));
+    let tolerance = match digits(cell) {
+        same if same == digits(old) && same > KEPT_DIGITS => return false,
+        fewer if fewer < digits(old) && fewer >= SHOWN_DIGITS && !is_whole => 10f64.powi(1 - fewer as i32),
+        fewer if fewer < digits(old) && digits(old) > KEPT_DIGITS => 1e-14,
+        _ => 4e-16,
+    };
+    let is_near = |was: &f64| now.iter().any(|is| (was - is).abs() <= was.abs() * tolerance);
+    !is_padded && worths(old).iter().any(is_near)
+}
+
+/// The numbers of a text that could be a date or a time, with a month's name as its number, and whether it has one.
+fn date_parts(text: &str) -> Option<(Vec<u32>, bool)> {
+    let chars = Vec::from_iter(text.to_lowercase().chars().take(41));
+    let (mut numbers, mut is_named) = (Vec::new(), false);
+    let class = |char: &char| (char.is_ascii_digit(), char.is_alphabetic());
+    for run in chars.chunk_by(|a, b| class(a) == class(b)).map(String::from_iter) {
+        match MONTHS.iter().position(|names| names.split(' ').any(|name| name == run)) {
+            Some(month) if !std::mem::replace(&mut is_named, true) => numbers.push(month as u32 + 1),
+            _ if matches!(&*run, "am" | "pm" | "年" | "月" | "日")
+                || run.chars().all(|it| " -/.:,".contains(it)) => {}
+            _ => numbers.push(run.parse().ok().filter(|_| run.len() <= 4)?),
+        }
+    }
+    (chars.len() <= 40 && numbers.len() >= 2).then_some((numbers, is_named))
+}
+
+/// `10-12` becomes `12-Oct`, `10/12/2027` or `46672`, `MAR1` becomes `01-Mar`, and `1:50` becomes `01:50:00`.
+fn is_dated(old: &str, cell: &str) -> bool {
+    let was = date_parts(old).filter(|(numbers, _)| numbers.len() <= 3).map(|(numbers, _)| numbers);
+    let Some((mut now, is_named)) = date_parts(cell) else {
+        let is_number = !old.contains('/') && !worths(old).is_empty();
+        let is_date = |was: Vec<u32>| !is_number && was.iter().any(|part| (1..=12).contains(part));
+        return was.is_some_and(is_date)
+            && cell.len() == 5
+            && cell.parse().is_ok_and(|day| DAY_NUMBERS.contains(&day));
+    };
+    // People write part numbers in capitals, and spreadsheets do not write months so.
+    if is_named && now.len() == 2 && cell.contains(['-', '.']) && cell.contains(char::is_lowercase) {
+        return true;
+    }
+    let Some(was) = was else { return false };
+    let is_full = is_named || now.len() >= 3 || cell.contains(':') || cell.contains('月');
+    let has_all = was.iter().all(|part| {
+        let found = now.iter().position(|it| it == part || *it.max(part) >= 1900 && it % 100 == part % 100);
+        found.map(|index| now.remove(index)).is_some()
+    });
+    // All that a spreadsheet adds is this year, the first of the month, and zeros in a time.
+    let is_added = |&part: &u32| part <= 1 || (20..100).contains(&part) || (1900..2100).contains(&part);
+    let has_year = cell.contains('/')
+        || cell.contains(':')
+        || cell.split(|it: char| !it.is_ascii_digit()).any(|run| run.len() == 4);
+    // Only a date with a year is put in another order.
+    let is_shuffled = now.is_empty() && !is_named && !has_year && cell.len() == old.len();
+    is_full
+        && has_all
+        && !is_shuffled
+        && now.iter().all(is_added)
+        && (now.is_empty() || is_named || has_year || cell.len() == 8)
+}

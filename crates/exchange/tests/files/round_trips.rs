@@ -1,0 +1,103 @@
+//! A list is exported, edited, and imported again, while colleagues go on working.
+
+use super::*;
+
+fn plant() -> (Layout, String) {
+    let lines = r#"{"shape":"V1","kind":"valve","label":"Inlet","part":"K-1"}
+        {"shape":"V2","kind":"valve","label":"Outlet\nV1,see","part":"00420"}
+        {"shape":"P1","kind":"pipe","x2":900.5,"bore":60.325}
+        {"shape":"P2","kind":"pipe"}
+        {"shape":"Tag","kind":"text"}
+        {"constraint":"tag","eq":"Tag.label = V1.part"}
+        {"constraint":"bore","eq":"P2.bore = P1.bore"}"#;
+    let (layout, _) = open("plant.jsonl", lines);
+    let list = export(&layout, Format::Csv, None);
+    (layout, list)
+}
+
+fn colleague(layout: &mut Layout, attribute: &str, text: &str) {
+    let values = vec![(attribute.into(), Value::Text(text.into()))];
+    layout.author(Writer::from_random(2), 0, &Request::Set { values }).unwrap();
+}
+
+fn listed(changes: &[loft_exchange::Change]) -> Vec<String> {
+    changes.iter().map(|it| format!("{} {}: {} > {}", it.line, it.attribute, it.from, it.to)).collect()
+}
+
+#[test]
+fn only_the_cells_that_its_user_changed_are_written() {
+    let (mut layout, list) = plant();
+    colleague(&mut layout, "V1.part", "K-2");
+    colleague(&mut layout, "P1.label", "Suction");
+    let report = import(&mut layout, "parts.csv", list.replace("Inlet", "Sea chest")).unwrap();
+    assert_eq!((listed(&report.changes), report.clashed), (vec!["2 V1.label: Inlet > Sea chest".into()], 0));
+    assert_eq!(["V1.part", "Tag.label", "P1.label"].map(|it| text(&layout, it)), ["K-2", "K-2", "Suction"]);
+    assert!(note(&report, "newer values kept").contains("(3): V1.part on line 2"));
+}
+
+#[test]
+fn a_value_that_both_changed_is_a_clash_until_it_is_overwritten() {
+    let (mut layout, list) = plant();
+    let list = list.replace("Inlet,K-1", "Sea chest,K-3");
+    colleague(&mut layout, "Tag.label", "K-2");
+    colleague(&mut layout, "V1.label", "Sea chest");
+    let report = import(&mut layout, "parts.csv", &list).unwrap();
+    assert_eq!((listed(&report.clashes), report.updated), (vec!["2 V1.part: K-2 > K-3".into()], Some(0)));
+
+    let options = ImportOptions { overwrite: true, ..ImportOptions::default() };
+    let report = import_with(&mut layout, "parts.csv", list.as_bytes(), options).unwrap();
+    assert_eq!((report.clashed, report.updated, &*text(&layout, "Tag.label")), (0, Some(1), "K-3"));
+}
+
+#[test]
+fn a_second_import_changes_nothing() {
+    let (mut layout, list) = plant();
+    let list = list.replacen("K-1", "K-2", 1).replacen("60.325", "76.1", 1);
+    for updated in [2, 0, 0] {
+        let report = import(&mut layout, "parts.csv", &list).unwrap();
+        assert_eq!((report.updated, report.clashed), (Some(updated), 0));
+        assert_eq!((&*text(&layout, "Tag.label"), numbers(&layout, "P2", ["bore"])), ("K-2", [76.1]));
+    }
+}
+
+#[test]
+fn tied_cells_that_disagree_are_not_written() {
+    let (mut layout, list) = plant();
+    let both = list.replacen("K-1", "K-2", 1).replacen("K-1", "K-3", 1);
+    for list in [&*both, "id,label,part\nV1,,K-2\nTag,K-1,\n", "id,bore\nP1,80\nP2,90\n"] {
+        let report = import(&mut layout, "parts.csv", list).unwrap();
+        assert!(report.updated == Some(0) && report.notes[0].text.contains("tied"), "{report:?}");
+    }
+    let report = import(&mut layout, "parts.csv", "id,label,part,bore\nV1,,K-2\nTag,K-2\nP1,,,80\nP2,,,80\n");
+    assert_eq!(report.unwrap().updated, Some(4));
+}
+
+#[test]
+fn a_spreadsheet_may_save_the_list_in_its_own_way() {
+    let (mut layout, list) = plant();
+    colleague(&mut layout, "V1.label", "Newer");
+    for decimal in [".", ","] {
+        let mut reader = csv::ReaderBuilder::new().has_headers(false).from_reader(list.as_bytes());
+        let mut rows = Vec::from_iter(reader.records().map(Result::unwrap));
+        rows[1..].reverse();
+        let cell = |cell: &str| format!("\"{}\"", cell.replace('.', decimal).replace('\n', "\r\n"));
+        let lines = rows.iter().map(|row| Vec::from_iter(row.iter().rev().map(cell)).join(";"));
+        let report = import(&mut layout, "parts.csv", Vec::from_iter(lines).join("\n")).unwrap();
+        assert_eq!((report.updated, report.notes.len()), (Some(0), 1), "{report:?}");
+    }
+}
+
+#[test]
+fn an_edit_that_is_not_made_is_reported() {
+    let (mut layout, list) = plant();
+    for (from, to, cause) in [
+        ("Inlet", "", "an emptied cell"),
+        ("900.5", "950", "which a list cannot change"),
+        ("00420", "420", "turned them into numbers"),
+        ("60.325", "60325", "turned them into numbers"),
+        ("\nP2,", "\nP1,", "which a list cannot change"),
+    ] {
+        let report = import(&mut layout, "parts.csv", list.replace(from, to)).unwrap();
+        assert!(report.updated == Some(0) && report.notes[0].text.contains(cause), "{report:?}");
+    }
+}

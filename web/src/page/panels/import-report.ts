@@ -1,0 +1,84 @@
+/** What an import would do, or has done. */
+
+import type { Point } from "../../model/calls";
+import { count } from "../../model/words";
+import { type Child, h } from "../dom";
+
+type Change = { attribute: string; line: number; from: string; to: string };
+export type Report = {
+  shapes: number;
+  constraints: number;
+  moved: number;
+  updated: number | null;
+  changes: Change[];
+  clashed: number;
+  clashes: Change[];
+  bounds: [Point, Point] | null;
+  notes: { text: string; count: number; examples: string[] }[];
+};
+export type Answer = { report: Report; fingerprint?: string; batch?: unknown; rejected?: string[] };
+
+function summary({ shapes, constraints, moved, updated }: Report): string {
+  if (updated !== null) return `Updated ${count(updated, "value")}.`;
+  if (shapes + constraints === 0) return "Nothing was added.";
+  const moves = moved > 0 ? ` Of those, ${moved} moved their follower.` : "";
+  return `Added ${count(shapes, "shape")} and ${count(constraints, "constraint")}.${moves}`;
+}
+
+function notesOf({ notes }: Report): Child {
+  const note = ({ text, count, examples }: Report["notes"][number]) =>
+    h(
+      "details",
+      {},
+      h("summary", {}, `${text[0].toUpperCase()}${text.slice(1)} `, h("b", {}, `(${count})`)),
+      h("p", {}, examples.join(", ")),
+    );
+  return notes.length > 0 && h("div", { class: "notes", testid: "import-notes" }, ...notes.map(note));
+}
+
+function tableOf(changes: Change[], total: number, testid: string): Child {
+  const row = (tag: "th" | "td", cells: string[]) => h("tr", {}, ...cells.map((cell) => h(tag, {}, cell)));
+  const rows = changes.map(({ line, attribute, from, to }) => row("td", [String(line), attribute, from, to]));
+  const head = h("thead", {}, row("th", ["Line", "Attribute", "The layout has", "The list has"]));
+  const rest = total - changes.length;
+  return (
+    total > 0 &&
+    h(
+      "div",
+      { class: "changes", tabindex: 0 },
+      h("table", {}, head, h("tbody", { testid }, ...rows)),
+      rest > 0 && h("p", { class: "note" }, `And ${count(rest, "more value")}.`),
+    )
+  );
+}
+
+function clashesOf({ clashed, clashes }: Report, fate: string): Child[] {
+  const text = `Someone has also changed ${count(clashed, "value")} since the list was exported. ${fate}`;
+  return [clashed > 0 && h("p", { class: "caution" }, text), tableOf(clashes, clashed, "import-clashes")];
+}
+
+export function previewOf(report: Report): Child[] {
+  const updated = report.updated ?? 0;
+  return [
+    h(
+      "p",
+      { testid: "import-preview" },
+      updated ? `The list will change ${count(updated, "value")}.` : "The list changes nothing.",
+    ),
+    tableOf(report.changes, updated, "import-changes"),
+    ...clashesOf(report, "What the layout has will stay."),
+    notesOf(report),
+  ];
+}
+
+export function outcomeOf({ report, batch, rejected }: Answer): Child[] {
+  return [
+    h("p", { testid: "import-summary" }, summary(report)),
+    ...(rejected ?? []).slice(0, 5).map((text) => h("p", { class: "error" }, text)),
+    ...clashesOf(report, "What the layout has was kept."),
+    notesOf(report),
+    !batch &&
+      rejected &&
+      h("p", { class: "note" }, "An import of this size is saved at once, and cannot be undone."),
+  ];
+}
