@@ -15,6 +15,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use crate::equation::{Outcome, Rule};
+use crate::forms::SHAPE_BYTES;
 use crate::registry::Registry;
 use crate::{Id, Layout, Refusal, Template};
 
@@ -49,11 +50,16 @@ pub(crate) struct Checks {
     rules: FxHashMap<Template, (Arc<Compiled>, usize)>,
     /// Each shape, with each check that names it.
     naming: BTreeSet<(u32, u32)>,
+    rules_bytes: usize,
 }
 
 impl Checks {
     pub fn len(&self) -> usize {
         self.registry.len()
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.registry.size_bytes() + self.rules_bytes + self.naming.len() * SHAPE_BYTES
     }
 
     pub fn get(&self, check: u32) -> &Check {
@@ -103,7 +109,10 @@ impl Checks {
     fn insert(&mut self, check: Check, name: &str) {
         match self.rules.get_mut(&check.compiled.template) {
             Some((_, uses)) => *uses += 1,
-            None => drop(self.rules.insert(check.compiled.template.clone(), (check.compiled.clone(), 1))),
+            None => {
+                self.rules_bytes += check.compiled.template.size_bytes();
+                self.rules.insert(check.compiled.template.clone(), (check.compiled.clone(), 1));
+            }
         }
         let slot = self.slab.insert(check);
         self.naming.extend(self.slab[slot].shapes.iter().map(|&shape| (shape, slot)));
@@ -119,6 +128,7 @@ impl Checks {
         let (_, uses) = self.rules.get_mut(&compiled.template).expect("a template in use");
         *uses -= 1;
         if *uses == 0 {
+            self.rules_bytes -= compiled.template.size_bytes();
             self.rules.remove(&compiled.template);
         }
         self.registry.remove(check, *id);

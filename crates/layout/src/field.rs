@@ -37,6 +37,12 @@ static BOX: [Field; 6] = [Field::X, Field::Y, Field::W, Field::H, Field::Label, 
 static PIPE: [Field; 7] =
     [Field::X1, Field::Y1, Field::X2, Field::Y2, Field::Bore, Field::Label, Field::Part];
 
+impl AsRef<str> for Field {
+    fn as_ref(&self) -> &str {
+        self.name()
+    }
+}
+
 impl Field {
     /// The fields that every shape of a kind has.
     pub fn standard(kind: &str) -> &'static [Self] {

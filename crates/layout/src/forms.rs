@@ -8,6 +8,9 @@ use rustc_hash::FxHashMap;
 use crate::equation::{Form, compile};
 use crate::{Refusal, Template};
 
+/// About what it takes to store that an equation names a shape.
+pub(crate) const SHAPE_BYTES: usize = 2;
+
 #[derive(Clone)]
 struct Entry {
     template: Arc<Template>,
@@ -20,6 +23,8 @@ pub(crate) struct Forms {
     by_template: FxHashMap<Arc<Template>, RelationId>,
     /// By relation.
     entries: Vec<Option<Entry>>,
+    /// About what it takes to store the templates, and the shapes of each use.
+    pub size_bytes: usize,
 }
 
 impl Forms {
@@ -31,6 +36,7 @@ impl Forms {
         }
         let form = compile(template)?;
         let (relation, template) = (solver.add_relation(form.relation.clone()), Arc::new(template.clone()));
+        self.size_bytes += template.size_bytes() + form.shapes * SHAPE_BYTES;
         self.by_template.insert(template.clone(), relation);
         self.entries.resize(self.entries.len().max(relation.0 as usize + 1), None);
         self.entries[relation.0 as usize] = Some(Entry { template, form, uses: 1 });
@@ -40,14 +46,18 @@ impl Forms {
     /// Takes one more use.
     #[inline]
     pub fn share(&mut self, relation: RelationId) {
-        self.entries[relation.0 as usize].as_mut().expect("a template in use").uses += 1;
+        let entry = self.entries[relation.0 as usize].as_mut().expect("a template in use");
+        entry.uses += 1;
+        self.size_bytes += entry.form.shapes * SHAPE_BYTES;
     }
 
     /// Gives one use back.
     pub fn release(&mut self, solver: &mut Solver, relation: RelationId) {
         let entry = self.entries[relation.0 as usize].as_mut().expect("a template in use");
         entry.uses -= 1;
+        self.size_bytes -= entry.form.shapes * SHAPE_BYTES;
         if entry.uses == 0 {
+            self.size_bytes -= entry.template.size_bytes();
             self.by_template.remove(&entry.template);
             self.entries[relation.0 as usize] = None;
             solver.remove_relation(relation);

@@ -42,6 +42,7 @@ mod registry;
 mod request;
 mod ruling;
 mod shapes;
+mod size;
 mod slices;
 mod snapshot;
 mod trailing;
@@ -67,6 +68,7 @@ pub use ruling::{
     Belated, Correction, MAX_NAMED, REJECTIONS_KEPT_US, Rejection, Ruling, Standing, Verdict, Verdicts,
 };
 pub use shapes::outline::Outline;
+pub use size::MAX_LAYOUT_BYTES;
 pub use slices::SLICES;
 pub use snapshot::SNAPSHOT_VERSION;
 pub use trailing::{AnnalsError, Library, Retention, Settlement, Trailing, Understudy, Volume};

@@ -11,6 +11,7 @@ use crate::Id;
 use crate::edit::MAX_NAME_BYTES;
 use crate::identities::Identities;
 
+const IDENTITY_BYTES: usize = 8;
 const NAMES_A_PAGE: usize = 64;
 const _: () = assert!(NAMES_A_PAGE * MAX_NAME_BYTES <= u16::MAX as usize);
 
@@ -29,6 +30,11 @@ pub(crate) struct Registry<const HASH_ALL: bool> {
 impl<const HASH_ALL: bool> Registry<HASH_ALL> {
     pub fn len(&self) -> usize {
         self.by_id.len()
+    }
+
+    /// About what it takes to store every id and identity.
+    pub fn size_bytes(&self) -> usize {
+        self.names.size_bytes() + self.len() * IDENTITY_BYTES
     }
 
     pub fn reserve(&mut self, more: usize, id_of: impl Fn(u32) -> Id) {

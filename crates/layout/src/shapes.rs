@@ -65,6 +65,11 @@ impl Shapes {
         self.registry.len()
     }
 
+    /// About what it takes to store all but their values.
+    pub fn size_bytes(&self) -> usize {
+        self.registry.size_bytes() + self.kinds.size_bytes + self.fields.size_bytes
+    }
+
     pub fn reserve(&mut self, more: usize, further: usize) {
         self.slab.reserve(more);
         self.further.reserve(further);

@@ -197,7 +197,10 @@ impl Run {
     fn compare_merge(&mut self) {
         let [first, second] = [0; 2].map(|_| self.copies.choose(&mut self.random).unwrap());
         let mut merged = Layout::load(&first.layout.checkpoint()).unwrap();
-        assert_eq!(merged.digest(), first.layout.digest());
+        assert_eq!(
+            (merged.digest(), merged.size_bytes()),
+            (first.layout.digest(), first.layout.size_bytes())
+        );
         // The patch is made for some earlier state of the first.
         let (mut earlier, count) = (Copy::default(), self.random.random_range(0..=first.seen.len()));
         earlier.receive(&self.history, &first.seen, count, &mut self.random);

@@ -1,6 +1,8 @@
 //! Edits at the limits, and those that would make every copy slow for good.
 
-use loft_layout::{Edit, Layout, MAX_NAME_BYTES, Reason, Request, Value, Writer};
+use loft_layout::{
+    Edit, Layout, MAX_LAYOUT_BYTES, MAX_NAME_BYTES, MAX_TEXT_BYTES, Reason, Request, Value, Writer,
+};
 
 fn set(numbers: std::ops::Range<u64>) -> Request {
     Request::Set { values: numbers.map(|number| (format!("A.f{number}"), Value::Number(1))).collect() }
@@ -38,4 +40,37 @@ fn the_longest_id_made_twice_at_once_shows_as_two_that_can_be_made_again() {
         again.author(Writer::from_random(3), 6, &create(&shape.name())).unwrap();
     }
     assert_eq!(again.shape_count(), 2);
+}
+
+#[test]
+fn a_full_layout_refuses_growth_takes_all_else_and_still_opens_when_others_overfill_it() {
+    let text = |length| Value::Text("x".repeat(length).into());
+    let labelled = |index: usize| Request::Create {
+        shape: format!("S{index}"),
+        kind: "box".into(),
+        values: vec![("label".into(), text(MAX_TEXT_BYTES))],
+    };
+    let set = |attribute: &str, value| Request::Set { values: vec![(attribute.into(), value)] };
+    let author = |layout: &mut Layout, request: Request| layout.author(Writer::from_random(1), 1, &request);
+    let mut layout = Layout::new();
+    let batch = Request::Batch((100_000..100_010).map(labelled).collect());
+    let concurrent = Layout::new().author(Writer::from_random(2), 1, &batch).unwrap().edit;
+    let refusal = (0..).find_map(|index| author(&mut layout, labelled(index)).err()).unwrap();
+    assert!(refusal.reason == Reason::Limit && refusal.message.contains("the layout is full"), "{refusal}");
+    assert!((MAX_LAYOUT_BYTES - 2 * MAX_TEXT_BYTES..=MAX_LAYOUT_BYTES).contains(&layout.size_bytes()));
+
+    layout.apply(&concurrent);
+    let mut layout = Layout::load(&layout.snapshot()).unwrap();
+    assert!(layout.size_bytes() > MAX_LAYOUT_BYTES);
+    let define =
+        Request::Define { constraint: "c".into(), eq: "S1.x = S2.x".into(), adjust: None, computes: None };
+    for growth in [set("S1.part", text(1)), set("S1.more", Value::Number(1)), define] {
+        assert_eq!(author(&mut layout, growth).unwrap_err().reason, Reason::Limit);
+    }
+    author(&mut layout, set("S1.x", Value::Number(5))).unwrap();
+    author(&mut layout, set("S1.label", text(3))).unwrap();
+    for index in 2..13 {
+        author(&mut layout, Request::Delete { shape: format!("S{index}") }).unwrap();
+    }
+    author(&mut layout, labelled(2)).unwrap();
 }

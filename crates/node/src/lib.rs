@@ -34,6 +34,7 @@ mod process;
 mod register;
 mod relay;
 mod restart;
+mod size;
 mod socket;
 mod status;
 mod supervisor;

@@ -193,6 +193,7 @@ async fn serve(options: Options) -> Result<Ending> {
         std::thread::Builder::new().name("engine".into()).spawn(|| give_up.send(supervisor.run()))?;
         let presence = crate::presence::start(&node)?;
         presence.watch_servers();
+        tokio::spawn(crate::size::measure(node.clone()));
         http::router(&node, &presence)
     } else {
         crate::relay::start(&node, inputs)?

@@ -35,6 +35,8 @@ pub struct NodeStatus {
     pub problem: Option<String>,
     /// The server's own account. There is none while its data folder is being read, or cannot be written.
     pub server: Option<loft_server::Status>,
+    /// The size of a server's layout, as it is counted against its limit.
+    pub layout_bytes: Option<u64>,
     /// A relay's own account. Its `server` counts among the servers of its site.
     pub relay: Option<loft_relay::Status>,
     /// The forks of the last hour, if it is a server.
@@ -95,6 +97,7 @@ async fn of(node: &Node) -> NodeStatus {
         memory_bytes: memory_stats::memory_stats().map_or(0, |memory| memory.physical_mem as u64),
         problem,
         forks: server.iter().flat_map(|server| recent_forks(node, server)).collect(),
+        layout_bytes: server.as_ref().map(|_| crate::size::layout_bytes()),
         server,
         relay,
         settled_digest: None,

@@ -2,6 +2,8 @@
 
 use crate::{Priority, Rank, Solver};
 
+const WRITE_BYTES: usize = 8;
+
 /// The handle of an attribute.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Attr(pub(crate) u32);
@@ -34,13 +36,18 @@ impl Solver {
     #[inline]
     pub fn add_attributes(&mut self, owner: u32, priority: Priority, values: &[(i64, bool)]) -> Attr {
         self.changed += values.len();
+        self.wish_bytes +=
+            values.iter().map(|&(raw, text)| WRITE_BYTES + self.text_bytes(text, raw)).sum::<usize>();
         self.graph.attributes.add(owner, priority, values)
     }
 
     /// Removes a run of attributes that no constraint names.
     pub fn remove_attributes(&mut self, first: Attr, count: usize) {
         for index in 0..count {
-            self.node_of(first.nth(index)).into_iter().for_each(|node| self.remove_node(node));
+            let attr = first.nth(index);
+            self.store_keep(attr, None);
+            self.wish_bytes -= WRITE_BYTES + self.text_bytes(self.is_text(attr), self.written(attr).0);
+            self.node_of(attr).into_iter().for_each(|node| self.remove_node(node));
         }
         self.graph.attributes.remove(first, count);
     }
@@ -71,6 +78,9 @@ impl Solver {
     /// Replaces the attribute's write, even with a weaker one.
     pub fn write(&mut self, attr: Attr, value: i64, priority: Priority) {
         let before = self.graph.attributes.wish(attr);
+        if self.is_text(attr) {
+            self.count_replaced_text(self.written(attr).0, value);
+        }
         self.graph.attributes.store_write(attr, (value, priority));
         self.after_wish(attr, before);
     }
@@ -78,8 +88,30 @@ impl Solver {
     /// Replaces or clears the attribute's keep.
     pub fn set_keep(&mut self, attr: Attr, keep: Option<Keep>) {
         let before = self.graph.attributes.wish(attr);
-        self.graph.attributes.store_keep(attr, keep);
+        self.store_keep(attr, keep);
         self.after_wish(attr, before);
+    }
+
+    pub(crate) fn store_keep(&mut self, attr: Attr, keep: Option<Keep>) {
+        if self.is_text(attr) {
+            let [old, new] = [self.keep(attr), keep].map(|keep| keep.map_or(0, |keep| keep.value));
+            self.count_replaced_text(old, new);
+        }
+        self.graph.attributes.store_keep(attr, keep);
+    }
+
+    /// About what it takes to store every write, with the texts of writes and keeps in full.
+    pub fn wish_bytes(&self) -> usize {
+        self.wish_bytes
+    }
+
+    fn count_replaced_text(&mut self, old: i64, new: i64) {
+        self.wish_bytes = self.wish_bytes + self.text_bytes(true, new) - self.text_bytes(true, old);
+    }
+
+    #[inline]
+    fn text_bytes(&self, is_text: bool, raw: i64) -> usize {
+        if is_text { self.texts.get(raw).map_or(0, str::len) } else { 0 }
     }
 
     fn after_wish(&mut self, attr: Attr, before: (Rank, i64)) {

@@ -102,7 +102,7 @@ impl Solver {
         let on_output =
             keep.filter(|&(attr, _)| freed.is_some_and(|(node, _)| self.graph.nodes[node].attr() == attr));
         if let Some((attr, keep)) = on_output {
-            self.graph.attributes.store_keep(attr, Some(keep));
+            self.store_keep(attr, Some(keep));
         }
         if let Some((node, rank)) = freed {
             self.plan_removal(con.0, node, rank);

@@ -103,6 +103,7 @@ pub struct Solver {
     plan_steps: usize,
     /// Attributes that have changed since the last solve.
     changed: usize,
+    wish_bytes: usize,
     /// The strings that text values stand for.
     pub texts: Texts,
 }

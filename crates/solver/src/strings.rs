@@ -59,6 +59,7 @@ impl<const SLOTS: usize> Page<SLOTS> {
 pub struct Arena<const SLOTS: usize> {
     pages: Pile<Page<SLOTS>>,
     index: HashTable<u32>,
+    size_bytes: usize,
 }
 
 /// A hash under which keys that differ only in a small `step` lie side by side in a table.
@@ -94,6 +95,11 @@ impl<const SLOTS: usize> Arena<SLOTS> {
         self.index.iter_hash(hash_of(text)).copied().filter(move |&slot| self.get(slot) == text)
     }
 
+    /// The length of all its strings.
+    pub fn size_bytes(&self) -> usize {
+        self.size_bytes
+    }
+
     /// Makes room for more strings.
     pub fn reserve(&mut self, more: usize) {
         self.pages.reserve(more.div_ceil(SLOTS));
@@ -109,6 +115,7 @@ impl<const SLOTS: usize> Arena<SLOTS> {
             self.pages.push(Page { text: String::with_capacity(likely), ends: [0; SLOTS], filled: 0 });
         }
         self.pages[slot / SLOTS as u32].replace(slot as usize % SLOTS, text);
+        self.size_bytes += text.len();
         self.index.insert_unique(hash_of(text), slot, |&slot| hash_of(text_at(&self.pages, slot)));
     }
 
@@ -118,6 +125,7 @@ impl<const SLOTS: usize> Arena<SLOTS> {
         {
             entry.remove();
         }
+        self.size_bytes -= self.get(slot).len();
         self.pages[slot / SLOTS as u32].replace(slot as usize % SLOTS, "");
     }
 }

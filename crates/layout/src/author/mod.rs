@@ -69,10 +69,12 @@ impl Layout {
             ));
         }
         self.solve();
+        let bytes_before = self.size_bytes();
         let context = Context::new(Priority::new(time, writer.get(), 0));
         let (ops, undo, templates) = Default::default();
         let mut draft = Draft { layout: self, context, ops, undo, templates, changed: 0, moved: 0 };
         let outcome = draft.request(request, 0).and_then(|()| draft.check_size());
+        let outcome = outcome.and_then(|()| draft.layout.check_growth(bytes_before));
         let outcome = outcome.and_then(|()| if keep { draft.note_heard(writer) } else { Ok(()) });
         if outcome.is_err() || !keep {
             draft.roll_back();

@@ -52,6 +52,12 @@ fn rewrite(
 }
 
 impl Template {
+    /// What it takes to store.
+    pub(crate) fn size_bytes(&self) -> usize {
+        postcard::serialize_with_flavor(self, postcard::ser_flavors::Size::default())
+            .expect("it is plain data")
+    }
+
     pub(crate) fn term(&self, slot: usize, field: &str) -> Term {
         (slot, Field::named(field, self.texts.iter().any(|text| text.0 == slot && text.1 == field)))
     }

@@ -10,15 +10,17 @@ use rustc_hash::FxHashMap;
 pub(super) struct Shared<T> {
     pub slab: Slab<(T, usize)>,
     index: FxHashMap<T, u32>,
+    /// The length of all the values' names.
+    pub size_bytes: usize,
 }
 
 impl<T> Default for Shared<T> {
     fn default() -> Self {
-        Self { slab: Slab::default(), index: FxHashMap::default() }
+        Self { slab: Slab::default(), index: FxHashMap::default(), size_bytes: 0 }
     }
 }
 
-impl<T: Clone + Eq + Hash> Shared<T> {
+impl<T: Clone + Eq + Hash + AsRef<str>> Shared<T> {
     pub fn find(&self, value: &T) -> Option<u32> {
         self.index.get(value).copied()
     }
@@ -28,7 +30,10 @@ impl<T: Clone + Eq + Hash> Shared<T> {
         T: Borrow<Q>,
     {
         let slot = self.index.get(value).copied().unwrap_or_else(|| {
-            *self.index.entry(owned()).or_insert_with_key(|value| self.slab.insert((value.clone(), 0)))
+            *self.index.entry(owned()).or_insert_with_key(|value| {
+                self.size_bytes += value.as_ref().len();
+                self.slab.insert((value.clone(), 0))
+            })
         });
         self.share(slot);
         slot
@@ -42,6 +47,7 @@ impl<T: Clone + Eq + Hash> Shared<T> {
     pub fn release(&mut self, slot: u32) {
         self.slab[slot].1 -= 1;
         if self.slab[slot].1 == 0 {
+            self.size_bytes -= self.slab[slot].0.as_ref().len();
             self.index.remove(&self.slab[slot].0);
             self.slab.remove(slot);
         }

@@ -4,7 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use loft_cluster::{ClusterFile, Node, Role};
+use loft_layout::MAX_LAYOUT_BYTES;
 use loft_node::{NamedFork, NodeStatus};
+
+const NEARLY_FULL_BYTES: u64 = MAX_LAYOUT_BYTES as u64 / 4 * 3;
 
 /// Each value is the command's exit status. 1 and 2 are for a command that could not run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,6 +44,11 @@ pub fn problem(answer: &Result<NodeStatus>) -> Option<String> {
         Ok(NodeStatus { server: Some(server), .. }) if server.in_doubt => {
             Some("saving edits, but auditing its layout for a fork: syncs wait".into())
         }
+        Ok(NodeStatus { layout_bytes: Some(bytes), .. }) if *bytes >= NEARLY_FULL_BYTES => Some(format!(
+            "the layout has {} of its {} MiB, past which edits that add to it are refused",
+            bytes >> 20,
+            MAX_LAYOUT_BYTES >> 20
+        )),
         Ok(_) => None,
     }
 }

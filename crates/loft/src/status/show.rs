@@ -84,6 +84,7 @@ fn node_json(survey: &Survey, node: &Node, answer: &Result<NodeStatus>) -> Value
         "version": status.map(|status| &status.version),
         "pid": status.map(|status| status.pid),
         "uptime_s": status.map(|status| status.uptime_s),
+        "layout_bytes": status.and_then(|status| status.layout_bytes),
         "memory_bytes": status.map(|status| status.memory_bytes),
         "server": status.and_then(|status| status.server.as_ref()),
         "relay": status.and_then(|status| status.relay.as_ref()),

@@ -199,3 +199,25 @@ fn killing_every_server_at_once_under_load_loses_no_saved_edit() {
     saved.push(("Last.x".into(), 7));
     assert_every_site_has(&cluster, &saved);
 }
+
+#[test]
+fn a_returning_laptops_long_cycles_get_short_verdicts() {
+    const LINKS: usize = 2_000;
+    let cluster = Cluster::start(&["--sites", "2", "--servers", "1"]);
+    let (mut desk, mut laptop) = (cluster.copy("a"), cluster.copy("b"));
+    let link = |name: String, to: usize, from: usize| json!({"op": "define", "constraint": name, "eq": format!("S{to}.x = S{from}.right + 1")});
+    let boxes = (0..=LINKS).map(|at| json!({"op": "create", "shape": format!("S{at}"), "kind": "box"}));
+    let links = (2..=LINKS).map(|at| link(format!("c{at}"), at, at - 1));
+    desk.save(json!({"op": "batch", "edits": Vec::from_iter(boxes.chain(links))}));
+    laptop.sync().take_verdicts();
+    laptop.ask(json!({"op": "offline"}), "offline");
+    laptop.edit(link("late".into(), 0, LINKS));
+    desk.save(link("c1".into(), 1, 0));
+    let refusal = desk.sync().ask(link("seen".into(), 0, LINKS), "refused");
+    laptop.ask(json!({"op": "online"}), "online");
+    let verdict = laptop.sync().take_verdicts().pop().unwrap();
+    assert_eq!((&verdict["constraint"], &verdict["with"][63]), (&json!("late"), &json!("c1")));
+    for told in [refusal, verdict] {
+        assert_eq!((told["with"].as_array().unwrap().len(), &told["more"]), (64, &json!(LINKS - 64)));
+    }
+}

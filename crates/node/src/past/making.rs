@@ -2,7 +2,7 @@
 //!
 //! 1. It waits until it has all that any site had saved, and until a cut takes all that in.
 //! 2. It makes a point, after that cut, unless it can see a problem that is not accepted.
-//! 3. It waits until a majority of every site have found the same there, and have it on disk.
+//! 3. It waits until a majority of every site have found the same there or at one later point, and have it on disk.
 //! 4. It writes the name in the register, unless that has it already or the point has such a problem.
 //!
 //! While a site's servers change, its majority is one of the old set and one of the new. The name is written only
@@ -46,11 +46,11 @@ pub(super) async fn make(
     accept: &BTreeSet<String>,
     user: String,
 ) -> Result<Release, Problem> {
-    let _turn = node.past.making_turn.try_acquire().map_err(|_| {
+    let _turn = node.past.making_turns.try_acquire().map_err(|_| {
         Problem::new(
             StatusCode::TOO_MANY_REQUESTS,
             "busy",
-            "another release is being made; try again in a moment",
+            "too many releases are being made at once; try again in a moment",
         )
     })?;
     require_free(&*node.register.read().map_err(register_problem)?, &name)?;
@@ -169,19 +169,22 @@ async fn settle(node: &Arc<Node>) -> Result<(), Problem> {
 }
 
 async fn agreement(node: &Node, servers: &[Peer], point: u64) -> Result<Contents, Problem> {
-    let ask = async |peer: &Peer| loop {
-        match peer.finding(node, point).await {
-            Ok(Some(finding)) => break (peer.clone(), finding),
-            _ => sleep(POLL_INTERVAL).await,
-        }
+    let ask = async |peer: Peer, pause| {
+        sleep(pause).await;
+        (peer.findings(node, point).await.unwrap_or_default(), peer)
     };
     let mut asked = FuturesUnordered::new();
     for peer in servers {
-        asked.push(ask(peer));
+        asked.push(ask(peer.clone(), Duration::ZERO));
     }
     let (deadline, mut findings) = (Instant::now() + FINDING_PATIENCE, Vec::new());
-    while let Ok(Some(finding)) = timeout_at(deadline, asked.next()).await {
-        findings.push(finding);
+    while let Ok(Some((found, peer))) = timeout_at(deadline, asked.next()).await {
+        for finding in found.into_iter().map(|finding| (peer.clone(), finding)) {
+            if !findings.contains(&finding) {
+                findings.push(finding);
+            }
+        }
+        asked.push(ask(peer, POLL_INTERVAL));
         match tally(servers, &findings) {
             Tally::Agreed(contents) => return Ok(contents),
             Tally::Differ(one, other) => {
@@ -209,11 +212,20 @@ enum Tally {
     Lacking(Vec<String>),
 }
 
-/// Judges the findings at the earliest ruling that any is for.
+/// Judges the findings at each ruling. A difference at any counts, and else the earliest agreement.
 fn tally(servers: &[Peer], findings: &[(Peer, Finding)]) -> Tally {
-    let Some((first, found)) = findings.iter().min_by_key(|(_, finding)| finding.ruling) else {
-        return Tally::Lacking(lacking(servers, |_| false));
-    };
+    let firsts: BTreeMap<_, _> = findings.iter().rev().map(|first| (first.1.ruling, first)).collect();
+    let tallies = firsts.into_values().map(|first| tally_beside(first, servers, findings));
+    let closest = tallies.min_by_key(|tally| match tally {
+        Tally::Differ(..) => 0,
+        Tally::Agreed(_) => 1,
+        Tally::Lacking(sites) => 1 + sites.len(),
+    });
+    closest.unwrap_or_else(|| Tally::Lacking(lacking(servers, |_| false)))
+}
+
+/// Judges the findings at the ruling of one of them.
+fn tally_beside((first, found): &(Peer, Finding), servers: &[Peer], findings: &[(Peer, Finding)]) -> Tally {
     let there = || findings.iter().filter(|(_, finding)| finding.ruling == found.ruling);
     if let Some((other, _)) = there().find(|(_, finding)| finding.contents != found.contents) {
         return Tally::Differ(first.name.clone(), other.name.clone());
@@ -305,5 +317,7 @@ mod tests {
         assert_eq!(with((5, 7, 1, false)), Tally::Lacking(vec!["b".into()]));
         assert_eq!(with((5, 8, 2, true)), Tally::Lacking(vec!["b".into()]));
         assert_eq!(with((5, 7, 2, true)), Tally::Differ("s0".into(), "s5".into()));
+        let later = [(0, 7, 1, true), (0, 8, 2, true), (1, 8, 2, true), (3, 8, 2, true), (4, 8, 2, true)];
+        assert_eq!(tally_of(&later), Tally::Agreed(contents(2)));
     }
 }

@@ -35,13 +35,15 @@ use crate::process::Node;
 const HISTORY_SHARE: u64 = 4;
 /// How many requests may hold a whole layout of their own. A comparison holds two.
 const LAYOUT_TURNS: usize = 2;
+/// How many releases one server may be making.
+const MAKING_TURNS: usize = 32;
 
 pub(crate) struct Past {
     stores: RwLock<Option<Arc<Stores>>>,
     pub shown: recorder::Queue,
     pub points: witness::Points,
     layout_turns: Arc<Semaphore>,
-    making_turn: Semaphore,
+    making_turns: Semaphore,
     history_turn: Semaphore,
     /// Whether the last look found nothing left to copy from peers.
     has_history: AtomicBool,
@@ -60,7 +62,7 @@ impl Default for Past {
             shown: recorder::Queue::default(),
             points: witness::Points::default(),
             layout_turns: Semaphore::new(LAYOUT_TURNS).into(),
-            making_turn: Semaphore::new(1),
+            making_turns: Semaphore::new(MAKING_TURNS),
             history_turn: Semaphore::new(1),
             has_history: false.into(),
             has_releases: false.into(),

@@ -63,9 +63,9 @@ pub(super) fn others(node: &Node) -> Vec<Peer> {
 }
 
 impl Peer {
-    pub async fn finding(&self, node: &Node, point: u64) -> Result<Option<Finding>> {
+    pub async fn findings(&self, node: &Node, point: u64) -> Result<Vec<Finding>> {
         if self.name == node.name() {
-            return Ok(node.past.points.finding(point));
+            return Ok(node.past.points.findings(point));
         }
         let request = node.connector.at(&self.address).get(&format!("peer/points/{point}"));
         Ok(serde_json::from_slice(&self.ask(node, request, ANSWER_TIMEOUT).await?)?)
@@ -95,7 +95,7 @@ impl Peer {
 
 pub(super) fn routes() -> Router<Arc<Node>> {
     Router::new()
-        .route("/layouts/{layout}/peer/points/{id}", get(finding))
+        .route("/layouts/{layout}/peer/points/{id}", get(findings))
         .route("/layouts/{layout}/peer/releases/{state}", get(release_file))
         .route("/layouts/{layout}/peer/history", post(offers))
         .route("/layouts/{layout}/peer/history/{number}", get(segment))
@@ -119,12 +119,8 @@ impl FromRequestParts<Arc<Node>> for FromNode {
 
 type Asked = State<Arc<Node>>;
 
-async fn finding(
-    _: FromNode,
-    State(node): Asked,
-    Path((_, id)): Path<(String, u64)>,
-) -> Json<Option<Finding>> {
-    Json(node.past.points.finding(id))
+async fn findings(_: FromNode, State(node): Asked, Path((_, id)): Path<(String, u64)>) -> Json<Vec<Finding>> {
+    Json(node.past.points.findings(id))
 }
 
 async fn release_file(

@@ -2,9 +2,12 @@
 //!
 //! A *point* is a ruling that names the key `points/ID`. Every trailing copy stands at the same settled state when
 //! it comes to that ruling. Each server works out the digests of its own, and stores its snapshot.
+//!
+//! A later point does as well as an earlier one. So only the newest waits to be examined, and any number of releases
+//! at once cost a server two clones. Servers may pass over different points, but all examine the last.
 
 use std::collections::VecDeque;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use loft_layout::Layout;
 use loft_release::Contents;
@@ -16,9 +19,7 @@ use super::aside;
 use crate::process::Node;
 
 const PREFIX: &str = "points/";
-/// How many clones of the trailing copy may wait to be examined. At a further point the oldest is dropped, and gets
-/// no finding: a server that starts passes old points again, and nobody waits for those.
-const MAX_WAITING: usize = 2;
+const KEPT_POINTS: usize = 4_096;
 const KEPT_FINDINGS: usize = 64;
 
 /// What one server found at a point.
@@ -31,30 +32,39 @@ pub(super) struct Finding {
     pub disk_problem: Option<String>,
 }
 
-type Point = (u64, u64, Layout);
-
 #[derive(Default)]
 struct Waiting {
-    points: Mutex<VecDeque<Point>>,
+    /// Each point that has been passed, with its ruling, the newest first.
+    passed: Mutex<VecDeque<(u64, u64)>>,
+    /// The state at the newest, with its ruling, until it is examined.
+    newest: Mutex<Option<(u64, Layout)>>,
     arrival: Notify,
+}
+
+fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("a panic ends the process")
 }
 
 impl Waiting {
     fn add(&self, id: u64, ruling: u64, layout: &Layout) {
-        let points = || self.points.lock().expect("a panic ends the process");
-        // This is the only thread that adds, so there is room from here on.
-        let dropped =
-            Some(points()).filter(|points| points.len() == MAX_WAITING).map(|mut it| it.pop_front());
-        drop(dropped);
-        let layout = layout.clone();
-        points().push_back((id, ruling, layout));
-        self.arrival.notify_one();
+        let mut passed = locked(&self.passed);
+        let is_new = passed.front().is_none_or(|&(_, last)| last != ruling);
+        passed.truncate(KEPT_POINTS - 1);
+        passed.push_front((id, ruling));
+        drop(passed);
+        if is_new {
+            let earlier = locked(&self.newest).take();
+            drop(earlier);
+            let layout = layout.clone();
+            *locked(&self.newest) = Some((ruling, layout));
+            self.arrival.notify_one();
+        }
     }
 
-    async fn next(&self) -> Point {
+    async fn next(&self) -> (u64, Layout) {
         loop {
-            if let Some(point) = self.points.lock().expect("a panic ends the process").pop_front() {
-                return point;
+            if let Some(newest) = locked(&self.newest).take() {
+                return newest;
             }
             self.arrival.notified().await;
         }
@@ -64,7 +74,7 @@ impl Waiting {
 #[derive(Default)]
 pub struct Points {
     waiting: Arc<Waiting>,
-    findings: Mutex<VecDeque<(u64, Finding)>>,
+    findings: Mutex<VecDeque<Finding>>,
 }
 
 impl Points {
@@ -78,9 +88,11 @@ impl Points {
         });
     }
 
-    pub(super) fn finding(&self, point: u64) -> Option<Finding> {
-        let findings = self.findings.lock().expect("a panic ends the process");
-        findings.iter().find(|(id, _)| *id == point).map(|(_, finding)| finding.clone())
+    /// What it has found at a point and at later ones.
+    pub(super) fn findings(&self, point: u64) -> Vec<Finding> {
+        let first =
+            locked(&self.waiting.passed).iter().rfind(|(id, _)| *id == point).map_or(u64::MAX, |it| it.1);
+        locked(&self.findings).iter().filter(|finding| finding.ruling >= first).cloned().collect()
     }
 }
 
@@ -92,8 +104,8 @@ pub(super) fn point_write(id: u64) -> Write {
 pub(super) async fn examine_points(node: Arc<Node>) {
     let points = &node.past.points;
     loop {
-        let (id, ruling, mut layout) = points.waiting.next().await;
-        let (Ok(stores), None) = (node.past.stores(), points.finding(id)) else { continue };
+        let (ruling, mut layout) = points.waiting.next().await;
+        let Ok(stores) = node.past.stores() else { continue };
         let finding = aside::light(move || {
             layout.solve();
             let contents = Contents::of(&layout);
@@ -101,9 +113,9 @@ pub(super) async fn examine_points(node: Arc<Node>) {
             Finding { ruling, contents, disk_problem: failure.map(|error| error.to_string()) }
         });
         let finding = finding.await;
-        let mut findings = points.findings.lock().expect("a panic ends the process");
+        let mut findings = locked(&points.findings);
         findings.truncate(KEPT_FINDINGS - 1);
-        findings.push_front((id, finding));
+        findings.push_front(finding);
     }
 }
 
@@ -117,7 +129,7 @@ mod tests {
     fn a_run_of_old_points_does_not_crowd_out_the_newest() {
         let waiting = Waiting::default();
         (1..=9).for_each(|id| waiting.add(id, id, &Layout::new()));
-        let ids = [(); 3].map(|()| waiting.next().now_or_never().map(|(id, ..)| id));
-        assert_eq!(ids, [Some(8), Some(9), None]);
+        let rulings = [(); 2].map(|()| waiting.next().now_or_never().map(|(ruling, _)| ruling));
+        assert_eq!(rulings, [Some(9), None]);
     }
 }

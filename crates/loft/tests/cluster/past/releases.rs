@@ -43,6 +43,27 @@ fn a_release_made_while_edits_flow_has_all_that_was_saved_and_nothing_pending() 
 }
 
 #[test]
+fn releases_that_are_asked_for_at_once_are_all_made() {
+    let cluster = Cluster::start(&["--servers", "1"]);
+    let mut copy = cluster.copy("a");
+    let boxes = (0..5_000).map(|index| json!({"op": "create", "shape": format!("B{index}"), "kind": "box"}));
+    copy.save(json!({"op": "batch", "edits": Vec::from_iter(boxes)}));
+    std::thread::scope(|scope| {
+        for step in 1..=12 {
+            copy.save(json!({"op": "set", "values": {"B0.x": step}}));
+            let site = ["a", "b", "c"][step % 3];
+            let [create, show] = [format!("create r{step}"), format!("show r{step} B0.x")]
+                .map(|words| command(&cluster, &format!("release {words} --site {site}")));
+            scope.spawn(move || {
+                output_of(create);
+                let shown: serde_json::Value = serde_json::from_str(&output_of(show)).unwrap();
+                assert!(shown["B0.x"].as_u64().unwrap() >= step as u64, "{shown} in r{step}");
+            });
+        }
+    });
+}
+
+#[test]
 fn an_error_value_stops_a_release_and_every_export_verifies_to_the_micrometre() {
     let cluster = Cluster::start(&["--servers", "1"]);
     let mut copy = cluster.copy("a");
