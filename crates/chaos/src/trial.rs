@@ -61,7 +61,7 @@ pub struct Trial {
     pub edit_period: Duration,
     /// The longest wait for any one answer.
     pub patience: Duration,
-    /// Whether to accept that any edit may be overdue, and not only one that was slow to be saved or to travel.
+    /// Whether to accept that any edit may be settled out of its turn, as when the disk budget is tiny.
     pub any_overdue: bool,
     /// A script for `loft load` to play meanwhile.
     pub load: Option<PathBuf>,

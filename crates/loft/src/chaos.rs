@@ -53,7 +53,7 @@ pub struct Args {
     /// The longest wait for any one answer; make it longer than the longest fault
     #[arg(long, value_name = "SECONDS", default_value_t = 120, value_parser = value_parser!(u32).range(1..))]
     patience: u32,
-    /// Accept that any edit may be overdue. For a disk budget so small that it wins over settlement
+    /// Accept that any edit may be settled out of its turn. For a disk budget so small that it wins over settlement
     #[arg(long)]
     any_overdue: bool,
     /// A script for `loft load` to play meanwhile

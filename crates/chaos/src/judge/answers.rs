@@ -96,8 +96,7 @@ impl Judge {
         if number > author.taken_away {
             author.saved_here = author.saved_here.max(number);
         }
-        let Some(made) = author.edits.get_mut(number - 1) else { return };
-        made.saved_ms = Some(self.now_ms);
+        let Some(made) = author.edits.get(number - 1) else { return };
         for kind in faults {
             let slowest_ms = &mut self.report.faults.entry(kind).or_default().slowest_save_ms;
             *slowest_ms = self.now_ms.saturating_sub(made.sent_ms).max(*slowest_ms);
@@ -162,7 +161,7 @@ impl Judge {
             flag(if self.quiet { Rule::Lost } else { Rule::Stale }, format!("lacks the saved edit {edit:?}"));
         }
         state.judge(&self.ledger, &mut self.outranks, &mut self.report);
-        self.ledger.note_shown(run, &state.vector, self.now_ms);
+        self.ledger.note_shown(run, &state.vector);
         reader.seen = Rc::new(state.vector);
     }
 }

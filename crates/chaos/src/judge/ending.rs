@@ -10,11 +10,6 @@ use super::report::{Report, Rule};
 use crate::duel::{Duel, Game, TARGET};
 use crate::workload::{CHAIN_LENGTH, CHAINS, EditId, GAP, Names};
 
-/// An edit cannot have missed its cut if it was saved within the first of these, and had reached another site
-/// within the second. They are well under the servers' grace period, and their time to give up on a site.
-const PROMPT_SAVE_MS: u64 = 100;
-const PROMPT_TRAVEL_MS: u64 = 1000;
-
 /// The `x` and `y` of the shapes in `lines`, with `null` for each counter and mark that is not among them.
 pub fn values_in(lines: &[Value], names: &Names, ledger: &Ledger) -> Map<String, Value> {
     let mut values = Map::new();
@@ -161,7 +156,7 @@ impl Ending<'_> {
         Ok(())
     }
 
-    /// A drag and a removal give the result of their order of priority. If one was overdue, either order will do.
+    /// A drag and a removal give the result of their order of priority. After a rebase, either order will do.
     fn judge_unlink(&self, duel: Duel, dragged: usize, report: &mut Report) -> Judged {
         let start = [0.0, GAP as f64];
         let together = start.map(|x| x + TARGET as f64 - start[dragged]);
@@ -173,7 +168,7 @@ impl Ending<'_> {
             (None, Some(_)) => vec![together],
             (Some(removal), Some(drag)) if self.ledger.follows(removal, drag) => vec![together],
             (Some(removal), Some(drag)) if self.ledger.follows(drag, removal) => vec![apart],
-            (Some(removal), Some(drag)) if self.was_prompt(removal) && self.was_prompt(drag) => {
+            _ if !self.any_overdue => {
                 report.count("settled_removals");
                 vec![if removal_is_later { together } else { apart }]
             }
@@ -184,16 +179,6 @@ impl Ending<'_> {
             return Ok(());
         }
         Err((Rule::Unsettled, format!("its shapes are at {actual:?}, and should be at one of {allowed:?}")))
-    }
-
-    fn was_prompt(&self, edit: EditId) -> bool {
-        !self.any_overdue
-            && self.ledger.edit(edit).is_some_and(|made| {
-                let within = |at_ms: Option<u64>, limit_ms| {
-                    at_ms.is_some_and(|at_ms| at_ms <= made.sent_ms + limit_ms)
-                };
-                within(made.saved_ms, PROMPT_SAVE_MS) && within(made.travelled_ms, PROMPT_TRAVEL_MS)
-            })
     }
 }
 

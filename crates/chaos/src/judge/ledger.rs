@@ -26,9 +26,6 @@ pub struct Made {
     /// What its author had read before making it.
     pub after: Rc<Vector>,
     pub sent_ms: u64,
-    pub saved_ms: Option<u64>,
-    /// When a client at another site first showed it.
-    pub travelled_ms: Option<u64>,
 }
 
 #[derive(Default)]
@@ -40,8 +37,6 @@ pub struct Author {
     pub drags: [Vec<usize>; CHAINS],
     /// The highest number acknowledged to it that only its own site can have saved.
     pub saved_here: usize,
-    /// The highest number that a client at another site has shown.
-    pub travelled: usize,
     /// The highest number that a copy of its folder took to another site, which may be the one that saved it.
     pub taken_away: usize,
     /// The edits of earlier runs that its folder may hold unsaved.
@@ -81,7 +76,7 @@ impl Ledger {
 
     pub fn add(&mut self, run: Run, Edit { number, action }: Edit, after: Rc<Vector>, sent_ms: u64) {
         let id = (run, number);
-        self.author(run).edits.push(Made { action, after, sent_ms, saved_ms: None, travelled_ms: None });
+        self.author(run).edits.push(Made { action, after, sent_ms });
         match action {
             Action::SetUp { duels } => self.duels = duels,
             Action::Drag { chain, token, .. } => {
@@ -111,19 +106,12 @@ impl Ledger {
     }
 
     /// Notes what `reader` has shown. Another run's edit is visible only once it is saved.
-    pub fn note_shown(&mut self, reader: Run, vector: &Vector, now_ms: u64) {
-        let site = self.author(reader).site.clone();
+    pub fn note_shown(&mut self, reader: Run, vector: &Vector) {
         for (run, &count) in vector.iter().enumerate() {
             if count == 0 || self.is_own(reader, run) {
                 continue;
             }
             raise(&mut self.saved, (run, count));
-            let author = self.author(run);
-            if author.site != site && count > author.travelled {
-                let fresh = author.edits.iter_mut().take(count).skip(author.travelled);
-                fresh.for_each(|made| made.travelled_ms = Some(now_ms));
-                author.travelled = count;
-            }
         }
     }
 }

@@ -170,3 +170,22 @@ fn a_site_that_is_cut_off_goes_on_saving_and_its_sync_waits() {
     assert_eq!(blamed(&inside.verdict("inside")), ["outside"]);
     converge(&mut [&mut inside, &mut outside]);
 }
+
+#[test]
+fn edits_that_come_after_their_place_was_settled_still_take_their_turn() {
+    let yard = Yard::spread();
+    let [mut laptop, mut desk, _] = apart(&yard, |user| {
+        user.boxes("A B C D");
+        user.define("ab", "B.x = A.x + 50");
+        user.define("cd", "D.x = C.x + 50");
+    });
+    laptop.remove("ab");
+    laptop.set(json!({"B.x": 5000, "C.x": 300}));
+    desk.go("online");
+    desk.sync();
+    desk.set(json!({"A.x": 1000}));
+    desk.remove("cd");
+    desk.sync();
+    converge(&mut [&mut laptop, &mut desk]);
+    desk.sees(json!({"A.x": 1000, "B.x": 5000, "C.x": 300, "D.x": 350}));
+}
