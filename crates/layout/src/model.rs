@@ -66,7 +66,7 @@ struct Solved {
 impl Model {
     /// Takes a layout with no pending definition as settled.
     fn of(layout: &Layout) -> Self {
-        let mut model = Self::default();
+        let mut model = Self { checks: observe(layout).checks, ..Self::default() };
         for shape in layout.shapes.slots() {
             let id = layout.shapes.id(shape);
             model.shapes.insert(id);
