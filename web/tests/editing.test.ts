@@ -262,22 +262,6 @@ scenario(
   },
 );
 
-const branched = [
-  { shape: "M", kind: "pipe", x1: 450, y1: 200, x2: 850, y2: 200, bore: 8 },
-  { shape: "S", kind: "pipe", x1: 750, y1: 200, x2: 750, y2: 400, bore: 8 },
-  { constraint: "joint", eq: "S.y1 = M.y1" },
-];
-
-scenario("a branch that is left hanging is marked", { layout: branched }, async ({ ann, bob }) => {
-  await ann.select("M");
-  await ann.enter("attr-x2", "600");
-  await ann.says("hanging", /S no longer reaches M/);
-  await bob.shows("--danger", [620, 190], [740, 210]);
-  await ann.enter("attr-x2", "800");
-  await ann.the("hanging").waitFor({ state: "hidden" });
-  await bob.showsNo("--danger", [620, 170], [850, 210]);
-});
-
 scenario("the inspector reads a decimal comma", { layout: [box("A", 450, 150)] }, async ({ ann, bob }) => {
   await ann.select("A");
   await ann.enter("attr-w", "114,3");

@@ -45,6 +45,9 @@ enum Op {
         attribute: String,
     },
     DragReach,
+    Tally,
+    Problems,
+    TakeRemark,
     // Pointing things out.
     Hover {
         at: Option<Point>,
@@ -146,6 +149,10 @@ enum Op {
     Remove {
         constraint: String,
     },
+    RemoveCheck {
+        check: String,
+    },
+    Watch,
     Fix {
         index: usize,
     },
@@ -173,6 +180,9 @@ impl Editor {
             Op::Search { query } => json!(search(layout, &query)),
             Op::Complete { typed } => json!(self.complete(layout, &typed)),
             Op::Why { attribute } => json!(why(layout, &attribute, &self.writers)),
+            Op::Tally => json!(self.survey.tally()),
+            Op::Problems => json!(self.survey.listed(layout)),
+            Op::TakeRemark => json!(self.trouble.remark.take()),
             Op::DragReach => json!(self.drag_reach(layout).map(|slots| slots.len())),
 
             Op::Hover { at } => {
@@ -216,8 +226,8 @@ impl Editor {
             Op::CancelDrag => json!(self.cancel_drag(host)),
             Op::Nudge { delta, repeat } => json!(self.nudge(host, delta, repeat)),
             Op::Placement { kind, from, to } => {
-                let (figure, pipe) = self.placement(layout, kind, [from, to]);
-                let colour = pipe.map(|(pipe, _)| Figure::of(layout, pipe).colour);
+                let (figure, seat) = self.placement(layout, kind, [from, to]);
+                let colour = seat.map(|seat| Figure::of(layout, seat.pipe).colour);
                 json!({"from": figure.from, "to": figure.to, "colour": colour})
             }
             Op::Place { kind, from, to, system } => json!(self.place(host, kind, [from, to], &system)),
@@ -240,6 +250,10 @@ impl Editor {
             Op::Remove { constraint } => {
                 json!(self.commit(host, "Remove constraint", &Request::Remove { constraint }))
             }
+            Op::RemoveCheck { check } => {
+                json!(self.commit(host, "Remove check", &Request::Uncheck { check }))
+            }
+            Op::Watch => json!(self.watch(host)),
             Op::Fix { index } => json!(self.fix(host, index)),
             Op::Undo => json!(self.travel(host, Way::Undo)),
             Op::Redo => json!(self.travel(host, Way::Redo)),

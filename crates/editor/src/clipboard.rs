@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use loft_layout::{Layout, Request, Value, rename_shapes};
+use loft_layout::{Layout, Request, Value, attributes_in, rename_shapes, shift_equation};
 use rustc_hash::FxHashMap;
 
 use crate::explain::Problem;
@@ -13,16 +13,22 @@ use crate::selection::MAX_SELECTED;
 use crate::{Editor, Host, count, items};
 
 impl Editor {
-    /// The selected shapes, and the constraints that name no others. A locked position is left out, since it
-    /// would pin the copy on top of the original.
+    /// The selected shapes, and the constraints and checks that name no others. A locked position is left out, since it
+    /// would pin the copy on top of the original. So is a constraint that is waiting, which would move the copy.
     fn clip(&self, layout: &Layout) -> Request {
         let shapes = self.selection.shapes(layout);
         let mut constraints = BTreeMap::new();
         for constraint in shapes.iter().flat_map(|shape| shape.constraints()) {
             let inside = constraint.terms().all(|term| self.selection.contains(term.shape().slot()));
             let positions = constraint.terms().filter(|term| axis_of(term.field().name()).is_some()).count();
-            if inside && positions != 1 {
+            if inside && positions != 1 && constraint.output().is_some() {
                 constraints.entry(constraint.id()).or_insert_with(|| definition_of(&constraint));
+            }
+        }
+        let mut checks = BTreeMap::new();
+        for check in shapes.iter().flat_map(|shape| shape.checks()) {
+            if check.shapes().all(|shape| self.selection.contains(shape.slot())) {
+                checks.entry(check.id()).or_insert_with(|| check.request());
             }
         }
         let mut requests: Vec<Request> = shapes.into_iter().map(shape_request).collect();
@@ -31,7 +37,9 @@ impl Editor {
                 values.retain(|(_, value)| *value != Value::Error);
             }
         }
-        Request::Batch(requests.into_iter().chain(constraints.into_values()).collect())
+        Request::Batch(
+            requests.into_iter().chain(constraints.into_values()).chain(checks.into_values()).collect(),
+        )
     }
 
     pub(crate) fn copy(&self, layout: &Layout) -> Option<String> {
@@ -81,10 +89,21 @@ impl Editor {
                 Request::Define { eq, adjust, computes, .. } => {
                     let rename = |text: &String| rename_shapes(text, |shape| renamed.get(shape).cloned());
                     let Some(eq) = rename(eq) else { continue };
+                    let eq = shift_equation(&eq, shift.0).unwrap_or(eq);
                     let adjust = adjust.as_ref().map(|list| list.iter().filter_map(rename).collect());
                     let (constraint, computes) =
                         (self.names.fresh(layout, "c"), computes.as_ref().and_then(rename));
                     requests.push(Request::Define { constraint, eq, adjust, computes });
+                }
+                Request::Check { rule, .. } => {
+                    let Some(rule) = rename_shapes(rule, |shape| renamed.get(shape).cloned()) else {
+                        continue;
+                    };
+                    // A limit on one position, such as a bulkhead, is where it is for the copy too.
+                    let named = attributes_in(&rule).unwrap_or_default();
+                    let is_limit = named.iter().filter(|(_, field)| axis_of(field).is_some()).count() == 1;
+                    let rule = shift_equation(&rule, shift.0).filter(|_| !is_limit).unwrap_or(rule);
+                    requests.push(Request::Check { check: self.names.fresh(layout, "k"), rule });
                 }
                 _ => {}
             }

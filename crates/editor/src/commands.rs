@@ -4,7 +4,6 @@ use loft_layout::{ConstraintView, Field, Layout, Request, ShapeView, Value, attr
 
 use crate::explain::{Problem, eq_showing, noun};
 use crate::figure::{SYSTEM, number, term};
-use crate::geometry::MM;
 use crate::gesture::offset_of;
 use crate::history::definition_of;
 use crate::length::{is_plainly_a_length, parse_equation, parse_length};
@@ -77,22 +76,25 @@ impl Editor {
     /// Sets an attribute from what was typed. A new one holds text, unless a length was plainly meant.
     pub(crate) fn set_value(&mut self, host: &mut impl Host, shape: &str, field: &str, typed: &str) -> bool {
         let attribute = host.layout().shape(shape).and_then(|shape| shape.attribute(field));
-        let (mut name, length) = (attribute_name(shape, field), parse_length(typed));
+        let (name, length) = (attribute_name(shape, field), parse_length(typed));
         let is_text = attribute
             .map_or(field == SYSTEM || Field::named(field, !is_plainly_a_length(typed)).is_text(), |it| {
                 it.field().is_text()
             });
-        let mut value = if is_text { Ok(Value::Text(typed.into())) } else { length.map(Value::Number) };
-        if let (Some(position), Ok(Value::Number(wanted))) = (attribute.filter(|it| it.is_locked()), &value)
-            && let Some((offset, response)) = offset_of(position)
-        {
-            let distance = (wanted - number(position.shape(), field)) * MM / response;
-            name = offset.name();
-            value = Ok(Value::Number(number(offset.shape(), offset.field().name()) + distance));
-        }
+        let offset = attribute.filter(|it| it.is_locked()).and_then(offset_of);
+        let write = match (length, offset) {
+            _ if is_text => Ok((name, Value::Text(typed.into()))),
+            (Ok(..0), _)
+                if attribute.is_some_and(|it| matches!(it.field(), Field::W | Field::H | Field::Bore)) =>
+            {
+                Err(format!("a {} cannot be less than zero", noun(field)))
+            }
+            (Ok(wanted), Some(offset)) => offset.write(wanted - number(offset.attribute.shape(), field)),
+            (length, _) => length.map(|length| (name, Value::Number(length))),
+        };
         let label = attribute.filter(|it| field == "label" && !it.is_locked());
         let room = label.map(|label| room_for(label.shape(), typed)).unwrap_or_default();
-        let request = value.map(|value| Request::Set { values: [vec![(name, value)], room].concat() });
+        let request = write.map(|write| Request::Set { values: [vec![write], room].concat() });
         self.commit_parsed(host, &format!("Change {field}"), request)
     }
 
@@ -123,6 +125,7 @@ impl Editor {
         let request = ties.map(|ties| self.define_all(host.layout(), ties));
         self.focus.show_moving(&[]);
         self.commit_parsed(host, "Add constraint", request)
+            || (self.trouble.problem.as_ref().is_some_and(Problem::is_inequality) && self.watch(host))
     }
 
     /// Replaces a constraint with one that has the same id and follower, and another gap.

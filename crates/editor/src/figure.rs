@@ -60,6 +60,11 @@ impl Symbol {
         (kind, prefix, Point(size.map(|mm| mm * MM)))
     }
 
+    /// Whether it goes on a pipe.
+    pub fn is_fitting(self) -> bool {
+        matches!(self, Self::Valve | Self::Flange | Self::Tee)
+    }
+
     pub fn is_line(self) -> bool {
         matches!(self, Self::Pipe | Self::Frame)
     }
@@ -123,6 +128,11 @@ pub fn figures(layout: &Layout) -> impl Fn(u32) -> Option<Figure> + '_ {
 impl Figure {
     pub fn of(layout: &Layout, shape: ShapeView) -> Self {
         figures(layout)(shape.slot()).expect("a view is of a live shape")
+    }
+
+    /// The centre line of a pipe.
+    pub fn pipe(from: Point, to: Point) -> Self {
+        Self { symbol: Symbol::Pipe, colour: 0, from, to, bore: 0, broken: false }
     }
 
     pub fn bounds(&self) -> Rect {

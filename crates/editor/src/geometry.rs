@@ -158,6 +158,11 @@ impl Rect {
         AXES.iter().all(|&axis| self.min[axis] <= other.max[axis] && other.min[axis] <= self.max[axis])
     }
 
+    /// Whether another reaches inside it, and does not just touch it.
+    pub fn cuts(self, other: Self) -> bool {
+        AXES.iter().all(|&axis| self.min[axis] < other.max[axis] && other.min[axis] < self.max[axis])
+    }
+
     pub fn contains(self, other: Self) -> bool {
         self.union(other) == self
     }

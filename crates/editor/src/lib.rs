@@ -34,6 +34,7 @@ pub mod pose;
 pub mod print;
 mod recipes;
 mod rescue;
+mod rules;
 mod scene;
 mod search;
 mod selection;
@@ -60,6 +61,7 @@ pub struct Editor {
     focus: explain::Focus,
     listed: panel::Listed,
     trouble: explain::Trouble,
+    survey: explain::Survey,
 }
 
 impl Editor {
@@ -77,6 +79,7 @@ impl Editor {
             focus: explain::Focus::default(),
             listed: panel::Listed::default(),
             trouble: explain::Trouble::default(),
+            survey: explain::Survey::default(),
         }
     }
 
@@ -88,6 +91,7 @@ impl Editor {
     /// Says that the layout has changed, other than through this editor.
     pub fn layout_changed(&mut self, layout: &loft_layout::Layout) {
         self.scene.invalidate(layout);
+        self.survey.invalidate();
         self.selection.revalidate(layout);
     }
 
@@ -95,6 +99,7 @@ impl Editor {
     pub fn layout_reloaded(&mut self, layout: &loft_layout::Layout) {
         self.focus = explain::Focus::default();
         self.scene.reload(layout);
+        self.survey.reload();
         self.selection.revalidate(layout);
     }
 

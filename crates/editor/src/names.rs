@@ -21,7 +21,10 @@ impl Names {
         loop {
             *count += 1;
             let name = format!("{prefix}{count}_{}", self.tag);
-            if layout.shape(&name).is_none() && layout.constraint(&name).is_none() {
+            if layout.shape(&name).is_none()
+                && layout.constraint(&name).is_none()
+                && layout.check(&name).is_none()
+            {
                 return name;
             }
         }

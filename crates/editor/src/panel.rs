@@ -4,7 +4,7 @@ use loft_layout::{AttributeView, Layout, ShapeView, Value, format_mm};
 use serde::Serialize;
 
 use crate::Editor;
-use crate::explain::{Described, Hanging, Problem, describe};
+use crate::explain::{Described, Problem, Watched, Wrong, describe};
 use crate::figure::{Figure, SYSTEM, Symbol, text};
 use crate::geometry::{AXES, Rect};
 use crate::gesture::{Translation, offset_of};
@@ -38,8 +38,9 @@ struct Shape<'a> {
     attributes: Vec<Attribute>,
     constraints: &'a [Described],
     constraint_count: usize,
-    /// The ids of each branch that hangs, and of its pipe, where this shape is one of the two.
-    hanging: Vec<[String; 2]>,
+    checks: Vec<Watched>,
+    check_count: usize,
+    problems: Vec<Wrong>,
 }
 
 #[derive(Serialize)]
@@ -115,7 +116,7 @@ impl Listed {
 
 impl<'a> Shape<'a> {
     fn of(layout: &Layout, shape: ShapeView, Listed(constraints, count): &'a Listed) -> Self {
-        let figure = Figure::of(layout, shape);
+        let (figure, (checks, check_count)) = (Figure::of(layout, shape), Watched::on(shape));
         Self {
             name: shape.name().into(),
             kind: shape.kind().into(),
@@ -124,7 +125,9 @@ impl<'a> Shape<'a> {
             attributes: shape.attributes().map(Attribute::of).collect(),
             constraints,
             constraint_count: *count,
-            hanging: Hanging::around(layout, shape).into_iter().map(|it| [it.branch, it.pipe]).collect(),
+            checks,
+            check_count,
+            problems: Wrong::around(layout, shape),
         }
     }
 }

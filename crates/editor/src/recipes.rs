@@ -1,12 +1,12 @@
 //! One-click constraints. The shape that was picked first stays where it is, and the others follow.
 
-use loft_layout::{Layout, Request, ShapeView, format_mm};
+use loft_layout::{Layout, Reason, Request, ShapeView, format_mm};
 use serde::{Deserialize, Serialize};
 
-use crate::figure::{Figure, Symbol, axis_of, end_field, number, term};
+use crate::figure::{Figure, Symbol, axis_of, number, term};
 use crate::geometry::{AXES, Axis, MM, Side};
-use crate::gesture::ports_of;
-use crate::ties::{Tie, batch_of, ride};
+use crate::gesture::attachment;
+use crate::ties::{Tie, ride, trial_of};
 use crate::{Editor, Host, items};
 
 /// The gap that shapes get if they overlap or are the wrong way round.
@@ -87,7 +87,9 @@ impl Recipe {
             Self::SameSize => same_size(shapes),
             Self::DistributeAcross => distribute(shapes, Axis::X),
             Self::DistributeDown => distribute(shapes, Axis::Y),
-            Self::AttachPipe => pair(shapes, Symbol::Pipe).map(attach_pipe).unwrap_or_default(),
+            Self::AttachPipe => pair(shapes, Symbol::Pipe)
+                .map(|[pipe, other]| attachment(layout, pipe.0, other.0))
+                .unwrap_or_default(),
             Self::AttachLabel => pair(shapes, Symbol::Text)
                 .map(|[(label, figure), owner]| {
                     AXES.map(|axis| ride(&label.name(), &figure, owner.0, &owner.1, axis)).into()
@@ -160,17 +162,6 @@ fn pair<'a>(shapes: &[Placed<'a>], symbol: Symbol) -> Option<[Placed<'a>; 2]> {
     [[second, first], [first, second]].into_iter().find(|pair| pair[0].1.symbol == symbol)
 }
 
-/// Ties the end of a pipe to the port of another shape that is nearest to it.
-fn attach_pipe([(pipe, line), (shape, figure)]: [Placed; 2]) -> Vec<Tie> {
-    let ends = [(line.from, false), (line.to, true)].into_iter();
-    let choices =
-        ends.flat_map(|(at, end)| ports_of(shape, &figure, at).into_iter().map(move |port| (at, end, port)));
-    let nearest = choices.min_by_key(|(at, _, port)| port.at.distance(*at));
-    nearest
-        .map(|(_, end, port)| port.ties(&AXES.map(|axis| term(pipe, end_field(axis, end)))))
-        .unwrap_or_default()
-}
-
 /// Locks the positions that are free. One lock holds all that is tied to it, and a second would be a conflict.
 fn lock(layout: &Layout, shapes: &[Placed]) -> Vec<Tie> {
     let mut reach = layout.reach();
@@ -231,8 +222,11 @@ impl Editor {
 
     /// Says what some constraints would move, and marks it, or else why they would be refused.
     pub(crate) fn preview(&mut self, host: &mut impl Host, ties: Vec<Tie>) -> Preview {
-        let request = batch_of(ties.clone(), |index| format!("preview {index}"));
-        let refused = host.rehearse(&request).err().filter(|_| !ties.is_empty()).map(|it| it.reason.as_str());
+        let request = trial_of(&ties);
+        let refused = host.rehearse(&request).err().filter(|_| !ties.is_empty()).map(|it| match it.reason {
+            Reason::Malformed if it.rule.is_some() => "inequality",
+            reason => reason.as_str(),
+        });
         let layout = host.layout();
         let mut reach = layout.reach();
         for tie in ties.iter().filter(|tie| refused.is_none() && !tie.is_satisfied(layout)) {
@@ -245,7 +239,7 @@ impl Editor {
         }
         self.focus.show_moving(reach.slots());
         Preview {
-            equations: ties.into_iter().map(|tie| tie.eq).collect(),
+            equations: ties.into_iter().filter(|tie| !tie.is_check).map(|tie| tie.eq).collect(),
             moving: self.focus.moving(),
             refused,
         }

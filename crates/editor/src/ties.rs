@@ -1,12 +1,15 @@
-//! Constraints that the editor writes for the user.
+//! Constraints and checks that the editor writes for the user.
 
-use loft_layout::{Layout, Request, ShapeView, Value, attribute_name, format_mm};
+use loft_layout::{Layout, Reason, Request, ShapeView, Value, attribute_name, attributes_in, format_mm};
+use rustc_hash::FxHashSet;
 
-use crate::Editor;
+use crate::explain::Problem;
 use crate::figure::{Figure, Symbol, end_field, term};
 use crate::geometry::{Axis, Side};
+use crate::rules::{self, Rule};
+use crate::{Editor, Host, items};
 
-/// A constraint that has no id yet.
+/// A constraint or a check that has no id yet.
 #[derive(Clone, Debug, Default)]
 pub struct Tie {
     pub eq: String,
@@ -18,6 +21,10 @@ pub struct Tie {
     pub sides: Option<(String, String, i64)>,
     /// It is known to hold already.
     pub holds: bool,
+    /// It is only watched.
+    pub is_check: bool,
+    /// A check that says the same, and stands if the constraint is refused or rejected.
+    pub watch: Option<String>,
 }
 
 impl Tie {
@@ -30,6 +37,15 @@ impl Tie {
             }
         };
         Self { eq, sides: Some((follower, leader.into(), gap)), ..Self::default() }
+    }
+
+    pub fn check(rule: String) -> Self {
+        Self { eq: rule, holds: true, is_check: true, ..Self::default() }
+    }
+
+    /// The same tie of piping, with a check beside it.
+    pub fn watched(self) -> Self {
+        Self { watch: rules::watching(&self.eq), ..self }
     }
 
     pub fn one_way(self, adjust: String) -> Self {
@@ -45,15 +61,6 @@ impl Tie {
                     (left, right) => left == right,
                 }
             })
-    }
-
-    pub fn request(self, constraint: String) -> Request {
-        Request::Define {
-            constraint,
-            eq: self.eq,
-            adjust: self.adjust.map(|only| vec![only]),
-            computes: None,
-        }
     }
 }
 
@@ -72,21 +79,85 @@ pub fn ride(rider: &str, figure: &Figure, owner: ShapeView, owner_figure: &Figur
             .map(|field| attribute_name(rider, field));
     let distance = (figure.bounds().centre() - owner_figure.bounds().centre())[axis];
     let eq = format!("{middle} = {anchor} + {offset}");
-    Tie { eq, adjust: Some(position), offset: Some((offset, distance)), sides: None, holds: true }
+    Tie { eq, adjust: Some(position), offset: Some((offset, distance)), holds: true, ..Tie::default() }
 }
 
-/// One batch that defines some ties, each under the id that `name` gives its index.
-pub fn batch_of(ties: Vec<Tie>, mut name: impl FnMut(usize) -> String) -> Request {
+/// The check that a pipe's ends agree on an axis, unless a constraint sees to that.
+pub fn square_check(pipe: ShapeView, across: Axis) -> Option<Tie> {
+    let ends = [false, true].map(|end| pipe.attribute(end_field(across, end)));
+    let is_held = pipe.constraints().any(|tie| {
+        tie.terms().all(|term| ends.contains(&Some(term))) && tie.adjustable() == 2 && !tie.is_pending()
+    });
+    (!is_held).then(|| Tie::check(Rule::Square.text(across, &[&pipe.name()])))
+}
+
+/// Whether the layout has a check with this rule.
+pub fn is_watched(layout: &Layout, rule: &str) -> bool {
+    let first = attributes_in(rule).ok().and_then(|named| layout.shape(&named.first()?.0));
+    first.is_some_and(|shape| shape.checks().any(|check| check.rule() == rule))
+}
+
+/// One batch that defines some ties, each under an id that `name` makes from a prefix.
+fn batch_of(ties: &[Tie], mut name: impl FnMut(&'static str) -> String) -> Request {
     let offsets = ties.iter().filter_map(|tie| tie.offset.clone());
     let values: Vec<_> = offsets.map(|(name, distance)| (name, Value::Number(distance))).collect();
-    let set = (!values.is_empty()).then_some(Request::Set { values });
-    let definitions = ties.into_iter().enumerate().map(|(index, tie)| tie.request(name(index)));
-    Request::Batch(set.into_iter().chain(definitions).collect())
+    let mut requests: Vec<_> = (!values.is_empty()).then_some(Request::Set { values }).into_iter().collect();
+    for Tie { eq, adjust, is_check, watch, .. } in ties.iter().cloned() {
+        let rule = if is_check {
+            Some(eq)
+        } else {
+            let adjust = adjust.map(|only| vec![only]);
+            requests.push(Request::Define { constraint: name("c"), eq, adjust, computes: None });
+            watch
+        };
+        requests.extend(rule.map(|rule| Request::Check { check: name("k"), rule }));
+    }
+    Request::Batch(requests)
+}
+
+/// One batch of the ties, to rehearse.
+pub fn trial_of(ties: &[Tie]) -> Request {
+    let mut count = 0;
+    batch_of(ties, |_| {
+        count += 1;
+        format!("preview {count}")
+    })
 }
 
 impl Editor {
-    /// One batch that gives the ties ids and defines them.
-    pub(crate) fn define_all(&mut self, layout: &Layout, ties: Vec<Tie>) -> Request {
-        batch_of(ties, |_| self.names.fresh(layout, "c"))
+    /// One batch that gives the ties ids and defines them. It leaves out checks that are there already.
+    pub(crate) fn define_all(&mut self, layout: &Layout, mut ties: Vec<Tie>) -> Request {
+        let mut rules = FxHashSet::default();
+        ties.retain(|tie| !tie.is_check || (rules.insert(tie.eq.clone()) && !is_watched(layout, &tie.eq)));
+        ties.iter_mut().for_each(|tie| _ = tie.watch.take_if(|rule| is_watched(layout, rule)));
+        batch_of(&ties, |prefix| self.names.fresh(layout, prefix))
+    }
+
+    /// Makes some shapes and ties, in the open step. A watched tie that clashes is left to its check, with a remark.
+    pub(crate) fn tie_up(&mut self, host: &mut impl Host, shapes: &[Request], mut ties: Vec<Tie>) -> bool {
+        let mut only_watched = Vec::new();
+        self.trouble.problem = loop {
+            let request =
+                Request::Batch([shapes, items(&self.define_all(host.layout(), ties.clone()))].concat());
+            let Err(refusal) = self.edit(host, &request) else { break None };
+            let clashing = match refusal.item.and_then(|item| items(&request).get(item)) {
+                Some(Request::Define { eq, .. })
+                    if matches!(refusal.reason, Reason::Cycle | Reason::Conflict) =>
+                {
+                    ties.iter_mut().find(|tie| !tie.is_check && tie.eq == *eq)
+                }
+                _ => None,
+            };
+            let Some((rule, tie)) = clashing.and_then(|tie| Some((tie.watch.take()?, tie))) else {
+                break Some(Problem::refused(host.layout(), &request, &refusal));
+            };
+            only_watched.extend(rules::in_words(&rule, false));
+            *tie = Tie::check(rule);
+        };
+        self.focus.invalidate();
+        self.trouble.remark = only_watched.first().filter(|_| self.trouble.problem.is_none()).map(|rule| {
+            format!("“{rule}” is kept as a check, because other constraints decide both its ends. If it breaks, it is listed as a problem.")
+        });
+        self.trouble.problem.is_none()
     }
 }

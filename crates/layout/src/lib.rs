@@ -57,7 +57,9 @@ use std::collections::BTreeMap;
 
 pub use author::Authored;
 pub use edit::{CarriedKeep, DecodeError, Edit, MAX_EDIT_BYTES, MAX_NAME_BYTES, MAX_OPS, Op, Ref};
-pub use equation::{MAX_EQUATION_BYTES, MAX_NESTING, Template, attribute_name, split_attribute};
+pub use equation::{
+    MAX_EQUATION_BYTES, MAX_NESTING, Template, attribute_name, shift_equation, split_attribute,
+};
 pub use equation::{NormalForm, adds_constant, plain_equation};
 pub use field::Field;
 pub use loft_solver::{MAX_LENGTH, MAX_TEXT_BYTES, Priority, format_mm};

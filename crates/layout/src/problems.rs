@@ -105,6 +105,11 @@ impl Layout {
         (self.shape_slots() / PART_SLOTS) as usize + 1
     }
 
+    /// The part that finds the problems whose first shape is in a slot.
+    pub fn problem_part_of(slot: u32) -> usize {
+        (slot / PART_SLOTS) as usize
+    }
+
     /// The problems that one part finds. A problem stays in its part, and a stable sort of all the parts' by
     /// [`Problem::order`] gives the list.
     pub fn problems_in(&self, part: usize) -> Vec<Problem> {

@@ -53,6 +53,11 @@ impl Session {
         self.editor.sweep(self.copy.layout())
     }
 
+    /// Brings one slice of the problem list up to date. Returns whether there is more to do.
+    pub fn survey(&mut self) -> bool {
+        self.editor.survey(self.copy.layout())
+    }
+
     /// Sets the colours of the rasters, from JSON.
     #[wasm_bindgen(js_name = setPalette)]
     pub fn set_palette(&mut self, palette: &str) -> Result<(), JsError> {

@@ -78,6 +78,12 @@ export type Attribute = {
   state: "source" | "follows" | "rides" | "locked";
 };
 
+/** `broken` says by how much. */
+export type Check = { name: string; rule: string; title: string | null; broken: string | null };
+
+/** An entry of the problem list. */
+export type Wrong = { name: string; title: string; detail: string | null; shapes: string[] };
+
 export type Shape = {
   name: string;
   kind: string;
@@ -86,7 +92,9 @@ export type Shape = {
   attributes: Attribute[];
   constraints: Constraint[];
   constraintCount: number;
-  hanging: [branch: string, pipe: string][];
+  checks: Check[];
+  checkCount: number;
+  problems: Wrong[];
 };
 
 export type Problem = {
@@ -96,6 +104,7 @@ export type Problem = {
   eq: string | null;
   bounds: Rect | null;
   fixes: { label: string; constraint: string; eq: string }[];
+  check: string | null;
 };
 
 export type Panel = {
@@ -140,7 +149,7 @@ export type Overlay = {
   selected: number;
   handles: { handle: Handle; at: Point }[];
   links: Link[];
-  hanging: { at: Point; nearest: Point }[];
+  marks: { at: Point; nearest: Point | null; title: string | null }[];
 };
 
 export type Progress = {
@@ -165,6 +174,9 @@ export type Calls = {
   complete: [{ typed: string }, Completion[]];
   why: [{ attribute: string }, Why | null];
   dragReach: [None, [number, number]];
+  tally: [None, { count: number; complete: boolean; version: number }];
+  problems: [None, Wrong[]];
+  takeRemark: [None, string | null];
 
   hover: [{ at: Point | null }, { name: string; selected: boolean } | null];
   pointAt: [{ constraints: string[] }, null];
@@ -198,6 +210,8 @@ export type Calls = {
   define: [{ eq: string }, boolean];
   setGap: [{ constraint: string; typed: string }, boolean];
   remove: [{ constraint: string }, boolean];
+  removeCheck: [{ check: string }, boolean];
+  watch: [None, boolean];
   fix: [{ index: number }, boolean];
   /** These two answer what there is to say, if anything. */
   undo: [None, string | null];

@@ -1,6 +1,6 @@
 /** What the page and its worker say to each other. The worker holds the copy, the gestures and the canvas. */
 
-import type { Answer, Args, Kind, Op, Panel, Point, Rect, Shape } from "./calls";
+import type { Answer, Args, Kind, Op, Panel, Point, Rect, Shape, Wrong } from "./calls";
 import type { Camera, Insets } from "./camera";
 
 export type Tool = "select" | "hand" | Kind;
@@ -73,6 +73,10 @@ export type News = {
   panel: Panel;
   /** Comes in place of the panel during a drag, if nothing else in it has changed. */
   values: Pick<Shape, "name" | "attributes">;
+  /** How many problems there are, and whether all of the layout has been looked through. */
+  tally: { count: number; complete: boolean };
+  /** The first of them, while the list is open. */
+  problems: Wrong[];
   /** What encloses the selection. */
   bounds: Rect | null;
   camera: Camera;
@@ -118,6 +122,9 @@ export type Requests = {
   setView(area: Rect, animate?: boolean): void;
   /** Selects a shape and shows it. Answers whether it exists. */
   goTo(shape: string, animate: boolean): boolean;
+  /** Selects the first of a problem's shapes, and shows them all. */
+  goToProblem(shapes: string[]): void;
+  listProblems(open: boolean): void;
   /** Centres the view on a pixel of the minimap. */
   jump(at: Point): void;
   /** Answers once the next frame has been drawn. */

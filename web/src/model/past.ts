@@ -15,7 +15,12 @@ export type Release = {
   digest: string;
   shapes: number;
   constraints: number;
+  /** The problems that it was made with. */
+  accepted?: { name: string; message: string }[];
 };
+
+/** Why a release was refused: the first of the problems that were not accepted, and how many they are. */
+export type Unaccepted = { count: number; problems: { name: string; message: string; shapes: string[] }[] };
 
 export type ShapeDifference = {
   shape: string;
@@ -32,9 +37,11 @@ export type ConstraintDifference = { constraint: string; how: string; from?: str
 export type Differences = {
   shape_counts: Record<string, number>;
   constraint_counts: Record<string, number>;
+  check_counts?: Record<string, number>;
   furthest: number;
   shapes: ShapeDifference[];
   constraints: ConstraintDifference[];
+  checks?: { check: string; how: string; from?: string; to?: string }[];
 };
 
 /** Who made an edit, and when. */
@@ -49,6 +56,7 @@ export type Change = Stamp & { other_shape?: true } & (
       }
     | { did: "define"; constraint: string; rejected?: string }
     | { did: "remove"; constraint: string | null }
+    | { did: "check" | "uncheck"; check: string }
     | { did: "delete" }
   );
 

@@ -5,6 +5,7 @@ import { copySelection } from "./clipboard";
 import { IS_MAC, isTyping } from "./dom";
 import { focusEquation } from "./panels/equation";
 import { showHelp } from "./panels/help";
+import { toggleProblems } from "./panels/problem-list";
 import { openSearch } from "./panels/search";
 import { toast } from "./panels/toasts";
 import { chooseTool, currentTool, TOOLS } from "./panels/toolbar";
@@ -51,6 +52,7 @@ export function commands(): Record<string, Command[]> {
       { label: "Select all", keys: ["Mod+A"], run: () => send("selectAll") },
       { label: "Cancel or deselect", keys: ["Escape"], run: () => send("cancel") },
       { label: "Search", keys: ["Mod+F", "Mod+K", "/"], run: openSearch },
+      { label: "Problems", keys: ["Shift+P"], run: toggleProblems },
       { label: "Pan", keys: ["Space+drag"] },
       { label: "Zoom", keys: ["Mod+scroll"] },
       { label: "Zoom in", keys: ["+", "Mod+="], run: () => send("zoom", 1.5, null) },

@@ -56,6 +56,7 @@ const PATHS = {
   close: "M5.5 5.5l9 9M14.5 5.5l-9 9",
   delete: "M4 6h12M8 6V3.8h4V6M5.5 6l.7 10.5h7.6L14.5 6",
   duplicate: "M7.5 7.5h9v9h-9zM12.5 7.5v-4h-9v9h4",
+  check: `${dot(10, 10, 7)}M7 10.2l2.1 2.1L13 8`,
   warning: "M10 3.2l7.5 13h-15zM10 8.3v3.5M10 14v.1",
   more: "M6.5 8.5L10 12l3.5-3.5",
   import: "M10 12.5v-9M6.5 7L10 3.5 13.5 7M3.5 12.5v4h13v-4",

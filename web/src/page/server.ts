@@ -12,6 +12,8 @@ export class Refused extends Error {
   constructor(
     readonly status: number,
     message: string,
+    /** All that it said, if that was JSON. */
+    readonly body: unknown = null,
   ) {
     super(message);
   }
@@ -27,10 +29,8 @@ export async function request(path: string, init: RequestInit = {}): Promise<Res
   );
   if (answer.ok) return answer;
   const isJson = answer.headers.get("content-type") === "application/json";
-  throw new Refused(
-    answer.status,
-    (isJson ? (await answer.json()).message : await answer.text()) || answer.statusText,
-  );
+  const body = isJson ? await answer.json() : null;
+  throw new Refused(answer.status, (isJson ? body.message : await answer.text()) || answer.statusText, body);
 }
 
 export async function requestJson<Answer>(path: string, init: RequestInit = {}): Promise<Answer> {

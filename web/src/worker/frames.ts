@@ -1,6 +1,6 @@
 /**
  * The frame loop. Each frame takes the latest pointer move, merges what has arrived, spends what is left of its
- * budget on the index and the rasters, and draws. A frame in which nothing has changed draws nothing.
+ * budget on the index, the problem list and the rasters, and draws. A frame in which nothing has changed draws nothing.
  */
 
 import type { Pointer } from "../model/messages";
@@ -90,6 +90,7 @@ export class Frames {
     if (this.stage.gesture.busy && panel.shape && rest === this.restOfPanel) tellValues(panel.shape);
     else publish("panel", panel);
     this.restOfPanel = rest;
+    this.stage.problems.publish();
   }
 
   takeTimings() {
@@ -116,10 +117,13 @@ export class Frames {
 
     // One slice covers a small layout whole.
     let sweeping = isLate || stage.session.sweep();
+    // The problem list shares the index's time, and adds none to a frame but the slice that it is sure of.
+    const share = (performance.now() + deadline - view.drawingMs) / 2;
+    const surveying = isLate || stage.problems.work(share);
     if (stage.session.takeFound() || changed) view.update(forced, isLate ? null : deadline - view.drawingMs);
     while (sweeping && !isLate && performance.now() < deadline) sweeping = stage.session.sweep();
     if (stage.session.takeFound() || view.isBehind()) this.recheck();
-    if (sweeping) this.request();
+    if (sweeping || surveying) this.request();
     const wait = isLate && !this.minimap.isBlank ? 0 : this.minimap.work(deadline);
     if (wait !== null) this.requestIn(wait);
     this.minimap.draw();
@@ -128,6 +132,7 @@ export class Frames {
     publish("cursor", stage.gesture.cursor);
     publish("hint", stage.gesture.hint ?? "");
     if (isPanelDue || !stage.gesture.busy) publish("bounds", stage.overlay.bounds);
+    if (!surveying && !stage.gesture.busy) stage.problems.publish();
     if (changed && !isPanelDue) this.requestIn(this.panelAt + PANEL_MS - start);
 
     if (changed && this.timings.scriptMs.length < MOST_TIMINGS) {

@@ -48,6 +48,7 @@ declare module "loft-wasm" {
     texts(): string;
     takeFound(): boolean;
     sweep(): boolean;
+    survey(): boolean;
     setPalette(palette: string): void;
     isStale(surface: number, camera: Float64Array): boolean;
     paint(surface: number, camera: Float64Array): Float64Array | undefined;

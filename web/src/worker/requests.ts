@@ -9,6 +9,7 @@ import { pixelOf } from "./draw/raster";
 import type { Frames } from "./frames";
 import { selectArea } from "./gestures/brushing";
 import { Panning } from "./gestures/panning";
+import { tell } from "./page";
 import type { Stage } from "./stage";
 
 export type Parts = {
@@ -21,6 +22,7 @@ export type Parts = {
 
 /** A shape that is gone to is shown with this many times its own size around it. */
 const SURROUNDINGS = 5;
+const PROBLEM_SURROUNDINGS = 3;
 /** How much of the view's width these panels cover while they are shown. */
 const INSPECTOR_PX = 300;
 const PROBLEM_PX = 372;
@@ -35,6 +37,8 @@ export function requests({ stage, frames, connection, minimap, memory }: Parts):
       stage.session.touch(performance.now());
       frames.flushMove();
       const result = action(...args);
+      const remark = stage.call("takeRemark", {});
+      if (remark) tell("notice", { key: "remark", text: remark });
       frames.publishPanel();
       frames.redraw();
       connection.flush();
@@ -51,7 +55,7 @@ export function requests({ stage, frames, connection, minimap, memory }: Parts):
     const clear = {
       ...insets,
       right: insets.right + (selected > 0 ? INSPECTOR_PX : 0),
-      left: insets.left + (problem ? PROBLEM_PX : 0),
+      left: insets.left + (problem || stage.problems.isOpen ? PROBLEM_PX : 0),
     };
     stage.look(fitted(stage.camera, area, clear, closest), animate);
   }
@@ -142,6 +146,17 @@ export function requests({ stage, frames, connection, minimap, memory }: Parts):
       const small = ["valve", "flange", "tee", "text", "ellipse", "pump"].includes(shape.symbol);
       show(shape.bounds, animate, SURROUNDINGS * (small ? 3 : 1));
       return true;
+    }),
+    goToProblem: acting((names) => {
+      const bounds = stage.call("shapes", { names }).map(({ bounds }) => bounds);
+      if (bounds.length === 0) return;
+      stage.call("select", { names: names.slice(0, 1), mode: "replace" });
+      const corner = (end: "min" | "max") =>
+        [0, 1].map((axis) => Math[end](...bounds.map((it) => it[end][axis]))) as Point;
+      show({ min: corner("min"), max: corner("max") }, true, PROBLEM_SURROUNDINGS);
+    }),
+    listProblems: acting((open) => {
+      stage.problems.isOpen = open;
     }),
     jump: (at) => stage.look(pinned(stage.camera, minimap.world(at), middle())),
     drawn: () => frames.drawn(),

@@ -14,6 +14,7 @@ import {
 } from "../model/camera";
 import type { Outline, Pointer, Theme, Tool } from "../model/messages";
 import { publish } from "./page";
+import { Problems } from "./problems";
 
 export type Context = OffscreenCanvasRenderingContext2D;
 
@@ -47,11 +48,12 @@ export class Stage {
   /** Where the pointer is, if it is over the canvas. */
   pointer: Pointer | null = null;
   /** The handles and links of the last frame. */
-  overlay: Overlay = { bounds: null, selected: 0, handles: [], links: [], hanging: [] };
+  overlay: Overlay = { bounds: null, selected: 0, handles: [], links: [], marks: [] };
   /** The gaps that the last frame showed, which can be clicked. */
   gaps: { constraint: string; value: string; at: Point; width: number }[] = [];
   /** What colleagues in view have selected. */
   colleagues: Outline[] = [];
+  readonly problems: Problems = new Problems(this);
   /** Asks for a frame. */
   redraw = () => {};
   /** Makes the gesture that a tool rests in. */

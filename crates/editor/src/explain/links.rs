@@ -4,8 +4,8 @@ use loft_layout::{ConstraintView, Id, Layout};
 use rustc_hash::FxHashSet;
 use serde::Serialize;
 
-use super::Hanging;
 use super::describe::{Described, Family, describe};
+use super::survey::Mark;
 use crate::Editor;
 use crate::figure::{Figure, Symbol, axis_of};
 use crate::geometry::{Axis, Point, Rect};
@@ -70,7 +70,7 @@ pub struct Overlay {
     selected: usize,
     handles: Vec<PlacedHandle>,
     links: Vec<Placed>,
-    hanging: Vec<Hanging>,
+    marks: Vec<Mark>,
 }
 
 impl Link {
@@ -191,7 +191,7 @@ impl Editor {
             selected: self.selection.len(),
             handles: handles.collect(),
             links: self.focus.links.iter().flatten().filter_map(|link| link.place(layout)).collect(),
-            hanging: self.focus.hanging.clone(),
+            marks: self.survey.marks(layout, self.camera.view()),
         }
     }
 }

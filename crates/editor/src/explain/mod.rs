@@ -1,15 +1,17 @@
 //! Making constraints understandable: in words, on the canvas, and when one is turned down.
 
 mod describe;
-mod hanging;
 mod links;
 mod problem;
+mod survey;
 mod why;
+mod wrong;
 
 pub use self::describe::{Described, describe, eq_showing, noun};
-pub use self::hanging::Hanging;
 pub use self::problem::{Problem, Trouble};
+pub use self::survey::Survey;
 pub use self::why::why;
+pub use self::wrong::{Watched, Wrong};
 
 /// What is being pointed out on the canvas.
 #[derive(Default)]
@@ -23,8 +25,6 @@ pub struct Focus {
     links: Option<Vec<links::Link>>,
     /// The version of the selection that they are for.
     version: u64,
-    /// The hanging ends in the last picture.
-    hanging: Vec<Hanging>,
 }
 
 impl Focus {

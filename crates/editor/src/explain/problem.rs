@@ -9,7 +9,8 @@ use serde::Serialize;
 use super::describe::{Family, describe, noun};
 use crate::figure::Figure;
 use crate::geometry::Rect;
-use crate::{Editor, Host, count, items};
+use crate::ties::{Tie, is_watched};
+use crate::{Editor, Host, count, items, rules};
 
 const MOST_FIXES: usize = 3;
 /// The most constraints whose shapes are marked.
@@ -35,6 +36,8 @@ pub struct Problem {
     /// Where it all is.
     bounds: Option<Rect>,
     fixes: Vec<Fix>,
+    /// The rule of a check that can be had in its place.
+    check: Option<String>,
 }
 
 /// A constraint to remove, after which the edit is tried again.
@@ -45,11 +48,16 @@ struct Fix {
     eq: String,
     #[serde(skip)]
     request: Request,
+    /// The check that takes the place of a tie of piping.
+    #[serde(skip)]
+    check: Option<String>,
 }
 
 #[derive(Default)]
 pub struct Trouble {
     pub problem: Option<Problem>,
+    /// What there is to say about a gesture that worked, but not quite as it seemed to.
+    pub remark: Option<String>,
     awaited: VecDeque<Request>,
 }
 
@@ -103,7 +111,13 @@ impl Problem {
             shapes,
             bounds: None,
             fixes,
+            check: None,
         }
+    }
+
+    /// Whether what was tried could never be a constraint, but is a sound check.
+    pub fn is_inequality(&self) -> bool {
+        self.check.is_some() && self.reason == Reason::Malformed.as_str()
     }
 
     /// Input that makes no sense.
@@ -133,7 +147,11 @@ impl Problem {
         };
         let title =
             if refusal.reason == Reason::Limit { "That would pass a limit" } else { "That did not work" };
-        explained.unwrap_or_else(|| Self::new(refusal.reason, title, sentence(&refusal.message)))
+        let problem =
+            explained.unwrap_or_else(|| Self::new(refusal.reason, title, sentence(&refusal.message)));
+        // Of a recipe's several equations, one alone is not what was asked for.
+        let is_alone = items(request).iter().filter(|it| matches!(it, Request::Define { .. })).count() == 1;
+        Self { check: refusal.rule.as_deref().filter(|_| is_alone).map(Into::into), ..problem }
     }
 
     /// An attribute that cannot be written.
@@ -225,7 +243,8 @@ impl Problem {
         let removal = Request::Remove { constraint: described.name.clone() };
         let request = Request::Batch([&[removal], items(retry)].concat());
         let label = format!("{verb} “{}”", described.title);
-        self.fixes.push(Fix { label, constraint: described.name, eq: described.eq, request });
+        let check = is_piping(remove).then(|| rules::watching(&described.eq)).flatten();
+        self.fixes.push(Fix { label, constraint: described.name, eq: described.eq, request, check });
     }
 
     fn involve(&mut self, layout: &Layout, constraints: &[ConstraintView]) {
@@ -240,11 +259,15 @@ impl Problem {
 }
 
 fn sentence(message: &str) -> String {
+    capitalised(message) + "."
+}
+
+pub(super) fn capitalised(message: &str) -> String {
     let mut chars = message.chars();
     let starts_with_word =
         message.split(' ').next().is_some_and(|word| word.chars().all(char::is_alphabetic));
     let first = chars.next().map(|first| if starts_with_word { first.to_ascii_uppercase() } else { first });
-    first.into_iter().chain(chars).chain(['.']).collect()
+    first.into_iter().chain(chars).collect()
 }
 
 impl Editor {
@@ -268,7 +291,14 @@ impl Editor {
             reason => {
                 let others = responsible(layout, request.as_ref(), &rejection.with, rejection.more);
                 let clash = Problem::clash(layout, reason, tried, others);
-                Problem { message: format!("A colleague’s change came first. {}", clash.message), ..clash }
+                let check = tried
+                    .map(|(eq, _)| eq.clone())
+                    .filter(|eq| !eq.contains(":=") && !is_watched(layout, eq));
+                Problem {
+                    message: format!("A colleague’s change came first. {}", clash.message),
+                    check,
+                    ..clash
+                }
             }
         };
         problem.title = match rejection.reason {
@@ -284,7 +314,28 @@ impl Editor {
     /// Applies one of the fixes on offer.
     pub(crate) fn fix(&mut self, host: &mut impl Host, index: usize) -> bool {
         let fix = self.trouble.problem.as_ref().and_then(|problem| problem.fixes.get(index));
-        fix.map(|fix| fix.request.clone())
-            .is_some_and(|request| self.commit(host, "Replace constraint", &request))
+        let Some((request, check)) = fix.map(|fix| (fix.request.clone(), fix.check.clone())) else {
+            return false;
+        };
+        let watch = self.define_all(host.layout(), check.iter().cloned().map(Tie::check).collect());
+        let request = Request::Batch([items(&request), items(&watch)].concat());
+        let fixed = self.commit(host, "Replace constraint", &request);
+        let words = check.filter(|_| fixed).and_then(|rule| rules::in_words(&rule, false));
+        self.trouble.remark = words
+            .map(|words| format!("“{words}” is now only a check. If it breaks, it is listed as a problem."));
+        fixed
+    }
+
+    /// Adds the check that is on offer.
+    pub(crate) fn watch(&mut self, host: &mut impl Host) -> bool {
+        let Some(rule) = self.trouble.problem.as_ref().and_then(|problem| problem.check.clone()) else {
+            return false;
+        };
+        let request = Request::Check { check: self.names.fresh(host.layout(), "k"), rule };
+        let added = self.commit(host, "Add check", &request);
+        self.trouble.remark = added.then(|| {
+            "Added as a check. It moves nothing, and is listed as a problem while it is broken.".into()
+        });
+        added
     }
 }

@@ -1,5 +1,7 @@
 //! Gestures, as edits. A drag makes an edit at every step, so colleagues see it, and is one step of the history.
 
+mod leg;
+mod offset;
 mod place;
 mod ports;
 mod resize;
@@ -10,11 +12,12 @@ mod translate;
 use loft_layout::Request;
 use serde::Serialize;
 
-pub use self::ports::{Port, is_loose, ports_of};
+pub use self::offset::offset_of;
+pub use self::ports::{Port, attachment};
 pub use self::resize::Handle;
 use self::resize::Resize;
 use self::snap::{Guide, Snapper};
-pub use self::translate::{Translation, offset_of};
+pub use self::translate::Translation;
 use crate::explain::Problem;
 use crate::geometry::{AXES, Point};
 use crate::{Editor, Host};
@@ -30,6 +33,14 @@ pub(crate) struct Drag {
 enum Motion {
     Translate(Translation),
     Resize(Resize),
+}
+
+impl Motion {
+    /// The nearest to `delta` that it can go.
+    fn within_room(&self, delta: Point) -> Point {
+        let (Self::Translate(Translation { room, .. }) | Self::Resize(Resize { room, .. })) = self;
+        Point::from_fn(|axis| delta[axis].clamp(room[axis as usize][0], room[axis as usize][1]))
+    }
 }
 
 /// What to show of a drag.
@@ -83,6 +94,7 @@ impl Editor {
         if let Some(port) = &port {
             (delta, guides) = (port.at - held.0.min, Vec::new());
         }
+        let delta = drag.motion.within_room(delta);
         self.step_drag(host, delta, wanted);
         Progress { guides, delta, moving: self.focus.moving(), port: port.map(|port| port.at) }
     }
@@ -90,6 +102,10 @@ impl Editor {
     /// Makes the edit that takes the drag to `delta`. If it is stuck, says what holds it back from `wanted`.
     fn step_drag(&mut self, host: &mut impl Host, delta: Point, wanted: Point) {
         let Some(drag) = &mut self.drag else { return };
+        let delta = drag.motion.within_room(delta);
+        if let Motion::Translate(translation) = &drag.motion {
+            self.trouble.remark = translation.left_behind(delta);
+        }
         let (layout, made) = (host.layout(), std::mem::replace(&mut drag.made, delta));
         let (mut values, stuck) = match &drag.motion {
             Motion::Translate(translation) => (translation.writes(made, delta), translation.stuck(wanted)),
@@ -114,9 +130,7 @@ impl Editor {
             && let Some(port) = self.port_for_end(host.layout(), resize, *made)
             && port.at == resize.snapping().0.min + *made
         {
-            let ties = resize.ties_to(&port);
-            let request = self.define_all(host.layout(), ties);
-            self.attempt(host, &request);
+            self.tie_up(host, &[], resize.ties_to(host.layout(), &port));
         }
         self.end_drag();
     }

@@ -4,58 +4,121 @@ use loft_layout::{Layout, Request, ShapeView, Value, attribute_name};
 
 use crate::figure::{Figure, SYSTEM, Symbol, end_field, term, text};
 use crate::geometry::{Axis, Point, Rect, Side};
-use crate::ties::{Tie, ride};
+use crate::rules::Rule;
+use crate::ties::{Tie, square_check};
 use crate::{Editor, Host};
 
 /// A fitting that is placed this near a pipe goes on it.
 const ON_PIPE_PX: f64 = 8.0;
 
+/// A fitting's place on a pipe.
+pub struct Seat<'a> {
+    pub pipe: ShapeView<'a>,
+    along: Axis,
+    /// The second pipe of the junction that a tee is put on.
+    branch: Option<ShapeView<'a>>,
+}
+
+impl<'a> Seat<'a> {
+    /// The fittings that ride on the pipe already.
+    fn neighbours(&self) -> impl Iterator<Item = ShapeView<'a>> {
+        let across = self.along.other().pick("x", "y");
+        let held =
+            self.pipe.constraints().filter(|it| it.adjustable() == 1).filter_map(|it| it.terms().next());
+        held.filter(move |it| it.field().name() == across)
+            .map(|position| position.shape())
+            .filter(|shape| Symbol::of(shape.kind()).is_fitting())
+    }
+
+    /// The centre nearest to `wanted` at which a fitting so long is on the pipe, and clear of the others there.
+    fn vacancy(&self, layout: &Layout, wanted: i64, length: i64, overhangs: bool) -> i64 {
+        let (along, line, half) = (self.along, Figure::of(layout, self.pipe).bounds(), (length + 1) / 2);
+        let margin = if overhangs { 0 } else { half };
+        let (low, high) = (line.min[along] + margin, line.max[along] - margin);
+        let taken = self.neighbours().map(|other| Figure::of(layout, other).bounds().grown(half));
+        let taken: Vec<[i64; 2]> = taken.map(|it| [it.min[along], it.max[along]]).collect();
+        let is_free =
+            |at: &i64| (low..=high).contains(at) && taken.iter().all(|[from, to]| at <= from || at >= to);
+        let on_pipe = wanted.min(high).max(low);
+        let places = taken.iter().flatten().copied().chain([on_pipe]);
+        places.filter(is_free).min_by_key(|at| at.abs_diff(wanted)).unwrap_or(on_pipe)
+    }
+
+    /// All that holds and watches a fitting there.
+    fn ties(&self, layout: &Layout, name: &str, figure: &Figure) -> Vec<Tie> {
+        let Self { pipe, along, branch } = *self;
+        let (across, line, owner) = (along.other(), Figure::of(layout, pipe), pipe.name());
+        let own = |axis, side| attribute_name(name, figure.field(axis, side));
+        let (rides, stays) = match figure.symbol {
+            Symbol::Tee => (Rule::CentreRides, Rule::CentreOn),
+            _ => (Rule::BodyRides, Rule::BodyOn),
+        };
+        let distance = (figure.bounds().centre() - line.bounds().centre())[along];
+        let offset = Some((attribute_name(name, along.pick("dx", "dy")), distance));
+        let centred = Tie::equal(own(across, Side::Middle), &term(pipe, line.field(across, Side::Middle)), 0);
+        let mut ties = vec![
+            // A branch keeps its place while its pipe stretches, so a tee that rode would leave the junction.
+            match branch {
+                Some(branch) => {
+                    Tie::equal(own(along, Side::Middle), &term(branch, end_field(along, false)), 0)
+                }
+                None => Tie { eq: rides.text(along, &[name, &owner]), offset, ..Tie::default() },
+            },
+            centred.one_way(own(across, Side::Low)),
+            Tie::check(stays.text(along, &[name, &owner])),
+        ];
+        ties.extend(square_check(pipe, across));
+        ties.extend(branch.and_then(|branch| square_check(branch, along)));
+        ties.extend(
+            self.neighbours().map(|other| Tie::check(Rule::Apart.text(along, &[name, &other.name()]))),
+        );
+        ties
+    }
+}
+
 impl Editor {
-    /// Where a symbol would go for a drag between two points, or a click, and the pipe that it would ride on.
+    /// Where a symbol would go for a drag between two points, or a click, and its seat if that is on a pipe.
     pub(crate) fn placement<'a>(
         &self,
         layout: &'a Layout,
         symbol: Symbol,
         [from, to]: [Point; 2],
-    ) -> (Figure, Option<(ShapeView<'a>, Axis)>) {
+    ) -> (Figure, Option<Seat<'a>>) {
         let round = |point: Point| Point::from_fn(|axis| self.camera.round(point[axis]));
-        let figure =
-            |Rect { min, max }| Figure { symbol, colour: 0, from: min, to: max, bore: 0, broken: false };
-        if from != to {
-            let across = (to - from).major_axis().other();
-            let to = if symbol == Symbol::Frame { to.with(across, from[across]) } else { to };
-            return (figure(Rect::between(round(from), round(to))), None);
+        let figure = |Rect { min, max }| Figure { symbol, ..Figure::pipe(min, max) };
+        let across = (to - from).major_axis().other();
+        let end = if symbol == Symbol::Frame { to.with(across, from[across]) } else { to };
+        let drawn = Rect::between(round(from), round(end));
+        let seat = self.seat(layout, symbol, Rect::between(from, to).centre());
+        let usual = symbol.catalogue().2;
+        let size = match &seat {
+            None if from != to => return (figure(drawn), None),
+            Some(_) if from != to => drawn.size(),
+            Some(Seat { along: Axis::Y, .. }) => Point([usual.0[1], usual.0[0]]),
+            _ => usual,
+        };
+        let mut centre = drawn.centre();
+        if let Some(seat @ &Seat { pipe, along, branch }) = seat.as_ref() {
+            centre = Figure::of(layout, pipe).bounds().nearest(centre);
+            centre[along] = match branch {
+                Some(branch) => Figure::of(layout, branch).from[along],
+                None => seat.vacancy(layout, centre[along], size[along], symbol == Symbol::Tee),
+            };
         }
-        let (mut centre, mut size) = (round(from), symbol.catalogue().2);
-        let is_fitting = matches!(symbol, Symbol::Valve | Symbol::Flange | Symbol::Tee);
-        let near = self.shapes_near(layout, from, self.camera.length(ON_PIPE_PX)).into_iter();
-        let pipes = near.filter(|(_, figure)| is_fitting && figure.symbol == Symbol::Pipe);
-        let pipe = pipes.min_by_key(|(_, figure)| figure.distance(from)).and_then(|(pipe, figure)| {
-            let along = figure.heading()?;
-            centre = figure.bounds().nearest(centre);
-            if let Some(branch) = self.branch_at(layout, symbol, from, along) {
-                centre = centre.with(along, Figure::of(layout, branch).from[along]);
-            }
-            size = along.pick(size, Point([size.0[1], size.0[0]]));
-            Some((pipe, along))
-        });
         let corner = centre - Point::from_fn(|axis| size[axis] / 2);
-        (figure(Rect::between(corner, corner + size)), pipe)
+        (figure(Rect::between(corner, corner + size)), seat)
     }
 
-    /// The second pipe of the junction that a tee is put on, when the first runs `along`.
-    fn branch_at<'a>(
-        &self,
-        layout: &'a Layout,
-        symbol: Symbol,
-        point: Point,
-        along: Axis,
-    ) -> Option<ShapeView<'a>> {
-        let near = self.shapes_near(layout, point, self.camera.length(ON_PIPE_PX)).into_iter();
-        let branches = near.filter(|(_, figure)| {
-            symbol == Symbol::Tee && figure.symbol == Symbol::Pipe && figure.heading() == Some(along.other())
+    fn seat<'a>(&self, layout: &'a Layout, symbol: Symbol, point: Point) -> Option<Seat<'a>> {
+        let mut near = self.shapes_near(layout, point, self.camera.length(ON_PIPE_PX));
+        near.retain(|(_, figure)| {
+            symbol.is_fitting() && figure.symbol == Symbol::Pipe && figure.from != figure.to
         });
-        branches.min_by_key(|(_, figure)| figure.distance(point)).map(|(pipe, _)| pipe)
+        near.sort_by_key(|(_, figure)| figure.distance(point));
+        let &(pipe, line) = near.first()?;
+        let along = line.heading()?;
+        let branch = near.iter().find(|(_, it)| symbol == Symbol::Tee && it.heading() == Some(along.other()));
+        Some(Seat { pipe, along, branch: branch.map(|&(branch, _)| branch) })
     }
 
     /// Makes the shape and selects it. A fitting on a pipe rides on that pipe, and takes its system.
@@ -67,10 +130,10 @@ impl Editor {
         system: &str,
     ) -> bool {
         let layout = host.layout();
-        let (figure, pipe) = self.placement(layout, symbol, points);
+        let (figure, seat) = self.placement(layout, symbol, points);
         let (kind, prefix, _) = symbol.catalogue();
         let name = self.names.fresh(layout, prefix);
-        let system = pipe.map_or(system, |(pipe, _)| text(pipe, SYSTEM));
+        let system = seat.as_ref().map_or(system, |seat| text(seat.pipe, SYSTEM));
         let numbers =
             ["x", "y", "w", "h"].into_iter().zip([figure.from.0, figure.bounds().size().0].concat());
         let mut values: Vec<_> =
@@ -78,22 +141,7 @@ impl Editor {
         values.extend((!system.is_empty()).then(|| (SYSTEM.into(), Value::Text(system.into()))));
         values.extend((symbol == Symbol::Text).then(|| ("label".into(), Value::Text("Text".into()))));
 
-        let mut ties = Vec::new();
-        if let Some((pipe, along)) = pipe {
-            let across = along.other();
-            let line = Figure::of(layout, pipe);
-            // A branch keeps its place while its pipe stretches, so a tee that rode would leave the junction.
-            ties.push(match self.branch_at(layout, symbol, points[0], along) {
-                Some(branch) => {
-                    let own = attribute_name(&name, figure.field(along, Side::Middle));
-                    Tie::equal(own, &term(branch, end_field(along, false)), 0)
-                }
-                None => ride(&name, &figure, pipe, &line, along),
-            });
-            let own = |side| attribute_name(&name, figure.field(across, side));
-            let centred = Tie::equal(own(Side::Middle), &term(pipe, line.field(across, Side::Middle)), 0);
-            ties.push(centred.one_way(own(Side::Low)));
-        }
+        let ties = seat.map(|seat| seat.ties(layout, &name, &figure)).unwrap_or_default();
         let create = Request::Create { shape: name.clone(), kind: kind.into(), values };
         let request = Request::Batch([&[create], crate::items(&self.define_all(layout, ties))].concat());
         let placed = self.commit(host, &format!("Add {kind}"), &request);

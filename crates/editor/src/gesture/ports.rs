@@ -1,48 +1,156 @@
-//! The places where a pipe can attach.
+//! The places where a pipe can attach, and what holds it there.
 
-use loft_layout::{Layout, ShapeView};
+use loft_layout::{Layout, ShapeView, attribute_name};
 
 use crate::Editor;
-use crate::figure::{Figure, SYSTEM, Symbol, end_field, term, text};
-use crate::geometry::{AXES, Axis, Point, Side};
-use crate::ties::Tie;
+use crate::figure::{Figure, SYSTEM, Symbol, end_field, text};
+use crate::geometry::{AXES, Axis, Point, Rect, Side};
+use crate::rules::{Rule, about};
+use crate::ties::{Tie, square_check};
 
 /// How far from a shape a pointer may be, and still mean one of its ports.
 const PORT_PX: f64 = 10.0;
+/// How far from a port it may be within a box, and within any other shape.
+const ROOM_PORT_PX: f64 = 120.0;
+const EQUIPMENT_PORT_PX: f64 = 320.0;
+/// A side is halved, and its halves are halved, this many times at most to find a pipe a place of its own.
+const MOST_HALVINGS: u32 = 6;
+/// A port's place is rounded once here and once by the layout.
+const ROUNDING: i64 = 2;
 
 #[derive(Clone, Debug)]
 pub struct Port {
     pub at: Point,
-    /// What a pipe's end is tied to on each axis. Along a pipe it is free to slide.
+    /// The id and the figure of its shape.
+    pub owner: String,
+    pub figure: Figure,
+    /// What a pipe's end is tied to on each axis, with the owner called `A`. Along a pipe it is free to slide.
     pub terms: [Option<String>; 2],
     /// The axis on which a pipe should leave.
     pub heading: Option<Axis>,
-    /// The system and bore that a pipe from here should have, where the shape has them.
-    pub system: String,
-    pub bore: i64,
+    /// Which way along that axis, or 0 if either will do.
+    pub outwards: i64,
 }
 
 impl Port {
-    /// The constraints that hold a pipe end here, given its two coordinates' names.
-    pub fn ties(&self, end: &[String; 2]) -> Vec<Tie> {
-        let pairs = end.iter().zip(&self.terms);
-        pairs.filter_map(|(end, term)| Some(Tie::equal(end.clone(), term.as_ref()?, 0))).collect()
+    /// The same port, for a pipe that comes from a point. A wall can be reached from inside its room.
+    pub(super) fn reached_from(self, point: Point) -> Self {
+        let is_inside = self.figure.bounds().cuts(Rect::around(point, 0));
+        Self { outwards: if is_inside { 0 } else { self.outwards }, ..self }
+    }
+
+    /// The system that a pipe from here should have, if its shape has one.
+    pub fn system<'a>(&self, layout: &'a Layout) -> &'a str {
+        layout.shape(&self.owner).map_or("", |shape| text(shape, SYSTEM))
+    }
+
+    /// The constraints that hold the start or the end of a pipe here.
+    pub fn joints(&self, pipe: &str, last: bool) -> Vec<Tie> {
+        let joint = |axis: Axis| {
+            let term = about(self.terms[axis as usize].as_ref()?, &[&self.owner]);
+            Some(Tie::equal(attribute_name(pipe, end_field(axis, last)), &term, 0))
+        };
+        AXES.into_iter().filter_map(joint).collect()
+    }
+
+    /// The checks on all that the joints leave open: that the pipe, which runs by `run`, does not turn back, and that
+    /// a branch stays within the length of its pipe.
+    pub fn checks(&self, layout: &Layout, pipe: &str, run: Point, last: bool) -> Vec<Tie> {
+        let direction = |pipe, axis: Axis, sign: i64| {
+            Tie::check(if sign > 0 { Rule::Forwards } else { Rule::Backwards }.text(axis, &[pipe]))
+        };
+        let (axis, owner) = (run.major_axis(), &*self.owner);
+        match (self.figure.symbol, self.heading) {
+            (Symbol::Pipe, Some(across)) => {
+                let rule = if last { Rule::EndReaches } else { Rule::StartReaches };
+                let square = layout.shape(owner).and_then(|owner| square_check(owner, across));
+                [Tie::check(rule.text(across.other(), &[pipe, owner]))].into_iter().chain(square).collect()
+            }
+            // Two pipes in line could fold back over each other. At a corner either way is sound.
+            (Symbol::Pipe, None) if self.figure.heading() == Some(axis) => {
+                let own_run = self.figure.to - self.figure.from;
+                vec![direction(pipe, axis, run[axis]), direction(owner, axis, own_run[axis])]
+            }
+            (Symbol::Pipe, None) => Vec::new(),
+            (_, Some(axis)) if self.outwards != 0 => {
+                vec![direction(pipe, axis, if last { -self.outwards } else { self.outwards })]
+            }
+            _ => vec![direction(pipe, axis, run[axis])],
+        }
+    }
+
+    /// The places on the same side that its `halving` adds to those of the earlier ones. The first is the middle.
+    fn along_side(&self, halving: u32) -> Vec<Self> {
+        let Some(axis) = self.heading.filter(|_| halving > 1) else { return vec![self.clone()] };
+        let (across, size, parts) = (axis.other(), self.figure.to - self.figure.from, 1 << halving);
+        let shifted = |port: &mut Self, axis: Axis, share: f64| {
+            port.at[axis] += (size[axis] as f64 * share).round() as i64;
+            let (sign, size) = (if share < 0.0 { '-' } else { '+' }, axis.pick("w", "h"));
+            if let Some(term) = port.terms[axis as usize].as_mut().filter(|_| share != 0.0) {
+                *term += &format!(" {sign} A.{size} * {}", share.abs());
+            }
+        };
+        let place = |part: i32| {
+            let (mut port, share) = (self.clone(), f64::from(part) / f64::from(parts) - 0.5);
+            shifted(&mut port, across, share);
+            if matches!(self.figure.symbol, Symbol::Pump | Symbol::Ellipse) {
+                let depth = ((0.5 - (0.25 - share * share).sqrt()) * 1000.0).round() / 1000.0;
+                shifted(
+                    &mut port,
+                    axis,
+                    if self.at[axis] == self.figure.from[axis] { depth } else { -depth },
+                );
+            }
+            port
+        };
+        (1..parts).step_by(2).map(place).collect()
+    }
+
+    /// The best place on its side where no pipe is, and how many halvings it took to find.
+    fn vacant(&self, pipes: &[Figure], towards: Point) -> Option<(u32, Self)> {
+        let is_free =
+            |port: &Self| pipes.iter().all(|pipe| Figure { bore: 0, ..*pipe }.distance(port.at) > ROUNDING);
+        (1..=MOST_HALVINGS).find_map(|halving| {
+            let free = self.along_side(halving).into_iter().filter(is_free);
+            Some((halving, free.min_by_key(|port| port.at.distance(towards))?))
+        })
+    }
+
+    /// The pipes that are tied to its shape, but for one.
+    fn pipes(&self, layout: &Layout, except: &str) -> Vec<Figure> {
+        let ties = layout.shape(&self.owner).into_iter().flat_map(|shape| shape.constraints());
+        let shapes = ties.flat_map(|tie| tie.terms()).map(|term| term.shape());
+        let pipes = shapes.filter(|shape| Symbol::of(shape.kind()) == Symbol::Pipe && shape.name() != except);
+        pipes.map(|pipe| Figure::of(layout, pipe)).collect()
+    }
+
+    /// This port for a pipe that comes from `towards`, or if another has taken it, a place beside it that is `near`.
+    pub fn own_for(self, layout: &Layout, pipe: &str, near: Point, towards: Point) -> Self {
+        let beside = self.is_side().then(|| self.vacant(&self.pipes(layout, pipe), near)).flatten();
+        beside.map_or(self, |(_, port)| port).reached_from(towards)
+    }
+
+    /// Whether it is on the side of a piece of equipment, which takes one pipe at each place.
+    fn is_side(&self) -> bool {
+        self.heading.is_some() && self.figure.symbol != Symbol::Pipe
     }
 }
 
 /// A shape's ports. That along a pipe is at the place nearest to `near`.
-pub fn ports_of(shape: ShapeView, figure: &Figure, near: Point) -> Vec<Port> {
+fn ports_of(owner: &str, figure: &Figure, near: Point) -> Vec<Port> {
     let port = |at, fields: [Option<&str>; 2], heading| Port {
         at,
-        terms: fields.map(|field| Some(term(shape, field?))),
+        owner: owner.into(),
+        figure: *figure,
+        terms: fields.map(|field| Some(format!("A.{}", field?))),
         heading,
-        system: text(shape, SYSTEM).into(),
-        bore: figure.bore,
+        outwards: 0,
     };
-    let middle = AXES.map(|axis| Some(figure.field(axis, Side::Middle)));
+    let (middle, centre) =
+        (AXES.map(|axis| Some(figure.field(axis, Side::Middle))), figure.bounds().centre());
     match figure.symbol {
         Symbol::Text | Symbol::Frame => Vec::new(),
-        Symbol::Tee | Symbol::Flange => vec![port(figure.bounds().centre(), middle, None)],
+        Symbol::Tee | Symbol::Flange => vec![port(centre, middle, None)],
         Symbol::Pipe => {
             let ends = [(figure.from, false), (figure.to, true)]
                 .map(|(at, end)| port(at, AXES.map(|axis| Some(end_field(axis, end))), None));
@@ -55,12 +163,38 @@ pub fn ports_of(shape: ShapeView, figure: &Figure, near: Point) -> Vec<Port> {
         }
         _ => {
             let side = |(axis, side): (Axis, Side)| {
-                let mut fields = middle;
+                let (mut fields, at) = (middle, figure.spot(figure.field(axis, side)));
                 fields[axis as usize] = Some(figure.field(axis, side));
-                port(figure.spot(figure.field(axis, side)), fields, Some(axis))
+                let is_reversed = figure.to[axis] < figure.from[axis];
+                Port {
+                    outwards: if (side == Side::High) != is_reversed { 1 } else { -1 },
+                    ..port(at, fields, Some(axis))
+                }
             };
             AXES.into_iter().flat_map(|axis| [(axis, Side::Low), (axis, Side::High)]).map(side).collect()
         }
+    }
+}
+
+/// The ties of the end of a pipe that is nearest to a port of a shape.
+pub fn attachment(layout: &Layout, pipe: ShapeView, shape: ShapeView) -> Vec<Tie> {
+    let ([line, figure], name) = ([pipe, shape].map(|it| Figure::of(layout, it)), pipe.name());
+    let ends = [(line.from, line.to, false), (line.to, line.from, true)].into_iter();
+    let choices =
+        ends.flat_map(|end| ports_of(&shape.name(), &figure, end.0).into_iter().map(move |it| (end, it)));
+    let Some(((at, other, last), port)) = choices.min_by_key(|((at, ..), port)| port.at.distance(*at)) else {
+        return Vec::new();
+    };
+    port.own_for(layout, &name, at, other).hold(layout, pipe, last)
+}
+
+impl Port {
+    /// All that attaches an end of a pipe that exists already. A colleague may be tying that pipe at the same time,
+    /// so its joints may be rejected, and are watched too.
+    pub fn hold(&self, layout: &Layout, pipe: ShapeView, last: bool) -> Vec<Tie> {
+        let (name, line) = (pipe.name(), Figure::of(layout, pipe));
+        let joints = self.joints(&name, last).into_iter().map(Tie::watched);
+        joints.chain(self.checks(layout, &name, line.to - line.from, last)).collect()
     }
 }
 
@@ -75,56 +209,80 @@ pub fn is_loose(pipe: ShapeView, fields: [&str; 2]) -> bool {
     })
 }
 
-/// Whether a pipe is tied to this port of a shape already.
-fn is_taken(layout: &Layout, shape: ShapeView, port: &Port) -> bool {
-    let mut tied =
-        shape.constraints().flat_map(|tie| tie.terms()).map(|term| Figure::of(layout, term.shape()));
-    tied.any(|figure| figure.symbol == Symbol::Pipe && [figure.from, figure.to].contains(&port.at))
-}
-
 impl Editor {
-    /// The port where a run ends, when its next point is `towards`. The middle of a piece of equipment means a side
-    /// that faces that way, so that the run does not cross the symbol: a free one if there is one, and the nearest.
-    pub(crate) fn port_for_run(&self, layout: &Layout, point: Point, towards: Point) -> Option<Port> {
+    /// The port where a run ends, when its next point is `towards` and its other end is at `taken`. The middle of a
+    /// piece of equipment means a side that faces that way, so that the run does not cross the symbol. Where there is a
+    /// pipe already, the run gets another side that faces it, or a place of its own on the same one.
+    pub(super) fn port_for_run(
+        &self,
+        layout: &Layout,
+        point: Point,
+        towards: Point,
+        taken: Option<Point>,
+    ) -> Option<Port> {
         let nearest = self.port_near(layout, point, |_| true)?;
-        let facing = self.hit(layout, point).and_then(|shape| {
-            let figure = Figure::of(layout, shape);
-            let (centre, size) = (figure.bounds().centre(), figure.bounds().size());
-            let ports = ports_of(shape, &figure, point);
-            let means_the_whole = figure.symbol != Symbol::Pipe
-                && ports.iter().any(|port| port.at == nearest.at)
-                && AXES.iter().all(|&axis| (point - centre)[axis].abs() * 4 <= size[axis]);
-            let faces = |port: &Port| {
-                let is_outwards = |axis| (port.at - centre)[axis].signum() * (towards - port.at)[axis] > 0;
-                means_the_whole && port.heading.is_some_and(is_outwards)
-            };
-            let cost = |port: &Port| (is_taken(layout, shape, port), port.at.distance(towards));
-            ports.into_iter().filter(faces).min_by_key(cost)
-        });
-        Some(facing.unwrap_or(nearest))
+        if !nearest.is_side() {
+            return Some(nearest);
+        }
+        let (figure, mut pipes) = (nearest.figure, nearest.pipes(layout, ""));
+        pipes.extend(taken.map(|at| Figure::pipe(at, at)));
+        let (centre, size) = (figure.bounds().centre(), figure.bounds().size());
+        let faces = |port: &Port| port.heading.is_some_and(|it| port.outwards * (towards - port.at)[it] > 0);
+        let mut sides = ports_of(&nearest.owner, &figure, point);
+        let means_the_whole = AXES.iter().all(|&axis| (point - centre)[axis].abs() * 4 <= size[axis]);
+        if !means_the_whole || !sides.iter().any(faces) {
+            sides = vec![nearest.clone()];
+        }
+        // A valve is too small for two pipes on one side.
+        let cost = |(halving, port): &(u32, Port)| {
+            (
+                figure.symbol == Symbol::Valve && *halving > 1,
+                !faces(port),
+                *halving,
+                port.at.distance(towards),
+            )
+        };
+        let best = sides.iter().filter_map(|side| side.vacant(&pipes, towards)).min_by_key(cost);
+        Some(best.map_or(nearest, |(_, port)| port))
     }
 
     /// The port that a point means, among the shapes that `allowed` accepts.
-    pub(crate) fn port_near(
+    pub(super) fn port_near(
         &self,
         layout: &Layout,
         point: Point,
         allowed: impl Fn(ShapeView) -> bool,
     ) -> Option<Port> {
+        let near = self.shapes_near(layout, point, self.camera.length(PORT_PX)).into_iter();
+        self.port_among(
+            near.filter(|&(shape, _)| allowed(shape)).map(|(it, figure)| (it.name().into(), figure)),
+            point,
+        )
+    }
+
+    /// The port that a point means, among some shapes that need not exist yet.
+    pub(super) fn port_among(
+        &self,
+        shapes: impl Iterator<Item = (String, Figure)>,
+        point: Point,
+    ) -> Option<Port> {
         let margin = self.camera.length(PORT_PX);
         let rounded = Point::from_fn(|axis| self.camera.round(point[axis]));
-        let shapes = self.shapes_near(layout, point, margin).into_iter().filter(|&(shape, _)| allowed(shape));
-        let ports = shapes.flat_map(|(shape, figure)| {
-            // A shape too large to be equipment, such as a room, only counts near a port.
-            let range =
-                margin.max(self.camera.length(PORT_PX * 12.0).min(figure.bounds().size().0.iter().sum()));
-            let ports = ports_of(shape, &figure, rounded).into_iter();
-            ports.filter(move |port| port.at.distance(point) <= range).map(move |port| (port, figure.symbol))
+        let shapes: Vec<_> = shapes.filter(|(_, figure)| figure.distance(point) <= margin).collect();
+        // A point on a fitting means the fitting, and not the pipe under it.
+        let is_on_fitting = shapes.iter().any(|(_, it)| it.symbol.is_fitting() && it.distance(point) == 0);
+        let ports = shapes.iter().flat_map(|(name, figure)| {
+            // A shape that piping may be drawn inside, such as a room or a tank that fills the view, only counts near a port.
+            let pixels = if figure.symbol == Symbol::Box { ROOM_PORT_PX } else { EQUIPMENT_PORT_PX };
+            let range = margin.max(self.camera.length(pixels).min(figure.bounds().size().0.iter().sum()));
+            let counts = move |port: &Port| {
+                port.at.distance(point) <= range && !(is_on_fitting && port.terms.contains(&None))
+            };
+            ports_of(name, figure, rounded).into_iter().filter(counts)
         });
-        let cost = |(port, symbol): &(Port, Symbol)| {
-            let sliding = port.terms.contains(&None);
-            port.at.distance(point) + if sliding { margin } else { i64::from(*symbol == Symbol::Pipe) }
-        };
-        ports.min_by_key(cost).map(|(port, _)| port)
+        ports.min_by_key(|port| {
+            let is_pipe = port.figure.symbol == Symbol::Pipe;
+            port.at.distance(point) + if port.terms.contains(&None) { margin } else { i64::from(is_pipe) }
+        })
     }
 }

@@ -4,6 +4,7 @@ use loft_layout::{Layout, Reach, ShapeView, Value};
 use serde::{Deserialize, Serialize};
 
 use super::Port;
+use super::offset::{ANYWHERE, Room};
 use super::snap::Held;
 use crate::Editor;
 use crate::figure::{Figure, Symbol, end_field, number, term};
@@ -55,16 +56,23 @@ pub struct Resize {
     levers: Vec<Lever>,
     at: Point,
     locked: [Option<String>; 2],
-    /// The pipe and the coordinates of its end, if that end is attached to nothing.
-    loose_end: Option<(loft_layout::Id, [String; 2])>,
+    /// How far it can go along each axis before a size is zero.
+    pub room: [Room; 2],
+    /// The pipe, and whether this is its last end, if that end is attached to nothing.
+    loose_end: Option<(loft_layout::Id, bool)>,
 }
 
 impl Resize {
     /// The plan, and all that it moves.
     pub fn plan<'a>(layout: &'a Layout, shape: ShapeView, handle: Handle) -> (Self, Reach<'a>) {
         let figure = Figure::of(layout, shape);
-        let mut plan =
-            Self { levers: Vec::new(), at: handle.on(&figure), locked: [None, None], loose_end: None };
+        let mut plan = Self {
+            levers: Vec::new(),
+            at: handle.on(&figure),
+            locked: [None, None],
+            room: [ANYWHERE; 2],
+            loose_end: None,
+        };
         let mut reach = layout.reach();
         for axis in AXES.into_iter().filter(|&axis| handle.0[axis as usize] != Side::Middle) {
             let high = handle.0[axis as usize] == Side::High;
@@ -81,6 +89,10 @@ impl Resize {
             if let Some(edge) = edge {
                 plan.locked[axis as usize] = Some(edge.name());
                 continue;
+            }
+            if figure.symbol != Symbol::Pipe {
+                let size = number(shape, size).max(0);
+                plan.room[axis as usize] = if high { [-size, i64::MAX] } else { [i64::MIN, size] };
             }
             let mut add = |field, factor| {
                 plan.levers.push(Lever {
@@ -102,7 +114,7 @@ impl Resize {
         if figure.symbol == Symbol::Pipe {
             let fields = AXES.map(|axis| end_field(axis, handle.0[0] == Side::High));
             if super::ports::is_loose(shape, fields) {
-                plan.loose_end = Some((shape.id(), fields.map(|field| term(shape, field))));
+                plan.loose_end = Some((shape.id(), handle.0[0] == Side::High));
             }
         }
         (plan, reach)
@@ -127,15 +139,19 @@ impl Resize {
         self.locked[wanted.major_axis() as usize].as_deref().filter(|_| wanted != Point::default())
     }
 
-    pub fn ties_to(&self, port: &Port) -> Vec<Tie> {
-        self.loose_end.iter().flat_map(|(_, end)| port.ties(end)).collect()
+    pub fn ties_to(&self, layout: &Layout, port: &Port) -> Vec<Tie> {
+        let hold = |(pipe, last)| Some(port.hold(layout, layout.shape_with(pipe)?, last));
+        self.loose_end.and_then(hold).unwrap_or_default()
     }
 }
 
 impl Editor {
     /// The port that a loose pipe end would attach to, `delta` from where it began.
     pub(super) fn port_for_end(&self, layout: &Layout, resize: &Resize, delta: Point) -> Option<Port> {
-        resize.loose_end.as_ref()?;
-        self.port_near(layout, resize.at + delta, |shape| !self.focus.follows(shape.slot()))
+        let (pipe, last) = resize.loose_end?;
+        let pipe = layout.shape_with(pipe)?;
+        let (line, at) = (Figure::of(layout, pipe), resize.at + delta);
+        let port = self.port_near(layout, at, |shape| !self.focus.follows(shape.slot()))?;
+        Some(port.own_for(layout, &pipe.name(), at, if last { line.from } else { line.to }))
     }
 }

@@ -1,10 +1,11 @@
 //! Moving shapes: which attributes to write.
 //!
 //! One write is enough for all that is tied together. A shape that rides on another is moved through its offset,
-//! unless what it rides on is moving too.
+//! unless what it rides on is selected too: then it moves, or stays, with that.
 
-use loft_layout::{AttributeView, Field, Layout, Reach, ShapeView, Value};
+use loft_layout::{Layout, Reach, ShapeView, Value};
 
+use super::offset::{ANYWHERE, Offset, Room, offset_of};
 use super::snap::Held;
 use crate::figure::{Figure, axis_of};
 use crate::geometry::{AXES, Axis, MM, Point, Rect, SIDES};
@@ -23,25 +24,20 @@ pub struct Translation {
     bounds: Rect,
     /// On each axis, a position that cannot be moved.
     locked: [Option<String>; 2],
-}
-
-/// The attribute of its own shape that a one-way attachment adds to a position, and the position's response.
-pub fn offset_of(position: AttributeView) -> Option<(AttributeView, i64)> {
-    let (constraint, _) = position.derivation().next().filter(|(first, _)| first.adjustable() == 1)?;
-    let offset = constraint.terms().find(|term| {
-        term.shape().slot() == position.shape().slot()
-            && matches!(term.field(), Field::Number(_))
-            && !term.is_locked()
-    })?;
-    Some((offset, constraint.response(offset, MM).filter(|&response| response != 0)?))
+    /// On each axis, one of several shapes that stays where it is.
+    left: [Option<String>; 2],
+    /// How far it can go along each axis with its fittings on their pipes.
+    pub room: [Room; 2],
 }
 
 impl Translation {
     /// The plan for some axes, and all that it moves.
     pub fn plan<'a>(layout: &'a Layout, shapes: &[ShapeView], axes: &[Axis]) -> Option<(Self, Reach<'a>)> {
         let bounds = shapes.iter().map(|&shape| Figure::of(layout, shape).bounds()).reduce(Rect::union)?;
-        let mut plan = Self { levers: Vec::new(), bounds, locked: [None, None] };
-        let (mut reach, mut tied, mut riders) = (layout.reach(), layout.reach(), Vec::new());
+        let (levers, locked, left) = Default::default();
+        let mut plan = Self { levers, bounds, locked, left, room: [ANYWHERE; 2] };
+        let [mut reach, mut tied, mut carried] = [(); 3].map(|()| layout.reach());
+        let (mut riders, mut held) = (Vec::new(), Vec::new());
         let positions = shapes.iter().flat_map(ShapeView::attributes);
         let positions = positions.filter_map(|it| Some((it, axis_of(it.field().name())?)));
         for (position, axis) in positions.filter(|(_, axis)| axes.contains(axis)) {
@@ -49,27 +45,40 @@ impl Translation {
                 // For one shape, writing every position is cheaper than finding out which are tied.
                 if shapes.len() == 1 || tied.add_tied(position) {
                     reach.add(position);
-                    plan.add(position, axis, MM);
+                    if let Value::Number(start) = position.value() {
+                        plan.levers.push(Lever { name: position.name(), axis, start, response: MM });
+                    }
                 }
-            } else if let Some((offset, response)) = offset_of(position) {
-                riders.push((position, axis, offset, response));
+            } else if let Some(offset) = offset_of(position) {
+                riders.push((position, axis, offset));
             } else {
                 plan.locked[axis as usize].get_or_insert_with(|| position.name());
+                held.push((position, axis));
             }
         }
+        if shapes.len() > 1 && !riders.is_empty() {
+            held.iter().for_each(|&(position, _)| carried.add_dependants(position));
+            riders.retain(|&(position, ..)| !carried.contains(position));
+        }
         riders.iter().for_each(|&(position, ..)| reach.add_dependants(position));
-        for (position, axis, offset, response) in riders {
+        for (position, axis, Offset { attribute, start, response, room }) in riders {
             if reach.add(position) {
-                plan.add(offset, axis, response);
+                plan.levers.push(Lever { name: attribute.name(), axis, start, response });
+                let [least, most] = plan.room[axis as usize];
+                plan.room[axis as usize] = [least.max(room[0]), most.min(room[1])];
             }
+        }
+        for (position, axis) in held.into_iter().filter(|&(it, _)| shapes.len() > 1 && !reach.contains(it)) {
+            plan.left[axis as usize].get_or_insert_with(|| position.shape().name().into());
         }
         Some((plan, reach))
     }
 
-    fn add(&mut self, attribute: AttributeView, axis: Axis, response: i64) {
-        if let Value::Number(start) = attribute.value() {
-            self.levers.push(Lever { name: attribute.name(), axis, start, response });
-        }
+    /// What to say if the rest of the selection has gone so far without some of it.
+    pub fn left_behind(&self, delta: Point) -> Option<String> {
+        let mut moved = AXES.into_iter().filter(|&axis| delta[axis] != 0 && self.free()[axis as usize]);
+        let shape = moved.find_map(|axis| self.left[axis as usize].as_ref())?;
+        Some(format!("{shape} is held in place, so the rest of the selection moved without it."))
     }
 
     /// The axes on which it can move anything.

@@ -71,7 +71,8 @@ impl Editor {
             .collect();
         let print = |slot, figure| Print { shape: layout.shape_at(slot).expect("it has a figure"), figure };
         shown.sort_by_cached_key(|&(slot, figure)| (print(slot, figure).depth(), slot));
-        self.find_hanging(layout, if self.scene.crowded { &[] } else { &shown });
+        let in_view = shown.iter().map(|(slot, _)| *slot).filter(|_| !self.scene.crowded);
+        self.survey.attend(in_view.chain(self.selection.slots().take(MOST_MARKED)));
 
         let mut picture = Picture { crowded: self.scene.crowded, ..Picture::default() };
         let mut lines = Vec::new();

@@ -48,6 +48,11 @@ impl Scene {
         self.freshen(layout, touched);
     }
 
+    /// Says that the view may look different, though no shape in it has changed.
+    pub fn note_found(&mut self) {
+        self.rounds.found = true;
+    }
+
     /// Forgets all, and reads the whole layout.
     pub fn reload(&mut self, layout: &Layout) {
         self.cells.clear();

@@ -188,26 +188,3 @@ fn a_drag_goes_on_when_a_colleague_deletes_part_of_it() {
     ana.run("drop");
     assert_eq!((ana.mm(["B.x"]), ana.selected(), ana.problem()), ([340.0], vec!["B".into()], Json::Null));
 }
-
-#[test]
-fn a_branch_hangs_while_its_pipe_is_too_short_for_it() {
-    let mut desk =
-        Desk::new(&[r#"{"shape":"P","kind":"pipe","x1":100,"y1":100,"x2":800,"y2":100,"bore":10}"#]);
-    assert_eq!(desk.call("drawPipe", json!({"points": [[600, 100], [600, 400], [900, 400]]})), true);
-    let branch = desk.selected().remove(0);
-    let drawn = |desk: &mut Desk| {
-        desk.select(&[]);
-        desk.editor.picture(&desk.host.layout);
-        desk.run("overlay")["hanging"].take()
-    };
-    assert_eq!(drawn(&mut desk), json!([]));
-    assert!(desk.set("P", "x2", "450"));
-    let hanging = json!({"branch": branch, "pipe": "P", "at": [600.0, 100.0], "nearest": [450.0, 100.0]});
-    assert_eq!(drawn(&mut desk), json!([hanging]));
-    for shape in ["P", &branch] {
-        desk.select(&[shape]);
-        assert_eq!(desk.run("panel")["shape"]["hanging"], json!([[branch, "P"]]));
-    }
-    assert!(desk.set("P", "x2", "600"));
-    assert_eq!(drawn(&mut desk), json!([]));
-}

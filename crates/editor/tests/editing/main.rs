@@ -1,12 +1,15 @@
 //! The editor's model, driven as the page drives it, by one person or two.
 
+mod breaking;
 mod constraints;
 mod desk;
 mod dimensions;
 mod gestures;
 mod history;
 mod monkey;
+mod piping;
 mod problems;
 mod rescue;
 mod scene;
+mod together;
 mod typing;

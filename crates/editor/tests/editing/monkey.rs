@@ -11,7 +11,7 @@ use crate::desk::{Desk, RUN};
 const OPS: &str = "overlay panel extent shapes search complete why dragReach hover pointAt previewDrag previewRecipe \
     previewEquation dismiss select select select selectArea beginDrag beginDrag dragTo dragTo drop cancelDrag nudge \
     placement place route drawPipe setValue setValue setSystem delete copy paste duplicate constrain constrain define \
-    define setGap remove fix undo undo redo";
+    define setGap remove fix watch removeCheck problems tally undo undo redo";
 const RECIPES: &str = "right-of above align-centre same-size distribute-across attach-pipe attach-label \
     label-matches-part lock unlock";
 const FIELDS: &str = "x y w h x1 y2 bore label part system dx dy right note";
@@ -35,6 +35,7 @@ fn arguments(random: &mut ChaCha8Rng, desk: &Desk) -> Json {
         format!("{a} := {b} * {c}"),
         format!("{a} := {b} & {c}"),
         format!("{a} = max'T'.x"),
+        format!("{a} >= {b} / {c}"),
     ];
     let eq = equations.choose(random).unwrap();
     let clip = json!({"op": "batch", "edits": [
@@ -49,7 +50,7 @@ fn arguments(random: &mut ChaCha8Rng, desk: &Desk) -> Json {
         "exact": true, "snap": random.random_bool(0.5), "repeat": random.random_bool(0.5), "index": 0,
         "names": shapes.choose_multiple(random, count).collect::<Vec<_>>(), "shape": shapes.choose(random),
         "constraints": [constraints.choose(random)], "constraint": constraints.choose(random),
-        "attribute": a, "field": word(random, FIELDS), "eq": eq, "text": clip.to_string(),
+        "check": layout.checks().last().map_or("gone".into(), |it| it.name()), "attribute": a, "field": word(random, FIELDS), "eq": eq, "text": clip.to_string(),
         "typed": word(random, "5 -40 0 1e9 -1e9 é'. T.r '"), "query": word(random, "t é '"), "gap": word(random, "as-now 0 1e9"),
         "at": at, "from": from, "to": to, "delta": at, "points": [from, at, to], "axis": "x", "system": "fuel",
         "mode": word(random, "replace replace add toggle"), "kind": word(random, "valve text frame tank pipe"),
@@ -76,6 +77,7 @@ fn no_sequence_of_calls_panics_or_parts_two_copies() {
             desk.editor.look(camera);
             let arguments = arguments(&mut random, desk);
             desk.call(word(&mut random, OPS), arguments);
+            desk.editor.survey(&desk.host.layout);
             desk.editor.picture(&desk.host.layout);
             desk.editor.paint(&desk.host.layout, &mut raster, camera, &Palette::default());
             if random.random_bool(0.1) {

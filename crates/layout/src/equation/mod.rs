@@ -7,6 +7,7 @@ mod linear;
 mod normal;
 mod parser;
 mod rule;
+mod shift;
 mod template;
 mod typed;
 
@@ -14,6 +15,7 @@ pub(crate) use compile::{Form, check_term_count, compile};
 pub use lexer::{attribute_name, split_attribute};
 pub use normal::{NormalForm, adds_constant};
 pub(crate) use rule::{Outcome, Rule};
+pub use shift::shift_equation;
 pub use template::Template;
 pub(crate) use template::{Slotted, Statement, slot_of};
 pub use typed::plain_equation;

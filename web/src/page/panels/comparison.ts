@@ -112,11 +112,13 @@ export function showComparison(name: string): void {
       const caution = !to.value && (await lacking());
       const found = await requestJson<Differences>(releasePath(from.value, `/compare?${query}`), { signal });
       const shapes = section("shape", found.shape_counts, found.shapes.map(shapeRow), more);
+      const checks = (found.checks ?? []).map((it) => ({ ...it, constraint: it.check }));
       fill(
         result,
         caution,
         ...shapes,
         ...section("constraint", found.constraint_counts, found.constraints.map(constraintRow), more),
+        ...section("check", found.check_counts ?? {}, checks.map(constraintRow), more),
       );
     } catch (error) {
       if (!signal.aborted) fill(result, h("p", { class: "error" }, sentence(error)));

@@ -1,4 +1,4 @@
-/** The box for typing any constraint, with completion of ids and attributes. */
+/** The box for typing any constraint or check, with completion of ids and attributes. */
 
 import type { Completion } from "../../model/calls";
 import { count } from "../../model/words";
@@ -45,7 +45,10 @@ export function equationBox(): HTMLElement {
     const clash = objection(answer);
     preview.classList.toggle("error", clash !== undefined);
     if (clash) fill(preview, `${clash} · Enter shows where`);
-    else if (answer.refused) fill(preview, "Tab completes · = pulls both ways · := is one-way");
+    else if (answer.refused === "inequality")
+      fill(preview, "A check is watched, and moves nothing · Enter adds it");
+    else if (answer.refused)
+      fill(preview, "Tab completes · = pulls both ways · := is one-way · >= and <= are checks");
     else
       fill(
         preview,

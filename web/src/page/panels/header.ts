@@ -12,6 +12,7 @@ import { isDark, toggleTheme, watchTheme } from "../theme";
 import { latest, on } from "../worker";
 import { showHelp } from "./help";
 import { mainMenu } from "./menu";
+import { problemCount, problemList } from "./problem-list";
 import { openSearch } from "./search";
 import { status } from "./status";
 
@@ -36,6 +37,7 @@ export function header(here: Node, nodes: Node[]): HTMLElement[] {
       { class: "bar top-left" },
       ...mainMenu(h("img", { src: "icon.svg", alt: "Loft" }), h("h1", {}, layout)),
       ...status(here, nodes),
+      problemCount(),
       h("hr"),
       historyButton("undo", "Undo"),
       historyButton("redo", "Redo"),
@@ -52,5 +54,6 @@ export function header(here: Node, nodes: Node[]): HTMLElement[] {
       theme,
       iconButton("help", "Shortcuts", () => showHelp(commands()), { testid: "help-open" }),
     ),
+    problemList(),
   ];
 }

@@ -21,6 +21,7 @@ function deed(change: Change): string {
   if (change.did === "define") return `Defined ${described(change.constraint)}`;
   if (change.did === "remove")
     return change.constraint ? `Removed the constraint ${change.constraint}` : "Removed a constraint";
+  if ("check" in change) return `${change.did === "check" ? "Added" : "Removed"} the check ${change.check}`;
   if (change.did === "delete") return "Deleted it";
   const values = Object.entries(change.values).map(([name, value]) => `${name} to ${shown(value)}`);
   return `Set ${values.join(", ")}`;

@@ -9,9 +9,9 @@ import { h, whenChanged } from "../dom";
 import { icon, iconButton } from "../icons";
 import { call, on } from "../worker";
 import { attributesSection } from "./attributes";
+import { checksSection, wrongsSection } from "./checks";
 import { constraintsSection } from "./constraints";
 import { equationBox } from "./equation";
-import { hangingSection } from "./hanging";
 import { historySection } from "./history";
 import { reachSection } from "./reach";
 import { recipesSection } from "./recipes";
@@ -48,11 +48,12 @@ export function inspector(): HTMLElement {
   const system = h("section", { class: "row" }, h("h3", {}, "System", systemName), systems.element);
   const sections = [
     attributesSection(),
-    hangingSection(),
+    wrongsSection(),
     system,
     reachSection(),
     canEdit() && recipesSection(),
     constraintsSection(),
+    checksSection(),
     releaseName === null && historySection(),
   ];
   const equation = equationBox();

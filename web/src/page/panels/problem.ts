@@ -9,7 +9,7 @@ import { pointing } from "./constraints";
 
 const MARGIN_PX = 24;
 
-function render({ title, message, eq, bounds, fixes }: Problem, card: HTMLElement) {
+function render({ title, message, eq, bounds, fixes, check }: Problem, card: HTMLElement) {
   const fix = ({ label, constraint, eq }: Problem["fixes"][number], index: number) => {
     const click = () => call("pointAt", { constraints: [] }).then(() => call("fix", { index }));
     const options = { type: "button", class: "fix", testid: "problem-fix", "data-constraint": constraint };
@@ -44,6 +44,13 @@ function render({ title, message, eq, bounds, fixes }: Problem, card: HTMLElemen
             "Show me",
           ),
       ),
+      check &&
+        h(
+          "button",
+          { type: "button", class: "fix", testid: "problem-check", on: { click: () => call("watch", {}) } },
+          h("span", {}, "Keep it as a check, which is watched and moves nothing"),
+          h("code", {}, check),
+        ),
       ...fixes.map(fix),
     ),
   ];

@@ -1,23 +1,26 @@
 /** The list of releases, with the form that makes one, and the bar of a tab that shows one. */
 
-import { type Release, releasePath } from "../../model/past";
+import { type Release, releasePath, type Unaccepted } from "../../model/past";
 import { count, when } from "../../model/words";
 import { canEdit } from "../access/session";
 import { releaseLink } from "../address";
 import { fill, h } from "../dom";
 import { icon } from "../icons";
-import { postJson, request, requestJson, sentence } from "../server";
+import { postJson, Refused, request, requestJson, sentence } from "../server";
+import { Accepting } from "./accepting";
 import { showComparison } from "./comparison";
 import { showCover } from "./cover";
 import { button, openSheet } from "./dialog";
 import { isSynced, showExport } from "./export";
+
+const MOST_ACCEPTED = 200;
 
 export function exportRelease(name: string): void {
   showExport(releasePath(name, "/export"), name);
 }
 
 function row(release: Release, close: () => void): HTMLElement {
-  const { name, note, user, time, digest, shapes } = release;
+  const { name, note, user, time, digest, shapes, accepted = [] } = release;
   const then = (show: () => void) => () => {
     close();
     show();
@@ -32,6 +35,15 @@ function row(release: Release, close: () => void): HTMLElement {
       h("b", {}, name),
       note && h("p", {}, note),
       h("p", { class: "note" }, `${count(shapes, "shape")}, released by ${user} ${when(Date.parse(time))}`),
+      accepted.length > 0 &&
+        h(
+          "details",
+          { testid: "release-accepted" },
+          h("summary", {}, `Released with ${count(accepted.length, "accepted problem")}`),
+          ...accepted
+            .slice(0, MOST_ACCEPTED)
+            .map(({ name, message }) => h("p", { class: "note" }, `${name}: ${message}`)),
+        ),
       h("code", { testid: "release-digest", title: "Its digest" }, digest),
     ),
     h("a", open, "Open"),
@@ -48,7 +60,7 @@ function row(release: Release, close: () => void): HTMLElement {
   );
 }
 
-function form(made: () => Promise<void>): HTMLElement {
+function form(made: () => Promise<void>, close: () => void): HTMLElement {
   const name = h("input", {
     testid: "release-name",
     required: true,
@@ -59,6 +71,8 @@ function form(made: () => Promise<void>): HTMLElement {
   const note = h("input", { testid: "release-note", maxlength: 500, placeholder: "Optional" });
   const make = h("button", { class: "button primary", testid: "release-make" }, "Release");
   const progress = h("p", { class: "note", role: "status", testid: "release-progress" });
+  const accepting = new Accepting(close);
+  void accepting.showOwn();
   const say = (text: string, tone = "note") => {
     progress.className = tone;
     fill(progress, text);
@@ -74,17 +88,24 @@ function form(made: () => Promise<void>): HTMLElement {
       const release = await postJson<Release>("releases", {
         name: name.value.trim(),
         note: note.value.trim(),
+        accept: accepting.accepted(),
       });
       element.reset();
       await made();
       say(`Released ${release.name}. It will never change.`);
     } catch (error) {
-      say(sentence(error), "error");
+      const refusal = error instanceof Refused ? (error.body as Partial<Unaccepted> | null) : null;
+      const { problems, count: total = 0 } = refusal ?? {};
+      if (problems) await accepting.showRefused({ problems, count: total });
+      say(
+        problems ? `Nothing was released: ${count(total, "problem")} not accepted.` : sentence(error),
+        "error",
+      );
     }
     make.disabled = false;
   };
   const fields = h("div", {}, h("label", {}, "Name", name), h("label", {}, "Note", note), make);
-  const element = h("form", { class: "making", on: { submit } }, fields, progress);
+  const element = h("form", { class: "making", on: { submit } }, fields, accepting.element, progress);
   say("A release is the layout with every edit saved so far, under a name that never changes.");
   return element;
 }
@@ -109,10 +130,10 @@ export function showReleases(): void {
       fill(list, h("li", { class: "error" }, sentence(error)));
     }
   }
-  const dialog = openSheet(
+  const dialog: HTMLDialogElement = openSheet(
     "Releases",
     { class: "wide", testid: "releases" },
-    canEdit() && form(refresh),
+    canEdit() && form(refresh, () => dialog.close()),
     list,
   );
   void refresh();

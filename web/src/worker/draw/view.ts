@@ -3,9 +3,9 @@
 import type { Context, Stage } from "../stage";
 import { drawColleagues } from "./colleagues";
 import { drawGrid } from "./grid";
-import { drawHanging } from "./hanging";
 import { drawLinks } from "./links";
 import { sizeCanvas } from "./pen";
+import { drawProblems } from "./problems";
 import type { Raster } from "./raster";
 import { drawSelection } from "./selection";
 import { drawPicture, type Picture } from "./shapes";
@@ -78,7 +78,7 @@ export class View {
       () => drawPicture(context, stage, picture),
       () => drawColleagues(context, stage),
       () => drawLinks(context, stage),
-      () => drawHanging(context, stage),
+      () => drawProblems(context, stage),
       () => drawSelection(context, stage),
       () => stage.gesture.draw?.(context),
     ];

@@ -1,0 +1,115 @@
+//! Checks, and the entries of the problem list, in words and as places.
+
+use loft_layout::{CheckView, Layout, Problem, ProblemKind, ShapeView, format_mm};
+use serde::Serialize;
+
+use super::problem::capitalised;
+use crate::figure::Figure;
+use crate::geometry::Point;
+use crate::rules::{Rule, in_words};
+
+/// The most checks of a shape that are shown, and the most of its constraints that are followed to its neighbours.
+const MOST_CHECKS: usize = 40;
+const MOST_CONSTRAINTS: usize = 100;
+
+/// An entry of the problem list.
+#[derive(Serialize)]
+pub struct Wrong {
+    /// What a release accepts it by.
+    name: String,
+    pub title: String,
+    detail: Option<String>,
+    shapes: Vec<String>,
+}
+
+/// One of a shape's checks.
+#[derive(Serialize)]
+pub struct Watched {
+    name: String,
+    rule: String,
+    title: Option<String>,
+    /// By how much, if it is broken.
+    broken: Option<String>,
+}
+
+fn shortfall(problem: &Problem) -> String {
+    problem.by.map_or("It does not hold".into(), |by| format!("By {} mm", format_mm(by)))
+}
+
+fn rule_of(layout: &Layout, problem: &Problem) -> Option<String> {
+    layout.check_with(problem.id).filter(|_| problem.kind == ProblemKind::Check).map(|check| check.rule())
+}
+
+impl Wrong {
+    pub fn of(layout: &Layout, problem: &Problem) -> Self {
+        let (title, detail) = match rule_of(layout, problem) {
+            Some(rule) => {
+                (in_words(&rule, true).unwrap_or_else(|| format!("Broken: {rule}")), Some(shortfall(problem)))
+            }
+            None if problem.kind == ProblemKind::Waiting => (capitalised(&problem.message), None),
+            None => (problem.message.clone(), None),
+        };
+        Self { name: problem.name(), title, detail, shapes: problem.shapes.clone() }
+    }
+
+    /// The problems that concern a shape now, without waiting for the list.
+    pub fn around(layout: &Layout, shape: ShapeView) -> Vec<Self> {
+        let ties = (shape.kind() == "pipe").then(|| shape.constraints().take(MOST_CONSTRAINTS));
+        let mut near: Vec<ShapeView> =
+            ties.into_iter().flatten().flat_map(|it| it.terms()).map(|it| it.shape()).collect();
+        near.push(shape);
+        near.sort_unstable_by_key(ShapeView::slot);
+        near.dedup_by_key(|it| it.slot());
+        let others = near
+            .iter()
+            .flat_map(ShapeView::problems)
+            .filter(|it| it.shapes.iter().any(|it| *it == shape.name()));
+        let problems = shape.checks().filter_map(|check| check.problem()).chain(others);
+        problems.take(MOST_CHECKS).map(|problem| Self::of(layout, &problem)).collect()
+    }
+}
+
+impl Watched {
+    /// A shape's first checks, the broken ones before the rest, and how many it has.
+    pub fn on(shape: ShapeView) -> (Vec<Self>, usize) {
+        let mut checks: Vec<_> = shape.checks().map(|check| (check, check.problem())).collect();
+        checks.sort_by_key(|(_, problem)| problem.is_none());
+        let watched = |(check, problem): &(CheckView, Option<Problem>)| {
+            let rule = check.rule();
+            let (title, broken) = (in_words(&rule, false), problem.as_ref().map(shortfall));
+            Self { name: check.name().into(), title, rule, broken }
+        };
+        (checks.iter().take(MOST_CHECKS).map(watched).collect(), checks.len())
+    }
+}
+
+/// Where on its first shape a problem is.
+pub enum Place {
+    Middle,
+    /// At the start or the end of a branch.
+    End(bool),
+}
+
+impl Place {
+    pub fn of(layout: &Layout, problem: &Problem) -> Self {
+        match rule_of(layout, problem).and_then(|rule| Rule::of(&rule)) {
+            Some((Rule::StartReaches, _)) => Self::End(false),
+            Some((Rule::EndReaches, _)) => Self::End(true),
+            _ => Self::Middle,
+        }
+    }
+
+    /// The point, and the nearest one on the pipe that it has come off.
+    pub fn find(&self, layout: &Layout, problem: &Problem) -> Option<(Point, Option<Point>)> {
+        let figure = |index: usize| Some(Figure::of(layout, layout.shape(problem.shapes.get(index)?)?));
+        let own = figure(0)?;
+        Some(match (self, problem.gap) {
+            (_, Some([at, nearest])) => (Point(at), Some(Point(nearest))),
+            (Self::Middle, _) => (own.bounds().centre(), None),
+            (&Self::End(last), _) => {
+                let at = if last { own.to } else { own.from };
+                (at, figure(1).map(|pipe| pipe.bounds().nearest(at)))
+            }
+        })
+    }
+}

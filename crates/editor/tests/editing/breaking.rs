@@ -1,0 +1,227 @@
+//! Piping is drawn and pushed about at random. Plain geometry, which knows nothing of checks, says what is broken.
+
+use std::collections::BTreeMap;
+
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use serde_json::json;
+
+use crate::desk::Desk;
+
+type Spot = [f64; 2];
+
+/// What a person saw being made.
+#[derive(Default)]
+struct Drawn {
+    equipment: Vec<String>,
+    /// Each pipe, and how it ran when it was drawn.
+    pipes: Vec<(String, Spot)>,
+    /// How each pipe ran whenever a run was drawn.
+    ways: Vec<(String, Spot)>,
+    /// An end of a pipe, and the shape that it was put on.
+    joins: Vec<(String, usize, String)>,
+    /// A pipe, and a piece of equipment at an end of its run.
+    serves: Vec<(String, String)>,
+    /// A fitting, its pipe, and the axis that it lies along.
+    fittings: Vec<(String, String, usize)>,
+}
+
+fn ends(desk: &Desk, shape: &str) -> [Spot; 2] {
+    let is_pipe = desk.host.layout.shape(shape).unwrap().kind() == "pipe";
+    let [a, b, c, d] =
+        desk.of(shape, if is_pipe { ["x1", "y1", "x2", "y2"] } else { ["x", "y", "right", "bottom"] });
+    [[a, b], [c, d]]
+}
+
+fn span([from, to]: [Spot; 2], axis: usize) -> [f64; 2] {
+    [from[axis].min(to[axis]), from[axis].max(to[axis])]
+}
+
+fn touches(shape: [Spot; 2], spot: Spot) -> bool {
+    (0..2).all(|axis| (span(shape, axis)[0] - 0.002..=span(shape, axis)[1] + 0.002).contains(&spot[axis]))
+}
+
+fn overlap_on(axis: usize, a: [Spot; 2], b: [Spot; 2]) -> bool {
+    span(a, axis)[0] < span(b, axis)[1] - 1e-6 && span(b, axis)[0] < span(a, axis)[1] - 1e-6
+}
+
+fn overlap(a: [Spot; 2], b: [Spot; 2]) -> bool {
+    (0..2).all(|axis| overlap_on(axis, a, b))
+}
+
+fn is_slanted([from, to]: [Spot; 2]) -> bool {
+    from[0] != to[0] && from[1] != to[1]
+}
+
+impl Drawn {
+    /// Each fault's kind, and the shapes of which a problem must name one.
+    fn faults(&self, desk: &Desk) -> Vec<(&'static str, Vec<&String>)> {
+        let at = |shape: &String| ends(desk, shape);
+        let mut faults = Vec::new();
+        for (pipe, _) in &self.pipes {
+            faults.extend(is_slanted(at(pipe)).then(|| ("slanted", vec![pipe])));
+        }
+        for (pipe, end, host) in &self.joins {
+            faults.extend((!touches(at(host), at(pipe)[*end])).then(|| ("loose", vec![pipe, host])));
+        }
+        for (pipe, shape) in &self.serves {
+            faults.extend(overlap(at(pipe), at(shape)).then(|| ("through", vec![shape])));
+        }
+        for (index, (fitting, pipe, along)) in self.fittings.iter().enumerate() {
+            let (body, line) = (at(fitting), at(pipe));
+            let face = |side: usize| {
+                std::array::from_fn(|axis| {
+                    if axis == *along { body[side][axis] } else { (body[0][axis] + body[1][axis]) / 2.0 }
+                })
+            };
+            faults.extend(
+                (!touches(line, face(0)) || !touches(line, face(1))).then(|| ("off", vec![fitting, pipe])),
+            );
+            let others = self.fittings[..index].iter().filter(|other| other.1 == *pipe);
+            faults.extend(
+                others
+                    .filter(|other| overlap_on(*along, body, at(&other.0)))
+                    .map(|_| ("piled", vec![fitting])),
+            );
+        }
+        faults
+    }
+
+    /// A pipe that has turned round may be listed even where it does no harm that is judged here.
+    fn has_turned(&self, desk: &Desk) -> bool {
+        self.ways.iter().any(|(pipe, run)| {
+            let [from, to] = ends(desk, pipe);
+            (0..2).any(|axis| (to[axis] - from[axis]) * run[axis] < 0.0)
+        })
+    }
+
+    fn draw(&mut self, desk: &mut Desk, random: &mut ChaCha8Rng) {
+        let pipes = self.pipes.iter().map(|it| &it.0).filter(|pipe| !is_slanted(ends(desk, pipe)));
+        let valves = self.fittings.iter().map(|it| &it.0);
+        let hosts: Vec<String> =
+            [self.equipment.clone(), self.equipment.clone(), pipes.chain(valves).cloned().collect()].concat();
+        let [first, last] = [(); 2].map(|()| {
+            let [from, to] = ends(desk, hosts.choose(random).unwrap());
+            let share = *[[0.5, 0.5], [0.5, 0.5], [0.0, 0.5], [0.5, 1.0]].choose(random).unwrap();
+            [0, 1].map(|axis| (from[axis] + (to[axis] - from[axis]) * share[axis]) as i64)
+        });
+        let turn = |random: &mut ChaCha8Rng| [(); 2].map(|()| random.random_range(-10..50) * 100 + 37);
+        let points = match random.random_range(0..6) {
+            0 => vec![first, turn(random), last],
+            1 => vec![first, turn(random), turn(random), first],
+            _ => vec![first, last],
+        };
+        desk.run("dismiss");
+        if desk.call("drawPipe", json!({"points": points})) != true {
+            assert!(desk.problem().is_null(), "{}", desk.problem());
+            return;
+        }
+        let run = desk.selected();
+        for (pipe, end) in [(&run[0], 0), (&run[run.len() - 1], 1)] {
+            // The inspector says what an end is joined to.
+            let field = format!("{pipe}.{}", ["x1", "x2"][end]);
+            let fields = [field.clone(), field.replace(".x", ".y")];
+            let joint = desk.equations().into_iter().find_map(|eq| {
+                let (left, right) = eq.split_once(" = ")?;
+                let host = right.split('.').next()?.to_owned();
+                (fields.iter().any(|it| it == left) && host != *pipe).then_some(host)
+            });
+            let Some(host) = joint else { continue };
+            // A run that is aimed at the inside of a tank is meant to be there.
+            let next = points[[1, points.len() - 2][end]].map(|it| it as f64);
+            if !host.starts_with(['P', 'F']) && !overlap([next; 2], ends(desk, &host)) {
+                self.serves.extend(run.iter().map(|pipe| (pipe.clone(), host.clone())));
+            }
+            self.joins.push((pipe.clone(), end, host));
+        }
+        self.joins.extend(run.windows(2).map(|pair| (pair[1].clone(), 0, pair[0].clone())));
+        let way = |pipe: &String| {
+            let [from, to] = ends(desk, pipe);
+            (pipe.clone(), [to[0] - from[0], to[1] - from[1]])
+        };
+        self.pipes.extend(run.iter().map(way));
+        self.ways.extend(self.pipes.iter().map(|it| way(&it.0)));
+    }
+
+    fn fit(&mut self, desk: &mut Desk, random: &mut ChaCha8Rng) {
+        let Some((pipe, _)) = self.pipes.choose(random) else { return };
+        let ([from, to], share) = (ends(desk, pipe), random.random_range(0.0..1.0));
+        let at = [0, 1].map(|axis| (from[axis] + (to[axis] - from[axis]) * share) as i64);
+        let fitting = desk.put(["valve", "valve", "flange"].choose(random).unwrap(), at);
+        let ride = desk
+            .equations()
+            .into_iter()
+            .find(|eq| eq.starts_with(&format!("{fitting}.")) && eq.contains(" = "));
+        let Some(eq) = ride else { return };
+        let words: Vec<&str> = eq.split([' ', '.']).collect();
+        self.fittings.push((fitting, words[3].into(), usize::from(words[1] == "cx")));
+    }
+
+    fn push_about(&self, desk: &mut Desk, random: &mut ChaCha8Rng) {
+        let names = self.equipment.iter().chain(self.pipes.iter().map(|it| &it.0));
+        let names: Vec<&String> = names.chain(self.fittings.iter().map(|it| &it.0)).collect();
+        let (name, tank) = (names.choose(random).unwrap().as_str(), self.equipment.choose(random).unwrap());
+        let delta = [(); 2].map(|()| f64::from(random.random_range(-12..=12)) * 100.0);
+        match random.random_range(0..8) {
+            0 => drop(desk.set(
+                tank,
+                ["w", "h"].choose(random).unwrap(),
+                &random.random_range(-200..900).to_string(),
+            )),
+            1 | 2 => {
+                desk.select(&[name]);
+                let side = ["low", "high"].choose(random);
+                desk.drag_handle(json!([side, side]), delta, false);
+            }
+            3 => drop(desk.constrain(&[tank], ["lock", "unlock"].choose(random).unwrap())),
+            _ => desk.drag(&[name], delta),
+        }
+    }
+}
+
+#[test]
+fn whatever_is_broken_is_listed_and_sound_piping_is_not() {
+    let (mut seen, mut sound) = (BTreeMap::<_, u32>::new(), 0);
+    for seed in 0..300 {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let tank = |(name, x, y)| {
+            json!({"shape": name, "kind": "tank", "x": x, "y": y, "w": 600, "h": 400}).to_string()
+        };
+        let tanks = [("A", 0, 0), ("B", 3000, 0), ("C", 0, 3000), ("D", 3000, 2500)].map(tank);
+        let mut desk = Desk::new(&tanks.each_ref().map(String::as_str));
+        let mut drawn = Drawn { equipment: ["A", "B", "C", "D"].map(Into::into).into(), ..Drawn::default() };
+        for eq in ["B.y = A.y", "C.cx = A.cx", "A.x := 0", "C.x := 0"] {
+            if random.random_bool(0.4) {
+                desk.define(eq);
+            }
+        }
+        for step in 0..30 {
+            match (step, random.random_range(0..10)) {
+                (..2, _) | (_, 0) => drawn.draw(&mut desk, &mut random),
+                (..5, _) | (_, 1) => drawn.fit(&mut desk, &mut random),
+                _ => drawn.push_about(&mut desk, &mut random),
+            }
+            desk.judge();
+            let (faults, listed) = (drawn.faults(&desk), desk.listed());
+            for (kind, shapes) in &faults {
+                let names = |shape: &&String| {
+                    listed.iter().any(|it| it["shapes"].as_array().unwrap().contains(&json!(shape)))
+                };
+                // A pipe that turns back into its equipment is named by itself.
+                let turned = drawn.serves.iter().filter(|it| shapes.contains(&&it.1)).map(|it| &it.0);
+                let is_listed = shapes.iter().any(names)
+                    || (*kind == "through" && turned.into_iter().any(|it| names(&it)));
+                assert!(is_listed, "seed {seed}, step {step}: {shapes:?} {kind}, but {listed:?}");
+                *seen.entry(*kind).or_default() += 1;
+            }
+            if faults.is_empty() && !drawn.has_turned(&desk) {
+                let pipes: Vec<_> = drawn.pipes.iter().map(|it| ends(&desk, &it.0)).collect();
+                assert!(listed.is_empty(), "seed {seed}, step {step}: {pipes:?} is sound, but {listed:?}");
+                sound += 1;
+            }
+        }
+    }
+    println!("faults {seen:?}, sound states {sound}");
+    assert!(seen.len() == 5 && seen.values().all(|&count| count > 50) && sound > 500, "{seen:?} {sound}");
+}

@@ -1,0 +1,131 @@
+//! Restating an equation for shapes that have all been moved by the same distance.
+//!
+//! Most equations only compare positions, and stay as they are. One that mirrors, scales or bounds a position
+//! depends on where the origin is, so its origin has to move with the shapes.
+
+use loft_solver::{Fraction, format_mm};
+
+use super::lexer::{Kind, Token, tokens};
+use super::parser::{Expr, Function, Sign, parse};
+use crate::Field;
+use crate::field::shorthand;
+
+const ZERO: Fraction = Fraction::whole(0);
+
+/// How far a field moves, in micrometres.
+fn distance(field: &Field, [dx, dy]: [i64; 2]) -> i64 {
+    match field {
+        Field::X | Field::X1 | Field::X2 => dx,
+        Field::Y | Field::Y1 | Field::Y2 => dy,
+        _ => 0,
+    }
+}
+
+fn constant(expr: &Expr) -> Option<Fraction> {
+    match expr {
+        Expr::Number(number) => Some(*number),
+        Expr::Negate(inner) => Some(constant(inner)?.negated()),
+        Expr::Sum(items) => items.iter().try_fold(ZERO, |sum, item| sum.plus(constant(item)?)),
+        _ => None,
+    }
+}
+
+/// How much an expression grows, if that is the same whatever its values are.
+fn growth(expr: &Expr, by: [i64; 2]) -> Option<Fraction> {
+    let all_by = |items: &[Expr], amount: Fraction| {
+        let agrees = |item| growth(item, by).and_then(|it| it.compare(amount)).is_some_and(|it| it.is_eq());
+        items.iter().all(agrees).then_some(amount)
+    };
+    match expr {
+        // A text that quotes a position should quote the new one.
+        Expr::Number(_) | Expr::Text(_) | Expr::Join(_) => Some(ZERO),
+        Expr::Attribute((_, field)) => Some(Fraction::from_micrometres(distance(field, by))),
+        Expr::Negate(inner) => Some(growth(inner, by)?.negated()),
+        Expr::Sum(items) => items.iter().try_fold(ZERO, |sum, item| sum.plus(growth(item, by)?)),
+        Expr::Call(Function::Abs, items) => all_by(items, ZERO),
+        Expr::Call(_, items) => all_by(items, growth(items.first()?, by)?),
+        Expr::Product(factors) => {
+            let variables = || factors.iter().filter(|(_, factor)| constant(factor).is_none());
+            if variables().count() > 1 || variables().any(|(divides, _)| *divides) {
+                return variables()
+                    .all(|(_, it)| growth(it, by).is_some_and(Fraction::is_zero))
+                    .then_some(ZERO);
+            }
+            let start = variables().next().map_or(Some(ZERO), |(_, variable)| growth(variable, by))?;
+            factors.iter().try_fold(start, |product, (divides, factor)| match constant(factor) {
+                Some(number) if *divides => product.over(number),
+                Some(number) => product.times(number),
+                None => Some(product),
+            })
+        }
+    }
+}
+
+fn signed(amount: i64) -> String {
+    if amount == 0 {
+        String::new()
+    } else {
+        format!(" {} {}", if amount < 0 { '-' } else { '+' }, format_mm(amount.abs()))
+    }
+}
+
+fn is_symbol(token: &Token, symbols: &[&str]) -> bool {
+    matches!(token.kind, Kind::Symbol(symbol) if symbols.contains(&symbol))
+}
+
+fn micrometres(amount: Fraction) -> Option<i64> {
+    amount
+        .to_micrometres()
+        .filter(|&it| Fraction::from_micrometres(it).compare(amount).is_some_and(|it| it.is_eq()))
+}
+
+/// The text with an amount added to its right side, which starts after `tokens[0]`: to a constant at either end of
+/// that side, if there is one.
+fn with_added(text: &str, tokens: &[Token], amount: i64) -> String {
+    let sum = |number: Fraction| micrometres(number)?.checked_add(amount);
+    let folded = match tokens {
+        [_, Token { kind: Kind::Number(number), span }, rest @ ..]
+            if rest.first().is_none_or(|next| is_symbol(next, &["+", "-"])) =>
+        {
+            sum(*number).map(|sum| format!("{}{}{}", &text[..span.start], format_mm(sum), &text[span.end..]))
+        }
+        [_, .., operand, sign, Token { kind: Kind::Number(number), .. }]
+            if is_symbol(sign, &["+", "-"]) && !matches!(operand.kind, Kind::Symbol(it) if it != ")") =>
+        {
+            let number = if is_symbol(sign, &["-"]) { number.negated() } else { *number };
+            sum(number).map(|sum| format!("{}{}", &text[..operand.span.end], signed(sum)))
+        }
+        _ => None,
+    };
+    folded.unwrap_or_else(|| format!("{}{}", text.trim_end(), signed(amount)))
+}
+
+/// An equation or a check's rule that says of shapes which have moved `by` so many micrometres what `text` said of them
+/// before. `None` if it cannot be read.
+pub fn shift_equation(text: &str, by: [i64; 2]) -> Option<String> {
+    let tokens = tokens(text).ok()?;
+    let relation = tokens.iter().position(|token| is_symbol(token, &["=", ":=", "<=", ">="]))?;
+    let equation = parse(text, &tokens, |_, field| Some((0, Field::named(field, false)))).ok()?;
+    let is_one_way = equation.sign == Sign::OneWay;
+    let is_text = matches!(&equation.left, Expr::Attribute((_, field)) if field.is_text());
+    let (left, right) = (growth(&equation.left, by), growth(&equation.right, by));
+    match left.zip(right).and_then(|(left, right)| micrometres(left.plus(right.negated())?)) {
+        _ if is_text => return Some(text.into()),
+        Some(0) => return Some(text.into()),
+        Some(amount) => return Some(with_added(text, &tokens[relation..], amount)),
+        None => {}
+    }
+    // Each position is read as it would have been before the move.
+    let (mut shifted, mut done) = (String::new(), 0);
+    for token in &tokens[if is_one_way { relation } else { 0 }..] {
+        let Kind::Attribute { field, .. } = &token.kind else { continue };
+        let field = shorthand(field).map_or_else(|| Field::named(field, false), |(position, ..)| position);
+        if distance(&field, by) != 0 {
+            let (before, name) = (&text[done..token.span.start], &text[token.span.clone()]);
+            shifted += &format!("{before}({name}{})", signed(-distance(&field, by)));
+            done = token.span.end;
+        }
+    }
+    let output = if is_one_way { micrometres(left?)? } else { 0 };
+    Some(format!("{shifted}{}{}", text[done..].trim_end(), signed(output)))
+}

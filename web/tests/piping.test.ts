@@ -1,0 +1,133 @@
+/** Piping that is drawn and then broken, checks, the problem list, and releasing with problems. */
+
+import assert from "node:assert/strict";
+import type { Point } from "../src/model/calls";
+import { box, scenario, tie } from "./harness/scenario";
+import type { Tab } from "./harness/tab";
+import { becomes, eventually } from "./harness/wait";
+
+function counts(tab: Tab, count: number): Promise<void> {
+  return becomes(() => tab.the("problem-count").getAttribute("data-count"), String(count));
+}
+
+/** Clicks out a run that ends on something, and gives its pipes. */
+async function run(tab: Tab, ...points: (string | Point)[]): Promise<string[]> {
+  await tab.the("canvas").focus();
+  await tab.press("p");
+  for (const point of points) await tab.click(point);
+  return tab.selection();
+}
+
+const tanks = [box("A", 450, 150, { kind: "tank" }), box("B", 800, 150, { kind: "tank" })];
+const aligned = [...tanks, tie("level", "B.y = A.y")];
+
+scenario(
+  "a run that cannot be held square is watched, and a colleague sees it break",
+  { layout: aligned },
+  async ({ ann, bob }) => {
+    await counts(ann, 0);
+    const [pipe] = await run(ann, "A", "B");
+    await ann.wasTold(/stays horizontal” is kept as a check/);
+    await ann.says("check", /stays horizontal/);
+    await ann.select("B");
+    await ann.enter("attr-h", "160");
+    await counts(bob, 1);
+    await bob.shows("--danger", [650, 190], [680, 220]);
+
+    await bob.the("canvas").focus();
+    await bob.press("Shift+Digit1", "Shift+P");
+    await bob.says("problem-entry", /is no longer horizontal\s+By 50 mm · check:k/);
+    await bob.the("problem-entry").click();
+    await becomes(() => bob.selection(), [pipe]);
+    await bob.says("shape-problems", /is no longer horizontal/);
+    const broken = bob.page.locator("[data-testid=check][data-broken=true]");
+    await broken.hover();
+    await broken.getByTestId("check-remove").click();
+    await counts(ann, 0);
+    await bob.says("problems-note", /Every check holds/);
+  },
+);
+
+scenario("a ring closes, and a second run has ports of its own", { layout: tanks }, async ({ ann, bob }) => {
+  const ring = await run(ann, [480, 350], [800, 350], [800, 550], [483, 550], [482, 352]);
+  assert.equal(ring.length, 4);
+  await ann.press("Escape");
+  await ann.move([640, 350], [0, -40]);
+  await bob.has({ [`${ring[0]}.y1`]: 310, [`${ring[3]}.y2`]: 310, [`${ring[3]}.x2`]: 480 });
+
+  const [[first], [second]] = [await run(ann, "A", "B"), await run(ann, "A", "B")];
+  await bob.has({ [`${first}.y1`]: 180, [`${second}.y1`]: 165, [`${second}.y2`]: 165 });
+  await counts(bob, 0);
+});
+
+const branched = [
+  { shape: "M", kind: "pipe", x1: 450, y1: 200, x2: 850, y2: 200, bore: 8 },
+  { shape: "S", kind: "pipe", x1: 750, y1: 200, x2: 750, y2: 400, bore: 8 },
+  tie("joint", "S.y1 = M.y1"),
+];
+
+scenario("a branch that is left hanging is marked", { layout: branched }, async ({ ann, bob }) => {
+  await ann.select("M");
+  await ann.enter("attr-x2", "600");
+  await ann.says("shape-problems", /S ends 150 mm off its pipe M/);
+  await bob.shows("--danger", [620, 190], [740, 210]);
+  await ann.enter("attr-x2", "800");
+  await ann.the("shape-problems").waitFor({ state: "hidden" });
+  await bob.showsNo("--danger", [620, 170], [850, 210]);
+  await ann.enter("attr-bore", "-5");
+  await ann.says("problem", /A bore cannot be less than zero/);
+});
+
+scenario(
+  "a valve stays on a pipe that an offline colleague shortens, or is listed",
+  { layout: branched.slice(0, 1) },
+  async ({ ann, bob }) => {
+    await bob.setOnline(false);
+    await bob.select("M");
+    await bob.enter("attr-x2", "760");
+    await ann.the("tool-valve").click();
+    await ann.click([700, 200]);
+    const [valve] = await ann.selection();
+    await bob.setOnline(true);
+    await ann.has({ "M.x2": 760, [`${valve}.right`]: 760 });
+    await counts(ann, 0);
+    await bob.enter("attr-x2", "600");
+    await ann.says("shape-problems", /no longer fits on M/);
+    await counts(ann, 1);
+  },
+);
+
+scenario("a clearance and a redundant equation become checks", { layout: aligned }, async ({ ann, bob }) => {
+  await ann.press("=");
+  await ann.page.keyboard.type("B.x >= A.right + 600");
+  await ann.says("equation-preview", /A check is watched/);
+  await ann.press("Enter");
+  await ann.wasTold(/Added as a check/);
+  await counts(bob, 1);
+  await ann.define("A.top = B.top");
+  await ann.the("problem-check").click();
+  await bob.select("A");
+  await bob.says("check", /B.x >= A.right \+ 600\s*Broken\s+By 330 mm\s+A.top = B.top\s+It holds/);
+  await bob.the("history-toggle").click();
+  await bob.says("change", /Added the check k/);
+});
+
+const faulty = [...tanks, { check: "gangway", rule: "B.x >= A.right + 600" }, box("C", 500, 400, { w: -50 })];
+
+scenario("a release needs each problem accepted by name", { layout: faulty }, async ({ ann, bob }) => {
+  await counts(ann, 2);
+  await ann.choose("releases");
+  await ann.says("release-problem", /check:gangway[\s\S]*negative:C.w/);
+  await ann.the("release-accept").first().check();
+  await bob.select("A");
+  await bob.define("A.w >= 100");
+  await counts(bob, 3);
+  await bob.sync();
+  await ann.enter("release-name", "rev-A");
+  await ann.says("release-progress", /Nothing was released: 2 problems not accepted/);
+  await eventually(async () => assert.equal(await ann.the("release-problem").count(), 3));
+  await ann.the("release-accept-all").click();
+  await ann.the("release-make").click();
+  await ann.the("release-accepted").click();
+  await ann.says("release-accepted", /3 accepted problems[\s\S]*check:gangway/);
+});
