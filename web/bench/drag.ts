@@ -5,12 +5,10 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { toScreen } from "../src/model/camera";
 import type { Tab } from "../tests/harness/tab";
 import { becomes, eventually } from "../tests/harness/wait";
-
-/** A shape, the axis on which it ripples, and how many attributes a step changes. */
-export type Block = { kind: string; shape: string; axis: string; attributes: number };
+import type { Block } from "./ship";
 
 export const ZOOMS = ["working", "hull"] as const;
-const WORKING_WIDTH_MM = 20_000;
+export const WORKING_WIDTH_MM = 20_000;
 const MOVE_MS = 1000 / 60;
 /** More than a snap, so that every move is an edit. */
 const STEP_PX = 12;

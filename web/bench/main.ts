@@ -5,23 +5,23 @@
  */
 
 import assert from "node:assert/strict";
-import { spawnSync } from "node:child_process";
-import { rmSync, writeFileSync } from "node:fs";
-import { cpus, loadavg } from "node:os";
+import { rmSync } from "node:fs";
+import { cpus } from "node:os";
 import { join } from "node:path";
 import { parseArgs } from "node:util";
 import type { Browser } from "playwright-core";
 import { launch } from "../tests/harness/chromium";
-import { Cluster, LOFT, start, temporaryFolder } from "../tests/harness/cluster";
+import { Cluster, temporaryFolder } from "../tests/harness/cluster";
 import { Tab } from "../tests/harness/tab";
 import { eventually } from "../tests/harness/wait";
-import { type Block, dragAround, ZOOMS } from "./drag";
+import { dragAround, ZOOMS } from "./drag";
 import { slope, tabMemoryMb } from "./memory";
+import { report } from "./report";
+import { type Block, generate, startLoad } from "./ship";
 import { Trace } from "./trace";
 
 const VIEWPORT = { width: 1600, height: 1000 };
 const OPENINGS = 3;
-const LOAD_COPIES = 3;
 
 const number = (usual: number) => ({ type: "string", default: String(usual) }) as const;
 const {
@@ -38,40 +38,8 @@ const {
 for (const [name, value] of Object.entries(options)) assert(Number(value) >= 0, `--${name} takes a number`);
 const [minutes, seconds] = [Number(options.minutes), Number(options.seconds)];
 
-function report(figure: string, values: object): void {
-  console.log(JSON.stringify({ figure, ...values, load: Math.round(loadavg()[0]) }));
-}
-
 async function memoryMb(browser: Browser, tab: Tab) {
   return { ...(await tabMemoryMb(browser)), wasm: Math.round((await tab.frames()).wasmBytes / 1e6) };
-}
-
-/** Writes the layout, and returns the blocks that ripple. */
-function generate(file: string): Block[] {
-  const { stdout, stderr } = spawnSync(LOFT, ["generate", "layout", "--shapes", options.shapes], {
-    maxBuffer: 2 ** 31,
-  });
-  const lines = [...String(stderr).matchAll(/dragging (\w+)\.(x|y) changes (\d+) attributes \((\w+)\)/g)];
-  assert(lines.length > 0, `${LOFT} made no layout with blocks: ${stderr}`);
-  writeFileSync(file, stdout);
-  return lines.map(([, shape, axis, changed, kind]) => ({ kind, shape, axis, attributes: Number(changed) }));
-}
-
-/** Plays the peak workload until it is stopped. */
-async function startLoad(cluster: Cluster) {
-  const flags = { shapes: options.shapes, rate: options.rate, clients: LOAD_COPIES, laptops: 0, joiners: 0 };
-  const length = { seconds: Math.ceil(60 * minutes + 3600) };
-  const args = Object.entries({ ...flags, ...length }).map(([name, value]) => `--${name}=${value}`);
-  const script = start([LOFT, "generate", "script", ...args]);
-  const load = start([LOFT, "load", "--cluster", cluster.file, "--script", "-"]);
-  script.child.stdout.pipe(load.child.stdin).on("error", () => {});
-  await eventually(() => assert.match(load.errors(), / edits, /));
-  return async () => {
-    const progress = load.errors().trim().split("\n").at(-1)?.trim();
-    assert.equal(load.child.exitCode, null, `the load ended early: ${progress}`);
-    await Promise.all([load.stop(), script.stop()]);
-    return progress;
-  };
 }
 
 /** In a new profile, from the request for the page until the frame after its cover has gone. */
@@ -156,14 +124,19 @@ async function endure(browser: Browser, tab: Tab, blocks: Block[]): Promise<void
 
 async function main(): Promise<void> {
   const folder = temporaryFolder();
-  const blocks = generate(join(folder, "ship.jsonl"));
+  const blocks = generate(join(folder, "ship.jsonl"), Number(options.shapes));
   const cluster = await Cluster.start(["--wan-ms", "80", "--import", join(folder, "ship.jsonl")]);
   rmSync(folder, { recursive: true });
   const browser = await launch();
   try {
     const machine = { cpu: cpus()[0].model, cores: cpus().length, chromium: browser.version() };
     report("setting", { ...machine, rendering: "software", ...VIEWPORT, ...options });
-    const stopLoad = await startLoad(cluster);
+    const stopLoad = await startLoad(
+      cluster,
+      Number(options.shapes),
+      Number(options.rate),
+      60 * minutes + 3600,
+    );
     for (let count = 1; count < OPENINGS; count++)
       await (await open(browser, cluster)).page.context().close();
     const tab = await open(browser, cluster);

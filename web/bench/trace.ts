@@ -1,21 +1,15 @@
 /** Times from the browser's own trace, so that they owe nothing to the editor's account of itself. */
 
 import type { Browser, Page } from "playwright-core";
+import { summary } from "./report";
 
 type Event = { name: string; ph: string; pid: number; tid: number; ts: number; dur?: number; tdur?: number };
 
 /** Time on the clock, and time on a processor. They differ when the machine has other work. */
 export type Clocks<T> = { wall: T; cpu: T };
-export type Summary = { p50: number; p99: number; max: number };
 
 /** Every way into script or WebAssembly, and the collector. */
 const SCRIPT = ["FunctionCall", "RunMicrotasks", "EvaluateScript", "v8.evaluateModule", "MinorGC", "MajorGC"];
-
-export function summary(values: number[]): Summary {
-  const sorted = values.toSorted((a, b) => a - b);
-  const at = (share: number) => Number(sorted[Math.ceil(share * sorted.length) - 1]?.toFixed(1));
-  return { p50: at(0.5), p99: at(0.99), max: at(1) };
-}
 
 function clocks<T>(measure: (lengthMs: (event: Event) => number) => T): Clocks<T> {
   return { wall: measure(({ dur = 0 }) => dur / 1000), cpu: measure(({ tdur = 0 }) => tdur / 1000) };

@@ -3,8 +3,12 @@
 import { execFileSync } from "node:child_process";
 import { type Browser, chromium } from "playwright-core";
 
+export const FLAGS = ["--disable-gpu", "--disable-quic"];
+
+export function chromiumPath(): string {
+  return process.env.CHROMIUM ?? String(execFileSync("sh", ["-c", "command -v chromium"])).trim();
+}
+
 export function launch(): Promise<Browser> {
-  const executablePath =
-    process.env.CHROMIUM ?? String(execFileSync("sh", ["-c", "command -v chromium"])).trim();
-  return chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic"] });
+  return chromium.launch({ executablePath: chromiumPath(), args: FLAGS });
 }

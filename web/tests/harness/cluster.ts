@@ -195,6 +195,10 @@ export class NativeCopy {
     return (await this.ask({ op: "digest" }, "digest")).digest;
   }
 
+  close(): Promise<void> {
+    return this.program.stop();
+  }
+
   /** The lines of an export. */
   async export(): Promise<Line[]> {
     await this.ask({ op: "sync" }, "synced");
