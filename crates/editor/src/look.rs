@@ -5,6 +5,8 @@ use std::sync::LazyLock;
 
 use serde::Deserialize;
 
+use crate::figure::Symbol;
+
 /// JSON: the parts of each kind's symbol.
 pub const SYMBOLS: &str = include_str!("../look/symbols.json");
 
@@ -22,6 +24,11 @@ static COLOURS: LazyLock<BTreeMap<&str, Shades>> =
 /// The red, green and blue of a colour, such as `ink` or `system-3`, in the light theme.
 pub fn light_colour(name: &str) -> Option<[u8; 3]> {
     parse(COLOURS.get(name)?.light)
+}
+
+/// Whether shapes of a kind are drawn as something other than a box.
+pub fn has_symbol(kind: &str) -> bool {
+    Symbol::of(kind) != Symbol::Box
 }
 
 fn parse(hex: &str) -> Option<[u8; 3]> {

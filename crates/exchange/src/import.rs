@@ -5,6 +5,7 @@ use std::io::{BufRead, BufReader, Read};
 use std::path::Path;
 use std::str::FromStr;
 
+use loft_editor::look::has_symbol;
 use loft_formats::{FormatError, LayoutFile};
 use loft_layout::{Layout, Refusal, Request, Value, Writer, parse_mm};
 
@@ -146,7 +147,13 @@ impl Incoming {
         };
         for edit in &edits {
             match edit {
-                Request::Create { values, .. } => {
+                Request::Create { kind, values, .. } => {
+                    if !has_symbol(kind) && has_symbol(&kind.to_lowercase().replace([' ', '.'], "")) {
+                        report.note(
+                            "kinds that are drawn as boxes, since they are not spelt as Loft's are",
+                            kind,
+                        );
+                    }
                     report.shapes += 1;
                     report.errors += values.iter().filter(|(_, value)| *value == Value::Error).count();
                 }

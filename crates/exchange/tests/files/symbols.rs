@@ -207,3 +207,11 @@ fn a_shape_in_a_vessel_is_drawn_over_it() {
         }
     }
 }
+
+#[test]
+fn a_kind_that_is_nearly_one_of_lofts_is_reported() {
+    for (kind, notes) in [("Valve", 1), (" pump ", 1), ("PIPE.", 1), ("valve", 0), ("winch", 0)] {
+        let (_, report) = open("a.jsonl", format!(r#"{{"shape":"A","kind":"{kind}"}}"#));
+        assert_eq!(report.notes.len(), notes, "{kind}");
+    }
+}

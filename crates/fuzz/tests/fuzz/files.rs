@@ -104,7 +104,7 @@ fn part_lists() {
     let examples = vec![
         lines(list.as_bytes()),
         vec![utf16("id\tlabel\nB\tKühler\n")],
-        lines(b"id|system\nC|K\xfchlung\nnone|x\n"),
+        lines("id|system\nC|Kühlung\nnone|x\n".as_bytes()),
         lines(&exported(&layout, Format::Csv)),
     ];
     fuzz("csv", "parts.csv", &layout, examples, LIST_WORDS, 256);
