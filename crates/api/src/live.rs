@@ -99,7 +99,7 @@ impl Live {
                 ToCopy::Welcome { last_seqs, .. } if last_seqs.iter().any(|&seq| seq >= draft.id.seq) => {
                     return Ok(());
                 }
-                ToCopy::Saved { seq, .. } if seq >= draft.id.seq => return Ok(()),
+                ToCopy::Saved { .. } | ToCopy::Reached { .. } => return Ok(()),
                 ToCopy::CaughtUp => {
                     link.send(ToServer::Edits(vec![draft.edit.clone()]));
                     continue;

@@ -1,15 +1,16 @@
 //! The client folder: unsaved edits, kept for a later run.
 //!
-//! `lock` is locked while a client runs. `journal` is a version line, then entries: the first names
-//! the cluster and layout, and each later one is a [`Record`]. An entry is its length (8 bytes), a
+//! `lock` is locked while a client runs. `journal` is a version line, then entries: the first is the **mark**, the
+//! second names the cluster and layout, and each later one is a [`Record`]. An entry is its length (8 bytes), a
 //! checksum of the length (4), a checksum of its body (16), and the body.
 //!
-//! Each append is one entry and is synced before the next, so only the last entry can be torn by a
-//! crash, and its edits were never reported as applied. It is dropped. A bad entry with a good one
-//! after it is damage: the folder is refused, and left as it is.
+//! The mark is a length up to which the file has been synced. It is overwritten after each sync, and itself synced by
+//! the next. Each append is one entry, so only a last entry past the mark can be torn by a crash, and its edits were
+//! never reported as applied. It is dropped. Any other bad or missing entry is damage: the folder is refused, and left
+//! as it is.
 
 use std::fs::{self, File, TryLockError};
-use std::io::{ErrorKind, Write};
+use std::io::{ErrorKind, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -17,12 +18,15 @@ use loft_cluster::ClusterFile;
 use loft_copy::{Record, Store};
 use loft_durable::Replacement;
 
-const VERSION_LINE: &[u8] = b"loft client journal 1\n";
+const VERSION_LINE: &[u8] = b"loft client journal 2\n";
+/// Version 1 has no mark.
+const UNMARKED_VERSION_LINE: &[u8] = b"loft client journal 1\n";
 const HEADER_BYTES: usize = 28;
+const MARK_BYTES: usize = HEADER_BYTES + 8;
 
 pub(crate) struct Journal {
     dir: PathBuf,
-    /// The body of the first entry.
+    /// The body of the second entry.
     owner: String,
     file: File,
     _lock: File,
@@ -58,7 +62,8 @@ impl Journal {
         let result = match store {
             Store::Append(records) => records.iter().try_for_each(|record| {
                 self.file.write_all(&entry(&postcard::to_stdvec(record)?))?;
-                Ok(self.file.sync_data()?)
+                self.file.sync_data()?;
+                Ok(write_mark(&self.file)?)
             }),
             Store::Replace(records) => rewrite(&self.dir, &self.owner, &records).map(|file| self.file = file),
         };
@@ -67,13 +72,22 @@ impl Journal {
 }
 
 fn rewrite(dir: &Path, owner: &str, records: &[Record]) -> Result<File> {
-    let mut bytes = [VERSION_LINE, &entry(owner.as_bytes())].concat();
+    let mut bytes = [VERSION_LINE, &[0; MARK_BYTES], &entry(owner.as_bytes())].concat();
     for record in records {
         bytes.extend(entry(&postcard::to_stdvec(record)?));
     }
     let replacement = Replacement::private(&dir.join("journal"))?;
     replacement.file().write_all(&bytes)?;
+    write_mark(replacement.file())?;
     Ok(replacement.commit()?)
+}
+
+/// Marks all that has been written, and leaves the file ready for more.
+fn write_mark(mut file: &File) -> std::io::Result<()> {
+    let length = file.stream_position()?;
+    file.seek(SeekFrom::Start(VERSION_LINE.len() as u64))?;
+    file.write_all(&entry(&length.to_le_bytes()))?;
+    file.seek(SeekFrom::Start(length)).map(drop)
 }
 
 fn entry(body: &[u8]) -> Vec<u8> {
@@ -91,18 +105,38 @@ fn first_entry(bytes: &[u8]) -> Option<&[u8]> {
     sound.then_some(body)
 }
 
+/// Without a mark, a bad last entry counts as torn only if it stops short, but for zeros.
+fn stops_short(tail: &[u8]) -> bool {
+    let written = tail.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1);
+    let Some(length) = tail.first_chunk::<8>().filter(|_| written >= HEADER_BYTES) else { return true };
+    tail[8..12] == blake3::hash(length).as_bytes()[..4]
+        && ((written - HEADER_BYTES) as u64) < u64::from_le_bytes(*length)
+}
+
 fn read(bytes: &[u8], owner: &str) -> Result<Vec<Record>> {
-    let mut rest =
-        bytes.strip_prefix(VERSION_LINE).context("its journal is not one that this version can read")?;
+    let (mark, mut rest) = match bytes.strip_prefix(VERSION_LINE) {
+        Some(marked) => {
+            let mark = first_entry(marked).and_then(<[u8]>::first_chunk).map(|it| u64::from_le_bytes(*it));
+            (mark, marked.get(MARK_BYTES..).unwrap_or_default())
+        }
+        None => (
+            None,
+            bytes
+                .strip_prefix(UNMARKED_VERSION_LINE)
+                .context("its journal is not one that this version can read")?,
+        ),
+    };
     let mut bodies = Vec::new();
     while let Some(body) = first_entry(rest) {
         bodies.push(body);
         rest = &rest[HEADER_BYTES + body.len()..];
     }
+    let sound_bytes = bytes.len() - rest.len();
     ensure!(
-        !bodies.is_empty() && (0..rest.len()).all(|start| first_entry(&rest[start..]).is_none()),
-        "its journal is damaged at byte {}; move the folder away to start without its unsaved edits",
-        bytes.len() - rest.len()
+        !bodies.is_empty()
+            && mark.map_or_else(|| stops_short(rest), |mark| mark <= sound_bytes as u64)
+            && (0..rest.len()).all(|start| first_entry(&rest[start..]).is_none()),
+        "its journal is damaged at byte {sound_bytes}; move the folder away to start without its unsaved edits"
     );
     let written_for = String::from_utf8_lossy(bodies.remove(0));
     ensure!(bodies.is_empty() || written_for == owner, "it holds edits for {written_for}, not for {owner}");
@@ -138,40 +172,66 @@ mod tests {
         Journal::open(dir, &cluster(id)).map(|(_, records)| records).map_err(|error| format!("{error:#}"))
     }
 
-    /// A folder with two records, its journal's bytes, and where the second record starts.
-    fn two_records() -> (tempfile::TempDir, Vec<u8>, usize) {
+    /// A folder with two records, and its journal's bytes before and after the second was appended.
+    fn two_records() -> (tempfile::TempDir, Vec<u8>, Vec<u8>) {
         let dir = tempfile::tempdir().unwrap();
         let (mut journal, _) = Journal::open(dir.path(), &cluster("a")).unwrap();
         journal.store(Store::Append(vec![record("saved long ago")])).unwrap();
         journal.store(Store::Replace(vec![record("first")])).unwrap();
-        let second = fs::read(dir.path().join("journal")).unwrap().len();
+        let compacted = fs::read(dir.path().join("journal")).unwrap();
         journal.store(Store::Append(vec![record("second")])).unwrap();
-        let bytes = fs::read(dir.path().join("journal")).unwrap();
-        (dir, bytes, second)
+        let appended = fs::read(dir.path().join("journal")).unwrap();
+        (dir, compacted, appended)
+    }
+
+    fn unmarked(bytes: &[u8]) -> Vec<u8> {
+        [UNMARKED_VERSION_LINE, &bytes[VERSION_LINE.len() + MARK_BYTES..]].concat()
+    }
+
+    #[track_caller]
+    fn assert_refused(dir: &Path, damaged: &[u8]) {
+        fs::write(dir.join("journal"), damaged).unwrap();
+        assert!(reopen(dir, "a").unwrap_err().contains("damaged"));
+        assert_eq!(fs::read(dir.join("journal")).unwrap(), damaged);
     }
 
     #[test]
     fn a_torn_last_entry_is_dropped_wherever_it_tore() {
-        let (dir, bytes, second) = two_records();
+        let (dir, compacted, appended) = two_records();
         assert_eq!(reopen(dir.path(), "a").unwrap(), [record("first"), record("second")]);
-        for end in second..bytes.len() {
-            for padding in [0, bytes.len() - end] {
-                fs::write(dir.path().join("journal"), [&bytes[..end], &vec![0; padding]].concat()).unwrap();
-                assert_eq!(reopen(dir.path(), "a").unwrap(), [record("first")], "cut at {end}");
+        let second = &appended[compacted.len()..];
+        for before in [unmarked(&compacted), compacted] {
+            for end in 0..second.len() {
+                for padding in [0, second.len() - end] {
+                    let torn = [&before, &second[..end], &vec![0; padding]].concat();
+                    fs::write(dir.path().join("journal"), torn).unwrap();
+                    assert_eq!(reopen(dir.path(), "a").unwrap(), [record("first")], "cut at {end}");
+                }
             }
         }
     }
 
     #[test]
-    fn damage_before_the_last_entry_is_refused_and_left_alone() {
-        let (dir, bytes, second) = two_records();
-        for index in VERSION_LINE.len()..second {
-            let mut damaged = bytes.clone();
-            damaged[index] ^= 1;
-            fs::write(dir.path().join("journal"), &damaged).unwrap();
-            assert!(reopen(dir.path(), "a").unwrap_err().contains("damaged"), "flipped byte {index}");
-            assert_eq!(fs::read(dir.path().join("journal")).unwrap(), damaged);
+    fn damage_to_any_synced_entry_is_refused_and_left_alone() {
+        let (dir, compacted, appended) = two_records();
+        for bytes in [compacted, appended] {
+            for index in VERSION_LINE.len() + MARK_BYTES..bytes.len() {
+                let mut flipped = bytes.clone();
+                flipped[index] ^= 1;
+                assert_refused(dir.path(), &flipped);
+                assert_refused(dir.path(), &unmarked(&flipped));
+                assert_refused(dir.path(), &bytes[..index]);
+                assert_refused(dir.path(), &[&bytes[..index], &vec![0; bytes.len() - index]].concat());
+            }
         }
+    }
+
+    #[test]
+    fn a_damaged_mark_loses_nothing() {
+        let (dir, _, mut bytes) = two_records();
+        bytes[VERSION_LINE.len() + MARK_BYTES - 1] ^= 1;
+        fs::write(dir.path().join("journal"), bytes).unwrap();
+        assert_eq!(reopen(dir.path(), "a").unwrap(), [record("first"), record("second")]);
     }
 
     #[test]

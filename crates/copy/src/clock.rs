@@ -21,7 +21,7 @@ const WATCHED_STEP_US: u64 = 1_000_000;
 const UNWATCHED_US: u64 = MAX_AHEAD_US - WATCHED_STEP_US;
 
 /// The server's time. Offsets are that less `counted_us`.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Clock {
     /// The driver's clock when it was last looked at, and how much of it had been believed by then.
     looked_us: u64,

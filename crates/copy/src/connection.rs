@@ -1,7 +1,7 @@
 //! One connection to a server: what has arrived on it, and by when more must.
 
 use loft_layout::Writer;
-use loft_wire::{Decoder, FeedItem, MAX_MESSAGE_BYTES, ToCopy, Unpacker};
+use loft_wire::{Decoder, FeedItem, Last, MAX_MESSAGE_BYTES, ToCopy, Unpacker};
 
 use crate::wait::{Phase, Wait};
 use crate::{Config, Link};
@@ -14,24 +14,34 @@ const HEAVY_BYTES: usize = 512 << 10;
 const MAX_HELD_BYTES: usize = 2 * MAX_MESSAGE_BYTES;
 
 /// Why a connection must end.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Failure {
     pub(crate) cause: String,
     pub(crate) permanent: bool,
+    /// The server is not at fault, so the next connection is to the same one.
+    pub(crate) is_own: bool,
+}
+
+impl Failure {
+    pub(crate) fn own(cause: &str) -> Self {
+        Failure { is_own: true, ..cause.into() }
+    }
 }
 
 impl<T: std::fmt::Display> From<T> for Failure {
     fn from(cause: T) -> Self {
-        Failure { cause: cause.to_string(), permanent: false }
+        Failure { cause: cause.to_string(), permanent: false, is_own: false }
     }
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Connection {
     pub(crate) link: Link,
     pub(crate) phase: Phase,
-    /// The writers that the hello named, each with its last saved edit once the welcome has said.
-    pub(crate) writers: Vec<(Writer, u64)>,
+    /// The writers that the hello named, each with its last saved edit as far as the server has said.
+    pub(crate) writers: Vec<(Writer, Last)>,
+    /// Whether it has asked for the sync that [parting](crate::twins) waits for.
+    pub(crate) has_asked_to_part: bool,
     /// This copy's digest at a mark, until the server's arrives.
     pub(crate) marked: Option<(u64, [u8; 32])>,
     /// Acted on after the messages that came before it.
@@ -60,7 +70,8 @@ impl Connection {
         Connection {
             link,
             phase: Phase::Greeting,
-            writers: writers.iter().map(|&writer| (writer, 0)).collect(),
+            writers: writers.iter().map(|&writer| (writer, Last::default())).collect(),
+            has_asked_to_part: false,
             marked: None,
             failure: None,
             progress_us: now_us,
@@ -97,7 +108,7 @@ impl Connection {
         let mut server_us = None;
         match &message {
             ToCopy::Error { kind, message } => {
-                return Err(Failure { cause: message.clone(), permanent: kind.is_permanent() });
+                return Err(Failure { permanent: kind.is_permanent(), ..message.into() });
             }
             ToCopy::Welcome { time_us, .. } | ToCopy::Heartbeat { time_us, .. } => server_us = Some(*time_us),
             ToCopy::Snapshot { .. } => self.held_from = self.held_from.or(Some(self.inbox.len())),

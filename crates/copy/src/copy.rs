@@ -1,9 +1,9 @@
 //! The copy's interface, and the order in which it does its work.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
-use loft_layout::{DecodeError, Edit, Layout, Refusal, Request, Writer};
+use loft_layout::{DecodeError, Edit, Layout, Priority, Refusal, Request, Writer};
 use loft_wire::{ToCopy, Vector};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -14,6 +14,7 @@ use crate::dialer::Dialer;
 use crate::outbox::Outbox;
 use crate::own::Own;
 use crate::syncs::Syncs;
+use crate::twins::Parting;
 use crate::wait::{LACKS_EDITS, Phase};
 use crate::{Action, Applied, Config, Event, Link, Record};
 
@@ -22,6 +23,7 @@ const TIDY_AFTER_US: u64 = 1_000_000;
 const STRANDED_AFTER_US: u64 = 10_000_000;
 
 /// One full copy of a layout. Every `now_us` is the driver's monotonic clock, from any epoch.
+#[derive(Clone)]
 pub struct LocalCopy {
     pub(crate) config: Config,
     pub(crate) random: ChaCha8Rng,
@@ -38,6 +40,9 @@ pub struct LocalCopy {
     pub(crate) outbox: Outbox,
     pub(crate) own: Own,
     pub(crate) syncs: Syncs,
+    pub(crate) parting: Parting,
+    /// The edits that were reported as unconfirmed. So is one that names what they make.
+    pub(crate) unconfirmed: BTreeSet<Priority>,
     pub(crate) dialer: Dialer,
     pub(crate) connection: Option<Connection>,
     pub(crate) cut_off: bool,
@@ -82,6 +87,8 @@ impl LocalCopy {
             own: Own::new(outbox.writers()),
             outbox,
             syncs: Syncs::default(),
+            parting: Parting::No,
+            unconfirmed: BTreeSet::new(),
             dialer: Dialer::new(config.servers, config.relays, &mut random),
             connection: None,
             cut_off: false,
@@ -174,12 +181,14 @@ impl LocalCopy {
     /// Merges all that is queued, solves once, and works out what to send. Call it after any input.
     pub fn advance(&mut self, now_us: u64) {
         self.clock.watch(now_us);
-        if let Err(failure) = self.receive(now_us) {
-            self.fail_over(now_us, failure);
+        match self.receive(now_us) {
+            Err(failure) if failure.is_own => self.disconnect(failure),
+            Err(failure) => self.fail_over(now_us, failure),
+            Ok(()) => {}
         }
         if self.ready && self.layout.last_seq(self.writer) != self.last_seq {
-            // The writer was retired while idle, and the layout has forgotten its numbers.
-            self.become_new_writer();
+            // The writer was retired while idle, or a twin has used it.
+            self.become_new_writer(now_us);
         }
         if self.connection.as_ref().is_some_and(|connection| !connection.names(self.writer)) {
             self.disconnect("the copy has a new writer to introduce".into());
@@ -273,16 +282,11 @@ impl LocalCopy {
         self.clock.time_us(now_us)
     }
 
-    /// The next welcome says whether an earlier run drew the same one.
-    pub(crate) fn become_new_writer(&mut self) {
-        (self.writer, self.last_seq) = (self.config.writer(self.random.random()), 0);
-    }
-
-    /// For a copy whose memory was cloned. Its twin draws the same random numbers, so the clock tells them apart.
-    pub(crate) fn part_from_twin(&mut self, now_us: u64) {
+    /// The next welcome says whether an earlier run drew the same one. A twin draws the same random numbers, so the
+    /// clock tells them apart.
+    pub(crate) fn become_new_writer(&mut self, now_us: u64) {
         self.random = ChaCha8Rng::seed_from_u64(self.random.random::<u64>() ^ now_us);
-        self.wants_snapshot = true;
-        self.become_new_writer();
+        (self.writer, self.last_seq) = (self.config.writer(self.random.random()), 0);
     }
 
     pub(crate) fn check_is_due(&self, now_us: u64) -> bool {

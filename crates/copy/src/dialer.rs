@@ -27,7 +27,7 @@ const SETTLED_US: u64 = 1_000_000;
 const RETURN_US: u64 = 5_000_000;
 
 /// The choice among a site's nodes, by index.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Dialer {
     /// The relays come first.
     nodes: Vec<usize>,

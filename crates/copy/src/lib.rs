@@ -6,10 +6,10 @@
 //!
 //! Invariants:
 //! - Between calls the layout is solved, and holds everything fed so far plus every unsaved edit.
-//! - An edit leaves the unsaved queue only when a server says that it is saved.
+//! - An edit is reported as saved only on evidence that servers have that very edit, and never for its number.
 //! - The layout never goes back: a server must cover all that this copy has seen before it serves it.
-//! - An edit never changes once made. Every run writes under a new writer, so
-//!   a restored or cloned journal can only cause resends.
+//! - Every run writes under a new writer, so a restored or cloned journal can only cause resends. An edit is made
+//!   again only if a clone of this copy's memory has taken its number.
 //!
 //! ```
 //! use loft_copy::{Action, Config, LocalCopy};
@@ -30,8 +30,10 @@ mod output;
 mod own;
 mod receive;
 mod room;
+mod saving;
 mod send;
 mod syncs;
+mod twins;
 pub mod wait;
 mod waiting;
 

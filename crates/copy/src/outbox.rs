@@ -1,10 +1,10 @@
 //! The queue of unsaved edits, and the journal that mirrors it.
 //!
 //! Edits go through in order: made, stored (if there is a journal), sent, saved. The journal holds
-//! every unsaved edit that has been sent, and may hold saved ones too; a server tells a later run
-//! which those are.
+//! every unsaved edit that has been sent, and may hold saved ones too; a later run [finds out](crate::twins)
+//! which those are. Each edit's fate is known by itself, and they leave the queue in order.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use loft_layout::{Edit, Writer};
@@ -17,38 +17,67 @@ const JOURNAL_SLACK_BYTES: usize = 1 << 20;
 /// What a record costs besides its edits, roughly.
 const RECORD_OVERHEAD_BYTES: usize = 160;
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Unsaved {
     pub(crate) ticket: u64,
     pub(crate) writer: Writer,
     pub(crate) seq: u64,
     pub(crate) bytes: Bytes,
+    pub(crate) fate: Fate,
+}
+
+/// What is known of an edit in the queue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Fate {
+    Open,
+    /// The feed has brought a twin's edit with its number.
+    Displaced,
+    /// It waits only for those before it.
+    Saved,
+    /// It may have been saved long ago, or cannot be. It is neither sent nor reported as saved.
+    Unconfirmed,
 }
 
 impl Unsaved {
+    /// Whether it has yet to be delivered.
+    pub(crate) fn is_open(&self) -> bool {
+        matches!(self.fate, Fate::Open | Fate::Displaced)
+    }
+
+    pub(crate) fn time_us(&self) -> u64 {
+        Edit::heading(&self.bytes).map_or(0, |(.., time_us)| time_us)
+    }
+
     pub(crate) fn decode(&self) -> Edit {
         Edit::decode(&self.bytes).expect("an unsaved edit was authored or decoded by this copy")
     }
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Outbox {
     /// Tickets are consecutive, and end at `last_ticket`.
     queue: VecDeque<Unsaved>,
     bytes: usize,
     last_ticket: u64,
     sent_ticket: u64,
+    /// The last edit of an earlier run.
+    restored_ticket: u64,
+    /// The last edit that may have reached a server, on any connection or in an earlier run.
+    exposed_ticket: u64,
     in_flight_bytes: usize,
     /// The last edit made before the present connection caught up.
     backlog_ticket: Option<u64>,
     journal: Option<Journal>,
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 struct Journal {
     stored_ticket: u64,
     /// The last ticket of the change that the driver is making.
     storing: Option<u64>,
+    /// It holds edits that have been made again, and must be rewritten before any is sent.
+    is_outdated: bool,
+    is_renewing: bool,
     bytes: usize,
 }
 
@@ -62,6 +91,7 @@ impl Outbox {
         // A restored journal counts as full, so it is rewritten as soon as any of it proves saved.
         let bytes = if outbox.queue.is_empty() { 0 } else { 2 * outbox.bytes + JOURNAL_SLACK_BYTES };
         let stored_ticket = outbox.last_ticket;
+        (outbox.restored_ticket, outbox.exposed_ticket) = (stored_ticket, stored_ticket);
         outbox.journal = journal.then(|| Journal { stored_ticket, bytes, ..Journal::default() });
         outbox
     }
@@ -69,7 +99,8 @@ impl Outbox {
     pub(crate) fn push(&mut self, edit: &Edit, bytes: Bytes) -> u64 {
         self.last_ticket += 1;
         self.bytes += bytes.len();
-        self.queue.push_back(Unsaved { ticket: self.last_ticket, writer: edit.writer, seq: edit.seq, bytes });
+        let (ticket, fate) = (self.last_ticket, Fate::Open);
+        self.queue.push_back(Unsaved { ticket, writer: edit.writer, seq: edit.seq, bytes, fate });
         self.last_ticket
     }
 
@@ -95,28 +126,68 @@ impl Outbox {
 
     /// The writers of the unsaved edits, oldest first.
     pub(crate) fn writers(&self) -> Vec<Writer> {
-        let mut writers: Vec<Writer> = self.queue.iter().map(|edit| edit.writer).collect();
+        let (mut writers, mut seen): (Vec<Writer>, _) =
+            (self.queue.iter().map(|edit| edit.writer).collect(), BTreeSet::new());
         writers.dedup();
+        writers.retain(|&writer| seen.insert(writer));
         writers
     }
 
-    /// Takes out `writer`'s edits up to `seq`, and any before them, which they depend on.
-    pub(crate) fn take_saved(&mut self, writer: Writer, seq: u64) -> impl Iterator<Item = Unsaved> + '_ {
-        let candidates = self.queue.iter().take_while(|edit| edit.writer != writer || edit.seq <= seq);
-        let last = candidates.enumerate().filter(|(_, edit)| edit.writer == writer).last();
-        let count = last.map_or(0, |(index, _)| index + 1);
-        for edit in self.queue.range(..count) {
-            self.bytes -= edit.bytes.len();
-            if edit.ticket <= self.sent_ticket {
-                self.in_flight_bytes -= edit.bytes.len();
-            }
+    /// The number of a writer's last edit, if this run made that and it is still here.
+    pub(crate) fn last_made(&self, writer: Writer) -> Option<u64> {
+        let mut made = self.queue.range(self.index_after(self.restored_ticket)..);
+        made.rfind(|edit| edit.writer == writer).map(|edit| edit.seq)
+    }
+
+    pub(crate) fn is_restored(&self, edit: &Unsaved) -> bool {
+        edit.ticket <= self.restored_ticket
+    }
+
+    pub(crate) fn was_exposed(&self, edit: &Unsaved) -> bool {
+        edit.ticket <= self.exposed_ticket
+    }
+
+    pub(crate) fn set_fate(&mut self, ticket: u64, fate: Fate) {
+        let index = self.index_after(ticket - 1);
+        self.queue[index].fate = fate;
+    }
+
+    /// A writer's edits that have yet to be delivered, up to a number.
+    pub(crate) fn open_up_to(&self, writer: Writer, seq: u64) -> impl Iterator<Item = &Unsaved> {
+        let own = self.queue.iter().filter(move |edit| edit.writer == writer);
+        own.take_while(move |edit| edit.seq <= seq).filter(|edit| edit.is_open())
+    }
+
+    /// The edits that this connection has sent, and that have yet to be delivered.
+    pub(crate) fn in_flight(&self) -> impl Iterator<Item = &Unsaved> {
+        self.queue.range(..self.index_after(self.sent_ticket)).filter(|edit| edit.is_open())
+    }
+
+    /// Puts an edit that has been made again in its original's place. The connection must end.
+    pub(crate) fn replace(&mut self, ticket: u64, edit: &Edit) -> Bytes {
+        let (index, bytes) = (self.index_after(ticket - 1), Bytes::from(edit.encode()));
+        self.bytes = self.bytes + bytes.len() - self.queue[index].bytes.len();
+        self.queue[index] = Unsaved { ticket, writer: edit.writer, seq: edit.seq, bytes, fate: Fate::Open };
+        (self.sent_ticket, self.in_flight_bytes) = (0, 0);
+        self.journal.iter_mut().for_each(|journal| journal.is_outdated = true);
+        self.queue[index].bytes.clone()
+    }
+
+    /// Takes out the first edit, unless it has yet to be delivered.
+    pub(crate) fn take_finished(&mut self) -> Option<Unsaved> {
+        let edit = self.queue.pop_front_if(|edit| !edit.is_open())?;
+        self.bytes -= edit.bytes.len();
+        if edit.ticket <= self.sent_ticket {
+            self.in_flight_bytes -= edit.bytes.len();
         }
-        self.queue.drain(..count)
+        Some(edit)
     }
 
     /// The edits to send now.
     pub(crate) fn take_sendable(&mut self) -> Vec<Bytes> {
-        let stored_ticket = self.journal.as_ref().map_or(self.last_ticket, |journal| journal.stored_ticket);
+        let stored_ticket = self.journal.as_ref().map_or(self.last_ticket, |journal| {
+            if journal.is_outdated || journal.is_renewing { 0 } else { journal.stored_ticket }
+        });
         let unsent = self.queue.range(self.index_after(self.sent_ticket)..);
         let mut edits = Vec::new();
         for edit in unsent.take_while(|edit| edit.ticket <= stored_ticket).take(MAX_LIST_ITEMS) {
@@ -125,8 +196,9 @@ impl Outbox {
             }
             self.sent_ticket = edit.ticket;
             self.in_flight_bytes += edit.bytes.len();
-            edits.push(edit.bytes.clone());
+            edits.extend(edit.is_open().then(|| edit.bytes.clone()));
         }
+        self.exposed_ticket = self.exposed_ticket.max(self.sent_ticket);
         edits
     }
 
@@ -152,7 +224,7 @@ impl Outbox {
     pub(crate) fn take_store(&mut self, tidy: bool, needs: impl FnOnce() -> Vector) -> Option<Store> {
         let journal = self.journal.as_ref().filter(|journal| journal.storing.is_none())?;
         let slack_bytes = if tidy && self.queue.is_empty() { 0 } else { JOURNAL_SLACK_BYTES };
-        let rewrite = journal.bytes > 2 * self.bytes + slack_bytes;
+        let rewrite = journal.is_outdated || journal.bytes > 2 * self.bytes + slack_bytes;
         let first = if rewrite { 0 } else { self.index_after(journal.stored_ticket) };
         let edits: Vec<Bytes> = self.queue.range(first..).map(|edit| edit.bytes.clone()).collect();
         if edits.is_empty() && !rewrite {
@@ -163,6 +235,8 @@ impl Outbox {
         self.journal = Some(Journal {
             stored_ticket: journal.stored_ticket,
             storing: Some(self.last_ticket),
+            is_outdated: false,
+            is_renewing: journal.is_outdated,
             bytes: kept_bytes + overhead_bytes + edits.iter().map(Bytes::len).sum::<usize>(),
         });
         let records = if edits.is_empty() { Vec::new() } else { vec![Record { needs: needs(), edits }] };
@@ -172,6 +246,7 @@ impl Outbox {
     /// The change is durable. Returns the last ticket in the journal, if that has risen.
     pub(crate) fn stored(&mut self) -> Option<u64> {
         let journal = self.journal.as_mut()?;
+        journal.is_renewing = false;
         let ticket = journal.storing.take().filter(|&ticket| ticket > journal.stored_ticket)?;
         journal.stored_ticket = ticket;
         Some(ticket)

@@ -1,7 +1,7 @@
 //! What a copy asks its driver to do, and what it tells its user.
 
 use bytes::Bytes;
-use loft_layout::{Verdict, Writer};
+use loft_layout::{Edit, Verdict, Writer};
 use loft_wire::Vector;
 use serde::{Deserialize, Serialize};
 
@@ -91,6 +91,21 @@ pub enum Event {
         writer: Writer,
         /// Its number among the writer's edits.
         seq: u64,
+    },
+    /// In place of [`Saved`](Self::Saved), for an edit from the journal: its writer has gone on elsewhere, and what it
+    /// makes is not in the layout. Either that was removed since, or a clone took the edit's number. Also for an edit
+    /// that follows one which the journal has lost.
+    Unconfirmed {
+        /// Its ticket.
+        ticket: u64,
+        /// The edit, which is not sent again. [`Layout::restate`](loft_layout::Layout::restate) makes requests of it.
+        edit: Box<Edit>,
+    },
+    /// A clone of this copy took the numbers of some own edits, so they are made again under a new writer. They keep
+    /// their tickets and times, and what they make has new identities.
+    Remade {
+        /// Each edit's ticket and new encoding.
+        edits: Vec<(u64, Bytes)>,
     },
     /// A definition has its final verdict.
     Verdict {

@@ -10,7 +10,7 @@ use crate::outbox::Unsaved;
 /// An edit that outranks an own one within this time of its saving counts as concurrent with it.
 const OVERRIDE_WINDOW_US: u64 = 300_000;
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Own {
     /// The writers of edits from the journal. A clone of the folder may be delivering them too.
     restored: Vec<Writer>,

@@ -8,10 +8,11 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use loft_layout::{Edit, Layout, Ruling, Verdict, Writer};
-use loft_wire::{FeedItem, Position, Tally, ToCopy, Vector};
+use loft_wire::{FeedItem, Last, Position, Tally, ToCopy, Vector};
 
 use crate::connection::{Connection, Failure};
 use crate::outbox::Unsaved;
+use crate::twins::{PARTING_SYNC, Parting};
 use crate::wait::Phase;
 use crate::{Event, LocalCopy};
 
@@ -22,6 +23,7 @@ const ITEMS_READ_AHEAD: usize = 32;
 struct Reload {
     layout: Layout,
     vector: Vector,
+    is_provisional: bool,
     /// Other messages that came meanwhile, to be acted on once it has taken over.
     deferred: Vec<ToCopy>,
     verdicts: Vec<Verdict>,
@@ -47,7 +49,7 @@ impl LocalCopy {
         self.connection().failure.take().map_or(Ok(()), Err)
     }
 
-    fn connection(&mut self) -> &mut Connection {
+    pub(crate) fn connection(&mut self) -> &mut Connection {
         self.connection.as_mut().expect("messages come from a connection")
     }
 
@@ -60,10 +62,10 @@ impl LocalCopy {
         }
         match (message, reload.as_mut()) {
             (ToCopy::Nodes(nodes), _) => self.events.push_back(Event::Nodes(nodes)),
-            (ToCopy::Snapshot { vector, layout }, _) => {
+            (ToCopy::Snapshot { vector, layout, is_provisional }, _) => {
                 let layout = Layout::load(&layout).map_err(|error| format!("bad snapshot: {error}"))?;
                 let deferred = reload.take().map_or(Vec::new(), |earlier| earlier.deferred);
-                *reload = Some(Reload { layout, vector, deferred, verdicts: Vec::new() });
+                *reload = Some(Reload { layout, vector, is_provisional, deferred, verdicts: Vec::new() });
             }
             (ToCopy::Feed(items), Some(Reload { layout, vector, verdicts, .. })) => {
                 for item in &items {
@@ -77,6 +79,10 @@ impl LocalCopy {
             }
             (ToCopy::CaughtUp, _) => self.become_live(now_us, reload.take())?,
             (ToCopy::Mark { .. }, Some(_)) => {}
+            (ToCopy::Reached { writer, last }, Some(_)) => {
+                let named = self.connection().writers.iter_mut().filter(|(own, _)| own.get() == writer);
+                named.for_each(|(_, known)| _ = known.advance(last.seq, last.time_us));
+            }
             (message, Some(reload)) => reload.deferred.push(message),
             (message, None) => self.act(now_us, message)?,
         }
@@ -89,28 +95,31 @@ impl LocalCopy {
                 self.stranded_us = None;
                 let connection = self.connection();
                 connection.phase = Phase::CatchingUp;
-                connection.writers.iter_mut().zip(last_seqs).for_each(|((_, last), seq)| *last = seq);
-                let is_used = |&(writer, seq): &(Writer, u64)| writer == self.writer && seq > 0;
+                connection.writers.iter_mut().zip(last_seqs).for_each(|((_, last), seq)| last.seq = seq);
+                let is_used = |&(writer, last): &(Writer, Last)| writer == self.writer && last.seq > 0;
                 if self.last_seq == 0 && self.connection.iter().flat_map(|it| &it.writers).any(is_used) {
                     // Servers would take this run's edits for duplicates of an earlier run's.
-                    self.become_new_writer();
+                    self.become_new_writer(now_us);
                 }
             }
             ToCopy::Feed(_) if self.wants_snapshot => return Err("the server sent no snapshot".into()),
             ToCopy::Feed(items) => {
                 items.chunks(ITEMS_READ_AHEAD).try_for_each(|items| self.feed_all(now_us, items))?
             }
-            ToCopy::Saved { writer, seq, at } => {
-                if let Some(at) = at.filter(|at| self.vector.get(at.stream) < at.seq) {
-                    self.needs.advance(at.stream, at.seq);
-                }
-                if let Some(&(writer, _)) =
-                    self.connection().writers.iter().find(|(own, _)| own.get() == writer)
-                {
-                    self.save(now_us, writer, seq);
-                }
-            }
+            ToCopy::Saved { at, prints } => self.acknowledged(now_us, at, prints),
+            ToCopy::Reached { writer, last } => self.reach(now_us, Writer::from_random(writer), last)?,
             ToCopy::Heartbeat { cut_off, .. } => self.set_cut_off(cut_off),
+            ToCopy::Synced { id: PARTING_SYNC } if self.parting == Parting::Waiting => {
+                (self.parting, self.wants_snapshot) = (Parting::Settled, true);
+                return Err(Failure::own(
+                    "the copy is finding out which of its edits its clone has displaced",
+                ));
+            }
+            ToCopy::Synced { id: PARTING_SYNC } => {}
+            ToCopy::Synced { .. } if self.syncs.wants_reload() => {
+                self.wants_snapshot = true;
+                return Err(Failure::own("the copy was loaded while a fork was being mended"));
+            }
             ToCopy::Synced { id } if self.syncs.answer(id) => {
                 self.set_cut_off(false);
                 self.events.push_back(Event::Synced { id });
@@ -165,39 +174,19 @@ impl LocalCopy {
         if let &FeedItem::Batch { stream, seq, .. } = item {
             self.needs.seal(Position { stream, seq });
         }
-        for (writer, seq, bytes) in saved {
-            let is_other = |own: &Unsaved| (own.writer, own.seq) == (writer, seq) && own.bytes != bytes;
-            if self.outbox.edits().front().is_some_and(is_other) {
-                self.part_from_twin(now_us);
-                return Err(
-                    "a clone of this client has saved another edit in the place of one made here".into()
-                );
-            }
-            self.save(now_us, writer, seq);
-        }
-        Ok(())
+        self.fed(now_us, saved)
     }
 
     /// Merges a patch in place, beside the unsaved edits.
     fn patch(&mut self, now_us: u64, item: &FeedItem, tally: &Tally) -> Result<(), Failure> {
         merge(&mut self.layout, &mut self.vector, item, &[], |_| {})
             .inspect_err(|_| self.wants_snapshot = true)?;
-        for (writer, _) in self.connection().writers.clone() {
-            self.save(now_us, writer, tally.last_seq(writer.get()));
-        }
+        let writers = self.connection().writers.clone();
+        let reached =
+            writers.iter().try_for_each(|(it, _)| self.reach(now_us, *it, tally.writers.last(it.get())));
         self.events.push_back(Event::Patched);
         self.own.recover_verdicts(&self.layout, &[], &mut self.events);
-        Ok(())
-    }
-
-    pub(crate) fn save(&mut self, now_us: u64, writer: Writer, seq: u64) {
-        for edit in self.outbox.take_saved(writer, seq) {
-            self.events.push_back(Event::Saved { ticket: edit.ticket, writer: edit.writer, seq: edit.seq });
-            self.connection.iter_mut().for_each(|connection| connection.progress_us = now_us);
-            if self.ready {
-                self.own.watch(now_us, edit);
-            }
-        }
+        reached
     }
 
     fn become_live(&mut self, now_us: u64, reload: Option<Reload>) -> Result<(), Failure> {
@@ -205,12 +194,12 @@ impl LocalCopy {
             return Err("the server sent no snapshot".into());
         }
         self.needs = Vector::default();
-        for (writer, welcomed_seq) in self.connection().writers.clone() {
-            let loaded_seq = reload.as_ref().map_or(0, |reload| reload.layout.last_seq(writer));
-            self.save(now_us, writer, welcomed_seq.max(loaded_seq));
-        }
-        if let Some(reload) = reload {
-            self.take_over(now_us, reload)?;
+        match reload {
+            Some(reload) => self.take_over(now_us, reload)?,
+            None => {
+                let writers = self.connection().writers.clone();
+                writers.into_iter().try_for_each(|(writer, last)| self.reach(now_us, writer, last))?
+            }
         }
         if std::mem::replace(&mut self.connection().phase, Phase::Live) != Phase::Live {
             self.outbox.connect();
@@ -221,27 +210,35 @@ impl LocalCopy {
 
     /// Replaces the layout, and puts the unsaved edits back on top of it.
     fn take_over(&mut self, now_us: u64, reload: Reload) -> Result<(), Failure> {
+        let mut verdicts = reload.verdicts;
+        let mut overturned = reload.layout.rejected_since(&self.layout);
+        overturned.retain(|late| verdicts.iter().all(|verdict| verdict.id != late.id));
+        verdicts.append(&mut overturned);
         (self.layout, self.vector) = (reload.layout, reload.vector);
+        self.syncs.loaded(reload.is_provisional);
         (self.wants_snapshot, self.checked_us) = (false, now_us);
-        // Acknowledgements come first, since a snapshot cannot tell a retired writer's duplicates.
         let result = reload.deferred.into_iter().try_for_each(|message| self.act(now_us, message));
 
-        let edits: Vec<Edit> = self.outbox.edits().iter().map(Unsaved::decode).collect();
+        let (withdrawn, examined) = self.examine_unsaved(now_us);
+
+        let open = self.outbox.edits().iter().filter(|edit| edit.is_open());
+        let edits: Vec<Edit> = open.map(Unsaved::decode).collect();
         if std::mem::replace(&mut self.ready, true) {
             self.events.push_back(Event::Reloaded);
-            for verdict in reload.verdicts {
+            for verdict in verdicts {
                 report_verdict(self.own.forget(verdict.id), verdict, &mut self.events);
             }
-            self.own.recover_verdicts(&self.layout, &edits, &mut self.events);
+            self.own.recover_verdicts(&self.layout, &[withdrawn, edits.clone()].concat(), &mut self.events);
         } else {
             self.events.push_back(Event::Ready);
         }
+        self.report_finished(now_us);
 
         for edit in &edits {
             self.layout.apply(edit);
             self.own.await_verdicts(edit);
         }
-        result
+        result.and(examined)
     }
 
     fn holds_only_the_feed(&self) -> bool {

@@ -6,6 +6,7 @@ use loft_wire::{Hello, MAX_HELLO_WRITERS, ToServer};
 
 use crate::connection::{Connection, Failure};
 use crate::copy::joined;
+use crate::twins::{PARTING_SYNC, Parting};
 use crate::wait::Phase;
 use crate::{Action, Event, Link, LocalCopy};
 
@@ -45,6 +46,14 @@ impl LocalCopy {
         if self.outbox.in_flight_bytes() == 0 {
             connection.progress_us = now_us;
         }
+        if self.parting == Parting::Waiting {
+            if !std::mem::replace(&mut connection.has_asked_to_part, true) {
+                let frames = loft_wire::encode(&ToServer::Sync { id: PARTING_SYNC });
+                self.actions
+                    .extend(frames.into_iter().map(|frame| Action::Send { link: connection.link, frame }));
+            }
+            return;
+        }
         let edits = Some(self.outbox.take_sendable()).filter(|edits| !edits.is_empty()).map(ToServer::Edits);
         let sync = self.syncs.take_due(self.outbox.saved_ticket()).map(|id| ToServer::Sync { id });
         let frames = edits.iter().chain(&sync).flat_map(loft_wire::encode);
@@ -59,7 +68,7 @@ impl LocalCopy {
         self.dialer.retry_us += pause_us;
     }
 
-    pub(crate) fn disconnect(&mut self, Failure { cause, permanent }: Failure) {
+    pub(crate) fn disconnect(&mut self, Failure { cause, permanent, .. }: Failure) {
         let Some(connection) = self.connection.take() else { return };
         self.outbox.disconnect();
         self.syncs.disconnect();

@@ -3,13 +3,19 @@
 
 use std::collections::VecDeque;
 
-#[derive(Debug, Default)]
+/// A sync ends after this many reloads, or new forks could put it off for ever.
+const MAX_RELOADS: u8 = 2;
+
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Syncs {
     /// Unanswered requests as (id, last ticket before it): at most one a ticket.
     waiting: VecDeque<(u64, u64)>,
     last_id: u64,
     /// The highest id sent on this connection.
     sent_id: u64,
+    /// The layout came from a server that had yet to mend a fork.
+    is_provisional: bool,
+    reloads: u8,
 }
 
 impl Syncs {
@@ -29,6 +35,17 @@ impl Syncs {
             self.sent_id = id;
             id
         })
+    }
+
+    pub(crate) fn loaded(&mut self, is_provisional: bool) {
+        self.is_provisional = is_provisional;
+    }
+
+    /// Whether to meet an answer by reloading, and asking again.
+    pub(crate) fn wants_reload(&mut self) -> bool {
+        let wants_reload = self.is_provisional && self.reloads < MAX_RELOADS;
+        self.reloads = if wants_reload { self.reloads + 1 } else { 0 };
+        wants_reload
     }
 
     /// Takes an answer, and says whether it is one to a request of this connection.

@@ -29,11 +29,11 @@ impl LocalCopy {
             for bytes in edits {
                 if let Some(own) = unsaved.next_if(|own| own.bytes == bytes) {
                     self.needs.advance(*stream, *seq);
-                    saved.push((own.writer, own.seq));
+                    saved.push(own.ticket);
                 }
             }
         }
-        saved.into_iter().for_each(|(writer, seq)| self.save(now_us, writer, seq));
+        self.save(now_us, saved);
         let store = self.outbox.take_store(false, || joined(&self.vector, &self.needs));
         self.actions.extend(store.map(Action::Store));
         self.send(now_us);

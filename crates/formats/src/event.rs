@@ -2,7 +2,7 @@
 //!
 //! An `id` is the JSON text of the request's own `id`, which is repeated untouched.
 
-use loft_layout::{Layout, Problem, Reason, Refusal, Value, Verdict};
+use loft_layout::{Layout, Problem, Reason, Refusal, Request, Value, Verdict};
 
 use crate::{FormatError, ObjectWriter};
 
@@ -46,6 +46,13 @@ pub fn verdict(verdict: &Verdict) -> ObjectWriter {
             .optional("more", (rejection.more > 0).then_some(rejection.more))
             .field("message", &rejection.message()),
     }
+}
+
+/// An edit from a client's folder that may have been lost: requests that would make it again, and what none would.
+pub fn unconfirmed(restated: &[Result<Request, String>]) -> ObjectWriter {
+    let edits: Vec<String> = restated.iter().flatten().map(crate::edit_json).collect();
+    let left_out: Vec<&String> = restated.iter().filter_map(|it| it.as_ref().err()).collect();
+    plain("unconfirmed", None).raw("edits", &format!("[{}]", edits.join(","))).field("left_out", &left_out)
 }
 
 /// The values of some attributes, each once, with `null` for those that the layout lacks.

@@ -78,7 +78,9 @@ impl Layout {
     }
 
     pub(crate) fn count_edit(&mut self, edit: &Edit) {
-        self.writers.insert(edit.writer, Progress { seq: edit.seq, time: edit.time, retired: false });
+        let last = self.writers.entry(edit.writer).or_default();
+        // After a fork, the highest number and the latest time may be of different edits.
+        *last = Progress { seq: edit.seq.max(last.seq), time: edit.time.max(last.time), retired: false };
         self.latest_time = self.latest_time.max(edit.time);
     }
 

@@ -148,6 +148,12 @@ impl Layout {
         let fits =
             |shapes: &SmallVec<_>| shapes.len() == compiled.rule.shapes && self.checks.find(id).is_none();
         let Some(shapes) = shapes.filter(fits) else { return false };
+        let may_have = |(slot, field): &(usize, crate::Field)| {
+            field.can_be_added() || self.shapes.attr(shapes[*slot], field).is_some()
+        };
+        if !compiled.rule.terms.iter().all(may_have) {
+            return false;
+        }
         self.checks.insert(Check { id, compiled, shapes, gap }, &name);
         true
     }

@@ -37,14 +37,14 @@ pub enum Standing {
 pub struct Verdicts {
     /// The priorities of the edits, in order. Their definitions are accepted unless listed below.
     pub edits: Vec<Priority>,
-    /// The rejections, in order of identity.
+    /// The rejections, in order of identity. After a fork, one may be of a definition in an earlier edit.
     pub rejected: Vec<Rejection>,
 }
 
 impl Verdicts {
     /// Whether nothing was judged.
     pub fn is_empty(&self) -> bool {
-        self.edits.is_empty()
+        self.edits.is_empty() && self.rejected.is_empty()
     }
 
     /// The rejection of a definition, if it is here.

@@ -182,6 +182,7 @@ impl Layout {
                 applied.push(Verdict { id, constraint, rejection });
             }
         }
+        self.drop_misfits(verdicts, &mut applied);
         self.retry_accepted();
         applied
     }

@@ -41,13 +41,18 @@ pub(crate) struct Progress {
 }
 
 impl Layout {
-    fn progress(&self, writer: Writer) -> Progress {
+    pub(crate) fn progress(&self, writer: Writer) -> Progress {
         self.writers.get(&writer).copied().unwrap_or_default()
     }
 
     /// The number of the writer's last applied edit, or 0.
     pub fn last_seq(&self, writer: Writer) -> u64 {
         self.progress(writer).seq
+    }
+
+    /// The time of the writer's last applied edit, or 0.
+    pub fn last_time(&self, writer: Writer) -> u64 {
+        self.progress(writer).time
     }
 
     /// Every writer, with the number and time of its last applied edit.

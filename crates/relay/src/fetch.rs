@@ -17,18 +17,28 @@ pub(crate) struct Fetch {
     pub frames: Vec<Bytes>,
     /// What the frames bring a copy to (compact).
     pub vector: Vector,
+    pub is_provisional: bool,
     pub is_complete: bool,
 }
 
 impl Fetch {
     pub fn new(line: Line) -> Self {
-        Self { line, frames: Vec::new(), vector: Vector::default(), is_complete: false }
+        Self {
+            line,
+            frames: Vec::new(),
+            vector: Vector::default(),
+            is_provisional: false,
+            is_complete: false,
+        }
     }
 
     pub fn receive(&mut self, now_us: u64, frame: &[u8]) -> Result<(), String> {
         let Some(message) = self.line.receive(now_us, frame)? else { return Ok(()) };
         match &message {
-            ToCopy::Snapshot { vector, .. } => (self.frames, self.vector) = (Vec::new(), vector.clone()),
+            ToCopy::Snapshot { vector, is_provisional, .. } => {
+                (self.frames, self.vector, self.is_provisional) =
+                    (Vec::new(), vector.clone(), *is_provisional)
+            }
             ToCopy::Packed(_) | ToCopy::CaughtUp if self.frames.is_empty() => {
                 return Err("the server sent no snapshot".into());
             }

@@ -6,6 +6,7 @@
 use bytes::Bytes;
 use loft_copy::wait::Phase;
 use loft_layout::{Edit, Ruling};
+use loft_server::Entry;
 use loft_server::serving::LARGE_BATCH_BYTES;
 use loft_wire::{FeedItem, Position, Tally, ToCopy, ToRelay};
 
@@ -107,17 +108,19 @@ impl Relay {
         let headings: Result<Vec<_>, _> = edits.iter().map(|edit| Edit::heading(edit)).collect();
         let mut headings = headings.map_err(|error| format!("bad edit in the feed: {error}"))?.into_iter();
         let (mut edits, mut own) = (edits, Vec::new());
-        edits.retain(|_| {
+        edits.retain(|bytes| {
             let (writer, seq, time_us) = headings.next().expect("each edit has a heading");
             desk.tally.latest_us = desk.tally.latest_us.max(time_us);
-            own.extend(desk.unsaved.has_writer(writer.get()).then_some((writer.get(), seq)));
+            if desk.unsaved.has_writer(writer.get()) {
+                own.push(Entry { writer: writer.get(), seq, bytes: bytes.clone() });
+            }
             desk.tally.writers.advance(writer.get(), seq, time_us)
         });
         desk.tally.vector.advance(at.stream, at.seq);
         self.awaits_verdicts |= edits.iter().map(Bytes::len).sum::<usize>() > LARGE_BATCH_BYTES;
         self.audience.show(FeedItem::Batch { stream: at.stream, seq: at.seq, edits }, false);
         if !own.is_empty() {
-            self.audience.acknowledge(desk, at, own.iter().copied());
+            self.audience.acknowledge(desk, at, &own);
         }
         Ok(())
     }

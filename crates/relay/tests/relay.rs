@@ -168,7 +168,11 @@ fn a_wave_of_joins_takes_one_snapshot_which_is_shown_only_once_the_feed_has_pass
     let mut bench = Bench::serving([]);
     (1..=100).for_each(|copy| bench.hello(copy, None));
     let items = [1, 2].map(|seq| batch(0, seq, &[edit(777, seq)]));
-    let snapshot = ToCopy::Snapshot { vector: vector_after(&items[..1]), layout: "layout".into() };
+    let snapshot = ToCopy::Snapshot {
+        vector: vector_after(&items[..1]),
+        layout: "layout".into(),
+        is_provisional: false,
+    };
     bench.hear_on(Purpose::Snapshot, [welcome(), snapshot.clone(), ToCopy::CaughtUp]);
     assert_eq!(bench.told(1), []);
     bench.hear([feed(&items)]);

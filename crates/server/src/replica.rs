@@ -36,7 +36,7 @@ pub(crate) struct Replica {
     /// A lower bound on what is saved.
     saved: Vector,
     ledger: Ledger,
-    prints: Prints,
+    pub prints: Prints,
     /// The log has every accepted item after these.
     floor: Vector,
     pub recent: Recent,

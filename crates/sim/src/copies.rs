@@ -15,6 +15,7 @@ use crate::queue::{MS, SECOND};
 use crate::world::{Event, World, note};
 
 /// One run of one copy.
+#[derive(Clone)]
 pub struct Desk {
     pub site: usize,
     /// `None` once it has crashed.
@@ -34,6 +35,8 @@ pub struct Desk {
     pub syncs: Vec<(u64, Edits, usize)>,
     /// The verdicts that it has reported.
     pub verdicts: Vec<Verdict>,
+    /// Its memory is a clone, or has been cloned.
+    pub is_twin: bool,
     saved_tickets: u64,
     vector: Vector,
     connection: usize,
@@ -41,6 +44,10 @@ pub struct Desk {
 }
 
 impl Desk {
+    pub fn duplicate(&self) -> Self {
+        Self { timer_us: u64::MAX, ..self.clone() }
+    }
+
     pub fn copy(&mut self) -> &mut LocalCopy {
         self.copy.as_mut().expect("the copy is running")
     }
@@ -79,6 +86,7 @@ impl World<'_> {
             holds: Contents::default(),
             syncs: Vec::new(),
             verdicts: Vec::new(),
+            is_twin: false,
             saved_tickets: 0,
             vector: Vector::default(),
             connection: 0,
@@ -205,8 +213,14 @@ impl World<'_> {
 
     /// Works out what a copy holds now that its vector has moved, and checks that against what it held.
     fn take_stock(&mut self, copy: usize, events: &[CopyEvent]) -> Checked {
+        let is_twin = self.is_twin(copy);
         let desk = &mut self.desks[copy];
         let mut holds = self.history.contents(&desk.vector);
+        if is_twin {
+            // Its own edits may be out of sight until they are made again.
+            desk.holds = holds;
+            return Ok(());
+        }
         if events.iter().any(is_load) {
             let saved = desk.own.len() - desk.copy().unsaved();
             convergence::applied_once(copy, &holds.edits, &desk.own[saved..])?;
@@ -221,12 +235,14 @@ impl World<'_> {
 
     fn copy_event(&mut self, copy: usize, event: CopyEvent) -> Checked {
         note!(self, Story, "c{copy} {event:?}");
+        let is_twin = self.is_twin(copy);
         let desk = &mut self.desks[copy];
         match event {
             CopyEvent::Stored { ticket } => {
                 self.history.stored.extend(desk.own[..ticket as usize].iter().copied())
             }
-            CopyEvent::Saved { ticket, .. } => {
+            CopyEvent::Remade { edits } => self.remade(copy, edits)?,
+            CopyEvent::Saved { ticket, .. } | CopyEvent::Unconfirmed { ticket, .. } => {
                 let edit = desk.own[ticket as usize - 1];
                 desk.saved_tickets += 1;
                 ensure!(
@@ -234,7 +250,16 @@ impl World<'_> {
                     Check::Order,
                     "c{copy} had edit {edit} saved out of turn"
                 );
-                durability::acknowledged_is_saved(&self.history, copy, edit)?;
+                if matches!(event, CopyEvent::Unconfirmed { .. }) {
+                    self.tally.path("an edit from a folder was unconfirmed");
+                    self.history.marks_handed_back.extend(self.history.marks.get(&edit).cloned());
+                } else if let Some(mark) = self.history.marks.get(&edit) {
+                    self.history.marks_saved.insert(mark.clone());
+                }
+                // A twin's edit that would change nothing needs no server.
+                if !is_twin {
+                    durability::acknowledged_is_saved(&self.history, copy, edit)?;
+                }
                 let server = match self.connections[desk.connection].callee {
                     Callee::Server(server) => server,
                     Callee::Relay(_) => {
@@ -247,7 +272,7 @@ impl World<'_> {
             CopyEvent::Verdict { verdict, .. } => desk.verdicts.push(*verdict),
             CopyEvent::Synced { id } => {
                 for (_, mut wanted, tickets) in desk.syncs.extract_if(.., |(asked, ..)| *asked <= id) {
-                    wanted.extend(desk.own[..tickets].iter().copied());
+                    wanted.extend(desk.own[..tickets].iter().copied().filter(|_| !is_twin));
                     self.tally.check("a sync had all that it should");
                     sync::answered(&self.history, copy, &wanted, &desk.holds)?;
                     if let Some(running) = desk.copy.as_ref().filter(|_| self.history.has_forked()) {

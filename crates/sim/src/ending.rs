@@ -271,12 +271,12 @@ impl World<'_> {
         }
         durability::nothing_lost(history, &history.contents(&status.visible))?;
         durability::folders_delivered(history)?;
-        let kept = forks::kept(history, &expected)?;
+        forks::all_kept(history, &expected, &mut self.tally)?;
         forks::recorded(history, &status.forks, history.has_mended)?;
         convergence::sound(&expected)?;
         let verdicts = verdicts::final_and_complete(history, &expected, &mut self.tally)?;
         oracle::last_resort_had_cause(history)?;
-        oracle::settled(history, &kept, &expected, &mut self.tally)?;
+        oracle::settled(history, &history.saved, &expected, &mut self.tally)?;
         for (copy, desk) in self.desks.iter().enumerate() {
             verdicts::reported(history, &verdicts, copy, desk)?;
             if let Some(running) = &desk.copy {

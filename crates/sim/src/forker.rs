@@ -30,6 +30,7 @@ pub const FAULT: &str = "client forked its edits";
 pub struct Forker {
     unsent: BTreeMap<usize, Vec<Bytes>>,
     forks: u64,
+    writer: Option<Writer>,
 }
 
 pub fn receipt_for(edit: usize) -> String {
@@ -52,11 +53,16 @@ impl World<'_> {
         if ready.is_empty() {
             return Ok(());
         }
+        if self.dice.percent(50) {
+            let copy = self.dice.pick(&ready);
+            return self.clone_memory(copy);
+        }
         self.tally.fault(FAULT);
         let mut writer = Writer::from_random(self.dice.bits());
-        if let Some(&earlier) = self.history.forkers.last().filter(|_| self.dice.percent(40)) {
+        if let Some(earlier) = self.forker.writer.filter(|_| self.dice.percent(40)) {
             writer = earlier;
         }
+        self.forker.writer = Some(writer);
         self.history.forkers.insert(writer);
         let time_us = EPOCH_US + self.now_us();
         for _ in 0..self.dice.pick(&[2, 2, 2, 3]) {
@@ -116,6 +122,7 @@ impl World<'_> {
         );
         // Nodes may take its later edits without these, if they have another under the same number.
         self.history.made(bytes.clone(), after.clone())?;
+        self.history.marks.insert(index, receipt_for(index));
         Ok(Some(bytes))
     }
 

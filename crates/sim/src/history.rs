@@ -73,7 +73,11 @@ pub struct History {
     pub saved: Edits,
     /// The edits that a copy has said are in its folder.
     pub stored: Edits,
-    /// The writers of the modified client.
+    /// The marks of twins' edits, those that a twin has been told are saved, and those reported as unconfirmed.
+    pub marks: BTreeMap<usize, String>,
+    pub marks_saved: BTreeSet<String>,
+    pub marks_handed_back: BTreeSet<String>,
+    /// The writers of the modified client, and of twins.
     pub forkers: BTreeSet<Writer>,
     /// Whether any server has replaced its live layout.
     pub has_mended: bool,
@@ -108,7 +112,7 @@ impl History {
         index.ok_or_else(|| Violation::new(Check::Convergence, format!("nobody made the edit {bytes:?}")))
     }
 
-    /// Whether the modified client made an edit.
+    /// Whether the modified client or a twin made an edit.
     pub fn is_forged(&self, edit: usize) -> bool {
         self.forkers.contains(&self.edits[edit].edit.writer)
     }

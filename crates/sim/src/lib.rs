@@ -30,6 +30,7 @@ mod relays;
 mod scenario;
 mod servers;
 mod tally;
+mod twins;
 mod workload;
 mod world;
 

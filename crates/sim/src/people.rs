@@ -4,11 +4,12 @@ use loft_layout::{Reason, Request};
 
 use crate::checks::{Checked, order};
 use crate::queue::{MS, SECOND};
+use crate::twins::mark_for;
 use crate::workload;
 use crate::world::{Event, World, note};
 
 /// No more folders are cloned once this many copies are running.
-const MAX_COPIES: usize = 8;
+pub const MAX_COPIES: usize = 8;
 
 impl World<'_> {
     /// Somebody does something, and the next act is scheduled.
@@ -36,7 +37,14 @@ impl World<'_> {
     pub fn edit_at_random(&mut self, copy: usize) -> Checked {
         let request =
             workload::request(&mut self.dice, &self.scenario.habits, self.desks[copy].copy().layout());
-        self.edit(copy, &request)
+        if !self.is_twin(copy) {
+            return self.edit(copy, &request);
+        }
+        let (request, index) = (self.marked(copy, request), self.history.edits.len());
+        self.history.marks.insert(index, mark_for(index));
+        self.edit(copy, &request)?;
+        self.history.marks.retain(|&edit, _| edit < self.history.edits.len());
+        Ok(())
     }
 
     fn edit_in_the_same_microsecond(&mut self, copies: [usize; 2]) -> Checked {
@@ -52,7 +60,7 @@ impl World<'_> {
     }
 
     pub fn edit(&mut self, copy: usize, request: &Request) -> Checked {
-        let now_us = self.copy_clock_us(copy);
+        let (now_us, is_twin) = (self.copy_clock_us(copy), self.is_twin(copy));
         let desk = &mut self.desks[copy];
         let applied = match desk.copy().edit(now_us, request) {
             Ok(applied) => applied,
@@ -66,9 +74,13 @@ impl World<'_> {
             }
         };
         order::shows_at_once(copy, desk.copy().layout(), request, &applied)?;
+        if is_twin {
+            self.history.forkers.insert(applied.writer);
+            desk.holds = self.history.contents(desk.copy().vector());
+        }
         let index = self.history.made(applied.edit, desk.holds.clone())?;
         desk.own.push(index);
-        desk.holds.edits.grow_and_insert(index);
+        desk.holds.edits.extend((!is_twin).then_some(index));
         self.tally.work("edits made");
         let (time_us, earlier) = (self.history.edits[index].edit.time, &self.history.edits[..index]);
         if earlier.iter().any(|made| made.edit.time == time_us) {

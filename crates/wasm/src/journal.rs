@@ -1,4 +1,4 @@
-//! Unsaved edits as the browser stores them: a version byte, and then some records.
+//! Unsaved edits as the browser stores them: a version byte, some records, and a checksum of both.
 //!
 //! All the tabs of one browser share a store, and a new tab delivers whatever it finds there, since a resent edit
 //! does no harm. So entries may repeat edits and come in any order, and are put in order of priority here.
@@ -9,10 +9,14 @@ use loft_copy::Record;
 use loft_layout::{Edit, Priority};
 use wasm_bindgen::prelude::*;
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
+/// Version 1 has no checksum.
+const UNCHECKED_VERSION: u8 = 1;
 
 pub fn encode(records: &[Record]) -> Vec<u8> {
-    postcard::to_extend(records, vec![VERSION]).expect("a vector takes any bytes")
+    let mut entry = postcard::to_extend(records, vec![VERSION]).expect("a vector takes any bytes");
+    entry.extend(*blake3::hash(&entry).as_bytes());
+    entry
 }
 
 /// The edits that earlier runs left.
@@ -38,7 +42,15 @@ impl Journal {
 
 impl Journal {
     fn read(&mut self, entry: &[u8]) -> Result<(), Box<dyn std::error::Error>> {
-        let [VERSION, records @ ..] = entry else { return Err("it is from another release of Loft".into()) };
+        let records = match (entry, entry.split_last_chunk()) {
+            (_, Some((checked @ [VERSION, records @ ..], sum)))
+                if blake3::hash(checked).as_bytes() == sum =>
+            {
+                records
+            }
+            ([UNCHECKED_VERSION, records @ ..], _) => records,
+            _ => return Err("it is damaged, or from another release of Loft".into()),
+        };
         let mut edits = Vec::new();
         for Record { needs, edits: encoded } in postcard::from_bytes::<Vec<Record>>(records)? {
             for edit in encoded {
@@ -74,6 +86,15 @@ mod tests {
         let mut journal = Journal::new();
         journal.read(&encode(&records[1..])).unwrap();
         journal.read(&encode(&records[..2])).unwrap();
+        let entry = encode(&records);
+        for index in 0..entry.len() {
+            let mut damaged = entry.clone();
+            damaged[index] ^= 1;
+            assert!(journal.read(&damaged).is_err(), "flipped byte {index}");
+        }
+        let mut released = Journal::new();
+        released.read(&postcard::to_extend(&records[..], vec![1]).unwrap()).unwrap();
+        assert_eq!(released.into_records(), records);
         assert!(journal.read(&[VERSION + 1, 0]).is_err());
         assert!(journal.read(&encode(&records)[..20]).is_err());
         assert_eq!(journal.into_records(), records);

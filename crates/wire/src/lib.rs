@@ -30,7 +30,7 @@ pub use nodes::{SiteNode, SiteNodes};
 pub use pack::{Packer, Unpacker};
 pub use relay::{FromRelay, Tally, ToRelay, relay_path};
 pub use vector::{Position, Seals, StreamId, Vector};
-pub use writers::{Last, Writers};
+pub use writers::{Last, Writers, print};
 
 /// The version of this protocol. It leads the first frame of every connection.
 pub const VERSION: u32 = 3;

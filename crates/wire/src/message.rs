@@ -15,7 +15,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::frame::{bounded_list, decode_whole};
-use crate::{MAX_HELLO_BYTES, MAX_HELLO_WRITERS, Position, StreamId, Tally, VERSION, Vector, WireError};
+use crate::{
+    Last, MAX_HELLO_BYTES, MAX_HELLO_WRITERS, Position, StreamId, Tally, VERSION, Vector, WireError,
+};
 
 /// The first frame from a copy. It has its own encoding, which starts with the protocol version.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,8 +95,8 @@ pub enum ToCopy {
     Welcome {
         /// The server's time.
         time_us: u64,
-        /// For each of the hello's writers, retired or not, its last saved edit, or 0. The
-        /// catch-up that follows covers them.
+        /// For each of the hello's writers, retired or not, the number of its last saved edit, or 0.
+        /// The catch-up that follows covers them.
         #[serde(deserialize_with = "bounded_list")]
         last_seqs: Vec<u64>,
     },
@@ -104,20 +106,21 @@ pub enum ToCopy {
         vector: Vector,
         /// The encoded layout.
         layout: Bytes,
+        /// It may lack one side of a fork, and another server could not tell. The copy reloads before a sync ends.
+        is_provisional: bool,
     },
     /// Saved batches and rulings, in causal order.
     Feed(#[serde(deserialize_with = "bounded_list")] Vec<FeedItem>),
     /// What has been sent covers the hello's vectors, `Welcome`'s edits, and every earlier `Saved`
     /// and `Feed` of this connection.
     CaughtUp,
-    /// A writer's edits up to `seq` are saved. A copy also takes its own edit in the feed as saved.
+    /// Edits of the hello's writers are saved. A copy also takes its own edit's very bytes in the feed as saved.
     Saved {
-        /// The writer.
-        writer: u64,
-        /// The last edit that this covers.
-        seq: u64,
-        /// A batch that holds or depends on them. `None` if this connection has already fed them.
-        at: Option<Position>,
+        /// The batch that holds them.
+        at: Position,
+        /// The [`print`](crate::print) of each. A number would not do, since a clone of the copy uses the same.
+        #[serde(deserialize_with = "bounded_list")]
+        prints: Vec<u64>,
     },
     /// Sent after [`crate::HEARTBEAT_US`] of silence, and at least once a second. Before `Welcome`,
     /// it says that the server is alive and the hello is waiting.
@@ -152,6 +155,14 @@ pub enum ToCopy {
     Relay(crate::ToRelay),
     /// It may come at any time, even before the welcome.
     Nodes(crate::SiteNodes),
+    /// How far a writer has got in what this connection has sent, where that may not show: a snapshot leaves retired
+    /// writers out, and the feed duplicates. It does not say that those edits are this copy's.
+    Reached {
+        /// One of the hello's writers.
+        writer: u64,
+        /// Its last edit.
+        last: Last,
+    },
 }
 
 /// One step of the feed.

@@ -4,6 +4,16 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+/// Hashing more of an edit would hold up others.
+const PRINTED_BYTES: usize = 64 << 10;
+
+/// Tells an encoded edit from others, even under the same writer and number.
+pub fn print(edit: &[u8]) -> u64 {
+    let mut hasher = blake3::Hasher::new();
+    hasher.update(&(edit.len() as u64).to_le_bytes()).update(&edit[..edit.len().min(PRINTED_BYTES)]);
+    u64::from_le_bytes(*hasher.finalize().as_bytes().first_chunk().expect("a hash is longer"))
+}
+
 /// A writer's last edit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Last {

@@ -27,7 +27,11 @@ fn hello() -> Hello {
 #[test]
 fn messages_of_any_size_span_bounded_frames() {
     for size in (MAX_FRAME_BYTES - 12..MAX_FRAME_BYTES + 2).chain([0, 3 * MAX_FRAME_BYTES]) {
-        let message = ToCopy::Snapshot { vector: Vector::default(), layout: vec![9; size].into() };
+        let message = ToCopy::Snapshot {
+            vector: Vector::default(),
+            layout: vec![9; size].into(),
+            is_provisional: false,
+        };
         let mut decoder = Decoder::default();
         let mut decoded: Vec<Option<ToCopy>> =
             encode(&message).iter().map(|frame| decoder.push(frame).unwrap()).collect();
@@ -56,7 +60,11 @@ fn input_past_a_limit_is_refused() {
 fn mangled_frames_are_refused_or_read_as_some_valid_message() {
     let mut random = ChaCha8Rng::seed_from_u64(1);
     let ruling = FeedItem::Ruling { number: 3, ruling: Bytes::from_static(b"xy"), sealed: vec![at(1, 5)] };
-    let snapshot = ToCopy::Snapshot { vector: hello().have.unwrap(), layout: Bytes::from_static(b"layout") };
+    let snapshot = ToCopy::Snapshot {
+        vector: hello().have.unwrap(),
+        layout: Bytes::from_static(b"layout"),
+        is_provisional: false,
+    };
     let samples = [
         encode(&ToCopy::Feed(vec![batch(at(1, 5)), ruling])).remove(0),
         encode(&snapshot).remove(0),

@@ -94,8 +94,8 @@ fn a_lost_acknowledgement_is_made_good_by_the_next_welcome() {
 fn the_next_server_must_have_what_was_acknowledged_but_not_yet_fed() {
     let mut script = Script::open(|_| {});
     script.set("A.x", 1);
-    let at = Some(Position { stream: STREAM, seq: 2 });
-    script.receive([ToCopy::Saved { writer: script.copy.writer().get(), seq: 1, at }]);
+    let at = Position { stream: STREAM, seq: 2 };
+    script.receive([ToCopy::Saved { at, prints: vec![loft_wire::print(&script.sent[0])] }]);
     script.hang_up();
     script.expect(&["send w1", "saved #1", "left: hung up", "dial B for w"]);
     let hello = script.hello.unwrap();

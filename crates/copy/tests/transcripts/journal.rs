@@ -1,7 +1,6 @@
 //! Unsaved edits across restarts.
 
 use loft_layout::Ruling;
-use loft_wire::ToCopy;
 
 use crate::script::{STREAM, Script, define, set};
 
@@ -55,8 +54,7 @@ fn a_cloned_journal_does_not_revive_a_deleted_shape_even_after_its_writer_is_ret
     script.rule(Ruling { retired: vec![(script.copy.writer(), 1)], ..Ruling::default() });
     script.restart(2);
     script.take_transcript();
-    let welcome = ToCopy::Welcome { time_us: script.epoch_us, last_seqs: vec![1, 0] };
-    script.receive([welcome, script.snapshot(), ToCopy::CaughtUp]);
+    script.serve();
     script.expect(&["saved #1", "ready", "connected", "rewrite journal"]);
     assert_eq!(script.copy.layout().digest(), script.saved.digest());
 }
@@ -102,5 +100,5 @@ fn a_clone_is_not_told_accepted_for_a_rejection_that_only_the_original_heard() {
     script.hang_up();
     script.take_transcript();
     script.serve();
-    script.expect(&["saved #1", "reloaded", "connected", "rewrite journal"]);
+    script.expect(&["unconfirmed #1", "reloaded", "connected", "rewrite journal"]);
 }

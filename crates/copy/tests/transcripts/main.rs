@@ -7,3 +7,4 @@ mod patches;
 mod reload;
 mod saving;
 mod script;
+mod twins;

@@ -37,7 +37,7 @@ fn a_bad_or_unfinished_snapshot_changes_nothing() {
     script.set("A.x", 5);
     let before = script.copy.layout().digest();
     script.receive([
-        ToCopy::Snapshot { vector: script.vector.clone(), layout: "junk".into() },
+        ToCopy::Snapshot { vector: script.vector.clone(), layout: "junk".into(), is_provisional: false },
         ToCopy::CaughtUp,
     ]);
     assert!(script.take_transcript()[1].starts_with("left: bad snapshot"));
@@ -128,22 +128,4 @@ fn a_mismatch_reloads_and_keeps_unsaved_edits() {
     script.serve();
     script.expect(&["reloaded", "connected", "send w1"]);
     assert_eq!((script.mm("A.x"), script.mm("B.x")), (5, 9));
-}
-
-#[test]
-fn a_copy_whose_clone_took_its_number_says_so_reloads_and_goes_on_as_another_writer() {
-    let mut script = Script::open(|_| {});
-    script.set("A.x", 5);
-    let twins = script.saved_by(script.copy.writer(), &set("B.x", 7));
-    script.receive([twins]);
-    script.expect(&[
-        "send w1",
-        "left: a clone of this client has saved another edit in the place of one made here",
-        "dial B for wx, wanting a snapshot",
-    ]);
-    script.serve();
-    script.set("A.y", 1);
-    script.save_and_feed();
-    assert_eq!(["A.x", "B.x", "A.y"].map(|it| script.mm(it)), [0, 7, 1]);
-    assert_eq!(script.copy.layout().digest(), script.saved.digest());
 }

@@ -5,7 +5,7 @@
 use bytes::Bytes;
 use loft_copy::{Action, Config, Event, Link, LocalCopy, Record, Store};
 use loft_layout::{Edit, Layout, Ruling, Value, Writer};
-use loft_wire::{Decoder, FeedItem, Hello, StreamId, ToCopy, ToServer, Vector};
+use loft_wire::{Decoder, FeedItem, Hello, Last, StreamId, ToCopy, ToServer, Vector};
 
 pub const STREAM: StreamId = StreamId { server: 0, run: 1 };
 pub const HOUR_US: u64 = 3_600_000_000;
@@ -20,7 +20,7 @@ pub struct Script {
     /// The servers' time when the copy's clock read 0.
     pub epoch_us: u64,
     /// Edits sent on this connection, and not yet saved.
-    sent: Vec<Bytes>,
+    pub sent: Vec<Bytes>,
     link: Link,
     servers: Vec<usize>,
     writers: Vec<u64>,
@@ -129,7 +129,11 @@ impl Script {
     }
 
     pub fn snapshot(&self) -> ToCopy {
-        ToCopy::Snapshot { vector: self.vector.clone(), layout: self.saved.snapshot().into() }
+        ToCopy::Snapshot {
+            vector: self.vector.clone(),
+            layout: self.saved.snapshot().into(),
+            is_provisional: false,
+        }
     }
 
     pub fn welcome(&self) -> ToCopy {
@@ -143,14 +147,20 @@ impl Script {
         ToCopy::Heartbeat { time_us: self.epoch_us + self.now_us, cut_off }
     }
 
+    /// What a server sends with a snapshot.
+    pub fn reached(&self) -> Vec<ToCopy> {
+        let writers = &self.hello.as_ref().unwrap().writers;
+        let named = self.saved.last_edits().filter(|(writer, ..)| writers.contains(&writer.get()));
+        named
+            .map(|(it, seq, time_us)| ToCopy::Reached { writer: it.get(), last: Last { seq, time_us } })
+            .collect()
+    }
+
     /// Answers the last hello, with a snapshot unless the copy is up to date.
     pub fn serve(&mut self) {
         let behind = self.hello.as_ref().unwrap().have.as_ref() != Some(&self.vector);
-        self.receive(
-            [Some(self.welcome()), behind.then(|| self.snapshot()), Some(ToCopy::CaughtUp)]
-                .into_iter()
-                .flatten(),
-        );
+        let load = if behind { [vec![self.snapshot()], self.reached()].concat() } else { Vec::new() };
+        self.receive([vec![self.welcome()], load, vec![ToCopy::CaughtUp]].concat());
     }
 
     pub fn receive(&mut self, messages: impl IntoIterator<Item = ToCopy>) {
@@ -294,6 +304,8 @@ fn describe(event: Event) -> String {
         }
         Event::Overridden { ticket, attributes } => format!("overridden #{ticket} {}", attributes.join(" ")),
         Event::Applied { seq, .. } => format!("applied remote {seq}"),
+        Event::Unconfirmed { ticket, .. } => format!("unconfirmed #{ticket}"),
+        Event::Remade { edits } => format!("remade {}", edits.len()),
         Event::Reloaded => "reloaded".into(),
         Event::Patched => "patched".into(),
         Event::Synced { id } => format!("synced {id}"),

@@ -53,9 +53,10 @@ fn frames_to_a_copy() {
     let messages = [
         ToCopy::Error { kind: ErrorKind::Unavailable, message: "catching up".into() },
         ToCopy::Welcome { time_us: 1 << 50, last_seqs: vec![0, 12] },
-        ToCopy::Snapshot { vector: vector(), layout: bytes },
+        ToCopy::Snapshot { vector: vector(), layout: bytes, is_provisional: false },
         ToCopy::Feed(feed),
-        ToCopy::Saved { writer: 5, seq: 6, at: Some(position(1, 9)) },
+        ToCopy::Saved { at: position(1, 9), prints: vec![5, 6] },
+        ToCopy::Reached { writer: 5, last: loft_wire::Last { seq: 6, time_us: 7 } },
         ToCopy::Digest { id: 1, digest: [7; 32] },
     ];
     fuzz_messages("to-copy", &messages);

@@ -1,43 +1,110 @@
-//! Telling, from an edit that the trailing copy drops, that its writer has forked.
+//! Telling an edit that was sent again from a [twin's](crate::twins). The trailing copy keeps both sides of a fork.
 //!
-//! It names the writer where live layouts met only by patches. It is no part of the copy's state.
+//! It takes edits in order of time, so one that is later than its writer's last is new, whatever its number. Any other
+//! is overdue, or shares its time with a twin's:
+//!
+//! | the edit | is new if |
+//! |---|---|
+//! | makes a shape or constraint, and the writer's like it are remembered back to its time | it is not among them |
+//! | any other | the layout [lacks](Trace) it, or lacks what it makes and its number does not fit its time |
 
 use std::collections::BTreeMap;
 
-use crate::{Edit, Layout, Writer};
+use serde::{Deserialize, Serialize};
+
+use crate::{Edit, Id, Layout, Trace, Writer, WrittenBy};
 
 const MAX_WRITERS: usize = 64;
+/// One generation is dropped when the next has this many writers and edits.
+const GENERATION_ENTRIES: usize = 1 << 14;
 
-/// Writers, each with the highest number under which it is known to have forked.
-#[derive(Clone, Debug, Default)]
-pub(super) struct Forked(pub BTreeMap<Writer, u64>);
+/// All of a writer's edits after some time that make something, each with its time and print.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Makers {
+    after_us: u64,
+    edits: Vec<(u64, u64)>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Forked {
+    /// The newer first.
+    generations: [BTreeMap<Writer, Makers>; 2],
+    newer_entries: usize,
+    /// Writers, each with the highest number under which it is known to have forked. It is no part of the state.
+    #[serde(skip)]
+    pub writers: BTreeMap<Writer, u64>,
+}
 
 impl Forked {
-    /// Whether an edit is new to a layout. One that is not must fit in with its writer's last, as times rise with
-    /// numbers.
-    pub fn is_new(&mut self, layout: &Layout, edit: &Edit) -> bool {
-        let is_new = layout.is_new(edit);
-        if !is_new
-            && let Some(last) = layout.writers.get(&edit.writer)
-            && edit.seq.cmp(&last.seq) != edit.time.cmp(&last.time)
-        {
-            self.note(edit);
+    /// Whether a layout has yet to be given an edit.
+    pub fn is_new(&self, layout: &Layout, edit: &Edit) -> bool {
+        let last = layout.progress(edit.writer);
+        if edit.time > last.time {
+            return true;
         }
-        is_new
+        if let Some(mut prints) = self.prints_at(edit.priority()).filter(|_| edit.makes_something()) {
+            return prints.all(|print| print != edit.print());
+        }
+        match layout.trace(edit) {
+            Trace::Outranked | Trace::Found => false,
+            Trace::Gone => edit.seq.cmp(&last.seq) != edit.time.cmp(&last.time),
+            Trace::Lacking | Trace::Displaced => true,
+        }
     }
 
-    /// Whether two edits have one priority. They must then be the same.
-    pub fn is_repeat(&mut self, edit: &Edit, before: &Edit) -> bool {
-        let is_repeat = edit.priority() == before.priority();
-        if is_repeat && edit != before {
-            self.note(edit);
+    /// Whether the edit that made something may still come.
+    pub fn may_come(&self, layout: &Layout, id: Id) -> bool {
+        !layout.has_seen(id) || self.prints_at(id).is_some_and(|mut prints| prints.next().is_none())
+    }
+
+    /// Counts an edit if it is new, and returns it in the form that the layout must be given next.
+    pub fn admit(&mut self, layout: &Layout, edit: Edit) -> Option<Edit> {
+        if !self.is_new(layout, &edit) {
+            return None;
         }
-        is_repeat
+        let last = layout.progress(edit.writer);
+        if edit.seq <= last.seq || edit.time <= last.time {
+            self.note(&edit);
+        }
+        // Other edits name what it makes, so that keeps its identity unless a twin's is known to have it.
+        let stays = edit.time > last.time
+            || edit.time < last.time
+                && edit.makes_something()
+                && self.prints_at(edit.priority()).is_none_or(|mut prints| prints.next().is_none())
+                && layout.trace(&edit) != Trace::Displaced;
+        self.remember(&edit, last.time);
+        if stays {
+            return Some(edit);
+        }
+        Some(edit.set_aside()).filter(|edit| !matches!(layout.trace(edit), Trace::Found | Trace::Displaced))
+    }
+
+    /// The prints of the edits that have a priority's writer and time and make something, if they are remembered.
+    fn prints_at(&self, priority: Id) -> Option<impl Iterator<Item = u64>> {
+        let all = self.generations.iter().filter_map(move |it| it.get(&priority.writer()));
+        let is_remembered = all.clone().any(|makers| makers.after_us < priority.time());
+        let at_its_time = all.flat_map(|makers| &makers.edits).filter(move |it| it.0 == priority.time());
+        is_remembered.then(|| at_its_time.map(|&(_, print)| print))
+    }
+
+    fn remember(&mut self, edit: &Edit, last_us: u64) {
+        if self.newer_entries >= GENERATION_ENTRIES {
+            self.generations = [BTreeMap::new(), std::mem::take(&mut self.generations[0])];
+            self.newer_entries = 0;
+        }
+        let makers = self.generations[0].entry(edit.writer).or_insert_with(|| {
+            self.newer_entries += 1;
+            Makers { after_us: last_us, edits: Vec::new() }
+        });
+        if edit.makes_something() {
+            makers.edits.push((edit.time, edit.print()));
+            self.newer_entries += 1;
+        }
     }
 
     fn note(&mut self, edit: &Edit) {
-        if self.0.len() < MAX_WRITERS || self.0.contains_key(&edit.writer) {
-            let seq = self.0.entry(edit.writer).or_default();
+        if self.writers.len() < MAX_WRITERS || self.writers.contains_key(&edit.writer) {
+            let seq = self.writers.entry(edit.writer).or_default();
             *seq = edit.seq.max(*seq);
         }
     }

@@ -31,7 +31,7 @@ pub use self::understudy::Understudy;
 use crate::keeps::Slot;
 use crate::{Belated, Correction, DecodeError, Edit, Id, Layout, Op, Priority, Ruling, Writer};
 
-/// The format of checkpoints. Format 1 has no annals.
+/// The format of checkpoints. Format 1 has no annals, and remembers no edits for forks.
 const FORMAT: u8 = 2;
 
 /// What a cut found.
@@ -109,10 +109,8 @@ impl Trailing {
     /// Learns a ruling's verdicts. Do so before cutting the edits that they are for.
     pub fn note(&mut self, ruling: &Ruling) {
         let rejected = ruling.verdicts.rejected.iter().map(|rejection| rejection.id);
-        self.progress.rejected.extend(rejected.filter(|&id| !self.layout.has_seen(id)));
-        if !self.layout.unjudged.is_empty() {
-            self.layout.apply_verdicts(&ruling.verdicts);
-        }
+        self.progress.rejected.extend(rejected.filter(|&id| self.forked.may_come(&self.layout, id)));
+        self.layout.apply_verdicts(&ruling.verdicts);
     }
 
     /// The volumes that it can go back through, oldest first.
@@ -196,12 +194,21 @@ impl Trailing {
 
     fn settle_up_to(&mut self, bound_us: u64, has_past: bool) {
         let mut buffered = std::mem::take(&mut self.progress.buffered);
-        buffered.sort_by_key(Edit::priority);
-        buffered.dedup_by(|edit, before| self.forked.is_repeat(edit, before));
+        // Of twins' edits with one priority, the first keeps its identities, which later edits may name.
+        buffered.sort_by(|a, b| {
+            a.priority().cmp(&b.priority()).then_with(|| b.makes_something().cmp(&a.makes_something()))
+        });
+        buffered.dedup();
         self.progress.buffered = buffered.split_off(buffered.partition_point(|edit| edit.time <= bound_us));
         let mut draft = Draft::default();
         for edit in buffered {
-            if self.forked.is_new(&self.layout, &edit) {
+            if self.layout.has_seen(edit.priority()) {
+                self.deferred.make_all(&mut self.layout);
+            }
+            // A cut of release 0.1.0 kept one side of a fork.
+            if (has_past || self.layout.is_new(&edit))
+                && let Some(edit) = self.forked.admit(&self.layout, edit)
+            {
                 self.settle(&edit, &mut draft, has_past);
             }
         }
@@ -254,8 +261,8 @@ impl Trailing {
     /// The whole state between two cuts, with the buffered edits and without the volumes' contents.
     pub fn checkpoint(&self) -> Vec<u8> {
         let layout = self.layout.checkpoint();
-        let mut bytes =
-            postcard::to_stdvec(&(FORMAT, &self.progress, &self.annals)).expect("a vector takes any bytes");
+        let mut bytes = postcard::to_stdvec(&(FORMAT, &self.progress, &self.annals, &self.forked))
+            .expect("a vector takes any bytes");
         bytes.extend(layout);
         bytes
     }
@@ -271,10 +278,10 @@ impl Trailing {
             progress.bound_us <= crate::edit::LATEST_TIME && progress.overdue_removals < Priority::MAX_PART;
         crate::edit::require(in_range, "the trailing copy's bound is out of range")?;
         progress.buffered.iter().try_for_each(Edit::validate)?;
-        let (annals, rest) = match version {
-            1 => (Annals::starting_at(progress.bound_us), rest),
+        let ((annals, forked), rest) = match version {
+            1 => ((Annals::starting_at(progress.bound_us), Forked::default()), rest),
             _ => postcard::take_from_bytes(rest)?,
         };
-        Ok(Self { layout: Layout::load(rest)?, progress, annals, ..Self::default() })
+        Ok(Self { layout: Layout::load(rest)?, progress, annals, forked, ..Self::default() })
     }
 }

@@ -30,7 +30,7 @@ impl Trailing {
 
     /// The writers that it has found to have forked since the last call, each with a number that it forked under.
     pub fn take_forked(&mut self) -> Vec<(Writer, u64)> {
-        std::mem::take(&mut self.forked.0).into_iter().collect()
+        std::mem::take(&mut self.forked.writers).into_iter().collect()
     }
 
     /// A layout with every edit that it has been given, and every correction that it has made.

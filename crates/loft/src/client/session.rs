@@ -47,6 +47,8 @@ pub struct Session {
     answers: Answers,
     /// The request ids of this run's edits, by ticket.
     ids: BTreeMap<u64, Option<String>>,
+    /// The ids of what unconfirmed edits have made.
+    unconfirmed_names: BTreeMap<loft_layout::Id, String>,
     synced: u64,
     online: bool,
     /// Whether the loss of the last connection has been mentioned.
@@ -61,6 +63,7 @@ impl Session {
             client,
             answers: Answers::new(journal),
             ids: BTreeMap::new(),
+            unconfirmed_names: BTreeMap::new(),
             synced: 0,
             online: true,
             lost: false,
@@ -178,6 +181,16 @@ impl Session {
                 let restored = (!self.ids.contains_key(&ticket)).then_some(true);
                 self.answers.print(event::plain("saved", id(ticket)).optional("restored", restored))?;
                 self.ids.remove(&ticket.saturating_sub(REMEMBERED_IDS));
+            }
+            Event::Unconfirmed { edit, .. } => {
+                let restated = self.client.layout().restate(&edit, &mut self.unconfirmed_names);
+                self.answers.print(event::unconfirmed(&restated))?;
+            }
+            Event::Remade { edits } => {
+                eprintln!(
+                    "loft: a clone of this client used its numbers, so {} edits are made again",
+                    edits.len()
+                )
             }
             Event::Verdict { verdict, .. } => self.answers.print(event::verdict(&verdict))?,
             Event::Overridden { ticket, attributes } => {

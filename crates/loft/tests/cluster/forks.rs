@@ -63,7 +63,7 @@ fn get(cluster: &Cluster, node: &str, path: &str) -> String {
 fn fork(cluster: &Cluster, token: &str, run: u64) {
     let sides = [("a-1", "West"), ("b-1", "East")];
     let mut opened = sides.map(|(node, _)| Side::open(cluster, node, token, run));
-    // The earlier edit wins, and the two servers' clocks may be in either order.
+    // Edits of one time would share their identities.
     opened[1].time_us = opened[0].time_us + 1;
     cluster.cut(&[("a", "b"), ("b", "a"), ("a", "c"), ("c", "a")]);
     eventually("a is cut off", || cluster.status_of("a-1")["server"]["reachable"] == json!([]));
@@ -87,7 +87,7 @@ fn start(options: &[&str]) -> (Cluster, String) {
 }
 
 #[test]
-fn a_fork_is_mended_without_losing_anybody_elses_edits_and_its_user_is_named() {
+fn a_fork_is_mended_without_losing_any_edit_and_its_user_is_named() {
     let (cluster, token) = start(&["--relays", "1"]);
     let mut copies = ["a", "b", "c"].map(|site| cluster.copy(site));
     fork(&cluster, &token, 1);
@@ -96,17 +96,17 @@ fn a_fork_is_mended_without_losing_anybody_elses_edits_and_its_user_is_named() {
         copy.save(json!({"op": "set", "values": {format!("{name}1.y"): 5}}));
         copy.save_box(&format!("Saved{name}"), 2);
     }
-    // This one is away for the whole mending, with an edit that names the shape which is dropped.
+    // This one is away for the whole mending, with an edit that names its own side's shape.
     copies[1].ask(json!({"op": "offline"}), "offline");
     copies[1].edit(json!({"op": "set", "values": {"East1.x": 7, "SavedEast.x": 7}}));
     cluster.cut(&[]);
 
     let exported = output(&cluster, "export").1;
-    assert!(exported.contains("West1") && !exported.contains("East1"), "{exported}");
+    assert!(exported.contains("West1") && exported.contains("East1"), "{exported}");
     copies[1].ask(json!({"op": "online"}), "online");
     let digest = assert_converged(&mut copies);
-    let values = ["West1.y", "SavedWest.x", "SavedEast.x"].map(|it| copies[2].get(it));
-    assert_eq!(values, [5, 2, 7]);
+    let values = ["West1.y", "East1.y", "East1.x", "SavedWest.x", "SavedEast.x"].map(|it| copies[2].get(it));
+    assert_eq!(values, [5, 5, 7, 2, 7]);
     for node in ["a-1", "b-1", "c-1"] {
         assert!(get(&cluster, node, "/layouts/main/digest?sync=true").contains(digest.as_str().unwrap()));
         assert!(cluster.log(node).contains("mallory"), "{node} does not name the user");

@@ -19,6 +19,7 @@ use super::chain::{Chain, Link, Tag};
 use super::marks::Marks;
 use crate::config::planted;
 use crate::context::Context;
+use crate::forks::Span;
 use crate::item::{BySource, Cut, Decision, Source};
 use crate::ledger::Rulings;
 use crate::members::Membership;
@@ -57,6 +58,8 @@ pub(crate) struct Office {
     /// Once there is one, nothing more is heard.
     successor: Option<Membership>,
     has_handed_over: bool,
+    /// The last doubt after which constraints that do not fit have been looked for.
+    reviewed: Span,
     last_cut_us: u64,
     ageing: Ageing,
 }
@@ -78,6 +81,7 @@ impl Office {
             changes: Vec::new(),
             successor: None,
             has_handed_over: false,
+            reviewed: Span::default(),
             last_cut_us: 0,
             ageing: Ageing::new(cx, rulings),
         })
@@ -177,12 +181,23 @@ impl Office {
         decision.changes = std::mem::take(&mut self.changes);
         decision.changes.extend(self.ageing.note_lead(cx, &self.rulings));
         let ledger = cx.replica.ledger();
-        if is_routine(&decision) && aged.is_none() && self.heard.covers(&ledger.settling.batches) {
+        let is_mended = ledger.doubts.was_ever_raised() && ledger.doubts.is_cleared();
+        if is_mended && self.in_flight.is_empty() && self.reviewed != ledger.doubts.raised {
+            self.reviewed.clone_from(&ledger.doubts.raised);
+        } else if is_routine(&decision) && aged.is_none() && self.heard.covers(&ledger.settling.batches) {
             return;
         }
         let in_flight = self.in_flight.iter().map(|(_, verdicts)| verdicts).filter(|it| !it.is_empty());
         let (tag, rebase) = (self.tag, decision.rebase);
-        let case = Case { tag, in_flight: in_flight.cloned().collect(), corrections, belated, aged, rebase };
+        let case = Case {
+            tag,
+            in_flight: in_flight.cloned().collect(),
+            corrections,
+            belated,
+            aged,
+            rebase,
+            is_mended,
+        };
         self.hearing = Some((decision, ledger.reach().batches));
         cx.work(LiveTask::Judge(case));
     }

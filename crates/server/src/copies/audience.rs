@@ -14,7 +14,7 @@ use super::host::{Host, News};
 use super::intake::{Vetted, vet};
 use super::pace::Pace;
 use super::session::{Session, Stage, message_bytes};
-use crate::CopyId;
+use crate::{CopyId, Entry};
 
 /// A relay spaces the feed out as much as this many copies. A server that has relays has a great deal else to do.
 const RELAY_PACE: u64 = 3;
@@ -169,18 +169,13 @@ impl Audience {
         self.feed.push(item, retires);
     }
 
-    /// Tells the authors of a batch that has become visible, given each edit's writer and number. An author
-    /// takes its edit in the feed as saved, so it is told only if the feed must wait.
-    pub fn acknowledge(
-        &mut self,
-        host: &mut impl Host,
-        at: Position,
-        edits: impl Iterator<Item = (u64, u64)> + Clone,
-    ) {
+    /// Tells the authors of a batch that has become visible. An author takes its edit in the feed as saved, so it is
+    /// told only if the feed must wait.
+    pub fn acknowledge(&mut self, host: &mut impl Host, at: Position, edits: &[Entry]) {
         let is_held = host.now_us() < self.next_feed_us;
         for session in self.sessions.values_mut().filter(|it| !it.is_relay) {
             if session.is_loading() || session.is_live() && is_held {
-                session.acknowledge(host, at, edits.clone());
+                session.acknowledge(host, at, edits);
             }
         }
     }

@@ -11,7 +11,7 @@ use super::intake::{Intake, Vetted};
 use super::sync::Syncs;
 use crate::context::Context;
 use crate::workers::{ArchiveTask, LiveTask};
-use crate::{Action, CopyId, Notice};
+use crate::{Action, CopyId, Entry, Forks, Notice};
 
 /// What a server does for its copies that a relay passes on instead.
 #[derive(Default)]
@@ -68,6 +68,10 @@ impl Host for Desk<'_> {
         &self.cx.replica.ledger().writers
     }
 
+    fn has_another(&self, edit: &Entry) -> bool {
+        self.cx.replica.prints.is_same(edit) == Some(false)
+    }
+
     fn is_behind(&self) -> bool {
         self.cx.is_backlogged() || self.cx.replica.pending_bytes() > self.cx.config.backlog_bytes
     }
@@ -95,8 +99,10 @@ impl Host for Desk<'_> {
 
     fn ask_snapshot(&mut self) {
         let vector = self.visible().clone();
-        let compact = self.cx.replica.ledger().compact(&vector);
-        self.cx.work(LiveTask::Snapshot { vector, compact });
+        let ledger = self.cx.replica.ledger();
+        // Until a first reload has been ordered, one is still to come for any copy that needs it.
+        let is_provisional = !ledger.doubts.is_cleared() && Forks::version(&ledger.rulings.register) > 0;
+        self.cx.work(LiveTask::Snapshot { compact: ledger.compact(&vector), vector, is_provisional });
     }
 
     fn note(&mut self, news: News) {

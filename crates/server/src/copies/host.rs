@@ -4,7 +4,7 @@ use bytes::Bytes;
 use loft_wire::{ErrorKind, ToCopy, Vector, Writers};
 
 use super::intake::Vetted;
-use crate::CopyId;
+use crate::{CopyId, Entry};
 
 /// The sizes and times that an [`Audience`](super::Audience) works by. [`Config`](crate::Config) describes each.
 #[derive(Clone, Copy, Debug)]
@@ -58,6 +58,11 @@ pub trait Host {
     /// The number of a writer's last visible edit, or 0.
     fn last_seq(&self, writer: u64) -> u64 {
         self.writers().last(writer).seq
+    }
+
+    /// Whether the visible edit with this one's writer and number is known to be another.
+    fn has_another(&self, _edit: &Entry) -> bool {
+        false
     }
 
     /// Encodes and sends one message.

@@ -149,8 +149,7 @@ impl Copies {
                     self.unjudged = Some(at);
                 }
                 if batch.stream == cx.stream {
-                    let edits = batch.edits.iter().map(|edit| (edit.writer, edit.seq));
-                    self.audience.acknowledge(&mut self.duties.desk(cx), at, edits);
+                    self.audience.acknowledge(&mut self.duties.desk(cx), at, &batch.edits);
                 }
             }
             Item::Ruling(ruling) => {

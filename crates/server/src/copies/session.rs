@@ -3,19 +3,23 @@
 //! - It is welcomed only once the node shows all that the copy has seen or depends on.
 //! - Each writer's edits are passed on in order and without a gap.
 //! - An edit is never refused for being ahead: another server may have taken it, so it could not be made anew.
-//! - An edit is acknowledged only by being visible.
+//! - An edit is acknowledged only by being visible, and never by its number alone.
+//! - An edit is not passed on behind a twin's that has the number of the one before it.
 //! - An edit is passed on only behind all that it names.
-//! - A relay may send any writer's edits. It has checked what they name.
+//! - A relay may send any writer's edits. It has checked what they name. One that is known to differ from the visible
+//!   edit with its number is saved beside that, since the relay has passed on those that follow it.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use loft_wire::{HEARTBEAT_US, Hello, Last, MAX_AHEAD_US, MAX_TIME_US, Position, ToCopy, ToServer, Vector};
+use loft_wire::{
+    HEARTBEAT_US, Hello, Last, MAX_AHEAD_US, MAX_LIST_ITEMS, MAX_TIME_US, Position, ToCopy, ToServer, Vector,
+};
 
 use super::host::{Host, News};
 use super::intake::Vetted;
 use crate::CopyId;
-use crate::item::ENTRY_BYTES;
+use crate::item::{ENTRY_BYTES, Entry};
 
 /// A copy is told the time at least this often, however busy its feed.
 const TIME_INTERVAL_US: u64 = 500_000;
@@ -37,7 +41,9 @@ pub(super) struct Session {
     writers: Vec<u64>,
     /// Each writer's last edit that this connection has passed on. A relay's are dropped once visible.
     taken: BTreeMap<u64, Last>,
-    /// Writers that are owed a `Saved`, because the feed will not bring their edits.
+    /// Each writer's last edit that this connection has dropped for its number, unless another has followed.
+    dropped: BTreeMap<u64, Last>,
+    /// Writers that are owed a `Reached`, because the feed will not bring their edits.
     owed: Vec<u64>,
     /// While a large message is checked elsewhere, those that came after it.
     pub held_up: Option<VecDeque<ToServer>>,
@@ -63,6 +69,7 @@ impl Session {
             stage: Stage::Waiting { have: hello.have, needs: hello.needs },
             taken: hello.writers.iter().map(|&writer| (writer, Last::default())).collect(),
             writers: hello.writers,
+            dropped: BTreeMap::new(),
             owed: Vec::new(),
             held_up: None,
             held_up_bytes: 0,
@@ -138,26 +145,22 @@ impl Session {
         }
     }
 
-    /// Acknowledges edits that were saved without passing through this feed. The feed must be sent first.
+    /// Tells of edits that were saved without passing through this feed. The feed must be sent first.
     pub fn pay(&mut self, host: &mut impl Host) {
         for writer in std::mem::take(&mut self.owed) {
-            let seq = host.last_seq(writer);
-            if seq > 0 {
-                self.send(host, &ToCopy::Saved { writer, seq, at: None });
+            let last = host.writers().last(writer);
+            if last.seq > 0 {
+                self.send(host, &ToCopy::Reached { writer, last });
             }
         }
     }
 
     /// Acknowledges its edits in a batch that is now visible, without waiting for the feed.
-    pub fn acknowledge(
-        &mut self,
-        host: &mut impl Host,
-        at: Position,
-        edits: impl Iterator<Item = (u64, u64)>,
-    ) {
-        let own = edits.filter(|(writer, _)| self.taken.contains_key(writer));
-        for (writer, seq) in own.collect::<BTreeMap<_, _>>() {
-            self.send(host, &ToCopy::Saved { writer, seq, at: Some(at) });
+    pub fn acknowledge(&mut self, host: &mut impl Host, at: Position, edits: &[Entry]) {
+        let own = edits.iter().filter(|edit| self.taken.contains_key(&edit.writer));
+        let prints: Vec<u64> = own.map(|edit| loft_wire::print(&edit.bytes)).collect();
+        for prints in prints.chunks(MAX_LIST_ITEMS) {
+            self.send(host, &ToCopy::Saved { at, prints: prints.to_vec() });
         }
     }
 
@@ -171,8 +174,13 @@ impl Session {
             let taken =
                 self.taken.get(&writer).ok_or_else(|| format!("the hello did not name writer {writer}"))?.seq;
             let saved = host.last_seq(writer);
-            if seq <= saved {
+            if seq <= saved && !(self.is_relay && host.has_another(&edit.entry)) {
+                if !self.is_relay {
+                    self.dropped.insert(writer, Last { seq, time_us: edit.time_us });
+                }
                 self.owed.extend((!self.owed.contains(&writer)).then_some(writer));
+            } else if self.follows_a_twin(host, writer) {
+                return Err(format!("a clone of this client has saved an edit under number {saved}"));
             } else if seq - 1 > saved.max(taken) {
                 return Err(format!("edit {seq} of writer {writer} came after edit {}", saved.max(taken)));
             } else if edit.time_us > MAX_TIME_US.max(host.latest_us().saturating_add(1)) {
@@ -190,6 +198,11 @@ impl Session {
             }
         }
         Ok(())
+    }
+
+    fn follows_a_twin(&mut self, host: &impl Host, writer: u64) -> bool {
+        let last = host.writers().last(writer);
+        self.dropped.remove(&writer).is_some_and(|dropped| dropped.seq == last.seq && dropped != last)
     }
 
     /// Whether every copy will get what an edit names before the edit: it is visible, or came on this connection.

@@ -128,7 +128,7 @@ impl Audit {
 
     pub fn compared(&mut self, cx: &mut Context, differed: bool) {
         cx.notice(Notice::Audited { mended: differed });
-        cx.replica.doubts_mut().is_mended |= differed;
+        cx.replica.doubts_mut().compared(&self.span, differed);
         if differed && !self.suspects.values().any(|sign| sign.is_proof) {
             self.suspects.keys().for_each(|&writer| cx.notice(Notice::Suspected(writer)));
         }

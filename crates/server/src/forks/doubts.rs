@@ -46,6 +46,9 @@ pub(crate) struct Doubts {
     pub suspects: BTreeMap<u64, Sign>,
     /// An audit has changed the live layout, or may have changed a lost peer's, and copies have yet to reload.
     pub is_mended: bool,
+    /// The live layout has been compared with a trailing copy that has settled `raised`.
+    #[serde(skip)]
+    is_compared: bool,
     /// How many audits have ended in this run.
     #[serde(skip)]
     pub audits: u64,
@@ -104,7 +107,17 @@ impl Doubts {
     }
 
     pub fn raise(&mut self, visible: Span) {
-        (self.raised, self.is_open) = (visible, true);
+        (self.raised, self.is_open, self.is_compared) = (visible, true, false);
+    }
+
+    /// Whether the live layout is right, though copies may have yet to reload.
+    pub fn is_cleared(&self) -> bool {
+        !self.is_open || self.is_compared
+    }
+
+    pub fn compared(&mut self, audited: &Span, differed: bool) {
+        self.is_compared = self.raised == *audited;
+        self.is_mended |= differed;
     }
 
     /// Closes the doubt, unless another has been raised since the one that was audited.

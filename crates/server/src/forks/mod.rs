@@ -1,6 +1,6 @@
 //! Forks: different edits under one writer and number.
 //!
-//! A live layout keeps whichever comes first, so servers can differ. Trailing copies all keep the same one.
+//! A live layout keeps whichever comes first, so servers can differ. Trailing copies keep both.
 //!
 //! ```text
 //! doubts: a sign of a fork    audit: rebuild from the trailing copy, and compare    record: every copy reloads

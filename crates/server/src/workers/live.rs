@@ -39,6 +39,7 @@ pub(crate) enum LiveTask {
     Snapshot {
         vector: Vector,
         compact: Vector,
+        is_provisional: bool,
     },
     Checkpoint(Box<Ledger>, Vec<Arc<Item>>),
     Digest {
@@ -59,6 +60,8 @@ pub(crate) struct Case {
     pub belated: Vec<Belated>,
     pub aged: Option<Aged>,
     pub rebase: bool,
+    /// Whether there may have been a fork, and the layout is known to have both sides.
+    pub is_mended: bool,
 }
 
 #[derive(Debug)]
@@ -118,8 +121,9 @@ impl Live {
                 let patch = Patch { base: vector, ledger: *ledger, layout: self.layout.patch(base).into() };
                 Some(Finished::Patch { peer, patch: Arc::new(patch), pending })
             }
-            LiveTask::Snapshot { vector, compact } => {
-                let message = ToCopy::Snapshot { vector: compact, layout: self.solved().snapshot().into() };
+            LiveTask::Snapshot { vector, compact, is_provisional } => {
+                let layout = self.solved().snapshot().into();
+                let message = ToCopy::Snapshot { vector: compact, layout, is_provisional };
                 Some(Finished::Snapshot { vector, frames: loft_wire::encode(&message) })
             }
             LiveTask::Checkpoint(ledger, pending) => {
@@ -157,7 +161,10 @@ impl Live {
 
     fn judge(&mut self, case: Case) -> Judgement {
         let in_flight: Vec<&Verdicts> = case.in_flight.iter().map(Arc::as_ref).collect();
-        let verdicts = self.layout.judge_after(&in_flight);
+        let mut verdicts = self.layout.judge_after(&in_flight);
+        if case.is_mended {
+            self.layout.reject_misfits(&in_flight, &mut verdicts);
+        }
         let layout = self.solved();
         let ruling = Ruling {
             verdicts,

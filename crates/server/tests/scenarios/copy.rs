@@ -105,7 +105,7 @@ impl Copy {
                 self.time_us = time_us;
                 self.unsaved.retain(|edit| edit.seq > last_seqs[0]);
             }
-            ToCopy::Snapshot { vector, layout } => {
+            ToCopy::Snapshot { vector, layout, .. } => {
                 (self.vector, self.layout) = (Some(vector), Layout::load(&layout).unwrap());
                 self.snapshots += 1;
             }
@@ -117,7 +117,10 @@ impl Copy {
                 self.unsaved.iter().for_each(|edit| _ = self.layout.apply(edit));
                 self.is_caught_up = true;
             }
-            ToCopy::Saved { seq, .. } => self.unsaved.retain(|edit| edit.seq > seq),
+            ToCopy::Saved { prints, .. } => {
+                self.unsaved.retain(|edit| !prints.contains(&loft_wire::print(&edit.encode())))
+            }
+            ToCopy::Reached { last, .. } => self.unsaved.retain(|edit| edit.seq > last.seq),
             ToCopy::Heartbeat { time_us, cut_off } => (self.time_us, self.is_cut_off) = (time_us, cut_off),
             ToCopy::Synced { id } => self.synced = id,
             ToCopy::Relay(loft_wire::ToRelay::Least { .. }) => {}

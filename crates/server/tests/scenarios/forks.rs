@@ -46,7 +46,7 @@ fn by_patches(config: &mut Config) {
 }
 
 #[test]
-fn two_edits_under_one_number_end_as_one_everywhere_with_one_reload() {
+fn two_edits_under_one_number_both_take_effect_everywhere_with_one_reload() {
     let (mut cluster, honest, twins) = start(|_| {});
     cluster.edit(twins[0], set("A.x", 1));
     cluster.edit(twins[1], delete("A"));
@@ -55,7 +55,7 @@ fn two_edits_under_one_number_end_as_one_everywhere_with_one_reload() {
 
     // The first answer to a sync is already the mended state.
     honest.iter().for_each(|&copy| cluster.sync(copy));
-    assert_eq!(cluster.copies[honest[0]].get("A.x"), cluster.copies[honest[1]].get("A.x"));
+    assert_eq!(honest.map(|copy| cluster.copies[copy].get("A.x")), [None; 2]);
     cluster.assert_agreed(&[honest, twins].concat());
     assert_eq!(honest.map(|copy| cluster.copies[copy].snapshots), [2, 2]);
     assert!(cluster.servers().all(|server| forkers(&cluster, server) == [FORKER]));
@@ -77,7 +77,13 @@ fn edits_and_verdicts_that_were_built_on_either_side_survive() {
     cluster.cut.clear();
     cluster.assert_agreed(&[honest, twins].concat());
     let read = ["West.y", "East.y", "ByWest.x", "ByEast.x"].map(|it| cluster.copies[honest[1]].get(it));
-    assert_eq!(read, [Some(9), None, Some(5), Some(5)]);
+    assert_eq!(read, [Some(9), Some(9), Some(5), Some(5)]);
+    // The two definitions close a cycle, and the arbiter had seen only one of them.
+    let constraints = cluster.copies[honest[1]].layout.constraints();
+    let constraints: Vec<_> =
+        constraints.map(|it| (it.name().into_owned(), it.computes().is_some())).collect();
+    // The arbiter judged West without its shape, and rejected it as missing.
+    assert_eq!(constraints, ["w", "East"].map(|name| (name.to_owned(), true)));
 }
 
 #[test]
@@ -94,12 +100,13 @@ fn a_forked_suffix_across_a_partition_that_heals_by_patches() {
         cluster.assert_agreed(&[honest, twins].concat());
         assert!(cluster.noticed(0, |it| matches!(it, Notice::Merged(_))));
         assert_eq!(["A.x", "B.x"].map(|it| cluster.copies[honest[0]].get(it)), [Some(7); 2]);
+        assert_eq!(cluster.copies[honest[0]].layout.shapes().count() as i64, 2 + lengths[0] + lengths[1]);
         assert_eq!(forkers(&cluster, 2), [FORKER]);
     }
 }
 
 #[test]
-fn a_restart_at_any_point_does_not_bring_the_losing_edit_back() {
+fn a_restart_at_any_point_loses_neither_edit() {
     for tenths in (1..30).step_by(3) {
         let (mut cluster, honest, twins) = start(|config| config.checkpoint_bytes = 300);
         cluster.edit(twins[0], create("West", 1));
@@ -114,6 +121,7 @@ fn a_restart_at_any_point_does_not_bring_the_losing_edit_back() {
             cluster.until("they are back", |it| honest.iter().all(|&copy| it.copies[copy].is_caught_up));
             cluster.assert_agreed(&honest);
         }
+        assert_eq!(["West.x", "East.x"].map(|it| cluster.copies[honest[0]].get(it)), [Some(1), Some(2)]);
         assert_eq!(forkers(&cluster, 0), [FORKER]);
     }
 }
@@ -151,13 +159,13 @@ fn a_copy_that_reloaded_at_a_server_which_then_died_unmended_reloads_again() {
         cluster.nodes[slow].stalled = Some(Lane::Trailing);
         // The slow server is the only one to take the later edit first.
         cluster.cut.extend([(sound, slow), (middle, slow)]);
-        cluster.save(twins[0], create("Winner", 1));
-        cluster.edit(twins[1], create("Loser", 2));
+        cluster.save(twins[0], create("Earlier", 1));
+        cluster.edit(twins[1], create("Later", 2));
         cluster.run(SECOND / 200);
         cluster.cut.remove(&(middle, slow));
         cluster.until("the others stop waiting for its audit", |it| it.copies[honest].snapshots == 2);
         cluster.run(SECOND / 10);
-        let shown = |it: &Cluster| ["Winner.x", "Loser.x"].map(|attr| it.copies[honest].get(attr));
+        let shown = |it: &Cluster| ["Earlier.x", "Later.x"].map(|attr| it.copies[honest].get(attr));
         assert_eq!(shown(&cluster), [None, Some(2)]);
 
         cluster.crash(slow);
@@ -170,7 +178,7 @@ fn a_copy_that_reloaded_at_a_server_which_then_died_unmended_reloads_again() {
         cluster.connect(honest, sound);
         cluster.until("the copy is back", |it| it.copies[honest].is_caught_up);
         cluster.sync(honest);
-        assert_eq!(shown(&cluster), [Some(1), None]);
+        assert_eq!(shown(&cluster), [Some(1), Some(2)]);
         cluster.assert_agreed(&[honest]);
     }
 }
@@ -184,13 +192,13 @@ fn a_server_that_reaches_the_arbiter_only_through_a_third_site_still_ends_its_au
     let twins = [arbiter, far].map(|server| twin(&mut cluster, server));
     cluster.cut.extend([(arbiter, far), (far, arbiter)]);
     cluster.nodes[far].stalled = Some(Lane::Trailing);
-    cluster.edit(twins[0], create("Winner", 1));
+    cluster.edit(twins[0], create("Earlier", 1));
     cluster.run(SECOND / 200);
-    cluster.edit(twins[1], create("Loser", 2));
+    cluster.edit(twins[1], create("Later", 2));
     cluster.until("the others stop waiting for its audit", |it| it.copies[honest].snapshots == 2);
     cluster.nodes[far].stalled = None;
     cluster.sync(honest);
-    assert_eq!(["Winner.x", "Loser.x"].map(|it| cluster.copies[honest].get(it)), [Some(1), None]);
+    assert_eq!(["Earlier.x", "Later.x"].map(|it| cluster.copies[honest].get(it)), [Some(1), Some(2)]);
     assert_eq!((cluster.arbiter(), cluster.status(far).forks.reloads), (Some(arbiter), 2));
 }
 

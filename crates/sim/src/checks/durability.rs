@@ -26,7 +26,9 @@ pub fn nothing_lost(history: &History, at_rest: &Contents) -> Checked {
 /// Every edit that reached a copy's folder was saved in the end. That it takes effect once follows from the other
 /// checks: a server may show only bytes that a person's act made, and every layout must equal a rebuild from those.
 pub fn folders_delivered(history: &History) -> Checked {
-    let lost = lacking(&history.saved, &history.stored);
+    let mut lost = lacking(&history.saved, &history.stored);
+    // Twins' edits may have been made again, and are checked by their marks.
+    lost.retain(|&edit| !history.is_forged(edit));
     ensure!(lost.is_empty(), Check::Durability, "the edits {lost:?} were in a folder, and were never saved");
     Ok(())
 }

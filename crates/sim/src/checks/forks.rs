@@ -1,6 +1,4 @@
-//! Forks: of the edits under one number, one at most takes effect, the same everywhere, and nobody else's is dropped.
-//!
-//! Which one is the cluster's choice, read from the receipts in its layout. All else must then follow from that.
+//! Forks: every side takes effect, the same everywhere, and so does every edit that a twin was told is saved.
 
 use std::collections::BTreeSet;
 
@@ -10,8 +8,9 @@ use loft_server::Forks;
 
 use super::{Check, Checked, ensure};
 use crate::Tally;
-use crate::forker::{RECEIPT, receipt_for};
+use crate::forker::RECEIPT;
 use crate::history::{Edits, History};
+use crate::twins::count_marks;
 
 /// What a copy showed of the forks when a `sync` ended.
 pub struct Synced {
@@ -25,40 +24,59 @@ pub fn receipts(layout: &Layout) -> BTreeSet<String> {
     layout.shapes().filter(|shape| shape.kind() == RECEIPT).map(|shape| shape.name().into()).collect()
 }
 
-/// A `sync` that was asked for after the last fork ended with the sides that won. Only a rebase chooses again.
+/// A `sync` that was asked for after the last fork ended with every side, unless a rebase has lost one since.
 pub fn syncs_were_final(history: &History, at_rest: &Layout, tally: &mut Tally) -> Checked {
     let (forged, won): (Edits, _) =
         (history.saved.ones().filter(|&edit| history.is_forged(edit)).collect(), receipts(at_rest));
     let is_late = |sync: &&Synced| forged.is_subset(&sync.wanted) && !history.has_rebased();
     for Synced { copy, receipts, .. } in history.syncs_after_forks.iter().filter(is_late) {
-        tally.check("a sync after a fork had the side that won");
-        ensure!(*receipts == won, Check::Sync, "c{copy} was synced with {receipts:?}, and {won:?} won");
+        tally.check("a sync after a fork had every side");
+        ensure!(
+            receipts.is_superset(&won),
+            Check::Sync,
+            "c{copy} was synced with {receipts:?}, and not {won:?}"
+        );
     }
     Ok(())
 }
 
-/// The saved edits that took effect in a layout at rest.
-pub fn kept(history: &History, at_rest: &Layout) -> Checked<Edits> {
-    let receipts = receipts(at_rest);
-    let is_kept = |&edit: &usize| !history.is_forged(edit) || receipts.contains(&receipt_for(edit));
-    let kept: Edits = history.saved.ones().filter(is_kept).collect();
-    let mut numbers = BTreeSet::new();
-    for index in kept.ones() {
+/// Every saved edit took effect. Only a rebase, which takes a live layout as settled, can lose one side of a fork.
+pub fn all_kept(history: &History, at_rest: &Layout, tally: &mut Tally) -> Checked {
+    for index in history.saved.ones().filter(|&index| !history.is_forged(index)) {
         let edit = &history.edits[index].edit;
-        let is_first = numbers.insert((edit.writer, edit.seq));
-        ensure!(
-            is_first || history.has_rebased(),
-            Check::Convergence,
-            "edit {index} took effect beside another with its number"
-        );
         let has_it = at_rest.last_seq(edit.writer) >= edit.seq;
-        ensure!(
-            has_it || history.is_forged(index),
-            Check::Durability,
-            "the saved edit {index} is not in the layout at rest"
-        );
+        ensure!(has_it, Check::Durability, "the saved edit {index} is not in the layout at rest");
     }
-    Ok(kept)
+    let saved = history.saved.ones().filter_map(|edit| history.marks.get(&edit));
+    let forged = saved.filter(|mark| mark.starts_with('R'));
+    for mark in forged
+        .chain(history.marks_saved.difference(&history.marks_handed_back))
+        .filter(|_| !history.has_rebased())
+    {
+        tally.check("a saved edit of a fork took effect");
+        let count = count_marks(at_rest, mark);
+        ensure!(
+            count > 0,
+            Check::Durability,
+            "the saved edit with the mark {mark} is not in the layout at rest"
+        );
+        if count > 1 {
+            tally.path(match defy_replay(history) {
+                true => "a twin's edit took effect twice, in a seed with a tie",
+                false => "a twin's edit took effect twice",
+            });
+        }
+    }
+    Ok(())
+}
+
+/// Whether a replay cannot say what the forks come to: an edit was set aside for sharing its priority with another,
+/// or a live layout with parts of both sides may have been taken as settled.
+pub fn defy_replay(history: &History) -> bool {
+    let distinct: BTreeSet<_> = history.saved.ones().map(|edit| &history.edits[edit].bytes).collect();
+    let priorities: BTreeSet<_> =
+        history.saved.ones().map(|edit| history.edits[edit].edit.priority()).collect();
+    history.has_forked() && (history.has_rebased() || priorities.len() < distinct.len())
 }
 
 /// What holds of honest edits whichever parts of a fork took effect: their shapes are there unless some edit deleted

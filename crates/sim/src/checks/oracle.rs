@@ -21,9 +21,8 @@ pub fn settled(history: &History, kept: &Edits, at_rest: &Layout, tally: &mut Ta
     let rulings: Vec<_> = history.rulings.iter().map(|ruled| ruled.ruling.clone()).collect();
     let counted: u64 = history.rulings.iter().map(|ruled| ruled.decision.overdue).sum();
     let (found, rebased) = (model::observe(at_rest), history.has_rebased());
-    if rebased && history.has_forked() {
-        // The live layout that was taken as settled may have merged a patch from the other side of a fork.
-        tally.path("rebased after a fork");
+    if forks::defy_replay(history) {
+        tally.path(if rebased { "rebased after a fork" } else { "two sides of a fork had one priority" });
         forks::others_were_spared(history, &found, &rulings)?;
     } else {
         let rebase = history.rulings.iter().rfind(|ruled| ruled.decision.rebase);
@@ -40,7 +39,8 @@ pub fn settled(history: &History, kept: &Edits, at_rest: &Layout, tally: &mut Ta
         });
         equal("the layout at rest", &found, "the replay in priority order", &replayed)?;
     }
-    let missed = missed_their_cut(history).intersection_count(kept) as u64;
+    let missed =
+        missed_their_cut(history).intersection(kept).filter(|&edit| !history.is_forged(edit)).count() as u64;
     ensure!(
         rebased || missed <= counted,
         Check::Settlement,
@@ -115,6 +115,7 @@ fn compare(found: &Picture, expected: &Picture) -> String {
         let mut text = String::new();
         picture.values.iter().for_each(|(place, value)| _ = writeln!(text, "{place:?} = {value:?}"));
         picture.computes.iter().for_each(|(id, place)| _ = writeln!(text, "{id:?} computes {place:?}"));
+        picture.checks.iter().for_each(|(id, shapes)| _ = writeln!(text, "{id:?} checks {shapes:?}"));
         text
     };
     difference(&lines(found), &lines(expected))

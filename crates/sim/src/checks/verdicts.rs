@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use loft_layout::{Id, Layout, Reason, Rejection, WrittenBy, model};
+use loft_layout::{Id, Layout, Reason, Rejection, Verdict, WrittenBy, model};
 
 use super::{Check, Checked, ensure};
 use crate::Tally;
@@ -45,28 +45,39 @@ pub fn final_and_complete<'a>(
             ensure!(!active.contains_key(id), Check::Verdicts, "{rejection:?} is enforced");
         }
     }
-    // A definition may have been judged against the side of a fork that lost, and so against other constraints.
-    let may_misfit = history
-        .saved
-        .ones()
-        .any(|index| history.is_forged(index) && history.edits[index].edit.needs_settling());
     for constraint in at_rest.constraints() {
-        let enforced = !constraint.is_pending() && (constraint.computes().is_some() || may_misfit);
+        let enforced = !constraint.is_pending() && constraint.computes().is_some();
         ensure!(enforced, Check::Verdicts, "at rest, {} is pending or does not fit", constraint.name());
     }
     Ok(verdicts)
+}
+
+/// Whether it is the rejection of a constraint that had been accepted without one side of a fork.
+fn is_overturned(history: &History, told: &Verdict) -> bool {
+    let mut rulings = history.rulings.iter().map(|ruled| &ruled.ruling.verdicts);
+    history.has_forked()
+        && told.rejection.is_some()
+        && rulings.any(|it| {
+            it.rejection(told.id) == told.rejection.as_ref() && !it.edits.contains(&told.id.with_part(0))
+        })
 }
 
 /// What a copy told its user agrees with the rulings, and an author that still runs has heard about all its own.
 pub fn reported(history: &History, verdicts: &Verdicts, copy: usize, desk: &Desk) -> Checked {
     for told in desk.verdicts.iter().filter(|told| !history.forkers.contains(&told.id.writer())) {
         let ruled = verdicts.get(&told.id);
+        if is_overturned(history, told) {
+            continue;
+        }
         let agrees = ruled == Some(&told.rejection.as_ref());
         ensure!(agrees, Check::Verdicts, "c{copy} reported {told:?}, and the rejection ruled was {ruled:?}");
     }
-    for &index in desk.own.iter().skip(desk.restored).filter(|_| desk.copy.is_some()) {
+    for &index in
+        desk.own.iter().skip(desk.restored).filter(|&&it| desk.copy.is_some() && !history.is_forged(it))
+    {
         for id in history.edits[index].edit.definitions() {
-            let times = desk.verdicts.iter().filter(|told| told.id == id).count();
+            let times =
+                desk.verdicts.iter().filter(|told| told.id == id && !is_overturned(history, told)).count();
             ensure!(times == 1, Check::Verdicts, "c{copy} reported {times} verdicts on its own edit {index}");
         }
     }

@@ -1,0 +1,96 @@
+//! Taking own edits as saved. A clone of this copy uses the same writer and numbers, so it takes the edit's bytes in
+//! the feed, their print in an acknowledgement, or its time as the writer's last. Where a server has an edit's number
+//! and there is none of these, the copy reloads and [examines](crate::twins) the layout.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use loft_layout::Writer;
+use loft_wire::{Last, Position};
+
+use crate::connection::Failure;
+use crate::outbox::Fate;
+use crate::twins::Parting;
+use crate::{Event, LocalCopy};
+
+impl LocalCopy {
+    /// Takes edits of the hello's writers that the feed has brought.
+    pub(crate) fn fed(&mut self, now_us: u64, edits: Vec<(Writer, u64, &Bytes)>) -> Result<(), Failure> {
+        let mut outcome = Ok(());
+        for (writer, seq, bytes) in edits {
+            // An edit behind a displaced one may name what that makes, and so have done nothing.
+            let own = self.outbox.open_up_to(writer, seq).enumerate().find(|(_, own)| own.seq == seq);
+            match own.map(|(place, own)| (own.ticket, place == 0 && own.bytes == bytes)) {
+                Some((ticket, true)) => self.save(now_us, [ticket]),
+                Some((ticket, false)) => {
+                    self.outbox.set_fate(ticket, Fate::Displaced);
+                    outcome = self
+                        .reload_to_examine("a clone of this client has used the number of an edit made here");
+                }
+                None => {}
+            }
+        }
+        outcome
+    }
+
+    pub(crate) fn acknowledged(&mut self, now_us: u64, at: Position, prints: Vec<u64>) {
+        let prints = BTreeSet::from_iter(prints);
+        let own = self.outbox.in_flight().take_while(|edit| prints.contains(&loft_wire::print(&edit.bytes)));
+        let tickets: Vec<u64> = own.map(|edit| edit.ticket).collect();
+        if !tickets.is_empty() && self.vector.get(at.stream) < at.seq {
+            self.needs.advance(at.stream, at.seq);
+        }
+        self.save(now_us, tickets);
+    }
+
+    /// Learns that the feed so far has a writer's edits up to `last`, which may not have come singly.
+    pub(crate) fn reach(&mut self, now_us: u64, writer: Writer, last: Last) -> Result<(), Failure> {
+        let covered: Vec<_> = self.outbox.open_up_to(writer, last.seq).collect();
+        let Some(own) = covered.last() else { return Ok(()) };
+        if last != (Last { seq: own.seq, time_us: own.time_us() })
+            || covered.iter().any(|it| it.fate != Fate::Open)
+        {
+            return self.reload_to_examine("the server has other edits of this client's writer");
+        }
+        let tickets: Vec<u64> = covered.iter().map(|edit| edit.ticket).collect();
+        self.save(now_us, tickets);
+        Ok(())
+    }
+
+    pub(crate) fn save(&mut self, now_us: u64, tickets: impl IntoIterator<Item = u64>) {
+        tickets.into_iter().for_each(|ticket| self.outbox.set_fate(ticket, Fate::Saved));
+        self.report_finished(now_us);
+    }
+
+    /// Reports the edits whose turn has come. An unconfirmed one waits for the layout to be open.
+    pub(crate) fn report_finished(&mut self, now_us: u64) {
+        while self.outbox.edits().front().is_some_and(|edit| self.ready || edit.fate == Fate::Saved)
+            && let Some(edit) = self.outbox.take_finished()
+        {
+            self.connection.iter_mut().for_each(|connection| connection.progress_us = now_us);
+            let is_unconfirmed = |named| self.unconfirmed.contains(&named);
+            if edit.fate == Fate::Unconfirmed
+                || !self.unconfirmed.is_empty()
+                    && self.outbox.is_restored(&edit)
+                    && edit.decode().names_any(is_unconfirmed)
+            {
+                self.unconfirmed.insert(edit.decode().priority());
+                self.events
+                    .push_back(Event::Unconfirmed { ticket: edit.ticket, edit: Box::new(edit.decode()) });
+                continue;
+            }
+            self.events.push_back(Event::Saved { ticket: edit.ticket, writer: edit.writer, seq: edit.seq });
+            if self.ready {
+                self.own.watch(now_us, edit);
+            }
+        }
+    }
+
+    fn reload_to_examine(&mut self, cause: &str) -> Result<(), Failure> {
+        if self.parting == Parting::Waiting {
+            return Ok(());
+        }
+        self.wants_snapshot = true;
+        Err(Failure::own(cause))
+    }
+}

@@ -1,0 +1,136 @@
+//! A clone of the copy's memory makes other edits under the same writer and numbers.
+
+use loft_layout::Ruling;
+use loft_wire::{Position, ToCopy};
+
+use crate::script::{STREAM, Script, define, set};
+
+fn create(shape: &str) -> String {
+    format!(r#"{{"op":"create","shape":"{shape}","kind":"box"}}"#)
+}
+
+/// Answers whatever the copy asks until it has nothing unsaved, and returns what it said of its edits.
+fn serve_until_saved(script: &mut Script) -> Vec<String> {
+    let mut told = Vec::new();
+    for _ in 0..20 {
+        for line in script.take_transcript() {
+            match line.split(' ').next().unwrap() {
+                "dial" => script.serve(),
+                "append" | "rewrite" => script.stored(),
+                "send" if line == "send sync 0" => script.receive([ToCopy::Synced { id: 0 }]),
+                "send" => script.save_and_feed(),
+                "saved" | "remade" | "unconfirmed" => told.push(line),
+                _ => {}
+            }
+        }
+    }
+    assert_eq!((script.copy.unsaved(), script.copy.layout().digest()), (0, script.saved.digest()));
+    told
+}
+
+#[test]
+fn an_edit_whose_number_the_clone_took_is_made_again_once_a_sync_shows_it_lost() {
+    let mut script = Script::open(|_| {});
+    script.set("A.x", 5);
+    let twins = script.saved_by(script.copy.writer(), &set("B.x", 7));
+    script.receive([twins]);
+    script.serve();
+    script.serve();
+    assert_eq!(script.take_transcript().last().unwrap(), "send sync 0");
+    script.set("A.y", 1);
+    script.receive([ToCopy::Synced { id: 0 }]);
+    assert_eq!(serve_until_saved(&mut script), ["remade 1", "saved #1", "saved #2"]);
+    assert_eq!(["A.x", "B.x", "A.y"].map(|it| script.mm(it)), [5, 7, 1]);
+}
+
+#[test]
+fn an_acknowledgement_of_the_clones_edit_is_not_taken_for_ones_own() {
+    let mut script = Script::open(|_| {});
+    script.set("A.x", 5);
+    let at = Position { stream: STREAM, seq: 2 };
+    script.receive([ToCopy::Saved { at, prints: vec![loft_wire::print(b"the clone's")] }]);
+    script.expect(&["send w1"]);
+}
+
+#[test]
+fn offline_edits_survive_however_far_the_clone_has_got_and_whether_or_not_it_is_retired() {
+    for (twins_edits, is_retired, restarts) in
+        (1..6).flat_map(|n| (0..4).map(move |it| (n, it > 1, it % 2 == 1)))
+    {
+        let mut script = Script::open(|config| config.journal = true);
+        let writer = script.copy.writer();
+        script.copy.set_online(false);
+        for edit in [create("C"), set("C.x", 5), define("c", "A.x = C.x + 1")] {
+            script.edit(&edit);
+            script.stored();
+        }
+        script.wait_ms(10);
+        (0..twins_edits).for_each(|mm| _ = script.saved_by(writer, &set("B.x", mm)));
+        if is_retired {
+            script.rule(Ruling { retired: vec![(writer, twins_edits as u64)], ..Ruling::default() });
+        }
+        script.take_transcript();
+        if restarts {
+            script.restart(2);
+        }
+        script.copy.set_online(true);
+        script.advance();
+        let told = serve_until_saved(&mut script);
+        if restarts && twins_edits > 3 {
+            // Nothing tells this journal from an old copy of the clone's, whose shape has since been deleted.
+            assert_eq!(told, ["unconfirmed #1", "unconfirmed #2", "unconfirmed #3"]);
+            continue;
+        }
+        assert_eq!(told, ["remade 3", "saved #1", "saved #2", "saved #3"]);
+        assert_eq!(["C.x", "A.x", "B.x"].map(|it| script.mm(it)), [5, 6, twins_edits - 1]);
+    }
+}
+
+#[test]
+fn edits_from_before_the_cloning_are_not_made_twice() {
+    let mut script = Script::open(|_| {});
+    script.edit(&create("Shared"));
+    script.save();
+    script.copy.set_online(false);
+    script.set("Shared.x", 5);
+    script.wait_ms(10);
+    (1..4).for_each(|mm| _ = script.saved_by(script.copy.writer(), &set("Shared.y", mm)));
+    script.take_transcript();
+    script.copy.set_online(true);
+    script.advance();
+    assert_eq!(serve_until_saved(&mut script), ["saved #1", "remade 1", "saved #2"]);
+    assert_eq!((script.mm("Shared.x"), script.mm("Shared.y"), script.saved.shapes().count()), (5, 3, 3));
+}
+
+#[test]
+fn a_saved_edit_of_one_tab_does_not_vouch_for_an_earlier_one_of_another() {
+    let mut journal = Vec::new();
+    let mut script = Script::open(|_| {});
+    for (seed, attribute) in [(2, "A.x"), (3, "B.x")] {
+        script.journal.clear();
+        script.restart(seed);
+        script.serve();
+        script.set(attribute, 5);
+        script.stored();
+        journal.append(&mut script.journal);
+    }
+    script.save();
+    script.take_transcript();
+    script.journal = journal;
+    script.restart(4);
+    assert_eq!(serve_until_saved(&mut script), ["saved #1", "saved #2"]);
+    assert_eq!((script.mm("A.x"), script.mm("B.x")), (5, 5));
+}
+
+#[test]
+fn edits_behind_one_that_the_journal_has_lost_are_handed_back() {
+    let mut script = Script::open(|config| config.journal = true);
+    for mm in 1..=3 {
+        script.set("A.x", mm);
+        script.stored();
+    }
+    script.journal.remove(1);
+    script.take_transcript();
+    script.restart(2);
+    assert_eq!(serve_until_saved(&mut script), ["saved #1", "unconfirmed #2"]);
+}

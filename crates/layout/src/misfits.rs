@@ -1,0 +1,37 @@
+//! Constraints that count as accepted and do not fit. Only a fork leaves any: the arbiter judges by a live layout,
+//! which has one side of it until it is mended. The arbiter then rejects them, though their edits are judged already.
+
+use crate::{Layout, Rejection, Verdict, Verdicts, WrittenBy};
+
+impl Layout {
+    /// Adds their rejections to `verdicts`, but for those in flight. The layout must have every side of every fork.
+    pub fn reject_misfits(&self, in_flight: &[&Verdicts], verdicts: &mut Verdicts) {
+        let is_due = |it: &Rejection| {
+            !self.is_unjudged(it.id) && in_flight.iter().all(|v| v.rejection(it.id).is_none())
+        };
+        let waiting = self.waiting.keys().filter(|&&con| self.unwritten_in(con).is_empty());
+        verdicts.rejected.extend(waiting.filter_map(|&con| self.clash(con)).filter(is_due));
+        verdicts.rejected.sort_by_key(|rejection| rejection.id);
+    }
+
+    /// Applies the rejections of definitions whose edits `verdicts` does not list.
+    pub(crate) fn drop_misfits(&mut self, verdicts: &Verdicts, applied: &mut Vec<Verdict>) {
+        let is_late = |it: &&Rejection| verdicts.edits.binary_search(&it.id.with_part(0)).is_err();
+        for rejection in verdicts.rejected.iter().filter(is_late) {
+            self.find_constraint(rejection.id).into_iter().for_each(|con| self.drop_constraint(con, None));
+            self.rejections.insert((rejection.id.writer(), rejection.id), rejection.clone());
+            applied.push(verdict(rejection));
+        }
+    }
+
+    /// The rejections here of constraints that an earlier state of the same copy held as accepted.
+    pub fn rejected_since(&self, earlier: &Layout) -> Vec<Verdict> {
+        let was_accepted =
+            |it: &&Rejection| earlier.find_constraint(it.id).is_some() && !earlier.is_unjudged(it.id);
+        self.rejections.values().filter(was_accepted).map(verdict).collect()
+    }
+}
+
+fn verdict(rejection: &Rejection) -> Verdict {
+    Verdict { id: rejection.id, constraint: rejection.constraint.clone(), rejection: Some(rejection.clone()) }
+}
