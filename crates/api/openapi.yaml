@@ -334,7 +334,7 @@ paths:
                   report:
                     type: object
                     description: >-
-                      `shapes`, `constraints`, `moved`, `errors`, `updated`, `clashed`, `bounds` and `notes`. `changes` and
+                      `shapes`, `constraints`, `checks`, `moved`, `errors`, `updated`, `clashed`, `bounds` and `notes`. `changes` and
                       `clashes` list the first 10,000 of each, with `attribute`, `line`, `from` and `to`.
                   rejected: { type: array, items: { type: string }, description: Why constraints were rejected. }
                   batch: { $ref: "#/components/schemas/Edit" }
@@ -780,6 +780,7 @@ components:
       properties:
         shape_counts: { type: object, description: By `how`., additionalProperties: { type: integer } }
         constraint_counts: { type: object, description: By `how`., additionalProperties: { type: integer } }
+        check_counts: { type: object, description: By `how`., additionalProperties: { type: integer } }
         furthest: { type: number, description: The largest `distance`. }
         shapes:
           type: array
@@ -815,6 +816,16 @@ components:
               to: { type: string }
               from_adjust: { type: array, items: { type: string } }
               to_adjust: { type: array, items: { type: string } }
+        checks:
+          type: array
+          items:
+            type: object
+            required: [check, how]
+            properties:
+              check: { type: string }
+              how: { enum: [removed, added, changed] }
+              from: { type: string }
+              to: { type: string }
 
     Stamp:
       type: object

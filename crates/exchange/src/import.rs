@@ -158,6 +158,7 @@ impl Incoming {
                     report.errors += values.iter().filter(|(_, value)| *value == Value::Error).count();
                 }
                 Request::Define { .. } => report.constraints += 1,
+                Request::Check { .. } => report.checks += 1,
                 _ => {}
             }
         }

@@ -15,6 +15,8 @@ pub struct Report {
     pub shapes: usize,
     /// Constraints defined.
     pub constraints: usize,
+    /// Checks added.
+    pub checks: usize,
     /// Constraints that did not hold when their turn came, and so moved their follower.
     pub moved: usize,
     /// Attributes that the file gave as `null`, the error value.
@@ -100,6 +102,11 @@ impl Report {
             None => format!(
                 "imported {shapes} shapes and {constraints} constraints; {moved} moved their follower"
             ),
+        };
+        let line = match self.checks {
+            0 => line,
+            1 => format!("{line}; added 1 check"),
+            checks => format!("{line}; added {checks} checks"),
         };
         if *errors == 0 {
             line

@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use loft_formats::ObjectWriter;
-use loft_layout::{ConstraintView, Field, Layout, ShapeView, Value, format_mm};
+use loft_layout::{CheckView, ConstraintView, Field, Layout, ShapeView, Value, format_mm};
 
 /// A kind of difference, in the order listed.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -33,6 +33,7 @@ struct Shapes<'a> {
 }
 
 type Constraints<'a> = (How, Option<ConstraintView<'a>>, Option<ConstraintView<'a>>);
+type Checks<'a> = (How, Option<CheckView<'a>>, Option<CheckView<'a>>);
 
 /// The differences as one JSON object: counts of all, and the first `limit` shapes and constraints of each kind.
 pub fn compare(from: &Layout, to: &Layout, limit: usize) -> String {
@@ -41,6 +42,7 @@ pub fn compare(from: &Layout, to: &Layout, limit: usize) -> String {
     let mut shapes: Vec<Shapes> = pairs.filter_map(|(from, to)| Shapes::between(from, to)).collect();
     shapes.sort_by_key(|it| (it.how, Reverse(it.distance_um)));
     let constraints = changed_constraints(from, to);
+    let checks = changed_checks(from, to);
 
     let counts = |kinds: &[How], all: Vec<How>| {
         let count = |how| all.iter().filter(|&&it| it == how).count();
@@ -54,9 +56,11 @@ pub fn compare(from: &Layout, to: &Layout, limit: usize) -> String {
     ObjectWriter::default()
         .raw("shape_counts", &counts(&kinds, shapes.iter().map(|it| it.how).collect()))
         .raw("constraint_counts", &counts(&kinds[..3], constraints.iter().map(|it| it.0).collect()))
+        .raw("check_counts", &counts(&kinds[..3], checks.iter().map(|it| it.0).collect()))
         .raw("furthest", &format_mm(shapes.iter().map(|it| it.distance_um).max().unwrap_or(0)))
         .raw("shapes", &list(first(&shapes, limit, |it| it.how).map(Shapes::json).collect()))
         .raw("constraints", &list(first(&constraints, limit, |it| it.0).map(constraint_json).collect()))
+        .raw("checks", &list(first(&checks, limit, |it| it.0).map(check_json).collect()))
         .finish()
 }
 
@@ -179,5 +183,26 @@ fn constraint_json((how, from, to): &Constraints) -> String {
         .optional("to", to.map(|it| it.eq()))
         .optional("from_adjust", from.and_then(|it| it.adjust()))
         .optional("to_adjust", to.and_then(|it| it.adjust()))
+        .finish()
+}
+
+fn changed_checks<'a>(from: &'a Layout, to: &'a Layout) -> Vec<Checks<'a>> {
+    let kept = from.checks().filter_map(|old| match to.check(&old.name()) {
+        None => Some((How::Removed, Some(old), None)),
+        Some(new) if new.id() == old.id() || new.rule() == old.rule() => None,
+        new => Some((How::Changed, Some(old), new)),
+    });
+    let added = to.checks().filter(|new| from.check(&new.name()).is_none());
+    let mut changed: Vec<_> = kept.chain(added.map(|new| (How::Added, None, Some(new)))).collect();
+    changed.sort_by_key(|(how, ..)| *how);
+    changed
+}
+
+fn check_json((how, from, to): &Checks) -> String {
+    ObjectWriter::default()
+        .optional("check", to.or(*from).map(|it| it.name()))
+        .field("how", how.word())
+        .optional("from", from.map(|it| it.rule()))
+        .optional("to", to.map(|it| it.rule()))
         .finish()
 }

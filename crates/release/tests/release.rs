@@ -56,6 +56,23 @@ fn any_number_of_problems_can_be_accepted_and_their_record_stays_small() {
 }
 
 #[test]
+fn a_comparison_lists_the_checks_that_differ() {
+    let check = |name, rule| format!("{}\n", json!({"op": "check", "check": name, "rule": rule}));
+    let remove = |name| format!("{}\n", json!({"op": "remove", "check": name}));
+    let before =
+        edited(sample(), &["same", "again", "eased", "gone"].map(|name| check(name, "V1.w >= 100")).concat());
+    let edits = [check("new", "T1.h = 0"), check("eased", "V1.w >= 90"), check("again", "V1.w >= 100")];
+    let after = edited(before.clone(), &(["again", "eased", "gone"].map(remove).concat() + &edits.concat()));
+    let found: Value = serde_json::from_str(&compare(&before, &after, 10)).unwrap();
+    let expected = json!([
+        {"check": "gone", "how": "removed", "from": "V1.w >= 100"},
+        {"check": "new", "how": "added", "to": "T1.h = 0"},
+        {"check": "eased", "how": "changed", "from": "V1.w >= 100", "to": "V1.w >= 90"},
+    ]);
+    assert_eq!(found["checks"], expected);
+}
+
+#[test]
 fn a_comparison_says_what_moved_and_by_how_much() {
     let after = edited(
         sample(),
@@ -70,6 +87,8 @@ fn a_comparison_says_what_moved_and_by_how_much() {
     let expected = json!({
         "shape_counts": {"removed": 1, "added": 1, "changed": 1, "moved": 1},
         "constraint_counts": {"removed": 1, "added": 0, "changed": 0},
+        "check_counts": {"removed": 0, "added": 0, "changed": 0},
+        "checks": [],
         "furthest": 5,
         "shapes": [
             {"shape": "T1", "kind": "tank", "how": "removed"},

@@ -93,7 +93,7 @@ fn requests(
     origin: Option<String>,
     shift: [i64; 2],
     layout: &Layout,
-    [shape_names, constraint_names]: &mut [Names; 2],
+    [shape_names, constraint_names, check_names]: &mut [Names; 3],
     report: &mut Report,
 ) -> Vec<Request> {
     let is_own: Vec<bool> = page.pieces.iter().map(|piece| piece.is_own).collect();
@@ -110,25 +110,51 @@ fn requests(
         edits.push(create(piece, name.clone(), shift));
         names.push(name);
     }
+    let mut checks = Vec::new();
     let mut named = |mut edit: Request| {
         if let Request::Define { constraint, .. } = &mut edit {
             *constraint = constraint_names.fresh(constraint, |name| layout.constraint(name).is_some());
         }
         edit
     };
-    if let Some(carried) = page.constraints.map(|lines| carried(&lines, &renamed)) {
+    if let Some(mut carried) = page.constraints.map(|lines| carried(&lines, &renamed)) {
+        let is_check = |edit: &mut Request| matches!(edit, Request::Check { .. });
+        checks = carried.iter_mut().flat_map(|all| all.extract_if(.., is_check)).collect();
+        keep_sound(&mut checks, &edits, report);
+        for check in &mut checks {
+            if let Request::Check { check, .. } = check {
+                *check = check_names.fresh(check, |name| layout.check(name).is_some());
+            }
+        }
         let is_new = |tie: &&Tie| !is_own[tie.follower()];
         let added = page.ties.iter().filter(is_new).map(|tie| define(tie, &names));
         let essential = carried.as_ref().map(|carried| names.len() + carried.len());
         edits.extend(carried.into_iter().flatten().chain(added).map(&mut named));
         if essential.is_some_and(|essential| all_hold(&mut edits, essential)) {
+            edits.append(&mut checks);
             return edits;
         }
         report.note("Loft's constraints no longer hold, so new ones were made from the drawing", &page.name);
         edits.truncate(names.len());
     }
     edits.extend(page.ties.iter().map(|tie| named(define(tie, &names))));
+    edits.append(&mut checks);
     edits
+}
+
+/// Leaves out the checks that name something which a page's shapes no longer have.
+fn keep_sound(checks: &mut Vec<Request>, shapes: &[Request], report: &mut Report) {
+    if checks.is_empty() {
+        return;
+    }
+    let (mut trial, writer) = (Layout::new(), Writer::from_random(1));
+    shapes.iter().for_each(|shape| _ = trial.author(writer, 0, shape));
+    checks.retain(|check| {
+        let refusal = trial.rehearse(writer, 0, check).err();
+        refusal
+            .inspect(|it| report.note("checks left out, since the drawing lacks what they name", it))
+            .is_none()
+    });
 }
 
 fn shifted(area: Area, by: [i64; 2]) -> Area {
@@ -179,16 +205,20 @@ fn define(tie: &Tie, names: &[String]) -> Request {
     }
 }
 
-/// The constraints that a page of Loft's own carries, unless they are damaged.
+/// The constraints and checks that a page of Loft's own carries, unless they are damaged.
 fn carried(lines: &str, renamed: &FxHashMap<String, String>) -> Option<Vec<Request>> {
     let mut edits = read_layout(lines.as_bytes()).ok().filter(|file| file.shapes == 0)?.edits;
     for edit in edits.iter_mut().filter(|_| !renamed.is_empty()) {
-        if let Request::Define { eq, adjust, computes, .. } = edit {
-            for text in adjust.iter_mut().flatten().chain(computes).chain([eq]) {
-                *text = rename_shapes(text, |shape| {
-                    Some(renamed.get(shape).map_or(shape, |name| name).to_owned())
-                })?;
+        let texts = match edit {
+            Request::Define { eq, adjust, computes, .. } => {
+                adjust.iter_mut().flatten().chain(computes).chain([eq]).collect()
             }
+            Request::Check { rule, .. } => vec![rule],
+            _ => Vec::new(),
+        };
+        for text in texts {
+            *text =
+                rename_shapes(text, |shape| Some(renamed.get(shape).map_or(shape, |name| name).to_owned()))?;
         }
     }
     Some(edits)

@@ -31,6 +31,42 @@ fn a_drawio_export_comes_back_exactly_and_only_once() {
     assert_eq!((again.unwrap().moved, back.shape_count(), back.violated()), (0, layout.shape_count() * 2, 0));
 }
 
+#[test]
+fn checks_travel_with_the_shapes_that_they_name() {
+    let lines = r#"{"shape":"A","kind":"box","w":100,"h":50}
+        {"shape":"B","kind":"box","x":680,"w":100,"h":50}
+        {"constraint":"level","eq":"B.y = A.y"}
+        {"check":"clear","rule":"B.x >= A.right + 600"}
+        {"check":"wide","rule":"A.w >= 50"}"#;
+    let rules = |layout: &Layout| {
+        let mut rules: Vec<_> = layout.checks().map(|it| format!("{}: {}", it.name(), it.rule())).collect();
+        rules.sort();
+        rules
+    };
+    let (layout, report) = open("two.jsonl", lines);
+    assert!(report.summary().ends_with("added 2 checks"));
+    assert_eq!(rules(&open("all.jsonl", export(&layout, Format::Jsonl, None)).0), rules(&layout));
+    let part = export(&layout, Format::Jsonl, Some("0,0,200,200"));
+    assert_eq!(rules(&open("part.jsonl", part).0), ["wide: A.w >= 50"]);
+
+    let file = export(&layout, Format::Drawio, None);
+    let (mut back, _) = open("two.drawio", &file);
+    let again = ImportOptions { again: true, ..ImportOptions::default() };
+    import_with(&mut back, "two.drawio", file.as_bytes(), again).unwrap();
+    let second = ["clear_2: B_2.x >= A_2.right + 600".to_owned(), "wide_2: A_2.w >= 50".into()];
+    assert_eq!(
+        rules(&back),
+        [&rules(&layout)[0], &second[0], &rules(&layout)[1], &second[1]].map(String::clone)
+    );
+
+    let (moved, report) = open("moved.drawio", file.replace(r#"x="680" y="0""#, r#"x="680" y="9""#));
+    assert!(!note(&report, "Loft's constraints no longer hold").is_empty(), "{file}");
+    assert_eq!(rules(&moved), rules(&layout));
+    let (start, end) = (file.find(r#"<object id="A""#).unwrap(), file.find(r#"<object id="B""#).unwrap());
+    let (rest, report) = open("cut.drawio", [&file[..start], &file[end..]].concat());
+    assert!(rest.check_count() == 0 && note(&report, "checks left out").contains("no shape A"), "{report:?}");
+}
+
 /// `loft release verify` rests on this.
 #[test]
 fn a_layout_file_gives_the_same_exports_as_its_layout_whichever_way_the_constraints_flow() {

@@ -38,8 +38,8 @@ pub async fn run(Args { target, from, to, limit, json }: Args) -> Result<ExitCod
 fn describe(differences: &Value) -> String {
     let mut parts = Vec::new();
     let mut summary = Vec::new();
-    for (what, detail) in [("shape", shape_detail as fn(&Value) -> String), ("constraint", constraint_detail)]
-    {
+    for what in ["shape", "constraint", "check"] {
+        let detail = if what == "shape" { shape_detail } else { constraint_detail };
         let counts = differences[format!("{what}_counts")].as_object().into_iter().flatten();
         let total: u64 = counts.clone().filter_map(|(_, count)| count.as_u64()).sum();
         let counts: Vec<String> = counts.map(|(how, count)| format!("{count} {how}")).collect();

@@ -8,6 +8,7 @@ type Change = { attribute: string; line: number; from: string; to: string };
 export type Report = {
   shapes: number;
   constraints: number;
+  checks: number;
   moved: number;
   updated: number | null;
   changes: Change[];
@@ -18,11 +19,12 @@ export type Report = {
 };
 export type Answer = { report: Report; fingerprint?: string; batch?: unknown; rejected?: string[] };
 
-function summary({ shapes, constraints, moved, updated }: Report): string {
+function summary({ shapes, constraints, checks, moved, updated }: Report): string {
   if (updated !== null) return `Updated ${count(updated, "value")}.`;
-  if (shapes + constraints === 0) return "Nothing was added.";
+  if (shapes + constraints + checks === 0) return "Nothing was added.";
   const moves = moved > 0 ? ` Of those, ${moved} moved their follower.` : "";
-  return `Added ${count(shapes, "shape")} and ${count(constraints, "constraint")}.${moves}`;
+  const also = checks > 0 ? ` Added ${count(checks, "check")}.` : "";
+  return `Added ${count(shapes, "shape")} and ${count(constraints, "constraint")}.${moves}${also}`;
 }
 
 function notesOf({ notes }: Report): Child {

@@ -16,7 +16,7 @@ const LAYOUT: &str = r#"{"shape":"A","kind":"box","w":100,"h":50}
 fn imported(options: &[&str]) -> Cluster {
     let cluster = Cluster::start(options);
     fs::write(beside(&cluster, "layout.jsonl"), LAYOUT).unwrap();
-    run(&cluster, "import layout.jsonl");
+    assert!(run(&cluster, "import layout.jsonl").contains("added 2 checks"));
     cluster
 }
 
@@ -94,6 +94,8 @@ fn a_release_needs_each_problem_accepted_and_records_them() {
     api.edit(json!({"op": "set", "values": {"A.h": 5, "B.x": 700}}));
     assert_eq!(json_of(&cluster, "release create r2")["accepted"], json!([]));
     assert_eq!(listed(&cluster, "--release r1 --json"), problems);
+    api.edit(json!({"op": "remove", "check": "level"}));
+    assert!(run(&cluster, "release compare r2 --site b").contains("B.y = A.y"));
     run(&cluster, "release export r1 -o r1.jsonl");
     output_of(offline(
         &cluster,
