@@ -10,10 +10,13 @@ use std::collections::BTreeSet;
 
 use loft_solver::{Attr, Clash, ClashKind, Con, Keep, RelationId, reference};
 
-use crate::{Id, Layout, MAX_NAMED};
+use crate::waiting::Obstacles;
+use crate::{Id, Layout};
 
+/// A place in the order: whether a constraint is pending, and its priority.
+pub(crate) type Order = (bool, Id);
 /// Constraints to try, by their place in the order.
-type Queue = BTreeSet<((bool, Id), Con)>;
+type Queue = BTreeSet<(Order, Con)>;
 
 impl Layout {
     pub(crate) fn find_constraint(&self, id: Id) -> Option<Con> {
@@ -154,11 +157,12 @@ impl Layout {
 
     /// Tries every waiting constraint again, and some that were set aside, after any change in the order.
     pub(crate) fn retry_all(&mut self, aside: &[Con]) {
+        self.waiting.forget_shared();
         let queue = self.waiting.keys().chain(aside).map(|&con| (self.order(con), con)).collect();
         self.drain(queue);
     }
 
-    fn order(&self, con: Con) -> (bool, Id) {
+    fn order(&self, con: Con) -> Order {
         let id = self.solver.priority(con);
         (self.is_unjudged(id), id)
     }
@@ -172,14 +176,16 @@ impl Layout {
 
     fn try_to_activate(&mut self, con: Con, queue: &mut Queue) {
         if !self.unwritten_in(con).is_empty() {
-            self.waiting.insert(con, Clash { kind: ClashKind::Conflict, with: Vec::new() });
+            self.waiting.insert(con, Clash { kind: ClashKind::Conflict, with: Vec::new() }, Order::default());
             return;
         }
-        while let Err(mut clash) = self.solver.activate(con) {
-            let last = self.put_last_first(&mut clash.with);
+        if let Some(obstacles) = self.waiting.routes.closed_by(&self.solver, con, |con| self.order(con)) {
+            return self.waiting.insert_with_many(con, &obstacles);
+        }
+        while let Err(clash) = self.solver.activate(con) {
+            let last = self.orders(&clash.with).max();
             let Some(later) = last.filter(|last| last.0 > self.order(con)) else {
-                self.waiting.insert(con, clash);
-                return;
+                return self.waiting.insert(con, clash, last.map_or_else(Order::default, |last| last.0));
             };
             self.deactivate(later.1, None, queue);
             queue.insert(later);
@@ -192,20 +198,24 @@ impl Layout {
         queue.extend(freed.into_iter().map(|other| (self.order(other), other)));
     }
 
-    /// Moves to the front the constraints that a rejection would name: the last in order, since a newcomer's
-    /// clash is most likely with other newcomers. Returns the very last.
-    fn put_last_first(&self, cons: &mut [Con]) -> Option<((bool, Id), Con)> {
+    /// The places of many constraints in the order.
+    pub(crate) fn orders<'a>(&'a self, cons: &'a [Con]) -> impl Iterator<Item = (Order, Con)> + 'a {
         let first_unjudged = self.unjudged.keys().next();
-        let place = |&con: &Con| {
+        cons.iter().map(move |&con| {
             let id = self.solver.priority(con);
             ((first_unjudged.is_some_and(|&first| first <= id) && self.is_unjudged(id), id), con)
-        };
-        let mut places: Vec<_> = cons.iter().map(place).collect();
-        if places.len() > MAX_NAMED {
-            places.select_nth_unstable_by(MAX_NAMED, |one, other| other.cmp(one));
-            cons.iter_mut().zip(&places).for_each(|(con, place)| *con = place.1);
+        })
+    }
+
+    /// What keeps a constraint out, if it is waiting.
+    pub(crate) fn obstacles_of(&self, con: Con) -> Option<Clash> {
+        match self.waiting.get(&con)? {
+            Obstacles::Few(clash) => Some(clash.clone()),
+            Obstacles::Many => {
+                let attrs: Vec<Attr> = self.solver.terms(con).collect();
+                Some(self.solver.clash(&attrs, self.solver.adjustable(con)).expect("it does not fit"))
+            }
         }
-        places.into_iter().take(MAX_NAMED).max()
     }
 
     /// Checks that each waiting constraint really is kept out by active ones before it.
@@ -218,8 +228,10 @@ impl Layout {
                     && self.order(other) < self.order(con)
             };
             let with: Vec<Con> = active.iter().copied().filter(is_obstacle).collect();
-            let named = self.waiting.get(&con).map_or(&[][..], |obstacles| &obstacles.named);
-            let ahead = named.iter().all(|other| with.contains(other));
+            let ahead = match self.waiting.get(&con) {
+                Some(Obstacles::Few(clash)) => clash.with.len() == with.len(),
+                _ => true,
+            };
             let all: Vec<_> = with.iter().chain([&con]).map(|&con| self.solver.to_reference(con)).collect();
             let clashes = ahead && reference::check(self.solver.attribute_slots(), &all).is_err();
             if !clashes && self.unwritten_in(con).is_empty() {

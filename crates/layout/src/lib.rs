@@ -41,6 +41,7 @@ mod problems;
 mod records;
 mod registry;
 mod request;
+mod routes;
 mod ruling;
 mod shapes;
 mod size;

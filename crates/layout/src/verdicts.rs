@@ -5,7 +5,9 @@
 use loft_solver::{ClashKind, Con};
 use serde::{Deserialize, Serialize};
 
-use crate::{Id, Layout, Reason, Rejection, Ruling, Standing, Verdict, Verdicts, Writer, WrittenBy};
+use crate::{
+    Id, Layout, MAX_NAMED, Reason, Rejection, Ruling, Standing, Verdict, Verdicts, Writer, WrittenBy,
+};
 
 /// The reserved writer that stands for every author who has stayed away.
 const NOBODY: Writer = Writer(0);
@@ -93,8 +95,14 @@ impl Layout {
 
     /// Why a constraint is waiting, if it is.
     pub(crate) fn clash(&self, con: Con) -> Option<Rejection> {
-        let clash = self.waiting.get(&con)?;
-        let mut with = clash.named.clone();
+        let clash = self.obstacles_of(con)?;
+        // A newcomer's clash is most likely with other newcomers, so the last in order are named.
+        let (mut orders, more) =
+            (Vec::from_iter(self.orders(&clash.with)), clash.with.len().saturating_sub(MAX_NAMED));
+        if more > 0 {
+            orders.select_nth_unstable(more);
+        }
+        let mut with: Vec<Con> = orders[more..].iter().map(|&(_, other)| other).collect();
         with.sort_unstable_by_key(|&other| self.solver.priority(other));
         Some(Rejection {
             id: self.solver.priority(con),
@@ -105,7 +113,7 @@ impl Layout {
                 ClashKind::Conflict => Reason::Conflict,
             },
             with: with.into_iter().map(|other| self.constraint_name(other).into_owned()).collect(),
-            more: clash.more,
+            more,
         })
     }
 

@@ -1,7 +1,7 @@
 //! The constraints that do not fit, and what keeps each of them out.
 //!
-//! Each holds at most [`MAX_NAMED`] of its obstacles. Those of all the longer lists share one set, so a thousand
-//! definitions that wait on a long loop take little more memory than one.
+//! Each holds at most [`MAX_NAMED`] of its obstacles. Those of all the longer lists share one set, and the loops among
+//! them are remembered. So a thousand definitions that wait on a long loop take little more memory or time than one.
 
 use std::collections::BTreeMap;
 
@@ -9,36 +9,55 @@ use fixedbitset::FixedBitSet;
 use loft_solver::{Clash, ClashKind, Con};
 
 use crate::MAX_NAMED;
+use crate::constraints::Order;
+use crate::routes::Routes;
 
 #[derive(Clone)]
-pub(crate) struct Obstacles {
-    pub kind: ClashKind,
-    pub named: Vec<Con>,
-    /// How many others there are.
-    pub more: usize,
+pub(crate) enum Obstacles {
+    /// All of them.
+    Few(Clash),
+    /// They are in the shared set, and are traced again if they are to be named.
+    Many,
 }
 
 #[derive(Clone, Default)]
 pub(crate) struct Waiting {
     entries: BTreeMap<Con, Obstacles>,
-    /// At least the obstacles that no entry names.
-    unnamed: FixedBitSet,
+    /// At least the obstacles of each entry that has many, and the constraints on every route.
+    shared: FixedBitSet,
+    pub routes: Routes,
 }
 
 impl Waiting {
-    /// Names the first of the clash's constraints.
-    pub fn insert(&mut self, con: Con, Clash { kind, with }: Clash) {
-        let (named, unnamed) = with.split_at(with.len().min(MAX_NAMED));
-        self.unnamed.extend(unnamed.iter().map(|other| other.0 as usize));
-        self.entries.insert(con, Obstacles { kind, named: named.into(), more: unnamed.len() });
+    /// Takes all of a constraint's obstacles, of which none is later in order than `last`.
+    pub fn insert(&mut self, con: Con, clash: Clash, last: Order) {
+        if clash.with.len() <= MAX_NAMED {
+            self.entries.insert(con, Obstacles::Few(clash));
+            return;
+        }
+        if clash.kind == ClashKind::Cycle {
+            self.routes.add(&clash.with, last);
+        }
+        self.insert_with_many(con, &clash.with);
+    }
+
+    /// Takes those of a constraint's obstacles that are on no route.
+    pub fn insert_with_many(&mut self, con: Con, obstacles: &[Con]) {
+        self.shared.extend(obstacles.iter().map(|other| other.0 as usize));
+        self.entries.insert(con, Obstacles::Many);
     }
 
     pub fn remove(&mut self, con: &Con) -> Option<Obstacles> {
         let removed = self.entries.remove(con)?;
         if self.entries.is_empty() {
-            self.unnamed = FixedBitSet::new();
+            self.forget_shared();
         }
         Some(removed)
+    }
+
+    /// Every entry that has many obstacles must then be tried again.
+    pub fn forget_shared(&mut self) {
+        (self.shared, self.routes) = Default::default();
     }
 
     pub fn get(&self, con: &Con) -> Option<&Obstacles> {
@@ -51,15 +70,18 @@ impl Waiting {
 
     /// Whether an active constraint may be one of those that keep a waiting one out.
     pub fn may_hold(&self, obstacles: &Obstacles, active: Con) -> bool {
-        obstacles.named.contains(&active) || obstacles.more > 0 && self.unnamed.contains(active.0 as usize)
+        match obstacles {
+            Obstacles::Few(clash) => clash.with.contains(&active),
+            Obstacles::Many => self.shared.contains(active.0 as usize),
+        }
     }
 
     /// Those that may fit now that a constraint is no longer active. They must all be tried again.
     pub fn freed_by(&mut self, con: Con) -> Vec<Con> {
         let freed = self.entries.iter().filter(|(_, obstacles)| self.may_hold(obstacles, con));
         let freed = freed.map(|(&other, _)| other).collect();
-        if self.unnamed.contains(con.0 as usize) {
-            self.unnamed.clear();
+        if self.shared.contains(con.0 as usize) {
+            self.forget_shared();
         }
         freed
     }

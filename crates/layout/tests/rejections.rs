@@ -89,13 +89,23 @@ fn a_rejection_that_was_stored_with_every_name_is_cut_down() {
 
 #[test]
 fn definitions_that_wait_on_long_loops_take_effect_when_any_link_goes() {
-    for seed in 0..20 {
+    for seed in 0..60 {
         let (mut random, mut layout) = (ChaCha8Rng::seed_from_u64(seed), chain(300, 150));
         let start = layout.clone();
         edit(&mut layout, 2, 10, &link("bridge", 150, 149));
-        for writer in 10..20 {
+        for writer in 10..30 {
             let (to, from) = (random.random_range(0..140), random.random_range(160..300));
-            layout.apply(&edit(&mut start.clone(), writer, 20, &link(&format!("w{writer}"), to, from)));
+            let (to, from) = if random.random_ratio(1, 4) { (from, to) } else { (to, from) };
+            let forms = ["SA.x = SB.right", "SA.w := SB.x", "SA.x := SB.x", "SA.y := SB.x", "SA.w = SB.w"];
+            let eq = forms
+                .choose(&mut random)
+                .unwrap()
+                .replace('A', &to.to_string())
+                .replace('B', &from.to_string());
+            let time_us = random.random_range(8..40);
+            layout.apply(&edit(&mut start.clone(), writer, time_us, &define(&format!("w{writer}"), &eq)));
+            layout.solve();
+            layout.self_check().unwrap();
         }
         for at in rand::seq::index::sample(&mut random, 140, 8) {
             let constraint = format!("c{}", at + 1 + at % 2 * 155);

@@ -51,7 +51,10 @@ impl Solver {
         for _ in 0..shorter_than {
             if let Some(end) = level.clone().find(|&index| ends.contains(&reached[index].0)) {
                 let back = std::iter::successors(Some(end), |&index| Some(reached[index].1 as usize));
-                return Some(back.take_while(|&index| index != 0).map(|index| reached[index].2).collect());
+                let mut path: Vec<u32> =
+                    back.take_while(|&index| index != 0).map(|index| reached[index].2).collect();
+                path.reverse();
+                return Some(path);
             }
             for index in level.clone() {
                 for (term, constraint) in self.graph.terms_at(reached[index].0) {

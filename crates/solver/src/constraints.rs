@@ -26,7 +26,8 @@ pub enum ClashKind {
 pub struct Clash {
     /// The rule that it would break.
     pub kind: ClashKind,
-    /// Active constraints that are enough, by themselves, to keep it out. No fewer of them would be.
+    /// Active constraints that are enough, by themselves, to keep it out. No fewer of them would be. A cycle's
+    /// are in order, from an attribute that it may adjust round to another that it names.
     pub with: Vec<Con>,
 }
 
