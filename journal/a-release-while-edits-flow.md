@@ -54,3 +54,14 @@ except the clone, which holds up settlement and nothing else.
 - The first comparison listed the first N differences. Under load those were all removals and additions, and none of the 125,865 moves
   showed. The limit is now for each kind.
 - It also wrote out 1.4 million equations to compare them. A definition never changes, so only those that one side lacks need it.
+
+## Many at once
+
+A server kept two clones of the trailing copy waiting, and dropped the oldest at a third point, whose release then waited 90 s for a
+finding that never came. A longer queue would cost a whole layout for each release, and making releases take turns would need a lock
+across sites. But a later point has all that an earlier one has, so a server now keeps only the newest, and answers for a point with all
+its findings from there on. Servers may skip different points; the leader takes the earliest ruling at which enough agree, and all
+of them examine the last.
+
+Nine releases asked for at once, three at each site, were then all made within 5.0 s (50,000 shapes, the development build, nine
+servers on one 32-core machine at a load average of about 145).
