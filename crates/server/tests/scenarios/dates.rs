@@ -1,9 +1,11 @@
 //! Dates and ages, which no one site's clocks can push.
 
+use loft_layout::Standing;
 use loft_server::{Calendar, Notice};
 
+use crate::arbiter::linked;
 use crate::cluster::{Cluster, SECOND};
-use crate::copy::{create, set};
+use crate::copy::{create, define, set};
 
 const YEAR: u64 = 365 * 24 * 3600 * SECOND;
 
@@ -54,4 +56,24 @@ fn a_site_with_every_clock_wrong_goes_by_the_others() {
     cluster.nodes[3].clock_error_us = YEAR;
     cluster.run(2 * SECOND);
     assert_dates_are_right(&cluster, SECOND);
+}
+
+#[test]
+fn a_rejection_whose_author_has_gone_leaves_the_snapshot_when_it_is_really_old() {
+    let (mut cluster, west, east) = linked(|config| {
+        (config.retire_after_us, config.keep_rejections_us) = (2 * SECOND, 30 * SECOND);
+    });
+    cluster.edit(west, define("bc", "C.x = B.x"));
+    cluster.edit(east, define("ca", "C.x = A.x"));
+    cluster.assert_agreed(&[west, east]);
+    let id = cluster.copies[west].verdicts.iter().find(|it| it.rejection.is_some()).unwrap().id;
+    let mut standing_after = |wait_us| {
+        let (other, ahead_us) = (cluster.open(1), cluster.time_us() + YEAR);
+        cluster.copies[other].author(ahead_us, &set("A.y", 1));
+        cluster.run(wait_us);
+        let newcomer = cluster.open(1);
+        cluster.copies[newcomer].layout.standing(id)
+    };
+    assert!(matches!(standing_after(10 * SECOND), Standing::Rejected(_)));
+    assert_eq!(standing_after(30 * SECOND), Standing::Gone);
 }
