@@ -44,7 +44,7 @@ fn the_longest_id_made_twice_at_once_shows_as_two_that_can_be_made_again() {
 
 #[test]
 fn a_full_layout_refuses_growth_takes_all_else_and_still_opens_when_others_overfill_it() {
-    let text = |length| Value::Text("x".repeat(length).into());
+    let text = |length| Value::Text("x".repeat(length));
     let labelled = |index: usize| Request::Create {
         shape: format!("S{index}"),
         kind: "box".into(),
