@@ -160,18 +160,33 @@ scenario("a redone deletion frees a pipe where the first did", { layout: piped }
   await ann.has({ "P.y1": 380, "P.y2": 380 });
 });
 
-scenario("an author whose edit is overridden is told", { layout }, async ({ ann, bob }) => {
-  await ann.setOnline(false);
-  await ann.move("A", [50, 0]);
-  await ann.has({ "A.x": 500 });
-  // Which is later depends on two clocks, so either may win.
-  await bob.move("A", [150, 0]);
-  await bob.sync();
-  await ann.setOnline(true);
-  await ann.sync();
-  const [x] = await ann.values("A.x");
-  await bob.has({ "A.x": x });
-  await (x === 600 ? ann : bob).wasTold(/A colleague changed A at the same time/);
+scenario("Escape in a drag keeps what a colleague set meanwhile", { layout }, async ({ ann, bob }) => {
+  await bob.select("A");
+  await ann.drag("A", [40, 20], async () => {
+    await bob.has({ "A.x": 490, "A.y": 170 });
+    await bob.enter("attr-x", "600");
+    await ann.has({ "A.x": 600 });
+    await ann.press("Escape");
+  });
+  await bob.has({ "A.x": 600, "A.y": 150 });
+});
+
+scenario("two undos of one deletion leave one shape", { layout: linked }, async ({ ann, bob, cluster }) => {
+  for (const tab of [ann, bob]) await tab.setOnline(false);
+  for (const tab of [ann, bob]) {
+    await tab.select("A");
+    await tab.press("Delete");
+    await tab.has({ "A.x": null });
+    await tab.undo();
+    await tab.has({ "A.x": 450 });
+  }
+  for (const tab of [ann, bob]) await tab.setOnline(true);
+  await Promise.any([ann, bob].map((tab) => tab.wasTold(/brought A back too/)));
+  for (const tab of [ann, bob]) await tab.sync();
+  assert.deepEqual(
+    (await (await cluster.native(2)).export()).map((line) => line.shape ?? line.eq),
+    ["B", "A", "B.x = A.right + 170"],
+  );
 });
 
 scenario(

@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
-use loft_layout::{DecodeError, Edit, Layout, Priority, Refusal, Request, Writer};
+use loft_layout::{DecodeError, Edit, Layout, Priority, Refusal, Request, Sight, Watch, Writer};
 use loft_wire::{ToCopy, Vector};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -39,6 +39,9 @@ pub struct LocalCopy {
     pub(crate) last_seq: u64,
     pub(crate) outbox: Outbox,
     pub(crate) own: Own,
+    pub(crate) watch: Watch,
+    /// When losses were last looked for.
+    pub(crate) reviewed_us: u64,
     pub(crate) syncs: Syncs,
     pub(crate) parting: Parting,
     /// The edits that were reported as unconfirmed. So is one that names what they make.
@@ -86,6 +89,8 @@ impl LocalCopy {
             last_seq: 0,
             own: Own::new(outbox.writers()),
             outbox,
+            watch: Watch::default(),
+            reviewed_us: now_us,
             syncs: Syncs::default(),
             parting: Parting::No,
             unconfirmed: BTreeSet::new(),
@@ -108,9 +113,20 @@ impl LocalCopy {
 
     /// Applies and solves an edit here, and queues it to be saved.
     pub fn edit(&mut self, now_us: u64, request: &Request) -> Result<Applied, Refusal> {
+        self.edit_from(now_us, request, None)
+    }
+
+    /// The same, for a step of a gesture that was worked out from an earlier [sight](Layout::sight) of the layout.
+    pub fn edit_from(
+        &mut self,
+        now_us: u64,
+        request: &Request,
+        sight: Option<&Sight>,
+    ) -> Result<Applied, Refusal> {
         self.clock.watch(now_us);
         self.check_room(request)?;
-        let authored = self.layout.author(self.writer, self.server_time(now_us), request)?;
+        let stamp = (self.writer, self.outbox.last_ticket() + 1, self.server_time(now_us));
+        let authored = self.watch.author(&mut self.layout, stamp, request, sight)?;
         let edit = Bytes::from(authored.edit.encode());
         let ticket = self.outbox.push(&authored.edit, edit.clone());
         self.own.await_verdicts(&authored.edit);
@@ -197,7 +213,7 @@ impl LocalCopy {
             self.disconnect("the copy is going back to a relay".into());
             self.dialer.return_to_relays(now_us, &mut self.random);
         }
-        self.own.report_overrides(now_us, &mut self.layout, &mut self.events);
+        self.look_for_losses(now_us);
         let store = self.outbox.take_store(now_us >= self.tidy_us, || joined(&self.vector, &self.needs));
         self.actions.extend(store.map(Action::Store));
         if self.connection.is_some() {

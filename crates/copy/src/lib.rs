@@ -25,6 +25,7 @@ mod connection;
 mod copy;
 mod courtesy;
 mod dialer;
+mod losses;
 mod outbox;
 mod output;
 mod own;

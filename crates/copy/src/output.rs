@@ -1,7 +1,7 @@
 //! What a copy asks its driver to do, and what it tells its user.
 
 use bytes::Bytes;
-use loft_layout::{Edit, Verdict, Writer};
+use loft_layout::{Edit, Loss, Verdict, Writer};
 use loft_wire::Vector;
 use serde::{Deserialize, Serialize};
 
@@ -114,13 +114,8 @@ pub enum Event {
         /// Whether this copy made the definition.
         own: bool,
     },
-    /// Another writer outranked some of an own edit's writes before, or just after, it was saved.
-    Overridden {
-        /// The own edit.
-        ticket: u64,
-        /// The attributes.
-        attributes: Vec<String>,
-    },
+    /// Own work, or a colleague's, fell to an edit whose author had not seen it.
+    Lost(Box<Loss>),
     /// An edit from another copy is applied.
     Applied {
         /// Its writer.

@@ -1,14 +1,10 @@
-//! What an author is still owed about its edits once they are made: verdicts, and word of overrides.
+//! What an author is still owed about its edits once they are made: verdicts.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use loft_layout::{Edit, Id, Layout, Op, Rejection, Standing, Verdict, Writer, WrittenBy};
 
 use crate::Event;
-use crate::outbox::Unsaved;
-
-/// An edit that outranks an own one within this time of its saving counts as concurrent with it.
-const OVERRIDE_WINDOW_US: u64 = 300_000;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Own {
@@ -16,8 +12,6 @@ pub(crate) struct Own {
     restored: Vec<Writer>,
     /// Own definitions without a verdict, and their names.
     definitions: BTreeMap<Id, String>,
-    /// Edits saved within the window, each with the time at which the window ends.
-    watched: VecDeque<(u64, Unsaved)>,
 }
 
 impl Own {
@@ -64,23 +58,5 @@ impl Own {
             events.push_back(Event::Verdict { verdict, own: true });
             false
         });
-    }
-
-    pub(crate) fn watch(&mut self, now_us: u64, edit: Unsaved) {
-        self.watched.push_back((now_us + OVERRIDE_WINDOW_US, edit));
-    }
-
-    pub(crate) fn report_overrides(
-        &mut self,
-        now_us: u64,
-        layout: &mut Layout,
-        events: &mut VecDeque<Event>,
-    ) {
-        while let Some((_, edit)) = self.watched.pop_front_if(|(end_us, _)| *end_us <= now_us) {
-            let attributes = layout.overridden(&edit.decode());
-            if !attributes.is_empty() {
-                events.push_back(Event::Overridden { ticket: edit.ticket, attributes });
-            }
-        }
     }
 }

@@ -7,11 +7,10 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use loft_layout::{Edit, Layout, Ruling, Verdict, Writer};
+use loft_layout::{Edit, Layout, Ruling, Verdict, Watch, Writer};
 use loft_wire::{FeedItem, Last, Position, Tally, ToCopy, Vector};
 
 use crate::connection::{Connection, Failure};
-use crate::outbox::Unsaved;
 use crate::twins::{PARTING_SYNC, Parting};
 use crate::wait::Phase;
 use crate::{Event, LocalCopy};
@@ -71,10 +70,17 @@ impl LocalCopy {
                 for item in &items {
                     // The snapshot may be older than the copy, which has then reported some of these.
                     let is_news = vector.rulings >= self.vector.rulings;
-                    merge(layout, vector, item, &edits_in(item)?, |merged| match merged {
-                        Merged::Verdict(verdict) if is_news => verdicts.push(verdict),
-                        _ => {}
-                    })?;
+                    merge(
+                        layout,
+                        &mut Watch::default(),
+                        vector,
+                        item,
+                        &edits_in(item)?,
+                        |merged| match merged {
+                            Merged::Verdict(verdict) if is_news => verdicts.push(verdict),
+                            _ => {}
+                        },
+                    )?;
                 }
             }
             (ToCopy::CaughtUp, _) => self.become_live(now_us, reload.take())?,
@@ -122,6 +128,7 @@ impl LocalCopy {
             }
             ToCopy::Synced { id } if self.syncs.answer(id) => {
                 self.set_cut_off(false);
+                self.report_losses(now_us);
                 self.events.push_back(Event::Synced { id });
             }
             ToCopy::Mark { id, slice }
@@ -158,9 +165,9 @@ impl LocalCopy {
         if let FeedItem::Patch { tally, .. } = item {
             return self.patch(now_us, item, tally);
         }
-        let LocalCopy { layout, vector, own, events, config, connection, .. } = self;
+        let LocalCopy { layout, watch, vector, own, events, config, connection, .. } = self;
         let mut saved = Vec::new();
-        merge(layout, vector, item, edits, |merged| match merged {
+        merge(layout, watch, vector, item, edits, |merged| match merged {
             Merged::Edit { writer, seq, bytes, fresh } => {
                 if fresh && config.report_applied {
                     events.push_back(Event::Applied { writer, seq });
@@ -179,13 +186,14 @@ impl LocalCopy {
 
     /// Merges a patch in place, beside the unsaved edits.
     fn patch(&mut self, now_us: u64, item: &FeedItem, tally: &Tally) -> Result<(), Failure> {
-        merge(&mut self.layout, &mut self.vector, item, &[], |_| {})
+        merge(&mut self.layout, &mut self.watch, &mut self.vector, item, &[], |_| {})
             .inspect_err(|_| self.wants_snapshot = true)?;
         let writers = self.connection().writers.clone();
         let reached =
             writers.iter().try_for_each(|(it, _)| self.reach(now_us, *it, tally.writers.last(it.get())));
         self.events.push_back(Event::Patched);
         self.own.recover_verdicts(&self.layout, &[], &mut self.events);
+        self.report_losses(now_us);
         reached
     }
 
@@ -203,6 +211,7 @@ impl LocalCopy {
         }
         if std::mem::replace(&mut self.connection().phase, Phase::Live) != Phase::Live {
             self.outbox.connect();
+            self.report_losses(now_us);
             self.events.push_back(Event::Connected { server: self.dialer.server() });
         }
         Ok(())
@@ -214,6 +223,7 @@ impl LocalCopy {
         let mut overturned = reload.layout.rejected_since(&self.layout);
         overturned.retain(|late| verdicts.iter().all(|verdict| verdict.id != late.id));
         verdicts.append(&mut overturned);
+        self.watch.lose_track(&mut self.layout);
         (self.layout, self.vector) = (reload.layout, reload.vector);
         self.syncs.loaded(reload.is_provisional);
         (self.wants_snapshot, self.checked_us) = (false, now_us);
@@ -222,7 +232,7 @@ impl LocalCopy {
         let (withdrawn, examined) = self.examine_unsaved(now_us);
 
         let open = self.outbox.edits().iter().filter(|edit| edit.is_open());
-        let edits: Vec<Edit> = open.map(Unsaved::decode).collect();
+        let (edits, tickets): (Vec<Edit>, Vec<u64>) = open.map(|edit| (edit.decode(), edit.ticket)).unzip();
         if std::mem::replace(&mut self.ready, true) {
             self.events.push_back(Event::Reloaded);
             for verdict in verdicts {
@@ -234,10 +244,11 @@ impl LocalCopy {
         }
         self.report_finished(now_us);
 
-        for edit in &edits {
-            self.layout.apply(edit);
+        for (edit, ticket) in edits.iter().zip(tickets) {
+            self.watch.reapply(&mut self.layout, edit, ticket);
             self.own.await_verdicts(edit);
         }
+        self.report_losses(now_us);
         result.and(examined)
     }
 
@@ -262,6 +273,7 @@ fn edits_in(item: &FeedItem) -> Result<Vec<Edit>, Failure> {
 /// Applies one feed item, with its edits, and does not solve. The vector passes it only if all of it could be read.
 fn merge<'a>(
     layout: &mut Layout,
+    watch: &mut Watch,
     vector: &mut Vector,
     item: &'a FeedItem,
     edits: &[Edit],
@@ -270,7 +282,12 @@ fn merge<'a>(
     match item {
         FeedItem::Batch { edits: encoded, .. } => {
             for (bytes, edit) in encoded.iter().zip(edits) {
-                report(Merged::Edit { writer: edit.writer, seq: edit.seq, bytes, fresh: layout.apply(edit) });
+                report(Merged::Edit {
+                    writer: edit.writer,
+                    seq: edit.seq,
+                    bytes,
+                    fresh: watch.apply(layout, edit),
+                });
             }
         }
         FeedItem::Ruling { number, .. } if *number > vector.rulings + 1 => {
@@ -286,7 +303,7 @@ fn merge<'a>(
         }
         FeedItem::Ruling { .. } => {}
         FeedItem::Patch { patch, .. } => {
-            layout.merge(patch).map_err(|error| format!("bad patch: {error}"))?;
+            watch.merge(layout, patch).map_err(|error| format!("bad patch: {error}"))?;
             layout.forget_retired(|_| false);
         }
     }

@@ -80,9 +80,6 @@ impl LocalCopy {
                 continue;
             }
             self.events.push_back(Event::Saved { ticket: edit.ticket, writer: edit.writer, seq: edit.seq });
-            if self.ready {
-                self.own.watch(now_us, edit);
-            }
         }
     }
 

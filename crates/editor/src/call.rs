@@ -156,6 +156,9 @@ enum Op {
     Fix {
         index: usize,
     },
+    TakeBack {
+        text: String,
+    },
     Undo,
     Redo,
 }
@@ -255,6 +258,7 @@ impl Editor {
             }
             Op::Watch => json!(self.watch(host)),
             Op::Fix { index } => json!(self.fix(host, index)),
+            Op::TakeBack { text } => json!(self.take_back(host, &text)),
             Op::Undo => json!(self.travel(host, Way::Undo)),
             Op::Redo => json!(self.travel(host, Way::Redo)),
         }

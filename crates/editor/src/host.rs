@@ -1,6 +1,6 @@
 //! Whatever holds the layout that an editor works on.
 
-use loft_layout::{Edit, Layout, Refusal, Request, Writer};
+use loft_layout::{Edit, Layout, Refusal, Request, Sight, Watch, Writer};
 
 /// The owner of a layout.
 pub trait Host {
@@ -8,7 +8,15 @@ pub trait Host {
     fn layout(&self) -> &Layout;
 
     /// Applies and solves an edit, and says which writer made it.
-    fn edit(&mut self, request: &Request) -> Result<Writer, Refusal>;
+    fn edit(&mut self, request: &Request) -> Result<Writer, Refusal> {
+        self.edit_from(request, None)
+    }
+
+    /// The same, for an edit that was worked out from an earlier sight of the layout.
+    fn edit_from(&mut self, request: &Request, sight: Option<&Sight>) -> Result<Writer, Refusal>;
+
+    /// What it knows of its own edits' fate.
+    fn watch(&self) -> &Watch;
 
     /// Says why an edit would be refused, if it would, and changes nothing.
     fn rehearse(&mut self, request: &Request) -> Result<(), Refusal>;
@@ -20,13 +28,18 @@ pub struct Solo {
     pub layout: Layout,
     /// The edits made so far, for the caller to take.
     pub edits: Vec<Edit>,
+    /// Apply others' edits through this, to find the losses.
+    pub watch: Watch,
+    /// Its clock.
+    pub now_us: u64,
     writer: Writer,
 }
 
 impl Solo {
     /// An empty layout, and a writer made from `seed`.
     pub fn new(seed: u64) -> Self {
-        Self { layout: Layout::new(), edits: Vec::new(), writer: Writer::from_random(seed) }
+        let (layout, edits, watch, now_us) = Default::default();
+        Self { layout, edits, watch, now_us, writer: Writer::from_random(seed) }
     }
 }
 
@@ -35,9 +48,14 @@ impl Host for Solo {
         &self.layout
     }
 
-    fn edit(&mut self, request: &Request) -> Result<Writer, Refusal> {
-        self.edits.push(self.layout.author(self.writer, 0, request)?.edit);
+    fn edit_from(&mut self, request: &Request, sight: Option<&Sight>) -> Result<Writer, Refusal> {
+        let stamp = (self.writer, 0, self.now_us);
+        self.edits.push(self.watch.author(&mut self.layout, stamp, request, sight)?.edit);
         Ok(self.writer)
+    }
+
+    fn watch(&self) -> &Watch {
+        &self.watch
     }
 
     fn rehearse(&mut self, request: &Request) -> Result<(), Refusal> {

@@ -105,8 +105,8 @@ impl Editor {
 
     /// Makes an edit as part of the open step of the history.
     fn edit(&mut self, host: &mut impl Host, request: &Request) -> Result<(), Refusal> {
-        let before = self.history.before(host.layout(), request);
-        let writer = host.edit(request)?;
+        let before = self.history.before(host.layout(), request, &self.writers);
+        let writer = host.edit_from(request, self.history.sight())?;
         if !self.writers.contains(&writer) {
             self.writers.push(writer);
         }

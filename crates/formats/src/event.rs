@@ -2,7 +2,7 @@
 //!
 //! An `id` is the JSON text of the request's own `id`, which is repeated untouched.
 
-use loft_layout::{Layout, Problem, Reason, Refusal, Request, Value, Verdict};
+use loft_layout::{Cause, Layout, Loss, Problem, Reason, Refusal, Request, Value, Verdict};
 
 use crate::{FormatError, ObjectWriter};
 
@@ -53,6 +53,24 @@ pub fn unconfirmed(restated: &[Result<Request, String>]) -> ObjectWriter {
     let edits: Vec<String> = restated.iter().flatten().map(crate::edit_json).collect();
     let left_out: Vec<&String> = restated.iter().filter_map(|it| it.as_ref().err()).collect();
     plain("unconfirmed", None).raw("edits", &format!("[{}]", edits.join(","))).field("left_out", &left_out)
+}
+
+/// Work that fell to an edit whose author had not seen it. `id` is that of the own edit.
+pub fn loss(loss: &Loss, id: Option<&str>) -> ObjectWriter {
+    let name = match loss.cause {
+        Cause::Overridden => "overridden",
+        Cause::Overwrote => "overwrote",
+    };
+    let lost = loss.attributes();
+    let event = plain(name, id)
+        .field("attrs", &lost.iter().map(|(name, _)| name).collect::<Vec<_>>())
+        .field("shape", &loss.shape)
+        .field("deleted", &loss.deleted)
+        .raw("lost", &ObjectWriter::default().values(&lost).finish())
+        .field("constraints", &loss.constraints)
+        .field("writer", &loss.colleague.map(|writer| format!("{:x}", writer.get())))
+        .field("sure", &loss.sure);
+    event.raw("restore", &loss.request().map_or("null".into(), |request| crate::edit_json(&request)))
 }
 
 /// The values of some attributes, each once, with `null` for those that the layout lacks.

@@ -134,6 +134,7 @@ impl Layout {
                 }
             }
             Op::Uncheck { check } => self.checks.remove_with(check.resolve(edit)),
+            Op::Saw { .. } => {}
         }
     }
 

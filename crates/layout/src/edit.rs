@@ -96,6 +96,10 @@ pub enum Op {
     Check { name: Box<str>, rule: Box<Template>, shapes: Box<[Ref]>, gap: i64 },
     /// Removes a check.
     Uncheck { check: Ref },
+    /// Says that the author had seen an edit, whose write this one displaces or whose check it deletes.
+    /// That edit is `age_us` older, and
+    /// its writer's number ends in the byte `tag`. These come last.
+    Saw { age_us: u64, tag: u8 },
 }
 
 impl Op {
@@ -110,7 +114,7 @@ impl Op {
                     && values.len() == Field::standard(kind).len()
                     && values.iter().all(fits)
             }
-            Self::Template(_) => true,
+            Self::Template(_) | Self::Saw { .. } => true,
             Self::Define { name, shapes, gap, .. } | Self::Check { name, shapes, gap, .. } => {
                 is_name(name) && shapes.iter().all(past) && loft_solver::in_range(*gap)
             }
@@ -192,7 +196,7 @@ impl Edit {
                     note(constraint);
                     keep.iter().for_each(|keep| note(&keep.shape));
                 }
-                Op::Create { .. } | Op::Template(_) | Op::Heard { .. } => {}
+                Op::Create { .. } | Op::Template(_) | Op::Heard { .. } | Op::Saw { .. } => {}
             }
         }
         latest.into_iter().collect()

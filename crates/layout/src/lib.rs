@@ -33,6 +33,7 @@ mod field;
 mod forms;
 mod identities;
 mod keeps;
+mod losses;
 mod misfits;
 #[cfg(feature = "model")]
 pub mod model;
@@ -66,6 +67,7 @@ pub use equation::{
 pub use equation::{NormalForm, adds_constant, plain_equation};
 pub use field::Field;
 pub use loft_solver::{MAX_LENGTH, MAX_TEXT_BYTES, Priority, format_mm};
+pub use losses::{Cause, Loss, Sight, Watch};
 pub use patch::Base;
 pub use problems::{Problem, ProblemKind};
 pub use request::{Reason, Refusal, Request};

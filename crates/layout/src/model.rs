@@ -220,7 +220,7 @@ impl Model {
                     self.checks.retain(|_, shapes| !shapes.contains(&shape));
                     self.writes.retain(|place, _| place.0 != shape);
                 }
-                Op::Write { .. } | Op::Define { .. } | Op::Heard { .. } => {}
+                Op::Write { .. } | Op::Define { .. } | Op::Heard { .. } | Op::Saw { .. } => {}
             }
         }
     }

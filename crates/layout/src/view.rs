@@ -14,7 +14,7 @@ pub use self::inspect::{AttributeView, attributes_in, rename_shapes};
 pub use self::trace::Reach;
 use crate::equation::{Slotted, split_attribute};
 use crate::field::shorthand;
-use crate::{Edit, Field, Id, Layout, Op, Template, Value, WrittenBy, attribute_name};
+use crate::{Field, Id, Layout, Template, Value, attribute_name};
 
 /// One shape.
 #[derive(Clone, Copy)]
@@ -208,21 +208,11 @@ impl Layout {
         self.constraints().filter(|constraint| constraint.output.is_some() && !constraint.holds()).count()
     }
 
-    /// The attributes that an applied edit wrote, and that another writer's later wish now holds elsewhere.
-    pub fn overridden(&mut self, edit: &Edit) -> Vec<String> {
-        let mut found = Vec::new();
-        for (priority, op) in edit.parts() {
-            if let Op::Write { shape, field, value } = op
-                && let Some(attr) = self.attr_of(shape.resolve(edit.priority()), field)
-                && self.shown(attr) != *value
-                && self
-                    .solver
-                    .taken_at(attr)
-                    .is_some_and(|wish| wish > priority && wish.writer() != edit.writer)
-            {
-                found.push(self.attr_name(attr));
-            }
-        }
-        found
+    pub(crate) fn equation_of(&self, con: Con) -> String {
+        ConstraintView { layout: self, con, output: None }.eq()
+    }
+
+    pub(crate) fn attribute_view(&self, attr: Attr) -> AttributeView<'_> {
+        AttributeView { layout: self, attr }
     }
 }

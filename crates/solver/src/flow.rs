@@ -3,6 +3,7 @@
 use rustc_hash::FxHashSet;
 
 use crate::bodies::towards_root;
+use crate::slab::NONE;
 use crate::{Attr, Con, Rank, Solver};
 
 /// Gives [`Solver::output`] for many constraints, paying for the depth of each rigid group once.
@@ -18,6 +19,24 @@ impl Solver {
     #[inline]
     pub fn adjustable(&self, con: Con) -> usize {
         self.graph.constraints[con.0].adjustable.into()
+    }
+
+    /// The sources of which one gives way if the attribute is written, as of the last solve. It takes a step for each
+    /// body on the way, and passes over those whose entries are in `visited`, to which it adds.
+    pub fn sources_behind(&self, attr: Attr, visited: &mut FxHashSet<Attr>) -> Vec<Attr> {
+        let Some(node) = self.node_of(attr) else { return vec![attr] };
+        let (graph, mut sources, mut stack) = (&self.graph, Vec::new(), vec![node]);
+        while let Some(node) = stack.pop() {
+            let body = &self.bodies.slab[graph.nodes[node].body];
+            if graph.is_locked(node) || !visited.insert(graph.nodes[body.entry].attr()) {
+                continue;
+            }
+            match body.driver {
+                NONE => sources.push(graph.nodes[body.entry].attr()),
+                driver => stack.extend(graph.adjustable(driver).filter(|&input| input != body.entry)),
+            }
+        }
+        sources
     }
 
     /// A reader of the plan as of the last solve.

@@ -5,12 +5,13 @@
 mod canvas;
 mod download;
 mod journal;
+mod losses;
 mod network;
 mod release;
 
 use loft_copy::{Config, LocalCopy};
 use loft_editor::{Editor, Host, Raster, Surface};
-use loft_layout::{Edit, Layout, Reason, Refusal, Request, Writer};
+use loft_layout::{Edit, Layout, Reason, Refusal, Request, Sight, Watch, Writer};
 use wasm_bindgen::prelude::*;
 
 pub use crate::journal::Journal;
@@ -39,8 +40,8 @@ pub struct Session {
     picture: loft_editor::Picture,
     /// The vector when the editor was last told of a change, encoded.
     seen: Vec<u8>,
-    /// When to look for deleted shapes among those that own edits changed.
-    review_us: Option<u64>,
+    /// The shapes that unsaved edits have changed, and that the page has been told of.
+    noted: losses::Noted,
 }
 
 /// A copy, with the time at which it was last called.
@@ -63,11 +64,15 @@ impl Host for Timed {
         self.release.as_ref().unwrap_or_else(|| self.copy.layout())
     }
 
-    fn edit(&mut self, request: &Request) -> Result<Writer, Refusal> {
+    fn edit_from(&mut self, request: &Request, sight: Option<&Sight>) -> Result<Writer, Refusal> {
         if self.release.is_some() {
             return Err(Refusal::new(Reason::Locked, "a release never changes"));
         }
-        Ok(self.copy.edit(self.now_us, request)?.writer)
+        Ok(self.copy.edit_from(self.now_us, request, sight)?.writer)
+    }
+
+    fn watch(&self) -> &Watch {
+        self.copy.watch()
     }
 
     fn rehearse(&mut self, request: &Request) -> Result<(), Refusal> {
@@ -108,7 +113,7 @@ impl Session {
             palette: loft_editor::Palette::default(),
             picture: loft_editor::Picture::default(),
             seen: Vec::new(),
-            review_us: None,
+            noted: losses::Noted::default(),
         })
     }
 

@@ -4,10 +4,7 @@ use loft_copy::{Action, Event, Link, Store};
 use serde_json::{Value as Json, json};
 use wasm_bindgen::prelude::*;
 
-use crate::{Host, Session, journal};
-
-/// A deletion that comes within this time of an own edit's saving counts as concurrent with it.
-const REVIEW_AFTER_US: u64 = 300_000;
+use crate::{Host, Session, journal, losses};
 
 /// Something for the page to do.
 #[wasm_bindgen(getter_with_clone)]
@@ -62,13 +59,7 @@ impl Session {
     /// When to call `advance` at the latest.
     #[wasm_bindgen(js_name = nextTimer)]
     pub fn next_timer(&self) -> Option<f64> {
-        self.copy
-            .copy
-            .next_timer()
-            .into_iter()
-            .chain(self.review_us)
-            .min()
-            .map(|time_us| time_us as f64 / 1000.0)
+        self.copy.copy.next_timer().map(|time_us| time_us as f64 / 1000.0)
     }
 
     /// Merges and solves all that is queued, and returns the events for the page as a JSON list.
@@ -85,11 +76,9 @@ impl Session {
             self.editor.layout_changed(self.copy.layout());
             events.push(json!({"type": "changed"}));
         }
-        // While edits are unsaved the copy may be behind, and their saving sets the time again.
-        if self.review_us.take_if(|time_us| *time_us <= now_us).is_some() && self.copy.copy.unsaved() == 0 {
-            let shapes = self.editor.take_deleted(self.copy.layout());
-            events.extend((!shapes.is_empty()).then(|| json!({"type": "deleted", "shapes": shapes})));
-        }
+        let doubles = self.editor.remove_doubles(&mut self.copy);
+        events.extend(doubles.map(|text| json!({"type": "doubles", "text": text})));
+        events.extend(self.noted.news(&self.copy.copy));
         Json::from(events).to_string()
     }
 
@@ -121,11 +110,11 @@ impl Session {
                 self.editor.hear(layout, &verdict);
                 return None;
             }
-            Event::Saved { .. } => {
-                self.review_us = Some(self.copy.now_us + REVIEW_AFTER_US);
+            Event::Lost(loss) => losses::describe(&loss),
+            Event::Saved { ticket, .. } => {
+                self.noted.saved(ticket);
                 return None;
             }
-            Event::Overridden { attributes, .. } => json!({"type": "overridden", "attributes": attributes}),
             Event::Synced { id } => json!({"type": "synced", "id": id}),
             Event::Checked { matched: false } => json!({"type": "mismatch"}),
             Event::Connected { server } => json!({"type": "connected", "server": server}),

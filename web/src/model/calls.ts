@@ -213,6 +213,8 @@ export type Calls = {
   removeCheck: [{ check: string }, boolean];
   watch: [None, boolean];
   fix: [{ index: number }, boolean];
+  /** Makes a loss's `restore`, and answers why any parts of it were refused. */
+  takeBack: [{ text: string }, string[]];
   /** These two answer what there is to say, if anything. */
   undo: [None, string | null];
   redo: [None, string | null];

@@ -2,6 +2,7 @@
 
 import type { Answer, Args, Kind, Op, Panel, Point, Rect, Shape, Wrong } from "./calls";
 import type { Camera, Insets } from "./camera";
+import type { Loss, Note } from "./losses";
 
 export type Tool = "select" | "hand" | Kind;
 
@@ -85,6 +86,8 @@ export type News = {
   hint: string;
   prompt: Prompt;
   notice: Notice;
+  losses: Loss[];
+  notes: Note[];
   /** Edits that were set aside have been made again, but for these changes. */
   rescued: string[];
   crash: string;

@@ -17,6 +17,7 @@ import { emptyState } from "./panels/empty";
 import { header } from "./panels/header";
 import { listenToDrops } from "./panels/import";
 import { inspector } from "./panels/inspector";
+import { lossList } from "./panels/losses";
 import { minimapCanvas, navigator } from "./panels/navigator";
 import { problemCard } from "./panels/problem";
 import { listenToPrompts } from "./panels/prompt";
@@ -70,8 +71,17 @@ async function open(): Promise<void> {
     nodes: neighbours,
   });
   // The panels are built while the worker connects. They hear none of its news before this task ends.
+  const losses = release ? [] : lossList(`loft/${cluster}/${layout}/${user.number}`);
   const bottom = h("div", { class: "bottom" }, toasts, release ? releaseBar(release.record) : toolbar());
-  cover.before(canvas, emptyState(), ...header(here, nodes), navigator(), inspector(), problemCard(), bottom);
+  cover.before(
+    canvas,
+    emptyState(),
+    ...header(here, nodes, ...losses),
+    navigator(),
+    inspector(),
+    problemCard(),
+    bottom,
+  );
   watchSignIn();
   guardAgainstEviction();
   await started;

@@ -1,6 +1,7 @@
 /** Drives the copy: its sockets, its timer and its store. Which server to use, and when, is the copy's business. */
 
 import type { Session, Task } from "loft-wasm";
+import type { Loss, Note } from "../model/losses";
 import type { Start, Status } from "../model/messages";
 import { Alarm } from "./alarm";
 import { Nodes, type SiteNodes } from "./nodes";
@@ -9,8 +10,9 @@ import type { Store } from "./store";
 
 export type CopyEvent =
   | { type: "ready" | "changed" | "mismatch" | "stranded" }
-  | { type: "overridden"; attributes: string[] }
-  | { type: "deleted"; shapes: string[] }
+  | { type: "lost"; loss: Loss }
+  | { type: "noted"; notes: Note[] }
+  | { type: "doubles"; text: string }
   | { type: "synced"; id: number }
   | { type: "connected"; server: number }
   | { type: "disconnected"; cause: string; permanent: boolean }

@@ -1,27 +1,19 @@
 /** What to say about the copy's events. */
 
+import type { Loss } from "../model/losses";
 import type { CopyEvent } from "./connection";
 import { tell } from "./page";
 
-/** The id in an attribute's name, such as `V1.x` or `'P-1'.y`. */
-function shapeOf(attribute: string): string {
-  const quoted = /^'((?:[^']|'')*)'/.exec(attribute);
-  return quoted ? quoted[1].replaceAll("''", "'") : attribute.slice(0, attribute.indexOf("."));
-}
-
-function listed(shapes: string[]): string {
-  return shapes.length === 1 ? shapes[0] : `${shapes[0]} and ${shapes.length - 1} more`;
-}
+/** The losses of one advance go to the page together. */
+const losses: Loss[] = [];
 
 export function announce(event: CopyEvent): void {
-  if (event.type === "overridden") {
-    const shapes = [...new Set(event.attributes.map(shapeOf))];
-    const text = `A colleague changed ${listed(shapes)} at the same time as you, and their change stands.`;
-    tell("notice", { key: "overridden", tone: "warning", text, shape: shapes[0] });
-  } else if (event.type === "deleted") {
-    const them = event.shapes.length === 1 ? "it" : "them";
-    const text = `A colleague deleted ${listed(event.shapes)}, so your change to ${them} is gone too.`;
-    tell("notice", { key: "deleted", tone: "warning", text });
+  if (event.type === "lost") {
+    if (losses.push(event.loss) === 1) queueMicrotask(() => tell("losses", losses.splice(0)));
+  } else if (event.type === "noted") {
+    tell("notes", event.notes);
+  } else if (event.type === "doubles") {
+    tell("notice", { key: "doubles", tone: "warning", text: event.text });
   } else if (event.type === "mismatch") {
     const text = "This copy differed from the server’s, and is reloading. Your edits are kept.";
     tell("notice", { key: "mismatch", tone: "warning", text });

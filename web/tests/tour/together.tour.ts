@@ -68,8 +68,10 @@ scenario("colleagues", { layout: plant, people: 3 }, async ({ ann, bob, cat }) =
   await bob.sync();
   await ann.setOnline(true);
   await ann.wasTold(/same time/);
-  await ann.undo();
   await shot(ann, "overridden");
+  await ann.the("losses-open").click();
+  await shot(ann, "losses");
+  await ann.the("losses-close").click();
   await ann.the("people-open").click();
   await ann.the("person").last().click();
   await cat.page.close();

@@ -3,6 +3,7 @@
 mod clocks;
 mod failover;
 mod journal;
+mod losses;
 mod patches;
 mod reload;
 mod saving;

@@ -94,21 +94,6 @@ fn a_cut_off_site_takes_only_so_many_definitions_and_any_other_edit() {
 }
 
 #[test]
-fn an_author_hears_of_a_concurrent_override_and_not_of_a_later_edit() {
-    let mut script = Script::open(|_| {});
-    script.set("A.x", 1);
-    script.set("A.y", 1);
-    script.idle_ms(10);
-    let feeds = [script.colleague(&set("A.x", 2)), script.save()];
-    script.receive(feeds);
-    script.idle_ms(1000);
-    let later = script.colleague(&set("A.y", 2));
-    script.receive([later]);
-    script.idle_ms(1000);
-    script.expect(&["send w1", "send w2", "saved #1", "saved #2", "overridden #1 A.x"]);
-}
-
-#[test]
 fn sync_waits_for_earlier_edits_and_survives_failover() {
     let mut script = Script::open(|_| {});
     script.set("A.x", 1);

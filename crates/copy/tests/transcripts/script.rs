@@ -107,6 +107,15 @@ impl Script {
         self.batch(vec![authored.edit.encode().into()])
     }
 
+    /// The same, for an edit that someone made on another layout.
+    pub fn saved_from(&mut self, layout: &mut Layout, json: &str) -> ToCopy {
+        let request = loft_formats::parse_edit(json).unwrap();
+        let edit =
+            layout.author(Writer::from_random(98), self.epoch_us + self.now_us, &request).unwrap().edit;
+        self.saved.apply(&edit);
+        self.batch(vec![edit.encode().into()])
+    }
+
     /// What the copy has sent is saved. Returns the feed that carries it.
     pub fn save(&mut self) -> ToCopy {
         let mut edits = std::mem::take(&mut self.sent);
@@ -302,7 +311,14 @@ fn describe(event: Event) -> String {
             let outcome = verdict.rejection.map_or("accepted", |rejection| rejection.reason.as_str());
             format!("{}{}: {outcome}", if own { "own " } else { "" }, verdict.constraint)
         }
-        Event::Overridden { ticket, attributes } => format!("overridden #{ticket} {}", attributes.join(" ")),
+        Event::Lost(loss) => {
+            let attributes = loss.attributes().into_iter().map(|(name, _)| name);
+            let lost: Vec<_> = attributes.chain(loss.constraints).collect();
+            let notes = [(loss.deleted, ", deleted"), (!loss.sure, ", perhaps knowingly")];
+            let notes: String = notes.into_iter().filter_map(|(holds, note)| holds.then_some(note)).collect();
+            let ticket = loss.ticket.map_or(String::new(), |ticket| format!(" #{ticket}"));
+            format!("{:?}{ticket} {}{notes}", loss.cause, lost.join(" "))
+        }
         Event::Applied { seq, .. } => format!("applied remote {seq}"),
         Event::Unconfirmed { ticket, .. } => format!("unconfirmed #{ticket}"),
         Event::Remade { edits } => format!("remade {}", edits.len()),

@@ -273,6 +273,7 @@ pub(super) fn capitalised(message: &str) -> String {
 impl Editor {
     /// Takes the verdict on one of this person's definitions. A rejection becomes the problem on show.
     pub fn hear(&mut self, layout: &Layout, verdict: &Verdict) {
+        self.history.hear(verdict);
         self.focus.invalidate();
         let awaited = &mut self.trouble.awaited;
         let index = awaited.iter().position(|request| definition(request, &verdict.constraint).is_some());

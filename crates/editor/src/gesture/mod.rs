@@ -69,7 +69,7 @@ impl Editor {
         };
         let Some((motion, reach)) = planned else { return false };
         self.focus.show_moving(reach.slots());
-        self.history.expect(&reach);
+        self.history.expect(layout, &reach);
         let snapper = Snapper::new(self, layout);
         self.drag = Some(Drag { motion, snapper, made: Point::default() });
         if self.trouble.problem.take().is_some() {
@@ -137,7 +137,9 @@ impl Editor {
 
     /// Takes the drag back.
     pub(crate) fn cancel_drag(&mut self, host: &mut impl Host) {
-        self.step_drag(host, Point::default(), Point::default());
+        if self.drag.is_some() {
+            self.abandon_step(host);
+        }
         self.end_drag();
     }
 

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use loft_layout::{
-    ConstraintView, Id, Layout, Reach, Request, ShapeView, Value, attribute_name, attributes_in,
+    CheckView, ConstraintView, Id, Layout, Reach, Request, ShapeView, Sight, Value, Writer, WrittenBy,
+    attribute_name, attributes_in,
 };
 
 use crate::items;
@@ -16,18 +17,33 @@ pub(super) struct Change {
     /// `None` if the step added the attribute.
     pub before: Option<Value>,
     pub after: Option<Value>,
+    /// In the notes on one edit: a colleague has changed it since the step's last edit.
+    interrupted: bool,
 }
 
 pub(super) struct Removed {
+    pub id: Id,
     pub definition: Request,
     /// Its attributes' names, with the adjustable ones first.
     pub terms: Vec<String>,
     pub adjustable: usize,
 }
 
+pub(super) struct Unchecked {
+    pub id: Id,
+    pub request: Request,
+    pub shapes: Vec<String>,
+}
+
 #[derive(Default)]
 pub struct Step {
     pub(super) label: String,
+    /// What its author had seen when it began.
+    pub(super) sight: Sight,
+    /// One of its definitions was rejected.
+    pub(super) rejected: bool,
+    /// In the notes on one edit: a colleague has moved one of the step's anchors.
+    pub(super) adrift: bool,
     /// Its author has been told that a colleague's work is in its way.
     pub(super) blocked: bool,
     pub(super) values: BTreeMap<String, Change>,
@@ -35,28 +51,24 @@ pub struct Step {
     /// move. Writing the old values back may make another choice, and these put that right.
     pub(super) anchors: BTreeMap<String, [Value; 2]>,
     /// The shapes that it made, as the requests that would make them as it left them.
-    pub(super) created: Vec<Request>,
-    pub(super) deleted: Vec<Request>,
-    /// The constraints that it defined, with their equations.
-    pub(super) defined: BTreeMap<String, String>,
-    pub(super) removed: BTreeMap<Id, Removed>,
+    pub(super) created: BTreeMap<String, Request>,
+    pub(super) deleted: BTreeMap<String, Request>,
+    /// The constraints that it defined, with their identities and equations.
+    pub(super) defined: BTreeMap<String, (Id, String)>,
+    pub(super) removed: BTreeMap<String, Removed>,
+    /// The checks that it added, and those that it removed.
+    pub(super) checked: BTreeMap<String, Request>,
+    pub(super) unchecked: BTreeMap<String, Unchecked>,
 }
 
 /// The request that would make a shape as it is now.
 pub fn shape_request(shape: ShapeView) -> Request {
-    let values = shape.values().into_iter().map(|(field, value)| (field.into(), value)).collect();
-    Request::Create { shape: shape.name().into(), kind: shape.kind().into(), values }
+    shape.request()
 }
 
 /// The request that would define a constraint as it is, with the same follower.
 pub fn definition_of(constraint: &ConstraintView) -> Request {
-    let follower = constraint.terms().next().filter(|_| constraint.adjustable() > 1);
-    Request::Define {
-        constraint: constraint.name().into(),
-        eq: constraint.eq(),
-        adjust: constraint.adjust(),
-        computes: follower.map(|follower| follower.name()),
-    }
+    constraint.request_for(None)
 }
 
 impl Step {
@@ -65,10 +77,10 @@ impl Step {
         let mut step = Self::default();
         for item in items(request) {
             match item {
-                Request::Create { .. } => step.created.push(item.clone()),
+                Request::Create { shape, .. } => _ = step.created.insert(shape.clone(), item.clone()),
                 Request::Set { values } => values.iter().for_each(|(name, _)| step.watch(layout, name)),
                 Request::Define { constraint, eq, .. } => {
-                    step.defined.insert(constraint.clone(), String::new());
+                    step.defined.insert(constraint.clone(), Default::default());
                     for (shape, field) in attributes_in(eq).unwrap_or_default() {
                         let attribute = layout.shape(&shape).and_then(|shape| shape.attribute(&field));
                         step.watch(layout, &attribute.map_or(attribute_name(&shape, &field), |it| it.name()));
@@ -79,10 +91,14 @@ impl Step {
                 }
                 Request::Delete { shape } => {
                     let Some(shape) = layout.shape(shape) else { continue };
-                    step.deleted.push(shape_request(shape));
+                    step.deleted.insert(shape.name().into(), shape.request());
+                    shape.checks().for_each(|check| step.note_unchecking(check));
                     shape.constraints().for_each(|constraint| step.note_removal(layout, constraint));
                 }
-                Request::Check { .. } | Request::Uncheck { .. } => {}
+                Request::Check { check, .. } => _ = step.checked.insert(check.clone(), item.clone()),
+                Request::Uncheck { check } => {
+                    layout.check(check).into_iter().for_each(|it| step.note_unchecking(it))
+                }
                 Request::Move { .. } | Request::Batch(_) => {
                     unreachable!("the editor makes flat batches of sets")
                 }
@@ -92,37 +108,83 @@ impl Step {
         if first && items(request).iter().any(moves) {
             let mut reach = layout.reach();
             step.values.keys().filter_map(|name| layout.attribute(name)).for_each(|it| _ = reach.add(it));
-            step.anchors = Self::anchored(&reach).anchors;
+            step.anchors = Self::anchors_in(&reach);
         }
         step
     }
 
-    /// A step that has changed nothing yet, and will have this reach.
-    pub(super) fn anchored(reach: &Reach) -> Self {
-        let anchors = reach.choices().take(MOST_ANCHORS).map(|it| (it.name(), [it.value(), it.value()]));
-        Self { anchors: anchors.collect(), ..Self::default() }
+    /// A step that begins now.
+    pub(super) fn at(layout: &Layout) -> Self {
+        Self { sight: layout.sight(), ..Self::default() }
+    }
+
+    pub(super) fn anchors_in(reach: &Reach) -> BTreeMap<String, [Value; 2]> {
+        reach.choices().take(MOST_ANCHORS).map(|it| (it.name(), [it.value(), it.value()])).collect()
     }
 
     fn watch(&mut self, layout: &Layout, name: &str) {
         let Some((shape, _)) = attributes_in(name).ok().and_then(|mut named| named.pop()) else { return };
         if layout.shape(&shape).is_some() {
-            self.values.entry(name.into()).or_insert(Change { shape, before: layout.get(name), after: None });
+            let change = Change { shape, before: layout.get(name), after: None, interrupted: false };
+            self.values.entry(name.into()).or_insert(change);
         }
     }
 
     fn note_removal(&mut self, layout: &Layout, constraint: ConstraintView) {
-        if !self.removed.contains_key(&constraint.id()) {
+        if !self.removed.contains_key(&*constraint.name()) {
             let terms: Vec<String> = constraint.terms().map(|term| term.name()).collect();
             terms.iter().for_each(|term| self.watch(layout, term));
             let (definition, adjustable) = (definition_of(&constraint), constraint.adjustable());
-            self.removed.insert(constraint.id(), Removed { definition, terms, adjustable });
+            self.removed.insert(
+                constraint.name().into(),
+                Removed { id: constraint.id(), definition, terms, adjustable },
+            );
+        }
+    }
+
+    fn note_unchecking(&mut self, check: CheckView) {
+        let shapes = check.shapes().map(|shape| shape.name().into()).collect();
+        self.unchecked
+            .insert(check.name().into(), Unchecked { id: check.id(), request: check.request(), shapes });
+    }
+
+    /// Whether a write or a constraint is a colleague's that its author had not seen when it began.
+    pub(super) fn is_news(&self, layout: &Layout, own: &[Writer], priority: Id) -> bool {
+        !own.contains(&priority.writer()) && !self.sight.includes(layout, priority)
+    }
+
+    /// Marks what colleagues have changed since this step's last edit, in the notes on its next. Taking the step back
+    /// then returns to what they left.
+    pub(super) fn mark_interruptions(&self, edit: &mut Self, layout: &Layout, own: &[Writer]) {
+        edit.adrift = self.anchors.iter().any(|(name, [_, after])| layout.get(name).as_ref() != Some(after));
+        for (name, change) in &mut edit.values {
+            if self.values.get(name).is_some_and(|last| last.after != change.before)
+                && let Some(attribute) = layout.attribute(name)
+            {
+                let path = attribute
+                    .derivation()
+                    .flat_map(|(tie, input)| [Some(tie.id()), input.map(|it| it.written())]);
+                change.interrupted =
+                    path.flatten().chain([attribute.written()]).any(|it| self.is_news(layout, own, it));
+            }
         }
     }
 
     /// Takes in the notes on an edit that has now been made.
     pub(super) fn absorb(&mut self, edit: Self, layout: &Layout) {
+        if edit.adrift {
+            self.anchors.clear();
+        }
+        self.absorb_removals(edit.deleted, edit.removed, edit.unchecked);
         for (name, mut change) in edit.values {
             let after = layout.get(&name);
+            if change.interrupted {
+                self.values.remove(&name);
+            }
+            if let Some((made, shape)) = self.created.get_mut(&change.shape).zip(layout.shape(&change.shape))
+            {
+                *made = shape.request();
+            }
             if let Some([before, _]) = self.anchors.remove(&name) {
                 change.before = Some(before);
             }
@@ -134,13 +196,26 @@ impl Step {
             }
         }
         self.anchors.retain(|name, [_, after]| layout.get(name).map(|now| *after = now).is_some());
-        let created = edit.created.iter().filter_map(|request| layout.shape(shape_name(request)));
-        self.created.extend(created.map(shape_request));
-        let defined =
-            edit.defined.into_keys().filter_map(|name| Some((layout.constraint(&name)?.eq(), name)));
-        self.defined.extend(defined.map(|(eq, name)| (name, eq)));
-        self.deleted.extend(edit.deleted);
-        self.removed.extend(edit.removed);
+        let created =
+            edit.created.into_keys().filter_map(|name| Some((layout.shape(&name)?.request(), name)));
+        self.created.extend(created.map(|(request, name)| (name, request)));
+        let defined = edit.defined.into_keys().filter_map(|name| Some((layout.constraint(&name)?, name)));
+        self.defined.extend(defined.map(|(it, name)| (name, (it.id(), it.eq()))));
+        let checked =
+            edit.checked.into_keys().filter_map(|name| Some((layout.check(&name)?.request(), name)));
+        self.checked.extend(checked.map(|(request, name)| (name, request)));
+    }
+
+    /// What the step both made and took away is no part of it.
+    fn absorb_removals(
+        &mut self,
+        deleted: BTreeMap<String, Request>,
+        removed: BTreeMap<String, Removed>,
+        unchecked: BTreeMap<String, Unchecked>,
+    ) {
+        self.deleted.extend(deleted.into_iter().filter(|(name, _)| self.created.remove(name).is_none()));
+        self.removed.extend(removed.into_iter().filter(|(name, _)| self.defined.remove(name).is_none()));
+        self.unchecked.extend(unchecked.into_iter().filter(|(name, _)| self.checked.remove(name).is_none()));
     }
 
     /// Adds anchors, given their values from before the step.
@@ -155,14 +230,8 @@ impl Step {
     }
 
     pub(super) fn records(&self) -> usize {
-        self.values.len() + self.created.len() + self.deleted.len() + self.defined.len() + self.removed.len()
-    }
-}
-
-/// The id in a request that makes a shape.
-pub(super) fn shape_name(request: &Request) -> &str {
-    match request {
-        Request::Create { shape, .. } => shape,
-        _ => unreachable!("only creations are recorded as shapes"),
+        let (shapes, constraints) =
+            (self.created.len() + self.deleted.len(), self.defined.len() + self.removed.len());
+        self.values.len() + shapes + constraints + self.checked.len() + self.unchecked.len()
     }
 }

@@ -1,7 +1,7 @@
 //! One person's editor and copy, with shorthand for scripting them. A pixel is a millimetre.
 
 use loft_editor::{Editor, Host, Solo};
-use loft_layout::{Ruling, Value};
+use loft_layout::{Loss, Ruling, Value};
 use serde_json::{Value as Json, json};
 
 pub struct Desk {
@@ -44,11 +44,27 @@ impl Desk {
     pub fn exchange(&mut self, other: &mut Self) {
         let (mine, theirs) = (std::mem::take(&mut self.host.edits), std::mem::take(&mut other.host.edits));
         for (desk, edits) in [(&mut *self, theirs), (&mut *other, mine)] {
-            edits.iter().for_each(|edit| assert!(desk.host.layout.apply(edit)));
+            edits.iter().for_each(|edit| assert!(desk.host.watch.apply(&mut desk.host.layout, edit)));
             desk.host.layout.solve();
+            desk.host.watch.check_late(&mut desk.host.layout);
             desk.editor.layout_changed(&desk.host.layout);
         }
         assert_eq!(self.host.layout.digest(), other.host.layout.digest());
+    }
+
+    /// What has been lost since this was last asked.
+    pub fn losses(&mut self) -> Vec<Loss> {
+        self.host.watch.take_losses(&mut self.host.layout)
+    }
+
+    /// The same, each in a few words.
+    pub fn told(&mut self) -> Vec<String> {
+        let words = |loss: Loss| {
+            let lost: Vec<_> =
+                loss.attributes().into_iter().map(|(name, _)| name).chain(loss.constraints).collect();
+            format!("{:?} {}{}", loss.cause, lost.join(", "), if loss.deleted { " (deleted)" } else { "" })
+        };
+        self.losses().into_iter().map(words).collect()
     }
 
     /// Gives every pending definition its verdict.

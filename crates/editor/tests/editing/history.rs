@@ -170,19 +170,3 @@ fn alone_any_gestures_undo_and_redo_exactly() {
         }
     }
 }
-
-#[test]
-fn only_a_colleagues_deletion_of_a_changed_shape_is_reported() {
-    let mut ana = Desk::boxes(&[(0, 0), (200, 0), (400, 0), (600, 0)], &[]);
-    let mut ben = ana.colleague();
-    assert!(ana.set("B", "label", "Mine to delete") && ana.set("D", "label", "Kept"));
-    ana.select(&["B"]);
-    ana.run("delete");
-    assert!(ana.set("A", "label", "Inlet"));
-    ben.select(&["A", "C"]);
-    ben.run("delete");
-    ana.exchange(&mut ben);
-    assert_eq!(ana.editor.take_deleted(&ana.host.layout), ["A"]);
-    assert!(ana.editor.take_deleted(&ana.host.layout).is_empty());
-    assert_eq!(ana.run("undo"), "Did not undo that: a colleague has deleted A since.");
-}

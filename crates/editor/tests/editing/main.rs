@@ -1,11 +1,13 @@
 //! The editor's model, driven as the page drives it, by one person or two.
 
 mod breaking;
+mod colleagues;
 mod constraints;
 mod desk;
 mod dimensions;
 mod gestures;
 mod history;
+mod losses;
 mod monkey;
 mod piping;
 mod problems;

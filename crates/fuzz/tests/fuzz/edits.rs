@@ -27,14 +27,19 @@ fn edits_under_an_honest_arbiter() {
             return false;
         };
         let (mut layout, mut trailing) = (Layout::new(), Trailing::new());
+        let (mut watch, first) = (loft_layout::Watch::default(), edits.first().map(|edit| edit.writer));
         for edits in edits.chunks(5) {
             for edit in edits {
-                layout.apply(edit);
+                if Some(edit.writer) == first {
+                    watch.reapply(&mut layout, edit, edit.seq);
+                } else {
+                    watch.apply(&mut layout, edit);
+                }
                 trailing.add(edit.clone());
             }
             layout.solve();
             sample::assert_sound(&layout);
-            edits.iter().for_each(|edit| _ = layout.overridden(edit));
+            watch.take_losses(&mut layout);
             let mut ruling = Ruling { verdicts: layout.judge(&[]).unwrap_or_default(), ..Ruling::default() };
             trailing.note(&ruling);
             ruling.corrections =

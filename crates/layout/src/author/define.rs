@@ -90,6 +90,11 @@ impl Draft<'_> {
         if taking_part.len() < names.len() {
             (relation, gap) = self.template(source, &taking_part)?;
         }
+        let (form, held) = (self.layout.forms.form(relation), &self.layout.shapes);
+        let terms = form.terms.iter().take(form.relation.adjustable());
+        self.stake(
+            terms.filter_map(|(slot, field)| held.attr(held.named(taking_part[*slot])?, field)).collect(),
+        );
         let shapes = self.shape_refs(&taking_part)?;
         Ok(Op::Define { name: name.into(), template: self.templates[&relation], shapes, gap })
     }

@@ -8,12 +8,13 @@ mod define;
 mod undo;
 mod writes;
 
-use loft_solver::{Con, RelationId};
+use loft_solver::{Attr, Con, RelationId};
 use rustc_hash::FxHashMap;
 
 use self::undo::Undo;
 use crate::apply::Context;
 use crate::edit::{LATEST_TIME, MAX_WRITTEN_ATTRIBUTES, crowds_a_shape, is_name, op_priority};
+use crate::losses::Stakes;
 use crate::{
     Edit, Layout, MAX_EDIT_BYTES, MAX_NAME_BYTES, MAX_NESTING, MAX_OPS, Op, Priority, Reason, Ref, Refusal,
     Request, Writer,
@@ -30,8 +31,13 @@ pub struct Authored {
     pub moved: usize,
 }
 
+/// To see what its writes and definitions displace, a batch is solved before each, until it has changed this many
+/// attributes. The rest are seen to displace only the writes of the attributes that they name.
+const MOST_CHANGES_STAKED: usize = 20_000_000;
+
 struct Draft<'a> {
     layout: &'a mut Layout,
+    stakes: Stakes,
     context: Context,
     ops: Vec<Op>,
     undo: Vec<Undo>,
@@ -44,14 +50,25 @@ struct Draft<'a> {
 impl Layout {
     /// Checks a request, and applies and solves it as the writer's next edit. A refusal changes nothing.
     pub fn author(&mut self, writer: Writer, now_us: u64, request: &Request) -> Result<Authored, Refusal> {
-        let authored = self.draft(writer, now_us, request, true)?;
+        Ok(self.author_staking(writer, now_us, request, Stakes::default())?.0)
+    }
+
+    /// The same, and says what it has displaced.
+    pub(crate) fn author_staking(
+        &mut self,
+        writer: Writer,
+        now_us: u64,
+        request: &Request,
+        stakes: Stakes,
+    ) -> Result<(Authored, Stakes), Refusal> {
+        let (authored, stakes) = self.draft(writer, now_us, request, stakes, true)?;
         self.count_edit(&authored.edit);
-        Ok(authored)
+        Ok((authored, stakes))
     }
 
     /// Works out the writer's next edit as [`author`](Self::author) does, and leaves the layout as it was.
     pub fn rehearse(&mut self, writer: Writer, now_us: u64, request: &Request) -> Result<Authored, Refusal> {
-        self.draft(writer, now_us, request, false)
+        Ok(self.draft(writer, now_us, request, Stakes::default(), false)?.0)
     }
 
     fn draft(
@@ -59,8 +76,9 @@ impl Layout {
         writer: Writer,
         now_us: u64,
         request: &Request,
+        stakes: Stakes,
         keep: bool,
-    ) -> Result<Authored, Refusal> {
+    ) -> Result<(Authored, Stakes), Refusal> {
         let (seq, time) = (self.last_seq(writer) + 1, now_us.max(self.latest_time + 1));
         if time > LATEST_TIME {
             return Err(Refusal::new(
@@ -72,18 +90,19 @@ impl Layout {
         let bytes_before = self.size_bytes();
         let context = Context::new(Priority::new(time, writer.get(), 0));
         let (ops, undo, templates) = Default::default();
-        let mut draft = Draft { layout: self, context, ops, undo, templates, changed: 0, moved: 0 };
+        let mut draft = Draft { layout: self, stakes, context, ops, undo, templates, changed: 0, moved: 0 };
         let outcome = draft.request(request, 0).and_then(|()| draft.check_size());
         let outcome = outcome.and_then(|()| draft.layout.check_growth(bytes_before));
         let outcome = outcome.and_then(|()| if keep { draft.note_heard(writer) } else { Ok(()) });
+        let outcome = outcome.and_then(|()| draft.note_seen());
         if outcome.is_err() || !keep {
             draft.roll_back();
         }
-        let Draft { context, ops, changed, moved, .. } = draft;
+        let Draft { stakes, context, ops, changed, moved, .. } = draft;
         self.release_templates(context);
         let changed = changed + self.solve();
         outcome?;
-        Ok(Authored { edit: Edit { writer, seq, time, ops }, changed, moved })
+        Ok((Authored { edit: Edit { writer, seq, time, ops }, changed, moved }, stakes))
     }
 }
 
@@ -166,6 +185,8 @@ impl Draft<'_> {
 
     fn delete(&mut self, name: &str) -> Result<(), Refusal> {
         let shape = self.shape(name)?;
+        self.solve();
+        self.stakes.add_deleted(self.layout, self.context.edit, shape);
         for con in self.layout.constraints_on(shape) {
             self.remove(con)?;
         }
@@ -186,6 +207,28 @@ impl Draft<'_> {
             return Err(Refusal::new(Reason::Limit, message));
         }
         Ok(())
+    }
+
+    /// Notes the writes that may give way when some attributes are written or computed.
+    fn stake(&mut self, mut attrs: Vec<Attr>) {
+        let (layout, edit) = (&*self.layout, self.context.edit);
+        attrs.retain(|&attr| layout.shapes.id(layout.solver.owner(attr)).with_part(0) != edit);
+        if self.changed >= MOST_CHANGES_STAKED {
+            attrs.into_iter().for_each(|attr| self.stakes.add_write(layout, edit, attr));
+        } else if !attrs.is_empty() {
+            self.solve();
+            attrs.into_iter().for_each(|attr| self.stakes.add(self.layout, edit, attr));
+        }
+    }
+
+    /// Names the colleagues' edits that this one displaces knowingly.
+    fn note_seen(&mut self) -> Result<(), Refusal> {
+        if self.stakes.writes.is_empty() && self.stakes.others.is_empty() {
+            return Ok(());
+        }
+        self.solve();
+        self.stakes.settle(self.layout);
+        self.stakes.names(self.layout, self.context.edit).into_iter().try_for_each(|op| self.push(op))
     }
 
     /// Lets the other copies forget the rejections that this writer has had.

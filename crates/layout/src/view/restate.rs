@@ -1,9 +1,27 @@
-//! Turning an edit back into requests, to make it again on a layout that lacks some of what it was made on.
+//! Turning shapes, constraints and edits back into requests, to make them again.
 
 use std::collections::BTreeMap;
 
+use super::{AttributeView, ConstraintView, ShapeView};
 use crate::equation::{Slotted, slot_of};
 use crate::{Edit, Field, Id, Layout, Op, Ref, Request, Template, Value, attribute_name, format_mm};
+
+impl ShapeView<'_> {
+    /// The request that would make it as it is now.
+    pub fn request(&self) -> Request {
+        let values = self.values().into_iter().map(|(field, value)| (field.into(), value)).collect();
+        Request::Create { shape: self.name().into(), kind: self.kind().into(), values }
+    }
+}
+
+impl ConstraintView<'_> {
+    /// The request that would define it as it is, with one of its adjustable terms as the follower, or else its own.
+    pub fn request_for(&self, follower: Option<AttributeView>) -> Request {
+        let follower = follower.map(|it| it.name()).or_else(|| self.terms().next().map(|it| it.name()));
+        let computes = follower.filter(|_| self.adjustable() > 1);
+        Request::Define { constraint: self.name().into(), eq: self.eq(), adjust: self.adjust(), computes }
+    }
+}
 
 impl Layout {
     /// A request for each op, or a description of it if it names a shape that is neither here nor in `made`.
@@ -50,7 +68,7 @@ impl Layout {
                     filled("check", rule, &shapes, *gap).map(|rule| rule.map(check))
                 }
                 Op::Uncheck { check } => name_of(check).map(|check| Ok(Request::Uncheck { check })),
-                Op::Heard { .. } => None,
+                Op::Heard { .. } | Op::Saw { .. } => None,
             });
             if let Op::Create { name, .. } | Op::Define { name, .. } | Op::Check { name, .. } = op {
                 made.insert(id, name.to_string());

@@ -14,7 +14,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::answers::Answers;
 
-/// The ids of this many saved edits are remembered, for `overridden` to repeat.
+/// The ids of this many saved edits are remembered, for a loss to repeat.
 const REMEMBERED_IDS: u64 = 4096;
 
 enum Command {
@@ -193,9 +193,7 @@ impl Session {
                 )
             }
             Event::Verdict { verdict, .. } => self.answers.print(event::verdict(&verdict))?,
-            Event::Overridden { ticket, attributes } => {
-                self.answers.print(event::plain("overridden", id(ticket)).field("attrs", &attributes))?;
-            }
+            Event::Lost(loss) => self.answers.print(event::loss(&loss, loss.ticket.and_then(id)))?,
             Event::Checked { matched: false } => self.answers.print(event::plain("mismatch", None))?,
             Event::Synced { id } => self.synced = id,
             Event::Disconnected { server, cause, permanent: true } if self.refusal != cause => {

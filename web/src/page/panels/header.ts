@@ -28,7 +28,7 @@ function historyButton(way: "undo" | "redo", verb: string): HTMLElement {
   return button;
 }
 
-export function header(here: Node, nodes: Node[]): HTMLElement[] {
+export function header(here: Node, nodes: Node[], ...beside: HTMLElement[]): HTMLElement[] {
   const theme = iconButton("dark", "Light or dark", toggleTheme, { testid: "theme" });
   watchTheme(() => fill(theme, icon(isDark() ? "light" : "dark")));
   return [
@@ -38,6 +38,7 @@ export function header(here: Node, nodes: Node[]): HTMLElement[] {
       ...mainMenu(h("img", { src: "icon.svg", alt: "Loft" }), h("h1", {}, layout)),
       ...status(here, nodes),
       problemCount(),
+      ...beside,
       h("hr"),
       historyButton("undo", "Undo"),
       historyButton("redo", "Redo"),

@@ -11,13 +11,14 @@ const WARNING_MS = 9000;
 export const toasts = h("div", { class: "toasts", role: "status" });
 const shown = new Map<string, HTMLElement>();
 
-export function toast({ key, text, tone, shape }: Notice): void {
+export function toast({ key, text, tone, shape }: Notice, action?: [label: string, click: () => void]): void {
   const element = h(
     "div",
     { class: "toast", testid: "notice", "data-key": key },
     tone && icon("warning"),
     h("span", {}, text),
     shape && h("button", { type: "button", on: { click: () => send("goTo", shape, true) } }, "Show"),
+    action && h("button", { type: "button", on: { click: action[1] } }, action[0]),
   );
   shown.get(key)?.remove();
   shown.set(key, element);

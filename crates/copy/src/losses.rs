@@ -1,0 +1,38 @@
+//! When a copy looks for [losses](loft_layout::Watch). The times here decide only how soon one is told.
+
+use loft_layout::Watch;
+
+use crate::wait::Phase;
+use crate::{Event, LocalCopy};
+
+const REVIEW_EVERY_US: u64 = 100_000;
+/// With many claims, reviews are this much further apart for each, so that they take a fixed share of the time.
+const REVIEW_US_PER_CLAIM: u64 = 100;
+
+impl LocalCopy {
+    /// What it knows of its own edits' fate.
+    pub fn watch(&self) -> &Watch {
+        &self.watch
+    }
+
+    /// Whether a server is taking its edits.
+    pub fn is_live(&self) -> bool {
+        self.connection.as_ref().is_some_and(|connection| connection.phase == Phase::Live)
+    }
+
+    /// Reports losses if that is due. The layout must be solved.
+    pub(crate) fn look_for_losses(&mut self, now_us: u64) {
+        self.watch.check_late(&mut self.layout);
+        let pause_us = REVIEW_EVERY_US.max(self.watch.claims() as u64 * REVIEW_US_PER_CLAIM);
+        if now_us.saturating_sub(self.reviewed_us) >= pause_us {
+            self.report_losses(now_us);
+        }
+    }
+
+    pub(crate) fn report_losses(&mut self, now_us: u64) {
+        self.layout.solve();
+        self.reviewed_us = now_us;
+        let losses = self.watch.take_losses(&mut self.layout);
+        self.events.extend(losses.into_iter().map(|loss| Event::Lost(Box::new(loss))));
+    }
+}

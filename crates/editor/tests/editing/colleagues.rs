@@ -1,0 +1,387 @@
+//! Undo never destroys a colleague's work.
+
+use loft_layout::{Cause, Layout, Value, attribute_name};
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use serde_json::{Value as Json, json};
+
+use crate::desk::{Desk, RUN};
+
+fn pair(equations: &[&str]) -> (Desk, Desk) {
+    let ana = Desk::boxes(&[(0, 0), (300, 0), (600, 0)], equations);
+    let ben = ana.colleague();
+    (ana, ben)
+}
+
+fn place(desk: &mut Desk) -> String {
+    desk.call("place", json!({"kind": "box", "from": [0, 500], "to": [100, 560]}));
+    desk.selected().remove(0)
+}
+
+fn delete(desk: &mut Desk, name: &str) {
+    desk.select(&[name]);
+    desk.run("delete");
+}
+
+/// Makes an edit as one step of the history.
+fn step(desk: &mut Desk, edits: Json) -> bool {
+    desk.call("import", json!({"text": json!({"op": "batch", "edits": edits}).to_string()})) == true
+}
+
+#[test]
+fn work_that_undo_has_brought_back_is_still_the_colleagues() {
+    let detours: [fn(&mut Desk, &str); 2] = [|ana, it| assert!(ana.set(it, "label", "Ana’s")), delete];
+    for detour in detours {
+        let (mut ana, mut ben) = pair(&[]);
+        let made = place(&mut ana);
+        ana.exchange(&mut ben);
+        ben.set(&made, "label", "Ben’s");
+        ana.exchange(&mut ben);
+        detour(&mut ana, &made);
+        assert_eq!(ana.run("undo"), Json::Null);
+        assert_eq!(ana.run("undo"), format!("Did not undo that: a colleague has changed {made} since."));
+        assert_eq!(ana.text(&format!("{made}.label")), "Ben’s");
+    }
+}
+
+#[test]
+fn so_is_a_constraint_or_a_check() {
+    let (mut ana, mut ben) = pair(&[]);
+    let made = [place(&mut ana), place(&mut ana)];
+    ana.exchange(&mut ben);
+    step(&mut ben, json!([{"op": "define", "constraint": "c", "eq": format!("A.w = {}.w", made[1])}]));
+    step(&mut ben, json!([{"op": "check", "check": "k", "rule": format!("{}.w >= 5", made[0])}]));
+    ana.exchange(&mut ben);
+    step(&mut ana, json!([{"op": "remove", "constraint": "c"}, {"op": "remove", "check": "k"}]));
+    (0..4).for_each(|_| drop(ana.run("undo")));
+    let layout = &ana.host.layout;
+    assert_eq!((layout.shape_count(), layout.constraint_count(), layout.check_count()), (5, 1, 1));
+}
+
+#[test]
+fn a_pipe_that_stays_for_a_colleagues_sake_stays_joined() {
+    let (mut ana, mut ben) = pair(&[]);
+    ana.call("drawPipe", json!({"points": [[99, 30], [301, 30]]}));
+    let (pipe, ties) = (ana.selected().remove(0), ana.equations());
+    ana.exchange(&mut ben);
+    ben.set(&pipe, "part", "DN50");
+    ana.exchange(&mut ben);
+    assert_eq!(ana.run("undo"), format!("Did not undo that: a colleague has changed {pipe} since."));
+    assert!(ties.len() >= 4 && ana.equations() == ties);
+}
+
+#[test]
+fn undo_does_not_bring_back_a_constraint_that_a_colleague_removed() {
+    let (mut ana, mut ben) = pair(&["B.x = A.right + 200", "C.y = A.y"]);
+    ana.call("setGap", json!({"constraint": "c1", "typed": "50"}));
+    ana.call("remove", json!({"constraint": "c2"}));
+    ben.call("remove", json!({"constraint": "c2"}));
+    ana.exchange(&mut ben);
+    ben.call("remove", json!({"constraint": "c1"}));
+    ana.exchange(&mut ben);
+    assert_eq!(ana.run("undo"), "Did not undo that: a colleague has removed c2 since.");
+    assert_eq!(ana.run("undo"), "Left c1 alone, to keep a colleague’s later work.");
+    assert_eq!(ana.equations(), [""; 0]);
+}
+
+#[test]
+fn undo_says_so_before_it_goes_past_a_step() {
+    let locks = "Did not undo that: a colleague has locked A since.";
+    let gone = "There was nothing left to undo of that: a colleague got there first.";
+    type Act = fn(&mut Desk);
+    let cases: [(Act, Act, &str); 5] = [
+        (|ana| ana.drag(&["A"], [10.0, 5.0]), |ben| assert!(ben.constrain(&["A"], "lock")), locks),
+        (|ana| ana.drag(&["A"], [10.0, 0.0]), |ben| assert!(ben.set("A", "x", "0")), gone),
+        (|ana| _ = ana.define("B.y = A.y"), |ben| delete(ben, "B"), gone),
+        (
+            |ana| delete(ana, "A"),
+            |ben| assert!(step(ben, json!([{"op": "create", "shape": "A", "kind": "box"}]))),
+            gone,
+        ),
+        (
+            |ana| ana.drag(&["A"], [10.0, 0.0]),
+            |ben| assert!(ben.set("B", "x", "70") && ben.define("A.x = B.x - 60")),
+            "Did not undo that: a colleague has changed A since.",
+        ),
+    ];
+    for (own, theirs, said) in cases {
+        let (mut ana, mut ben) = pair(&[]);
+        ana.set("C", "label", "Before");
+        own(&mut ana);
+        ana.exchange(&mut ben);
+        theirs(&mut ben);
+        ana.exchange(&mut ben);
+        assert_eq!((ana.run("undo"), ana.text("C.label")), (said.into(), "Before".into()));
+        assert_eq!((ana.run("undo"), ana.text("C.label")), (Json::Null, String::new()));
+    }
+}
+
+#[test]
+fn undoing_a_rejected_change_of_a_constraint_brings_back_the_old_one() {
+    let (mut ana, mut ben) = pair(&["B.x = A.right + 200"]);
+    assert!(ben.define("C.y = A.y"));
+    ana.host.now_us = 1_000;
+    step(
+        &mut ana,
+        json!([{"op": "remove", "constraint": "c1"}, {"op": "define", "constraint": "c1", "eq": "C.y = A.y"}]),
+    );
+    ana.exchange(&mut ben);
+    ana.judge();
+    assert_eq!((ana.run("undo"), ana.equations().len()), (Json::Null, 2));
+}
+
+#[test]
+fn both_hear_of_what_an_offline_undo_wiped() {
+    let (mut ana, mut ben) = pair(&[]);
+    ana.drag(&["A"], [10.0, 0.0]);
+    let made = place(&mut ana);
+    ana.exchange(&mut ben);
+    assert!(ben.set(&made, "label", "Ben’s") && ben.set("A", "x", "77"));
+    ana.host.now_us = 1_000;
+    assert_eq!([ana.run("undo"), ana.run("undo")], [Json::Null, Json::Null]);
+    ana.exchange(&mut ben);
+    assert_eq!(ana.told(), ["Overwrote A.x".into(), format!("Overwrote {made}.label (deleted)")]);
+    assert_eq!(ben.told(), ["Overridden A.x".into(), format!("Overridden {made}.label (deleted)")]);
+}
+
+#[test]
+fn two_undos_of_one_deletion_leave_one_shape() {
+    let mut ana = Desk::new(&RUN);
+    let mut ben = ana.colleague();
+    [&mut ana, &mut ben].into_iter().for_each(|desk| delete(desk, "T"));
+    ana.exchange(&mut ben);
+    assert_eq!([ana.run("undo"), ben.run("undo")], [Json::Null, Json::Null]);
+    ana.exchange(&mut ben);
+    let said = [&mut ana, &mut ben].map(|desk| desk.editor.remove_doubles(&mut desk.host));
+    assert_eq!(said, [None, Some("A colleague brought T back too. Only theirs is kept.".into())]);
+    ana.exchange(&mut ben);
+    assert_eq!((ana.host.layout.shape_count(), ana.equations().len(), ana.host.layout.violated()), (4, 7, 0));
+}
+
+#[test]
+fn escape_and_undo_return_to_what_a_colleague_set_during_the_drag() {
+    for (goes_on, shape, ending) in [false, true]
+        .into_iter()
+        .flat_map(|goes_on| ["A", "B"].map(|shape| (goes_on, shape)))
+        .flat_map(|(goes_on, shape)| [&["cancelDrag"][..], &["drop", "undo"]].map(|it| (goes_on, shape, it)))
+    {
+        let (mut ana, mut ben) = pair(&["B.x = A.right + 200"]);
+        ana.select(&["A"]);
+        ana.run("beginDrag");
+        ana.call("dragTo", json!({"delta": [10, 10], "snap": false}));
+        ana.exchange(&mut ben);
+        ben.set(shape, "x", "900");
+        ana.exchange(&mut ben);
+        if goes_on {
+            ana.call("dragTo", json!({"delta": [20, 20], "snap": false}));
+        }
+        ending.iter().for_each(|op| drop(ana.run(op)));
+        assert_eq!(ana.mm([&format!("{shape}.x"), "A.y"]), [900.0, 0.0], "{goes_on} {shape} {ending:?}");
+    }
+}
+
+#[test]
+fn checks_are_undone_and_redone_and_come_back_with_their_shape() {
+    let (mut ana, mut ben) = pair(&[]);
+    let rules =
+        |desk: &Desk| desk.host.layout.checks().map(|check| check.rule()).collect::<Vec<_>>().join("; ");
+    let check = |rule| json!({"op": "check", "check": "k", "rule": rule});
+    let remove = json!({"op": "remove", "check": "k"});
+    assert!(step(&mut ana, json!([check("B.x >= A.right + 600")])));
+    assert!(step(&mut ana, json!([remove, check("B.x >= A.right + 50")])));
+    delete(&mut ana, "A");
+    let states = ["", "B.x >= A.right + 600", "B.x >= A.right + 50", ""];
+    for (op, state) in
+        [("undo", 2), ("undo", 1), ("undo", 0), ("redo", 1), ("redo", 2), ("redo", 3), ("undo", 2)]
+    {
+        assert_eq!((ana.run(op), rules(&ana)), (Json::Null, states[state].into()));
+    }
+    ana.exchange(&mut ben);
+    step(&mut ben, json!([remove]));
+    ana.exchange(&mut ben);
+    assert_eq!(ana.run("undo"), "Did not undo that: a colleague has removed k since.");
+}
+
+/// Something that one person did, told apart from all else by its value or its name.
+#[derive(Clone, Debug)]
+struct Work {
+    by: usize,
+    shape: String,
+    what: What,
+    /// The other has replaced it by a gesture, which they may redo. If undo brings it back, that is their edit.
+    replaced: bool,
+}
+
+#[derive(Clone, Debug)]
+enum What {
+    Value(String, Value),
+    Tie(String),
+}
+
+impl Work {
+    fn shows(&self, layout: &Layout) -> bool {
+        match &self.what {
+            What::Value(name, value) => layout.get(name).as_ref() == Some(value),
+            What::Tie(name) => layout.constraint(name).is_some() || layout.check(name).is_some(),
+        }
+    }
+
+    /// Whether it is only among the first values of a shape that undo has made again. A new shape's ties may move it.
+    fn is_remade(&self, layout: &Layout) -> bool {
+        let What::Value(name, _) = &self.what else { return false };
+        layout.attribute(name).is_some_and(|it| it.written().with_part(0) == it.shape().id().with_part(0))
+    }
+
+    /// A value that follows a constraint is no longer anybody's choice.
+    fn stands(&self, layout: &Layout) -> bool {
+        let is_source = |name| layout.attribute(name).is_some_and(|it| it.is_source());
+        self.shows(layout) && !matches!(&self.what, What::Value(name, _) if !is_source(name))
+    }
+}
+
+/// Two people, and a layout that has every edit as soon as it is made.
+struct Yard {
+    desks: [Desk; 2],
+    whole: Layout,
+    works: Vec<Work>,
+}
+
+impl Yard {
+    fn gather(&mut self) {
+        self.desks.iter().flat_map(|desk| &desk.host.edits).for_each(|edit| _ = self.whole.apply(edit));
+        self.whole.solve();
+    }
+
+    fn meet(&mut self) {
+        let [ana, ben] = &mut self.desks;
+        for _ in 0..2 {
+            ana.exchange(ben);
+            [&mut *ana, ben].into_iter().for_each(|desk| _ = desk.editor.remove_doubles(&mut desk.host));
+        }
+        ana.exchange(ben);
+        [&mut *ana, ben].into_iter().for_each(Desk::judge);
+        self.whole = ana.host.layout.clone();
+    }
+
+    fn gesture(&mut self, by: usize, random: &mut ChaCha8Rng, serial: i64) {
+        let desk = &mut self.desks[by];
+        let names: Vec<String> = desk.host.layout.shapes().map(|shape| shape.name().into()).collect();
+        let ties: Vec<String> = desk.host.layout.constraints().map(|it| it.name().into()).collect();
+        let (Some(shape), Some(other)) = (names.choose(random), names.choose(random)) else {
+            return drop(place(desk));
+        };
+        let field = *["x", "x", "y", "w", "label", "note"].choose(random).unwrap();
+        let (name, tie) = (attribute_name(shape, field), format!("t{serial}"));
+        let [x, other_x] = [shape, other].map(|it| attribute_name(it, "x"));
+        let what = match random.random_range(0..12) {
+            0..4 => {
+                let typed =
+                    if field.len() > 1 { format!("text {serial}") } else { format!("{serial}.{serial:02}1") };
+                desk.set(shape, field, &typed)
+                    .then(|| What::Value(name.clone(), desk.host.layout.get(&name).unwrap()))
+            }
+            4 | 5 => {
+                let gap =
+                    desk.mm([&x])[0] - desk.mm([&other_x])[0] + *[0.0, 0.0, 35.0].choose(random).unwrap();
+                let eq = match random.random_range(0..5) {
+                    0 => format!("{x} := {:.3}", desk.mm([&x])[0]),
+                    1 => format!(
+                        "{x} = ({other_x} + {}) / 2",
+                        attribute_name(names.choose(random).unwrap(), "y")
+                    ),
+                    _ => format!("{x} = {other_x} + {gap:.3}"),
+                };
+                step(desk, json!([{"op": "define", "constraint": tie, "eq": eq}])).then_some(What::Tie(tie))
+            }
+            6 => step(desk, json!([{"op": "check", "check": tie, "rule": format!("{x} >= 0")}]))
+                .then_some(What::Tie(tie)),
+            choice => {
+                match (choice, ties.choose(random)) {
+                    (7, Some(tie)) => drop(desk.call("remove", json!({"constraint": tie}))),
+                    (8, Some(tie)) => drop(desk.call("setGap", json!({"constraint": tie, "typed": "45"}))),
+                    (9, _) => delete(desk, shape),
+                    (10, _) => desk.drag(&[shape], [serial as f64 * 10.0, 30.0]),
+                    _ => drop(place(desk)),
+                }
+                None
+            }
+        };
+        self.works.extend(what.map(|what| Work { by, shape: shape.clone(), what, replaced: false }));
+    }
+
+    /// Returns how often an undo wiped something and both were told.
+    fn play(&mut self, seed: u64) -> usize {
+        let (mut random, mut online, mut told) = (ChaCha8Rng::seed_from_u64(seed), true, 0);
+        for serial in 1..60 {
+            let by = random.random_range(0..2);
+            // With one seed in three, the clocks say nothing.
+            self.desks[by].host.now_us = if seed.is_multiple_of(3) { 0 } else { serial as u64 * 1_000 };
+            let op = *["undo", "undo", "undo", "redo", "", "", "", "", ""].choose(&mut random).unwrap();
+            // Each of the other's works: whether it stands for its author and in the whole, and for the one who acts.
+            let [own, other] = [by, 1 - by].map(|who| &self.desks[who].host.layout);
+            let theirs = self.works.iter().enumerate().filter(|(_, work)| work.by != by);
+            let before: Vec<_> = theirs
+                .map(|(at, it)| {
+                    (
+                        at,
+                        it.stands(&self.whole) && !it.is_remade(&self.whole) && it.shows(other),
+                        it.stands(own),
+                        it.shows(own),
+                    )
+                })
+                .collect();
+            match op {
+                "" => self.gesture(by, &mut random, serial),
+                _ => drop(self.desks[by].run(op)),
+            }
+            self.gather();
+            let (own, mut wiped) = (&self.desks[by].host.layout, Vec::new());
+            for (at, stood, stood_in_sight, showed) in before {
+                let work = &mut self.works[at];
+                if op.is_empty() {
+                    work.replaced |= showed && !work.shows(own);
+                } else if !(work.replaced && op == "redo") {
+                    assert!(
+                        !stood_in_sight || work.shows(own),
+                        "seed {seed}, {op} {serial} wiped {work:?} in plain sight"
+                    );
+                    wiped.extend((stood && !work.replaced && !work.shows(&self.whole)).then(|| work.clone()));
+                }
+            }
+            online ^= random.random_bool(0.15);
+            if online || !wiped.is_empty() {
+                self.meet();
+                let losses = self.desks.each_mut().map(Desk::losses);
+                for work in wiped.iter().filter(|work| !work.shows(&self.whole)) {
+                    let hears = |who: usize, cause| {
+                        losses[who].iter().filter(|loss| loss.cause == cause).any(|loss| match &work.what {
+                            What::Value(..) => loss.shape.as_ref() == Some(&work.shape),
+                            What::Tie(_) => !loss.constraints.is_empty(),
+                        })
+                    };
+                    // Where the loser's own later edit moved it, by a tie that the other made, only the loser can tell.
+                    let by_own_edit = losses[work.by]
+                        .iter()
+                        .any(|it| it.shape.as_ref() == Some(&work.shape) && it.colleague.is_none());
+                    let both =
+                        hears(work.by, Cause::Overridden) && (by_own_edit || hears(by, Cause::Overwrote));
+                    assert!(both, "seed {seed}, {op} {serial} wiped {work:?}, and they heard {losses:?}");
+                    told += 1;
+                }
+            }
+        }
+        told
+    }
+}
+
+#[test]
+fn no_undo_removes_the_others_work_without_both_being_told() {
+    let seeds = std::env::var("LOFT_SEEDS").map_or(2_500, |seeds| seeds.parse().unwrap());
+    let play = |seed| {
+        let (ana, ben) = pair(&["B.x = A.right + 200"]);
+        Yard { whole: ana.host.layout.clone(), desks: [ana, ben], works: Vec::new() }.play(seed)
+    };
+    let told: usize = (0..seeds).map(play).sum();
+    assert!(told >= 20, "only {told} undos wiped anything");
+}

@@ -1,0 +1,152 @@
+//! Both people hear of work that one of them wiped unseen, and either can take it back.
+
+use loft_editor::Host;
+use loft_layout::{Edit, Op};
+use serde_json::json;
+
+use crate::desk::{Desk, RUN};
+
+fn pair(equations: &[&str]) -> (Desk, Desk) {
+    let ana = Desk::boxes(&[(0, 0), (300, 0), (600, 0)], equations);
+    let mut ben = ana.colleague();
+    ben.host.now_us = 1_000;
+    (ana, ben)
+}
+
+fn take_back(desk: &mut Desk, loss: &loft_layout::Loss) {
+    let text = loft_formats::edit_json(&loss.request().unwrap());
+    assert_eq!(desk.call("takeBack", json!({"text": text})), json!([]));
+}
+
+#[test]
+fn both_hear_of_concurrent_drags_of_one_group_and_neither_of_drags_in_turn() {
+    let (mut ana, mut ben) = pair(&["B.x = A.right + 200"]);
+    ana.drag(&["A"], [10.0, 0.0]);
+    ben.drag(&["B"], [70.0, 0.0]);
+    ana.exchange(&mut ben);
+    assert_eq!([ana.told(), ben.told()], [["Overridden A.x"], ["Overwrote A.x"]]);
+    for _ in 0..2 {
+        ana.drag(&["A"], [10.0, 0.0]);
+        ana.exchange(&mut ben);
+        ben.drag(&["B"], [5.0, 5.0]);
+        ben.drag(&["A"], [5.0, 5.0]);
+        ana.exchange(&mut ben);
+    }
+    assert_eq!([ana.told(), ben.told()], [[""; 0]; 2]);
+}
+
+#[test]
+fn a_drag_that_goes_on_longer_has_not_seen_one_that_ended_meanwhile() {
+    let (mut ana, mut ben) = pair(&[]);
+    ben.select(&["A"]);
+    ben.run("beginDrag");
+    ben.call("dragTo", json!({"delta": [5, 0], "snap": false}));
+    ana.exchange(&mut ben);
+    ana.drag(&["A"], [100.0, 0.0]);
+    ana.exchange(&mut ben);
+    ben.call("dragTo", json!({"delta": [9, 0], "snap": false}));
+    ben.run("drop");
+    ana.exchange(&mut ben);
+    assert_eq!(ben.told(), ["Overwrote A.x"]);
+    let [loss] = &ana.losses()[..] else { panic!("one loss") };
+    take_back(&mut ana, loss);
+    ana.exchange(&mut ben);
+    assert_eq!((ben.mm(["A.x"]), ben.told()), ([105.0], Vec::new()));
+}
+
+#[test]
+fn a_definition_or_a_lock_overrides_once_it_is_accepted() {
+    for eq in ["A.x = B.x + 7", "A.x := 7"] {
+        let (mut ana, mut ben) = pair(&[]);
+        assert!(ana.set("A", "x", "40") && ben.define(eq));
+        ana.exchange(&mut ben);
+        assert_eq!(ana.told(), [""; 0]);
+        ana.judge();
+        assert_eq!([ana.told(), ben.told()], [["Overridden A.x"], ["Overwrote A.x"]], "{eq}");
+
+        let (mut ana, mut ben) = pair(&[]);
+        ana.set("A", "x", "40");
+        ana.exchange(&mut ben);
+        ben.define(eq);
+        ana.exchange(&mut ben);
+        ana.judge();
+        assert_eq!([ana.told(), ben.told()], [[""; 0]; 2], "{eq}");
+    }
+}
+
+#[test]
+fn either_can_bring_back_a_shape_that_was_deleted_with_unseen_work() {
+    for by_loser in [true, false] {
+        let mut ana = Desk::new(&RUN);
+        let mut ben = ana.colleague();
+        assert!(ana.set("T", "label", "Day tank") && ana.define("L.h = T.h - 180"));
+        ana.host.edit(&loft_layout::Request::Check { check: "k".into(), rule: "T.w >= 100".into() }).unwrap();
+        ben.select(&["T"]);
+        ben.run("delete");
+        ana.exchange(&mut ben);
+        let desk = if by_loser { &mut ana } else { &mut ben };
+        let losses = desk.losses();
+        let lost: Vec<_> = losses.iter().flat_map(|loss| &loss.constraints).collect();
+        assert_eq!(lost, ["L.h = T.h - 180", "T.w >= 100"]);
+        losses.iter().for_each(|loss| take_back(desk, loss));
+        assert_eq!((desk.text("T.label"), desk.text("T.system")), ("Day tank".into(), "fuel".into()));
+        assert_eq!((desk.equations().len(), desk.host.layout.check_count()), (8, 1));
+        assert_eq!(desk.mm(["T.x", "P.x1"]), [0.0, 200.0]);
+    }
+}
+
+#[test]
+fn a_deletion_of_what_its_author_had_seen_is_no_loss() {
+    let (mut ana, mut ben) = pair(&[]);
+    assert!(ana.set("A", "label", "Inlet") && ana.define("B.y = A.y") && ana.set("C", "label", "Mine"));
+    ana.host.edit(&loft_layout::Request::Check { check: "k".into(), rule: "A.w >= 100".into() }).unwrap();
+    ana.select(&["C"]);
+    ana.run("delete");
+    ana.exchange(&mut ben);
+    ben.select(&["A"]);
+    ben.run("delete");
+    ana.exchange(&mut ben);
+    assert_eq!([ana.told(), ben.told()], [[""; 0]; 2]);
+}
+
+#[test]
+fn every_loss_of_a_return_is_told() {
+    let (mut ana, mut ben) = pair(&[]);
+    for shape in ["A", "B", "C"] {
+        assert!(ana.set(shape, "label", "Ana’s") && ben.set(shape, "label", "Ben’s"));
+    }
+    ben.select(&["C"]);
+    ben.run("delete");
+    ana.exchange(&mut ben);
+    assert_eq!(ana.told(), ["Overridden A.label", "Overridden B.label", "Overridden C.label (deleted)"]);
+    assert_eq!(ben.told(), ["Overwrote A.label", "Overwrote B.label", "Overwrote C.label (deleted)"]);
+    assert_eq!(ana.run("undo"), "Did not undo that: a colleague has deleted C since.");
+}
+
+#[test]
+fn both_hear_when_the_edits_meet_in_patches() {
+    let (mut ana, mut ben) = pair(&[]);
+    let base = ana.host.layout.base();
+    assert!(ana.set("A", "x", "1") && ben.set("A", "x", "2"));
+    let patches = [ben.host.layout.patch(base.clone()), ana.host.layout.patch(base)];
+    for (desk, patch) in [&mut ana, &mut ben].into_iter().zip(patches) {
+        desk.host.watch.merge(&mut desk.host.layout, &patch).unwrap();
+        desk.host.layout.solve();
+    }
+    assert_eq!([ana.told(), ben.told()], [["Overridden A.x"], ["Overwrote A.x"]]);
+}
+
+#[test]
+fn only_the_step_that_takes_over_from_a_colleague_is_a_few_bytes_longer() {
+    let (mut ana, mut ben) = pair(&[]);
+    let extra_bytes = |edit: &Edit| {
+        let ops = edit.ops.iter().filter(|op| !matches!(op, Op::Saw { .. })).cloned().collect();
+        edit.encode().len() - Edit { ops, ..*edit }.encode().len()
+    };
+    ana.drag(&["A"], [10.0, 10.0]);
+    assert_eq!(ana.host.edits.iter().map(extra_bytes).sum::<usize>(), 0);
+    ana.exchange(&mut ben);
+    ben.host.now_us = 3_600_000_000;
+    ben.drag(&["A"], [10.0, 10.0]);
+    assert_eq!(ben.host.edits.iter().map(extra_bytes).collect::<Vec<_>>(), [7, 0, 0, 0, 0, 0, 0, 0, 0, 0]);
+}

@@ -1,0 +1,67 @@
+//! Finding out whose work was lost to an edit whose author had not seen it.
+//!
+//! - An edit names, with [`Op::Saw`](crate::Op::Saw), each edit of another writer whose standing write it displaced.
+//! - An own write is a *claim* while it is a source. One that falls to an edit which does not name it is overridden.
+//!   Once it follows a constraint, it can be overridden only by a write of that same attribute, or a deletion.
+//! - An edit that arrives after an own one was made cannot have been seen by it. If it is outranked, or its shape is
+//!   deleted, the own edit overwrote it.
+//!
+//! Nothing here is part of the layout's state, and every table has a bound.
+
+mod review;
+mod stakes;
+mod watch;
+
+pub use self::stakes::Sight;
+pub(crate) use self::stakes::Stakes;
+pub use self::watch::Watch;
+use crate::{Id, Request, Value, Writer, attribute_name};
+
+/// Whose work was lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Cause {
+    /// Own work fell to a colleague's edit.
+    Overridden,
+    /// A colleague's work fell to an own edit.
+    Overwrote,
+}
+
+/// Work on one shape that no longer shows, though nobody who had seen it chose that.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Loss {
+    /// Whose it was.
+    pub cause: Cause,
+    /// The shape's identity.
+    pub identity: Id,
+    /// Its id, unless it was deleted before this copy opened.
+    pub shape: Option<String>,
+    /// Whether the shape was deleted.
+    pub deleted: bool,
+    /// The other writer, if known.
+    pub colleague: Option<Writer>,
+    /// The own edit, if known.
+    pub ticket: Option<u64>,
+    /// The lost values, by the names of their fields.
+    pub values: Vec<(String, Value)>,
+    /// The equations of the constraints, and the rules of the checks, that went with the shape unseen.
+    pub constraints: Vec<String>,
+    /// `false` if the colleague's edit came inside a snapshot or a patch, which does not say what they had seen.
+    pub sure: bool,
+    /// What would make a deleted shape again, and then tie it as it was.
+    pub remake: Vec<Request>,
+}
+
+impl Loss {
+    /// The lost values by their full names. If the shape's id is not known, by their fields' alone.
+    pub fn attributes(&self) -> Vec<(String, Value)> {
+        let name = |field: &str| self.shape.as_ref().map_or(field.into(), |it| attribute_name(it, field));
+        self.values.iter().map(|(field, value)| (name(field), value.clone())).collect()
+    }
+
+    /// The edit that brings the lost work back, if enough is known.
+    pub fn request(&self) -> Option<Request> {
+        let set = (!self.values.is_empty()).then(|| Request::Set { values: self.attributes() });
+        let edits = || Request::Batch(self.remake.iter().cloned().chain(set).collect());
+        (!self.deleted || !self.remake.is_empty()).then(edits)
+    }
+}

@@ -1,0 +1,167 @@
+//! Deciding which of the writes that a watch has noted are lost, and gathering them by shape.
+
+use std::collections::BTreeMap;
+
+use super::stakes::Stake;
+use super::{Cause, Loss, Watch};
+use crate::{Id, Layout, Priority, Writer, WrittenBy};
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Key {
+    pub shape: Id,
+    cause: Cause,
+    colleague: Option<Writer>,
+    ticket: Option<u64>,
+}
+
+pub(super) type Found = BTreeMap<Key, Loss>;
+
+impl Layout {
+    /// The later wish, or the lock, that holds an attribute at another value than a write gave it. Solve first.
+    fn displacer(&mut self, write: &Stake) -> Option<Priority> {
+        let attr = self.attr_of(write.shape, &write.field).filter(|&attr| self.shown(attr) != write.value)?;
+        match self.solver.taken_at(attr) {
+            // A keep may stand just above the write itself.
+            Some(wish) => (wish >= write.priority).then_some(wish),
+            None => self.attribute_view(attr).derivation().map(|(constraint, _)| constraint.id()).max(),
+        }
+    }
+
+    /// The latest write of the attribute, if that shows another value.
+    fn rewriter(&self, write: &Stake) -> Option<Priority> {
+        let attr = self.attr_of(write.shape, &write.field).filter(|&attr| self.shown(attr) != write.value)?;
+        Some(self.solver.written(attr).1)
+    }
+}
+
+impl Watch {
+    /// Finds the colleagues' writes that own edits outrank. Call it after each solve, before the next own edit.
+    pub fn check_late(&mut self, layout: &mut Layout) {
+        let mut late = std::mem::take(&mut self.late);
+        for write in late.drain(..) {
+            if self.deleted.entries.contains_key(&write.shape) {
+                self.note_overwritten(layout, write, None);
+            } else if let Some(own) =
+                layout.displacer(&write).filter(|it| self.writers.contains(&it.writer()))
+            {
+                let ticket = self.claims.get(&own).map(|claim| claim.ticket);
+                self.note_overwritten(layout, write, ticket);
+            }
+        }
+        late.shrink_to(1024);
+        self.late = late;
+    }
+
+    /// Looks at every claim, and returns what has been lost since this was last called. Solve first.
+    pub fn take_losses(&mut self, layout: &mut Layout) -> Vec<Loss> {
+        self.check_late(layout);
+        let mut fallen = Vec::new();
+        for (&priority, claim) in &mut self.claims {
+            if claim.still_shows(layout) {
+                claim.sure = true;
+            } else {
+                fallen.push(priority);
+            }
+        }
+        self.review(layout, fallen);
+        let mut losses = Vec::new();
+        for (key, mut loss) in std::mem::take(&mut self.found) {
+            let grave = self.deleted.entries.get(&key.shape).or_else(|| self.graves.get(&key.shape));
+            loss.deleted = layout.shapes.find(key.shape).is_none();
+            if let Some(grave) = grave.filter(|_| loss.deleted) {
+                (loss.shape, loss.remake) = (Some(grave.remains.name.clone()), grave.remains.remake.clone());
+            }
+            losses.extend((!loss.values.is_empty() || !loss.constraints.is_empty()).then_some(loss));
+        }
+        self.graves = Default::default();
+        losses
+    }
+
+    /// Ends those of some claims that have fallen. One that a definition holds waits for its verdict.
+    pub(super) fn review(&mut self, layout: &mut Layout, claims: Vec<Priority>) {
+        for priority in claims {
+            let Some(claim) = self.claims.get_mut(&priority) else { continue };
+            if claim.still_shows(layout) {
+                continue;
+            }
+            let shape = claim.write.shape;
+            let (is_lost, colleague) = if layout.shapes.find(shape).is_none() {
+                (!self.deleted.entries.contains_key(&shape), self.graves.get(&shape).and_then(|it| it.by))
+            } else {
+                let other = if claim.follows {
+                    layout.rewriter(&claim.write)
+                } else {
+                    layout.displacer(&claim.write)
+                };
+                // An own edit gives up the claims that it displaces. One that holds this now came by a colleague's tie.
+                let is_own = |it: &Priority| self.writers.contains(&it.writer());
+                let other = other.filter(|it| {
+                    !is_own(it)
+                        || !claim.follows && (*it == priority || it.with_part(0) != priority.with_part(0))
+                });
+                if other.is_some_and(|other| layout.is_unjudged(other)) {
+                    continue;
+                }
+                (other.is_some(), other.filter(|it| !is_own(it)).map(WrittenBy::writer))
+            };
+            if let Some(claim) = self.claims.remove(&priority).filter(|_| is_lost) {
+                let key = Key { shape, cause: Cause::Overridden, colleague, ticket: Some(claim.ticket) };
+                let loss = self.note_value(key, claim.write);
+                loss.shape = claim.name.map(Into::into);
+                loss.sure &= claim.sure;
+            }
+        }
+    }
+
+    /// Notes a colleague's write that an own edit has displaced unseen, unless its value still shows.
+    pub(super) fn note_overwritten(&mut self, layout: &Layout, write: Stake, ticket: Option<u64>) {
+        let Stake { shape, priority, .. } = write;
+        if layout.attr_of(shape, &write.field).is_none_or(|attr| layout.shown(attr) != write.value) {
+            let ticket = ticket.or_else(|| self.deleted.entries.get(&shape)?.ticket);
+            let key = Key { shape, cause: Cause::Overwrote, colleague: Some(priority.writer()), ticket };
+            self.note_value(key, write).shape = layout.shape_with(shape).map(|shape| shape.name().into());
+        }
+    }
+
+    /// Notes a constraint that went with a deleted shape.
+    pub(super) fn note_tie(&mut self, cause: Cause, shape: Id, colleague: Writer, eq: String) {
+        let ticket = self.deleted.entries.get(&shape).and_then(|grave| grave.ticket);
+        let constraints =
+            &mut self.loss(Key { shape, cause, colleague: Some(colleague), ticket }).constraints;
+        if !constraints.contains(&eq) {
+            constraints.push(eq);
+        }
+    }
+
+    /// Of the steps of a drag, only the last is worth telling.
+    fn note_value(&mut self, key: Key, write: Stake) -> &mut Loss {
+        let field = write.field.name();
+        let same = Key { ticket: None, ..key }..=Key { ticket: Some(u64::MAX), ..key };
+        let spent = |_: &Key, loss: &mut Loss| {
+            loss.values.retain(|(other, _)| other != field);
+            loss.values.is_empty() && loss.constraints.is_empty()
+        };
+        self.found.extract_if(same, spent).for_each(drop);
+        let loss = self.loss(key);
+        loss.values.push((field.into(), write.value));
+        loss
+    }
+
+    fn loss(&mut self, key: Key) -> &mut Loss {
+        let Key { shape: identity, cause, colleague, ticket } = key;
+        let (shape, deleted, values, constraints, remake) = Default::default();
+        let loss = Loss {
+            cause,
+            identity,
+            shape,
+            deleted,
+            colleague,
+            ticket,
+            values,
+            constraints,
+            sure: true,
+            remake,
+        };
+        self.found.entry(key).or_insert(loss)
+    }
+}

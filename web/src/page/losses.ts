@@ -1,0 +1,88 @@
+/** The list of losses, which the browser keeps for each user and layout, and all their tabs share. */
+
+import { addLoss, type Entry, type Loss, type Note, recognised } from "../model/losses";
+
+/** Past these, the oldest entries are only counted, and the oldest notes are dropped. */
+const MOST_ENTRIES = 2000;
+const MOST_NOTES = 1000;
+
+type Stored = { entries: Entry[]; dropped: number };
+
+/** A value in the browser's storage. While that fails, the value lasts as long as the tab. */
+class Kept<Value> {
+  private unstored: Value | null = null;
+
+  constructor(
+    readonly key: string,
+    private readonly empty: Value,
+  ) {}
+
+  get isStored(): boolean {
+    return this.unstored === null;
+  }
+
+  read(): Value {
+    try {
+      return this.unstored ?? JSON.parse(localStorage.getItem(this.key) ?? "null") ?? this.empty;
+    } catch {
+      return this.empty;
+    }
+  }
+
+  write(value: Value): void {
+    try {
+      localStorage.setItem(this.key, JSON.stringify(value));
+      this.unstored = null;
+    } catch {
+      this.unstored = value;
+    }
+  }
+}
+
+export class Losses {
+  onChange = () => {};
+  private readonly list: Kept<Stored>;
+  private readonly notes: Kept<Note[]>;
+
+  constructor(scope: string) {
+    this.list = new Kept<Stored>(`${scope}/losses/1`, { entries: [], dropped: 0 });
+    this.notes = new Kept<Note[]>(`${scope}/shapes/1`, []);
+    addEventListener("storage", ({ key }) => key === this.list.key && this.onChange());
+  }
+
+  /** The entries, the oldest first. */
+  read(): Stored & { isStored: boolean } {
+    return { ...this.list.read(), isStored: this.list.isStored };
+  }
+
+  /** Returns the losses as they are listed. */
+  add(losses: Loss[]): Loss[] {
+    const notes = losses.some(({ shape }) => shape === null) ? this.notes.read() : [];
+    const byIdentity = new Map(notes.map((note) => [note.identity, note]));
+    const known = losses.map((loss) => recognised(loss, byIdentity.get(loss.identity)));
+    const { entries, dropped } = this.list.read();
+    const byKey = new Map(entries.map((entry) => [entry.key, entry]));
+    for (const loss of known) addLoss(byKey, loss, Date.now());
+    this.write([...byKey.values()].slice(-MOST_ENTRIES), dropped + Math.max(0, byKey.size - MOST_ENTRIES));
+    return known;
+  }
+
+  /** Removes some entries. One that has changed since it was shown stays. */
+  dismiss(shown: Entry[]): void {
+    const times = new Map(shown.map(({ key, timeMs }) => [key, timeMs]));
+    const { entries, dropped } = this.list.read();
+    const rest = entries.filter(({ key, timeMs }) => times.get(key) !== timeMs);
+    this.write(rest, rest.length > 0 ? dropped : 0);
+  }
+
+  note(notes: Note[]): void {
+    const renewed = new Set(notes.map(({ identity }) => identity));
+    const earlier = this.notes.read().filter(({ identity }) => !renewed.has(identity));
+    this.notes.write([...earlier, ...notes].slice(-MOST_NOTES));
+  }
+
+  private write(entries: Entry[], dropped: number): void {
+    this.list.write({ entries, dropped });
+    this.onChange();
+  }
+}

@@ -1,0 +1,146 @@
+/** What was lost between you and colleagues: a count in the top bar, and the list behind it. */
+
+import { type Entry, fieldOf, type Loss, type Value } from "../../model/losses";
+import { count, shown, when } from "../../model/words";
+import { canEdit } from "../access/session";
+import { fill, h } from "../dom";
+import { icon } from "../icons";
+import { Losses } from "../losses";
+import { findName } from "../people";
+import { ask, call, on, send } from "../worker";
+import { button } from "./dialog";
+import { toast } from "./toasts";
+
+const LISTED = 50;
+
+/** How often an open list reads the present values. */
+const VALUES_MS = 500;
+
+function sentence({ event, deleted, sure, shape }: Loss, who = "A colleague"): string {
+  const name = shape ?? "a shape";
+  const whose = who === "A colleague" ? "a colleague" : who;
+  if (event === "overwrote") {
+    return deleted
+      ? `You deleted ${name} while ${whose} was working on it.`
+      : `You changed ${name} without having seen a change by ${whose}, and yours stands.`;
+  }
+  if (deleted) return `${who} deleted ${name}, so your change to it is gone too.`;
+  return `${who} changed ${name} ${sure ? "at the same time as you" : "while you were out of touch"}, and their change stands.`;
+}
+
+export function lossList(scope: string): HTMLElement[] {
+  const losses = new Losses(scope);
+  const names = new Map<string, Promise<string>>();
+  const opener = h("button", {
+    type: "button",
+    class: "status losses-open",
+    testid: "losses-open",
+    popovertarget: "losses",
+  });
+  const card = h("section", {
+    id: "losses",
+    class: "card menu losses",
+    testid: "losses",
+    popover: "manual",
+    "aria-label": "Lost work",
+    on: {
+      toggle: () => render(),
+      keydown: (event) => event.key === "Escape" && card.hidePopover(),
+    },
+  });
+  let cells: { attribute: string; cell: HTMLElement }[] = [];
+  let timer = 0;
+
+  async function takeBack(entry: Entry): Promise<void> {
+    const [refusal] = await call("takeBack", { text: JSON.stringify(entry.restore) });
+    if (refusal)
+      toast({ key: "take-back", tone: "warning", text: `Not all of it could be brought back: ${refusal}.` });
+    else losses.dismiss([entry]);
+  }
+
+  function change(entry: Entry, attribute: string, value: Value): HTMLElement {
+    const cell = h("td", { testid: "loss-now" }, entry.shape === null ? "deleted" : "");
+    if (entry.shape !== null) cells.push({ attribute, cell });
+    return h("tr", {}, h("th", { scope: "row" }, fieldOf(entry, attribute)), h("td", {}, shown(value)), cell);
+  }
+
+  function row(entry: Entry): HTMLElement {
+    const { shape, writer, constraints } = entry;
+    const [title, values] = [h("p", {}, sentence(entry)), Object.entries(entry.lost)];
+    if (writer && !names.has(writer)) names.set(writer, findName(writer));
+    if (writer) void names.get(writer)?.then((name) => fill(title, sentence(entry, name)));
+    const isOwn = entry.event === "overridden";
+    const headings = ["", isOwn ? "Yours" : "Theirs", "Now"].map((text) => h("th", { scope: "col" }, text));
+    const verb = entry.deleted ? "Bring it back" : isOwn ? "Restore mine" : "Restore theirs";
+    return h(
+      "li",
+      { testid: "loss" },
+      title,
+      values.length > 0 &&
+        h(
+          "table",
+          {},
+          h("tr", {}, ...headings),
+          ...values.map(([name, value]) => change(entry, name, value)),
+        ),
+      ...constraints.map((eq) => h("code", {}, eq)),
+      h(
+        "footer",
+        {},
+        h("time", {}, when(entry.timeMs)),
+        shape && !entry.deleted && button("Show", () => send("goTo", shape, true), { testid: "loss-show" }),
+        entry.restore && canEdit() && button(verb, () => takeBack(entry), { testid: "loss-take-back" }),
+        button("Dismiss", () => losses.dismiss([entry]), { testid: "loss-dismiss" }),
+      ),
+    );
+  }
+
+  async function showValues(): Promise<void> {
+    const asked = cells;
+    const values = await ask(
+      "values",
+      asked.map(({ attribute }) => attribute),
+    );
+    for (const [at, { cell }] of asked.entries())
+      cell.textContent = values[at] === null ? "gone" : shown(values[at]);
+  }
+
+  function render(): void {
+    const { entries, dropped, isStored } = losses.read();
+    opener.hidden = entries.length === 0;
+    fill(opener, icon("warning"), `${entries.length + dropped} lost`);
+    if (entries.length === 0) card.hidePopover();
+    clearInterval(timer);
+    if (!card.matches(":popover-open")) return;
+    cells = [];
+    const note = (text: string) => h("p", { class: "note" }, text);
+    fill(
+      card,
+      h(
+        "header",
+        {},
+        h("h2", {}, "Lost work"),
+        button("Dismiss all", () => losses.dismiss(entries), { testid: "losses-dismiss" }),
+        button("Close", () => card.hidePopover(), { testid: "losses-close" }),
+      ),
+      !isStored && note("This browser cannot store the list, so it lasts only as long as this tab."),
+      h("ol", {}, ...entries.slice(-LISTED).reverse().map(row)),
+      entries.length > LISTED && note(`${entries.length - LISTED} more appear as you deal with these.`),
+      dropped > 0 && note(`${count(dropped, "older one")} did not fit in the list. See the shapes’ history.`),
+    );
+    void showValues();
+    timer = setInterval(showValues, VALUES_MS);
+  }
+
+  losses.onChange = render;
+  on("notes", (notes) => losses.note(notes));
+  on("losses", (news) => {
+    const [first, ...rest] = losses.add(news);
+    const others = new Set(rest.map(({ identity }) => identity).filter((it) => it !== first.identity)).size;
+    const text =
+      sentence(first) + (others > 0 ? ` Work on ${count(others, "other shape")} was lost too.` : "");
+    toast({ key: "losses", tone: "warning", text }, ["Review", () => card.showPopover()]);
+  });
+  queueMicrotask(render);
+  return [opener, card];
+}

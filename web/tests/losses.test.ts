@@ -1,0 +1,155 @@
+/** Both people hear of work that one of them wiped unseen, on a list that stays. */
+
+import assert from "node:assert/strict";
+import { box, scenario, tie } from "./harness/scenario";
+import type { Tab } from "./harness/tab";
+import { becomes } from "./harness/wait";
+
+const layout = [box("A", 450, 150), box("B", 700, 300), box("C", 450, 450)];
+
+function counts(tab: Tab, number: number): Promise<void> {
+  return becomes(
+    () => tab.page.locator("[data-testid=losses-open]:visible").allInnerTexts(),
+    number ? [`${number} lost`] : [],
+  );
+}
+
+async function relabel(tab: Tab, shape: string, label: string): Promise<void> {
+  await tab.select(shape);
+  await tab.enter("attr-label", label);
+  await tab.has({ [`${shape}.label`]: label });
+}
+
+async function reload(tab: Tab): Promise<void> {
+  await tab.page.reload();
+  await tab.opened();
+}
+
+scenario(
+  "an author whose edit is overridden is told, and so is the other",
+  { layout },
+  async ({ ann, bob }) => {
+    await ann.setOnline(false);
+    await ann.move("A", [50, 0]);
+    await ann.has({ "A.x": 500 });
+    // Which is later depends on two clocks, so either may win.
+    await bob.move("A", [150, 0]);
+    await bob.sync();
+    await ann.setOnline(true);
+    await ann.sync();
+    const [x] = await ann.values("A.x");
+    await bob.has({ "A.x": x });
+    await (x === 600 ? ann : bob).wasTold(/A colleague changed A at the same time/);
+    await (x === 600 ? bob : ann).wasTold(/You changed A without having seen/);
+  },
+);
+
+scenario("a drag is overridden by one that goes on longer", { layout }, async ({ ann, bob }) => {
+  await bob.holding("Alt", () =>
+    bob.drag("A", [20, 0], async () => {
+      await ann.has({ "A.x": 470 });
+      await ann.move("A", [100, 0]);
+      await bob.has({ "A.x": 570 });
+      await ann.sync();
+      await bob.page.waitForTimeout(500);
+      await bob.pointAt([530, 180]);
+    }),
+  );
+  await ann.has({ "A.x": 490 });
+  await bob.wasTold(/You changed A without having seen/);
+  await ann.the("losses-open").click();
+  await ann.says("loss", /changed A at the same time as you[\s\S]*x\s+570\s+490/);
+  await ann.the("loss-take-back").click();
+  await bob.has({ "A.x": 570 });
+  await counts(ann, 0);
+});
+
+scenario("those who work in turn are told nothing", { layout }, async ({ ann, bob }) => {
+  for (const [tab, other, x] of [
+    [ann, bob, 480],
+    [bob, ann, 510],
+    [ann, bob, 540],
+  ] as const) {
+    await tab.move("A", [30, 0]);
+    await other.has({ "A.x": x });
+  }
+  await bob.select("A");
+  await bob.press("Delete");
+  await ann.has({ "A.x": null });
+  for (const tab of [ann, bob]) await tab.sync();
+  for (const tab of [ann, bob]) await counts(tab, 0);
+});
+
+scenario(
+  "every loss of a return is listed until it is dealt with",
+  { layout },
+  async ({ ann, bob, openTab }) => {
+    await ann.setOnline(false);
+    await relabel(ann, "A", "Ann’s <b>A</b>");
+    for (const shape of ["A", "B", "C"]) await relabel(bob, shape, `Bob’s ${shape}`);
+    await bob.sync();
+    await relabel(ann, "B", "Ann’s B");
+    await ann.select("C");
+    await ann.press("Delete");
+    await ann.setOnline(true);
+    for (const tab of [ann, bob]) {
+      await counts(tab, 3);
+      await reload(tab);
+      await counts(tab, 3);
+      await tab.the("losses-open").click();
+    }
+    await ann.says("loss", /label\s+“Ann’s <b>A<\/b>”\s+“Bob’s A”/);
+    await ann.says("loss", /You deleted C while .* was working on it/);
+    await bob.says("loss", /label\s+“Bob’s B”\s+“Ann’s B”/);
+
+    await bob.page.getByRole("button", { name: "Bring it back" }).click();
+    await ann.has({ "C.x": 450, "C.label": "Bob’s C" });
+    await ann.page.getByRole("button", { name: "Restore theirs" }).click();
+    await bob.has({ "B.label": "Bob’s B" });
+    await counts(ann, 2);
+    await ann.the("loss-dismiss").first().click();
+    const second = await openTab(0);
+    await counts(second, 1);
+    await ann.the("losses-dismiss").click();
+    await counts(second, 0);
+    await reload(ann);
+    await counts(ann, 0);
+  },
+);
+
+const tied = [...layout, tie("level", "B.y = A.y + 150")];
+
+scenario(
+  "an edit to a deleted shape is listed after a reopen",
+  { layout: tied },
+  async ({ ann, bob, openTab }) => {
+    await ann.setOnline(false);
+    await relabel(ann, "A", "Inlet");
+    await ann.stored();
+    await ann.page.close();
+    await bob.select("A");
+    await bob.press("Delete");
+    await bob.has({ "A.x": null });
+    await bob.sync();
+    const again = await openTab(0);
+    await bob.wasTold(/You deleted A while a colleague was working on it/);
+    await again.the("losses-open").click();
+    await again.says("loss", /deleted A, so your change to it is gone too[\s\S]*“Inlet”/);
+    await again.the("loss-take-back").click();
+    await bob.has({ "A.label": "Inlet", "A.x": 450 });
+    await bob.move("A", [0, 20]);
+    await again.has({ "B.y": 320 });
+  },
+);
+
+scenario("a loss that cannot be taken back stays, with the reason", { layout }, async ({ ann, bob }) => {
+  await ann.setOnline(false);
+  await ann.move("A", [50, 0]);
+  await bob.constrain("lock", "A");
+  await bob.sync();
+  await ann.setOnline(true);
+  await ann.the("losses-open").click();
+  await ann.the("loss-take-back").click();
+  await ann.wasTold(/could be brought back: A.x is locked/);
+  assert.equal(await ann.the("loss").count(), 1);
+});
