@@ -80,6 +80,9 @@ async function open(browser: Browser, cluster: Cluster): Promise<Tab> {
     longTasksMs,
     memoryMb: await memoryMb(browser, tab),
   });
+  await eventually(async () => assert((await tab.latest("tally")).complete));
+  const roundMs = Math.round((await tab.page.evaluate(() => performance.now())) - ms);
+  report("problems", { roundMs, count: (await tab.latest("tally")).count });
   return tab;
 }
 

@@ -45,6 +45,8 @@ scenario(
     await broken.getByTestId("check-remove").click();
     await counts(ann, 0);
     await bob.says("problems-note", /Every check holds/);
+    await bob.undo();
+    await counts(ann, 1);
   },
 );
 
@@ -130,4 +132,9 @@ scenario("a release needs each problem accepted by name", { layout: faulty }, as
   await ann.the("release-make").click();
   await ann.the("release-accepted").click();
   await ann.says("release-accepted", /3 accepted problems[\s\S]*check:gangway/);
+
+  await bob.define("A.h >= 1");
+  await bob.sync();
+  await ann.the("release-compare").click();
+  await ann.says("check-differences", /^1 check added$/);
 });

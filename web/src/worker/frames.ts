@@ -30,6 +30,7 @@ export class Frames {
   private dirty = false;
   private forced = false;
   private starved = 0;
+  private unsurveyed = 0;
   private panelAt = 0;
   private restOfPanel = "";
   private readonly wake = new Alarm(() => this.request());
@@ -115,11 +116,14 @@ export class Frames {
     const isLate = performance.now() + view.drawingMs > start + LATE_MS && this.starved < MOST_STARVED;
     this.starved = isLate ? this.starved + 1 : 0;
 
+    // The problem list takes its time from the index: that one's slice in some frames, and half of any time to spare.
+    const isSurveyTurn = !isLate && this.unsurveyed >= MOST_STARVED;
     // One slice covers a small layout whole.
-    let sweeping = isLate || stage.session.sweep();
-    // The problem list shares the index's time, and adds none to a frame but the slice that it is sure of.
-    const share = (performance.now() + deadline - view.drawingMs) / 2;
-    const surveying = isLate || stage.problems.work(share);
+    let sweeping = isLate || isSurveyTurn || stage.session.sweep();
+    const spare = isLate || stage.gesture.busy ? 0 : deadline - view.drawingMs - performance.now();
+    const surveys = isSurveyTurn || spare > 0;
+    const surveying = !surveys || stage.problems.work(performance.now() + spare / 2);
+    this.unsurveyed = surveys ? 0 : this.unsurveyed + 1;
     if (stage.session.takeFound() || changed) view.update(forced, isLate ? null : deadline - view.drawingMs);
     while (sweeping && !isLate && performance.now() < deadline) sweeping = stage.session.sweep();
     if (stage.session.takeFound() || view.isBehind()) this.recheck();

@@ -106,13 +106,20 @@ impl Port {
         (1..parts).step_by(2).map(place).collect()
     }
 
-    /// The best place on its side where no pipe is, and how many halvings it took to find.
+    /// The best place on its side where no pipe is, and its rank, from 1 for the middle. One that is a whole bore from
+    /// the others comes first, since pipes that touch look like one.
     fn vacant(&self, pipes: &[Figure], towards: Point) -> Option<(u32, Self)> {
-        let is_free =
-            |port: &Self| pipes.iter().all(|pipe| Figure { bore: 0, ..*pipe }.distance(port.at) > ROUNDING);
-        (1..=MOST_HALVINGS).find_map(|halving| {
-            let free = self.along_side(halving).into_iter().filter(is_free);
-            Some((halving, free.min_by_key(|port| port.at.distance(towards))?))
+        let tries =
+            [1, 0].into_iter().flat_map(|bores| (1..=MOST_HALVINGS).map(move |halving| (bores, halving)));
+        tries.zip(1..).find_map(|((bores, halving), rank)| {
+            let is_clear = |pipe: &Figure, at| {
+                Figure::pipe(pipe.from, pipe.to).distance(at) > ROUNDING + bores * pipe.bore
+            };
+            let free = self
+                .along_side(halving)
+                .into_iter()
+                .filter(|port| pipes.iter().all(|it| is_clear(it, port.at)));
+            Some((rank, free.min_by_key(|port| port.at.distance(towards))?))
         })
     }
 
@@ -234,13 +241,8 @@ impl Editor {
             sides = vec![nearest.clone()];
         }
         // A valve is too small for two pipes on one side.
-        let cost = |(halving, port): &(u32, Port)| {
-            (
-                figure.symbol == Symbol::Valve && *halving > 1,
-                !faces(port),
-                *halving,
-                port.at.distance(towards),
-            )
+        let cost = |(rank, port): &(u32, Port)| {
+            (figure.symbol == Symbol::Valve && *rank > 1, !faces(port), *rank, port.at.distance(towards))
         };
         let best = sides.iter().filter_map(|side| side.vacant(&pipes, towards)).min_by_key(cost);
         Some(best.map_or(nearest, |(_, port)| port))

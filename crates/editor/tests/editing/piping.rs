@@ -184,6 +184,14 @@ fn each_run_between_the_same_shapes_has_its_own_ports_and_way() {
 }
 
 #[test]
+fn a_second_run_keeps_a_bore_from_the_first_if_the_side_has_room() {
+    let mut desk = Desk::new(&[r#"{"shape":"A","kind":"tank","x":0,"y":0,"w":120,"h":120}"#]);
+    desk.pipe(&[[120, 60], [900, 60]]);
+    let second = desk.pipe(&[[120, 60], [900, 300]]);
+    assert_eq!(desk.corners(&second)[0], [120.0, 112.5]);
+}
+
+#[test]
 fn a_second_pipe_on_a_pump_ends_on_its_outline() {
     let mut desk = Desk::new(&[r#"{"shape":"U","kind":"pump","x":-200,"y":-200,"w":400,"h":400}"#]);
     desk.pipe(&[[200, 0], [900, 0]]);
@@ -290,11 +298,13 @@ fn checks_are_typed_offered_shown_and_removed() {
     assert_eq!([&checks[0]["broken"], &checks[1]["broken"]], [&json!("By 500 mm"), &Json::Null]);
     assert_eq!(desk.call("removeCheck", json!({"check": checks[0]["name"]})), true);
     assert_eq!(desk.wrongs(), [""; 0]);
+    desk.run("undo");
+    assert_eq!(desk.wrongs().len(), 1);
 }
 
 #[test]
 fn checks_come_with_a_paste_a_duplicate_and_an_undone_deletion() {
-    for way in ["paste", "duplicate"] {
+    for way in ["paste", "duplicate", "delete"] {
         let mut desk = Desk::new(&[MAIN]);
         let branch = desk.pipe(&[[1500, 0], [1500, 400]]).remove(0);
         desk.select(&["M", &branch]);
