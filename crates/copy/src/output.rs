@@ -132,6 +132,11 @@ pub enum Event {
         /// The id that `sync` returned.
         id: u64,
     },
+    /// Own edits were older than servers could go back, and were settled by the last resort.
+    Belated {
+        /// How many.
+        edits: u64,
+    },
     /// The digest was compared with a server's. After a mismatch the copy reloads.
     Checked {
         /// Whether they were equal.

@@ -1,8 +1,8 @@
-//! What an author is still owed about its edits once they are made: verdicts.
+//! What an author is still owed about its edits once they are made: verdicts, and word of belated edits.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use loft_layout::{Edit, Id, Layout, Op, Rejection, Standing, Verdict, Writer, WrittenBy};
+use loft_layout::{Belated, Edit, Id, Layout, Op, Rejection, Standing, Verdict, Writer, WrittenBy};
 
 use crate::Event;
 
@@ -10,21 +10,28 @@ use crate::Event;
 pub(crate) struct Own {
     /// The writers of edits from the journal. A clone of the folder may be delivering them too.
     restored: Vec<Writer>,
+    /// The writers of every own edit, of which there is a new one only after an idle hour or a fork.
+    writers: BTreeSet<Writer>,
     /// Own definitions without a verdict, and their names.
     definitions: BTreeMap<Id, String>,
 }
 
 impl Own {
     pub(crate) fn new(restored: Vec<Writer>) -> Self {
-        Own { restored, ..Own::default() }
+        Own { writers: restored.iter().copied().collect(), restored, ..Own::default() }
     }
 
     pub(crate) fn await_verdicts(&mut self, edit: &Edit) {
+        self.writers.insert(edit.writer);
         for (id, op) in edit.parts() {
             if let Op::Define { name, .. } = op {
                 self.definitions.insert(id, name.to_string());
             }
         }
+    }
+
+    pub(crate) fn told_of(&self, belated: &Belated) -> Option<Event> {
+        self.writers.contains(&belated.writer).then_some(Event::Belated { edits: belated.edits })
     }
 
     /// Returns whether the definition was an own one.

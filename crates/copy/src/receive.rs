@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use loft_layout::{Edit, Layout, Ruling, Verdict, Watch, Writer};
+use loft_layout::{Belated, Edit, Layout, Ruling, Verdict, Watch, Writer};
 use loft_wire::{FeedItem, Last, Position, Tally, ToCopy, Vector};
 
 use crate::connection::{Connection, Failure};
@@ -32,6 +32,7 @@ struct Reload {
 enum Merged<'a> {
     Edit { writer: Writer, seq: u64, bytes: &'a Bytes, fresh: bool },
     Verdict(Verdict),
+    Belated(Belated),
 }
 
 impl LocalCopy {
@@ -78,6 +79,9 @@ impl LocalCopy {
                         &edits_in(item)?,
                         |merged| match merged {
                             Merged::Verdict(verdict) if is_news => verdicts.push(verdict),
+                            Merged::Belated(belated) if is_news => {
+                                self.events.extend(self.own.told_of(&belated))
+                            }
                             _ => {}
                         },
                     )?;
@@ -177,6 +181,7 @@ impl LocalCopy {
                 }
             }
             Merged::Verdict(verdict) => report_verdict(own.forget(verdict.id), verdict, events),
+            Merged::Belated(belated) => events.extend(own.told_of(&belated)),
         })?;
         if let &FeedItem::Batch { stream, seq, .. } = item {
             self.needs.seal(Position { stream, seq });
@@ -296,7 +301,8 @@ fn merge<'a>(
         FeedItem::Ruling { number, ruling, .. } if *number > vector.rulings && !ruling.is_empty() => {
             let ruling: Ruling =
                 postcard::from_bytes(ruling).map_err(|error| format!("bad ruling {number}: {error}"))?;
-            layout.apply_ruling(&ruling).into_iter().map(Merged::Verdict).for_each(report);
+            layout.apply_ruling(&ruling).into_iter().map(Merged::Verdict).for_each(&mut report);
+            ruling.belated.iter().cloned().map(Merged::Belated).for_each(report);
             if !ruling.retired.is_empty() {
                 layout.forget_retired(|_| false);
             }

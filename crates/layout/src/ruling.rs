@@ -81,6 +81,16 @@ pub struct Belated {
     pub cut_us: u64,
 }
 
+impl Belated {
+    /// What to tell the author of so many edits.
+    pub fn message(edits: u64) -> String {
+        format!(
+            "{edits} of your edits came too late to be put in their exact place among other people's. They are saved, \
+             but check the shapes that you moved or unlinked, and those that were linked to them."
+        )
+    }
+}
+
 /// The part of an entry in the arbiter's log that changes a layout.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ruling {

@@ -1,6 +1,7 @@
 //! Driving the copy: frames and time in, actions and events out.
 
 use loft_copy::{Action, Event, Link, Store};
+use loft_layout::Belated;
 use serde_json::{Value as Json, json};
 use wasm_bindgen::prelude::*;
 
@@ -116,6 +117,7 @@ impl Session {
                 return None;
             }
             Event::Synced { id } => json!({"type": "synced", "id": id}),
+            Event::Belated { edits } => json!({"type": "belated", "text": Belated::message(edits)}),
             Event::Checked { matched: false } => json!({"type": "mismatch"}),
             Event::Connected { server } => json!({"type": "connected", "server": server}),
             Event::Disconnected { cause, permanent, .. } => {

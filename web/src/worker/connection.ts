@@ -12,7 +12,7 @@ export type CopyEvent =
   | { type: "ready" | "changed" | "mismatch" | "stranded" }
   | { type: "lost"; loss: Loss }
   | { type: "noted"; notes: Note[] }
-  | { type: "doubles"; text: string }
+  | { type: "doubles" | "belated"; text: string }
   | { type: "synced"; id: number }
   | { type: "connected"; server: number }
   | { type: "disconnected"; cause: string; permanent: boolean }

@@ -1,6 +1,6 @@
 //! Edits, verdicts, limits and sync, while the connection holds.
 
-use loft_layout::Ruling;
+use loft_layout::{Belated, Ruling, Writer};
 use loft_wire::ToCopy;
 
 use crate::script::{Script, define, set};
@@ -134,4 +134,15 @@ fn a_writer_that_an_earlier_run_drew_is_given_up_before_any_edit() {
     script.serve();
     script.set("A.x", 5);
     assert_eq!(script.copy.unsaved(), 1);
+}
+
+#[test]
+fn an_author_is_told_of_its_own_belated_edits_alone() {
+    let mut script = Script::open(|_| {});
+    script.set("A.x", 1);
+    let belated = |writer, edits| Belated { writer, edits, first_us: 1, last_us: 1, at_us: 2, cut_us: 3 };
+    let belated = vec![belated(Writer::from_random(77), 5), belated(script.copy.writer(), 1)];
+    let feeds = [script.save(), script.rule(Ruling { belated, ..Ruling::default() })];
+    script.receive(feeds);
+    script.expect(&["send w1", "saved #1", "1 belated"]);
 }

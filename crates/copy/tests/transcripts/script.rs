@@ -325,6 +325,7 @@ fn describe(event: Event) -> String {
         Event::Reloaded => "reloaded".into(),
         Event::Patched => "patched".into(),
         Event::Synced { id } => format!("synced {id}"),
+        Event::Belated { edits } => format!("{edits} belated"),
         Event::Checked { matched } => format!("digest {}", if matched { "matches" } else { "differs" }),
         Event::Connected { .. } => "connected".into(),
         Event::Disconnected { cause, permanent: false, .. } => format!("left: {cause}"),

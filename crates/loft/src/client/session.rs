@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::Result;
 use loft_client::{Client, Event};
 use loft_formats::{FormatError, Object, event};
-use loft_layout::Request;
+use loft_layout::{Belated, Request};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 
@@ -194,6 +194,10 @@ impl Session {
             }
             Event::Verdict { verdict, .. } => self.answers.print(event::verdict(&verdict))?,
             Event::Lost(loss) => self.answers.print(event::loss(&loss, loss.ticket.and_then(id)))?,
+            Event::Belated { edits } => {
+                let event = event::plain("belated", None).field("edits", &edits);
+                self.answers.print(event.field("message", &Belated::message(edits)))?;
+            }
             Event::Checked { matched: false } => self.answers.print(event::plain("mismatch", None))?,
             Event::Synced { id } => self.synced = id,
             Event::Disconnected { server, cause, permanent: true } if self.refusal != cause => {

@@ -189,3 +189,26 @@ fn edits_that_come_after_their_place_was_settled_still_take_their_turn() {
     converge(&mut [&mut laptop, &mut desk]);
     desk.sees(json!({"A.x": 1000, "B.x": 5000, "C.x": 300, "D.x": 350}));
 }
+
+#[test]
+fn a_laptop_from_beyond_the_reach_keeps_its_move_and_is_told() {
+    let yard = Yard::with(&["--sites", "3", "--servers", "1", "--disk-budget-mb", "1"]);
+    let [mut laptop, mut desk, _] = apart(&yard, |user| {
+        user.boxes("A B");
+        user.define("ab", "B.x = A.x + 50");
+    });
+    laptop.remove("ab");
+    laptop.set(json!({"B.x": 5000}));
+    desk.go("online");
+    desk.sync();
+    desk.set(json!({"A.x": 1000}));
+    for round in 0..3 {
+        (0..10).for_each(|step| desk.set(json!({"A.label": format!("{round}{step}").repeat(8_000)})));
+        desk.boxes(&format!("T{round}"));
+        desk.delete(&format!("T{round}"));
+        desk.sync();
+    }
+    converge(&mut [&mut laptop, &mut desk]);
+    desk.sees(json!({"A.x": 1000, "B.x": 5000}));
+    assert_eq!(laptop.client.wait_for(|line| line["event"] == "belated").unwrap()["edits"], 2);
+}
