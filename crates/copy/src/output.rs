@@ -92,7 +92,7 @@ pub enum Event {
         /// Its number among the writer's edits.
         seq: u64,
     },
-    /// In place of [`Saved`](Self::Saved), for an edit from the journal: its writer has gone on elsewhere, and what it
+    /// In place of [`Saved`](Self::Saved), mostly for an edit from the journal: its writer has gone on elsewhere, and what it
     /// makes is not in the layout. Either that was removed since, or a clone took the edit's number. Also for an edit
     /// that follows one which the journal has lost.
     Unconfirmed {

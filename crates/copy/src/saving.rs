@@ -48,6 +48,7 @@ impl LocalCopy {
         let covered: Vec<_> = self.outbox.open_up_to(writer, last.seq).collect();
         let Some(own) = covered.last() else { return Ok(()) };
         if last != (Last { seq: own.seq, time_us: own.time_us() })
+            || !self.outbox.was_exposed(own)
             || covered.iter().any(|it| it.fate != Fate::Open)
         {
             return self.reload_to_examine("the server has other edits of this client's writer");

@@ -90,7 +90,9 @@ impl LocalCopy {
             || covered.iter().any(|edit| edit.fate == Fate::Displaced)
             || traces.iter().any(|&(trace, _)| trace >= Trace::Lacking);
         let found = traces.iter().rposition(|&(trace, _)| trace == Trace::Found).map_or(0, |index| index + 1);
-        let confirmed = if newest.seq == last.seq && !has_twin { covered.len() } else { found };
+        // Twins whose clocks are behind the layout's time count on from it alike, so a last edit may fit by chance.
+        let is_last = newest.seq == last.seq && self.outbox.was_exposed(newest);
+        let confirmed = if is_last && !has_twin { covered.len() } else { found };
         let gone = traces[confirmed..].iter().position(|&(trace, _)| trace == Trace::Gone);
         let fate = |index: usize| match traces[index] {
             (Trace::Found | Trace::Outranked, false) if index < confirmed => Fate::Saved,

@@ -48,11 +48,11 @@ pub fn verdict(verdict: &Verdict) -> ObjectWriter {
     }
 }
 
-/// An edit from a client's folder that may have been lost: requests that would make it again, and what none would.
-pub fn unconfirmed(restated: &[Result<Request, String>]) -> ObjectWriter {
+/// An edit that may have been lost: requests that would make it again, and what none would.
+pub fn unconfirmed(restated: &[Result<Request, String>], id: Option<&str>) -> ObjectWriter {
     let edits: Vec<String> = restated.iter().flatten().map(crate::edit_json).collect();
     let left_out: Vec<&String> = restated.iter().filter_map(|it| it.as_ref().err()).collect();
-    plain("unconfirmed", None).raw("edits", &format!("[{}]", edits.join(","))).field("left_out", &left_out)
+    plain("unconfirmed", id).raw("edits", &format!("[{}]", edits.join(","))).field("left_out", &left_out)
 }
 
 /// Work that fell to an edit whose author had not seen it. `id` is that of the own edit.

@@ -128,13 +128,16 @@ impl Edit {
         is_named
     }
 
-    /// The same edit under another writer and number. `remade` has the old and new priority of every edit that has
-    /// been made again before it, and gains this one's.
+    /// The same edit under another writer and number. `remade` has the old priority of every edit that has been made
+    /// again before it, with the new one of its end, and gains this one's. What was set aside lies past the end.
     pub fn remade(mut self, writer: Writer, seq: u64, remade: &mut BTreeMap<Priority, Priority>) -> Self {
-        self.rename(|id| remade.get(&id.with_part(0)).map_or(id, |new| new.with_part(id.part())));
+        self.rename(|id| {
+            let end = remade.get(&id.with_part(0)).filter(|end| id.part() < end.part());
+            end.map_or(id, |end| end.with_part(id.part()))
+        });
         let old = self.priority();
         (self.writer, self.seq) = (writer, seq);
-        remade.insert(old, self.priority());
+        remade.insert(old, op_priority(self.priority(), self.ops.len()));
         self
     }
 

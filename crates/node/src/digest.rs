@@ -1,21 +1,24 @@
 //! A digest that can be compared between servers while people edit.
 //!
 //! No two live layouts hold the same edits under load. Trailing copies do, cut for cut, and they run a second or
-//! more behind. So servers that are all asked for the first cut past a recent time hash the same state.
+//! more behind. So servers that are all asked for the first cut past a recent time hash the same state. Each
+//! live layout is then compared with its own server's trailing copy and log, in a checkup.
 
 use std::sync::Mutex;
 use std::time::Duration;
 
-use loft_server::Lane;
+use loft_server::{Checkup, Lane, Server};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::inbox::Input;
 use crate::process::Node;
 
 /// How long to wait for settlement to reach the time, and then for a digest of whatever is settled.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(4);
+
+const CHECKUP_POLL: Duration = Duration::from_millis(10);
 
 /// The last digest taken, which spares an idle cluster the work.
 static LAST: Mutex<Option<SettledDigest>> = Mutex::new(None);
@@ -37,6 +40,29 @@ pub(crate) async fn settled_up_to(node: &Node, time_us: u64) -> Option<SettledDi
         }
     }
     None
+}
+
+/// Checks the live layout, unless that takes too long. See [`Server::ask_checkup`].
+pub(crate) async fn checkup(node: &Node, may_mend: bool) -> Option<Checkup> {
+    let outcome = async {
+        let number = inspect(node, move |server| server.ask_checkup(may_mend)).await?;
+        loop {
+            sleep(CHECKUP_POLL).await;
+            if let Some(outcome) = inspect(node, move |server| server.checkup(number)).await? {
+                return Some(outcome);
+            }
+        }
+    };
+    timeout(2 * PATIENCE, outcome).await.ok()?
+}
+
+async fn inspect<T: Send + 'static>(
+    node: &Node,
+    read: impl FnOnce(&mut Server) -> T + Send + 'static,
+) -> Option<T> {
+    let (reply, answer) = oneshot::channel();
+    node.send(Input::Inspect(Box::new(move |server| _ = reply.send(read(server)))));
+    answer.await.ok()
 }
 
 fn ask(node: &Node, time_us: u64) -> oneshot::Receiver<SettledDigest> {

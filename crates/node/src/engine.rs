@@ -112,7 +112,7 @@ impl<'a> Engine<'a> {
             Input::LinkUp(peer) => self.server.handle_link_up(peer),
             Input::Done(results) => results.into_iter().for_each(|done| self.server.handle_done(now, done)),
             Input::Visit(lane, visit) => self.visits.push((lane, visit)),
-            Input::Inspect(read) => read(&self.server),
+            Input::Inspect(read) => read(&mut self.server),
             Input::Status(reply) => _ = reply.send(self.server.status()),
         }
     }

@@ -30,7 +30,7 @@ pub enum Input {
     Change(Change, Reply),
     Done(Vec<Done>),
     Visit(Lane, Visit),
-    Inspect(Box<dyn FnOnce(&Server) + Send>),
+    Inspect(Box<dyn FnOnce(&mut Server) + Send>),
     Status(oneshot::Sender<Status>),
     Relay(RelayInput),
 }

@@ -44,6 +44,7 @@ mod tls;
 pub use access::NamedFork;
 pub use digest::SettledDigest;
 pub use in_use::once_released;
+pub use loft_server::Checkup;
 pub use members::{check_cluster, check_name, create_folder, editor_url, port_of};
 pub use past::Restore;
 pub use peers::peer_path;

@@ -43,21 +43,34 @@ pub struct NodeStatus {
     pub forks: Vec<NamedFork>,
     /// Only if `digest_at_us` asked for it.
     pub settled_digest: Option<SettledDigest>,
+    /// Only if an administrator's `checkup` asked for it.
+    pub live_layout: Option<loft_server::Checkup>,
 }
 
 #[derive(Deserialize)]
 struct Wanted {
     digest_at_us: Option<u64>,
+    checkup: Option<Checkup>,
+}
+
+#[derive(Clone, Copy, PartialEq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Checkup {
+    Compare,
+    Mend,
 }
 
 pub(crate) fn routes() -> Router<Arc<Node>> {
     Router::new().route("/layouts/{layout}/status", get(status)).route("/metrics", get(metrics))
 }
 
-async fn status(State(node): State<Arc<Node>>, _: User, Query(wanted): Query<Wanted>) -> Json<NodeStatus> {
+async fn status(State(node): State<Arc<Node>>, user: User, Query(wanted): Query<Wanted>) -> Json<NodeStatus> {
     let mut status = of(&node).await;
     if let Some(time_us) = wanted.digest_at_us.filter(|_| status.server.is_some()) {
         status.settled_digest = digest::settled_up_to(&node, time_us).await;
+    }
+    if let Some(checkup) = wanted.checkup.filter(|_| user.role == loft_wire::Role::Administrator) {
+        status.live_layout = digest::checkup(&node, checkup == Checkup::Mend).await;
     }
     Json(status)
 }
@@ -101,5 +114,6 @@ async fn of(node: &Node) -> NodeStatus {
         server,
         relay,
         settled_digest: None,
+        live_layout: None,
     }
 }

@@ -14,6 +14,8 @@ use crate::NodeStatus;
 use crate::digest::PATIENCE;
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
+/// A checkup replays all that is unsettled, so none is asked of a server that is further behind than this.
+const MAX_REPLAYED_US: u64 = 10_000_000;
 /// Descriptors for all else that the process has open.
 const SPARE_DESCRIPTORS: u64 = 256;
 
@@ -35,7 +37,8 @@ impl<'a> StatusClient<'a> {
         join_all(self.cluster.nodes.iter().map(|node| self.one(node, None))).await
     }
 
-    /// The same, with the digest of each server that serves, at the first cut that covers all edits so far.
+    /// The same, with the digest of each server that serves, at the first cut that covers all edits so far,
+    /// and a checkup of its live layout.
     pub async fn all_with_digests(&self) -> Vec<Result<NodeStatus>> {
         let mut answers = self.all().await;
         let nodes = self.cluster.nodes.iter().zip(&mut answers).filter(|(node, _)| node.role == Role::Server);
@@ -51,7 +54,27 @@ impl<'a> StatusClient<'a> {
             status.settled_digest = self.one(node, time_us).await.ok().and_then(|it| it.settled_digest);
         };
         join_all(serving.into_iter().map(take)).await;
+        self.check_live_layouts(&mut answers).await;
         answers
+    }
+
+    /// A live layout is mended only from a trailing copy that a majority of all servers, and at least two, agree on.
+    async fn check_live_layouts(&self, answers: &mut [Result<NodeStatus>]) {
+        let digests = answers.iter().flatten().flat_map(|status| &status.settled_digest);
+        let digests: Vec<String> = digests.map(|it| it.digest.clone()).collect();
+        let majority = (self.cluster.servers().count() / 2 + 1).max(2);
+        let check = async |(node, answer): (&Node, &mut Result<NodeStatus>)| {
+            let status = answer.as_mut().ok()?;
+            status.server.as_ref().filter(|it| !it.in_doubt && it.unsettled_us < MAX_REPLAYED_US)?;
+            let own = &status.settled_digest.as_ref()?.digest;
+            let is_vouched = digests.iter().filter(|&digest| digest == own).count() >= majority;
+            let request = self.connector.at(&node.address).get("status");
+            let request = request.query(&[("checkup", if is_vouched { "mend" } else { "compare" })]);
+            let checked: NodeStatus = answer_to(request.timeout(ANSWER_TIMEOUT + 2 * PATIENCE)).await.ok()?;
+            status.live_layout = checked.live_layout;
+            Some(())
+        };
+        join_all(self.cluster.nodes.iter().zip(answers).map(check)).await;
     }
 
     /// The newest roster that any of the file's servers knows.

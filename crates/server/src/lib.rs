@@ -63,7 +63,7 @@ pub use config::Config;
 #[cfg(feature = "planted")]
 pub use config::Planted;
 pub use driver::{Action, CopyId, Notice, Now};
-pub use forks::{FORKS_ALLOWED, Fork, Forks};
+pub use forks::{Checkup, FORKS_ALLOWED, Fork, Forks};
 pub use item::{Batch, Cut, Decision, Entry, Item, Source};
 pub use loft_roster::{MAX_SITE_SERVERS, MAX_SITES, Roster, Stage};
 pub use message::PeerMessage;

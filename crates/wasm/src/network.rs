@@ -123,6 +123,11 @@ impl Session {
             Event::Disconnected { cause, permanent, .. } => {
                 json!({"type": "disconnected", "cause": cause, "permanent": permanent})
             }
+            Event::Unconfirmed { edit, .. } => {
+                let restated = layout.restate(&edit, &mut Default::default()).into_iter();
+                let lines = restated.map(|it| it.map_or_else(|gone| gone, |it| loft_formats::edit_json(&it)));
+                json!({"type": "unconfirmed", "lines": Vec::from_iter(lines)})
+            }
             Event::Stranded => json!({"type": "stranded"}),
             Event::Nodes(list) => json!({"type": "nodes", "list": list}),
             Event::CutOff(cut_off) => json!({"type": "cutOff", "cutOff": cut_off}),

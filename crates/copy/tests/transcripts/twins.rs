@@ -134,3 +134,21 @@ fn edits_behind_one_that_the_journal_has_lost_are_handed_back() {
     script.restart(2);
     assert_eq!(serve_until_saved(&mut script), ["saved #1", "unconfirmed #2"]);
 }
+
+#[test]
+fn a_copy_that_was_loaded_from_an_unmended_server_reloads_before_a_sync_ends() {
+    let mut script = Script::open(|_| {});
+    let ToCopy::Snapshot { vector, layout, .. } = script.snapshot() else { unreachable!() };
+    script.receive([ToCopy::Snapshot { vector, layout, is_provisional: true }, ToCopy::CaughtUp]);
+    script.copy.sync();
+    script.advance();
+    script.take_transcript();
+    script.receive([ToCopy::Synced { id: 1 }]);
+    script.expect(&[
+        "left: the copy was loaded while a fork was being mended",
+        "dial A for w, wanting a snapshot",
+    ]);
+    script.serve();
+    script.receive([ToCopy::Synced { id: 1 }]);
+    script.expect(&["reloaded", "connected", "send sync 1", "synced 1"]);
+}

@@ -70,9 +70,9 @@ impl Understudy {
         self.layout.apply_ruling(ruling);
     }
 
-    /// Takes the place of a live layout of the same edits and rulings if the two differ, and returns whether
-    /// they did. What a trailing copy does not track, retirements and unheard rejections, stays as it was.
-    pub fn mend(self, live: &mut Layout) -> bool {
+    /// Takes the place of a live layout of the same edits and rulings if the two differ and it may, and returns
+    /// whether they did. What a trailing copy does not track, retirements and unheard rejections, stays as it was.
+    pub fn mend(self, live: &mut Layout, may_replace: bool) -> bool {
         let mut layout = self.layout;
         layout.solve();
         live.solve();
@@ -80,7 +80,7 @@ impl Understudy {
             layout.retire(writer, progress.seq);
         }
         let differs = layout.writers != live.writers || layout.digest() != live.digest();
-        if differs {
+        if differs && may_replace {
             layout.rejections = std::mem::take(&mut live.rejections);
             layout.latest_time = layout.latest_time.max(live.latest_time);
             *live = layout;

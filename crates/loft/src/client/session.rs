@@ -182,9 +182,9 @@ impl Session {
                 self.answers.print(event::plain("saved", id(ticket)).optional("restored", restored))?;
                 self.ids.remove(&ticket.saturating_sub(REMEMBERED_IDS));
             }
-            Event::Unconfirmed { edit, .. } => {
+            Event::Unconfirmed { ticket, edit } => {
                 let restated = self.client.layout().restate(&edit, &mut self.unconfirmed_names);
-                self.answers.print(event::unconfirmed(&restated))?;
+                self.answers.print(event::unconfirmed(&restated, id(ticket)))?;
             }
             Event::Remade { edits } => {
                 eprintln!(

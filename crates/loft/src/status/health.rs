@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::Result;
 use loft_cluster::{ClusterFile, Node, Role};
 use loft_layout::MAX_LAYOUT_BYTES;
-use loft_node::{NamedFork, NodeStatus};
+use loft_node::{Checkup, NamedFork, NodeStatus};
 
 const NEARLY_FULL_BYTES: u64 = MAX_LAYOUT_BYTES as u64 / 4 * 3;
 
@@ -23,7 +23,7 @@ pub enum Digests {
     Equal,
     /// Those taken at one ruling are equal, but some were taken at another.
     Staggered,
-    /// Two were taken at one ruling, and differ.
+    /// Two were taken at one ruling and differ, or a live layout differs from its server's settled one.
     Different,
 }
 
@@ -49,6 +49,12 @@ pub fn problem(answer: &Result<NodeStatus>) -> Option<String> {
             bytes >> 20,
             MAX_LAYOUT_BYTES >> 20
         )),
+        Ok(NodeStatus { live_layout: Some(Checkup::Mended), .. }) => {
+            Some("its live layout was damaged, and is mended: check this machine's memory".into())
+        }
+        Ok(NodeStatus { live_layout: Some(Checkup::Different), .. }) => {
+            Some("its live layout differs from its settled one, and no majority says which is right".into())
+        }
         Ok(_) => None,
     }
 }
@@ -88,6 +94,9 @@ impl Survey<'_> {
     }
 
     pub fn digests(&self) -> Digests {
+        if self.answers.iter().flatten().any(|status| status.live_layout == Some(Checkup::Different)) {
+            return Digests::Different;
+        }
         let taken = self.answers.iter().flatten().flat_map(|status| &status.settled_digest);
         compare(taken.map(|taken| (taken.ruling, taken.digest.as_str())))
     }

@@ -48,6 +48,9 @@ fn summary(survey: &Survey) -> Vec<String> {
         Digests::Staggered => Some("Some digests are from another ruling, and cannot be compared.".into()),
         Digests::Different => Some("THE DIGESTS DIFFER at one ruling.".into()),
     });
+    let servers = survey.answers.iter().flatten().filter(|status| status.settled_digest.is_some());
+    let unchecked = servers.filter(|status| status.live_layout.is_none()).count();
+    sentences.extend((unchecked > 0).then(|| format!("{unchecked} live layouts could not be compared.")));
     for (user, last) in BTreeMap::from_iter(survey.forks().iter().map(|fork| (&fork.user, fork))) {
         let (age, refusal) = (
             format!("{} min {} s", last.age_s / 60, last.age_s % 60),
@@ -81,6 +84,7 @@ fn node_json(survey: &Survey, node: &Node, answer: &Result<NodeStatus>) -> Value
         "upstream": status.and_then(|status| survey.upstream(node, status)).map(|(server, _)| &server.name),
         "lag_batches": status.and_then(|status| survey.lag_batches(node, status)),
         "settled_digest": status.and_then(|status| status.settled_digest.as_ref()),
+        "live_layout": status.and_then(|status| status.live_layout),
         "version": status.map(|status| &status.version),
         "pid": status.map(|status| status.pid),
         "uptime_s": status.map(|status| status.uptime_s),

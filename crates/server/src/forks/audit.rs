@@ -7,6 +7,8 @@
 //! - Only a writer that is proven to have forked is recorded.
 //! - Servers wait a while for each other, so that one reload does for all.
 //! - The doubt stays open until then, and a `Sync` waits.
+//!
+//! A **checkup** is the same comparison, asked for by an operator. It holds up nothing unless it mends the layout.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -53,6 +55,18 @@ impl Auditing {
     }
 }
 
+/// What a checkup found.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Checkup {
+    /// The live layout is what the trailing copy and the log make it.
+    Equal,
+    /// It was not, and has been replaced.
+    Mended,
+    /// It is not, and nobody vouched for the trailing copy.
+    Different,
+}
+
 #[derive(Default)]
 enum Stage {
     #[default]
@@ -85,11 +99,26 @@ pub(crate) struct Audit {
     next_request_us: u64,
     requests: u64,
     orphans: Orphans,
+    /// Whether a checkup that is asked for, and one that is in hand, may mend the layout.
+    asked_checkup: Option<bool>,
+    checkup: Option<bool>,
+    /// How many checkups have begun in this run, and the number and outcome of the last to end.
+    checkups: u64,
+    pub last_checkup: Option<(u64, Checkup)>,
+}
+
+/// Raises a doubt, whose audit will end with a reload whatever it finds.
+fn owe_reload(cx: &mut Context) {
+    let ledger = cx.replica.ledger();
+    let visible = Span { vector: ledger.vector.clone(), time_us: ledger.latest_us };
+    cx.replica.doubts_mut().raise(visible);
+    cx.replica.doubts_mut().is_mended = true;
 }
 
 impl Audit {
     pub fn state(&self) -> Auditing {
         match self.stage {
+            _ if self.checkup.is_some() => Auditing::No,
             Stage::Recording { .. } if self.is_owing => Auditing::Owing,
             Stage::Idle | Stage::Recording { .. } => Auditing::No,
             _ => Auditing::Checking,
@@ -99,6 +128,12 @@ impl Audit {
     /// Whether the live lane may have a layout that the ledger does not know to be mended.
     pub fn is_comparing(&self) -> bool {
         matches!(self.stage, Stage::Comparing)
+    }
+
+    /// Returns the number that the checkup will have.
+    pub fn ask_checkup(&mut self, may_mend: bool) -> u64 {
+        self.asked_checkup = Some(may_mend);
+        self.checkups + 1
     }
 
     pub fn understudy_made(
@@ -127,6 +162,9 @@ impl Audit {
     }
 
     pub fn compared(&mut self, cx: &mut Context, differed: bool) {
+        if let Some(may_mend) = self.checkup.take() {
+            return self.end_checkup(cx, differed, may_mend);
+        }
         cx.notice(Notice::Audited { mended: differed });
         cx.replica.doubts_mut().compared(&self.span, differed);
         if differed && !self.suspects.values().any(|sign| sign.is_proof) {
@@ -151,18 +189,32 @@ impl Audit {
                 self.began_us = time_us;
                 self.begin(cx);
             }
+            Stage::Idle if self.asked_checkup.is_some() => {
+                (self.checkup, self.checkups) = (self.asked_checkup.take(), self.checkups + 1);
+                self.begin(cx);
+            }
             Stage::Replaying { .. } => self.replay(cx, shelf, supply),
             Stage::Recording { since_us } => change = self.record(cx, shelf, since_us, time_us),
             _ => {}
         }
         self.orphans.watch(cx);
         if matches!(self.stage, Stage::Idle) && self.orphans.adopt(cx) {
-            let ledger = cx.replica.ledger();
-            let visible = Span { vector: ledger.vector.clone(), time_us: ledger.latest_us };
-            cx.replica.doubts_mut().raise(visible);
-            cx.replica.doubts_mut().is_mended = true;
+            owe_reload(cx);
         }
         change
+    }
+
+    fn end_checkup(&mut self, cx: &mut Context, differed: bool, may_mend: bool) {
+        let outcome = match (differed, may_mend) {
+            (false, _) => Checkup::Equal,
+            (true, false) => Checkup::Different,
+            (true, true) => Checkup::Mended,
+        };
+        if outcome == Checkup::Mended {
+            cx.notice(Notice::Audited { mended: true });
+            owe_reload(cx);
+        }
+        (self.stage, self.last_checkup) = (Stage::Idle, Some((self.checkups, outcome)));
     }
 
     /// Asks for a trailing copy that has settled the doubt, and passed all that the log lacks.
@@ -193,7 +245,7 @@ impl Audit {
                 if rulings.unreleased.front().is_none_or(|(number, _)| *number > place.done.rulings) {
                     (self.stage, self.compared_version) =
                         (Stage::Comparing, Forks::version(&rulings.register));
-                    cx.work(LiveTask::Audit(AuditTask::Compare));
+                    cx.work(LiveTask::Audit(AuditTask::Compare { may_mend: self.checkup != Some(false) }));
                 }
                 return;
             }

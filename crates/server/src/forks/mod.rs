@@ -12,6 +12,7 @@ mod orphans;
 mod prints;
 mod record;
 
+pub use audit::Checkup;
 pub(crate) use audit::{Audit, Auditing};
 pub(crate) use doubts::{Doubts, Span};
 pub(crate) use prints::Prints;

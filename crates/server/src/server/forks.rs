@@ -2,11 +2,22 @@
 
 use super::Server;
 use crate::Notice;
-use crate::forks::Forks;
+use crate::forks::{Checkup, Forks};
 use crate::message::Message;
 use crate::register::Change;
 
 impl Server {
+    /// Has the live layout compared with what the trailing copy and the log make it. Only if a majority of all servers
+    /// has the same trailing copy may it be mended. Returns a number for [`checkup`](Self::checkup).
+    pub fn ask_checkup(&mut self, may_mend: bool) -> u64 {
+        self.audit.ask_checkup(may_mend)
+    }
+
+    /// The outcome, once that checkup or a later one has ended.
+    pub fn checkup(&self, number: u64) -> Option<Checkup> {
+        self.audit.last_checkup.filter(|(last, _)| *last >= number).map(|(_, outcome)| outcome)
+    }
+
     /// Makes copies and relays reload if the record has changed, before they are fed the ruling that changed it.
     pub(super) fn follow_forks(&mut self) {
         let register = &self.cx.replica.ledger().rulings.register;

@@ -16,7 +16,9 @@ pub(crate) enum AuditTask {
         are_judged: bool,
     },
     /// It has been given all that is visible.
-    Compare,
+    Compare {
+        may_mend: bool,
+    },
     Abandon,
 }
 
@@ -40,8 +42,8 @@ impl AuditTask {
                 let understudy = understudy.as_mut().expect(NOT_BEGUN);
                 items.iter().try_for_each(|item| replay(understudy, item, are_judged))?;
             }
-            AuditTask::Compare => {
-                let differed = understudy.take().expect(NOT_BEGUN).mend(live);
+            AuditTask::Compare { may_mend } => {
+                let differed = understudy.take().expect(NOT_BEGUN).mend(live, may_mend);
                 return Ok(Some(Finished::Compared { differed }));
             }
             AuditTask::Abandon => *understudy = None,

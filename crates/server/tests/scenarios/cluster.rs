@@ -100,6 +100,11 @@ impl Cluster {
         &self.nodes[server].running.as_ref().unwrap().server
     }
 
+    pub fn parts(&mut self, server: usize) -> (&mut Server, &mut [Worker; 4]) {
+        let Running { server, workers, .. } = self.nodes[server].running.as_mut().unwrap();
+        (server, workers)
+    }
+
     pub fn status(&self, server: usize) -> Status {
         self.server(server).status()
     }

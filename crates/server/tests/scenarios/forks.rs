@@ -1,7 +1,7 @@
 //! Different edits under one writer and number, through two servers.
 
 use loft_layout::Request;
-use loft_server::{Config, Lane, Notice};
+use loft_server::{Checkup, Config, Lane, Notice};
 use loft_wire::ToServer;
 
 use crate::cluster::{Cluster, SECOND};
@@ -247,4 +247,30 @@ fn forking_again_and_again_reloads_the_cluster_once_a_pause_and_starves_no_sync(
     assert!(cluster.status(0).forks.reloads <= 4, "{:?}", cluster.status(0).forks);
     cluster.assert_agreed(&honest);
     assert_eq!(cluster.copies[honest[1]].get("A.y"), Some(79));
+}
+
+#[test]
+fn a_checkup_finds_a_damaged_live_layout_while_edits_flow_and_mends_it_only_if_it_may() {
+    let (mut cluster, honest, _) = start(|_| {});
+    let checkup = |cluster: &mut Cluster, may_mend| {
+        cluster.save(honest[1], set("B.x", 3));
+        let number = cluster.parts(0).0.ask_checkup(may_mend);
+        loop {
+            cluster.save(honest[1], set("B.y", 4));
+            if let Some(outcome) = cluster.server(0).checkup(number) {
+                return outcome;
+            }
+        }
+    };
+    assert_eq!(checkup(&mut cluster, true), Checkup::Equal);
+    assert!(!cluster.status(0).in_doubt && cluster.status(0).forks.reloads == 0);
+
+    let live = cluster.parts(0).1[Lane::Live as usize].live_layout().unwrap();
+    live.author(loft_layout::Writer::from_random(5), 0, &set("A.x", 666)).unwrap();
+    let misled = cluster.open(0);
+    assert_eq!(checkup(&mut cluster, false), Checkup::Different);
+    assert_eq!(checkup(&mut cluster, true), Checkup::Mended);
+    cluster.assert_agreed(&[honest[0], honest[1], misled]);
+    assert_eq!(cluster.copies[misled].get("A.x"), Some(0));
+    assert_eq!(checkup(&mut cluster, true), Checkup::Equal);
 }
