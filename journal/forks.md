@@ -1,5 +1,7 @@
 # Two edits under one writer and number
 
+Both edits are now kept: see [keeping both clones](keeping-both-clones.md). The mending described here still spreads that.
+
 **Problem.** A modified client, or a clone of a running one, sends different edits under one (writer, number) through two
 servers. Each server keeps whichever comes first. I wrote the scenario first: one twin sets `A.x`, the other deletes `A`, and
 after a `sync` two honest copies disagreed. Trailing copies agreed all along, which is why `loft status` saw nothing.
