@@ -90,6 +90,8 @@ export type News = {
   notes: Note[];
   /** Edits that were set aside have been made again, but for these changes. */
   rescued: string[];
+  /** Stored changes that are not in the layout, and may never have been saved. */
+  unconfirmed: string[];
   crash: string;
 };
 

@@ -16,6 +16,7 @@ export type CopyEvent =
   | { type: "synced"; id: number }
   | { type: "connected"; server: number }
   | { type: "disconnected"; cause: string; permanent: boolean }
+  | { type: "unconfirmed"; lines: string[] }
   | { type: "nodes"; list: SiteNodes }
   | { type: "cutOff"; cutOff: boolean };
 

@@ -6,9 +6,13 @@ import { tell } from "./page";
 
 /** The losses of one advance go to the page together. */
 const losses: Loss[] = [];
+const unconfirmed: string[] = [];
 
 export function announce(event: CopyEvent): void {
-  if (event.type === "lost") {
+  if (event.type === "unconfirmed") {
+    if (unconfirmed.length === 0) queueMicrotask(() => tell("unconfirmed", unconfirmed.splice(0)));
+    for (const line of event.lines) unconfirmed.push(line);
+  } else if (event.type === "lost") {
     if (losses.push(event.loss) === 1) queueMicrotask(() => tell("losses", losses.splice(0)));
   } else if (event.type === "noted") {
     tell("notes", event.notes);

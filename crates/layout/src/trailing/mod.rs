@@ -29,7 +29,7 @@ use self::replay::{Reopened, replay};
 use self::stepper::{Changes, Rule, Stepper};
 pub use self::understudy::Understudy;
 use crate::keeps::Slot;
-use crate::{Belated, Correction, DecodeError, Edit, Id, Layout, Op, Priority, Ruling, Writer};
+use crate::{Belated, Correction, DecodeError, Edit, Id, Layout, Op, Priority, Ruling, Trace, Writer};
 
 /// The format of checkpoints. Format 1 has no annals, and remembers no edits for forks.
 const FORMAT: u8 = 2;
@@ -101,7 +101,8 @@ impl Trailing {
 
     /// Buffers a saved edit. Duplicates are ignored.
     pub fn add(&mut self, edit: Edit) {
-        if self.forked.is_new(&self.layout, &edit) {
+        // A twin's edit may seem outranked only because the shape that it names is still in the buffer.
+        if self.forked.is_new(&self.layout, &edit) || self.layout.trace(&edit) == Trace::Outranked {
             self.progress.buffered.push(edit);
         }
     }
@@ -125,7 +126,8 @@ impl Trailing {
 
     /// The volumes that a cut would read now.
     pub fn volumes_needed(&self) -> impl Iterator<Item = &Volume> {
-        let new = self.progress.buffered.iter().map(|edit| edit.time).filter(|&time| time <= self.bound());
+        let new = self.progress.buffered.iter().filter(|edit| self.forked.is_new(&self.layout, edit));
+        let new = new.map(|edit| edit.time).filter(|&time| time <= self.bound());
         self.annals.volumes_for(new.chain(self.reopened.from_us).min().unwrap_or(u64::MAX))
     }
 

@@ -54,12 +54,12 @@ export function showStranded(): HTMLDialogElement {
   );
 }
 
-function showLeftOut(lines: string[]): void {
+function showLeftOut(lines: string[], outcome: string, explanation: string): void {
   const save = () => download(`${layout}-left-out.txt`, new Blob([`${lines.join("\n")}\n`]));
   openSheet(
-    `${count(lines.length, "change")} could not be made again`,
+    `${count(lines.length, "change")} ${outcome}`,
     { testid: "left-out" },
-    h("p", {}, "Your other unsaved edits are back in the layout. These no longer fit it:"),
+    h("p", {}, explanation),
     h(
       "ul",
       { class: "lines" },
@@ -79,6 +79,13 @@ on("status", ({ state }) => {
 });
 
 on("rescued", (leftOut) => {
-  if (leftOut.length > 0) showLeftOut(leftOut);
+  const explanation = "Your other unsaved edits are back in the layout. These no longer fit it:";
+  if (leftOut.length > 0) showLeftOut(leftOut, "could not be made again", explanation);
   else toast({ key: "rescued", text: "Your unsaved edits are back in the layout." });
+});
+
+on("unconfirmed", (lines) => {
+  const explanation =
+    "This browser had stored them, and the layout lacks them. They were undone since, or never saved:";
+  if (lines.length > 0) showLeftOut(lines, "may not have been saved", explanation);
 });
