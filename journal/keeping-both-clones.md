@@ -41,8 +41,10 @@ Dev profile, 32-core EPYC at a load of 50 to 125, single runs, three sites of on
 - **I expected the audits to go.** If live layouts applied both sides, nothing would need mending. But a patch tells "deleted"
   from "not seen" by each writer's last time, and that is false after a fork. The doubts, audits and reloads stay, and the code grew.
 - **The simulator's clones tie far more often than I guessed.** A copy whose clock is behind the layout counts on from the layout's time,
-  and so does its twin. The later edit is set aside behind empty ops. Three of the five losses that seeds found came from ties: an
-  edit saved behind a displaced one that it named, a last edit that matched by chance, and an identity renamed that had been set aside.
+  and so does its twin. The later edit is set aside behind empty ops. Most losses that seeds found came from ties: an
+  edit saved behind a displaced one that it named, a last edit that matched by chance, an identity renamed that had been set aside, and a
+  twin's rejection taken for one's own.
+- **The trailing copy judged an overdue edit as it came,** while the shape that it named was still in the buffer, and so dropped it as outranked.
 - **Two clones of one folder made the same edits again under one new writer, but skipped different ones,** and so forked it. Each unbroken run now has its own.
 - **I handed back every edit behind an unconfirmed one.** An honest copied folder then kept back edits that nobody had saved. They are now sent.
 - **A saved edit vouched for all before it in the queue.** That is false for a browser, whose store has several tabs' edits. Found by reading.

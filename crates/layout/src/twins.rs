@@ -62,8 +62,10 @@ impl Layout {
             _ if shape.is_some() => Trace::Displaced,
             Op::Define { name, shapes, .. } => match constraint {
                 Some(con) => found_if(self.constraints.given_name(con.0) == &**name),
-                None if self.rejections.contains_key(&(priority.writer(), priority)) => Trace::Found,
-                None => gone_from(shapes),
+                None => match self.rejections.get(&(priority.writer(), priority)) {
+                    Some(rejection) => found_if(rejection.constraint == **name),
+                    None => gone_from(shapes),
+                },
             },
             _ if constraint.is_some() => Trace::Displaced,
             Op::Write { shape, field, value } => {
