@@ -35,3 +35,19 @@ A journal for each tab needs a way to tell a dead tab from a live one. Web Locks
 server is often plain HTTP. Resending is harmless, so all tabs share one store, and a new tab delivers whatever it finds.
 Entries can then repeat edits or come out of order, which would make a writer's later edit hide an earlier one, so they are sorted
 by priority on the way in.
+
+## Whose work is it, once undo has rewritten it?
+
+Undo spared a new shape if another writer had last written to it. But undoing my relabelling writes the colleague's label back as my
+edit, and the next undo deleted the shape. We considered recording who owns each value that undo writes. It is simpler to ask nothing about
+writers: my later steps have all been undone by then, so whatever differs from the shape as it was made is somebody else's. The price is
+that a shape is also spared if a colleague only dragged it along by a tie that has since gone.
+
+Comparing values alone fails the other way. If a colleague ties my shape to theirs where it stands, my value is unchanged, and taking it back
+drags theirs. So each step keeps the writer table from its start, and a value that follows a constraint which the step had not seen is left.
+
+Two people who undo one deletion while apart cannot be stopped. The later shape shows a derived id, so its author's tab can tell, and removes it.
+
+The two-person seeded test (see [who had seen what](who-had-seen-what.md)) found that undo moved a colleague's value by 0.001 mm in two
+ways, both through an equation of three terms that rounds. At seed 882 a restored constraint had to flow another way, since one term had been
+locked. At seed 527 writing all the anchors back left the rounding on the wrong term.

@@ -265,7 +265,7 @@ impl Watch {
         }
     }
 
-    /// Deals with all but the writes of a colleague's edit, before it is applied. Returns the claims that it names.
+    /// Deals with all but the writes of a colleague's edit, before it is applied. Returns the claims that it names or frees.
     fn look_into(&mut self, layout: &mut Layout, edit: &Edit) -> Vec<Priority> {
         let (here, mut named) = (edit.priority(), Vec::new());
         if !layout.is_new(edit) {
@@ -286,7 +286,11 @@ impl Watch {
                         self.found.retain(|key, _| key.shape != id);
                         deletes_too = true;
                     } else if let Some(shape) = layout.shapes.find(id) {
-                        self.before_deletion(layout, shape, seen.get_or_insert_with(|| Seen::by(edit)));
+                        named.extend(self.before_deletion(
+                            layout,
+                            shape,
+                            seen.get_or_insert_with(|| Seen::by(edit)),
+                        ));
                     }
                 }
                 _ => {}
@@ -314,10 +318,19 @@ impl Watch {
         named
     }
 
-    fn before_deletion(&mut self, layout: &mut Layout, shape: u32, seen: &Seen) {
+    /// Returns the claims on other shapes that it frees from own constraints.
+    fn before_deletion(&mut self, layout: &mut Layout, shape: u32, seen: &Seen) -> Vec<Priority> {
         let (id, by, mut ties) =
             (layout.shapes.id(shape), seen.edit.writer(), seen.other_ties(layout, shape));
         ties.retain(|(tie, _)| self.writers.contains(&tie.writer()));
+        let terms = ties
+            .iter()
+            .filter_map(|(tie, _)| layout.find_constraint(*tie))
+            .flat_map(|con| layout.solver.terms(con));
+        let freed = terms
+            .filter(|&attr| layout.solver.owner(attr) != shape)
+            .map(|attr| layout.solver.written(attr).1);
+        let freed = freed.filter(|write| self.claims.get(write).is_some_and(|claim| claim.follows)).collect();
         let is_claimed = |(_, attr)| self.claims.contains_key(&layout.solver.written(attr).1);
         if !ties.is_empty() || layout.shapes.attrs(shape).any(is_claimed) {
             layout.solve();
@@ -325,6 +338,7 @@ impl Watch {
             self.graves.insert(id, grave);
             ties.into_iter().for_each(|(_, eq)| self.note_tie(Cause::Overridden, id, by, eq));
         }
+        freed
     }
 
     /// A definition may join a colleague's write to an own one that outranks it.

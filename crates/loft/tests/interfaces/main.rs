@@ -7,5 +7,6 @@ mod constraints;
 mod edits;
 mod harness;
 mod layout_files;
+mod losses;
 mod random;
 mod values;

@@ -66,7 +66,7 @@ export function lossList(scope: string): HTMLElement[] {
 
   function row(entry: Entry): HTMLElement {
     const { shape, writer, constraints } = entry;
-    const [title, values] = [h("p", {}, sentence(entry)), Object.entries(entry.lost)];
+    const [title, values] = [h("p", {}, sentence(entry)), Object.entries(entry.lost).sort()];
     if (writer && !names.has(writer)) names.set(writer, findName(writer));
     if (writer) void names.get(writer)?.then((name) => fill(title, sentence(entry, name)));
     const isOwn = entry.event === "overridden";

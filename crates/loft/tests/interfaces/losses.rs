@@ -1,0 +1,46 @@
+//! Both authors hear of work that one of them wiped unseen.
+
+use serde_json::{Value, json};
+
+use crate::harness::{User, Yard, converge};
+
+fn loss(user: &mut User, event: &str, shape: &str) -> Value {
+    user.client.wait_for(|line| line["event"] == event && line["shape"] == shape).unwrap()
+}
+
+#[test]
+fn a_returning_client_and_its_colleague_both_hear_and_can_restore() {
+    let yard = Yard::spread();
+    let (mut ana, mut ben) = (yard.user(0), yard.user(1));
+    ana.boxes("A B");
+    converge(&mut [&mut ana, &mut ben]);
+    ana.go("offline");
+    ben.set(json!({"A.x": 10.5}));
+    ben.set(json!({"B.label": "Inlet"}));
+    let labelling = ben.last_id;
+    ben.sync();
+    ana.set(json!({"A.x": 20}));
+    ana.delete("B");
+    let deletion = ana.last_id;
+    ana.go("online");
+    converge(&mut [&mut ana, &mut ben]);
+
+    let (lost, wiped) = (loss(&mut ben, "overridden", "B"), loss(&mut ana, "overwrote", "B"));
+    for (event, id) in [(&lost, labelling), (&wiped, deletion)] {
+        assert_eq!(
+            [&event["id"], &event["deleted"], &event["sure"]],
+            [&json!(id), &json!(true), &json!(true)]
+        );
+        assert_eq!([&event["attrs"], &event["lost"]], [&json!(["B.label"]), &json!({"B.label": "Inlet"})]);
+    }
+    // Which write is later depends on two clocks.
+    let ana_won = ana.ask(json!({"op": "get", "attrs": ["A.x"]}))["values"]["A.x"] == 20;
+    let (winner, loser, x) =
+        if ana_won { (&mut ana, &mut ben, json!(10.5)) } else { (&mut ben, &mut ana, json!(20)) };
+    assert_eq!(loss(winner, "overwrote", "A")["lost"]["A.x"], x);
+    let restore = loss(loser, "overridden", "A")["restore"].take();
+    loser.edit(restore);
+    ben.edit(lost["restore"].clone());
+    converge(&mut [&mut ana, &mut ben]);
+    ana.sees(json!({"A.x": x, "B.label": "Inlet"}));
+}
