@@ -194,12 +194,25 @@ impl Planner<'_> {
                 if !is_replaced && self.watch.was_removed_by_both(removed.id) {
                     self.leave(name, Deed::Removed);
                 } else if self.still_fits(removed) {
-                    self.reversal.requests.push(removed.definition.clone());
+                    let spares = !is_replaced && self.is_set_by_colleague(&removed.terms[0]);
+                    self.reversal
+                        .requests
+                        .push(if spares { &removed.as_it_flowed } else { &removed.definition }.clone());
                 } else {
                     self.leave(name, Deed::Changed);
                 }
             }
         }
+    }
+
+    /// Whether an attribute's source is a value that a colleague set, which must not become a follower.
+    fn is_set_by_colleague(&self, name: &str) -> bool {
+        let Some(attribute) = self.layout.attribute(name) else { return false };
+        let source = attribute.derivation().last().map_or(Some(attribute), |(_, input)| input);
+        source.is_some_and(|it| {
+            !self.own.contains(&it.written().writer())
+                && it.written().with_part(0) != it.shape().id().with_part(0)
+        })
     }
 
     /// Whether a removed constraint can come back without moving anything that has been moved since.

@@ -24,6 +24,8 @@ pub(super) struct Change {
 pub(super) struct Removed {
     pub id: Id,
     pub definition: Request,
+    /// The same, with the attribute that it computed as its follower.
+    pub as_it_flowed: Request,
     /// Its attributes' names, with the adjustable ones first.
     pub terms: Vec<String>,
     pub adjustable: usize,
@@ -134,10 +136,11 @@ impl Step {
         if !self.removed.contains_key(&*constraint.name()) {
             let terms: Vec<String> = constraint.terms().map(|term| term.name()).collect();
             terms.iter().for_each(|term| self.watch(layout, term));
+            let as_it_flowed = constraint.request_for(constraint.output());
             let (definition, adjustable) = (definition_of(&constraint), constraint.adjustable());
             self.removed.insert(
                 constraint.name().into(),
-                Removed { id: constraint.id(), definition, terms, adjustable },
+                Removed { id: constraint.id(), definition, as_it_flowed, terms, adjustable },
             );
         }
     }
