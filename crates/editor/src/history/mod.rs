@@ -26,11 +26,15 @@ pub enum Way {
     Redo,
 }
 
+type Origins = std::collections::BTreeMap<loft_layout::Id, loft_layout::Id>;
+
 #[derive(Default)]
 pub struct History {
     /// The steps to undo, and those to redo, the next one last.
     stacks: [VecDeque<Step>; 2],
     open: Option<Step>,
+    /// For each constraint that undo has made again, the identity that it first had, which says whose it is.
+    origins: Origins,
     revived: revived::Revived,
 }
 

@@ -13,6 +13,7 @@
 use loft_layout::{AttributeView, Layout, Request, ShapeView, Value, Watch, Writer, WrittenBy};
 use rustc_hash::FxHashSet;
 
+use super::Origins;
 use super::step::{Change, Removed, Step};
 
 /// What a colleague has done to something.
@@ -40,6 +41,7 @@ struct Planner<'a> {
     layout: &'a Layout,
     watch: &'a Watch,
     own: &'a [Writer],
+    origins: &'a Origins,
     reversal: Reversal,
     /// Of the shapes that the step made, those that go and those that must stay.
     doomed: FxHashSet<&'a str>,
@@ -50,10 +52,26 @@ struct Planner<'a> {
 }
 
 impl Step {
-    pub(super) fn reversal(&self, layout: &Layout, watch: &Watch, own: &[Writer]) -> Reversal {
+    pub(super) fn reversal(
+        &self,
+        layout: &Layout,
+        watch: &Watch,
+        own: &[Writer],
+        origins: &Origins,
+    ) -> Reversal {
         let (reversal, doomed, spared, restored, undefined) = Default::default();
-        let mut planner =
-            Planner { step: self, layout, watch, own, reversal, doomed, spared, restored, undefined };
+        let mut planner = Planner {
+            step: self,
+            layout,
+            watch,
+            own,
+            origins,
+            reversal,
+            doomed,
+            spared,
+            restored,
+            undefined,
+        };
         planner.sort_shapes();
         planner.remove_ties();
         planner.swap_shapes();
@@ -155,7 +173,8 @@ impl Planner<'_> {
     /// Whether an attribute follows, or is locked by, a constraint that a colleague has made since the step.
     fn is_tied_since(&self, name: &str) -> bool {
         let path = self.layout.attribute(name).into_iter().flat_map(|attribute| attribute.derivation());
-        path.map(|(constraint, _)| constraint.id()).any(|id| self.step.is_news(self.layout, self.own, id))
+        path.map(|(constraint, _)| constraint.id())
+            .any(|id| self.step.is_news(self.layout, self.own, *self.origins.get(&id).unwrap_or(&id)))
     }
 
     fn can_restore(&self, name: &str, change: &Change) -> bool {

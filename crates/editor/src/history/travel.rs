@@ -1,9 +1,9 @@
 //! Undoing, redoing, and taking back a drag that is still going on.
 
-use loft_layout::{Request, Value, split_attribute};
+use loft_layout::{Layout, Request, Value, WrittenBy, split_attribute};
 
 use super::revert::{Deed, Reversal};
-use super::{Step, Way};
+use super::{MOST_RECORDS, Step, Way};
 use crate::{Editor, Host, count};
 
 /// Undoing gives up when this many of its parts have been refused.
@@ -26,7 +26,8 @@ impl Editor {
             let step = &mut self.history.stacks[way as usize][index];
             let (label, was_rejected) = (step.label.clone(), step.rejected);
             if self.history.close_onto(opposite, &label) {
-                self.history.stacks[way as usize].remove(index);
+                let step = self.history.stacks[way as usize].remove(index)?;
+                self.note_origins(host.layout(), &step);
                 self.select_named(host.layout(), &shapes);
                 self.history
                     .revived
@@ -64,8 +65,21 @@ impl Editor {
         }
     }
 
+    fn note_origins(&mut self, layout: &Layout, step: &Step) {
+        let origins = &mut self.history.origins;
+        for (name, removed) in &step.removed {
+            let origin = origins.remove(&removed.id).unwrap_or(removed.id);
+            let again =
+                layout.constraint(name).map(|it| it.id()).filter(|id| self.writers.contains(&id.writer()));
+            origins.extend(again.map(|id| (id, origin)));
+        }
+        while origins.len() > MOST_RECORDS {
+            origins.pop_first();
+        }
+    }
+
     fn reversal_of(&self, host: &impl Host, step: &Step) -> Reversal {
-        step.reversal(host.layout(), host.watch(), &self.writers)
+        step.reversal(host.layout(), host.watch(), &self.writers, &self.history.origins)
     }
 
     /// Makes a reversal's edit in the open step, without the parts that are refused. They are added to what is left.

@@ -382,7 +382,7 @@ fn no_undo_removes_the_others_work_without_both_being_told() {
         let (ana, ben) = pair(&["B.x = A.right + 200"]);
         Yard { whole: ana.host.layout.clone(), desks: [ana, ben], works: Vec::new() }.play(seed)
     };
-    // The last three each once failed.
-    let told: usize = (0..seeds).chain([5121, 5270, 7298]).map(play).sum();
+    // The last four each once failed.
+    let told: usize = (0..seeds).chain([5121, 5270, 7298, 7329]).map(play).sum();
     assert!(told >= 20, "only {told} undos wiped anything");
 }
