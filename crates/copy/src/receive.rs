@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use loft_layout::{Belated, Edit, Layout, Ruling, Verdict, Watch, Writer};
+use loft_layout::{Belated, Edit, Layout, Ruling, Trace, Verdict, Watch, Writer};
 use loft_wire::{FeedItem, Last, Position, Tally, ToCopy, Vector};
 
 use crate::connection::{Connection, Failure};
@@ -250,7 +250,10 @@ impl LocalCopy {
         self.report_finished(now_us);
 
         for (edit, ticket) in edits.iter().zip(tickets) {
-            self.watch.reapply(&mut self.layout, edit, ticket);
+            // A twin's edit may have the same identities, and a layout that has forgotten their writer would not notice.
+            if !matches!(self.layout.trace(edit), Trace::Found | Trace::Displaced) {
+                self.watch.reapply(&mut self.layout, edit, ticket);
+            }
             self.own.await_verdicts(edit);
         }
         self.report_losses(now_us);
