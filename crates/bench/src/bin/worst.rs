@@ -1,9 +1,10 @@
 //! Searches for the costliest edits: every form of knot, with every kind of link, under every kind of traffic.
 //!
 //! Each case is played at three sites, and then on a copy that solves after every edit and on one that is far
-//! behind. All must end with one digest, and with the reference solver's values.
+//! behind. All must end with one digest, and with the reference solver's values. Those two copies are timed in
+//! CPU time, which adds a few tenths of a microsecond to each edit.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
 use clap::Parser;
@@ -12,6 +13,7 @@ use loft_bench::{IMPORTER, accept};
 use loft_formats::read_layout;
 use loft_layout::{Layout, Request, Writer};
 use loft_workload::hard::{Crew, Form, Knot, Links, Traffic};
+use rustix::time::{ClockId, clock_gettime};
 
 #[derive(Parser)]
 #[command(about)]
@@ -51,6 +53,11 @@ impl Cost {
     }
 }
 
+/// The time that this thread has run for, which other work on the machine disturbs less than it does the clock.
+fn cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("it is not negative")
+}
+
 fn open(knot: &Knot) -> Result<Layout> {
     let file: String = knot.lines().map(|line| format!("{line}\n")).collect();
     let mut layout = Layout::new();
@@ -67,15 +74,15 @@ fn measure(name: String, knot: &Knot, traffic: Traffic, args: &Args) -> Result<C
     let Played { feed, digest, mut authoring } = sites::play(&late, script.as_bytes())?;
     let (mut copy, mut receiving, mut changed) = (late.clone(), Vec::new(), 0);
     for item in &feed {
-        let start = Instant::now();
+        let start = cpu_time();
         item.apply(&mut copy)?;
         changed += copy.solve();
-        receiving.push(start.elapsed());
+        receiving.push(cpu_time() - start);
     }
-    let start = Instant::now();
+    let start = cpu_time();
     sites::apply_together(&feed, &mut late)?;
     late.solve();
-    let behind = start.elapsed();
+    let behind = cpu_time() - start;
     ensure!(copy.digest() == digest && late.digest() == digest, "{name}: the copies differ");
     copy.self_check().map_err(|error| anyhow!("{name}: {error}"))?;
     receiving.sort();

@@ -48,6 +48,8 @@ pub enum Links {
     Formulas,
     /// All of those, with few formulas.
     Mixed,
+    /// A formula that multiplies and divides things that move, as for a point on a slope.
+    Slopes,
 }
 
 impl Form {
@@ -58,8 +60,12 @@ impl Form {
 
 impl Links {
     /// Every kind.
-    pub const ALL: [Self; 6] =
-        [Self::Rigid, Self::Scaled, Self::Sums, Self::Readers, Self::Formulas, Self::Mixed];
+    pub const ALL: [Self; 7] =
+        [Self::Rigid, Self::Scaled, Self::Sums, Self::Readers, Self::Formulas, Self::Mixed, Self::Slopes];
+
+    fn is_formula(self) -> bool {
+        matches!(self, Self::Formulas | Self::Slopes)
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -150,7 +156,7 @@ impl Knot {
     /// The nearest node at or above this one that no formula computes.
     pub(super) fn handle(&self, node: usize) -> usize {
         let mut above = std::iter::successors(Some(node), |&node| Some(self.nodes[node].parent));
-        above.find(|&node| self.nodes[node].kind != Links::Formulas).expect("the first node is free")
+        above.find(|&node| !self.nodes[node].kind.is_formula()).expect("the first node is free")
     }
 
     /// The constraint by which a node hangs on its parent, as in a layout file.
@@ -165,6 +171,10 @@ impl Knot {
             Links::Sums => (format!("{b} = {a} + {size}"), b_mm - a_mm - SIDE_MM),
             Links::Readers => (format!("{b} = {a} + {datum}.w"), b_mm - a_mm - SIDE_MM),
             Links::Formulas => (format!("{b} := max({a}, {datum}.x)"), b_mm - a_mm),
+            Links::Slopes => {
+                let run = format!("({a} - {datum}.x)");
+                (format!("{b} := {a} + ({a} - {a_mm}) * {size} / {run} * {run} / {datum}.x"), b_mm - a_mm)
+            }
             Links::Rigid | Links::Mixed => (format!("{b} = {a}"), b_mm - a_mm),
         };
         let mut adjust = vec![b, a];
@@ -178,7 +188,7 @@ impl Knot {
             gap_mm -= sign * self.place_mm(below) / 600;
         }
         let mut line = json!({"constraint": self.constraint_id(node), "eq": format!("{eq} + {gap_mm}")});
-        if kind != Links::Formulas {
+        if !kind.is_formula() {
             line["adjust"] = json!(adjust);
         }
         line
