@@ -1,7 +1,7 @@
 //! Bodies: the parts of a group that rigid constraints hold together.
 //!
-//! - A node's value is its own offset plus its body's base (and its carrier's: see `convoys`), in wrapping arithmetic. So dragging a body from
-//!   any node changes one number.
+//! - A node's value is its own offset plus its body's base and anchor, in wrapping arithmetic. So dragging a body
+//!   from any node changes one number.
 //! - Flow enters a body at one node, its *entry*, and every rigid constraint computes its end further from
 //!   there. The `up` links form a tree whose root may lag behind the entry until [`reroot`] is called.
 //! - Unless a body is `wild`, its base and offsets are within [`TAME`], so their sums are exact.
@@ -12,6 +12,7 @@ use std::collections::VecDeque;
 
 use crate::convoys::{Convoy, Hauls};
 use crate::graph::{Constraint, Graph, Node, PASSIVE};
+use crate::pages::Pages;
 use crate::slab::NONE;
 use crate::{Attr, Slab, Solver};
 
@@ -35,8 +36,8 @@ pub(crate) struct Body {
     /// The constraint that computes the entry, or `NONE` if the entry is a source.
     pub driver: u32,
     pub size: u32,
-    /// The body whose convoy it rides in, or `NONE`.
-    pub carrier: u32,
+    /// What its base is relative to: the body whose convoy it rides in, its slot on a page, or `NONE`.
+    pub anchor: u32,
     /// The convoy that it carries, or `NONE`.
     pub convoy: u32,
     /// See `EntryRanks`.
@@ -50,6 +51,25 @@ pub(crate) struct Body {
     pub scheduled: bool,
 }
 
+/// Marks an anchor that is a slot.
+const SLOT: u32 = 1 << 31;
+
+impl Body {
+    #[inline]
+    pub fn carrier(&self) -> Option<u32> {
+        (self.anchor < SLOT).then_some(self.anchor)
+    }
+
+    #[inline]
+    pub fn slot(&self) -> Option<u32> {
+        (SLOT..NONE).contains(&self.anchor).then_some(self.anchor & !SLOT)
+    }
+
+    pub fn set_slot(&mut self, slot: u32) {
+        self.anchor = SLOT | slot;
+    }
+}
+
 #[derive(Clone)]
 pub(crate) struct Bodies {
     pub slab: Slab<Body>,
@@ -60,16 +80,15 @@ pub(crate) struct Bodies {
     pub convoys: Slab<Convoy>,
     /// The bodies of the large groups that the solve in progress has rebuilt.
     pub rebuilt: Vec<u32>,
-    /// Carriers whose convoys have changed since the tapes last looked.
-    pub changed_convoys: Vec<u32>,
+    pub pages: Pages,
     /// The bodies that haul for now, and some that did, in the order that they began.
     pub dragged: VecDeque<u32>,
 }
 
 impl Default for Bodies {
     fn default() -> Self {
-        let (slab, dirty, upset, convoys, rebuilt, changed_convoys, dragged) = Default::default();
-        let mut bodies = Self { slab, dirty, upset, convoys, rebuilt, changed_convoys, dragged };
+        let (slab, dirty, upset, convoys, rebuilt, pages, dragged) = Default::default();
+        let mut bodies = Self { slab, dirty, upset, convoys, rebuilt, pages, dragged };
         let passive = bodies.add_empty(NONE);
         debug_assert_eq!(passive, PASSIVE);
         bodies
@@ -101,10 +120,21 @@ impl Bodies {
         }
     }
 
-    /// What a body's carrier adds to its values.
+    /// What a body's anchor adds to its values.
     #[inline]
     pub fn carried(&self, body: &Body) -> i64 {
-        if body.carrier == NONE { 0 } else { self.slab[body.carrier].base }
+        body.carrier().map_or_else(|| self.in_slot(body), |carrier| self.origin(carrier))
+    }
+
+    /// What the offsets of a body that is not a rider count from, and its riders' bases.
+    #[inline]
+    pub fn origin(&self, body: u32) -> i64 {
+        self.slab[body].base.wrapping_add(self.in_slot(&self.slab[body]))
+    }
+
+    #[inline]
+    fn in_slot(&self, body: &Body) -> i64 {
+        body.slot().map_or(0, |slot| self.pages.slots[slot as usize])
     }
 
     /// A body with no nodes yet, whose offsets are whole values.
@@ -115,7 +145,7 @@ impl Bodies {
             entry,
             driver: NONE,
             size: 0,
-            carrier: NONE,
+            anchor: NONE,
             convoy: NONE,
             ranked: NONE,
             hauls: Hauls::No,
@@ -139,6 +169,7 @@ impl Bodies {
         self.slab[body].size -= 1;
         if self.slab[body].size == 0 {
             self.disband(body);
+            self.vacate(body);
             self.slab[body].dirty = false;
             self.slab.remove(body);
         }
@@ -146,7 +177,7 @@ impl Bodies {
 
     /// Moves a node to another body, which is not a rider, without changing its value.
     pub fn transfer(&mut self, node: &mut Node, body: u32) {
-        node.offset = self.value(node).wrapping_sub(self.slab[body].base);
+        node.offset = self.value(node).wrapping_sub(self.origin(body));
         self.slab[body].size += 1;
         self.slab[body].wild |= !is_tame(node.offset);
         self.release(std::mem::replace(&mut node.body, body));

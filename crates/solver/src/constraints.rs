@@ -68,7 +68,7 @@ impl Solver {
     /// Enforces an inactive constraint, if it fits with the active ones.
     pub fn activate(&mut self, con: Con) -> Result<(), Clash> {
         self.taken.forget();
-        self.spoil_tapes(con.0);
+        self.bodies.pages.reorder();
         self.graph.constraints[con.0].set_rigid(false);
         if !(self.groups.attach(&mut self.graph, con.0) && self.graph.lock(con.0)) {
             self.groups.detach(&mut self.graph, con.0);
@@ -89,7 +89,6 @@ impl Solver {
     ///
     /// The two go together because a keep on the constraint's output usually leaves the rest of the plan as it is.
     pub fn deactivate(&mut self, con: Con, keep: Option<(Attr, Keep)>) {
-        self.spoil_tapes(con.0);
         let freed = self.is_planning(self.graph.node(con.0, 0)).then(|| self.freed_by(con.0, keep));
         match freed {
             Some((node, _)) => self.leave_convoy(node),

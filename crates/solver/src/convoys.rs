@@ -49,7 +49,14 @@ impl Bodies {
     /// The carrier of the convoy that a body carries or rides in, or `NONE`.
     #[inline]
     pub fn carrier_of(&self, member: u32) -> u32 {
-        if self.slab[member].convoy == NONE { self.slab[member].carrier } else { member }
+        if self.slab[member].convoy == NONE { self.slab[member].carrier().unwrap_or(NONE) } else { member }
+    }
+
+    /// How many nodes a body has, with its riders'.
+    #[inline]
+    pub fn nodes_moved_by(&self, body: u32) -> usize {
+        let body = &self.slab[body];
+        body.size as usize + if body.convoy == NONE { 0 } else { self.convoys[body.convoy].nodes }
     }
 
     /// Disbands the convoy that a body carries or rides in, if any, without changing a value.
@@ -61,9 +68,9 @@ impl Bodies {
         }
         let convoy = std::mem::replace(&mut self.slab[carrier].convoy, NONE);
         self.convoys.remove(convoy);
-        self.changed_convoys.push(carrier);
+        self.vacate(carrier);
         for rider in std::mem::take(&mut self.convoys[convoy]).riders {
-            if self.slab[rider].carrier == carrier {
+            if self.slab[rider].anchor == carrier {
                 self.alight(rider);
             }
         }
@@ -87,7 +94,7 @@ impl Bodies {
     fn alight(&mut self, rider: u32) {
         let carried = self.carried(&self.slab[rider]);
         let rider = &mut self.slab[rider];
-        (rider.carrier, rider.base) = (NONE, rider.base.wrapping_add(carried));
+        (rider.anchor, rider.base) = (NONE, rider.base.wrapping_add(carried));
         rider.wild |= !is_tame(rider.base);
     }
 }
@@ -123,12 +130,11 @@ impl Solver {
         }
         convoy.ports.truncate(kept);
         if convoy.riders.len() > 2 * convoy.nodes {
-            convoy.riders.retain(|&rider| self.bodies.slab[rider].carrier == carrier);
+            convoy.riders.retain(|&rider| self.bodies.slab[rider].anchor == carrier);
             convoy.riders.sort_unstable();
             convoy.riders.dedup();
         }
         convoy.patched = false;
-        self.bodies.changed_convoys.push(carrier);
         self.bodies.convoys[handle] = convoy;
         self.prune_ports(carrier);
     }
@@ -169,8 +175,9 @@ impl Solver {
         (convoy.most_ports, convoy.ports) = (2 * ports.len() + SPARE_PORTS, ports);
     }
 
-    /// Makes a constraint a port of the convoys of its terms.
+    /// Makes a constraint a port of the convoys of its terms, and tells the pages of it.
     pub(crate) fn add_port(&mut self, constraint: u32) {
+        self.bodies.pages.rewire(constraint);
         let mut last = NONE;
         for index in 0..self.graph.constraints[constraint].terms {
             let carrier =
@@ -182,7 +189,6 @@ impl Solver {
                 let convoy = &mut self.bodies.convoys[self.bodies.slab[carrier].convoy];
                 convoy.ports.push(constraint);
                 convoy.patched = true;
-                self.bodies.changed_convoys.push(carrier);
                 if convoy.ports.len() > convoy.most_ports {
                     self.prune_ports(carrier);
                 }
@@ -190,22 +196,25 @@ impl Solver {
         }
     }
 
-    /// Patches a carrier's convoy, if it has one, after these nodes have joined or left it.
+    /// Patches a body's convoy and page, if it has them, after these nodes have joined or left it.
     pub(crate) fn patch_convoy(&mut self, carrier: u32, mut nodes: Nodes) {
         if self.bodies.slab[carrier].convoy == NONE {
+            if self.bodies.slab[carrier].slot().is_some() {
+                let ports = nodes.iter().flat_map(|&node| self.graph.ports_at(node));
+                ports.for_each(|port| self.bodies.pages.rewire(port));
+            }
             return;
         }
         if nodes.len() > self.bodies.slab[carrier].size as usize {
             return self.bodies.disband(carrier);
         }
-        self.bodies.changed_convoys.push(carrier);
         let (mut ports, mut members) = (Vec::new(), Vec::new());
         while let Some(node) = nodes.pop() {
             for constraint in self.graph.ports_at(node) {
                 ports.push(constraint);
                 let follower = self.graph.nodes[self.graph.node(constraint, 0)].body;
                 let body = &self.bodies.slab[follower];
-                if body.carrier == carrier && body.driver == constraint {
+                if body.anchor == carrier && body.driver == constraint {
                     self.bodies.convoys[self.bodies.slab[carrier].convoy].nodes -= body.size as usize;
                     self.list_members(follower, &mut members);
                     nodes.extend(members.iter().map(|&(node, _)| node));
@@ -221,9 +230,9 @@ impl Solver {
     /// Takes a node's body out of the convoy that it rides in, if any, with the riders that hang on it.
     pub(crate) fn leave_convoy(&mut self, node: u32) {
         let body = &self.bodies.slab[self.graph.nodes[node].body];
-        if body.carrier != NONE {
+        if let Some(carrier) = body.carrier() {
             // A rider's driver is among the ports at its entry, so the patch takes the rider itself off too.
-            self.patch_convoy(body.carrier, Nodes::from_slice(&[body.entry]));
+            self.patch_convoy(carrier, Nodes::from_slice(&[body.entry]));
         }
     }
 
@@ -241,22 +250,21 @@ impl Solver {
         let handle = self.graph.nodes[self.graph.node(constraint, 0)].body;
         let body = &self.bodies.slab[handle];
         let base = body.base.wrapping_sub(self.bodies.slab[carrier].base);
-        let free = handle != carrier && body.carrier == NONE && !body.wild && is_tame(base);
+        let free = handle != carrier && body.anchor == NONE && !body.wild && is_tame(base);
         (free && self.imbalance(constraint, carrier, 1) == Some(0)).then(|| {
             self.bodies.disband(handle);
-            self.spoil_tape(self.graph.node(constraint, 0));
-            (self.bodies.slab[handle].carrier, self.bodies.slab[handle].base) = (carrier, base);
+            (self.bodies.slab[handle].anchor, self.bodies.slab[handle].base) = (carrier, base);
             handle
         })
     }
 
     /// How far a linear constraint goes out of balance for each micrometre that the convoy moves, taking its first
     /// `aboard` terms to move with it.
-    fn imbalance(&self, constraint: u32, carrier: u32, aboard: usize) -> Option<i64> {
+    pub(crate) fn imbalance(&self, constraint: u32, carrier: u32, aboard: usize) -> Option<i64> {
         let coefficients = self.relation(self.graph.constraints[constraint].relation()).coefficients()?;
         let moves = |index: usize| {
             let body = self.graph.nodes[self.graph.any_node(constraint, index)].body;
-            index < aboard || body == carrier || self.bodies.slab[body].carrier == carrier
+            index < aboard || body == carrier || self.bodies.slab[body].anchor == carrier
         };
         Some(coefficients.iter().enumerate().filter(|&(index, _)| moves(index)).map(|(_, &c)| c).sum())
     }

@@ -14,13 +14,22 @@ const CONVOY_FROM: usize = if cfg!(debug_assertions) { 3 } else { 64 };
 impl Solver {
     /// Updates a body, and returns how many values that changed.
     pub(crate) fn evaluate(&mut self, handle: u32, agenda: &mut Agenda) -> usize {
-        let (entry, wanted) = (self.bodies.slab[handle].entry, self.entry_value(handle));
         let mut shifted = 0;
         if !agenda.strained.is_empty() {
             for constraint in agenda.strained.remove(&handle).unwrap_or_default() {
                 shifted += self.shift(constraint, handle, agenda);
             }
         }
+        let body = &self.bodies.slab[handle];
+        match (body.slot(), body.wild) {
+            (None, false) => agenda.evaluated.push(handle),
+            (Some(slot), false) => {
+                self.bodies.pages.make_stale(slot);
+                return shifted;
+            }
+            (_, true) => self.bodies.vacate(handle),
+        }
+        let (entry, wanted) = (self.bodies.slab[handle].entry, self.entry_value(handle));
         let body = &self.bodies.slab[handle];
         let base =
             wanted.wrapping_sub(self.graph.nodes[entry].offset).wrapping_sub(self.bodies.carried(body));
@@ -86,10 +95,15 @@ impl Solver {
     }
 
     /// Whether a convoy would save a body anything: it has more nodes than one, or something follows it one way
-    /// through one of its `ports`.
+    /// and linearly, through one of its `ports`.
     pub(crate) fn could_haul(&self, handle: u32, mut ports: impl Iterator<Item = u32>) -> bool {
         let body = &self.bodies.slab[handle];
-        let follows = |port| self.graph.constraints[port].adjustable == 1 && port != body.driver;
+        let follows = |port| {
+            let stored = &self.graph.constraints[port];
+            stored.adjustable == 1
+                && port != body.driver
+                && self.relation(stored.relation()).coefficients().is_some()
+        };
         body.convoy != NONE || body.size > 1 || ports.any(follows)
     }
 
@@ -101,8 +115,19 @@ impl Solver {
             if self.bodies.convoys[body.convoy].patched {
                 self.board_riders(handle, &mut agenda.members);
             }
-        } else if body.hauls != Hauls::No && body.carrier == NONE {
+        } else if body.hauls != Hauls::No && body.anchor == NONE {
             self.form_convoy(handle, &mut agenda.members);
+        }
+    }
+
+    /// Gathers the convoy of a body that is about to go on a page, where it takes no more riders.
+    pub(crate) fn gather_last_convoy(&mut self, handle: u32, agenda: &mut Agenda) {
+        if self.bodies.slab[handle].hauls != Hauls::No && !self.bodies.slab[handle].wild {
+            self.bodies.slab[handle].hauls = Hauls::Always;
+            self.gather_convoy(handle, agenda);
+            if self.bodies.nodes_moved_by(handle) == self.bodies.slab[handle].size as usize {
+                self.bodies.disband(handle);
+            }
         }
     }
 
@@ -149,7 +174,6 @@ impl Solver {
         self.graph.constraints[constraint].set_rigid(false);
         let side = self.graph.smaller_side(first, second, Reach::Body);
         self.graph.constraints[constraint].set_rigid(true);
-        self.stale_body(handle);
         let distance = if side[0] == first { error } else { -error };
         for &node in &side {
             self.graph.nodes[node].offset += distance;
@@ -162,7 +186,6 @@ impl Solver {
     /// Evaluates a body node by node, from its entry's value.
     fn spread(&mut self, handle: u32, entry_value: i64, agenda: &mut Agenda) -> usize {
         self.bodies.disband(handle);
-        self.stale_body(handle);
         let base = self.bodies.slab[handle].base;
         self.bodies.slab[handle].base = 0;
         self.list_members(handle, &mut agenda.members);

@@ -31,7 +31,7 @@
 //! |---|---|---|
 //! | structure | `graph`, `walk`, `groups`, `parts`, `locks`, `blame` | does this constraint fit, and why not? |
 //! | plan | `bodies`, `ranks`, `taken`, `plan`, `recent`, `replan` | which attribute does each constraint compute? |
-//! | values | `propagate`, `evaluate`, `convoys`, `tapes` | what is each attribute's value? |
+//! | values | `propagate`, `evaluate`, `convoys`, `pages` | what is each attribute's value? |
 //!
 //! Under them, `pile`, `slab`, `runs`, `stamps`, `cells` and `lists` keep all this small. `together` builds all
 //! three at once.
@@ -52,6 +52,7 @@ mod groups;
 mod lists;
 mod locks;
 mod number;
+mod pages;
 mod parts;
 mod pile;
 mod plan;
@@ -68,7 +69,6 @@ mod slab;
 mod stamps;
 mod strings;
 mod taken;
-mod tapes;
 mod together;
 mod walk;
 
@@ -95,8 +95,6 @@ pub struct Solver {
     groups: groups::Groups,
     bodies: bodies::Bodies,
     agenda: propagate::Agenda,
-    /// By group.
-    tapes: rustc_hash::FxHashMap<u32, tapes::Tape>,
     taken: taken::Taken,
     recent: recent::Recent,
     /// Steps spent on incremental planning since the last solve.

@@ -93,20 +93,6 @@ impl<T> Pile<T> {
         &mut self.annex[handle as usize - self.main.len()]
     }
 
-    /// Changes many items, quicker than indexing each would.
-    #[inline]
-    pub fn update<V>(&mut self, values: impl Iterator<Item = (u32, V)>, change: impl Fn(&mut T, V)) {
-        let (main, annex) = (&mut self.main[..], &mut self.annex[..]);
-        for (handle, value) in values {
-            let at = handle as usize;
-            if at < main.len() {
-                change(&mut main[at], value)
-            } else {
-                change(&mut annex[at - main.len()], value)
-            }
-        }
-    }
-
     pub fn iter(&self) -> impl Iterator<Item = &T> {
         self.main.iter().chain(&self.annex)
     }

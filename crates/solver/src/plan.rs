@@ -143,9 +143,6 @@ impl Solver {
                 return;
             }
             node = self.weakest(driver, entry, ranks);
-            if self.graph.constraints[driver].adjustable > 2 {
-                self.spoil_tape_unless_on_it([entry, node]);
-            }
             is_upset = was_unsettled || !self.rounds_alike(driver, [entry, node]);
         }
     }
@@ -162,6 +159,7 @@ impl Solver {
     pub(crate) fn set_output(&mut self, constraint: u32, output: u32) {
         let index = self.graph.adjustable(constraint).position(|node| node == output);
         self.graph.constraints[constraint].output = index.expect("the output is adjustable") as u8;
+        self.bodies.pages.rewire(constraint);
     }
 
     /// Hangs the body entered at `output` from the body across a new rigid constraint.
@@ -198,7 +196,8 @@ impl Solver {
         self.graph.nodes[output].up = NONE;
         let handle = self.graph.nodes[output].body;
         let dirty = self.bodies.slab[handle].dirty;
-        let part = Body { size: 0, convoy: NONE, hauls: Hauls::No, dirty: false, ..self.bodies.slab[handle] };
+        let whole = self.bodies.slab[handle].clone();
+        let part = Body { size: 0, anchor: NONE, convoy: NONE, hauls: Hauls::No, dirty: false, ..whole };
         let part = self.bodies.slab.insert(part);
         let moved = self.graph.smaller_side(output, self.graph.across(constraint, output), Reach::Body);
         moved.iter().for_each(|&node| self.bodies.transfer(&mut self.graph.nodes[node], part));

@@ -1,15 +1,17 @@
 //! The order of evaluation: only bodies whose inputs have changed, group by group, in the groups' order.
 //!
 //! A group is a tree, so a change at one body reaches each other body by one path, and needs no ordering. Only when
-//! many bodies of one group are dirty together are they sorted first.
+//! many bodies of one group are dirty together are they sorted first. Bodies on `pages` take their turns in the
+//! same order, a page at a time.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::binary_heap::{BinaryHeap, PeekMut};
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use crate::Solver;
+use crate::pages::Turn;
 use crate::slab::NONE;
 
 /// With more dirty bodies in a group than this, sorting them beats following each change through separately.
@@ -35,8 +37,12 @@ pub(crate) struct Agenda {
     /// The constraints that the last evaluation may have upset.
     pub upset: Vec<u32>,
     pub members: Vec<(u32, u32)>,
-    pub bases: Vec<i64>,
+    pub turns: BinaryHeap<Reverse<Turn>>,
+    /// The bodies that could be on pages, in the order that they were evaluated.
+    pub evaluated: Vec<u32>,
     pub evaluations: usize,
+    /// How many constraints have been upset, each of which a page would have saved.
+    pub upsets: usize,
 }
 
 impl Solver {
@@ -44,32 +50,26 @@ impl Solver {
     pub fn solve(&mut self) -> usize {
         let mut agenda = std::mem::take(&mut self.agenda);
         self.replan_groups();
-        (agenda.group, agenda.evaluations) = (NONE, 0);
+        let is_cause = |&&body: &&u32| self.bodies.slab[body].driver == NONE || self.bodies.slab[body].wild;
+        let changes = self.bodies.upset.len() + self.bodies.dirty.iter().filter(is_cause).count();
+        (agenda.group, agenda.evaluations, agenda.upsets) = (NONE, 0, 0);
+        agenda.evaluated.clear();
+        self.age_pages();
         while let Some(constraint) = self.bodies.upset.pop() {
             self.upset(constraint, NONE, &mut agenda);
         }
-        while let Some(body) = self.bodies.dirty.pop() {
-            if self.bodies.slab[body].dirty {
-                self.schedule(body, &mut agenda);
-            }
-        }
+        self.schedule_dirty(&mut agenda);
         // Sorting is several times quicker than emptying a heap, which shows when a whole layout is dirty.
         agenda.first =
             std::mem::replace(&mut agenda.later, std::mem::take(&mut agenda.first).into()).into_vec();
         agenda.first.sort_unstable();
-        while let Some(&Reverse((_, group, _))) = agenda.first.last().max(agenda.later.peek()) {
-            agenda.group = group;
-            while let Some(Reverse((.., body))) = agenda.first.pop_if(|next| next.0.1 == group) {
-                agenda.stack.push(body);
-            }
-            while agenda.later.peek().is_some_and(|next| next.0.1 == group) {
-                agenda.stack.extend(agenda.later.pop().map(|next| next.0.2));
-            }
-            self.solve_group(&mut agenda);
-        }
+        self.work_through(&mut agenda);
+
         self.form_first_convoys(&mut agenda);
         self.bodies.forget_old_drags();
-        self.forget_wakes();
+        self.admit_ripple(changes, &mut agenda);
+        self.work_through(&mut agenda);
+        self.free_empty_pages();
         if agenda.evaluations < 1 << 18 {
             self.agenda = agenda;
         } else {
@@ -79,24 +79,58 @@ impl Solver {
         std::mem::take(&mut self.changed)
     }
 
-    fn solve_group(&mut self, agenda: &mut Agenda) {
-        self.play_tape(agenda);
-        self.schedule_upset(NONE, agenda);
+    /// Takes groups and pages in turn, until none is left.
+    fn work_through(&mut self, agenda: &mut Agenda) {
+        loop {
+            self.schedule_dirty(agenda);
+            self.schedule_pages(agenda);
+            let next = agenda.first.last().max(agenda.later.peek()).map(|next| next.0);
+            let is_next = |turn: &PeekMut<Reverse<Turn>>| next.is_none_or(|next| turn.0.group_order < next.0);
+            if let Some(Reverse(turn)) = agenda.turns.peek_mut().filter(is_next).map(PeekMut::pop) {
+                self.take_turn(turn, agenda);
+                self.schedule_upset(NONE, agenda);
+            } else if let Some((_, group, _)) = next {
+                self.solve_group(group, agenda);
+            } else {
+                return;
+            }
+        }
+    }
+
+    #[inline]
+    fn schedule_dirty(&mut self, agenda: &mut Agenda) {
+        while let Some(handle) = self.bodies.dirty.pop() {
+            let body = &mut self.bodies.slab[handle];
+            if let Some(slot) = body.slot().filter(|_| body.dirty) {
+                body.dirty = body.wild || body.scheduled;
+                self.bodies.pages.make_stale(slot);
+            }
+            if self.bodies.slab[handle].dirty {
+                self.schedule(handle, agenda);
+            }
+        }
+    }
+
+    fn solve_group(&mut self, group: u32, agenda: &mut Agenda) {
+        agenda.group = group;
+        while let Some(Reverse((.., body))) = agenda.first.pop_if(|next| next.0.1 == group) {
+            agenda.stack.push(body);
+        }
+        while agenda.later.peek().is_some_and(|next| next.0.1 == group) {
+            agenda.stack.extend(agenda.later.pop().map(|next| next.0.2));
+        }
         if agenda.stack.len() > MOST_UNSORTED {
             self.sort_group(agenda);
         }
-        let mut moved = 0;
         while let Some(body) = agenda.stack.pop() {
             self.bodies.slab[body].scheduled = false;
             if std::mem::take(&mut self.bodies.slab[body].dirty) {
                 agenda.evaluations += 1;
-                let changed = self.evaluate(body, agenda);
-                self.changed += changed;
-                moved += usize::from(changed > 0);
+                self.changed += self.evaluate(body, agenda);
                 self.schedule_upset(self.bodies.slab[body].driver, agenda);
             }
         }
-        self.suggest_tape(moved, agenda);
+        agenda.group = NONE;
     }
 
     #[inline]
@@ -130,11 +164,11 @@ impl Solver {
                 // A port may be stale. Counting it would have a large body evaluated node by node for nothing.
                 return;
             }
-        }
-        let stored = &self.graph.constraints[constraint];
-        let led = || stored.adjustable == 2 && self.group(self.bodies.slab[target].entry) == agenda.group;
-        if !stored.is_rigid() && stored.adjustable > 1 && !led() {
-            self.stale_link(constraint);
+        } else {
+            agenda.upsets += 1;
+            if let Some(slot) = self.bodies.slab[target].slot() {
+                return self.bodies.pages.make_stale(slot);
+            }
         }
         self.schedule(target, agenda);
     }
@@ -183,7 +217,8 @@ impl Solver {
                 let targets = active.map(|constraint| self.target(constraint));
                 let in_group = |&handle: &u32| {
                     let body = &self.bodies.slab[handle];
-                    (scattered || body.dirty) && self.group(body.entry) == agenda.group
+                    (scattered && body.slot().is_none() || body.dirty)
+                        && self.group(body.entry) == agenda.group
                 };
                 search.extend(targets.filter(in_group).map(|target| (target, false)));
             }

@@ -89,6 +89,14 @@ impl Relation {
         }
     }
 
+    /// Its steps, if it is a formula for a number.
+    pub(crate) fn number_steps(&self) -> Option<&[Step]> {
+        match &self.kind {
+            Kind::Formula { steps, text: false } => Some(steps),
+            _ => None,
+        }
+    }
+
     /// What its terms, times their coefficients, add up to, if it is linear.
     #[inline]
     pub(crate) fn right_side(&self, gap: i64) -> Option<i128> {

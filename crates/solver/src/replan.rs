@@ -35,7 +35,6 @@ impl Solver {
         for node in std::mem::take(&mut self.groups.unplanned) {
             if self.groups.is_unplanned(&self.graph, node) {
                 self.groups.set_unplanned(&self.graph, node, false);
-                self.spoil_tape(node);
                 self.hang(node, &mut members, &mut branches);
                 self.choose_takers(&mut members, &branches);
                 self.choose_rigid(&mut members, &branches);
@@ -49,7 +48,6 @@ impl Solver {
     /// Plans afresh a group whose bodies are sound, after the wish of its source `node` has weakened.
     pub(crate) fn replan_in_place(&mut self, node: u32) {
         let (mut members, mut branches) = (Vec::new(), Vec::new());
-        self.spoil_tape(node);
         self.hang(node, &mut members, &mut branches);
         self.choose_takers(&mut members, &branches);
         self.enter_bodies(&members);

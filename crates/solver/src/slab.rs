@@ -58,12 +58,6 @@ impl<T> Slab<T> {
         self.items.len()
     }
 
-    /// Changes the items in many slots.
-    #[inline]
-    pub(crate) fn update<V>(&mut self, values: impl Iterator<Item = (u32, V)>, change: impl Fn(&mut T, V)) {
-        self.items.update(values, change);
-    }
-
     /// The item in every slot, free ones too.
     pub(crate) fn iter(&self) -> impl Iterator<Item = &T> {
         self.items.iter()

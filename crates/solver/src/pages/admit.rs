@@ -1,0 +1,109 @@
+//! Which bodies are on pages: those that a large ripple has gone through, until they have long stood still.
+
+use super::line::Line;
+use super::page::{Page, Seat};
+use super::{PAGE_SLOTS, seats};
+use crate::Solver;
+use crate::propagate::Agenda;
+use crate::slab::NONE;
+
+/// A solve is a large ripple if it upsets this many constraints, and [`SPREAD`] more for each change that led to it.
+/// Debug builds use low numbers, so that tests are full of pages.
+const RIPPLE_FROM: usize = if cfg!(debug_assertions) { 2 } else { 128 };
+const SPREAD: usize = if cfg!(debug_assertions) { 1 } else { 16 };
+
+/// Debug builds leave most seats empty, so that small tests have many pages.
+const FILLED_SEATS: usize = if cfg!(debug_assertions) { 5 } else { PAGE_SLOTS as usize };
+
+/// A page that has not run for so many solves gives its memory back: at least 20 minutes at 3,000 edits a second.
+const MOST_IDLE_SOLVES: u64 = if cfg!(debug_assertions) { 40 } else { 1 << 22 };
+
+/// One page is looked at in so many solves.
+const SOLVES_TO_A_LOOK: u64 = if cfg!(debug_assertions) { 1 } else { 16 };
+
+impl Solver {
+    /// Puts the bodies that a solve has evaluated on pages, if it was a large ripple from so many changes.
+    #[inline]
+    pub(crate) fn admit_ripple(&mut self, changes: usize, agenda: &mut Agenda) {
+        if agenda.upsets >= RIPPLE_FROM + SPREAD * changes {
+            self.admit(agenda);
+        }
+    }
+
+    fn admit(&mut self, agenda: &mut Agenda) {
+        let mut bodies = std::mem::take(&mut agenda.evaluated);
+        // A rider that had to be evaluated is better off with a line. Slot 0 keeps it from boarding again.
+        let riders = bodies.iter().copied().filter(|&handle| self.bodies.slab[handle].carrier().is_some());
+        for rider in riders.collect::<Vec<_>>() {
+            self.leave_convoy(self.bodies.slab[rider].entry);
+            self.bodies.slab[rider].set_slot(0);
+        }
+        let mut page = 0;
+        bodies.retain(|&handle| {
+            let body = &self.bodies.slab[handle];
+            let is_free = body.carrier().is_none() && body.slot().is_none_or(|slot| slot == 0);
+            if is_free {
+                self.seat(handle, &mut page, agenda);
+            }
+            is_free
+        });
+        for handle in bodies {
+            self.list_ports(handle, agenda);
+            agenda.upset.drain(..).for_each(|port| self.wire(port));
+        }
+    }
+
+    /// Gives a body the next seat on a page, or on a new one if that is full or 0.
+    fn seat(&mut self, body: u32, handle: &mut u32, agenda: &mut Agenda) {
+        self.bodies.slab[body].anchor = NONE;
+        self.gather_last_convoy(body, agenda);
+        let pages = &mut self.bodies.pages;
+        if *handle == 0 || pages.slab[*handle].seats.len() == FILLED_SEATS {
+            (pages.made, pages.count) = (pages.made + 1, pages.count + 1);
+            *handle = pages.slab.insert(Page::new(pages.made, FILLED_SEATS));
+            pages.slots.resize((pages.slab.slots() * PAGE_SLOTS) as usize, 0);
+        }
+        let page = &mut pages.slab[*handle];
+        let slot = *handle * PAGE_SLOTS + page.seats.len() as u32;
+        page.occupied |= 1 << page.seats.len();
+        page.seats.push(Seat { body, nodes: 0 });
+        page.lines.push(Line::Several(Box::default()));
+        pages.slots[slot as usize] = 0;
+        pages.make_stale(slot);
+        self.bodies.slab[body].set_slot(slot);
+    }
+
+    /// Takes every body off a page.
+    pub(super) fn dissolve(&mut self, handle: u32) {
+        for seat in seats(self.bodies.pages.slab[handle].occupied) {
+            self.bodies.vacate(self.bodies.pages.slab[handle].seats[seat].body);
+        }
+    }
+
+    /// Starts a solve. Now and then that dissolves a page that is idle, or mostly vacated.
+    #[inline]
+    pub(crate) fn age_pages(&mut self) {
+        let pages = &mut self.bodies.pages;
+        pages.solves += 1;
+        if pages.solves.is_multiple_of(SOLVES_TO_A_LOOK) {
+            let handle = (pages.solves / SOLVES_TO_A_LOOK % u64::from(pages.slab.slots())) as u32;
+            let page = &pages.slab[handle];
+            let is_sparse = 4 * (page.occupied.count_ones() as usize) < page.seats.len();
+            if is_sparse || pages.solves - page.runs.0 > MOST_IDLE_SOLVES {
+                self.dissolve(handle);
+            }
+        }
+    }
+
+    /// Ends a solve, after which no line reads an empty page.
+    #[inline]
+    pub(crate) fn free_empty_pages(&mut self) {
+        let pages = &mut self.bodies.pages;
+        while let Some(handle) = pages.emptied.pop() {
+            debug_assert!(pages.slab[handle].readers.is_empty());
+            pages.slab[handle] = Page::default();
+            pages.slab.remove(handle);
+            pages.count -= 1;
+        }
+    }
+}

@@ -1,0 +1,261 @@
+//! Compiling a body's driver to a line.
+//!
+//! The relation is worked through with each term as a fixed number plus a slot. All that is fixed folds into
+//! constants over one denominator. Whatever might overflow, or leave the range of lengths, is left to be interpreted.
+
+use num_integer::Integer;
+use smallvec::SmallVec;
+
+use super::PAGE_SLOTS;
+use super::line::{Line, MOST_SUM, Operands, REACH};
+use crate::graph::PASSIVE;
+use crate::slab::NONE;
+use crate::{ERROR, MAX_LENGTH, Solver, Step};
+
+/// A slot times a factor.
+#[derive(Clone, Copy, Default)]
+struct Share {
+    slot: u32,
+    factor: i64,
+    /// The slot never holds more than this, either way.
+    reach: i64,
+}
+
+/// `(Σ shares + constant) / denominator` micrometres, with a positive denominator.
+#[derive(Clone)]
+struct Affine {
+    shares: SmallVec<[Share; 2]>,
+    constant: i64,
+    denominator: i64,
+}
+
+impl Affine {
+    fn fixed(constant: i64) -> Self {
+        Self { shares: SmallVec::new(), constant, denominator: 1 }
+    }
+
+    #[inline]
+    fn add_share(&mut self, share: Share) -> Option<()> {
+        match self.shares.iter_mut().find(|other| other.slot == share.slot) {
+            Some(other) => other.factor = other.factor.checked_add(share.factor)?,
+            None if share.slot != 0 => self.shares.push(share),
+            None => {}
+        }
+        Some(())
+    }
+
+    /// Multiplies the numerator and the denominator. The latter's factor is positive.
+    #[inline]
+    fn scale(&mut self, above: i64, below: i64) -> Option<()> {
+        for share in &mut self.shares {
+            share.factor = share.factor.checked_mul(above)?;
+        }
+        self.constant = self.constant.checked_mul(above)?;
+        self.denominator = self.denominator.checked_mul(below)?;
+        Some(())
+    }
+
+    fn times(mut self, numerator: i64, denominator: i64) -> Option<Self> {
+        self.scale(numerator.checked_mul(denominator.signum())?, denominator.checked_abs()?)?;
+        (self.denominator != 0).then_some(())?;
+        let factors = self.shares.iter().map(|share| share.factor).chain([self.constant]);
+        let common = factors.fold(self.denominator, |common, factor| common.gcd(&factor));
+        self.shares.iter_mut().for_each(|share| share.factor /= common);
+        (self.constant, self.denominator) = (self.constant / common, self.denominator / common);
+        Some(self)
+    }
+
+    /// Gives two the same denominator.
+    fn align(&mut self, other: &mut Self) -> Option<()> {
+        if self.denominator != other.denominator {
+            let common = self.denominator.gcd(&other.denominator);
+            let (own, others) = (other.denominator / common, self.denominator / common);
+            self.scale(own, own)?;
+            other.scale(others, others)?;
+        }
+        Some(())
+    }
+
+    fn plus(mut self, mut other: Self) -> Option<Self> {
+        self.align(&mut other)?;
+        self.constant = self.constant.checked_add(other.constant)?;
+        other.shares.into_iter().try_for_each(|share| self.add_share(share))?;
+        Some(self)
+    }
+}
+
+/// The operands of a line, and the most that its result can be either way.
+#[inline]
+fn operands(shares: [Option<&Share>; 2], constant: i64) -> Option<(Operands, i64)> {
+    let (mut operands, mut reach) = (Operands { constant, ..Operands::default() }, constant.checked_abs()?);
+    for (side, share) in shares.into_iter().enumerate() {
+        if let Some(share) = share {
+            (operands.slots[side], operands.factors[side]) = (share.slot, share.factor.try_into().ok()?);
+            reach = reach.checked_add(share.reach.checked_mul(share.factor.abs())?)?;
+        }
+    }
+    (reach < MOST_SUM).then_some((operands, reach))
+}
+
+/// The lines so far, each of which fills a scratch slot.
+#[derive(Default)]
+struct Lines(SmallVec<[Line; 2]>);
+
+impl Lines {
+    fn push(&mut self, line: Line, reach: i64) -> Option<Share> {
+        let slot = Line::SCRATCH + self.0.len() as u32;
+        self.0.push(line);
+        (slot + 1 < PAGE_SLOTS).then_some(Share { slot, factor: 1, reach })
+    }
+
+    /// Sums shares until so many are left.
+    #[inline]
+    fn narrow(&mut self, value: &mut Affine, most: usize) -> Option<()> {
+        while value.shares.len() > most {
+            let pair = [value.shares.pop(), value.shares.pop()];
+            let (operands, reach) = operands(pair.each_ref().map(Option::as_ref), 0)?;
+            value.shares.push(self.push(Line::Sum(operands), reach)?);
+        }
+        Some(())
+    }
+
+    fn extreme(&mut self, mut left: Affine, mut right: Affine, is_max: bool) -> Option<Affine> {
+        left.align(&mut right)?;
+        if left.shares.is_empty() && right.shares.is_empty() {
+            return Some(if (left.constant > right.constant) == is_max { left } else { right });
+        }
+        self.narrow(&mut left, 1)?;
+        self.narrow(&mut right, 1)?;
+        let lead = left.constant.checked_sub(right.constant)?;
+        let (operands, reach) = operands([left.shares.first(), right.shares.first()], lead)?;
+        let line = if is_max { Line::Max(operands, 0) } else { Line::Min(operands, 0) };
+        right.shares.clear();
+        right.shares.push(self.push(line, reach)?);
+        Some(right)
+    }
+
+    fn formula(&mut self, steps: &[Step], term: impl Fn(usize) -> (u32, i64)) -> Option<Affine> {
+        let mut stack = SmallVec::<[Affine; 4]>::new();
+        for step in steps {
+            let result = match step {
+                Step::Constant(constant) => {
+                    let (above, below) = constant.lowest_terms();
+                    Affine::fixed(1_000).times(above.try_into().ok()?, below.try_into().ok()?)?
+                }
+                Step::Term(index) => {
+                    let (slot, fixed) = term(*index);
+                    let mut value = stays_in_range(fixed).then(|| Affine::fixed(fixed))?;
+                    value.add_share(Share { slot, factor: 1, reach: REACH })?;
+                    value
+                }
+                Step::Negate => stack.pop()?.times(-1, 1)?,
+                Step::Abs => {
+                    let mut value = stack.pop()?;
+                    self.narrow(&mut value, 1)?;
+                    self.extreme(value.clone().times(-1, 1)?, value, true)?
+                }
+                Step::Add | Step::Multiply | Step::Divide | Step::Min | Step::Max => {
+                    let (right, left) = (stack.pop()?, stack.pop()?);
+                    self.combine(step, left, right)?
+                }
+                Step::AppendText(_) | Step::AppendTerm(_) | Step::AppendNumber => return None,
+            };
+            stack.push(result);
+        }
+        stack.pop()
+    }
+
+    fn combine(&mut self, step: &Step, left: Affine, right: Affine) -> Option<Affine> {
+        match step {
+            Step::Add => left.plus(right),
+            Step::Min | Step::Max => self.extreme(left, right, matches!(step, Step::Max)),
+            Step::Multiply if left.shares.is_empty() && !right.shares.is_empty() => {
+                self.combine(step, right, left)
+            }
+            _ if !right.shares.is_empty() => None,
+            // A factor counts in millimetres.
+            Step::Multiply => left.times(right.constant, right.denominator.checked_mul(1_000)?),
+            _ => left.times(right.denominator.checked_mul(1_000)?, right.constant),
+        }
+    }
+
+    /// The line that gives a value to the nearest micrometre, with a tie going up if `tie_up` and else down.
+    #[inline]
+    fn finish(mut self, mut value: Affine, tie_up: bool) -> Option<Line> {
+        let divisor = value.denominator;
+        value.constant = value.constant.checked_add((divisor - i64::from(!tie_up)) / 2)?;
+        let divides = divisor == 1 || value.shares.iter().all(|share| share.factor % divisor == 0);
+        if divides && divisor > 1 {
+            value.shares.iter_mut().for_each(|share| share.factor /= divisor);
+            value.constant = value.constant.div_euclid(divisor);
+        }
+        self.narrow(&mut value, 2)?;
+        let (last, _) = operands([value.shares.first(), value.shares.get(1)], value.constant)?;
+        let only_adds =
+            divides && last.factors == [1, 0] && last.slots[0] + 1 == Line::SCRATCH + self.0.len() as u32;
+        match self.0.last_mut() {
+            Some(Line::Max(_, constant) | Line::Min(_, constant)) if only_adds => *constant = last.constant,
+            _ => self.0.push(if divides { Line::Sum(last) } else { Line::quotient(last, divisor) }),
+        }
+        if self.0.len() == 1 { self.0.pop() } else { Some(Line::Several(self.0.into_boxed_slice())) }
+    }
+}
+
+/// Whether a value is a length wherever its slot takes it.
+fn stays_in_range(fixed: i64) -> bool {
+    fixed.unsigned_abs() <= (MAX_LENGTH - REACH) as u64
+}
+
+impl Solver {
+    /// The line of a body that has a slot.
+    pub(super) fn compile(&self, handle: u32) -> Line {
+        let driver = self.bodies.slab[handle].driver;
+        self.compile_exactly(handle).unwrap_or_else(|| {
+            let terms = if driver == NONE { 0 } else { self.graph.constraints[driver].terms };
+            let inputs = (0..terms).filter(|&index| index != self.graph.constraints[driver].output);
+            Line::Interpreted(inputs.map(|index| self.slot_and_rest(driver, index.into()).0).collect())
+        })
+    }
+
+    /// The slot that moves a term, and the rest of its value.
+    #[inline]
+    fn slot_and_rest(&self, constraint: u32, index: usize) -> (u32, i64) {
+        match self.graph.any_node(constraint, index) {
+            PASSIVE => (0, self.graph.attributes.wished(self.graph.attr(constraint, index))),
+            node => {
+                let node = &self.graph.nodes[node];
+                let slot = self.bodies.slot_moving(node.body);
+                (slot, self.bodies.value(node).wrapping_sub(self.bodies.pages.slots[slot as usize]))
+            }
+        }
+    }
+
+    fn compile_exactly(&self, handle: u32) -> Option<Line> {
+        let (body, mut lines) = (&self.bodies.slab[handle], Lines::default());
+        let entry = &self.graph.nodes[body.entry];
+        let own_rest = (!body.wild).then(|| body.base.wrapping_add(entry.offset))?;
+        if body.driver == NONE {
+            let distance = self.graph.attributes.wished(entry.attr()).checked_sub(own_rest)?;
+            return lines.finish(Affine::fixed(distance), true);
+        }
+        let (stored, gap) = (&self.graph.constraints[body.driver], self.graph.gap(body.driver));
+        let (relation, term) =
+            (self.relation(stored.relation()), |index| self.slot_and_rest(body.driver, index));
+        let Some(coefficients) = relation.coefficients() else {
+            let added = stays_in_range(own_rest).then_some(gap)?.checked_sub(own_rest)?;
+            let value = lines.formula(relation.number_steps()?, term)?.plus(Affine::fixed(added))?;
+            return lines.finish(value, true);
+        };
+        let (output, mut value) = (usize::from(stored.output), Affine::fixed(0));
+        let own = coefficients[output];
+        let mut constant = relation.right_side(gap)? - i128::from(own) * i128::from(own_rest);
+        for (index, &coefficient) in coefficients.iter().enumerate().filter(|&(index, _)| index != output) {
+            let (slot, rest) = Some(term(index)).filter(|&(_, rest)| rest != ERROR)?;
+            constant -= i128::from(coefficient) * i128::from(rest);
+            value.add_share(Share { slot, factor: -coefficient, reach: REACH })?;
+        }
+        value.constant = constant.try_into().ok()?;
+        value.scale(own.signum(), own.abs())?;
+        lines.finish(value, own > 0)
+    }
+}
