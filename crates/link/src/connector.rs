@@ -64,6 +64,10 @@ impl Connector {
         Self { is_for_bulk: true, ..self.clone() }
     }
 
+    pub(crate) fn tls_config(&self) -> Option<Arc<rustls::ClientConfig>> {
+        self.tls.as_ref().map(|tls| tls.config().clone())
+    }
+
     /// The cluster file that it was made from.
     pub fn cluster(&self) -> &ClusterFile {
         &self.cluster
@@ -132,6 +136,14 @@ impl Connector {
             Ok(client_async_with_config(format!("ws://{address}{path}"), stream, Some(config)).await?.0)
         };
         timeout(HANDSHAKE_TIMEOUT, upgrade).await.map_err(|_| tcp::no_answer())?
+    }
+}
+
+/// Where a WebSocket's other end is.
+pub fn peer_of(socket: &Socket) -> io::Result<std::net::SocketAddr> {
+    match socket.get_ref() {
+        Either::Left(plain) => plain.peer_addr(),
+        Either::Right(tls) => tls.get_ref().0.peer_addr(),
     }
 }
 

@@ -49,6 +49,14 @@ struct Seat {
 }
 
 impl Caller {
+    pub(crate) fn of_node(address: SocketAddr, name: String, place: OwnedSemaphorePermit) -> Self {
+        Self {
+            address,
+            node: Some(name.into()),
+            seat: Arc::new(Seat { _place: place, as_stranger: Mutex::new(None) }),
+        }
+    }
+
     /// Stops counting this connection against its address.
     pub fn has_signed_in(&self) {
         self.seat.as_stranger.lock().expect("a panic ends the process").take();

@@ -83,7 +83,7 @@ pub(crate) fn parse<'a>(der: &'a CertificateDer) -> Result<X509Certificate<'a>> 
     Ok(X509Certificate::from_der(der)?.1)
 }
 
-fn name_in(der: &CertificateDer) -> Result<String> {
+pub(crate) fn name_in(der: &CertificateDer) -> Result<String> {
     let certificate = parse(der)?;
     let name = certificate.subject().iter_common_name().next().context("the certificate has no name")?;
     Ok(name.as_str()?.into())
@@ -126,7 +126,7 @@ pub(crate) fn check_plain(tls: Option<&Tls>, address: &str) -> Result<()> {
 pub struct Acceptor(pub(crate) Option<Arc<Configs>>);
 
 pub(crate) struct Configs {
-    nodes: Arc<ServerConfig>,
+    pub nodes: Arc<ServerConfig>,
     clients: Arc<ServerConfig>,
     browsers: Arc<ServerConfig>,
 }

@@ -5,10 +5,12 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
+use futures_util::future::OptionFuture;
 use futures_util::stream::{SplitSink, SplitStream};
 use futures_util::{SinkExt, StreamExt};
 use loft_link::Socket;
@@ -19,13 +21,13 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_tungstenite::tungstenite::Message;
 
+use crate::express::{self, Express};
 use crate::inbox::Input;
 use crate::outbox::{Drain, Outbox, outbox};
 use crate::peers::{BEAT_INTERVAL, PeerHello, Traffic, peer_path};
 use crate::process::Node;
 use crate::socket;
 
-const SMALL_MESSAGE_BYTES: usize = 512 << 10;
 const SMALL_OUTBOX_BYTES: usize = 8 << 20;
 const LARGE_OUTBOX_BYTES: usize = 32 << 20;
 const SILENCE_TIMEOUT: Duration = BEAT_INTERVAL.saturating_mul(6);
@@ -38,8 +40,9 @@ pub struct Links {
     peers: BTreeMap<usize, PeerLinks>,
 }
 
-/// The two links to one peer. Dropping it closes them.
+/// The links to one peer. Dropping it closes them.
 struct PeerLinks {
+    express: Express,
     small: Outbox<PeerMessage>,
     large: Outbox<PeerMessage>,
     _tasks: JoinSet<()>,
@@ -54,20 +57,24 @@ impl Links {
     /// Drops the message if its link is down or too far behind. The peer asks for what it misses.
     pub fn send(&mut self, to: usize, message: PeerMessage) {
         let links = self.peers.entry(to).or_insert_with(|| {
-            let mut tasks = JoinSet::new();
+            let (mut tasks, express) = (JoinSet::new(), Express::default());
             let mut start = |traffic, limit_bytes| {
                 let (outbox, drain) = outbox(limit_bytes);
-                tasks.spawn_on(keep_up(self.node.clone(), to, traffic, drain), &self.runtime);
+                tasks
+                    .spawn_on(keep_up(self.node.clone(), to, traffic, drain, express.clone()), &self.runtime);
                 outbox
             };
             let (small, large) =
                 (start(Traffic::Small, SMALL_OUTBOX_BYTES), start(Traffic::Large, LARGE_OUTBOX_BYTES));
-            PeerLinks { small, large, _tasks: tasks, used: Instant::now() }
+            PeerLinks { express, small, large, _tasks: tasks, used: Instant::now() }
         });
         links.used = Instant::now();
         let size_bytes = message.size_bytes();
-        let outbox = if size_bytes <= SMALL_MESSAGE_BYTES { &mut links.small } else { &mut links.large };
-        outbox.push(message, size_bytes);
+        if size_bytes > express::MAX_MESSAGE_BYTES {
+            links.large.push(message, size_bytes);
+        } else if !(message.is_urgent() && links.express.send(&message)) {
+            links.small.push(message, size_bytes);
+        }
     }
 
     /// A retired server is dialled only for as long as it is being told so.
@@ -76,22 +83,30 @@ impl Links {
     }
 }
 
-async fn keep_up(node: Arc<Node>, to: usize, traffic: Traffic, mut drain: Drain<PeerMessage>) {
+async fn keep_up(
+    node: Arc<Node>,
+    to: usize,
+    traffic: Traffic,
+    mut drain: Drain<PeerMessage>,
+    express: Express,
+) {
     let peer = node.listing().server(to);
+    let quic = node.quic.as_ref().filter(|_| traffic == Traffic::Small && peer.site != node.own().site);
     let mut logged = String::new();
     loop {
         let attempt = async {
-            let (sink, source) = connect(&node, to, traffic).await?;
+            let link = connect(&node, to, traffic).await?;
             if traffic == Traffic::Small {
                 tracing::info!("connected to {}", peer.name);
                 logged.clear();
             }
             node.send(Input::LinkUp(to));
-            anyhow::Ok((sink, source))
+            anyhow::Ok(link)
         };
         let waiting = drain.len();
         let Err(error) = match while_down(traffic, &mut drain, attempt).await {
-            Ok((sink, source)) => tokio::select! {
+            Ok((sink, source, reached)) => tokio::select! {
+                Some(never) = OptionFuture::from(quic.map(|quic| express.keep_up(&node, quic, to, reached))) => match never {},
                 ended = write(sink, traffic, &mut drain) => ended,
                 ended = hear_beats(source) => ended,
             },
@@ -124,15 +139,16 @@ async fn connect(
     node: &Node,
     to: usize,
     traffic: Traffic,
-) -> Result<(SplitSink<Socket, Message>, SplitStream<Socket>)> {
+) -> Result<(SplitSink<Socket, Message>, SplitStream<Socket>, SocketAddr)> {
     let address = &node.listing().server(to).address;
     let config = loft_link::frames_up_to(MAX_HELLO_BYTES);
     let connector = if traffic == Traffic::Large { &node.connector.for_bulk() } else { &node.connector };
     let socket = connector.dial(address, &peer_path(&node.cluster.layout), config).await?;
+    let reached = loft_link::peer_of(&socket)?;
     let (mut sink, mut source) = socket.split();
     sink.send(PeerHello::encode(node, to, traffic).into()).await?;
     hear_beat(&mut source).await?;
-    Ok((sink, source))
+    Ok((sink, source, reached))
 }
 
 async fn hear_beats(mut source: SplitStream<Socket>) -> Result<Infallible> {

@@ -17,6 +17,7 @@ mod cuts;
 mod dial;
 mod digest;
 mod engine;
+mod express;
 mod gauges;
 mod http;
 mod in_use;

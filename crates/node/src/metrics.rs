@@ -30,6 +30,7 @@ pub struct Activity {
     pub slow_copies: IntCounter,
     edits: IntCounter,
     pub feed_bytes: IntCounter,
+    pub express_bytes: IntCounter,
     incidents: IntCounterVec,
 }
 
@@ -52,6 +53,10 @@ impl Activity {
             )?,
             edits: register_int_counter!("loft_edits_received_total", "Edits sent here by copies.")?,
             feed_bytes: register_int_counter!("loft_sent_to_copies_bytes_total", "Feed and snapshots sent.")?,
+            express_bytes: register_int_counter!(
+                "loft_sent_by_udp_bytes_total",
+                "Edits and rulings sent to other sites by QUIC."
+            )?,
             incidents,
         })
     }

@@ -13,9 +13,10 @@ use bytes::Bytes;
 use futures_util::stream::SplitSink;
 use futures_util::{SinkExt, Stream, StreamExt};
 use loft_roster::MAX_SEATS;
+use loft_server::PeerMessage;
 use loft_wire::ErrorKind;
 use serde::{Deserialize, Serialize};
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::http::Caller;
 use crate::inbox::{Arrival, Input};
@@ -25,7 +26,7 @@ use crate::socket::{self, Reader, Refusal};
 
 pub const BEAT_INTERVAL: Duration = Duration::from_millis(500);
 /// Enough for all that is in flight on a delayed link.
-const ALLOWANCE_BYTES: usize = 32 << 20;
+pub const ALLOWANCE_BYTES: usize = 32 << 20;
 
 /// The path of the WebSocket on which a node hears its peers.
 pub fn peer_path(layout: &str) -> String {
@@ -62,13 +63,37 @@ impl PeerHello {
             traffic,
         })
     }
+
+    pub fn check(&self, node: &Node, caller: &Caller, layout: &str) -> Result<(), Refusal> {
+        let (name, roster) = (&self.sender.name, node.listing().roster.clone());
+        node.gate.admit_node(caller, &self.secret, layout, name)?;
+        let cluster = cluster_id(&node.cluster);
+        let is_newcomer = (roster.seats.len()..MAX_SEATS).contains(&self.from);
+        let is_peer =
+            roster.index_of(name).map_or(is_newcomer, |seat| seat == self.from && name != node.name());
+        if self.cluster != cluster || self.to != node.seat() || !is_peer {
+            let problem = format!("the cluster files differ: this is {} of cluster {cluster}", node.name());
+            return Err(Refusal(ErrorKind::Layout, problem));
+        }
+        Ok(())
+    }
+
+    /// Gives the engine a message from the peer that said this hello.
+    pub fn hand_in(&self, node: &Node, message: PeerMessage, share: OwnedSemaphorePermit) {
+        if !node.cuts.is_cut(self.from) && node.outage().is_none() {
+            let is_delayed = node.cluster.wan_ms > 0 && self.sender.site != node.own().site;
+            let due = is_delayed.then(|| Instant::now() + Duration::from_millis(node.cluster.wan_ms) / 2);
+            node.send(Input::FromPeer(Arrival { from: self.from, message, due, _share: share }));
+        }
+    }
 }
 
 pub async fn serve(node: Arc<Node>, caller: Caller, layout: String, mut socket: WebSocket) {
-    let PeerHello { sender, from, traffic, .. } = match greet(&node, &caller, &layout, &mut socket).await {
+    let hello = match greet(&node, &caller, &layout, &mut socket).await {
         Ok(hello) => hello,
         Err(refusal) => return socket::turn_away(&caller, socket, refusal).await,
     };
+    let PeerHello { from, traffic, .. } = hello;
     // A peer dials again only when it has given up its last link, which may still look open from here.
     let redialled =
         node.redialled.lock().expect("a panic ends the process").entry((from, traffic)).or_default().clone();
@@ -82,11 +107,11 @@ pub async fn serve(node: Arc<Node>, caller: Caller, layout: String, mut socket: 
     });
     let reader = Reader::new(source, ALLOWANCE_BYTES, Arc::new(Semaphore::new(1)));
     let outcome = tokio::select! {
-        outcome = read(&node, from, &sender.site, reader) => outcome,
+        outcome = read(&node, &hello, reader) => outcome,
         outcome = beat(sink) => outcome,
         _ = redialled.changed() => Ok(()),
     };
-    socket::log_end(&sender.name, &outcome);
+    socket::log_end(&hello.sender.name, &outcome);
 }
 
 async fn greet(
@@ -96,31 +121,16 @@ async fn greet(
     socket: &mut WebSocket,
 ) -> Result<PeerHello, Refusal> {
     let hello: PeerHello = socket::decode_hello(&socket::first_frame(socket).await?)?;
-    let (name, roster) = (&hello.sender.name, node.listing().roster.clone());
-    node.gate.admit_node(caller, &hello.secret, layout, name)?;
-    let cluster = cluster_id(&node.cluster);
-    let is_newcomer = (roster.seats.len()..MAX_SEATS).contains(&hello.from);
-    let is_peer = roster.index_of(name).map_or(is_newcomer, |seat| seat == hello.from && name != node.name());
-    if hello.cluster != cluster || hello.to != node.seat() || !is_peer {
-        let problem = format!("the cluster files differ: this is {} of cluster {cluster}", node.name());
-        return Err(Refusal(ErrorKind::Layout, problem));
-    }
-    Ok(hello)
+    hello.check(node, caller, layout).map(|()| hello)
 }
 
 async fn read(
     node: &Node,
-    from: usize,
-    site: &str,
+    hello: &PeerHello,
     mut reader: Reader<impl Stream<Item = Result<Message, axum::Error>> + Unpin>,
 ) -> Result<()> {
-    let is_far = site != node.own().site;
-    let delay = (is_far && node.cluster.wan_ms > 0).then(|| Duration::from_millis(node.cluster.wan_ms) / 2);
     while let Some((message, share)) = reader.next().await? {
-        if !node.cuts.is_cut(from) && node.outage().is_none() {
-            let due = delay.map(|delay| Instant::now() + delay);
-            node.send(Input::FromPeer(Arrival { from, message, due, _share: share }));
-        }
+        hello.hand_in(node, message, share);
     }
     Ok(())
 }

@@ -1,7 +1,7 @@
 //! Starting a node, and what all its threads and tasks share.
 
 use std::collections::BTreeMap;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::path::PathBuf;
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex, OnceLock, mpsc};
@@ -10,8 +10,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use loft_access::Gate;
 use loft_cluster::{ClusterFile, Role};
-use loft_link::Connector;
 use loft_link::reqwest::Url;
+use loft_link::{Connector, Quic};
 use tokio::net::TcpSocket;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{Semaphore, oneshot, watch};
@@ -84,6 +84,8 @@ pub(crate) struct Node {
     pub origins: Vec<Url>,
     /// Reaches other nodes, as this node.
     pub connector: Connector,
+    /// A server's UDP port, if the cluster has certificates.
+    pub quic: Option<Quic>,
     pub started: Instant,
     pub inbox: Inbox,
     pub register: RegisterHandle,
@@ -157,6 +159,11 @@ async fn serve(options: Options) -> Result<Ending> {
     let (acceptor, connector) = certificates.load(&cluster, &cluster.nodes[me], listen)?;
     let listener =
         once_released(listen, || bind(listen)).with_context(|| format!("cannot listen on {listen}"))?;
+    let bind_udp = || {
+        once_released(listen, || UdpSocket::bind(listen))
+            .with_context(|| format!("cannot listen for UDP on {listen}"))
+    };
+    let quic = if dir.is_some() { Quic::start(&acceptor, &connector, bind_udp)? } else { None };
     if let Some(dir) = dir.as_ref().filter(|_| create) {
         create_folder(&cluster, &name, dir).context("--new is for a server's very first start")?;
     }
@@ -167,6 +174,7 @@ async fn serve(options: Options) -> Result<Ending> {
         gate: Gate::new(&cluster),
         origins,
         connector,
+        quic,
         listing: watch::Sender::new(Listing::of(cluster.clone())),
         run: rand::random(),
         ending: watch::Sender::new(None),
@@ -185,6 +193,12 @@ async fn serve(options: Options) -> Result<Ending> {
     });
     if let Some(path) = cuts {
         cuts::watch(node.clone(), path)?;
+    }
+    if let Some(quic) = node.quic.clone() {
+        let node = node.clone();
+        tokio::spawn(
+            quic.serve(move |caller, connection| crate::express::serve(node.clone(), caller, connection)),
+        );
     }
     let (give_up, gave_up) = oneshot::channel();
     let router = if let Some(dir) = dir {

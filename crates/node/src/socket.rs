@@ -146,6 +146,10 @@ pub struct Allowance {
 }
 
 impl Allowance {
+    pub fn new(total_bytes: usize) -> Self {
+        Self { free: Arc::new(Semaphore::new(total_bytes)), total_bytes }
+    }
+
     /// Waits for room for a message of this size.
     pub async fn share(&self, size_bytes: usize) -> OwnedSemaphorePermit {
         let share = (size_bytes + MESSAGE_OVERHEAD_BYTES).min(self.total_bytes) as u32;
@@ -164,9 +168,7 @@ pub struct Reader<S> {
 
 impl<S: Stream<Item = Result<Message, axum::Error>> + Unpin> Reader<S> {
     pub fn new(source: S, allowance_bytes: usize, large_turns: Arc<Semaphore>) -> Self {
-        let allowance =
-            Allowance { free: Arc::new(Semaphore::new(allowance_bytes)), total_bytes: allowance_bytes };
-        Self { source, decoder: Decoder::default(), allowance, large_turns }
+        Self { source, decoder: Decoder::default(), allowance: Allowance::new(allowance_bytes), large_turns }
     }
 
     /// The next message with its share of the allowance, or `None` once the connection has closed.

@@ -60,14 +60,10 @@ impl Context {
         self.peers[peer].awaits_until_us = self.now_us() + self.config.request_timeout_us;
     }
 
-    /// Sends this server's own saved batches to the other sites.
-    pub fn push_far(&mut self, items: Vec<Arc<Item>>) {
-        let push = Message::Push(items);
-        if !self.is_bulky(&push) {
-            return self.send_each(|config, peer| !config.is_near(peer), &push);
-        }
+    /// Sends a bulky batch of this server's, which is saved, to the other sites.
+    pub fn push_bulky(&mut self, item: Arc<Item>) {
         let chosen = self.one_at_each_far_site();
-        self.send_each(|_, peer| chosen.contains(&peer), &push);
+        self.send_each(|_, peer| chosen.contains(&peer), &Message::Push(vec![item]));
     }
 
     /// Announces a bulky batch of this server's to the other sites while it is still being saved. They would otherwise

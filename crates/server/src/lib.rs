@@ -33,6 +33,7 @@ mod clock;
 mod config;
 mod context;
 mod copies;
+mod crossing;
 mod driver;
 mod forks;
 mod gaps;

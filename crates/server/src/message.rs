@@ -25,6 +25,11 @@ impl PeerMessage {
     pub fn size_bytes(&self) -> usize {
         self.0.size_bytes()
     }
+
+    /// Whether it brings new edits or rulings, which are worth sending by the quickest way.
+    pub fn is_urgent(&self) -> bool {
+        matches!(self.0, Message::Push(_))
+    }
 }
 
 impl Message {
@@ -49,7 +54,7 @@ impl Message {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Message {
-    /// New items, from their origin. Only saved ones leave their site.
+    /// New items. Only saved ones leave their site.
     Push(Vec<Arc<Item>>),
     /// What a member has fsynced (compact). It is the urgent part of a report.
     Held {

@@ -100,6 +100,12 @@ impl Replica {
         ]
     }
 
+    /// Whether an item has come, even if it waits for another.
+    pub fn has(&self, item: &Item) -> bool {
+        item.is_in(&self.accepted)
+            || self.early.get(&item.source()).is_some_and(|it| it.contains_key(&item.seq()))
+    }
+
     /// Takes items in any order, and returns how many of them were accepted at once.
     pub fn offer(&mut self, config: &Config, items: impl IntoIterator<Item = Arc<Item>>) -> usize {
         let mut count = 0;

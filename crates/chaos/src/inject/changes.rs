@@ -103,12 +103,12 @@ impl Injector<'_> {
     }
 }
 
-/// Claims a port until this process ends, as `loft up` does: by holding the UDP port of the same number.
+/// Claims a port until this process ends, as `loft up` does: by holding the UDP port that is 20,000 higher.
 fn free_address(rng: &mut ChaCha8Rng) -> Result<String> {
     let start = rng.random_range(PORTS);
     let claim = |port| {
         let address = format!("127.0.0.1:{port}");
-        let claim = UdpSocket::bind(&address).ok()?;
+        let claim = UdpSocket::bind(("127.0.0.1", port + 20_000)).ok()?;
         TcpListener::bind(&address).ok()?;
         std::mem::forget(claim);
         Some(address)

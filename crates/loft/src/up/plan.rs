@@ -23,6 +23,7 @@ const DEFAULT_SERVERS: u8 = 3;
 /// Below the ports that systems give to outgoing connections, one of which could otherwise take the port of a
 /// node that is down.
 const FREE_PORTS: Range<u16> = 12_000..32_000;
+const CLAIM_OFFSET: u16 = 20_000;
 
 /// Creates or reopens the cluster in `dir`. Every node comes back with its `dir` and `command`.
 pub fn prepare(args: &Args, dir: &Path) -> Result<ClusterFile> {
@@ -153,10 +154,10 @@ fn loopback(port: u16) -> String {
 }
 
 /// A port looks free until its node listens, and while that node is down. So that another `loft up` does not
-/// choose it then, each is claimed by holding the UDP port of the same number until this process ends.
+/// choose it then, each is claimed by holding a UDP port that no node uses until this process ends.
 fn free_ports(count: usize) -> Result<Range<u16>> {
     let claim = |port| {
-        let claim = UdpSocket::bind((Ipv4Addr::LOCALHOST, port)).ok()?;
+        let claim = UdpSocket::bind((Ipv4Addr::LOCALHOST, port + CLAIM_OFFSET)).ok()?;
         TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok().then_some(claim)
     };
     let (ports, claims) = std::iter::repeat_with(|| rand::random_range(FREE_PORTS))

@@ -8,10 +8,11 @@ use futures_util::{SinkExt, StreamExt};
 use loft_cluster::{ClusterFile, Tls};
 use loft_link::{Authority, Certificate, Connector, certificate_path};
 use loft_presence::{Guest, Hello, News, VERSION, presence_path};
+use serde_json::json;
 use tungstenite::Message;
 
 use crate::door::http;
-use crate::harness::{Copy, Process, eventually, failure_of, loft};
+use crate::harness::{Copy, Process, assert_converged, eventually, failure_of, free_address, loft};
 
 fn in_folder(dir: &Path, line: &str) -> std::process::Command {
     let mut command = loft();
@@ -110,4 +111,42 @@ fn beyond_loopback_tls_is_on_unless_it_is_switched_off() {
     let on = ClusterFile::read(&dir.join("on.json")).unwrap();
     ClusterFile { tls: None, ..on }.write(&dir.join("bare.json")).unwrap();
     assert!(failure_of(&mut in_folder(dir, "export --cluster bare.json")).contains("beyond loopback"));
+}
+
+#[test]
+fn edits_of_any_size_cross_between_sites_by_udp_and_again_after_a_restart() {
+    let (root, addresses) = (tempfile::tempdir().unwrap(), [(); 2].map(|()| free_address()));
+    let (dir, path) = (root.path(), root.path().join("cluster.json"));
+    run(dir, &format!("init a={} b={}", addresses[0].0, addresses[1].0));
+    run(dir, "certificates");
+    let serve = |name: &str, flag: &str| {
+        Process::start(&mut in_folder(
+            dir,
+            &format!("serve --cluster cluster.json --name {name} --dir {name}{flag}"),
+        ))
+    };
+    let (_first, mut second) = (serve("a-1", " --new"), Some(serve("b-1", " --new")));
+    let (cluster, mut near) = (ClusterFile::read(&path).unwrap(), Copy::open(&path, "a"));
+    let mut numbers = 0..;
+    for size in [1, 300, 1] {
+        eventually("an edit goes by UDP", || {
+            let before = udp_bytes(&cluster);
+            let create = |number: u32| json!({"op": "create", "shape": format!("S{number}"), "kind": "box"});
+            near.save(json!({"op": "batch", "edits": numbers.by_ref().take(size as usize).map(create).collect::<Vec<_>>()}));
+            udp_bytes(&cluster) > before + 10 * size
+        });
+        if size > 1 {
+            drop(second.take());
+            second = Some(serve("b-1", ""));
+        }
+    }
+    assert_converged(&mut [near, Copy::open(&path, "b")]);
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn udp_bytes(cluster: &ClusterFile) -> u64 {
+    let connector = Connector::new(cluster).unwrap();
+    let request = connector.bare_request(Default::default(), &cluster.nodes[0].address, "/metrics");
+    let page = request.bearer_auth(&cluster.secret).send().await.unwrap().text().await.unwrap();
+    page.lines().find_map(|line| line.strip_prefix("loft_sent_by_udp_bytes_total ")?.parse().ok()).unwrap()
 }

@@ -184,7 +184,8 @@ impl Server {
         self.cx.now = now;
         let is_peer = self.is_peer(from);
         let cx = &mut self.cx;
-        if is_peer && !cx.config.roster.is_retired(from) && cx.is_bulky(&message.0) {
+        let is_bulky = cx.is_bulky(&message.0);
+        if is_peer && !cx.config.roster.is_retired(from) && is_bulky {
             cx.bulk_came(from, &message.0);
         }
         match message.0 {
@@ -194,7 +195,12 @@ impl Server {
             Message::Held { edition, .. } if !cx.edition().covers(edition) => {}
             Message::Report(report) if !cx.edition().covers(report.edition) => {}
             Message::Push(_) if cx.is_backlogged() => {}
-            Message::Push(items) => _ = cx.replica.offer(&cx.config, items),
+            Message::Push(items) => {
+                if cx.config.is_far(from) && !is_bulky {
+                    cx.hand_round(&items);
+                }
+                cx.replica.offer(&cx.config, items);
+            }
             Message::Held { run, held, .. } => {
                 let peer = &mut cx.peers[from];
                 if peer.run == Some(run) {

@@ -99,17 +99,15 @@ impl Server {
         let mut saved = Vector::default();
         site_holds.for_each(|(source, seq)| saved.raise(source, seq));
         cx.replica.learn_saved(&saved);
-        let (mut own, mut for_live) = (Vec::new(), Vec::new());
+        let (mut items, mut for_live) = (Vec::new(), Vec::new());
         for (item, shown) in cx.replica.promote() {
             self.copies.show(cx, &item, shown.clone());
             for_live.push(shown);
             self.shelf.note(cx, &item);
             announce(cx, &item);
-            own.extend((item.source() == Source::Stream(cx.stream)).then_some(item));
+            items.push(item);
         }
-        if !own.is_empty() {
-            cx.push_far(own);
-        }
+        cx.send_across(items);
         if !for_live.is_empty() {
             cx.work(LiveTask::Apply(for_live));
         }

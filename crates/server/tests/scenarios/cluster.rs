@@ -15,7 +15,7 @@ use tempfile::TempDir;
 use crate::copy::Copy;
 
 pub const SECOND: u64 = 1_000_000;
-const STEP_US: u64 = 5_000;
+pub const STEP_US: u64 = 5_000;
 const EPOCH_US: u64 = 1_800_000_000 * SECOND;
 
 struct Running {

@@ -4,6 +4,7 @@ mod arbiter;
 mod bulk;
 mod cluster;
 mod copy;
+mod crossing;
 mod dates;
 mod forks;
 mod history;

@@ -42,8 +42,11 @@ pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
 /// An address on loopback, and a claim on its port such as `loft up` makes.
 pub fn free_address() -> (String, UdpSocket) {
     loop {
-        let address = format!("127.0.0.1:{}", rand::random_range(12_000..32_000));
-        if let (Ok(claim), Ok(_)) = (UdpSocket::bind(&address), TcpListener::bind(&address)) {
+        let port: u16 = rand::random_range(12_000..32_000);
+        let address = format!("127.0.0.1:{port}");
+        if let (Ok(claim), Ok(_)) =
+            (UdpSocket::bind(("127.0.0.1", port + 20_000)), TcpListener::bind(&address))
+        {
             return (address, claim);
         }
     }

@@ -1,0 +1,106 @@
+//! QUIC between nodes, for messages that must not wait behind a lost packet. It uses the UDP port of the node's number.
+
+use std::net::{SocketAddr, UdpSocket};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use quinn::crypto::rustls::{QuicClientConfig, QuicServerConfig};
+use quinn::{
+    AckFrequencyConfig, ClientConfig, Connection, Endpoint, Incoming, ServerConfig, TransportConfig,
+};
+use rustls::pki_types::CertificateDer;
+use tokio::sync::Semaphore;
+
+use crate::listener::Caller;
+use crate::tls::{Acceptor, host_of, name_in};
+use crate::window::Windows;
+use crate::{Connector, warn_sparingly};
+
+const MAX_CONNECTIONS: usize = 256;
+const IDLE_TIMEOUT: Duration = Duration::from_secs(3);
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(500);
+/// What may be on its way in streams, or wait to be sent in them.
+const STREAM_BYTES: u32 = 4 << 20;
+const STREAMS: u32 = 1_024;
+/// Past this, the oldest datagrams that wait to be sent are dropped.
+const UNSENT_DATAGRAM_BYTES: usize = 256 << 10;
+const PACKETS_PER_ACKNOWLEDGEMENT: u32 = 10;
+
+/// A node's UDP port.
+#[derive(Clone)]
+pub struct Quic(Endpoint);
+
+fn transport() -> Result<Arc<TransportConfig>> {
+    let (mut transport, mut acknowledging) = (TransportConfig::default(), AckFrequencyConfig::default());
+    acknowledging.ack_eliciting_threshold((PACKETS_PER_ACKNOWLEDGEMENT - 1).into());
+    transport
+        .congestion_controller_factory(Arc::new(Windows))
+        .ack_frequency_config(Some(acknowledging))
+        .max_idle_timeout(Some(IDLE_TIMEOUT.try_into()?))
+        .keep_alive_interval(Some(KEEP_ALIVE_INTERVAL))
+        .max_concurrent_bidi_streams(1u32.into())
+        .max_concurrent_uni_streams(STREAMS.into())
+        .receive_window(STREAM_BYTES.into())
+        .send_window(STREAM_BYTES.into())
+        .send_fairness(false)
+        .datagram_send_buffer_size(UNSENT_DATAGRAM_BYTES);
+    Ok(Arc::new(transport))
+}
+
+impl Quic {
+    /// Takes over the port that `bind` opens, if the cluster has certificates: QUIC cannot do without them.
+    pub fn start(
+        acceptor: &Acceptor,
+        connector: &Connector,
+        bind: impl FnOnce() -> Result<UdpSocket>,
+    ) -> Result<Option<Self>> {
+        let (Some(configs), Some(calling)) = (&acceptor.0, connector.tls_config()) else { return Ok(None) };
+        let mut server =
+            ServerConfig::with_crypto(Arc::new(QuicServerConfig::try_from(configs.nodes.clone())?));
+        server.transport_config(transport()?).max_incoming(MAX_CONNECTIONS);
+        let mut client = ClientConfig::new(Arc::new(QuicClientConfig::try_from(calling)?));
+        client.transport_config(transport()?);
+        let mut endpoint =
+            Endpoint::new(Default::default(), Some(server), bind()?, Arc::new(quinn::TokioRuntime))?;
+        endpoint.set_default_client_config(client);
+        Ok(Some(Self(endpoint)))
+    }
+
+    /// Calls the node that has this address, and that a TCP connection has just reached at `reached`.
+    pub async fn dial(&self, address: &str, reached: SocketAddr) -> Result<Connection> {
+        Ok(self.0.connect(reached, host_of(address))?.await?)
+    }
+
+    /// For ever, gives each node that calls to `converse`.
+    pub async fn serve<F: Future<Output = ()> + Send>(
+        self,
+        converse: impl Fn(Caller, Connection) -> F + Clone + Send + 'static,
+    ) {
+        let places = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+        while let Some(incoming) = self.0.accept().await {
+            // A forged address takes no place.
+            if !incoming.remote_address_validated() {
+                _ = incoming.retry();
+                continue;
+            }
+            let Ok(place) = places.clone().try_acquire_owned() else { continue };
+            let (address, converse) = (incoming.remote_address(), converse.clone());
+            tokio::spawn(async move {
+                match shake_hands(incoming).await {
+                    Ok((connection, name)) => {
+                        converse(Caller::of_node(address, name, place), connection).await
+                    }
+                    Err(error) => warn_sparingly(format_args!("no QUIC with {address}: {error:#}")),
+                }
+            });
+        }
+    }
+}
+
+async fn shake_hands(incoming: Incoming) -> Result<(Connection, String)> {
+    let connection = tokio::time::timeout(IDLE_TIMEOUT, incoming).await.context("it was too slow")??;
+    let chain = connection.peer_identity().and_then(|it| it.downcast::<Vec<CertificateDer>>().ok());
+    let name = name_in(chain.as_deref().and_then(|it| it.first()).context("it showed no certificate")?)?;
+    Ok((connection, name))
+}

@@ -1,0 +1,128 @@
+//! The link on which new items go to a server at another site: QUIC, so that a lost packet holds up no later message.
+//!
+//! A message that fits in a packet is a datagram, which is not sent again, since the same items take other paths too.
+//! A larger one has a stream to itself. While this link is down, they go with the other small messages.
+
+use std::convert::Infallible;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow};
+use bytes::Bytes;
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
+use loft_link::quinn::{Connection, RecvStream};
+use loft_link::{Caller, Quic};
+use loft_server::PeerMessage;
+use loft_wire::MAX_HELLO_BYTES;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+use crate::metrics::ACTIVITY;
+use crate::peers::{ALLOWANCE_BYTES, PeerHello, Traffic};
+use crate::process::Node;
+use crate::socket::{self, Allowance, HELLO_TIMEOUT};
+
+/// A larger message goes with the bulk.
+pub const MAX_MESSAGE_BYTES: usize = 512 << 10;
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// The sending end. Clones share it.
+#[derive(Clone, Default)]
+pub struct Express(watch::Sender<Option<Connection>>);
+
+impl Express {
+    /// Never waits: a message that the link has no room for is lost. Returns `false` if the link is down.
+    pub fn send(&self, message: &PeerMessage) -> bool {
+        let Some(connection) = &*self.0.borrow() else { return false };
+        let bytes = Bytes::from(postcard::to_stdvec(message).expect("a message is plain data"));
+        ACTIVITY.express_bytes.inc_by(bytes.len() as u64);
+        if connection.max_datagram_size() >= Some(bytes.len()) {
+            return connection.send_datagram(bytes).is_ok();
+        }
+        if let Some(Ok(mut stream)) = connection.open_uni().now_or_never()
+            && stream.write_chunk(bytes).now_or_never().is_none()
+        {
+            _ = stream.reset(0u32.into());
+        }
+        true
+    }
+
+    /// Keeps the link up for as long as this is polled. `reached` is where the peer's TCP port has answered.
+    pub async fn keep_up(&self, node: &Node, quic: &Quic, to: usize, reached: SocketAddr) -> Infallible {
+        struct Down<'a>(&'a Express);
+        impl Drop for Down<'_> {
+            fn drop(&mut self) {
+                self.0.0.send_replace(None);
+            }
+        }
+        let (peer, mut has_failed) = (node.listing().server(to), false);
+        loop {
+            let attempt = async {
+                let connection = quic.dial(&peer.address, reached).await?;
+                let (mut hello, mut answer) = connection.open_bi().await?;
+                hello.write_chunk(PeerHello::encode(node, to, Traffic::Small)).await?;
+                hello.finish()?;
+                answer.read_to_end(0).await?;
+                anyhow::Ok(connection)
+            };
+            match attempt.await {
+                Ok(connection) => {
+                    let _down = Down(self);
+                    self.0.send_replace(Some(connection.clone()));
+                    has_failed = false;
+                    connection.closed().await;
+                }
+                Err(error) if !std::mem::replace(&mut has_failed, true) => tracing::warn!(
+                    "UDP does not reach {} at {reached}, so a lost packet can delay edits: {error}",
+                    peer.name
+                ),
+                Err(_) => {}
+            }
+            sleep(RETRY_DELAY).await;
+        }
+    }
+}
+
+/// The receiving end.
+pub async fn serve(node: Arc<Node>, caller: Caller, connection: Connection) {
+    let greeting = async {
+        let (mut answer, mut hello) = connection.accept_bi().await?;
+        let hello: PeerHello = socket::decode_hello(&hello.read_to_end(MAX_HELLO_BYTES).await?)?;
+        hello.check(&node, &caller, &node.cluster.layout).map_err(|refusal| {
+            _ = answer.reset(0u32.into());
+            anyhow!(refusal.1)
+        })?;
+        answer.finish()?;
+        anyhow::Ok(hello)
+    };
+    match timeout(HELLO_TIMEOUT, greeting).await.context("no hello").flatten() {
+        Ok(hello) => {
+            let Err(error) = read(&node, &hello, &connection).await;
+            tracing::debug!("the UDP link from {} ended: {error:#}", caller.address);
+        }
+        Err(error) => loft_link::warn_sparingly(format_args!("refused {}: {error:#}", caller.address)),
+    }
+    connection.close(0u32.into(), b"");
+}
+
+async fn read(node: &Node, hello: &PeerHello, connection: &Connection) -> Result<Infallible> {
+    let (allowance, mut streams) = (Allowance::new(ALLOWANCE_BYTES), FuturesUnordered::new());
+    let read_whole = async |mut stream: RecvStream| stream.read_to_end(MAX_MESSAGE_BYTES).await;
+    loop {
+        let bytes = tokio::select! {
+            datagram = connection.read_datagram() => datagram?,
+            stream = connection.accept_uni() => {
+                streams.push(read_whole(stream?));
+                continue;
+            }
+            // Its sender may have given it up.
+            Some(whole) = streams.next() => match whole {
+                Ok(bytes) => bytes.into(),
+                Err(_) => continue,
+            },
+        };
+        hello.hand_in(node, postcard::from_bytes(&bytes)?, allowance.share(bytes.len()).await);
+    }
+}
