@@ -28,6 +28,8 @@ fn a_change_outlives_its_arbiter_and_reaches_an_empty_disk() {
     let id = cluster.ask((arbiter + 3) % 9, create("a/x", "kept"));
     cluster.wipe(arbiter);
     assert_eq!(cluster.outcome(id), Ok(1));
+    // While the ruling is still being handed round, it could get that and need no patch.
+    cluster.run(SECOND / 10);
     cluster.start(arbiter);
     cluster.until("it has caught up", |it| it.status(arbiter).serving);
     assert!(cluster.noticed(arbiter, |notice| matches!(notice, loft_server::Notice::Merged(_))));
