@@ -61,7 +61,13 @@ impl Layout {
             },
             _ if shape.is_some() => Trace::Displaced,
             Op::Define { name, shapes, .. } => match constraint {
-                Some(con) => found_if(self.constraints.given_name(con.0) == &**name),
+                Some(con) => {
+                    let named = self.shapes_of(con).map(|shape| self.shapes.id(shape));
+                    found_if(
+                        self.constraints.given_name(con.0) == &**name
+                            && named.eq(shapes.iter().map(|it| it.resolve(edit))),
+                    )
+                }
                 None => match self.rejections.get(&(priority.writer(), priority)) {
                     Some(rejection) => found_if(rejection.constraint == **name),
                     None => gone_from(shapes),

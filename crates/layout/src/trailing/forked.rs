@@ -68,8 +68,7 @@ impl Forked {
         }
         // Other edits name what it makes, so that keeps its identity unless a twin's is known to have it.
         let stays = edit.time > last.time
-            || edit.time < last.time
-                && edit.makes_something()
+            || edit.makes_something()
                 && self.prints_at(edit.priority()).is_none_or(|mut prints| prints.next().is_none())
                 && layout.trace(&edit) != Trace::Displaced;
         self.remember(&edit, last.time);
