@@ -139,10 +139,6 @@ impl Outbox {
         made.rfind(|edit| edit.writer == writer).map(|edit| edit.seq)
     }
 
-    pub(crate) fn is_restored(&self, edit: &Unsaved) -> bool {
-        edit.ticket <= self.restored_ticket
-    }
-
     pub(crate) fn was_exposed(&self, edit: &Unsaved) -> bool {
         edit.ticket <= self.exposed_ticket
     }

@@ -71,9 +71,7 @@ impl LocalCopy {
             self.connection.iter_mut().for_each(|connection| connection.progress_us = now_us);
             let is_unconfirmed = |named| self.unconfirmed.contains(&named);
             if edit.fate == Fate::Unconfirmed
-                || !self.unconfirmed.is_empty()
-                    && self.outbox.is_restored(&edit)
-                    && edit.decode().names_any(is_unconfirmed)
+                || !self.unconfirmed.is_empty() && edit.decode().names_any(is_unconfirmed)
             {
                 self.unconfirmed.insert(edit.decode().priority());
                 self.events
