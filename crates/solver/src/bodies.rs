@@ -30,8 +30,6 @@ pub(crate) fn is_tame(number: i64) -> bool {
 #[repr(Rust, packed(4))]
 pub(crate) struct Body {
     pub base: i64,
-    /// No rigid constraint in the body was defined at a later time.
-    pub newest_definition: u64,
     pub entry: u32,
     /// The constraint that computes the entry, or `NONE` if the entry is a source.
     pub driver: u32,
@@ -40,8 +38,6 @@ pub(crate) struct Body {
     pub anchor: u32,
     /// The convoy that it carries, or `NONE`.
     pub convoy: u32,
-    /// See `EntryRanks`.
-    pub ranked: u32,
     pub hauls: Hauls,
     /// It must be evaluated at the next solve.
     pub dirty: bool,
@@ -80,6 +76,8 @@ pub(crate) struct Bodies {
     pub convoys: Slab<Convoy>,
     /// The bodies of the large groups that the solve in progress has rebuilt.
     pub rebuilt: Vec<u32>,
+    /// A node of each large body that has doubled since the last solve.
+    pub overgrown: Vec<u32>,
     pub pages: Pages,
     /// The bodies that haul for now, and some that did, in the order that they began.
     pub dragged: VecDeque<u32>,
@@ -87,8 +85,8 @@ pub(crate) struct Bodies {
 
 impl Default for Bodies {
     fn default() -> Self {
-        let (slab, dirty, upset, convoys, rebuilt, pages, dragged) = Default::default();
-        let mut bodies = Self { slab, dirty, upset, convoys, rebuilt, pages, dragged };
+        let (slab, dirty, upset, convoys, rebuilt, overgrown, pages, dragged) = Default::default();
+        let mut bodies = Self { slab, dirty, upset, convoys, rebuilt, overgrown, pages, dragged };
         let passive = bodies.add_empty(NONE);
         debug_assert_eq!(passive, PASSIVE);
         bodies
@@ -141,13 +139,11 @@ impl Bodies {
     pub fn add_empty(&mut self, entry: u32) -> u32 {
         self.slab.insert(Body {
             base: 0,
-            newest_definition: 0,
             entry,
             driver: NONE,
             size: 0,
             anchor: NONE,
             convoy: NONE,
-            ranked: NONE,
             hauls: Hauls::No,
             dirty: false,
             wild: true,
@@ -184,16 +180,12 @@ impl Bodies {
     }
 }
 
-/// Makes `node` the root of its body's `up` links. Returns how many it turned.
-pub(crate) fn reroot(graph: &mut Graph, mut node: u32) -> usize {
-    let (mut link, mut turned) = (NONE, 0);
-    loop {
-        link = std::mem::replace(&mut graph.nodes[node].up, link);
-        if link == NONE {
-            return turned;
-        }
+/// Makes `node` the root of its body's `up` links.
+pub(crate) fn reroot(graph: &mut Graph, mut node: u32) {
+    let mut link = std::mem::replace(&mut graph.nodes[node].up, NONE);
+    while link != NONE {
         node = graph.across(link, node);
-        turned += 1;
+        link = std::mem::replace(&mut graph.nodes[node].up, link);
     }
 }
 

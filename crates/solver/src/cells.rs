@@ -39,8 +39,6 @@ pub(crate) struct Attributes {
     stamps: Stamps,
     writes: Slab<(i64, Priority)>,
     keeps: FxHashMap<Attr, Keep>,
-    /// No keep has a higher lift.
-    pub highest_lift: Priority,
 }
 
 impl Attributes {
@@ -83,13 +81,6 @@ impl Attributes {
         self.cells.remove(first.0, count);
     }
 
-    /// No write or keep ranks at a later time.
-    pub fn latest_time(&self) -> u64 {
-        let wishes =
-            self.writes.iter().map(|write| write.1).chain(self.keeps.values().map(|it| it.rank.wish));
-        wishes.map(Priority::time).fold(self.stamps.latest_time(), u64::max)
-    }
-
     #[inline]
     pub fn owner(&self, attr: Attr) -> u32 {
         self.origins[self.cells.run_of(attr.0)].owner
@@ -130,7 +121,6 @@ impl Attributes {
         if let Some(keep) = keep {
             self.store_write(attr, self.written(attr));
             self.cells[attr.0].word |= KEPT;
-            self.highest_lift = self.highest_lift.max(keep.rank.lift);
             self.keeps.insert(attr, keep);
         } else if self.keep(attr).is_some() {
             self.cells[attr.0].word &= !KEPT;

@@ -67,49 +67,28 @@ impl Solver {
 
     /// Enforces an inactive constraint, if it fits with the active ones.
     pub fn activate(&mut self, con: Con) -> Result<(), Clash> {
-        self.taken.forget();
         self.bodies.pages.reorder();
+        let is_conflict = self.graph.adjustable(con.0).all(|node| self.graph.is_locked(node));
         self.graph.constraints[con.0].set_rigid(false);
-        if !(self.groups.attach(&mut self.graph, con.0) && self.graph.lock(con.0)) {
-            self.groups.detach(&mut self.graph, con.0);
+        if is_conflict || !self.groups.attach(&mut self.graph, con.0) {
             let attrs: Vec<Attr> = self.terms(con).collect();
             return Err(self.clash(&attrs, self.adjustable(con)).expect("it does not fit"));
         }
-        self.recent.note(self.graph.node(con.0, 0), self.priority(con).into(), true);
-        if self.is_planning(self.graph.node(con.0, 0)) {
-            self.plan_addition(con.0);
-        } else {
-            self.disband_around(con.0);
-        }
+        self.graph.lock(con.0);
+        self.join_bodies(con.0);
         self.add_port(con.0);
         Ok(())
     }
 
     /// Stops enforcing an active constraint, and sets `keep` as [`Solver::set_keep`] would.
-    ///
-    /// The two go together because a keep on the constraint's output usually leaves the rest of the plan as it is.
     pub fn deactivate(&mut self, con: Con, keep: Option<(Attr, Keep)>) {
-        let freed = self.is_planning(self.graph.node(con.0, 0)).then(|| self.freed_by(con.0, keep));
-        match freed {
-            Some((node, _)) => self.leave_convoy(node),
-            None => {
-                self.taken.forget();
-                self.disband_around(con.0);
-            }
+        if self.adjustable(con) == 1 || self.graph.constraints[con.0].is_rigid() {
+            self.leave_convoy(self.graph.node(con.0, 0));
         }
         self.graph.unlock(con.0);
         self.groups.detach(&mut self.graph, con.0);
-        let on_output =
-            keep.filter(|&(attr, _)| freed.is_some_and(|(node, _)| self.graph.nodes[node].attr() == attr));
-        if let Some((attr, keep)) = on_output {
-            self.store_keep(attr, Some(keep));
-        }
-        if let Some((node, rank)) = freed {
-            self.plan_removal(con.0, node, rank);
-        }
-        if let (Some((attr, keep)), None) = (keep, on_output) {
-            self.set_keep(attr, Some(keep));
-        }
+        self.part_bodies(con.0);
+        keep.into_iter().for_each(|(attr, keep)| self.set_keep(attr, Some(keep)));
     }
 
     /// Whether the constraint is enforced.
@@ -192,9 +171,8 @@ impl Solver {
     }
 
     pub(crate) fn remove_node(&mut self, node: u32) {
-        self.groups.remove_singleton(std::mem::replace(&mut self.graph.nodes[node].part, PASSIVE));
+        self.groups.parts.remove(std::mem::replace(&mut self.graph.nodes[node].part, PASSIVE));
         self.bodies.release(self.graph.nodes[node].body);
-        self.taken.at.remove(&node);
         self.graph.nodes.remove(node);
     }
 }

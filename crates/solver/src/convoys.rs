@@ -108,7 +108,7 @@ impl Solver {
         self.board_riders(carrier, members);
     }
 
-    /// Takes on every body that could ride in a carrier's convoy. No group may be unplanned.
+    /// Takes on every body that could ride in a carrier's convoy. The plan must be current.
     pub(crate) fn board_riders(&mut self, carrier: u32, members: &mut Vec<(u32, u32)>) {
         let handle = self.bodies.slab[carrier].convoy;
         let mut convoy = std::mem::take(&mut self.bodies.convoys[handle]);
@@ -234,11 +234,6 @@ impl Solver {
             // A rider's driver is among the ports at its entry, so the patch takes the rider itself off too.
             self.patch_convoy(carrier, Nodes::from_slice(&[body.entry]));
         }
-    }
-
-    /// Disbands the convoys of the bodies that a constraint may compute, whose group is to be planned afresh.
-    pub(crate) fn disband_around(&mut self, constraint: u32) {
-        self.graph.adjustable(constraint).for_each(|node| self.bodies.disband(self.graph.nodes[node].body));
     }
 
     /// Makes a rider of the body that a constraint computes, if it can only ever follow the convoy exactly.

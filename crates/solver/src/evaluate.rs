@@ -56,9 +56,7 @@ impl Solver {
     pub(crate) fn after_passive_change(&mut self, attr: Attr, before: i64) {
         if self.graph.constraints_at(attr).nth(CONVOY_FROM).is_some() {
             let node = self.enlist(attr, before);
-            if self.is_planning(node) {
-                self.bodies.mark_dirty(self.graph.nodes[node].body);
-            }
+            self.bodies.mark_dirty(self.graph.nodes[node].body);
         } else {
             self.changed += 1;
             self.bodies.upset.extend(self.graph.constraints_at(attr));

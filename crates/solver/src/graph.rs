@@ -65,7 +65,9 @@ impl Term {
 }
 
 const RIGID: u32 = 1 << 31;
-const LOCKS: u32 = 1 << 30;
+/// Two bits hold 0 if it locks nothing, and otherwise one more than the term that it locks, up to `LATER_LOCK`.
+const LOCK_SHIFT: u32 = 29;
+const LATER_LOCK: u32 = 3;
 /// In place of a gap that does not fit in 32 bits.
 const WIDE_GAP: i32 = i32::MIN;
 
@@ -73,13 +75,13 @@ const WIDE_GAP: i32 = i32::MIN;
 pub(crate) struct Constraint {
     defined: Stamp,
     gap: i32,
-    /// Its relation, below the `RIGID` and `LOCKS` flags.
+    /// Its relation, below the `RIGID` flag and its lock.
     tag: u32,
     pub first_term: u32,
     pub terms: u8,
     pub adjustable: u8,
     pub attached: u8,
-    /// The term that it computes. If it is rigid and locks nothing, its body's entry decides instead.
+    /// The term that it computes. If it is rigid, its body's entry decides instead.
     pub output: u8,
 }
 
@@ -104,18 +106,6 @@ impl Constraint {
     pub fn set_rigid(&mut self, rigid: bool) {
         self.tag = self.tag & !RIGID | if rigid { RIGID } else { 0 };
     }
-
-    /// The term that it takes before any wish, if it has no choice.
-    #[inline]
-    pub fn lock(&self) -> Option<u8> {
-        (self.tag & LOCKS != 0).then_some(self.output)
-    }
-
-    #[inline]
-    pub fn set_lock(&mut self, lock: Option<u8>) {
-        self.tag = self.tag & !LOCKS | if lock.is_some() { LOCKS } else { 0 };
-        self.output = lock.unwrap_or(self.output);
-    }
 }
 
 #[derive(Clone)]
@@ -128,14 +118,16 @@ pub(crate) struct Graph {
     pub previous: FxHashMap<u32, u32>,
     stamps: Stamps,
     wide_gaps: FxHashMap<u32, i64>,
+    later_locks: FxHashMap<u32, u8>,
 }
 
 impl Default for Graph {
     fn default() -> Self {
-        let (attributes, mut nodes, terms, constraints, previous, stamps, wide_gaps) = Default::default();
+        let (attributes, mut nodes, terms, constraints, previous, stamps, wide_gaps, later_locks) =
+            Default::default();
         let passive = Node { offset: 0, body: PASSIVE, tag: 0, first_term: NONE, part: PASSIVE, up: NONE };
         Slab::insert(&mut nodes, passive);
-        Self { attributes, nodes, terms, constraints, previous, stamps, wide_gaps }
+        Self { attributes, nodes, terms, constraints, previous, stamps, wide_gaps, later_locks }
     }
 }
 
@@ -199,11 +191,6 @@ impl Graph {
         self.stamps.get(self.constraints[constraint].defined)
     }
 
-    /// No wish ranks at a later time.
-    pub fn latest_time(&self) -> u64 {
-        self.stamps.latest_time().max(self.attributes.latest_time())
-    }
-
     #[inline]
     pub fn gap(&self, constraint: u32) -> i64 {
         match self.constraints[constraint].gap {
@@ -215,6 +202,27 @@ impl Graph {
     #[cold]
     fn wide_gap(&self, constraint: u32) -> i64 {
         self.wide_gaps[&constraint]
+    }
+
+    /// The node that a constraint takes before any wish, if it has no choice.
+    #[inline]
+    pub fn locked_by(&self, constraint: u32) -> Option<u32> {
+        let index = match self.constraints[constraint].tag >> LOCK_SHIFT & LATER_LOCK {
+            LATER_LOCK => self.later_locks[&constraint].into(),
+            code => code.checked_sub(1)?,
+        };
+        Some(self.node(constraint, index as usize))
+    }
+
+    #[inline]
+    pub fn set_lock(&mut self, constraint: u32, term: Option<u8>) {
+        let (tag, code) =
+            (&mut self.constraints[constraint].tag, term.map_or(0, |it| LATER_LOCK.min(u32::from(it) + 1)));
+        if *tag >> LOCK_SHIFT & LATER_LOCK == LATER_LOCK {
+            self.later_locks.remove(&constraint);
+        }
+        *tag = *tag & !(LATER_LOCK << LOCK_SHIFT) | code << LOCK_SHIFT;
+        self.later_locks.extend(term.filter(|_| code == LATER_LOCK).map(|term| (constraint, term)));
     }
 
     #[inline]
@@ -244,6 +252,18 @@ impl Graph {
     pub fn adjustable(&self, constraint: u32) -> impl Iterator<Item = u32> + '_ {
         let constraint = &self.constraints[constraint];
         constraint.leading(constraint.adjustable).map(|term| self.terms[term].target)
+    }
+
+    /// Those of them that are attached, which is all unless the constraint is being attached or detached.
+    #[inline]
+    pub fn joined(&self, constraint: u32) -> impl Iterator<Item = u32> + '_ {
+        self.adjustable(constraint).take(self.constraints[constraint].attached.into())
+    }
+
+    /// The number of the term in which a constraint may compute a node.
+    #[inline]
+    pub fn index_of(&self, constraint: u32, node: u32) -> u8 {
+        self.adjustable(constraint).position(|other| other == node).expect("it is adjustable") as u8
     }
 
     /// The node of a constraint's term number `index`, which is adjustable.

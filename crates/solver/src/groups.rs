@@ -12,11 +12,9 @@ use crate::walk::{Finish, Reach};
 
 #[derive(Clone, Default)]
 pub(crate) struct Groups {
-    parts: Parts,
+    pub parts: Parts,
     /// No order is further from zero than this.
     extent: i64,
-    /// At least one node of every group whose plan must be made again.
-    pub unplanned: Vec<u32>,
 }
 
 /// A group would not be a tree, or would depend on itself.
@@ -43,11 +41,7 @@ impl Groups {
     /// A group for one node, which others may read already.
     pub fn add_singleton(&mut self, read: bool) -> u32 {
         self.extent += 1;
-        self.parts.add(if read { -self.extent } else { self.extent })
-    }
-
-    pub fn remove_singleton(&mut self, group: u32) {
-        self.parts.slab.remove(group);
+        self.parts.add(if read { -self.extent } else { self.extent }, 0)
     }
 
     #[inline]
@@ -60,36 +54,28 @@ impl Groups {
         &self.parts.slab[self.of(graph, node)]
     }
 
-    pub fn is_unplanned(&self, graph: &Graph, node: u32) -> bool {
-        self.entry(graph, node).unplanned
-    }
-
-    pub fn set_unplanned(&mut self, graph: &Graph, node: u32, unplanned: bool) {
-        let group = self.of(graph, node);
-        let was = std::mem::replace(&mut self.parts.slab[group].unplanned, unplanned);
-        if unplanned && !was {
-            self.unplanned.push(node);
-        }
-    }
-
     /// Attaches all of a constraint's terms, or none if it would close a cycle. Returns whether it did.
     pub fn attach(&mut self, graph: &mut Graph, constraint: u32) -> bool {
         let follower = graph.node(constraint, 0);
         let (terms, adjustable) =
             (graph.constraints[constraint].terms, graph.constraints[constraint].adjustable);
-        graph.attach_term(constraint);
+        if (1..terms)
+            .any(|index| self.of(graph, graph.any_node(constraint, index.into())) == self.of(graph, follower))
+        {
+            return false;
+        }
+        self.parts.join(graph, constraint);
         for index in 1..terms {
             let node = graph.any_node(constraint, index.into());
             let fits = if index < adjustable {
                 self.join(graph, constraint, index)
             } else {
-                self.read(graph, follower, node)
+                self.read(graph, follower, node).map(|()| graph.attach_term(constraint))
             };
             if fits.is_err() {
                 self.detach(graph, constraint);
                 return false;
             }
-            graph.attach_term(constraint);
         }
         true
     }
@@ -97,13 +83,10 @@ impl Groups {
     /// Detaches whatever terms of a constraint are attached.
     pub fn detach(&mut self, graph: &mut Graph, constraint: u32) {
         for index in (0..graph.constraints[constraint].attached).rev() {
-            graph.detach_term(constraint);
-            if (1..graph.constraints[constraint].adjustable).contains(&index) {
-                let ends = [0, index].map(|index| graph.node(constraint, index.into()));
-                if self.is_unplanned(graph, ends[0]) {
-                    self.unplanned.extend(ends);
-                }
-                self.parts.split(graph, graph.constraints[constraint].first_term + u32::from(index));
+            if index < graph.constraints[constraint].adjustable {
+                self.parts.split(graph, constraint);
+            } else {
+                graph.detach_term(constraint);
             }
         }
     }
@@ -133,7 +116,8 @@ impl Groups {
         } else {
             self.put_after(graph, low, high)?
         };
-        let group = self.parts.join(graph, graph.constraints[constraint].first_term + u32::from(index));
+        self.parts.join(graph, constraint);
+        let group = self.of(graph, a);
         self.parts.slab[group].order = order;
         Ok(())
     }

@@ -30,7 +30,7 @@
 //! | layer | modules | answers |
 //! |---|---|---|
 //! | structure | `graph`, `walk`, `groups`, `parts`, `locks`, `blame` | does this constraint fit, and why not? |
-//! | plan | `bodies`, `ranks`, `taken`, `plan`, `recent`, `replan` | which attribute does each constraint compute? |
+//! | plan | `claim`, `tree`, `plan`, `turn`, `bodies`, `reshape` | which attribute does each constraint compute? |
 //! | values | `propagate`, `evaluate`, `convoys`, `pages` | what is each attribute's value? |
 //!
 //! Under them, `pile`, `slab`, `runs`, `stamps`, `cells` and `lists` keep all this small. `together` builds all
@@ -42,6 +42,7 @@ mod batches;
 mod blame;
 mod bodies;
 mod cells;
+mod claim;
 mod constraints;
 mod convoys;
 mod evaluate;
@@ -58,18 +59,17 @@ mod pile;
 mod plan;
 mod priority;
 mod propagate;
-mod ranks;
-mod recent;
 pub mod reference;
 mod relation;
-mod replan;
+mod reshape;
 mod runs;
 mod self_check;
 mod slab;
 mod stamps;
 mod strings;
-mod taken;
 mod together;
+mod tree;
+mod turn;
 mod walk;
 
 pub use attributes::{Attr, Keep};
@@ -95,10 +95,6 @@ pub struct Solver {
     groups: groups::Groups,
     bodies: bodies::Bodies,
     agenda: propagate::Agenda,
-    taken: taken::Taken,
-    recent: recent::Recent,
-    /// Steps spent on incremental planning since the last solve.
-    plan_steps: usize,
     /// Attributes that have changed since the last solve.
     changed: usize,
     wish_bytes: usize,

@@ -13,11 +13,6 @@ impl Graph {
         self.nodes[node].tag & LOCKED != 0
     }
 
-    /// The node that a constraint locks, if any.
-    pub fn locked_by(&self, constraint: u32) -> Option<u32> {
-        self.constraints[constraint].lock().map(|index| self.node(constraint, index.into()))
-    }
-
     /// Locks what a newly attached constraint leaves no choice about, unless it conflicts. Returns whether it fits.
     pub fn lock(&mut self, new: u32) -> bool {
         if self.adjustable(new).all(|node| self.is_locked(node)) {
@@ -29,7 +24,7 @@ impl Graph {
             let only = free.next().filter(|_| free.next().is_none());
             drop(free);
             if let Some((node, index)) = only {
-                self.constraints[constraint].set_lock(Some(index));
+                self.set_lock(constraint, Some(index));
                 self.nodes[node].tag |= LOCKED;
                 queue.extend(self.adjusters(node).filter(|&other| other != constraint));
             }
@@ -42,7 +37,7 @@ impl Graph {
         let mut queue: Nodes = smallvec![removed];
         while let Some(constraint) = queue.pop() {
             if let Some(node) = self.locked_by(constraint) {
-                self.constraints[constraint].set_lock(None);
+                self.set_lock(constraint, None);
                 self.nodes[node].tag &= !LOCKED;
                 queue.extend(self.adjusters(node).filter(|&other| other != constraint));
             }

@@ -49,7 +49,7 @@ impl Solver {
     /// Brings every value up to date, and returns about how many attributes have changed since the last solve.
     pub fn solve(&mut self) -> usize {
         let mut agenda = std::mem::take(&mut self.agenda);
-        self.replan_groups();
+        self.plan();
         let is_cause = |&&body: &&u32| self.bodies.slab[body].driver == NONE || self.bodies.slab[body].wild;
         let changes = self.bodies.upset.len() + self.bodies.dirty.iter().filter(is_cause).count();
         (agenda.group, agenda.evaluations, agenda.upsets) = (NONE, 0, 0);

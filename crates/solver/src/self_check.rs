@@ -2,6 +2,9 @@
 
 use crate::{Attr, Con, Rank, Solver, reference};
 
+/// Each rank costs a walk over a part, so a large layout has about this many checked, evenly spread.
+const RANKS_CHECKED: usize = 1_000;
+
 impl Solver {
     /// States a stored constraint for the reference solver, numbering attributes by [`Attr::index`].
     pub fn to_reference(&self, con: Con) -> reference::Constraint {
@@ -37,11 +40,14 @@ impl Solver {
                 return Err(format!("{attr:?} has (value, locked) {found:?}, not {wanted:?}"));
             }
         }
-        for (&node, &found) in &self.taken.at {
-            let attr = self.graph.nodes[node].attr();
-            let wanted = expected.ranks[attr.index()].wish;
+        let mut parts = self.groups.parts.clone();
+        for (attr, node) in attrs()
+            .filter_map(|attr| Some((attr, self.node_of(attr)?)))
+            .step_by(1 + wishes.len() / RANKS_CHECKED)
+        {
+            let (found, wanted) = (parts.claim_on(&self.graph, node).rank, expected.ranks[attr.index()]);
             if found != wanted {
-                return Err(format!("{attr:?} is remembered as taken at {found:?}, not {wanted:?}"));
+                return Err(format!("{attr:?} is taken at {found:?}, not {wanted:?}"));
             }
         }
         let outputs = self.outputs();

@@ -46,11 +46,6 @@ impl Stamps {
         }
     }
 
-    /// No stamp has a later time.
-    pub(crate) fn latest_time(&self) -> u64 {
-        self.entries.iter().map(|entry| entry.0.time()).max().unwrap_or(0)
-    }
-
     /// A stamp's priority.
     #[inline]
     pub fn get(&self, stamp: Stamp) -> Priority {

@@ -15,8 +15,6 @@ pub(crate) type Nodes = SmallVec<[u32; 16]>;
 pub(crate) enum Reach {
     /// Between adjustable terms of rigid constraints.
     Body,
-    /// Between adjustable terms, within one part.
-    Part,
     /// The group, and all groups that depend on it.
     Dependants,
     /// The group, and all groups that it depends on.
@@ -67,7 +65,7 @@ impl Walk {
         let constraint = &graph.constraints[handle];
         let count = match (self.reach, graph.is_adjustable(term)) {
             (Reach::Body, true) if constraint.is_rigid() => 2,
-            (Reach::Part, true) | (Reach::Dependants, _) => constraint.adjustable,
+            (Reach::Dependants, _) => constraint.adjustable,
             (Reach::Inputs, true) => constraint.terms,
             _ => 0,
         };
@@ -76,8 +74,7 @@ impl Walk {
                 continue;
             }
             let node = graph.node_in(&graph.terms[other]);
-            let strays = || graph.nodes[node].part != graph.nodes[self.nodes[0]].part;
-            if node == PASSIVE || matches!(self.reach, Reach::Part) && strays() {
+            if node == PASSIVE {
                 continue;
             }
             let tag = &mut graph.nodes[node].tag;

@@ -282,7 +282,6 @@ impl Run {
                 self.solve_and_compare();
             }
             (60, _) => self.rebuild(),
-            (48, _) => self.solver.defer_planning(),
             _ => {
                 let (value, priority) = (self.value(), self.priority());
                 self.solver.write(attr, value, priority);

@@ -9,8 +9,8 @@ mod order;
 use crate::batches::{in_batches, try_in_batches};
 use crate::bodies::is_tame;
 use crate::graph::Graph;
-use crate::replan::{Branch, Member};
 use crate::slab::NONE;
+use crate::tree::{Member, Tree};
 use crate::{Attr, Con, Priority, RelationId, Solver};
 
 impl Solver {
@@ -67,15 +67,14 @@ impl Solver {
         }
         self.groups.start_with(parts, &order);
         self.bodies.slab.reserve(self.graph.nodes.slots() as usize - joins);
-        let (mut members, mut branches) = (Vec::new(), Vec::new());
+        let mut tree = Tree::default();
         in_batches(order.into_iter().map(|group| roots[group as usize]), |root| {
             if self.groups.is_alone(&self.graph, root) {
                 self.solve_alone(root);
             } else {
-                self.solve_tree(root, &mut members, &mut branches);
+                self.solve_tree(root, &mut tree);
             }
         });
-        self.recent.start_at(self.graph.latest_time());
         true
     }
 
@@ -91,9 +90,10 @@ impl Solver {
         self.bodies.transfer(&mut self.graph.nodes[node], body);
     }
 
-    fn solve_tree(&mut self, root: u32, members: &mut Vec<Member>, branches: &mut Vec<Branch>) {
-        self.hang(root, members, branches);
-        self.choose_takers(members, branches);
+    fn solve_tree(&mut self, root: u32, tree: &mut Tree) {
+        self.groups.parts.weigh(&self.graph, self.graph.nodes[root].part, root, tree);
+        tree.choose_takers();
+        let Tree { members, branches } = &*tree;
         // Each source holds its wish already. Flow runs up the tree as far as it does, and then only down.
         for branch in branches.iter().rev().filter(|it| members[it.above].taker == it.constraint) {
             self.compute_member(&members[branch.above]);
@@ -102,20 +102,27 @@ impl Solver {
             let output = members[branch.below.clone()].iter().find(|it| it.taker == branch.constraint);
             output.into_iter().for_each(|member| self.compute_member(member));
         }
-        self.choose_rigid(members, branches);
-        self.rebuild_bodies(members, branches);
-        self.enter_bodies(members);
+        self.choose_rigid(tree);
+        self.rebuild_bodies(tree);
+        for &Member { node, taker, .. } in &tree.members {
+            if taker == NONE || !self.graph.constraints[taker].is_rigid() {
+                let body = &mut self.bodies.slab[self.graph.nodes[node].body];
+                (body.entry, body.driver) = (node, taker);
+            }
+        }
+        self.groups.parts.carve_planned(&mut self.graph, tree);
         while let Some(body) = self.bodies.dirty.pop() {
             (self.bodies.slab[body].dirty, self.bodies.slab[body].wild) = (false, false);
         }
-        let nodes = members.iter().map(|member| &self.graph.nodes[member.node]);
+        let nodes = tree.members.iter().map(|member| &self.graph.nodes[member.node]);
         nodes.filter(|node| !is_tame(node.offset)).for_each(|node| self.bodies.slab[node.body].wild = true);
     }
 
     #[inline]
     fn compute_member(&mut self, member: &Member) {
-        let output = self.graph.adjustable(member.taker).position(|node| node == member.node);
-        self.graph.nodes[member.node].offset = self.compute(member.taker, output.expect("it is adjustable"));
+        let output = self.graph.index_of(member.taker, member.node);
+        self.graph.constraints[member.taker].output = output;
+        self.graph.nodes[member.node].offset = self.compute(member.taker, output.into());
     }
 }
 
