@@ -5,7 +5,7 @@
 //!
 //! | evidence | they are |
 //! |---|---|
-//! | a sign of a twin: an edit that the layout lacks or the feed has displaced, or a last edit that does not fit | made again under a new writer, but for those that the layout shows and that name nothing of the others |
+//! | a sign of a twin: an edit that the layout lacks or the feed has displaced, or a last edit that does not fit or never left | made again under a new writer, but for those that the layout shows and that name nothing of the others |
 //! | none, and the layout shows the edit or a later one, or would not change by it | saved |
 //! | none, and what it makes is gone | unconfirmed, with those after it |
 //!
@@ -87,6 +87,8 @@ impl LocalCopy {
         }
         let has_twin = newest.seq.cmp(&last.seq) != newest.time_us().cmp(&last.time_us)
             || self.outbox.last_made(writer).is_some_and(|seq| seq < last.seq)
+            // With a journal, another run may have delivered what this one never sent.
+            || !self.config.journal && !self.outbox.was_exposed(newest)
             || covered.iter().any(|edit| edit.fate == Fate::Displaced)
             || traces.iter().any(|&(trace, _)| trace >= Trace::Lacking);
         let found = traces.iter().rposition(|&(trace, _)| trace == Trace::Found).map_or(0, |index| index + 1);

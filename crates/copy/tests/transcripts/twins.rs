@@ -87,6 +87,20 @@ fn offline_edits_survive_however_far_the_clone_has_got_and_whether_or_not_it_is_
 }
 
 #[test]
+fn an_edit_that_never_left_is_made_again_though_the_clones_has_its_number_and_time() {
+    let mut script = Script::open(|_| {});
+    script.copy.set_online(false);
+    script.saved_by(script.copy.writer(), &set("B.x", 7));
+    script.edit(&create("C"));
+    script.set("C.x", 5);
+    script.take_transcript();
+    script.copy.set_online(true);
+    script.advance();
+    assert_eq!(serve_until_saved(&mut script), ["remade 2", "saved #1", "saved #2"]);
+    assert_eq!(["C.x", "B.x"].map(|it| script.mm(it)), [5, 7]);
+}
+
+#[test]
 fn edits_from_before_the_cloning_are_not_made_twice() {
     let mut script = Script::open(|_| {});
     script.edit(&create("Shared"));
