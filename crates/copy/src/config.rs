@@ -18,6 +18,11 @@ pub struct Config {
     pub seed: u64,
     /// Whether the driver keeps a journal: see [`Action::Store`](crate::Action::Store).
     pub journal: bool,
+    /// Whether edits are sent without waiting for the journal. That gains the time of a write, which in a browser is
+    /// long. It is off for a native client, whose writes take under a millisecond: after a crash, a journal that lacks
+    /// the last edits sent cannot always [confirm](crate::Event::Unconfirmed) the earlier ones. See
+    /// `journal/from-hand-to-screen.md`.
+    pub send_unstored: bool,
     /// Whether to report each remote edit with [`Event::Applied`](crate::Event::Applied).
     pub report_applied: bool,
     /// A server that sends nothing for this long is left for another.
@@ -57,6 +62,7 @@ impl Config {
             relays: 0,
             seed,
             journal: false,
+            send_unstored: false,
             report_applied: false,
             silence_us: 100_000,
             stall_us: 150_000,

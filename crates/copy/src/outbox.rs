@@ -3,6 +3,9 @@
 //! Edits go through in order: made, stored (if there is a journal), sent, saved. The journal holds
 //! every unsaved edit that has been sent, and may hold saved ones too; a later run [finds out](crate::twins)
 //! which those are. Each edit's fate is known by itself, and they leave the queue in order.
+//!
+//! A copy that [sends unstored edits](crate::Config::send_unstored) never stores one that is saved first. Its journal
+//! may then skip edits, but only saved ones, which the next record needs.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -180,13 +183,15 @@ impl Outbox {
     }
 
     /// The edits to send now.
-    pub(crate) fn take_sendable(&mut self) -> Vec<Bytes> {
-        let stored_ticket = self.journal.as_ref().map_or(self.last_ticket, |journal| {
-            if journal.is_outdated || journal.is_renewing { 0 } else { journal.stored_ticket }
-        });
+    pub(crate) fn take_sendable(&mut self, send_unstored: bool) -> Vec<Bytes> {
+        let last_ticket = match &self.journal {
+            Some(journal) if journal.is_outdated || journal.is_renewing => 0,
+            Some(journal) if !send_unstored => journal.stored_ticket,
+            _ => self.last_ticket,
+        };
         let unsent = self.queue.range(self.index_after(self.sent_ticket)..);
         let mut edits = Vec::new();
-        for edit in unsent.take_while(|edit| edit.ticket <= stored_ticket).take(MAX_LIST_ITEMS) {
+        for edit in unsent.take_while(|edit| edit.ticket <= last_ticket).take(MAX_LIST_ITEMS) {
             if self.in_flight_bytes >= WINDOW_BYTES {
                 break;
             }

@@ -34,7 +34,7 @@ pub enum Action {
         link: Link,
     },
     /// Change the journal, and call [`handle_stored`](crate::LocalCopy::handle_stored) once that is
-    /// durable. Until then the copy neither sends those edits nor asks for another change.
+    /// durable. Until then the copy asks for no other change, and by default does not send those edits.
     Store(Store),
 }
 
@@ -78,7 +78,7 @@ pub struct Applied {
 pub enum Event {
     /// The layout is open. Edits restored from the journal show in it.
     Ready,
-    /// Own edits up to this one are in the journal.
+    /// Own edits up to this one are in the journal, or saved.
     Stored {
         /// The last edit stored.
         ticket: u64,

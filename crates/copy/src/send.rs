@@ -37,7 +37,8 @@ impl LocalCopy {
         self.actions.push_back(Action::Connect { link, server: self.dialer.server(), hello: hello.encode() });
     }
 
-    pub(crate) fn send(&mut self, now_us: u64) {
+    /// The last part of [`advance`](Self::advance) alone: own edits go out, and what has arrived stays queued.
+    pub fn send(&mut self, now_us: u64) {
         let Some(connection) = &mut self.connection else { return };
         if connection.phase != Phase::Live {
             return;
@@ -54,7 +55,8 @@ impl LocalCopy {
             }
             return;
         }
-        let edits = Some(self.outbox.take_sendable()).filter(|edits| !edits.is_empty()).map(ToServer::Edits);
+        let edits = self.outbox.take_sendable(self.config.send_unstored);
+        let edits = (!edits.is_empty()).then_some(ToServer::Edits(edits));
         let sync = self.syncs.take_due(self.outbox.saved_ticket()).map(|id| ToServer::Sync { id });
         let frames = edits.iter().chain(&sync).flat_map(loft_wire::encode);
         self.actions.extend(frames.map(|frame| Action::Send { link: connection.link, frame }));

@@ -63,6 +63,7 @@ impl World<'_> {
         let mut config = Config::new("main", "secret", self.ways_in(site).len(), self.dice.bits());
         config.relays = self.relays_at(site).len();
         config.journal = folder.is_some();
+        config.send_unstored = config.seed.is_multiple_of(2);
         config.check_interval_us = self.dice.pick(&[0, SECOND]);
         config.max_pending_cut_off = self.dice.pick(&[2, config.max_pending_cut_off]);
         let restored = folder.clone().unwrap_or_default();

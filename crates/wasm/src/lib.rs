@@ -97,6 +97,7 @@ impl Session {
         let config = Config {
             relays,
             journal: true,
+            send_unstored: true,
             silence_us: SILENCE_US,
             stall_us: STALL_US,
             check_interval_us: CHECK_INTERVAL_US,

@@ -83,6 +83,12 @@ impl Session {
         Json::from(events).to_string()
     }
 
+    /// Has own edits sent, without merging anything.
+    pub fn send(&mut self, now: f64) {
+        let (copy, now_us) = self.copy.at(now);
+        copy.send(now_us);
+    }
+
     /// The next thing for the page to do.
     #[wasm_bindgen(js_name = nextTask)]
     pub fn next_task(&mut self) -> Option<Task> {

@@ -46,6 +46,7 @@ const CASES: Case[] = [
   ...ZOOMS.flatMap((zoom) => (["shape", "block"] as const).map((drags) => ({ zoom, drags }))),
   ...(["hand", "screen"] as const).map((kills) => ({ zoom: "working", drags: "shape", kills }) as const),
 ];
+if (!options.short) CASES.push({ zoom: "working", drags: "shape", kills: "hand", afterOutage: true });
 const isWanted = (...words: string[]) => new RegExp(options.only).test(words.join(" "));
 
 /** The attributes that follow a block's handle, as a script's edits spell them. */
@@ -106,7 +107,12 @@ async function main(): Promise<void> {
       report("floor", { thread, ...(await floor(hand, empty.href, thread, WAN_MS / 2, seconds)) });
     for (const route of ROUTES) {
       const cases = CASES.filter((it) =>
-        isWanted(route, it.zoom, it.drags, it.kills ? `kills ${it.kills}` : "steady"),
+        isWanted(
+          route,
+          it.zoom,
+          it.drags,
+          it.afterOutage ? "outage" : it.kills ? `kills ${it.kills}` : "steady",
+        ),
       );
       if (cases.length > 0) await measure(route, cases, folder, hand, screen);
     }

@@ -25,9 +25,12 @@ export type Case = {
   drags: "shape" | "block";
   /** Whose node is killed half way through. */
   kills?: "hand" | "screen";
+  /** Whether the hand's whole site has just been down, so that its browser has had many connections refused. */
+  afterOutage?: true;
 };
 
 const SHAPE = "Marker";
+const OUTAGE_MS = 15_000;
 
 const latest = <Name extends keyof News>(browser: Browser, name: Name) =>
   browser.run((name) => loft.latest[name], name);
@@ -58,8 +61,9 @@ export class Scene {
   }
 
   /** With `filmsOwn`, the screen of the person who drags is filmed too. */
-  async play({ zoom, drags, kills }: Case, seconds: number, filmsOwn: boolean) {
+  async play({ zoom, drags, kills, afterOutage }: Case, seconds: number, filmsOwn: boolean) {
     const { browsers, copies, cluster } = this;
+    if (afterOutage) await this.suffer();
     const placeOf = await this.prepare(zoom, drags);
     const hand = await this.grab();
     const victim = kills && ((await latest(browsers[kills], "status")).node as string);
@@ -112,6 +116,16 @@ export class Scene {
       browsers.flatMap((browser) => browser.faults),
       [],
     );
+  }
+
+  private async suffer(): Promise<void> {
+    const names = this.cluster.at(0).map(({ name }) => name);
+    await Promise.all(names.map((name) => this.cluster.kill(name)));
+    await sleep(OUTAGE_MS);
+    await Promise.all(names.map((name) => this.cluster.restart(name)));
+    await this.browsers.hand.run(() => loft.sync());
+    await this.copies.nearCopy.ask({ op: "sync" }, "synced");
+    await sleep(OUTAGE_MS);
   }
 
   /** A press takes a smaller shape if there is one under the pointer. */

@@ -12,6 +12,8 @@ import { ask, latest, on, send } from "./worker";
 /** What the panels cover, with a margin. */
 const INSETS: Insets = { top: 76, right: 40, bottom: 92, left: 40 };
 const LINE_PX = 16;
+/** Moves that do not wait for a frame are this far apart on average. */
+const MOVE_MS = 15;
 
 export const canvas = h("canvas", {
   class: "stage",
@@ -43,7 +45,7 @@ export function listenToCanvas(): void {
     canvas.setPointerCapture(event.pointerId);
     send("pointer", "down", pointerOf(event));
   };
-  canvas.onpointermove = (event) => event.isPrimary && send("pointer", "move", pointerOf(event));
+  listenToMoves();
   canvas.onpointerup = (event) => {
     if (!event.isPrimary) return;
     const answered = ask("pointer", "up", pointerOf(event));
@@ -72,6 +74,25 @@ export function listenToCanvas(): void {
   addEventListener("keyup", (event) => event.code === "Space" && holdSpace(false));
   addEventListener("blur", () => holdSpace(false));
   on("cursor", (cursor) => canvas.style.setProperty("--cursor", cursor));
+}
+
+/**
+ * A browser holds a move back until its next frame, but some also tell of it at once. A drag takes that word unless it
+ * would make more edits than a screen has frames, as a fast mouse would.
+ */
+function listenToMoves(): void {
+  let [last, dueAt] = ["", 0];
+  const pass = (event: PointerEvent) => {
+    const [pointer, now] = [pointerOf(event), performance.now()];
+    const gist = String([pointer.at, event.timeStamp]);
+    if (!event.isPrimary || gist === last) return;
+    last = gist;
+    dueAt = Math.min(Math.max(dueAt, now - MOVE_MS) + MOVE_MS, now + MOVE_MS);
+    send("pointer", "move", pointer);
+  };
+  canvas.onpointermove = pass;
+  canvas.onpointerrawupdate = (event) =>
+    (event as PointerEvent).buttons > 0 && performance.now() >= dueAt && pass(event as PointerEvent);
 }
 
 /** Scrolling pans. With Ctrl, which is also how a pinch arrives, it zooms. */

@@ -3,6 +3,7 @@
 import type { Session, Task } from "loft-wasm";
 import type { Loss, Note } from "../model/losses";
 import type { Start, Status } from "../model/messages";
+import { Socket } from "../model/socket";
 import { Alarm } from "./alarm";
 import { Nodes, type SiteNodes } from "./nodes";
 import { publish, tell } from "./page";
@@ -42,7 +43,7 @@ export class Connection {
   isStreaming = () => false;
 
   private readonly nodes: Nodes;
-  private readonly sockets = new Map<number, WebSocket>();
+  private readonly sockets = new Map<number, Socket>();
   private readonly syncs = new Map<number, () => void>();
   private readonly onKept: (() => void)[] = [];
   private readonly alarm = new Alarm(() => this.advance());
@@ -78,10 +79,7 @@ export class Connection {
     }
     const events: CopyEvent[] = JSON.parse(this.session.advance(start));
     if (events.some(({ type }) => type === "ready")) performance.measure("load", { start });
-    for (let task = this.session.nextTask(); task; task = this.session.nextTask()) {
-      this.carryOut(task);
-      task.free();
-    }
+    this.carryOutTasks();
     for (const event of events) {
       this.note(event);
       this.onEvent(event);
@@ -91,6 +89,13 @@ export class Connection {
     this.alarm.ringBy(
       Math.min(this.session.nextTimer() ?? Number.MAX_VALUE, performance.now() + OFFLINE_AFTER_MS / 4),
     );
+  }
+
+  /** Sends own edits now. Merging and storing are left to the next frame, by when they are mostly saved. */
+  sendEdits(): void {
+    this.session.send(performance.now());
+    this.carryOutTasks();
+    this.alarm.ringBy(performance.now() + MERGE_MS);
   }
 
   /** Advances as soon as the work in hand is done. */
@@ -123,50 +128,48 @@ export class Connection {
     await this.store.setAside();
   }
 
-  /** Leaves the work to the next frame, so that a frame solves once however much arrives. */
+  /** Leaves the work to the next frame, so that a frame solves once however much arrives, unless edits wait for a server. */
   private arrived(): void {
-    this.alarm.ringBy(performance.now() + (this.ready ? MERGE_MS : 0));
+    this.alarm.ringBy(performance.now() + (this.ready && this.server !== null ? MERGE_MS : 0));
     this.onArrival();
+  }
+
+  private carryOutTasks(): void {
+    for (let task = this.session.nextTask(); task; task = this.session.nextTask()) {
+      this.carryOut(task);
+      task.free();
+    }
   }
 
   private carryOut({ kind, link, server, bytes }: Task): void {
     if (kind === "connect") this.connect(link, server, bytes);
-    else if (kind === "send") this.send(link, bytes);
+    else if (kind === "send") this.sockets.get(link)?.send(bytes);
     else if (kind === "close") this.close(link);
     else void this.keep(bytes, kind === "replace");
   }
 
   private connect(link: number, server: number, hello: Uint8Array<ArrayBuffer>): void {
     const { origin, name } = this.nodes.known[server];
-    const socket = new WebSocket(`${origin}/layouts/${this.start.layout}/copy?bundles`);
-    socket.binaryType = "arraybuffer";
-    socket.onopen = () => socket.send(hello);
-    socket.onmessage = ({ data }) => {
-      this.session.receive(performance.now(), link, new Uint8Array(data));
-      this.arrived();
-    };
-    socket.onclose = () => {
-      this.session.closed(link, `${name} cannot be reached`);
-      this.flush();
-    };
+    const socket = new Socket(`${origin}/layouts/${this.start.layout}/copy?bundles`, {
+      open: () => socket.send(hello),
+      message: (data) => {
+        this.session.receive(performance.now(), link, new Uint8Array(data as ArrayBuffer));
+        this.arrived();
+      },
+      closed: () => {
+        this.session.closed(link, `${name} cannot be reached`);
+        this.flush();
+      },
+    });
     this.sockets.set(link, socket);
   }
 
-  private send(link: number, frame: Uint8Array<ArrayBuffer>): void {
-    const socket = this.sockets.get(link);
-    if (socket?.readyState === WebSocket.OPEN) socket.send(frame);
-  }
-
   private close(link: number): void {
-    const socket = this.sockets.get(link);
+    this.sockets.get(link)?.close();
     this.sockets.delete(link);
-    if (socket) {
-      socket.onopen = socket.onmessage = socket.onclose = null;
-      socket.close();
-    }
   }
 
-  /** An edit that cannot be stored is still sent: saving it at a server is all the more urgent. */
+  /** Edits are sent meanwhile, and also if they cannot be stored. */
   private async keep(entry: Uint8Array, replace: boolean): Promise<void> {
     this.storing = true;
     try {

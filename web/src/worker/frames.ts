@@ -1,6 +1,6 @@
 /**
- * The frame loop. Each frame takes the latest pointer move, merges what has arrived, spends what is left of its
- * budget on the index, the problem list and the rasters, and draws. A frame in which nothing has changed draws nothing.
+ * The frame loop. Each frame merges what has arrived, spends what is left of its budget on the index, the problem
+ * list and the rasters, and draws. A frame in which nothing has changed draws nothing.
  */
 
 import type { Pointer } from "../model/messages";
@@ -23,8 +23,9 @@ const MOST_TIMINGS = 20_000;
 
 export class Frames {
   ready = false;
-  /** The move that the next frame will act on. */
+  /** The latest move, until it has been acted on. */
   private move: Pointer | null = null;
+  private readonly moveAlarm = new Alarm(() => this.flushMove());
   private requested = false;
   /** Whether the canvas may be out of date, and whether it is for sure. */
   private dirty = false;
@@ -68,8 +69,10 @@ export class Frames {
     return new Promise((resolve) => requestAnimationFrame(() => resolve()));
   }
 
+  /** A drag's step waits only for the messages that are queued, which may hold a later one. Other moves wait for a frame. */
   queueMove(pointer: Pointer): void {
     this.move = pointer;
+    if (this.stage.gesture.busy) this.moveAlarm.ringBy(performance.now());
     this.redraw();
   }
 
@@ -77,7 +80,9 @@ export class Frames {
   flushMove(): void {
     const { move } = this;
     this.move = null;
-    if (move) this.stage.gesture.move?.(move);
+    if (!move) return;
+    this.stage.gesture.move?.(move);
+    this.connection.sendEdits();
   }
 
   publishPanel(): void {

@@ -36,6 +36,7 @@ declare module "loft-wasm" {
     receive(now: number, link: number, message: Uint8Array): void;
     closed(link: number, cause: string): void;
     stored(): void;
+    send(now: number): void;
     setNodes(now: number, relays: Uint32Array, servers: Uint32Array): void;
     setOnline(online: boolean): void;
     sync(): number;

@@ -37,6 +37,7 @@ export function requests({ stage, frames, connection, minimap, memory }: Parts):
       stage.session.touch(performance.now());
       frames.flushMove();
       const result = action(...args);
+      connection.sendEdits();
       const remark = stage.call("takeRemark", {});
       if (remark) tell("notice", { key: "remark", text: remark });
       frames.publishPanel();

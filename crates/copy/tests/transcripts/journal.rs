@@ -17,6 +17,65 @@ fn edits_are_stored_in_groups_before_they_are_sent() {
     script.expect(&["stored #3", "send w2 w3"]);
 }
 
+fn sending_unstored() -> Script {
+    Script::open(|config| (config.journal, config.send_unstored) = (true, true))
+}
+
+#[test]
+fn edits_that_are_sent_unstored_are_stored_only_while_unsaved() {
+    let mut script = sending_unstored();
+    (1..=2).for_each(|mm| script.set("A.x", mm));
+    script.expect(&["append journal w1", "send w1", "send w2"]);
+    script.save_and_feed();
+    script.set("A.x", 3);
+    script.stored();
+    script.expect(&["saved #1", "saved #2", "send w3", "stored #1", "append journal w3"]);
+}
+
+#[test]
+fn a_journal_that_skips_a_saved_edit_waits_for_a_server_that_has_it() {
+    let mut script = sending_unstored();
+    (1..=2).for_each(|mm| script.set("A.x", mm));
+    script.save_and_feed();
+    script.set("A.y", 3);
+    script.stored();
+    script.hang_up();
+    script.take_transcript();
+
+    script.restart(2);
+    assert_eq!(script.hello.as_ref().unwrap().needs.get(STREAM), 2, "w2 is in the second batch");
+    script.serve();
+    let dial = "dial A for wx, wanting a snapshot";
+    script.expect(&[dial, "saved #1", "ready", "connected", "rewrite journal w3", "send w3"]);
+    assert_eq!((script.mm("A.x"), script.mm("A.y")), (2, 3));
+}
+
+#[test]
+fn a_run_that_ends_between_sending_and_storing_is_not_repeated() {
+    let later = [r#"{"op":"delete","shape":"C"}"#.into(), set("C.x", 1), set("A.x", 1)];
+    for (first, unstored) in
+        [CREATE.into(), set("A.x", 2)].iter().flat_map(|it| later.iter().map(move |later| (it, later)))
+    {
+        let mut script = sending_unstored();
+        if first != CREATE {
+            script.edit(CREATE);
+            script.stored();
+        }
+        script.edit(first);
+        script.edit(unstored);
+        script.save();
+        let digest = script.saved.digest();
+        script.take_transcript();
+
+        script.restart(2);
+        script.serve();
+        let transcript = script.take_transcript();
+        assert!(!transcript.iter().any(|line| line.starts_with("send")), "{unstored}: {transcript:?}");
+        assert!(transcript.contains(&"connected".into()), "{unstored}: {transcript:?}");
+        assert_eq!((script.copy.unsaved(), script.copy.layout().digest()), (0, digest), "{unstored}");
+    }
+}
+
 #[test]
 fn a_new_run_shows_and_delivers_the_old_runs_edits_first() {
     let mut script = Script::open(|config| config.journal = true);

@@ -1,5 +1,6 @@
 /** The presence socket. It sends the latest pose and nothing older, and leaves a dead server for the next. */
 
+import { Socket } from "../../model/socket";
 import {
   BEAT_MS,
   type Identity,
@@ -24,7 +25,7 @@ export class Link {
   private readonly pose = { ...NO_POSE };
   private sent = NO_POSE;
   private sentAt = 0;
-  private socket: WebSocket | null = null;
+  private socket: Socket | null = null;
   private identity: Identity | null = null;
   private visit = 0;
   private sendTimer = 0;
@@ -53,17 +54,18 @@ export class Link {
     if (this.identity === null) return;
     const person = { id: this.id, visit: ++this.visit, ...this.identity };
     const urls = this.urls();
-    const socket = new WebSocket(urls[(this.id + this.visit) % urls.length]);
-    socket.onopen = () => {
-      socket.send(JSON.stringify({ version: VERSION, secret: this.secret, guest: { person } }));
-      this.sent = NO_POSE;
-      this.send();
-    };
-    socket.onmessage = ({ data }) => this.hear(JSON.parse(data));
-    socket.onclose = () => {
-      this.hangUp();
-      this.dialIn(RETRY_MS);
-    };
+    const socket = new Socket(urls[(this.id + this.visit) % urls.length], {
+      open: () => {
+        socket.send(JSON.stringify({ version: VERSION, secret: this.secret, guest: { person } }));
+        this.sent = NO_POSE;
+        this.send();
+      },
+      message: (data) => this.hear(JSON.parse(data as string)),
+      closed: () => {
+        this.hangUp();
+        this.dialIn(RETRY_MS);
+      },
+    });
     this.socket = socket;
     this.dialIn(SILENCE_MS);
   }
@@ -75,7 +77,7 @@ export class Link {
 
   private hangUp(): void {
     clearTimeout(this.dialTimer);
-    if (this.socket) Object.assign(this.socket, { onopen: null, onmessage: null, onclose: null }).close();
+    this.socket?.close();
     this.socket = null;
     if (this.people.size > 0) this.apply({ left: [...this.people.keys()] });
   }
@@ -102,7 +104,7 @@ export class Link {
     const { socket, pose, sent } = this;
     clearTimeout(this.sendTimer);
     this.sendTimer = 0;
-    if (socket?.readyState !== WebSocket.OPEN || socket.bufferedAmount > 0) return;
+    if (!socket?.isIdle) return;
     const fields = Object.keys(pose) as (keyof Pose)[];
     const changed = fields.filter((field) => JSON.stringify(pose[field]) !== JSON.stringify(sent[field]));
     if (changed.length === 0 && performance.now() - this.sentAt < BEAT_MS) return;

@@ -1,0 +1,114 @@
+/** Edits leave a tab without waiting for its storage or its frames, and it stays quick to change server. */
+
+import assert from "node:assert/strict";
+import { box, scenario } from "./harness/scenario";
+import type { Tab } from "./harness/tab";
+import { becomes, eventually } from "./harness/wait";
+
+const layout = [box("A", 450, 150), box("B", 700, 300)];
+
+/** Holds a transaction open in another page, so that no write of this browser's tabs can begin. Returns that page. */
+async function stallStorage(tab: Tab) {
+  const holder = await tab.page.context().newPage();
+  await holder.goto(new URL("icon.svg", tab.page.url()).href);
+  await holder.evaluate(async () => {
+    const names = (await indexedDB.databases()).map(({ name }) => name as string);
+    for (const name of names) {
+      const request = indexedDB.open(name);
+      await new Promise((resolve) => request.addEventListener("success", resolve));
+      if (!request.result.objectStoreNames.contains("unsaved")) continue;
+      const store = request.result.transaction("unsaved", "readwrite").objectStore("unsaved");
+      const spin = () => store.count().addEventListener("success", spin);
+      spin();
+    }
+  });
+  return holder;
+}
+
+async function crash(tab: Tab): Promise<void> {
+  const session = await tab.page.context().newCDPSession(tab.page);
+  void session.send("Page.crash").catch(() => {});
+  await tab.page.waitForEvent("crash");
+  await tab.page.close();
+}
+
+scenario(
+  "a tab that is killed between sending and storing loses and repeats nothing",
+  { layout },
+  async ({ ann, bob, cluster, openTab }) => {
+    // The store gets the making of a shape and a move, and none of what takes them back.
+    await ann.setOnline(false);
+    await ann.select("B");
+    await ann.press("ControlOrMeta+d");
+    await ann.move("A", [50, 0]);
+    await ann.stored();
+    const holder = await stallStorage(ann);
+    await ann.setOnline(true);
+    await becomes(async () => (await bob.latest("status")).shapes, 3);
+    await ann.undo();
+    await ann.undo();
+    await ann.move("A", [0, 100]);
+    await bob.has({ "A.x": 450, "A.y": 250 });
+    await ann.is("saved");
+    const native = await cluster.native(2);
+    const digest = await native.digest();
+    await crash(ann);
+    await holder.close().catch(() => {});
+
+    const next = await openTab(0);
+    assert.equal(await next.digest(), digest);
+    assert.equal(await native.digest(), digest);
+    await next.is("saved");
+    await next.move("A", [50, 0]);
+    await bob.has({ "A.x": 500, "A.y": 250 });
+    assert.equal((await next.latest("status")).shapes, 2);
+  },
+);
+
+scenario(
+  "unsaved edits are delivered though the store skipped those that were saved first",
+  { layout },
+  async ({ ann, bob, openTab }) => {
+    const holder = await stallStorage(ann);
+    await ann.move("A", [50, 0]);
+    await ann.is("saved");
+    await bob.has({ "A.x": 500 });
+    await ann.setOnline(false);
+    await ann.move("B", [50, 0]);
+    await holder.close();
+    await ann.stored();
+    await crash(ann);
+    await openTab(0);
+    await bob.has({ "A.x": 500, "B.x": 750 });
+  },
+);
+
+scenario("a drag's steps are sent while the tab draws no frame", { layout }, async ({ ann, bob }) => {
+  await ann.holding("Alt", () =>
+    ann.drag("A", [30, 0], async () => {
+      await bob.has({ "A.x": 480 });
+      const [worker] = ann.page.workers();
+      await worker.evaluate(
+        "self.held = []; self.real = requestAnimationFrame; self.requestAnimationFrame = (frame) => held.push(frame); 0",
+      );
+      await ann.pointAt([590, 180]);
+      await bob.has({ "A.x": 550 });
+      await worker.evaluate(
+        "self.requestAnimationFrame = real; held.forEach((it) => requestAnimationFrame(it))",
+      );
+    }),
+  );
+});
+
+scenario("a long outage costs few failed WebSockets", { layout }, async ({ ann, bob, cluster }) => {
+  const [{ name }] = cluster.at(0);
+  const counts = { sockets: 0, requests: 0 };
+  ann.page.on("websocket", () => counts.sockets++);
+  ann.page.on("requestfailed", () => counts.requests++);
+  await cluster.kill(name);
+  await eventually(() => assert(counts.sockets + counts.requests > 20));
+  assert(counts.sockets <= 4, `${counts.sockets} were dialled`);
+  await ann.move("A", [50, 0]);
+  await cluster.restart(name);
+  await bob.has({ "A.x": 500 });
+});
