@@ -16,6 +16,27 @@ pub struct Fraction {
     denominator: i128,
 }
 
+/// Most factors fit in 64 bits, and then need one instruction and no check.
+#[inline]
+fn multiply(first: i128, second: i128) -> Option<i128> {
+    match (i64::try_from(first), i64::try_from(second)) {
+        (Ok(first), Ok(second)) => Some(i128::from(first) * i128::from(second)),
+        _ => first.checked_mul(second),
+    }
+}
+
+/// Euclid's steps bring the numbers down to 64 bits, where the rest is several times quicker.
+fn gcd(first: i128, second: i128) -> i128 {
+    let (mut first, mut second) = (first.unsigned_abs(), second.unsigned_abs());
+    while second != 0 {
+        (first, second) = (second, first % second);
+        if let (Ok(first), Ok(second)) = (u64::try_from(first), u64::try_from(second)) {
+            return first.gcd(&second).into();
+        }
+    }
+    first as i128
+}
+
 impl Fraction {
     /// `numerator / denominator`, or `None` for a division by zero.
     pub fn new(numerator: i128, denominator: i128) -> Option<Self> {
@@ -45,7 +66,7 @@ impl Fraction {
 
     /// The numerator and denominator, in lowest terms.
     pub fn lowest_terms(self) -> (i128, i128) {
-        let divisor = self.numerator.gcd(&self.denominator);
+        let divisor = gcd(self.numerator, self.denominator);
         (self.numerator / divisor, self.denominator / divisor)
     }
 
@@ -76,18 +97,25 @@ impl Fraction {
         {
             return Self::new(sum, self.denominator);
         }
-        let ((a, b), (c, d)) = (self.lowest_terms(), other.lowest_terms());
-        let shared = b.gcd(&d);
-        let sum = a.checked_mul(d / shared)?.checked_add(c.checked_mul(b / shared)?)?;
-        Self::new(sum, b.checked_mul(d / shared)?)
+        // Each numerator has a factor that brings it to the common denominator.
+        let sum = |(a, b): (i128, i128), c: i128, factors: [i128; 2]| {
+            let sum = multiply(a, factors[0])?.checked_add(multiply(c, factors[1])?)?;
+            Self::new(sum, multiply(b, factors[0])?)
+        };
+        let own = (self.numerator, self.denominator);
+        sum(own, other.numerator, [other.denominator, self.denominator]).or_else(|| {
+            let ((a, b), (c, d)) = (self.lowest_terms(), other.lowest_terms());
+            let shared = gcd(b, d);
+            sum((a, b), c, [d / shared, b / shared])
+        })
     }
 
     /// The product.
     pub fn times(self, other: Self) -> Option<Self> {
-        let product = |a: i128, b: i128, c: i128, d: i128| Self::new(a.checked_mul(c)?, b.checked_mul(d)?);
+        let product = |a: i128, b: i128, c: i128, d: i128| Self::new(multiply(a, c)?, multiply(b, d)?);
         product(self.numerator, self.denominator, other.numerator, other.denominator).or_else(|| {
             let ((a, b), (c, d)) = (self.lowest_terms(), other.lowest_terms());
-            let (first, second) = (a.gcd(&d), c.gcd(&b));
+            let (first, second) = (gcd(a, d), gcd(c, b));
             product(a / first, b / second, c / second, d / first)
         })
     }

@@ -31,7 +31,7 @@
 //! |---|---|---|
 //! | structure | `graph`, `walk`, `groups`, `parts`, `locks`, `blame` | does this constraint fit, and why not? |
 //! | plan | `claim`, `tree`, `plan`, `turn`, `bodies`, `reshape` | which attribute does each constraint compute? |
-//! | values | `propagate`, `evaluate`, `convoys`, `pages` | what is each attribute's value? |
+//! | values | `propagate`, `evaluate`, `convoys`, `pages`, `loosen` | what is each attribute's value? |
 //!
 //! Under them, `pile`, `slab`, `runs`, `stamps`, `cells` and `lists` keep all this small. `together` builds all
 //! three at once.
@@ -52,6 +52,7 @@ mod graph;
 mod groups;
 mod lists;
 mod locks;
+mod loosen;
 mod number;
 mod pages;
 mod parts;
@@ -95,6 +96,7 @@ pub struct Solver {
     groups: groups::Groups,
     bodies: bodies::Bodies,
     agenda: propagate::Agenda,
+    strains: loosen::Strains,
     /// Attributes that have changed since the last solve.
     changed: usize,
     wish_bytes: usize,

@@ -40,6 +40,8 @@ pub(crate) struct Agenda {
     pub turns: BinaryHeap<Reverse<Turn>>,
     /// The bodies that could be on pages, in the order that they were evaluated.
     pub evaluated: Vec<u32>,
+    /// The rigid constraints that the changes have strained on their way.
+    pub strains: Vec<u32>,
     pub evaluations: usize,
     /// How many constraints have been upset, each of which a page would have saved.
     pub upsets: usize,
@@ -58,6 +60,7 @@ impl Solver {
         while let Some(constraint) = self.bodies.upset.pop() {
             self.upset(constraint, NONE, &mut agenda);
         }
+        agenda.strains.clear();
         self.schedule_dirty(&mut agenda);
         // Sorting is several times quicker than emptying a heap, which shows when a whole layout is dirty.
         agenda.first =
@@ -164,13 +167,13 @@ impl Solver {
                 // A port may be stale. Counting it would have a large body evaluated node by node for nothing.
                 return;
             }
-        } else {
-            agenda.upsets += 1;
-            if let Some(slot) = self.bodies.slab[target].slot() {
-                return self.bodies.pages.make_stale(slot);
-            }
+            agenda.strains.push(constraint);
         }
-        self.schedule(target, agenda);
+        agenda.upsets += 1;
+        match self.slot_of_line(constraint) {
+            Some(slot) => self.bodies.pages.make_stale(slot),
+            None => self.schedule(target, agenda),
+        }
     }
 
     #[inline]

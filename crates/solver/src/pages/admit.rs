@@ -25,7 +25,7 @@ impl Solver {
     /// Puts the bodies that a solve has evaluated on pages, if it was a large ripple from so many changes.
     #[inline]
     pub(crate) fn admit_ripple(&mut self, changes: usize, agenda: &mut Agenda) {
-        if agenda.upsets >= RIPPLE_FROM + SPREAD * changes {
+        if agenda.upsets >= RIPPLE_FROM + SPREAD * changes && !self.loosen_strained(agenda) {
             self.admit(agenda);
         }
     }
@@ -67,10 +67,15 @@ impl Solver {
         let slot = *handle * PAGE_SLOTS + page.seats.len() as u32;
         page.occupied |= 1 << page.seats.len();
         page.seats.push(Seat { body, nodes: 0 });
-        page.lines.push(Line::Several(Box::default()));
+        page.lines.push(Line::Lost);
         pages.slots[slot as usize] = 0;
         pages.make_stale(slot);
         self.bodies.slab[body].set_slot(slot);
+    }
+
+    /// Takes a body off its page, if it has one, with every other body there.
+    pub(crate) fn dissolve_page_of(&mut self, body: u32) {
+        self.bodies.slab[body].slot().into_iter().for_each(|slot| self.dissolve(slot / PAGE_SLOTS));
     }
 
     /// Takes every body off a page.
@@ -85,6 +90,7 @@ impl Solver {
     pub(crate) fn age_pages(&mut self) {
         let pages = &mut self.bodies.pages;
         pages.solves += 1;
+        self.strains.age(pages.solves);
         if pages.solves.is_multiple_of(SOLVES_TO_A_LOOK) {
             let handle = (pages.solves / SOLVES_TO_A_LOOK % u64::from(pages.slab.slots())) as u32;
             let page = &pages.slab[handle];

@@ -7,10 +7,11 @@ use num_integer::Integer;
 use smallvec::SmallVec;
 
 use super::PAGE_SLOTS;
-use super::line::{Line, MOST_SUM, Operands, REACH};
+use super::line::{Line, MOST_SUM, Operands, REACH, Span};
+use crate::bodies::Body;
 use crate::graph::PASSIVE;
 use crate::slab::NONE;
-use crate::{ERROR, MAX_LENGTH, Solver, Step};
+use crate::{ERROR, MAX_LENGTH, MAX_RAW, Solver, Step};
 
 /// A slot times a factor.
 #[derive(Clone, Copy, Default)]
@@ -97,14 +98,20 @@ fn operands(shares: [Option<&Share>; 2], constant: i64) -> Option<(Operands, i64
     (reach < MOST_SUM).then_some((operands, reach))
 }
 
-/// The lines so far, each of which fills a scratch slot.
-#[derive(Default)]
-struct Lines(SmallVec<[Line; 2]>);
+/// The lines so far, each of which fills a scratch slot. They are a page's further lines, from `start` on.
+struct Lines<'a> {
+    further: &'a mut Vec<Line>,
+    start: usize,
+}
 
-impl Lines {
+impl Lines<'_> {
+    fn span(&self) -> Span {
+        Span { start: self.start as u32, length: (self.further.len() - self.start) as u32 }
+    }
+
     fn push(&mut self, line: Line, reach: i64) -> Option<Share> {
-        let slot = Line::SCRATCH + self.0.len() as u32;
-        self.0.push(line);
+        let slot = Line::SCRATCH + self.span().length;
+        self.further.push(line);
         (slot + 1 < PAGE_SLOTS).then_some(Share { slot, factor: 1, reach })
     }
 
@@ -181,7 +188,7 @@ impl Lines {
 
     /// The line that gives a value to the nearest micrometre, with a tie going up if `tie_up` and else down.
     #[inline]
-    fn finish(mut self, mut value: Affine, tie_up: bool) -> Option<Line> {
+    fn finish(&mut self, mut value: Affine, tie_up: bool) -> Option<Line> {
         let divisor = value.denominator;
         value.constant = value.constant.checked_add((divisor - i64::from(!tie_up)) / 2)?;
         let divides = divisor == 1 || value.shares.iter().all(|share| share.factor % divisor == 0);
@@ -191,13 +198,17 @@ impl Lines {
         }
         self.narrow(&mut value, 2)?;
         let (last, _) = operands([value.shares.first(), value.shares.get(1)], value.constant)?;
-        let only_adds =
-            divides && last.factors == [1, 0] && last.slots[0] + 1 == Line::SCRATCH + self.0.len() as u32;
-        match self.0.last_mut() {
-            Some(Line::Max(_, constant) | Line::Min(_, constant)) if only_adds => *constant = last.constant,
-            _ => self.0.push(if divides { Line::Sum(last) } else { Line::quotient(last, divisor) }),
+        let line = if divides { Line::Sum(last) } else { Line::quotient(last, divisor) };
+        let length = self.span().length;
+        if length == 0 {
+            return Some(line);
         }
-        if self.0.len() == 1 { self.0.pop() } else { Some(Line::Several(self.0.into_boxed_slice())) }
+        let only_adds = divides && last.factors == [1, 0] && last.slots[0] + 1 == Line::SCRATCH + length;
+        match self.further.last_mut() {
+            Some(Line::Max(_, constant) | Line::Min(_, constant)) if only_adds => *constant = last.constant,
+            _ => self.further.push(line),
+        }
+        if self.span().length == 1 { self.further.pop() } else { Some(Line::Several(self.span())) }
     }
 }
 
@@ -207,14 +218,26 @@ fn stays_in_range(fixed: i64) -> bool {
 }
 
 impl Solver {
-    /// The line of a body that has a slot.
-    pub(super) fn compile(&self, handle: u32) -> Line {
-        let driver = self.bodies.slab[handle].driver;
-        self.compile_exactly(handle).unwrap_or_else(|| {
-            let terms = if driver == NONE { 0 } else { self.graph.constraints[driver].terms };
-            let inputs = (0..terms).filter(|&index| index != self.graph.constraints[driver].output);
-            Line::Interpreted(inputs.map(|index| self.slot_and_rest(driver, index.into()).0).collect())
-        })
+    /// The line of a body that has a slot. Any that it is made of are added to `further`.
+    pub(super) fn compile(&self, handle: u32, further: &mut Vec<Line>) -> Line {
+        let (body, lines) = (&self.bodies.slab[handle], &mut Lines { start: further.len(), further });
+        let rest = body.base.wrapping_add(self.graph.nodes[body.entry].offset);
+        let line =
+            || self.compile_exactly(body, rest, lines).or_else(|| self.interpret(body.driver, rest, lines));
+        (!body.wild).then(line).flatten().unwrap_or(Line::Lost)
+    }
+
+    fn interpret(&self, driver: u32, rest: i64, lines: &mut Lines) -> Option<Line> {
+        let stored = (driver != NONE).then(|| &self.graph.constraints[driver])?;
+        lines.further.truncate(lines.start);
+        for index in 0..stored.terms {
+            let (slot, constant) =
+                if index == stored.output { (0, 0) } else { self.slot_and_rest(driver, index.into()) };
+            (slot == 0 || constant.unsigned_abs() <= MAX_RAW as u64).then_some(())?;
+            lines.further.push(Line::Sum(Operands { slots: [slot, 0], factors: [1, 0], constant }));
+        }
+        let (relation, output, gap) = (stored.relation(), stored.output, self.graph.gap(driver));
+        Some(Line::Interpreted { terms: lines.span(), relation, output, gap, rest })
     }
 
     /// The slot that moves a term, and the rest of its value.
@@ -230,12 +253,12 @@ impl Solver {
         }
     }
 
-    fn compile_exactly(&self, handle: u32) -> Option<Line> {
-        let (body, mut lines) = (&self.bodies.slab[handle], Lines::default());
-        let entry = &self.graph.nodes[body.entry];
-        let own_rest = (!body.wild).then(|| body.base.wrapping_add(entry.offset))?;
+    /// `own_rest` is the value of the body's entry, less its slot.
+    #[inline]
+    fn compile_exactly(&self, body: &Body, own_rest: i64, lines: &mut Lines) -> Option<Line> {
         if body.driver == NONE {
-            let distance = self.graph.attributes.wished(entry.attr()).checked_sub(own_rest)?;
+            let distance =
+                self.graph.attributes.wished(self.graph.nodes[body.entry].attr()).checked_sub(own_rest)?;
             return lines.finish(Affine::fixed(distance), true);
         }
         let (stored, gap) = (&self.graph.constraints[body.driver], self.graph.gap(body.driver));

@@ -4,6 +4,8 @@
 
 use std::cell::Cell;
 
+use crate::{Relation, Slab, Texts};
+
 /// The furthest that a body may move from where it was put on its page: 68 km.
 pub(super) const REACH: i64 = 1 << 36;
 
@@ -30,7 +32,27 @@ impl Operands {
     }
 }
 
-#[derive(Clone)]
+/// What lines need besides the slots.
+pub(super) struct Context<'a> {
+    pub relations: &'a Slab<Option<Relation>>,
+    pub texts: &'a mut Texts,
+}
+
+/// A stretch of a page's further lines.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Span {
+    pub start: u32,
+    pub length: u32,
+}
+
+impl Span {
+    #[inline]
+    pub fn of(self, further: &[Line]) -> &[Line] {
+        &further[self.start as usize..][..self.length as usize]
+    }
+}
+
+#[derive(Clone, Copy)]
 pub(super) enum Line {
     /// The sum of the two sides.
     Sum(Operands),
@@ -41,9 +63,12 @@ pub(super) enum Line {
     /// The lesser side, plus a constant.
     Min(Operands, i64),
     /// Lines that fill the scratch slots in turn. The last gives the result.
-    Several(Box<[Line]>),
-    /// The relation itself is needed, as for a text or a product of two things that move. It reads these slots.
-    Interpreted(Box<[u32]>),
+    Several(Span),
+    /// The relation itself is needed, as for a text or a product of two things that move. There is a line for
+    /// each of its terms, and `rest` is the output's value less its slot.
+    Interpreted { terms: Span, relation: u32, output: u8, gap: i64, rest: i64 },
+    /// The body cannot stay on its page.
+    Lost,
 }
 
 impl Line {
@@ -52,74 +77,84 @@ impl Line {
 
     /// A sum `n` over `d` is worked out as `(4n + 2) / 4d`. That is at least `1 / 2d` from any whole number, and the
     /// reciprocal's error over 62 bits is less. So the result is exact, whatever the sign.
+    #[inline]
     pub fn quotient(operands: Operands, divisor: i64) -> Self {
         let shift = divisor.ilog2();
         let reciprocal = ((1u128 << (62 + shift)) / divisor as u128) as i64;
         Self::Quotient { operands, reciprocal, shift: shift as u8 }
     }
 
-    /// Its result, given a way to read its first slot. `None` if it must be interpreted.
+    /// Its result, given a way to read its first slot, if it is one of the first four kinds.
     #[inline(always)]
     pub fn run(&self, slots: &[Cell<i64>], first: impl Fn(u32) -> i64) -> Option<i64> {
         let sides = |operands: &Operands| operands.sides(first(operands.slots[0]), slots);
-        Some(match self {
-            Self::Sum(operands) => {
-                let (left, right) = sides(operands);
-                left + right
+        // Tests in turn are cheaper than a jump through a table.
+        if let Self::Sum(operands) = self {
+            let (left, right) = sides(operands);
+            return Some(left + right);
+        }
+        if let Self::Quotient { operands, reciprocal, shift } = self {
+            let (left, right) = sides(operands);
+            return Some(
+                ((i128::from(4 * (left + right) + 2) * i128::from(*reciprocal)) >> 64) as i64 >> shift,
+            );
+        }
+        let (Self::Max(operands, constant) | Self::Min(operands, constant)) = self else { return None };
+        let (left, right) = sides(operands);
+        Some(if matches!(self, Self::Max(..)) { left.max(right) } else { left.min(right) } + constant)
+    }
+
+    /// Its result, if it is one of the other kinds and has one.
+    #[inline(never)]
+    pub fn run_further(&self, further: &[Self], slots: &[Cell<i64>], context: &mut Context) -> Option<i64> {
+        let run = |line: &Self| line.run(slots, |slot| slots[slot as usize].get());
+        match *self {
+            Self::Several(span) => {
+                let mut lines = span.of(further).iter().zip(&slots[Self::SCRATCH as usize..]);
+                lines.try_fold(0, |_, (line, scratch)| run(line).inspect(|&result| scratch.set(result)))
             }
-            Self::Quotient { operands, reciprocal, shift } => {
-                let (left, right) = sides(operands);
-                ((i128::from(4 * (left + right) + 2) * i128::from(*reciprocal)) >> 64) as i64 >> shift
+            Self::Interpreted { terms, relation, output, gap, rest } => {
+                let term = |index| run(&terms.of(further)[index]).expect("a term is a sum");
+                let relation = context.relations[relation].as_ref().expect("a stored relation");
+                relation.compute(output.into(), gap, term, context.texts).checked_sub(rest)
             }
-            Self::Max(operands, constant) => {
-                let (left, right) = sides(operands);
-                left.max(right) + constant
-            }
-            Self::Min(operands, constant) => {
-                let (left, right) = sides(operands);
-                left.min(right) + constant
-            }
-            Self::Several(lines) => run_several(lines, slots)?,
-            Self::Interpreted(_) => return None,
-        })
+            _ => None,
+        }
+    }
+
+    /// Its further lines, if it has any.
+    #[inline]
+    pub fn span(&mut self) -> Option<&mut Span> {
+        match self {
+            Self::Several(span) | Self::Interpreted { terms: span, .. } => Some(span),
+            _ => None,
+        }
     }
 
     /// Calls `visit` with each slot that it reads, perhaps more than once, scratch slots and slot 0 included.
-    #[inline]
-    pub fn visit_slots(&self, mut visit: impl FnMut(u32)) {
-        let lines = if let Self::Several(lines) = self { &lines[..] } else { std::slice::from_ref(self) };
-        lines.iter().flat_map(Self::own_slots).for_each(|&slot| visit(slot));
+    #[inline(always)]
+    pub fn visit_slots(&self, further: &[Self], mut visit: impl FnMut(u32)) {
+        let lines = match self {
+            Self::Several(span) | Self::Interpreted { terms: span, .. } => span.of(further),
+            _ => std::slice::from_ref(self),
+        };
+        for [first, second] in lines.iter().filter_map(Self::own_slots) {
+            visit(first);
+            visit(second);
+        }
     }
 
-    /// Whether it is plain that two lines read the same slots.
+    /// The slots that it names, if it is one of the first four kinds.
     #[inline]
-    pub fn reads_like(&self, other: &Self) -> bool {
-        ![self, other].iter().any(|line| matches!(line, Self::Several(_)))
-            && self.own_slots() == other.own_slots()
-    }
-
-    /// The slots that it names itself.
-    #[inline]
-    pub fn own_slots(&self) -> &[u32] {
+    pub fn own_slots(&self) -> Option<[u32; 2]> {
         match self {
             Self::Sum(operands)
             | Self::Quotient { operands, .. }
             | Self::Max(operands, _)
-            | Self::Min(operands, _) => &operands.slots,
-            Self::Several(_) => &[],
-            Self::Interpreted(slots) => slots,
+            | Self::Min(operands, _) => Some(operands.slots),
+            _ => None,
         }
     }
-}
-
-#[inline(never)]
-fn run_several(lines: &[Line], slots: &[Cell<i64>]) -> Option<i64> {
-    let mut result = 0;
-    for (line, scratch) in lines.iter().zip(&slots[Line::SCRATCH as usize..]) {
-        result = line.run(slots, |slot| slots[slot as usize].get())?;
-        scratch.set(result);
-    }
-    Some(result)
 }
 
 #[cfg(test)]

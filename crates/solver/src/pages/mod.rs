@@ -37,7 +37,7 @@ pub(crate) struct Pages {
     rewired: Vec<u32>,
     /// Counts changes to the groups' order.
     epoch: u64,
-    solves: u64,
+    pub solves: u64,
     /// Counts the pages ever made.
     made: u64,
     /// How many are in use.

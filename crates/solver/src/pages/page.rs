@@ -4,7 +4,7 @@ use std::cell::Cell;
 
 use smallvec::SmallVec;
 
-use super::line::{Line, is_within_reach};
+use super::line::{Context, Line, is_within_reach};
 use super::{PAGE_SLOTS, locate, seats};
 
 const SEATS: usize = PAGE_SLOTS as usize;
@@ -23,6 +23,8 @@ pub(super) struct Seat {
 #[derive(Clone, Default)]
 pub(super) struct Page {
     pub lines: Vec<Line>,
+    /// The lines that those are made of, and until it is sorted, some that they once were.
+    pub further: Vec<Line>,
     pub seats: Vec<Seat>,
     /// The occupied seats, each after those that it reads.
     order: SmallVec<[u8; SEATS]>,
@@ -62,7 +64,7 @@ impl Page {
     pub fn reading(&self, page: u32, read: u64) -> u64 {
         let mut found = 0;
         for seat in seats(self.occupied & !self.stale) {
-            self.lines[seat].visit_slots(|slot| {
+            self.lines[seat].visit_slots(&self.further, |slot| {
                 found |= u64::from(locate(slot).0 == page && locate(slot).1 & read != 0) << seat;
             });
         }
@@ -71,9 +73,10 @@ impl Page {
 
     /// Puts the lines in order, and returns what they read of other pages.
     pub fn sort(&mut self, own: u32) -> Wires {
+        self.pack_further();
         let (mut needs, mut inputs) = ([0; SEATS], Wires::new());
         for seat in seats(self.occupied) {
-            self.lines[seat].visit_slots(|slot| match locate(slot) {
+            self.lines[seat].visit_slots(&self.further, |slot| match locate(slot) {
                 (0, _) => {}
                 (page, read) if page == own => needs[seat] |= read,
                 (page, read) => match inputs.iter_mut().rfind(|input| input.0 == page) {
@@ -96,49 +99,54 @@ impl Page {
             }
         }
         let follows = |pair: &&[u8]| {
-            self.lines[usize::from(pair[1])].own_slots().first()
-                == Some(&(own * PAGE_SLOTS + u32::from(pair[0])))
+            self.lines[usize::from(pair[1])].own_slots().map(|slots| slots[0])
+                == Some(own * PAGE_SLOTS + u32::from(pair[0]))
         };
         self.is_chain = self.order.windows(2).filter(follows).count() * 8 >= self.order.len() * 7;
         inputs
     }
 
-    /// Runs the lines after the first `done`, and adds to `changed`. It stops at one that must be interpreted or
-    /// leaves its reach, and returns its seat and how many are then done.
+    fn pack_further(&mut self) {
+        if !self.further.is_empty() {
+            let old = std::mem::take(&mut self.further);
+            for seat in seats(self.occupied) {
+                if let Some(span) = self.lines[seat].span() {
+                    let start = self.further.len() as u32;
+                    self.further.extend(span.of(&old));
+                    span.start = start;
+                }
+            }
+            self.further.shrink_to_fit();
+        }
+    }
+
+    /// Runs the lines, and returns the seats that have moved, and whether it has finished. It stops at a body that
+    /// leaves its reach.
     #[inline]
-    pub fn run(&self, own: u32, slots: &mut [i64], done: usize, changed: &mut u64) -> Option<(usize, usize)> {
+    pub fn run(&self, own: u32, slots: &mut [i64], context: &mut Context) -> (u64, bool) {
         let slots = Cell::from_mut(slots).as_slice_of_cells();
         match self.is_chain {
-            true => self.run_as::<true>(own, slots, done, changed),
-            false => self.run_as::<false>(own, slots, done, changed),
+            true => self.run_as::<true>(own, slots, context),
+            false => self.run_as::<false>(own, slots, context),
         }
     }
 
     /// Along a chain the input is the last result, which need not wait for a store and a load. Elsewhere, asking
     /// whether it is would be a branch that cannot be predicted.
     #[inline(never)]
-    fn run_as<const CHAIN: bool>(
-        &self,
-        own: u32,
-        slots: &[Cell<i64>],
-        done: usize,
-        changed: &mut u64,
-    ) -> Option<(usize, usize)> {
+    fn run_as<const CHAIN: bool>(&self, own: u32, slots: &[Cell<i64>], context: &mut Context) -> (u64, bool) {
         let (first, lines) = (own * PAGE_SLOTS, &self.lines[..]);
         let own_slots = &slots[first as usize..][..SEATS];
-        let (mut last, mut moved, mut stop) = ((0, 0), 0, None);
-        let mut order = self.order[done..].iter();
-        while let Some(seat) = order.next().map(|&seat| usize::from(seat) % SEATS) {
+        let (mut last, mut moved) = ((0, 0), 0);
+        for seat in self.order.iter().map(|&seat| usize::from(seat) % SEATS) {
             let read = |slot| if CHAIN && slot == last.0 { last.1 } else { slots[slot as usize].get() };
-            let Some(distance) = lines[seat].run(slots, read).filter(|&it| is_within_reach(it)) else {
-                stop = Some((seat, self.order.len() - order.len()));
-                break;
-            };
+            let line = &lines[seat];
+            let distance = line.run(slots, read).or_else(|| line.run_further(&self.further, slots, context));
+            let Some(distance) = distance.filter(|&it| is_within_reach(it)) else { return (moved, false) };
             moved |= u64::from(own_slots[seat].replace(distance) != distance) << seat;
             last = (first + seat as u32, distance);
         }
-        *changed |= moved;
-        stop
+        (moved, true)
     }
 
     /// How many nodes some seats move.

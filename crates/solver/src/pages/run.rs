@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use super::line::is_within_reach;
+use super::line::Context;
 use super::{PAGE_SLOTS, locate, seats};
 use crate::Solver;
 use crate::propagate::Agenda;
@@ -125,14 +125,17 @@ impl Solver {
             pages.emptied.extend((pages.slab[handle].occupied == 0).then_some(handle));
         }
         let mut is_sorted = vacated == 0;
-        for seat in seats(std::mem::take(&mut pages.slab[handle].stale) & pages.slab[handle].occupied) {
+        let page = &mut pages.slab[handle];
+        let (stale, mut further) = (std::mem::take(&mut page.stale), std::mem::take(&mut page.further));
+        for seat in seats(stale & page.occupied) {
             let body = self.bodies.pages.slab[handle].seats[seat].body;
-            let (line, nodes) = (self.compile(body), self.bodies.nodes_moved_by(body));
+            let (line, nodes) = (self.compile(body, &mut further), self.bodies.nodes_moved_by(body));
             let page = &mut self.bodies.pages.slab[handle];
-            is_sorted &= line.reads_like(&page.lines[seat]);
+            is_sorted &= line.own_slots().is_some() && line.own_slots() == page.lines[seat].own_slots();
             (page.lines[seat], page.seats[seat].nodes) = (line, nodes as u32);
             page.heavy |= u64::from(nodes > 1) << seat;
         }
+        self.bodies.pages.slab[handle].further = further;
         if !is_sorted {
             self.sort_page(handle);
         }
@@ -158,36 +161,20 @@ impl Solver {
 
     /// Runs a page, and lists the exits that this may upset.
     pub(crate) fn take_turn(&mut self, Turn { page: handle, .. }: Turn, agenda: &mut Agenda) {
-        let (solves, page) = (self.bodies.pages.solves, &mut self.bodies.pages.slab[handle]);
+        let pages = &mut self.bodies.pages;
+        let page = &mut pages.slab[handle];
         page.is_scheduled = false;
-        page.runs = (solves, if page.runs.0 == solves { page.runs.1.saturating_add(1) } else { 1 });
-        let mut changed = 0;
-        let has_run = page.runs.1 <= MOST_RUNS && self.run_page(handle, &mut changed).is_some();
+        page.runs =
+            (pages.solves, if page.runs.0 == pages.solves { page.runs.1.saturating_add(1) } else { 1 });
+        let context = &mut Context { relations: &self.relations, texts: &mut self.texts };
+        let (changed, has_finished) = page.run(handle, &mut pages.slots, context);
+        let may_stay = has_finished && page.runs.1 < MOST_RUNS;
         if changed != 0 {
-            self.changed += self.bodies.pages.slab[handle].nodes(changed);
+            self.changed += page.nodes(changed);
             self.follow_page(handle, changed, agenda);
         }
-        if !has_run {
+        if !may_stay {
             self.dissolve(handle);
-        }
-    }
-
-    /// `None` if a body has left its reach, and the page has been run only in part.
-    #[inline]
-    fn run_page(&mut self, handle: u32, changed: &mut u64) -> Option<()> {
-        let mut done = 0;
-        loop {
-            let pages = &mut self.bodies.pages;
-            let Some(stop) = pages.slab[handle].run(handle, &mut pages.slots, done, changed) else {
-                return Some(());
-            };
-            let body = pages.slab[handle].seats[stop.0].body;
-            let (wanted, body) = (self.entry_value(body), &self.bodies.slab[body]);
-            let rest = (!body.wild).then(|| body.base.wrapping_add(self.graph.nodes[body.entry].offset))?;
-            let distance = wanted.checked_sub(rest).filter(|&distance| is_within_reach(distance))?;
-            let slot = &mut self.bodies.pages.slots[(handle * PAGE_SLOTS) as usize + stop.0];
-            *changed |= u64::from(std::mem::replace(slot, distance) != distance) << stop.0;
-            done = stop.1;
         }
     }
 

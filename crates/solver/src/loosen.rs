@@ -1,0 +1,74 @@
+//! Loosening rigid constraints that ripples keep straining.
+//!
+//! A rigid constraint may read something that is being dragged. Its body then changes shape at every frame, which costs
+//! a walk over its nodes. Left loose, it is a link between two bodies like any other, and can be a line on a page.
+
+use rustc_hash::FxHashMap;
+
+use crate::Solver;
+use crate::bodies::Body;
+use crate::convoys::Hauls;
+use crate::propagate::Agenda;
+use crate::slab::NONE;
+
+/// A body is loosened by the second large ripple that strains it within about so many solves. A single change, such
+/// as a typed width, leaves it rigid.
+const LATELY_SOLVES: u64 = if cfg!(debug_assertions) { 8 } else { 4_096 };
+
+/// The bodies that large ripples have strained lately, each with the solve in which the first did.
+#[derive(Clone, Default)]
+pub(crate) struct Strains(FxHashMap<u32, u64>);
+
+impl Strains {
+    #[inline]
+    pub fn age(&mut self, solves: u64) {
+        if solves.is_multiple_of(LATELY_SOLVES) {
+            self.0.retain(|_, first| solves - *first < LATELY_SOLVES);
+            self.0.shrink_to_fit();
+        }
+    }
+}
+
+impl Solver {
+    /// Follows up a large ripple, and returns whether that divided any body.
+    pub(crate) fn loosen_strained(&mut self, agenda: &mut Agenda) -> bool {
+        let (solves, mut links) = (self.bodies.pages.solves, Vec::new());
+        for link in agenda.strains.drain(..) {
+            let body = self.target(link);
+            if *self.strains.0.entry(body).or_insert(solves) != solves {
+                links.push((body, link));
+            }
+        }
+        links.sort_unstable();
+        for links in links.chunk_by(|first, second| first.0 == second.0) {
+            self.loosen(links[0].0, links.iter().map(|it| it.1), &mut agenda.members);
+        }
+        self.plan();
+        !links.is_empty()
+    }
+
+    /// Divides a body at some of its rigid constraints, without changing a value or the plan.
+    fn loosen(&mut self, handle: u32, links: impl Iterator<Item = u32>, members: &mut Vec<(u32, u32)>) {
+        // The new bodies belong between those of its page, so the next ripple gives them all new ones.
+        self.dissolve_page_of(handle);
+        self.leave_convoy(self.bodies.slab[handle].entry);
+        self.bodies.disband(handle);
+        self.list_members(handle, members);
+        links.for_each(|link| self.graph.constraints[link].set_rigid(false));
+        self.graph.nodes[members[0].0].up = NONE;
+        let blank = Body { size: 0, hauls: Hauls::No, dirty: false, ..self.bodies.slab[handle].clone() };
+        for &(node, link) in &members[1..] {
+            let (body, up) = if self.graph.constraints[link].is_rigid() {
+                (self.graph.nodes[self.graph.across(link, node)].body, link)
+            } else {
+                self.graph.constraints[link].output = self.graph.index_of(link, node);
+                self.groups.parts.touch_constraint(&self.graph, link);
+                (self.bodies.slab.insert(Body { entry: node, driver: link, ..blank.clone() }), NONE)
+            };
+            self.graph.nodes[node].up = up;
+            if body != handle {
+                self.bodies.transfer(&mut self.graph.nodes[node], body);
+            }
+        }
+    }
+}
