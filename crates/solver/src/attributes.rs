@@ -38,6 +38,7 @@ impl Solver {
         self.changed += values.len();
         self.wish_bytes +=
             values.iter().map(|&(raw, text)| WRITE_BYTES + self.text_bytes(text, raw)).sum::<usize>();
+        self.bodies.log.owner(owner);
         self.graph.attributes.add(owner, priority, values)
     }
 
@@ -49,6 +50,7 @@ impl Solver {
             self.wish_bytes -= WRITE_BYTES + self.text_bytes(self.is_text(attr), self.written(attr).0);
             self.node_of(attr).into_iter().for_each(|node| self.remove_node(node));
         }
+        self.bodies.log.owner(self.owner(first));
         self.graph.attributes.remove(first, count);
     }
 

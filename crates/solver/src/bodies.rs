@@ -12,6 +12,7 @@ use std::collections::VecDeque;
 
 use crate::convoys::{Convoy, Hauls};
 use crate::graph::{Constraint, Graph, Node, PASSIVE};
+use crate::log::Log;
 use crate::pages::Pages;
 use crate::slab::NONE;
 use crate::{Attr, Slab, Solver};
@@ -81,12 +82,14 @@ pub(crate) struct Bodies {
     pub pages: Pages,
     /// The bodies that haul for now, and some that did, in the order that they began.
     pub dragged: VecDeque<u32>,
+    pub log: Log,
 }
 
 impl Default for Bodies {
     fn default() -> Self {
         let (slab, dirty, upset, convoys, rebuilt, overgrown, pages, dragged) = Default::default();
-        let mut bodies = Self { slab, dirty, upset, convoys, rebuilt, overgrown, pages, dragged };
+        let mut bodies =
+            Self { slab, dirty, upset, convoys, rebuilt, overgrown, pages, dragged, log: Log::default() };
         let passive = bodies.add_empty(NONE);
         debug_assert_eq!(passive, PASSIVE);
         bodies
@@ -174,6 +177,7 @@ impl Bodies {
     /// Moves a node to another body, which is not a rider, without changing its value.
     pub fn transfer(&mut self, node: &mut Node, body: u32) {
         node.offset = self.value(node).wrapping_sub(self.origin(body));
+        self.log.changed(node.attr());
         self.slab[body].size += 1;
         self.slab[body].wild |= !is_tame(node.offset);
         self.release(std::mem::replace(&mut node.body, body));

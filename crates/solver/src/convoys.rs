@@ -91,7 +91,15 @@ impl Bodies {
         }
     }
 
+    /// The bodies that ride in a body's convoy, some perhaps twice.
+    pub fn riders(&self, carrier: u32) -> impl Iterator<Item = u32> {
+        let convoy = Some(self.slab[carrier].convoy).filter(|&convoy| convoy != NONE);
+        let listed = convoy.into_iter().flat_map(|convoy| &self.convoys[convoy].riders);
+        listed.copied().filter(move |&rider| self.slab[rider].carrier() == Some(carrier))
+    }
+
     fn alight(&mut self, rider: u32) {
+        self.log.reshaped(rider);
         let carried = self.carried(&self.slab[rider]);
         let rider = &mut self.slab[rider];
         (rider.anchor, rider.base) = (NONE, rider.base.wrapping_add(carried));
@@ -249,6 +257,7 @@ impl Solver {
         (free && self.imbalance(constraint, carrier, 1) == Some(0)).then(|| {
             self.bodies.disband(handle);
             (self.bodies.slab[handle].anchor, self.bodies.slab[handle].base) = (carrier, base);
+            self.bodies.log.reshaped(handle);
             handle
         })
     }

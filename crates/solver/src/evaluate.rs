@@ -54,6 +54,7 @@ impl Solver {
     /// Follows up a change in a passive attribute. One that many constraints read is given a node and a body
     /// instead, so that it can have a convoy.
     pub(crate) fn after_passive_change(&mut self, attr: Attr, before: i64) {
+        self.bodies.log.changed(attr);
         if self.graph.constraints_at(attr).nth(CONVOY_FROM).is_some() {
             let node = self.enlist(attr, before);
             self.bodies.mark_dirty(self.graph.nodes[node].body);
@@ -82,6 +83,10 @@ impl Solver {
         }
         self.gather_convoy(handle, agenda);
         self.bodies.slab[handle].base = base;
+        match self.bodies.slab[handle].carrier() {
+            None => self.bodies.log.moved(handle),
+            Some(_) => self.bodies.log.reshaped(handle),
+        }
         let riders = self.list_ports(handle, agenda);
         let is_large = agenda.upset.len().max(agenda.evaluations) > CONVOY_FROM;
         let wanted = if is_large { Hauls::Always } else { Hauls::ForNow };
@@ -175,6 +180,7 @@ impl Solver {
         let distance = if side[0] == first { error } else { -error };
         for &node in &side {
             self.graph.nodes[node].offset += distance;
+            self.bodies.log.changed(self.graph.nodes[node].attr());
             self.bodies.slab[handle].wild |= !is_tame(self.graph.nodes[node].offset);
             agenda.upset.extend(self.graph.ports_at(node));
         }
@@ -186,6 +192,7 @@ impl Solver {
         self.bodies.disband(handle);
         let base = self.bodies.slab[handle].base;
         self.bodies.slab[handle].base = 0;
+        self.bodies.log.reshaped(handle);
         self.list_members(handle, &mut agenda.members);
         let (mut changed, mut wild) = (0, false);
         for &(node, constraint) in &agenda.members {

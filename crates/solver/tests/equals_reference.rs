@@ -1,5 +1,7 @@
 //! Seeded random changes, in any order of priority, leave the incremental solver equal to the reference solver.
 
+mod reader;
+
 use std::collections::BTreeMap;
 
 use loft_solver::{Attr, Con, ERROR, Fraction, Keep, Priority, Rank, Relation, Solver, Step, reference};
@@ -16,6 +18,7 @@ struct Run {
     variety: u32,
     extremes: bool,
     clashes: usize,
+    reader: reader::Reader,
 }
 
 impl Run {
@@ -23,12 +26,22 @@ impl Run {
         eprintln!("seed {seed}");
         let (solver, attrs, active) = Default::default();
         let random = ChaCha8Rng::seed_from_u64(seed);
-        Self { random, solver, attrs, active, clock: 0, variety, extremes, clashes: 0 }
+        Self {
+            random,
+            solver,
+            attrs,
+            active,
+            clock: 0,
+            variety,
+            extremes,
+            clashes: 0,
+            reader: Default::default(),
+        }
     }
 
     fn add_attr(&mut self) -> Attr {
         let (priority, value) = (self.priority(), self.value());
-        self.attrs.push(self.solver.add_attributes(0, priority, &[(value, false)]));
+        self.attrs.push(self.solver.add_attributes(self.attrs.len() as u32, priority, &[(value, false)]));
         self.attrs[self.attrs.len() - 1]
     }
 
@@ -172,12 +185,13 @@ impl Run {
         }
         self.solver.remove_attributes(self.attrs[index], 1);
         let (priority, value) = (self.priority(), self.value());
-        self.attrs[index] = self.solver.add_attributes(0, priority, &[(value, false)]);
+        self.attrs[index] = self.solver.add_attributes(index as u32, priority, &[(value, false)]);
     }
 
     fn solve_and_compare(&mut self) {
         self.solver.solve();
         self.solver.self_check().unwrap();
+        self.reader.follow_and_compare(&self.solver, &self.attrs);
     }
 
     fn drag(&mut self, attr: Attr, frames: usize) {
@@ -239,7 +253,7 @@ impl Run {
         let (old, mut renamed) = (std::mem::take(&mut self.solver), BTreeMap::new());
         for attr in &mut self.attrs {
             let (value, priority) = old.written(*attr);
-            let new = self.solver.add_attributes(0, priority, &[(value, false)]);
+            let new = self.solver.add_attributes(renamed.len() as u32, priority, &[(value, false)]);
             self.solver.set_keep(new, old.keep(*attr));
             renamed.insert(std::mem::replace(attr, new), new);
         }

@@ -171,6 +171,9 @@ impl Solver {
         let may_stay = has_finished && page.runs.1 < MOST_RUNS;
         if changed != 0 {
             self.changed += page.nodes(changed);
+            if self.bodies.log.is_on() {
+                seats(changed).for_each(|seat| self.bodies.log.moved(page.seats[seat].body));
+            }
             self.follow_page(handle, changed, agenda);
         }
         if !may_stay {
