@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use loft_solver::{Attr, ClashKind, Con, Keep, Priority, Rank, Relation, RelationId, Solver};
+use loft_solver::{Attr, ClashKind, Con, Keep, Naming, Priority, Rank, Relation, RelationId, Solver};
 
 use crate::deltablue::{Planner, Strength};
 use crate::problem::{Link, Problem};
@@ -53,11 +53,13 @@ impl Loft {
         con
     }
 
-    /// Tries to link two attributes, and says whether that was refused as a cycle, with the constraints round it.
+    /// Tries to link two attributes, and says whether that was refused as a cycle, with the newest constraints round it.
     pub fn refuses(&mut self, ends: [u32; 2]) -> bool {
         let con = self.add(&Link { ends: [(ends[0], 1), (ends[1], -1)], third: None, gap: 0 });
-        let refused =
-            self.solver.activate(con).is_err_and(|it| it.kind == ClashKind::Cycle && !it.with.is_empty());
+        let attrs: Vec<Attr> = self.solver.terms(con).collect();
+        let naming = Naming { since: self.solver.priority(con), newest: 64 };
+        let clash = self.solver.activate(con).err().and_then(|_| self.solver.clash(&attrs, 2, naming));
+        let refused = clash.is_some_and(|it| it.kind == ClashKind::Cycle && !it.with.is_empty());
         if refused {
             self.solver.remove_constraint(con);
         }

@@ -2,7 +2,10 @@
 
 pub mod sites;
 
-use loft_layout::{Layout, Ruling};
+use anyhow::Result;
+use loft_formats::read_layout;
+use loft_layout::{Layout, Request, Ruling, Writer};
+use loft_workload::hard::Knot;
 
 /// What the writer of an import is drawn from.
 pub const IMPORTER: u64 = u64::MAX;
@@ -11,4 +14,13 @@ pub const IMPORTER: u64 = u64::MAX;
 pub fn accept(layout: &mut Layout) {
     let verdicts = layout.judge(&[]).expect("no verdict is in flight");
     layout.apply_ruling(&Ruling { verdicts, ..Ruling::default() });
+}
+
+/// A knot, as a copy has it on opening.
+pub fn open(knot: &Knot) -> Result<Layout> {
+    let file: String = knot.lines().map(|line| format!("{line}\n")).collect();
+    let mut layout = Layout::new();
+    layout.author(Writer::from_random(IMPORTER), 1, &Request::Batch(read_layout(file.as_bytes())?.edits))?;
+    accept(&mut layout);
+    Ok(Layout::load(&layout.snapshot())?)
 }

@@ -8,10 +8,10 @@
 use std::borrow::Cow;
 use std::collections::BTreeSet;
 
-use loft_solver::{Attr, Clash, ClashKind, Con, Keep, RelationId, reference};
+use loft_solver::{Attr, Clash, ClashKind, Con, Keep, Naming, Rank, RelationId, reference};
 
 use crate::waiting::Obstacles;
-use crate::{Id, Layout};
+use crate::{Id, Layout, MAX_NAMED};
 
 /// A place in the order: whether a constraint is pending, and its priority.
 pub(crate) type Order = (bool, Id);
@@ -176,13 +176,14 @@ impl Layout {
 
     fn try_to_activate(&mut self, con: Con, queue: &mut Queue) {
         if !self.unwritten_in(con).is_empty() {
-            self.waiting.insert(con, Clash { kind: ClashKind::Conflict, with: Vec::new() }, Order::default());
-            return;
+            let clash = Clash { kind: ClashKind::Conflict, with: Vec::new(), more: 0, bond: None };
+            return self.waiting.insert(con, clash, Order::default());
         }
         if let Some(obstacles) = self.waiting.routes.closed_by(&self.solver, con, |con| self.order(con)) {
             return self.waiting.insert_with_many(con, &obstacles);
         }
-        while let Err(clash) = self.solver.activate(con) {
+        while self.solver.activate(con).is_err() {
+            let clash = self.trace_clash(con, 1);
             let last = self.orders(&clash.with).max();
             let Some(later) = last.filter(|last| last.0 > self.order(con)) else {
                 return self.waiting.insert(con, clash, last.map_or_else(Order::default, |last| last.0));
@@ -194,7 +195,7 @@ impl Layout {
 
     fn deactivate(&mut self, con: Con, keep: Option<(Attr, Keep)>, queue: &mut Queue) {
         self.solver.deactivate(con, keep);
-        let freed = self.waiting.freed_by(con);
+        let freed = self.waiting.freed_by(&self.solver, con);
         queue.extend(freed.into_iter().map(|other| (self.order(other), other)));
     }
 
@@ -207,15 +208,20 @@ impl Layout {
         })
     }
 
-    /// What keeps a constraint out, if it is waiting.
+    /// What keeps a constraint out, if it is waiting. At least the last [`MAX_NAMED`] in order are named.
     pub(crate) fn obstacles_of(&self, con: Con) -> Option<Clash> {
         match self.waiting.get(&con)? {
             Obstacles::Few(clash) => Some(clash.clone()),
-            Obstacles::Many => {
-                let attrs: Vec<Attr> = self.solver.terms(con).collect();
-                Some(self.solver.clash(&attrs, self.solver.adjustable(con)).expect("it does not fit"))
-            }
+            _ => Some(self.trace_clash(con, MAX_NAMED)),
         }
+    }
+
+    /// Why a constraint does not fit, naming at least so many of its obstacles that are last in order.
+    fn trace_clash(&self, con: Con, newest: usize) -> Clash {
+        let since = self.unjudged.keys().next().copied().unwrap_or(Rank::LOCKED.wish);
+        let attrs: Vec<Attr> = self.solver.terms(con).collect();
+        let clash = self.solver.clash(&attrs, self.solver.adjustable(con), Naming { since, newest });
+        clash.expect("it does not fit")
     }
 
     /// Checks that each waiting constraint really is kept out by active ones before it.

@@ -113,7 +113,7 @@ impl Layout {
                 ClashKind::Conflict => Reason::Conflict,
             },
             with: with.into_iter().map(|other| self.constraint_name(other).into_owned()).collect(),
-            more,
+            more: more + clash.more,
         })
     }
 

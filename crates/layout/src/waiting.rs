@@ -1,12 +1,12 @@
 //! The constraints that do not fit, and what keeps each of them out.
 //!
-//! Each holds at most [`MAX_NAMED`] of its obstacles. Those of all the longer lists share one set, and the loops among
-//! them are remembered. So a thousand definitions that wait on a long loop take little more memory or time than one.
+//! Each holds at most [`MAX_NAMED`] of its obstacles, or else the bond that they make. The obstacles of long loops
+//! through several groups, which make none, share one set, and those loops are remembered. So a thousand definitions that wait on a long loop take little more memory or time than one.
 
 use std::collections::BTreeMap;
 
 use fixedbitset::FixedBitSet;
-use loft_solver::{Clash, ClashKind, Con};
+use loft_solver::{Bond, Clash, Con, Solver};
 
 use crate::MAX_NAMED;
 use crate::constraints::Order;
@@ -16,7 +16,9 @@ use crate::routes::Routes;
 pub(crate) enum Obstacles {
     /// All of them.
     Few(Clash),
-    /// They are in the shared set, and are traced again if they are to be named.
+    /// They make this bond, and are traced again if they are to be named.
+    Bonded(Bond),
+    /// They are in the shared set, and are traced again likewise.
     Many,
 }
 
@@ -29,16 +31,18 @@ pub(crate) struct Waiting {
 }
 
 impl Waiting {
-    /// Takes all of a constraint's obstacles, of which none is later in order than `last`.
+    /// Takes a constraint's obstacles, of which none is later in order than `last`.
     pub fn insert(&mut self, con: Con, clash: Clash, last: Order) {
-        if clash.with.len() <= MAX_NAMED {
-            self.entries.insert(con, Obstacles::Few(clash));
-            return;
+        match clash.bond {
+            _ if clash.more == 0 && clash.with.len() <= MAX_NAMED => {
+                _ = self.entries.insert(con, Obstacles::Few(clash))
+            }
+            Some(bond) => _ = self.entries.insert(con, Obstacles::Bonded(bond)),
+            None => {
+                self.routes.add(&clash.with, last);
+                self.insert_with_many(con, &clash.with);
+            }
         }
-        if clash.kind == ClashKind::Cycle {
-            self.routes.add(&clash.with, last);
-        }
-        self.insert_with_many(con, &clash.with);
     }
 
     /// Takes those of a constraint's obstacles that are on no route.
@@ -72,13 +76,17 @@ impl Waiting {
     pub fn may_hold(&self, obstacles: &Obstacles, active: Con) -> bool {
         match obstacles {
             Obstacles::Few(clash) => clash.with.contains(&active),
+            Obstacles::Bonded(_) => true,
             Obstacles::Many => self.shared.contains(active.0 as usize),
         }
     }
 
     /// Those that may fit now that a constraint is no longer active. They must all be tried again.
-    pub fn freed_by(&mut self, con: Con) -> Vec<Con> {
-        let freed = self.entries.iter().filter(|(_, obstacles)| self.may_hold(obstacles, con));
+    pub fn freed_by(&mut self, solver: &Solver, con: Con) -> Vec<Con> {
+        let freed = self.entries.iter().filter(|&(&other, obstacles)| match obstacles {
+            Obstacles::Bonded(bond) => !solver.still_binds(other, *bond),
+            _ => self.may_hold(obstacles, con),
+        });
         let freed = freed.map(|(&other, _)| other).collect();
         if self.shared.contains(con.0 as usize) {
             self.forget_shared();

@@ -7,22 +7,110 @@
 use fixedbitset::FixedBitSet;
 
 use crate::graph::PASSIVE;
+use crate::parts::Trail;
 use crate::slab::NONE;
-use crate::{Attr, Clash, ClashKind, Con, Solver};
+use crate::{Attr, Con, Priority, Solver};
+
+/// With more pairs of terms in one group, a search from each term beats tracing each pair.
+const MOST_PAIRS: usize = 16;
+
+/// Which rule a constraint would break.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ClashKind {
+    /// A group would not be a tree, or would depend on itself.
+    Cycle,
+    /// The constraints could not each compute a different attribute.
+    Conflict,
+}
+
+/// Why a constraint does not fit.
+#[derive(Clone, Debug)]
+pub struct Clash {
+    /// The rule that it would break.
+    pub kind: ClashKind,
+    /// Active constraints that are enough, with `more`, to keep it out. No fewer of them would be. Those of a loop
+    /// that has no `bond` are all here, in order.
+    pub with: Vec<Con>,
+    /// How many others there are.
+    pub more: usize,
+    /// What lasts exactly as long as they all stay active.
+    pub bond: Option<Bond>,
+}
+
+/// A fact that some constraints make true between them.
+#[derive(Clone, Copy, Debug)]
+pub enum Bond {
+    /// The terms with these numbers are in one group.
+    Group([usize; 2]),
+    /// Every adjustable term is locked.
+    Locks,
+}
+
+/// Which of the constraints in a clash must be named. The rest may be only counted, which is far quicker.
+#[derive(Clone, Copy, Debug)]
+pub struct Naming {
+    /// All from this priority on.
+    pub since: Priority,
+    /// And at least so many of the newest.
+    pub newest: usize,
+}
+
+impl Naming {
+    /// Every one.
+    pub const ALL: Self = Self { since: Priority::new(0, 0, 0), newest: 0 };
+}
 
 impl Solver {
     /// Why a constraint over these attributes, which may compute the first `adjustable`, would not fit.
-    pub fn clash(&self, attrs: &[Attr], adjustable: usize) -> Option<Clash> {
+    pub fn clash(&self, attrs: &[Attr], adjustable: usize, naming: Naming) -> Option<Clash> {
         let nodes: Vec<u32> = attrs.iter().map(|&attr| self.node_of(attr).unwrap_or(PASSIVE)).collect();
-        let outputs = &nodes[..adjustable];
-        let (kind, with) = match self.shortest_loop(&nodes, adjustable) {
-            Some(path) => (ClashKind::Cycle, path),
-            None if outputs.iter().all(|&node| self.graph.is_locked(node)) => {
-                (ClashKind::Conflict, self.graph.lockers(outputs))
-            }
-            None => return None,
+        let (outputs, mut trail) = (&nodes[..adjustable], Trail::default());
+        let (kind, bond) = if let Some((pair, path)) = self.loop_in_group(&nodes, adjustable) {
+            trail = path;
+            (ClashKind::Cycle, Some(Bond::Group(pair)))
+        } else if let Some(path) = self.shortest_loop(&nodes, adjustable) {
+            trail.named = path;
+            (ClashKind::Cycle, None)
+        } else if outputs.iter().all(|&node| self.is_locked_node(node)) {
+            self.groups.parts.trace_locks(&self.graph, outputs, &mut trail);
+            (ClashKind::Conflict, Some(Bond::Locks))
+        } else {
+            return None;
         };
-        Some(Clash { kind, with: with.into_iter().map(Con).collect() })
+        trail.name_newest(&self.groups.parts, &self.graph, naming);
+        Some(Clash { kind, with: trail.named.into_iter().map(Con).collect(), more: trail.unnamed, bond })
+    }
+
+    /// Whether the bond of an inactive constraint's clash is still true.
+    pub fn still_binds(&self, con: Con, bond: Bond) -> bool {
+        match bond {
+            Bond::Group(pair) => {
+                let [first, second] = pair.map(|index| self.group(self.graph.any_node(con.0, index)));
+                first == second
+            }
+            Bond::Locks => self.graph.adjustable(con.0).all(|node| self.is_locked_node(node)),
+        }
+    }
+
+    /// The shortest path between two terms in one group, with their numbers, if that is sure to have no bystander.
+    fn loop_in_group(&self, nodes: &[u32], adjustable: usize) -> Option<([usize; 2], Trail)> {
+        let pairs =
+            (0..adjustable).flat_map(|first| (first + 1..nodes.len()).map(move |second| [first, second]));
+        let is_loop = |pair: &[usize; 2]| {
+            nodes[pair[0]] != PASSIVE && self.group(nodes[pair[0]]) == self.group(nodes[pair[1]])
+        };
+        let pairs: Vec<_> = pairs.filter(is_loop).take(MOST_PAIRS + 1).collect();
+        (pairs.len() <= MOST_PAIRS).then_some(())?;
+        let trace =
+            |pair: [usize; 2]| (pair, self.groups.parts.trace_path(&self.graph, pair.map(|it| nodes[it])));
+        let (pair, trail) = pairs.into_iter().map(trace).min_by_key(|(_, trail)| trail.len())?;
+        // A constraint on the path that reads another of the adjustable terms would close a loop with fewer.
+        let group = self.group(nodes[pair[0]]);
+        let is_read = |&node: &u32| {
+            let mut readers = self.graph.terms_at(node).map(|(_, reader)| self.graph.node(reader, 0));
+            self.group(node) != group && readers.any(|reader| self.group(reader) == group)
+        };
+        (!nodes[..adjustable].iter().any(is_read)).then_some((pair, trail))
     }
 
     fn shortest_loop(&self, nodes: &[u32], adjustable: usize) -> Option<Vec<u32>> {

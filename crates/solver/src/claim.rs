@@ -13,13 +13,20 @@ use crate::{Priority, Rank};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Claim {
     pub rank: Rank,
-    /// Tells wishes apart even if a faulty writer has given them one rank, so that every part makes the same choice.
+    /// Whose wish it is. That tells wishes apart even if a faulty writer has given them one rank, so that
+    /// every part makes the same choice.
     tie: u32,
 }
 
 impl Claim {
     pub const NOTHING: Self = Self { rank: Rank { wish: NEVER, lift: NEVER }, tie: 0 };
     pub const LOCKED: Self = Self { rank: Rank::LOCKED, tie: u32::MAX };
+
+    /// The node whose wish it is, unless it is a definition's.
+    #[inline]
+    pub fn node(&self) -> Option<u32> {
+        (self.tie < HANDLE).then_some(self.tie)
+    }
 }
 
 const NEVER: Priority = Priority::new(0, 0, 0);

@@ -12,24 +12,9 @@ pub struct Con(pub u32);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct RelationId(pub u32);
 
-/// Which rule a constraint would break.
+/// A constraint does not fit with the active ones. [`Solver::clash`] says why.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum ClashKind {
-    /// A group would not be a tree, or would depend on itself.
-    Cycle,
-    /// The constraints could not each compute a different attribute.
-    Conflict,
-}
-
-/// Why a constraint does not fit.
-#[derive(Clone, Debug)]
-pub struct Clash {
-    /// The rule that it would break.
-    pub kind: ClashKind,
-    /// Active constraints that are enough, by themselves, to keep it out. No fewer of them would be. A cycle's
-    /// are in order, from an attribute that it may adjust round to another that it names.
-    pub with: Vec<Con>,
-}
+pub struct Misfit;
 
 impl Solver {
     /// Stores a relation for constraints to share.
@@ -66,15 +51,14 @@ impl Solver {
     }
 
     /// Enforces an inactive constraint, if it fits with the active ones.
-    pub fn activate(&mut self, con: Con) -> Result<(), Clash> {
+    pub fn activate(&mut self, con: Con) -> Result<(), Misfit> {
         self.bodies.pages.reorder();
-        let is_conflict = self.graph.adjustable(con.0).all(|node| self.graph.is_locked(node));
+        let is_conflict = self.graph.adjustable(con.0).all(|node| self.is_locked_node(node));
         self.graph.constraints[con.0].set_rigid(false);
         if is_conflict || !self.groups.attach(&mut self.graph, con.0) {
-            let attrs: Vec<Attr> = self.terms(con).collect();
-            return Err(self.clash(&attrs, self.adjustable(con)).expect("it does not fit"));
+            return Err(Misfit);
         }
-        self.graph.lock(con.0);
+        self.groups.parts.lock(&mut self.graph, con.0);
         self.join_bodies(con.0);
         self.add_port(con.0);
         Ok(())
@@ -85,7 +69,7 @@ impl Solver {
         if self.adjustable(con) == 1 || self.graph.constraints[con.0].is_rigid() {
             self.leave_convoy(self.graph.node(con.0, 0));
         }
-        self.graph.unlock(con.0);
+        self.groups.parts.unlock(&mut self.graph, con.0);
         self.groups.detach(&mut self.graph, con.0);
         self.part_bodies(con.0);
         keep.into_iter().for_each(|(attr, keep)| self.set_keep(attr, Some(keep)));
@@ -126,7 +110,7 @@ impl Solver {
 
     /// Whether no write can take the attribute.
     pub fn is_locked(&self, attr: Attr) -> bool {
-        self.node_of(attr).is_some_and(|node| self.graph.is_locked(node))
+        self.node_of(attr).is_some_and(|node| self.is_locked_node(node))
     }
 
     /// Whether the attribute shows its own wish, as of the last solve.

@@ -28,7 +28,7 @@ impl Solver {
         let (graph, mut sources, mut stack) = (&self.graph, Vec::new(), vec![node]);
         while let Some(node) = stack.pop() {
             let body = &self.bodies.slab[graph.nodes[node].body];
-            if graph.is_locked(node) || !visited.insert(graph.nodes[body.entry].attr()) {
+            if self.is_locked_node(node) || !visited.insert(graph.nodes[body.entry].attr()) {
                 continue;
             }
             match body.driver {

@@ -29,7 +29,7 @@
 //!
 //! | layer | modules | answers |
 //! |---|---|---|
-//! | structure | `graph`, `walk`, `groups`, `parts`, `locks`, `blame` | does this constraint fit, and why not? |
+//! | structure | `graph`, `walk`, `groups`, `parts`, `blame` | does this constraint fit, and why not? |
 //! | plan | `claim`, `tree`, `plan`, `turn`, `bodies`, `reshape` | which attribute does each constraint compute? |
 //! | values | `propagate`, `evaluate`, `convoys`, `pages`, `loosen` | what is each attribute's value? |
 //!
@@ -51,7 +51,6 @@ mod fraction;
 mod graph;
 mod groups;
 mod lists;
-mod locks;
 mod log;
 mod loosen;
 mod number;
@@ -76,7 +75,8 @@ mod walk;
 
 pub use attributes::{Attr, Keep};
 pub use batches::try_in_batches;
-pub use constraints::{Clash, ClashKind, Con, RelationId};
+pub use blame::{Bond, Clash, ClashKind, Naming};
+pub use constraints::{Con, Misfit, RelationId};
 pub use flow::Flow;
 pub use fraction::Fraction;
 pub use log::{Changes, Mover};

@@ -14,6 +14,11 @@ impl Solver {
         body.entry == node && body.driver == NONE
     }
 
+    #[inline]
+    pub(crate) fn is_locked_node(&self, node: u32) -> bool {
+        self.groups.parts.is_locked(&self.graph, node)
+    }
+
     /// Gives a passive attribute a node that holds `value`, with a group and a body of its own.
     pub(crate) fn enlist(&mut self, attr: Attr, value: i64) -> u32 {
         let node = self.graph.add_node(attr, value);
@@ -67,8 +72,17 @@ impl Solver {
     }
 
     fn plan_part(&mut self, part: u32, root: u32, wrong: &mut Vec<(u32, bool)>) {
+        if let Some(source) = self.groups.parts.plan_at_once(&self.graph, part) {
+            if source != NONE {
+                self.make_source(source);
+            }
+            for index in 0..self.groups.parts.ends_of(part).len() {
+                self.check_junction(self.groups.parts.ends_of(part)[index], wrong);
+            }
+            return;
+        }
         let mut tree = std::mem::take(&mut self.groups.parts.tree);
-        self.groups.parts.weigh(&self.graph, part, root, &mut tree);
+        self.groups.parts.weigh(&self.graph, part, root, &[], &mut tree);
         tree.choose_takers();
         self.groups.parts.note_plan(part, &tree);
         for member in &tree.members {
@@ -95,7 +109,7 @@ impl Solver {
     /// it stands above.
     pub fn taken_at(&mut self, attr: Attr) -> Option<Priority> {
         let Some(node) = self.node_of(attr) else { return Some(self.graph.attributes.wish(attr).0.wish) };
-        (!self.graph.is_locked(node)).then(|| self.groups.parts.claim_on(&self.graph, node).rank.wish)
+        (!self.is_locked_node(node)).then(|| self.groups.parts.claim_on(&self.graph, node).rank.wish)
     }
 
     /// The attribute that an active constraint computes, and what it was [`taken_at`](Solver::taken_at). Solve first.

@@ -88,6 +88,17 @@ impl Tree {
         self.branches.iter_mut().for_each(|branch| branch.definition = graph.definition(branch.constraint));
     }
 
+    /// The constraints between two members.
+    pub fn path(&self, mut members: [usize; 2]) -> impl Iterator<Item = u32> + '_ {
+        std::iter::from_fn(move || {
+            members.sort_unstable();
+            let branch =
+                (members[0] != members[1]).then(|| &self.branches[self.members[members[1]].via as usize])?;
+            members = members.map(|it| if branch.below.contains(&it) { branch.above } else { it });
+            Some(branch.constraint)
+        })
+    }
+
     /// Whether a branch's definition takes a follower that hangs below it.
     #[inline]
     fn takes_follower(&self, branch: &Branch) -> bool {

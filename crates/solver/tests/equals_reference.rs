@@ -4,7 +4,9 @@ mod reader;
 
 use std::collections::BTreeMap;
 
-use loft_solver::{Attr, Con, ERROR, Fraction, Keep, Priority, Rank, Relation, Solver, Step, reference};
+use loft_solver::{
+    Attr, Con, ERROR, Fraction, Keep, Naming, Priority, Rank, Relation, Solver, Step, reference,
+};
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
 
@@ -119,7 +121,9 @@ impl Run {
         let (priority, gap) = (self.priority(), self.gap());
         let relation = self.solver.add_relation(relation);
         let con = self.solver.add_constraint(priority, relation, gap, &attrs);
+        let adjustable = self.solver.adjustable(con);
         let result = self.solver.activate(con);
+        let result = result.map_err(|_| self.solver.clash(&attrs, adjustable, Naming::ALL).unwrap());
         assert_eq!(result.clone().map_err(|clash| clash.kind), self.check(&self.active, con));
         match result {
             Ok(()) => self.active.push(con),
@@ -130,9 +134,26 @@ impl Run {
                     let fewer = [&clash.with[..spared], &clash.with[spared + 1..]].concat();
                     assert_eq!(self.check(&fewer, con), Ok(()), "none of those named is a bystander");
                 }
+                self.check_naming(&attrs, adjustable, clash.with);
                 self.solver.remove_constraint(con);
                 self.clashes += 1;
             }
+        }
+    }
+
+    /// A clash that names only some of `all` counts the others, and leaves out none that were asked for.
+    fn check_naming(&self, attrs: &[Attr], adjustable: usize, mut all: Vec<Con>) {
+        let naming =
+            Naming { since: Priority::new(self.clock.saturating_sub(9), 0, 0), newest: self.clashes % 3 };
+        let some = self.solver.clash(attrs, adjustable, naming).unwrap();
+        assert_eq!(some.with.len() + some.more, all.len());
+        assert!(some.with.iter().all(|con| all.contains(con)));
+        all.sort_by_key(|&con| std::cmp::Reverse(self.solver.priority(con)));
+        for (place, con) in all.into_iter().enumerate() {
+            assert!(
+                some.with.contains(&con)
+                    || place >= naming.newest && self.solver.priority(con) < naming.since
+            );
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use loft_solver::{Attr, Con, Flow};
+use loft_solver::{Attr, Con, Flow, Naming};
 
 use super::{AttributeView, ConstraintView};
 use crate::{Layout, Request, Value, Writer, attributes_in};
@@ -149,7 +149,8 @@ impl Layout {
         alone.author(Writer::from_random(1), 1, &Request::Batch(requests.collect::<Option<_>>()?)).ok()?;
         let defined = alone.constraint(constraint)?;
         let attrs = defined.terms().map(|term| Some(self.attribute(&term.name())?.attr));
-        let clash = self.solver.clash(&attrs.collect::<Option<Vec<_>>>()?, defined.adjustable())?;
+        let clash =
+            self.solver.clash(&attrs.collect::<Option<Vec<_>>>()?, defined.adjustable(), Naming::ALL)?;
         let mut flow = self.solver.flow();
         Some(clash.with.into_iter().map(|con| self.view_of(con, &mut flow)).collect())
     }

@@ -1,6 +1,7 @@
 //! Carving a part that is too large into several.
 
 use super::{PART_EDGES, Parts};
+use crate::claim::Claim;
 use crate::graph::Graph;
 use crate::slab::NONE;
 use crate::tree::Tree;
@@ -43,6 +44,15 @@ impl Parts {
             }
         }
         self.tidy(graph, parts[0], root);
+        let mut piece = std::mem::take(&mut self.tree);
+        for (branch, &part) in tree.branches.iter().zip(&parts) {
+            if self.is_unsummed(part) {
+                self.hang(graph, part, tree.members[branch.above].node, &mut piece);
+                piece.weigh(graph, |_| Claim::NOTHING);
+                self.sum_up(graph, part, &piece);
+            }
+        }
+        self.tree = piece;
     }
 
     /// Replaces a part, all of which is in `tree`. Returns each branch's new part.

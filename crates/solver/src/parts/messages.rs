@@ -34,11 +34,15 @@ impl Parts {
     pub fn stir(&mut self, graph: &Graph, node: u32) {
         match self.junction_at(graph, node) {
             Some(junction) => {
-                self.vertices[junction].wish = graph.wish(node);
+                self.vertices[junction].top = graph.wish(node);
                 self.stir_junction(junction, NONE);
                 self.spread();
             }
-            None => self.stir_part(graph.nodes[node].part),
+            None => {
+                let part = graph.nodes[node].part;
+                self.vertex(part).into_iter().for_each(|piece| self.note_wish(graph, piece, node));
+                self.stir_part(part);
+            }
         }
     }
 
@@ -83,7 +87,7 @@ impl Parts {
     #[inline]
     fn strongest(&self, junction: u32, except: u32) -> (&Claim, u32) {
         let junction = &self.vertices[junction];
-        let mut best = (&junction.wish, NONE);
+        let mut best = (&junction.top, NONE);
         for &end in junction.ends.iter().filter(|&&end| end != except) {
             debug_assert!(self.ends[end].is_fresh);
             if self.ends[end].claim > *best.0 {
@@ -95,7 +99,7 @@ impl Parts {
 
     /// What a junction offers to the part at an end.
     #[inline]
-    fn offer(&self, end: u32) -> &Claim {
+    pub(super) fn offer(&self, end: u32) -> &Claim {
         self.strongest(self.ends[end].junction, end).0
     }
 
@@ -111,70 +115,104 @@ impl Parts {
         }
     }
 
-    /// Hangs a part from one of its nodes, with every wish and offer up to date.
+    /// Brings what a part is offered up to date, and returns its vertex, if it has one.
     #[inline]
-    pub fn weigh(&mut self, graph: &Graph, part: u32, root: u32, tree: &mut Tree) {
-        if let Some(piece) = self.vertex(part) {
-            self.list_stale(piece, NONE);
-            let mut done = 0;
-            while let Some(&end) = self.stack.get(done) {
-                self.list_stale(self.ends[end].piece, end);
-                done += 1;
-            }
-            while let Some(end) = self.stack.pop() {
-                self.refresh(graph, end, tree);
-            }
+    fn gather(&mut self, graph: &Graph, part: u32) -> Option<u32> {
+        let piece = self.vertex(part)?;
+        self.list_stale(piece, NONE);
+        let mut done = 0;
+        while let Some(&end) = self.stack.get(done) {
+            self.list_stale(self.ends[end].piece, end);
+            done += 1;
         }
+        while let Some(end) = self.stack.pop() {
+            self.refresh(graph, end);
+        }
+        Some(piece)
+    }
+
+    /// Hangs a part from one of its nodes, with every wish, and the offers but at some ends. Those must be up to date.
+    #[inline]
+    pub fn weigh(&mut self, graph: &Graph, part: u32, root: u32, except: &[u32], tree: &mut Tree) {
         self.hang(graph, part, root, tree);
-        tree.weigh(graph, |end| *self.offer(end));
+        tree.weigh(graph, |end| if except.contains(&end) { Claim::NOTHING } else { *self.offer(end) });
+        self.sum_up(graph, part, tree);
     }
 
     /// The strongest claim on a node, whatever the state of the plan.
     pub fn claim_on(&mut self, graph: &Graph, node: u32) -> Claim {
+        let part = self.part_at(graph, node).0;
+        if let Some((claim, _)) = self.gather(graph, part).and_then(|piece| self.ruling_claim(piece, NONE)) {
+            return *claim;
+        }
         let mut tree = std::mem::take(&mut self.tree);
-        self.weigh(graph, self.part_at(graph, node).0, node, &mut tree);
+        self.weigh(graph, part, node, &[], &mut tree);
         tree.claim_upwards(|_| true);
         let claim = tree.members[0].claim;
         self.tree = tree;
         claim
     }
 
-    /// Works out a claim from fresh ones.
+    /// Brings a part's offers up to date, and plans it if one claim takes it all. Returns its source then, or `NONE`.
     #[inline]
-    fn refresh(&mut self, graph: &Graph, end: u32, tree: &mut Tree) {
-        let piece = self.ends[end].piece;
-        if !self.vertices[piece].bypassed.contains(&end) && !self.bypass(graph, end, tree) {
-            tree.claim_upwards(|_| true);
-            let end = &mut self.ends[end];
-            return (end.claim, end.decided_by, end.is_fresh) = (tree.members[0].claim, NONE, true);
+    pub fn plan_at_once(&mut self, graph: &Graph, part: u32) -> Option<u32> {
+        let piece = self.gather(graph, part)?;
+        let (claim, from) = self.ruling_claim(piece, NONE)?;
+        let source = claim.node().filter(|_| from == NONE).unwrap_or(NONE);
+        self.slab[part].is_touched = false;
+        for &end in &self.vertices[piece].ends {
+            (self.ends[end].takes, self.ends[end].is_stirred) = (end != from, false);
         }
-        let piece = &self.vertices[piece];
-        let (side, bypass) =
-            (usize::from(piece.bypassed[1] == end), piece.bypass.as_ref().expect("it is made"));
-        let from = piece.bypassed[1 - side];
-        let (claim, is_decided) = bypass.transfers[side].of(self.offer(from));
-        let end = &mut self.ends[end];
-        (end.claim, end.decided_by, end.is_fresh) = (claim, if is_decided { from } else { NONE }, true);
+        Some(source)
     }
 
-    /// Makes a bypass to an end from the likeliest other. If there is none, it leaves the part weighed in `tree`.
-    fn bypass(&mut self, graph: &Graph, to: u32, tree: &mut Tree) -> bool {
-        let handle = self.ends[to].piece;
+    /// Works out a claim from fresh ones.
+    #[inline]
+    fn refresh(&mut self, graph: &Graph, end: u32) {
+        let piece = self.ends[end].piece;
+        let (claim, decided_by) = if self.vertices[piece].bypassed.contains(&end) {
+            self.pass(piece, end)
+        } else if let Some((claim, _)) = self.ruling_claim(piece, end) {
+            (*claim, NONE)
+        } else {
+            self.walk_to(graph, end)
+        };
+        let end = &mut self.ends[end];
+        (end.claim, end.decided_by, end.is_fresh) = (claim, decided_by, true);
+    }
+
+    /// The claim at one end of a bypass, and the other end if its offer decides that, or else `NONE`.
+    #[inline]
+    fn pass(&self, piece: u32, to: u32) -> (Claim, u32) {
+        let piece = &self.vertices[piece];
+        let (side, bypass) =
+            (usize::from(piece.bypassed[1] == to), piece.bypass.as_ref().expect("it is made"));
+        let from = piece.bypassed[1 - side];
+        let (claim, is_decided) = bypass.transfers[side].of(self.offer(from));
+        (claim, if is_decided { from } else { NONE })
+    }
+
+    /// The same by a walk, which leaves a bypass from the likeliest other end, if there is one.
+    #[inline(never)]
+    fn walk_to(&mut self, graph: &Graph, to: u32) -> (Claim, u32) {
+        let (handle, mut tree) = (self.ends[to].piece, std::mem::take(&mut self.tree));
         let piece = &self.vertices[handle];
         let others = piece.ends.iter().copied().filter(|&end| end != to);
-        let from = others.max_by_key(|&end| end == piece.entered);
-        self.hang(graph, piece.part, self.ends[to].node, tree);
-        tree.weigh(
-            graph,
-            |end| if end == to || Some(end) == from { Claim::NOTHING } else { *self.offer(end) },
-        );
-        let Some(from) = from else { return false };
-        let start = tree.members.iter().position(|member| member.end == from).expect("it is in the part");
-        let piece = &mut self.vertices[handle];
-        let empty = || Box::new(Bypass { transfers: [Transfer::SAME; 2], spine: Vec::new() });
-        piece.bypass.get_or_insert_with(empty).trace(graph, tree, start);
-        piece.bypassed = [from, to];
-        true
+        let from = others.max_by_key(|&end| end == piece.entered).unwrap_or(to);
+        self.weigh(graph, piece.part, self.ends[to].node, &[from, to], &mut tree);
+        let found = if from == to {
+            tree.claim_upwards(|_| true);
+            (tree.members[0].claim, NONE)
+        } else {
+            let start = tree.members.iter().position(|member| member.end == from).expect("it is in the part");
+            let piece = &mut self.vertices[handle];
+            let empty = || Box::new(Bypass { transfers: [Transfer::SAME; 2], spine: Vec::new() });
+            piece.bypass.get_or_insert_with(empty).trace(graph, &mut tree, start);
+            piece.bypassed = [from, to];
+            self.pass(handle, to)
+        };
+        self.tree = tree;
+        found
     }
 
     /// Says that a part has been planned, as `tree` has it.

@@ -7,22 +7,34 @@
 //! - A group of one part has that part's number, and stores nothing else. Any other has a number of its own.
 
 mod carve;
+mod locks;
 mod messages;
+mod summary;
 mod surgery;
+mod trail;
 
 use smallvec::SmallVec;
 
-use crate::Slab;
 use crate::claim::Claim;
 use crate::graph::{Graph, PASSIVE};
 use crate::slab::NONE;
 use crate::tree::Tree;
+use crate::{Priority, Slab};
 use messages::Bypass;
 pub(crate) use messages::Link;
+pub(crate) use trail::Trail;
 
 /// A part with more edges is carved into parts of about half as many.
 /// Debug builds use a low number, so that tests on small layouts are full of junctions.
 pub(crate) const PART_EDGES: u16 = if cfg!(debug_assertions) { 5 } else { 128 };
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Kind {
+    Part,
+    /// One that is [locked](locks) as a whole.
+    LockedPart,
+    Junction,
+}
 
 /// A part, a junction, a group, or a part that is a whole group.
 #[derive(Clone, Copy)]
@@ -31,7 +43,7 @@ pub(crate) struct Part {
     pub order: i64,
     group: u32,
     edges: u16,
-    is_junction: bool,
+    kind: Kind,
     /// It must be planned at the next solve.
     is_touched: bool,
 }
@@ -46,8 +58,18 @@ struct Vertex {
     /// The end at which a change last came in.
     entered: u32,
     bypass: Option<Box<Bypass>>,
-    /// Of a junction.
-    wish: Claim,
+    /// A junction's wish, or the strongest wish or definition in a rigid part. Otherwise `LOCKED`.
+    top: Claim,
+    /// The end from which it is locked as a whole, or `NONE`.
+    locked_from: u32,
+    /// Whether `top` and all that follows have been worked out since the part changed.
+    is_summed: bool,
+    /// Each of its constraints may compute just two nodes.
+    is_tied: bool,
+    /// How many constraints lie between its ends, if it has two. Otherwise 0.
+    length: u16,
+    /// Its newest definition.
+    newest: Priority,
 }
 
 #[derive(Clone)]
@@ -96,7 +118,7 @@ impl Parts {
     #[inline]
     pub fn add(&mut self, order: i64, edges: u16) -> u32 {
         let group = self.slab.vacancy();
-        self.slab.insert(Part { order, group, edges, is_junction: false, is_touched: false })
+        self.slab.insert(Part { order, group, edges, kind: Kind::Part, is_touched: false })
     }
 
     /// Frees a part, a junction or a group's number.
@@ -126,7 +148,7 @@ impl Parts {
     #[inline]
     fn junction_at(&self, graph: &Graph, node: u32) -> Option<u32> {
         let part = &self.slab[graph.nodes[node].part];
-        part.is_junction.then_some(part.order as u32)
+        (part.kind == Kind::Junction).then_some(part.order as u32)
     }
 
     /// The ends of a part.
@@ -140,6 +162,12 @@ impl Parts {
         self.vertices[self.ends[end].piece].part
     }
 
+    /// The vertex on the other side of an end.
+    #[inline]
+    fn across(&self, end: u32, vertex: u32) -> u32 {
+        self.ends[end].piece ^ self.ends[end].junction ^ vertex
+    }
+
     /// A node's part, or for a junction, that of its last end, and that end.
     #[inline]
     fn part_at(&self, graph: &Graph, node: u32) -> (u32, Option<u32>) {
@@ -150,7 +178,7 @@ impl Parts {
     /// The part of a constraint whose follower is attached.
     fn part_of(&self, graph: &Graph, constraint: u32) -> u32 {
         let mut parts = graph.joined(constraint).map(|node| graph.nodes[node].part);
-        parts.find(|&part| !self.slab[part].is_junction).unwrap_or_else(|| {
+        parts.find(|&part| self.slab[part].kind != Kind::Junction).unwrap_or_else(|| {
             let mut ends = self.ends_of(graph.nodes[graph.node(constraint, 0)].part).iter();
             let end = ends.rfind(|&&end| self.ends[end].constraints.contains(&constraint));
             self.part_with(*end.expect("a junction lists its constraints"))
@@ -183,10 +211,15 @@ impl Parts {
             bypassed: [NONE; 2],
             entered: NONE,
             bypass: None,
-            wish: wish.unwrap_or(Claim::NOTHING),
+            top: wish.unwrap_or(Claim::LOCKED),
+            locked_from: NONE,
+            is_summed: false,
+            is_tied: false,
+            length: 0,
+            newest: Priority::default(),
         });
-        let is_junction = wish.is_some();
-        self.slab.insert(Part { order: vertex.into(), group, edges: 0, is_junction, is_touched: false })
+        let kind = if wish.is_some() { Kind::Junction } else { Kind::Part };
+        self.slab.insert(Part { order: vertex.into(), group, edges: 0, kind, is_touched: false })
     }
 
     fn free_vertex(&mut self, vertex: u32) {
@@ -238,9 +271,11 @@ impl Parts {
         self.touch_part(self.part_at(graph, node).0, node);
     }
 
-    /// Has an active constraint's part planned at the next solve.
+    /// Has an active constraint's part planned at the next solve. The constraint may have ceased to be rigid.
     pub fn touch_constraint(&mut self, graph: &Graph, constraint: u32) {
-        self.touch_part(self.part_of(graph, constraint), graph.node(constraint, 0));
+        let part = self.part_of(graph, constraint);
+        self.forget_summary(part);
+        self.touch_part(part, graph.node(constraint, 0));
     }
 
     #[inline]

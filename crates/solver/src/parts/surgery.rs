@@ -1,6 +1,6 @@
 //! Joining and cutting groups, one adjustable term at a time. That costs one part, and the vertices of the smaller side.
 
-use super::{PART_EDGES, Part, Parts};
+use super::{Kind, PART_EDGES, Part, Parts};
 use crate::graph::Graph;
 use crate::slab::NONE;
 
@@ -10,7 +10,7 @@ impl Parts {
         let index = graph.constraints[constraint].attached;
         let (follower, node) = (graph.node(constraint, 0), graph.node(constraint, index.into()));
         let (mut part, end) = self.part_at(graph, node);
-        self.touch_part(part, node);
+        self.open(graph, part, node);
         if index > 0 {
             part = self.merge(graph, [(self.part_of(graph, constraint), follower), (part, node)]);
             self.slab[part].edges += 1;
@@ -67,7 +67,7 @@ impl Parts {
         let index = graph.constraints[constraint].attached - 1;
         let (follower, node) = (graph.node(constraint, 0), graph.node(constraint, index.into()));
         let part = self.part_of(graph, constraint);
-        self.touch_part(part, node);
+        self.open(graph, part, node);
         graph.detach_term(constraint);
         let parted = self.leave_junction(graph, part, node, constraint);
         if index == 0 {
@@ -121,9 +121,9 @@ impl Parts {
 
     /// Dissolves a junction of one part, and then makes a whole group of a touched part with no ends.
     pub(super) fn tidy(&mut self, graph: &mut Graph, mut part: u32, node: u32) {
-        if let (true, &[end]) = (self.slab[part].is_junction, self.ends_of(part)) {
+        if let (true, &[end]) = (self.slab[part].kind == Kind::Junction, self.ends_of(part)) {
             let junction = std::mem::replace(&mut part, self.part_with(end));
-            self.touch_part(part, node);
+            self.open(graph, part, node);
             self.remove_end(end);
             self.remove(junction);
             graph.nodes[node].part = part;
@@ -151,7 +151,7 @@ impl Parts {
             };
             done[side] += 1;
             for &end in self.vertices[vertex].ends.iter().filter(|&&end| end != via) {
-                found[side].push((self.ends[end].piece ^ self.ends[end].junction ^ vertex, end));
+                found[side].push((self.across(end, vertex), end));
             }
         }
     }

@@ -9,6 +9,7 @@ mod order;
 use crate::batches::{in_batches, try_in_batches};
 use crate::bodies::is_tame;
 use crate::graph::Graph;
+use crate::parts::Parts;
 use crate::slab::NONE;
 use crate::tree::{Member, Tree};
 use crate::{Attr, Con, Priority, RelationId, Solver};
@@ -54,15 +55,15 @@ impl Solver {
         let count = self.graph.constraints.len();
         let chosen = (0..count).filter(|&constraint| left_out.binary_search(&Con(constraint)).is_err());
         self.graph.nodes.shrink_to_fit();
-        let Some((parts, roots)) = divide::divide(&mut self.graph, chosen.clone()) else { return false };
+        let Some((mut parts, roots)) = divide::divide(&mut self.graph, chosen.clone()) else { return false };
         let Some(order) = order::order(&self.graph, &parts, &roots, chosen.clone()) else { return false };
         let mut joins = 0;
         let attached = try_in_batches(chosen, |constraint| {
             joins += usize::from(self.could_be_rigid(constraint));
-            attach(&mut self.graph, constraint).then_some(()).ok_or(constraint)
+            attach(&mut self.graph, &mut parts, constraint).then_some(()).ok_or(constraint)
         });
         if let Err(last) = attached {
-            (0..=last).rev().for_each(|constraint| take_back(&mut self.graph, constraint));
+            (0..=last).rev().for_each(|constraint| take_back(&mut self.graph, &mut parts, constraint));
             return false;
         }
         self.groups.start_with(parts, &order);
@@ -91,7 +92,7 @@ impl Solver {
     }
 
     fn solve_tree(&mut self, root: u32, tree: &mut Tree) {
-        self.groups.parts.weigh(&self.graph, self.graph.nodes[root].part, root, tree);
+        self.groups.parts.weigh(&self.graph, self.graph.nodes[root].part, root, &[], tree);
         tree.choose_takers();
         let Tree { members, branches } = &*tree;
         // Each source holds its wish already. Flow runs up the tree as far as it does, and then only down.
@@ -128,17 +129,19 @@ impl Solver {
 
 /// Attaches a constraint that makes no cycle, and locks what it locks. Returns `false` if it conflicts.
 #[inline]
-fn attach(graph: &mut Graph, constraint: u32) -> bool {
+fn attach(graph: &mut Graph, parts: &mut Parts, constraint: u32) -> bool {
     (0..graph.constraints[constraint].terms).for_each(|_| graph.attach_term(constraint));
     if graph.constraints[constraint].adjustable == 1 {
         let follower = graph.node(constraint, 0);
         graph.nodes[follower].up = constraint;
     }
-    graph.lock(constraint)
+    parts.lock(graph, constraint)
 }
 
-fn take_back(graph: &mut Graph, constraint: u32) {
-    graph.unlock(constraint);
+fn take_back(graph: &mut Graph, parts: &mut Parts, constraint: u32) {
+    if graph.constraints[constraint].attached != 0 {
+        parts.unlock(graph, constraint);
+    }
     (0..graph.constraints[constraint].attached).for_each(|_| graph.detach_term(constraint));
     let follower = graph.node(constraint, 0);
     graph.nodes[follower].up = NONE;

@@ -128,7 +128,8 @@ impl Knot {
         std::iter::once(datum).chain(shapes).chain((1..self.size()).map(|node| self.constraint(node)))
     }
 
-    pub(super) fn size(&self) -> usize {
+    /// How many nodes it has.
+    pub fn size(&self) -> usize {
         self.nodes.len()
     }
 
@@ -141,7 +142,8 @@ impl Knot {
         format!("K{}_{}", self.index, node / 2)
     }
 
-    pub(super) fn attribute(&self, node: usize) -> String {
+    /// A node's attribute.
+    pub fn attribute(&self, node: usize) -> String {
         format!("{}.{}", self.shape(node), ["x", "y"][node % 2])
     }
 
@@ -154,13 +156,13 @@ impl Knot {
     }
 
     /// The nearest node at or above this one that no formula computes.
-    pub(super) fn handle(&self, node: usize) -> usize {
+    pub fn handle(&self, node: usize) -> usize {
         let mut above = std::iter::successors(Some(node), |&node| Some(self.nodes[node].parent));
         above.find(|&node| !self.nodes[node].kind.is_formula()).expect("the first node is free")
     }
 
     /// The constraint by which a node hangs on its parent, as in a layout file.
-    pub(super) fn constraint(&self, node: usize) -> Value {
+    pub fn constraint(&self, node: usize) -> Value {
         let Link { parent, kind, is_magnified } = self.nodes[node];
         let (b, a, datum) = (self.attribute(node), self.attribute(parent), self.datum());
         let (b_mm, a_mm) = (self.place_mm(node), self.place_mm(parent));
@@ -194,7 +196,8 @@ impl Knot {
         line
     }
 
-    pub(super) fn constraint_id(&self, node: usize) -> String {
+    /// That constraint's id.
+    pub fn constraint_id(&self, node: usize) -> String {
         format!("k{}_{node}", self.index)
     }
 }

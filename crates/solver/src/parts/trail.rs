@@ -1,0 +1,99 @@
+//! Paths through a group, of which only the constraints that someone wants are listed.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use super::Parts;
+use crate::graph::Graph;
+use crate::slab::NONE;
+use crate::tree::Tree;
+use crate::{Naming, Priority};
+
+/// Some constraints.
+#[derive(Default)]
+pub(crate) struct Trail {
+    pub named: Vec<u32>,
+    /// Parts that are crossed from one end to the other, by their newest definitions.
+    crossed: BinaryHeap<(Priority, u32)>,
+    /// How many constraints that takes.
+    pub unnamed: usize,
+    tree: Tree,
+}
+
+impl Trail {
+    pub fn len(&self) -> usize {
+        self.named.len() + self.unnamed
+    }
+
+    /// Adds the path between two nodes of a part.
+    pub(super) fn add_stretch(&mut self, parts: &Parts, graph: &Graph, part: u32, nodes: [u32; 2]) {
+        let is_end = |&end: &u32| nodes.contains(&parts.ends[end].node);
+        match parts.vertex(part).map(|piece| &parts.vertices[piece]) {
+            Some(piece) if piece.length > 0 && piece.ends.iter().all(is_end) => {
+                self.crossed.push((piece.newest, part));
+                self.unnamed += usize::from(piece.length);
+            }
+            _ => self.name(parts, graph, part, nodes),
+        }
+    }
+
+    fn name(&mut self, parts: &Parts, graph: &Graph, part: u32, nodes: [u32; 2]) {
+        parts.hang(graph, part, nodes[0], &mut self.tree);
+        let last = self.tree.members.iter().position(|member| member.node == nodes[1]);
+        self.named.extend(self.tree.path([0, last.expect("it is in the part")]));
+    }
+
+    /// Names at least the constraints that are asked for.
+    pub fn name_newest(&mut self, parts: &Parts, graph: &Graph, naming: Naming) {
+        let (mut newest, mut ranked) = (BinaryHeap::new(), 0);
+        while let Some(&(bound, part)) = self.crossed.peek() {
+            if bound < naming.since {
+                for &constraint in &self.named[std::mem::replace(&mut ranked, self.named.len())..] {
+                    newest.push(Reverse(graph.priority(constraint)));
+                    if newest.len() > naming.newest {
+                        newest.pop();
+                    }
+                }
+                if newest.len() == naming.newest && newest.peek().is_none_or(|oldest| oldest.0 > bound) {
+                    return;
+                }
+            }
+            self.crossed.pop();
+            let before = self.named.len();
+            self.name(parts, graph, part, [0, 1].map(|side| parts.ends[parts.ends_of(part)[side]].node));
+            self.unnamed -= self.named.len() - before;
+        }
+    }
+}
+
+impl Parts {
+    /// The path between two nodes of one group.
+    pub fn trace_path(&self, graph: &Graph, nodes: [u32; 2]) -> Trail {
+        let mut trail = Trail::default();
+        let parts = nodes.map(|node| graph.nodes[node].part);
+        let [Some(start), Some(goal)] = parts.map(|part| self.vertex(part)) else {
+            trail.add_stretch(self, graph, parts[0], nodes);
+            return trail;
+        };
+        // Each vertex reached, the end that led to it, and the index of the vertex before.
+        let (mut reached, mut at) = (vec![(start, NONE, 0)], 0);
+        while reached[at].0 != goal {
+            let (vertex, via, _) = reached[at];
+            let onward = self.vertices[vertex].ends.iter().filter(|&&end| end != via);
+            reached.extend(onward.map(|&end| (self.across(end, vertex), end, at)));
+            at += 1;
+        }
+        let mut last = nodes[1];
+        loop {
+            let (vertex, via, before) = reached[at];
+            let first = if via == NONE { nodes[0] } else { self.ends[via].node };
+            if first != last {
+                trail.add_stretch(self, graph, self.vertices[vertex].part, [last, first]);
+            }
+            if via == NONE {
+                return trail;
+            }
+            (last, at) = (first, before);
+        }
+    }
+}
