@@ -1,9 +1,39 @@
 //! Giving bodies the entries and drivers that the plan has chosen, and telling evaluation what that changes.
 
-use crate::Solver;
-use crate::bodies::reroot;
+use crate::bodies::{Bodies, reroot};
+use crate::graph::Graph;
 use crate::parts::Link;
 use crate::slab::NONE;
+use crate::{Relation, Slab, Solver};
+
+/// Has a link compute its node on one side in place of the other. If it rounds alike both ways, it still holds.
+#[inline(always)]
+fn turn(
+    graph: &mut Graph,
+    bodies: &mut Bodies,
+    relations: &Slab<Option<Relation>>,
+    link: &Link,
+    side: usize,
+) {
+    let (node, stored) = (link.nodes[side], &mut graph.constraints[link.constraint]);
+    stored.output = link.terms[side];
+    let [handle, left] = [node, link.nodes[1 - side]].map(|node| graph.nodes[node].body);
+    let body = &mut bodies.slab[handle];
+    let former = body.driver;
+    (body.entry, body.driver) = (node, link.constraint);
+    if let Some(slot) = body.slot().filter(|_| !body.wild) {
+        return bodies.pages.turn(slot, link.constraint, former, bodies.slab[left].slot());
+    }
+    bodies.pages.rewire(link.constraint);
+    let coefficients = relations[stored.relation()].as_ref().and_then(Relation::coefficients);
+    let sizes = coefficients.map(|all| link.terms.map(|it| all[usize::from(it)].abs()));
+    let holds = link.terms[0] != link.terms[1]
+        && sizes.is_some_and(|sizes| sizes[0] == sizes[1])
+        && [handle, left].iter().all(|&body| !bodies.slab[body].wild);
+    if !holds {
+        bodies.mark_dirty(handle);
+    }
+}
 
 impl Solver {
     #[inline]
@@ -22,36 +52,14 @@ impl Solver {
         if (body.entry, body.driver) != (node, constraint) {
             let terms = [self.graph.constraints[constraint].output, self.graph.index_of(constraint, node)];
             let nodes = [self.graph.node(constraint, terms[0].into()), node];
-            self.turn(Link { constraint, nodes, terms }, 1);
+            turn(&mut self.graph, &mut self.bodies, &self.relations, &Link { constraint, nodes, terms }, 1);
         }
     }
 
     /// Turns round every link of the bypass at an end.
     pub(crate) fn turn_spine(&mut self, end: u32) {
-        for index in 0..self.groups.parts.spine(end).0.len() {
-            let (spine, side) = self.groups.parts.spine(end);
-            self.turn(spine[index], side);
-        }
-    }
-
-    /// Has a link compute its node on one side in place of the other. If it rounds alike both ways, it still holds.
-    #[inline]
-    fn turn(&mut self, link: Link, side: usize) {
-        let bodies = link.nodes.map(|node| self.graph.nodes[node].body);
-        let stored = &mut self.graph.constraints[link.constraint];
-        stored.output = link.terms[side];
-        let relation = stored.relation();
-        let sizes =
-            self.relation(relation).coefficients().map(|all| link.terms.map(|it| all[usize::from(it)].abs()));
-        let holds = link.terms[0] != link.terms[1]
-            && sizes.is_some_and(|sizes| sizes[0] == sizes[1])
-            && bodies.iter().all(|&body| !self.bodies.slab[body].wild);
-        let body = &mut self.bodies.slab[bodies[side]];
-        (body.entry, body.driver) = (link.nodes[side], link.constraint);
-        self.bodies.pages.rewire(link.constraint);
-        if !holds {
-            self.bodies.mark_dirty(bodies[side]);
-        }
+        let (spine, side) = self.groups.parts.spine(end);
+        spine.iter().for_each(|link| turn(&mut self.graph, &mut self.bodies, &self.relations, link, side));
     }
 
     /// The node that a constraint computes. If it is rigid, its body is left rooted at its entry.

@@ -1,6 +1,5 @@
 //! Which bodies are on pages: those that a large ripple has gone through, until they have long stood still.
 
-use super::line::Line;
 use super::page::{Page, Seat};
 use super::{PAGE_SLOTS, seats};
 use crate::Solver;
@@ -62,12 +61,12 @@ impl Solver {
             (pages.made, pages.count) = (pages.made + 1, pages.count + 1);
             *handle = pages.slab.insert(Page::new(pages.made, FILLED_SEATS));
             pages.slots.resize((pages.slab.slots() * PAGE_SLOTS) as usize, 0);
+            pages.is_scheduled.resize(pages.slab.slots() as usize, false);
         }
         let page = &mut pages.slab[*handle];
         let slot = *handle * PAGE_SLOTS + page.seats.len() as u32;
         page.occupied |= 1 << page.seats.len();
-        page.seats.push(Seat { body, nodes: 0 });
-        page.lines.push(Line::Lost);
+        page.seats.push(Seat { body, nodes: 0, former_driver: NONE });
         pages.slots[slot as usize] = 0;
         pages.make_stale(slot);
         self.bodies.slab[body].set_slot(slot);

@@ -198,7 +198,7 @@ impl Lines<'_> {
         }
         self.narrow(&mut value, 2)?;
         let (last, _) = operands([value.shares.first(), value.shares.get(1)], value.constant)?;
-        let line = if divides { Line::Sum(last) } else { Line::quotient(last, divisor) };
+        let line = if divides { Line::Sum(last) } else { Line::quotient(last, divisor)? };
         let length = self.span().length;
         if length == 0 {
             return Some(line);

@@ -24,14 +24,6 @@ pub(super) struct Operands {
     pub constant: i64,
 }
 
-impl Operands {
-    #[inline(always)]
-    fn sides(&self, first: i64, slots: &[Cell<i64>]) -> (i64, i64) {
-        let second = slots[self.slots[1] as usize].get();
-        (first * i64::from(self.factors[0]) + self.constant, second * i64::from(self.factors[1]))
-    }
-}
-
 /// What lines need besides the slots.
 pub(super) struct Context<'a> {
     pub relations: &'a Slab<Option<Relation>>,
@@ -78,16 +70,20 @@ impl Line {
     /// A sum `n` over `d` is worked out as `(4n + 2) / 4d`. That is at least `1 / 2d` from any whole number, and the
     /// reciprocal's error over 62 bits is less. So the result is exact, whatever the sign.
     #[inline]
-    pub fn quotient(operands: Operands, divisor: i64) -> Self {
-        let shift = divisor.ilog2();
+    pub fn quotient(sum: Operands, divisor: i64) -> Option<Self> {
+        let factors = [sum.factors[0].checked_mul(4)?, sum.factors[1].checked_mul(4)?];
+        let (operands, shift) =
+            (Operands { factors, constant: 4 * sum.constant + 2, ..sum }, divisor.ilog2());
         let reciprocal = ((1u128 << (62 + shift)) / divisor as u128) as i64;
-        Self::Quotient { operands, reciprocal, shift: shift as u8 }
+        Some(Self::Quotient { operands, reciprocal, shift: shift as u8 })
     }
 
-    /// Its result, given a way to read its first slot, if it is one of the first four kinds.
+    /// Its result, given ways to read its two slots, if it is one of the first four kinds.
     #[inline(always)]
-    pub fn run(&self, slots: &[Cell<i64>], first: impl Fn(u32) -> i64) -> Option<i64> {
-        let sides = |operands: &Operands| operands.sides(first(operands.slots[0]), slots);
+    pub fn run(&self, first: impl Fn(u32) -> i64, second: impl Fn(u32) -> i64) -> Option<i64> {
+        let sides = |&Operands { slots, factors, constant }| {
+            (first(slots[0]) * i64::from(factors[0]) + constant, second(slots[1]) * i64::from(factors[1]))
+        };
         // Tests in turn are cheaper than a jump through a table.
         if let Self::Sum(operands) = self {
             let (left, right) = sides(operands);
@@ -95,9 +91,7 @@ impl Line {
         }
         if let Self::Quotient { operands, reciprocal, shift } = self {
             let (left, right) = sides(operands);
-            return Some(
-                ((i128::from(4 * (left + right) + 2) * i128::from(*reciprocal)) >> 64) as i64 >> shift,
-            );
+            return Some(((i128::from(left + right) * i128::from(*reciprocal)) >> 64) as i64 >> shift);
         }
         let (Self::Max(operands, constant) | Self::Min(operands, constant)) = self else { return None };
         let (left, right) = sides(operands);
@@ -107,7 +101,8 @@ impl Line {
     /// Its result, if it is one of the other kinds and has one.
     #[inline(never)]
     pub fn run_further(&self, further: &[Self], slots: &[Cell<i64>], context: &mut Context) -> Option<i64> {
-        let run = |line: &Self| line.run(slots, |slot| slots[slot as usize].get());
+        let read = |slot| slots[slot as usize].get();
+        let run = |line: &Self| line.run(read, read);
         match *self {
             Self::Several(span) => {
                 let mut lines = span.of(further).iter().zip(&slots[Self::SCRATCH as usize..]);
@@ -171,7 +166,7 @@ mod tests {
             let near = random.random_range(-MOST_SUM..MOST_SUM) >> random.random_range(0..3);
             for constant in [near, near / divisor * divisor, near / divisor * divisor - 1] {
                 let line = Line::quotient(Operands { constant, ..Operands::default() }, divisor);
-                assert_eq!(line.run(&[Cell::new(0)], |_| 0), Some(constant.div_euclid(divisor)));
+                assert_eq!(line.unwrap().run(|_| 0, |_| 0), Some(constant.div_euclid(divisor)));
             }
         }
     }

@@ -13,6 +13,7 @@
 mod admit;
 mod compile;
 mod line;
+mod listing;
 mod page;
 mod run;
 
@@ -29,6 +30,8 @@ const PAGE_SLOTS: u32 = u64::BITS;
 pub(crate) struct Pages {
     pub slots: Vec<i64>,
     slab: Slab<Page>,
+    /// By page: it is on the agenda. A page may have many readers, and this keeps them out of the cache.
+    is_scheduled: Vec<bool>,
     /// Pages that must run, and are not yet on the agenda as they now are.
     woken: Vec<u32>,
     /// Pages that have lost their last body in the solve in progress.
@@ -46,10 +49,10 @@ pub(crate) struct Pages {
 
 impl Default for Pages {
     fn default() -> Self {
-        let (mut slab, woken, emptied, rewired) = Default::default();
+        let (mut slab, is_scheduled, woken, emptied, rewired) = Default::default();
         Slab::insert(&mut slab, Page::default());
         let slots = vec![0; PAGE_SLOTS as usize];
-        Self { slots, slab, woken, emptied, rewired, epoch: 1, solves: 0, made: 0, count: 0 }
+        Self { slots, slab, is_scheduled, woken, emptied, rewired, epoch: 1, solves: 0, made: 0, count: 0 }
     }
 }
 
@@ -88,6 +91,22 @@ impl Pages {
     pub fn make_stale(&mut self, slot: u32) {
         let (page, seat) = locate(slot);
         self.wake(page).stale |= seat;
+    }
+
+    /// Notes that a link computes the body in a slot, in place of its `former` driver. `left` is the slot of the
+    /// body that the link computed before.
+    #[inline]
+    pub fn turn(&mut self, slot: u32, link: u32, former: u32, left: Option<u32>) {
+        let (handle, seat) = locate(slot);
+        let page = self.wake(handle);
+        let is_back =
+            std::mem::replace(&mut page.seats[(slot % PAGE_SLOTS) as usize].former_driver, former) == link;
+        // While the link's line was on this page, any change to it would have cost the page its former listing.
+        if is_back && left.is_some_and(|left| left != slot && locate(left).0 == handle) {
+            page.returned |= seat;
+        }
+        page.stale |= page.turned & seat;
+        page.turned |= seat;
     }
 
     #[inline]

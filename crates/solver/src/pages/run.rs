@@ -84,7 +84,7 @@ impl Solver {
         }
         while let Some(handle) = self.bodies.pages.woken.pop() {
             let page = &self.bodies.pages.slab[handle];
-            if page.stale | page.vacated != 0 {
+            if page.stale | page.turned | page.vacated != 0 {
                 self.refresh(handle);
             }
             self.bodies.pages.slab[handle].is_woken = false;
@@ -94,8 +94,8 @@ impl Solver {
 
     #[inline]
     fn schedule_page(&mut self, handle: u32, agenda: &mut Agenda) {
-        let (solves, page) = (self.bodies.pages.solves, &mut self.bodies.pages.slab[handle]);
-        if page.occupied != 0 && !std::mem::replace(&mut page.is_scheduled, true) {
+        if !std::mem::replace(&mut self.bodies.pages.is_scheduled[handle as usize], true) {
+            let (solves, page) = (self.bodies.pages.solves, &self.bodies.pages.slab[handle]);
             let place = if page.rises && page.runs.0 != solves { -1 } else { 1 } * page.number as i64;
             agenda.turns.push(Reverse(Turn { group_order: self.group_order(handle), place, page: handle }));
         }
@@ -115,36 +115,39 @@ impl Solver {
 
     fn refresh(&mut self, handle: u32) {
         let pages = &mut self.bodies.pages;
-        let vacated = std::mem::take(&mut pages.slab[handle].vacated);
+        let vacated = pages.slab[handle].vacated;
         if vacated != 0 {
             let readers = pages.slab[handle].readers.clone();
             for (reader, _) in readers.into_iter().filter(|it| it.1 & vacated != 0).chain([(handle, 0)]) {
                 let page = pages.wake(reader);
-                page.stale |= page.reading(handle, vacated);
+                page.stale |= page.listing.reading(handle, vacated);
             }
             pages.emptied.extend((pages.slab[handle].occupied == 0).then_some(handle));
         }
-        let mut is_sorted = vacated == 0;
-        let page = &mut pages.slab[handle];
-        let (stale, mut further) = (std::mem::take(&mut page.stale), std::mem::take(&mut page.further));
-        for seat in seats(stale & page.occupied) {
+        let outdated = pages.slab[handle].take_outdated();
+        let mut further = std::mem::take(&mut pages.slab[handle].listing.further);
+        for seat in seats(outdated) {
             let body = self.bodies.pages.slab[handle].seats[seat].body;
             let (line, nodes) = (self.compile(body, &mut further), self.bodies.nodes_moved_by(body));
             let page = &mut self.bodies.pages.slab[handle];
-            is_sorted &= line.own_slots().is_some() && line.own_slots() == page.lines[seat].own_slots();
-            (page.lines[seat], page.seats[seat].nodes) = (line, nodes as u32);
+            page.listing.set(seat, line);
+            page.seats[seat].nodes = nodes as u32;
             page.heavy |= u64::from(nodes > 1) << seat;
         }
-        self.bodies.pages.slab[handle].further = further;
-        if !is_sorted {
-            self.sort_page(handle);
+        let page = &mut self.bodies.pages.slab[handle];
+        page.listing.further = further;
+        if !page.listing.is_sorted {
+            page.listing.sort(handle, page.occupied);
+        }
+        if page.inputs != page.listing.inputs {
+            self.tell_inputs(handle);
         }
     }
 
-    /// Sorts a page, and tells the pages that it reads or has stopped reading.
-    fn sort_page(&mut self, handle: u32) {
+    /// Tells the pages that a page now reads, or has stopped reading.
+    fn tell_inputs(&mut self, handle: u32) {
         let slab = &mut self.bodies.pages.slab;
-        let (old, new) = (std::mem::take(&mut slab[handle].inputs), slab[handle].sort(handle));
+        let (old, new) = (std::mem::take(&mut slab[handle].inputs), slab[handle].listing.inputs.clone());
         for &(input, _) in old.iter().filter(|input| !new.contains(input)) {
             let place = slab[input].readers.iter().rposition(|reader| reader.0 == handle);
             slab[input].readers.swap_remove(place.expect("each input knows its reader"));
@@ -163,11 +166,11 @@ impl Solver {
     pub(crate) fn take_turn(&mut self, Turn { page: handle, .. }: Turn, agenda: &mut Agenda) {
         let pages = &mut self.bodies.pages;
         let page = &mut pages.slab[handle];
-        page.is_scheduled = false;
+        pages.is_scheduled[handle as usize] = false;
         page.runs =
             (pages.solves, if page.runs.0 == pages.solves { page.runs.1.saturating_add(1) } else { 1 });
         let context = &mut Context { relations: &self.relations, texts: &mut self.texts };
-        let (changed, has_finished) = page.run(handle, &mut pages.slots, context);
+        let (changed, has_finished) = page.listing.run(handle, page.occupied, &mut pages.slots, context);
         let may_stay = has_finished && page.runs.1 < MOST_RUNS;
         if changed != 0 {
             self.changed += page.nodes(changed);
@@ -183,12 +186,9 @@ impl Solver {
 
     #[inline]
     fn follow_page(&mut self, handle: u32, changed: u64, agenda: &mut Agenda) {
-        for index in 0..self.bodies.pages.slab[handle].readers.len() {
-            let (reader, read) = self.bodies.pages.slab[handle].readers[index];
-            if read & changed != 0 {
-                self.schedule_page(reader, agenda);
-            }
-        }
+        let readers = std::mem::take(&mut self.bodies.pages.slab[handle].readers);
+        readers.iter().filter(|it| it.1 & changed != 0).for_each(|it| self.schedule_page(it.0, agenda));
+        self.bodies.pages.slab[handle].readers = readers;
         let mut is_untidy = false;
         for &(exit, _) in self.bodies.pages.slab[handle].exits.iter().filter(|it| changed >> it.1 & 1 != 0) {
             if self.graph.constraints[exit].attached != 0 && self.slot_of_line(exit).is_none() {
