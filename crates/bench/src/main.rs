@@ -15,7 +15,7 @@ use hdrhistogram::Histogram;
 use loft_bench::sites::{self, Item, Played};
 use loft_bench::{IMPORTER, accept};
 use loft_formats::{read_layout, write_layout};
-use loft_layout::{Layout, Request, Writer};
+use loft_layout::{Layout, Request, SLICES, Writer};
 
 #[global_allocator]
 static HEAP: peak_alloc::PeakAlloc = peak_alloc::PeakAlloc;
@@ -97,6 +97,9 @@ fn main() -> Result<()> {
             .record(elapsed_ns)?;
     }
     println!("heap_growth_mb {:.1}", (HEAP.current_usage() as f64 - before as f64) / 1e6);
+    timed("all_slice_digests", || {
+        (0..SLICES).for_each(|slice| _ = std::hint::black_box(second.digest_of(Some(slice))))
+    });
     let mut third = Layout::load(&snapshot)?;
     let start = Instant::now();
     for batch in edits.chunks(BATCH_EDITS) {

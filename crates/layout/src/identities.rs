@@ -4,7 +4,9 @@
 //! found by bisection with no index. Any other is a *stray*, and is in a hash table. Identities are not stored: the
 //! methods ask for them by slot.
 
-use fixedbitset::FixedBitSet;
+use std::ops::Range;
+
+use fixedbitset::{Block, FixedBitSet};
 use hashbrown::HashTable;
 use loft_solver::neighbourly_hash;
 
@@ -13,6 +15,9 @@ use crate::edit::PARTS_PER_OP;
 
 /// Debug builds use a low number, so that tests on small layouts have many blocks.
 const BLOCK_SLOTS: usize = if cfg!(debug_assertions) { 2 } else { 32 };
+
+/// How much of the set of slots in place is passed over at once, in looking for a place in the order.
+const LEAP_WORDS: usize = 8;
 
 #[inline]
 fn hash_of(id: Id) -> u64 {
@@ -96,19 +101,42 @@ impl<const HASH_ALL: bool> Identities<HASH_ALL> {
         self.in_place.ones().map(|slot| slot as u32).chain(self.strays())
     }
 
-    pub fn in_order(&self, id_of: impl Fn(u32) -> Id) -> Vec<u32> {
+    /// The slots at these places in the order of identity.
+    pub fn stretch(&self, places: Range<usize>, id_of: impl Fn(u32) -> Id) -> Vec<u32> {
         let mut strays: Vec<_> = self.strays().map(|slot| (id_of(slot), slot)).collect();
         strays.sort_unstable();
-        let (mut strays, mut slots) = (strays.into_iter().peekable(), Vec::with_capacity(self.len));
-        for slot in self.in_place.ones().map(|slot| slot as u32) {
-            while let Some((_, stray)) = strays.next_if(|&(id, _)| id < self.last && id < id_of(slot)) {
-                slots.push(stray);
+        // It starts at the last word of the set before which there are too few.
+        let words = self.in_place.as_slice();
+        let (mut first_word, mut first_stray, mut place, mut placed) = (0, 0, 0, 0);
+        for (leap, words) in words.chunks(LEAP_WORDS).enumerate() {
+            if let Some(slot) = ones(words, leap * LEAP_WORDS).next() {
+                let earlier = strays.partition_point(|&(id, _)| id < id_of(slot));
+                if placed + earlier > places.start {
+                    break;
+                }
+                (first_word, first_stray, place) = (leap * LEAP_WORDS, earlier, placed + earlier);
             }
-            slots.push(slot);
+            placed += words.iter().map(|word| word.count_ones() as usize).sum::<usize>();
         }
-        slots.extend(strays.map(|(_, slot)| slot));
+        let (mut strays, mut in_place) =
+            (strays[first_stray..].iter().peekable(), ones(&words[first_word..], first_word).peekable());
+        let in_order = std::iter::from_fn(|| {
+            let goes_first =
+                |&&(id, _): &&_| in_place.peek().is_none_or(|&slot| id < self.last && id < id_of(slot));
+            strays.next_if(goes_first).map(|&(_, slot)| slot).or_else(|| in_place.next())
+        });
+        let mut slots = Vec::with_capacity(places.len());
+        slots.extend(in_order.skip(places.start - place).take(places.len()));
         slots
     }
+}
+
+/// The members of a set, given its words from `first_word` on.
+fn ones(words: &[Block], first_word: usize) -> impl Iterator<Item = u32> {
+    words.iter().zip(first_word as u32..).flat_map(|(&word, index)| {
+        let rests = std::iter::successors(Some(word), |rest| Some(rest & rest.wrapping_sub(1)));
+        rests.take_while(|&rest| rest != 0).map(move |rest| index * Block::BITS + rest.trailing_zeros())
+    })
 }
 
 #[cfg(test)]
@@ -136,8 +164,28 @@ mod tests {
                 ids.iter().zip(0..).filter_map(|(id, slot)| Some(((*id)?, slot))).collect();
             live.sort_unstable();
             assert!(live.iter().all(|&(id, slot)| index.find(id, |slot| id_of(&ids, slot)) == Some(slot)));
-            assert!(live.iter().map(|entry| entry.1).eq(index.in_order(|slot| id_of(&ids, slot))));
+            assert!(
+                live.iter().map(|entry| entry.1).eq(index.stretch(0..live.len(), |slot| id_of(&ids, slot)))
+            );
             assert_eq!((index.len(), index.slots().count()), (live.len(), live.len()));
+        }
+    }
+
+    #[test]
+    fn a_stretch_of_many_slots_is_that_part_of_their_order() {
+        let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        let time = |slot| if slot > 4_000 && random.random() { random.random_range(0..6_000) } else { slot };
+        let ids: Vec<Id> =
+            (1..5_000).map(time).zip(1..).map(|(time, writer)| Id::new(time, writer, 0)).collect();
+        let (mut index, id_of) = (Identities::<false>::default(), |slot: u32| ids[slot as usize]);
+        let (mut live, gone): (Vec<u32>, Vec<u32>) =
+            (0..ids.len() as u32).partition(|slot| slot % 7 != 0 && !(1_000..2_200).contains(slot));
+        (0..ids.len() as u32).for_each(|slot| index.insert(slot, id_of));
+        gone.into_iter().for_each(|slot| index.remove(slot, id_of(slot)));
+        live.sort_by_key(|&slot| id_of(slot));
+        for start in 0..live.len() {
+            let places = start..live.len().min(start + 9);
+            assert_eq!(index.stretch(places.clone(), id_of), live[places]);
         }
     }
 

@@ -4,6 +4,7 @@
 //! The registry does not store identities: its methods ask for them by slot.
 
 use std::borrow::Cow;
+use std::ops::Range;
 
 use loft_solver::Arena;
 
@@ -91,6 +92,11 @@ impl<const HASH_ALL: bool> Registry<HASH_ALL> {
 
     /// Every live slot, in order of identity.
     pub fn in_order(&self, id_of: impl Fn(u32) -> Id) -> Vec<u32> {
-        self.by_id.in_order(id_of)
+        self.stretch(0..self.len(), id_of)
+    }
+
+    /// Those at some places in that order.
+    pub fn stretch(&self, places: Range<usize>, id_of: impl Fn(u32) -> Id) -> Vec<u32> {
+        self.by_id.stretch(places, id_of)
     }
 }
