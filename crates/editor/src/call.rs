@@ -250,9 +250,7 @@ impl Editor {
             Op::Constrain { recipe, gap } => json!(self.constrain(host, recipe, &gap)),
             Op::Define { eq } => json!(self.define(host, &eq)),
             Op::SetGap { constraint, typed } => json!(self.set_gap(host, &constraint, &typed)),
-            Op::Remove { constraint } => {
-                json!(self.commit(host, "Remove constraint", &Request::Remove { constraint }))
-            }
+            Op::Remove { constraint } => json!(self.remove(host, constraint)),
             Op::RemoveCheck { check } => {
                 json!(self.commit(host, "Remove check", &Request::Uncheck { check }))
             }

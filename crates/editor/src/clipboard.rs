@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use loft_layout::{Layout, Request, Value, attributes_in, rename_shapes, shift_equation};
+use loft_layout::{Field, Layout, Request, Value, attributes_in, rename_shapes, shift_equation};
 use rustc_hash::FxHashMap;
 
 use crate::explain::Problem;
@@ -107,6 +107,16 @@ impl Editor {
                 }
                 _ => {}
             }
+        }
+        for request in &mut requests {
+            let Request::Create { values, .. } = request else { continue };
+            // A copy is on the copy of what its original is on, or else on nothing.
+            values.retain_mut(|(field, value)| match value {
+                Value::Text(host) if Field::MOUNTS.contains(&&**field) => {
+                    renamed.get(&**host).map(|copy| host.clone_from(copy)).is_some()
+                }
+                _ => true,
+            });
         }
         if names.len() > MAX_SELECTED {
             let message = format!("at most {} can be pasted at once", count(MAX_SELECTED, "shape"));

@@ -9,7 +9,7 @@ use crate::history::definition_of;
 use crate::length::{is_plainly_a_length, parse_equation, parse_length};
 use crate::recipes::Recipe;
 use crate::selection::Mode;
-use crate::ties::Tie;
+use crate::ties::{Tie, mounts_on};
 use crate::{Editor, Host};
 
 /// The writes that widen a text about its centre to hold a label, unless that would move anything else.
@@ -115,9 +115,21 @@ impl Editor {
 
     pub(crate) fn delete(&mut self, host: &mut impl Host) -> bool {
         let shapes = self.selection.shapes(host.layout());
-        let requests: Vec<_> =
-            shapes.iter().map(|shape| Request::Delete { shape: shape.name().into() }).collect();
+        let going = |shape: ShapeView| self.selection.contains(shape.slot());
+        let tied = shapes.iter().flat_map(|shape| shape.constraints()).flat_map(|tie| tie.terms());
+        let mounts = mounts_on(host.layout(), tied.map(|term| term.shape()).filter(|&it| !going(it)), going);
+        let deletions = shapes.iter().map(|shape| Request::Delete { shape: shape.name().into() });
+        let requests: Vec<_> = mounts.into_iter().chain(deletions).collect();
         !requests.is_empty() && self.commit(host, "Delete", &Request::Batch(requests))
+    }
+
+    pub(crate) fn remove(&mut self, host: &mut impl Host, constraint: String) -> bool {
+        let terms = host.layout().constraint(&constraint).into_iter().flat_map(|it| it.terms());
+        let tied: Vec<_> = terms.map(|term| term.shape()).collect();
+        let is_tied = |shape: ShapeView| tied.iter().any(|it| it.slot() == shape.slot());
+        let mounts = mounts_on(host.layout(), tied.iter().copied(), is_tied);
+        let requests = mounts.into_iter().chain([Request::Remove { constraint }]).collect();
+        self.commit(host, "Remove constraint", &Request::Batch(requests))
     }
 
     pub(crate) fn define(&mut self, host: &mut impl Host, eq: &str) -> bool {

@@ -1,6 +1,8 @@
 //! Constraints and checks that the editor writes for the user.
 
-use loft_layout::{Layout, Reason, Request, ShapeView, Value, attribute_name, attributes_in, format_mm};
+use loft_layout::{
+    Field, Layout, Reason, Request, ShapeView, Value, attribute_name, attributes_in, format_mm,
+};
 use rustc_hash::FxHashSet;
 
 use crate::explain::Problem;
@@ -17,6 +19,8 @@ pub struct Tie {
     pub adjust: Option<String>,
     /// An offset that it reads, and must be given first.
     pub offset: Option<(String, i64)>,
+    /// The mounts that say what it puts an end or a fitting on, each with that shape's id.
+    pub mounts: Vec<(String, String)>,
     /// Its two sides and their gap, if it is just that. Otherwise it may be taken to move its follower.
     pub sides: Option<(String, String, i64)>,
     /// It is known to hold already.
@@ -46,6 +50,18 @@ impl Tie {
     /// The same tie of piping, with a check beside it.
     pub fn watched(self) -> Self {
         Self { watch: rules::watching(&self.eq), ..self }
+    }
+
+    /// The same tie, which puts the start or the end of a pipe on a shape.
+    pub fn joining(mut self, pipe: &str, last: bool, host: &str) -> Self {
+        self.mounts.push((attribute_name(pipe, Field::MOUNTS[usize::from(last)]), host.into()));
+        self
+    }
+
+    /// The same tie, which puts a fitting on a pipe.
+    pub fn seating(mut self, fitting: &str, pipe: &str) -> Self {
+        self.mounts.push((attribute_name(fitting, Field::MOUNTS[2]), pipe.into()));
+        self
     }
 
     pub fn one_way(self, adjust: String) -> Self {
@@ -91,6 +107,27 @@ pub fn square_check(pipe: ShapeView, across: Axis) -> Option<Tie> {
     (!is_held).then(|| Tie::check(Rule::Square.text(across, &[&pipe.name()])))
 }
 
+/// The write that notes what some shapes' ends and seats are on, before they lose their hold on the shapes that are
+/// `going`. Imported piping has no mounts until then, and would be left open in silence.
+pub fn mounts_on<'a>(
+    layout: &'a Layout,
+    shapes: impl Iterator<Item = ShapeView<'a>>,
+    going: impl Fn(ShapeView) -> bool,
+) -> Option<Request> {
+    let (mut seen, mut values) = (FxHashSet::default(), Vec::new());
+    for shape in shapes.filter(|shape| seen.insert(shape.slot())) {
+        for (mount, hosts) in shape.mountings(layout) {
+            let is_writable =
+                shape.attribute(mount).is_none_or(|it| it.text() == Some("") && !it.is_locked());
+            let host = hosts.iter().min_by_key(|host| host.id());
+            if let Some(host) = host.filter(|_| is_writable && hosts.iter().all(|&host| going(host))) {
+                values.push((term(shape, mount), Value::Text(host.name().into())));
+            }
+        }
+    }
+    (!values.is_empty()).then_some(Request::Set { values })
+}
+
 /// Whether the layout has a check with this rule.
 pub fn is_watched(layout: &Layout, rule: &str) -> bool {
     let first = attributes_in(rule).ok().and_then(|named| layout.shape(&named.first()?.0));
@@ -100,7 +137,9 @@ pub fn is_watched(layout: &Layout, rule: &str) -> bool {
 /// One batch that defines some ties, each under an id that `name` makes from a prefix.
 fn batch_of(ties: &[Tie], mut name: impl FnMut(&'static str) -> String) -> Request {
     let offsets = ties.iter().filter_map(|tie| tie.offset.clone());
-    let values: Vec<_> = offsets.map(|(name, distance)| (name, Value::Number(distance))).collect();
+    let mounts = ties.iter().flat_map(|tie| tie.mounts.clone()).map(|(name, host)| (name, Value::Text(host)));
+    let values: Vec<_> =
+        offsets.map(|(name, distance)| (name, Value::Number(distance))).chain(mounts).collect();
     let mut requests: Vec<_> = (!values.is_empty()).then_some(Request::Set { values }).into_iter().collect();
     for Tie { eq, adjust, is_check, watch, .. } in ties.iter().cloned() {
         let rule = if is_check {
@@ -152,7 +191,7 @@ impl Editor {
                 break Some(Problem::refused(host.layout(), &request, &refusal));
             };
             only_watched.extend(rules::in_words(&rule, false));
-            *tie = Tie::check(rule);
+            *tie = Tie { mounts: std::mem::take(&mut tie.mounts), ..Tie::check(rule) };
         };
         self.focus.invalidate();
         self.trouble.remark = only_watched.first().filter(|_| self.trouble.problem.is_none()).map(|rule| {

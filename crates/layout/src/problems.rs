@@ -2,6 +2,7 @@
 //!
 //! It is a function of the solved state, and is worked out when it is asked for, so it costs edits nothing.
 
+mod joints;
 mod piping;
 
 use loft_solver::{Con, ERROR, in_range};
@@ -27,6 +28,10 @@ pub enum ProblemKind {
     Branch,
     /// A valve or another fitting follows a pipe, and is no longer on it.
     Fitting,
+    /// A pipe's end or a fitting was put on something that is gone, or that it has come away from.
+    Loose,
+    /// Two pipes leave a shape along one line, or two fittings take up one stretch of a pipe.
+    Overlap,
 }
 
 impl ProblemKind {
@@ -39,6 +44,8 @@ impl ProblemKind {
             Self::Negative => "negative",
             Self::Branch => "branch",
             Self::Fitting => "fitting",
+            Self::Loose => "loose",
+            Self::Overlap => "overlap",
         }
     }
 }
@@ -56,7 +63,7 @@ pub struct Problem {
     pub by: Option<i64>,
     /// The ids of the shapes concerned, the chief one first.
     pub shapes: Vec<String>,
-    /// For a branch or a fitting, where it is and the nearest place on its pipe.
+    /// For a pipe's end or a fitting, where it is and the nearest place on its pipe, or the same place if it has none.
     pub gap: Option<[[i64; 2]; 2]>,
     /// The same in words, without a full stop.
     pub message: String,
@@ -157,6 +164,9 @@ impl Layout {
             let shapes = vec![self.shapes.name(shape).into()];
             found.push(Problem { kind, subject, id: self.shapes.id(shape), by, shapes, gap: None, message });
         }
+        let known = found.len();
         self.find_loose(shape, found);
+        self.find_unmounted(shape, known, found);
+        self.find_overlaps(shape, found);
     }
 }

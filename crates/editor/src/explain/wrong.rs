@@ -54,9 +54,8 @@ impl Wrong {
 
     /// The problems that concern a shape now, without waiting for the list.
     pub fn around(layout: &Layout, shape: ShapeView) -> Vec<Self> {
-        let ties = (shape.kind() == "pipe").then(|| shape.constraints().take(MOST_CONSTRAINTS));
-        let mut near: Vec<ShapeView> =
-            ties.into_iter().flatten().flat_map(|it| it.terms()).map(|it| it.shape()).collect();
+        let ties = shape.constraints().take(MOST_CONSTRAINTS);
+        let mut near: Vec<ShapeView> = ties.flat_map(|it| it.terms()).map(|it| it.shape()).collect();
         near.push(shape);
         near.sort_unstable_by_key(ShapeView::slot);
         near.dedup_by_key(|it| it.slot());
@@ -104,7 +103,7 @@ impl Place {
         let figure = |index: usize| Some(Figure::of(layout, layout.shape(problem.shapes.get(index)?)?));
         let own = figure(0)?;
         Some(match (self, problem.gap) {
-            (_, Some([at, nearest])) => (Point(at), Some(Point(nearest))),
+            (_, Some([at, nearest])) => (Point(at), (nearest != at).then_some(Point(nearest))),
             (Self::Middle, _) => (own.bounds().centre(), None),
             (&Self::End(last), _) => {
                 let at = if last { own.to } else { own.from };

@@ -64,7 +64,7 @@ impl<'a> Seat<'a> {
                 }
                 None => Tie { eq: rides.text(along, &[name, &owner]), offset, ..Tie::default() },
             },
-            centred.one_way(own(across, Side::Low)),
+            centred.one_way(own(across, Side::Low)).seating(name, &owner),
             Tie::check(stays.text(along, &[name, &owner])),
         ];
         ties.extend(square_check(pipe, across));

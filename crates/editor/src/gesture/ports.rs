@@ -50,7 +50,8 @@ impl Port {
             let term = about(self.terms[axis as usize].as_ref()?, &[&self.owner]);
             Some(Tie::equal(attribute_name(pipe, end_field(axis, last)), &term, 0))
         };
-        AXES.into_iter().filter_map(joint).collect()
+        let mut joints = AXES.into_iter().filter_map(joint);
+        joints.next().map(|first| first.joining(pipe, last, &self.owner)).into_iter().chain(joints).collect()
     }
 
     /// The checks on all that the joints leave open: that the pipe, which runs by `run`, does not turn back, and that

@@ -52,7 +52,8 @@ impl Route {
         for index in 1..names.len() {
             let joint =
                 |axis| Tie::equal(coordinate(index, axis, false), &coordinate(index - 1, axis, true), 0);
-            ties.extend(AXES.map(joint));
+            let ([x, y], [before, after]) = (AXES.map(joint), [&names[index - 1], &names[index]]);
+            ties.extend([x.joining(before, true, after), y.joining(after, false, before)]);
         }
         for (index, run) in runs.iter().enumerate() {
             let across = run.major_axis().other();

@@ -54,6 +54,12 @@ fn is_slanted([from, to]: [Spot; 2]) -> bool {
     from[0] != to[0] && from[1] != to[1]
 }
 
+/// Whether two pipes leave one spot along one line, each from one of its ends.
+fn leave_together(a: ([Spot; 2], usize), b: ([Spot; 2], usize)) -> bool {
+    let way = |(pipe, end): ([Spot; 2], usize)| [0, 1].map(|it| pipe[1 - end][it].total_cmp(&pipe[end][it]));
+    a.0[a.1] == b.0[b.1] && way(a) == way(b) && a.0[0] != a.0[1]
+}
+
 impl Drawn {
     /// Each fault's kind, and the shapes of which a problem must name one.
     fn faults(&self, desk: &Desk) -> Vec<(&'static str, Vec<&String>)> {
@@ -64,6 +70,11 @@ impl Drawn {
         }
         for (pipe, end, host) in &self.joins {
             faults.extend((!touches(at(host), at(pipe)[*end])).then(|| ("loose", vec![pipe, host])));
+        }
+        for (index, (pipe, end, host)) in self.joins.iter().enumerate() {
+            let twins = self.joins[..index].iter().filter(|other| other.2 == *host);
+            let twins = twins.filter(|other| leave_together((at(pipe), *end), (at(&other.0), other.1)));
+            faults.extend(twins.map(|other| ("doubled", vec![pipe, &other.0, host])));
         }
         for (pipe, shape) in &self.serves {
             faults.extend(overlap(at(pipe), at(shape)).then(|| ("through", vec![shape])));
@@ -223,5 +234,5 @@ fn whatever_is_broken_is_listed_and_sound_piping_is_not() {
         }
     }
     println!("faults {seen:?}, sound states {sound}");
-    assert!(seen.len() == 5 && seen.values().all(|&count| count > 50) && sound > 500, "{seen:?} {sound}");
+    assert!(seen.len() == 6 && seen.values().all(|&count| count > 50) && sound > 500, "{seen:?} {sound}");
 }

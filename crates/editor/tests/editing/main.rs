@@ -7,6 +7,7 @@ mod desk;
 mod dimensions;
 mod gestures;
 mod history;
+mod joints;
 mod losses;
 mod monkey;
 mod piping;

@@ -33,7 +33,7 @@ impl Desk {
         self.run("problems").as_array().unwrap().clone()
     }
 
-    fn wrongs(&mut self) -> Vec<String> {
+    pub fn wrongs(&mut self) -> Vec<String> {
         self.listed().iter().map(|it| it["title"].as_str().unwrap().into()).collect()
     }
 

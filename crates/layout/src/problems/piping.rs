@@ -9,29 +9,29 @@ use crate::equation::Outcome;
 use crate::field::PIPE_KIND;
 use crate::{Field, Layout, format_mm};
 
-type Point = [i64; 2];
+pub(super) type Point = [i64; 2];
 
 /// The fields of a pipe's start and end, by axis.
-static ENDS: [[Field; 2]; 2] = [[Field::X1, Field::Y1], [Field::X2, Field::Y2]];
+pub(super) static ENDS: [[Field; 2]; 2] = [[Field::X1, Field::Y1], [Field::X2, Field::Y2]];
 
 /// Whether a kind of shape belongs on the line of a pipe, and not beside it as a label does.
-fn is_fitting(kind: &str) -> bool {
+pub(super) fn is_fitting(kind: &str) -> bool {
     matches!(kind, "flange" | "tee" | "pump") || kind.ends_with("valve")
 }
 
 /// A pipe's start and end.
 #[derive(Clone, Copy)]
-struct Line([Point; 2]);
+pub(super) struct Line([Point; 2]);
 
 impl Line {
     /// The axis that it runs along, if it is level or upright.
-    fn heading(self) -> Option<usize> {
+    pub fn heading(self) -> Option<usize> {
         let Self([from, to]) = self;
         (0..2).find(|&axis| from[1 - axis] == to[1 - axis])
     }
 
     /// The nearest place on it, and whether the point lies beyond one of its ends.
-    fn nearest(self, point: Point) -> (Point, bool) {
+    pub fn nearest(self, point: Point) -> (Point, bool) {
         let Self([from, to]) = self;
         let offset = |point: Point| [0, 1].map(|axis| i128::from(point[axis] - from[axis]));
         let (run, away) = (offset(to), offset(point));
@@ -41,20 +41,20 @@ impl Line {
     }
 }
 
-fn distance(from: Point, to: Point) -> i64 {
+pub(super) fn distance(from: Point, to: Point) -> i64 {
     let square = |axis: usize| i128::from(to[axis] - from[axis]).pow(2);
     (square(0) + square(1)).isqrt() as i64
 }
 
 impl Layout {
     /// Two of a shape's numbers, unless one is an error.
-    fn pair(&self, shape: u32, fields: &[Field; 2]) -> Option<Point> {
+    pub(super) fn pair(&self, shape: u32, fields: &[Field; 2]) -> Option<Point> {
         let number =
             |field| Some(self.solver.value(self.shapes.attr(shape, field)?)).filter(|&it| in_range(it));
         Some([number(&fields[0])?, number(&fields[1])?])
     }
 
-    fn line(&self, pipe: u32) -> Option<Line> {
+    pub(super) fn line(&self, pipe: u32) -> Option<Line> {
         Some(Line([self.pair(pipe, &ENDS[0])?, self.pair(pipe, &ENDS[1])?]))
     }
 
@@ -90,7 +90,7 @@ impl Layout {
     }
 
     /// Whether a constraint may move an attribute because of another shape.
-    fn ties_to_another(&self, con: Con, attr: Attr) -> bool {
+    pub(super) fn ties_to_another(&self, con: Con, attr: Attr) -> bool {
         let solver = &self.solver;
         solver.terms(con).take(solver.adjustable(con)).any(|term| term == attr)
             && solver.terms(con).any(|term| solver.owner(term) != solver.owner(attr))
@@ -136,24 +136,28 @@ impl Layout {
         pipes.min_by_key(|&(pipe, nearest)| (distance(at, nearest), self.shapes.id(pipe)))
     }
 
+    pub(super) fn has_broken_check(&self, shape: u32, other: u32) -> bool {
+        self.checks.on(shape).into_iter().any(|check| {
+            self.checks.get(check).shapes.contains(&other) && self.judge_check(check) != Outcome::Holds
+        })
+    }
+
     /// `None` if a broken check on the two shapes says so already.
-    fn loose(
+    pub(super) fn loose(
         &self,
         kind: ProblemKind,
         subject: String,
         shapes: [u32; 2],
         gap: [Point; 2],
     ) -> Option<Problem> {
-        let says_so = |check| {
-            self.checks.get(check).shapes.contains(&shapes[1]) && self.judge_check(check) != Outcome::Holds
-        };
-        if self.checks.on(shapes[0]).into_iter().any(says_so) {
+        if self.has_broken_check(shapes[0], shapes[1]) {
             return None;
         }
         let (id, by) = (self.shapes.id(shapes[0]), distance(gap[0], gap[1]));
         let [own, pipe] = shapes.map(|shape| self.shapes.name(shape).into_owned());
-        let what = if kind == ProblemKind::Branch { "ends" } else { "is" };
-        let message = format!("{own} {what} {} mm off its pipe {pipe}", format_mm(by));
+        let what = if self.shapes.kind(shapes[0]) == PIPE_KIND { "ends" } else { "is" };
+        let its = if self.shapes.kind(shapes[1]) == PIPE_KIND { "its pipe " } else { "" };
+        let message = format!("{own} {what} {} mm off {its}{pipe}", format_mm(by));
         Some(Problem { kind, subject, id, by: Some(by), shapes: vec![own, pipe], gap: Some(gap), message })
     }
 }

@@ -1,0 +1,132 @@
+//! Piping that loses what it was put on, or that two people put in one place, is listed.
+
+use serde_json::json;
+
+use crate::desk::{Desk, RUN};
+
+const NOTHING: [&str; 0] = [];
+
+fn delete(desk: &mut Desk, names: &[&str]) {
+    desk.select(names);
+    assert_eq!(desk.run("delete"), true);
+}
+
+fn remove_ties(desk: &mut Desk, is_wanted: impl Fn(&str) -> bool) {
+    let ties = desk.host.layout.constraints().filter(|tie| is_wanted(&tie.eq()));
+    for name in ties.map(|tie| tie.name().into_owned()).collect::<Vec<_>>() {
+        assert_eq!(desk.call("remove", json!({"constraint": name})), true);
+    }
+}
+
+/// A run of three pipes from A to B, as the tool draws it or as a file without mounts has it.
+fn run(is_imported: bool) -> (Desk, Vec<String>) {
+    let mut desk = Desk::boxes(&[(0, 0), (2000, 900)], &[]);
+    let pipes = desk.pipe(&[[99, 30], [2001, 930]]);
+    assert_eq!(pipes.len(), 3);
+    for pipe in pipes.iter().filter(|_| is_imported) {
+        assert!(desk.set(pipe, "start_on", "") && desk.set(pipe, "end_on", ""));
+    }
+    (desk, pipes)
+}
+
+fn open(pipe: &str, gone: &str) -> String {
+    format!("{pipe} has an open end, since {gone} is gone")
+}
+
+#[test]
+fn a_deletion_lists_the_ends_that_it_opens_until_they_are_mended() {
+    for is_imported in [false, true] {
+        let (mut desk, pipes) = run(is_imported);
+        let [first, middle, last] = [0, 1, 2].map(|at| pipes[at].as_str());
+        delete(&mut desk, &["B"]);
+        assert_eq!(desk.wrongs(), [open(last, "B")]);
+        desk.run("undo");
+        assert_eq!(desk.wrongs(), NOTHING);
+        delete(&mut desk, &[first, middle, last]);
+        assert_eq!(desk.wrongs(), NOTHING);
+        desk.run("undo");
+
+        let [[x, from], [_, to]] = [["x1", "y1"], ["x2", "y2"]].map(|end| desk.of(middle, end));
+        delete(&mut desk, &[middle]);
+        assert_eq!(desk.wrongs(), [open(first, middle), open(last, middle)]);
+        assert!(desk.set(first, "end_on", ""));
+        assert_eq!(desk.wrongs(), [open(last, middle)]);
+        desk.pipe(&[[x as i64, from as i64], [x as i64, to as i64]]);
+        assert_eq!(desk.wrongs(), NOTHING);
+    }
+}
+
+#[test]
+fn an_end_whose_joint_was_removed_is_listed_once_it_comes_away() {
+    for (is_imported, joint) in [false, true].into_iter().flat_map(|it| [(it, "= B.x"), (it, "= B.")]) {
+        let (mut desk, pipes) = run(is_imported);
+        remove_ties(&mut desk, |eq| eq.contains(joint));
+        assert_eq!(desk.wrongs(), NOTHING);
+        desk.drag(&["B"], [10.0, 0.0]);
+        assert_eq!(desk.wrongs(), [format!("{} ends 10 mm off B", pipes[2])]);
+    }
+}
+
+#[test]
+fn an_end_that_was_always_open_is_no_problem_and_a_fitting_without_its_pipe_is() {
+    let mut desk = Desk::new(&RUN);
+    let flange = desk.put("flange", [800, 100]);
+    let branch = desk.pipe(&[[300, 100], [300, 600]]).remove(0);
+    delete(&mut desk, &[&flange, &branch, "L"]);
+    assert_eq!(desk.wrongs(), NOTHING);
+    desk.run("undo");
+    delete(&mut desk, &["P"]);
+    let mut wanted = ["V", &flange].map(|it| format!("{it} is on no pipe, since P is gone")).to_vec();
+    wanted.push(open(&branch, "P"));
+    let mut wrongs = desk.wrongs();
+    [&mut wanted, &mut wrongs].into_iter().for_each(|list| list.sort());
+    assert_eq!(wrongs, wanted);
+}
+
+#[test]
+fn what_is_put_on_a_pipe_that_a_colleague_deletes_is_listed() {
+    let (mut ana, pipes) = run(false);
+    let mut ben = ana.colleague();
+    ana.host.edits.clear();
+    let valve = ben.put("valve", [500, 30]);
+    delete(&mut ana, &[&pipes[0], &pipes[1], &pipes[2]]);
+    ana.exchange(&mut ben);
+    assert_eq!(ana.wrongs(), [format!("{valve} is on no pipe, since {} is gone", pipes[0])]);
+    ana.run("undo");
+    assert_eq!(ana.wrongs(), NOTHING);
+    ana.drag(&["A"], [0.0, 200.0]);
+    assert_eq!(ana.wrongs(), [format!("{valve} is 200 mm off its pipe {}", pipes[0])]);
+}
+
+#[test]
+fn what_two_people_put_in_one_place_is_listed() {
+    let mut ana = Desk::boxes(&[(0, 0), (2000, 0)], &[]);
+    let mut ben = ana.colleague();
+    let mine = ana.pipe(&[[99, 30], [2001, 30]]).remove(0);
+    let theirs = ben.pipe(&[[2001, 30], [99, 30]]).remove(0);
+    ana.exchange(&mut ben);
+    [&mut ana, &mut ben].into_iter().for_each(Desk::judge);
+    assert_eq!(ana.wrongs(), ben.wrongs());
+    let named = |it: &serde_json::Value| [&mine, &theirs].map(|pipe| it["title"].to_string().contains(pipe));
+    assert_eq!(ana.listed().iter().map(named).collect::<Vec<_>>(), [[true; 2]; 2]);
+    delete(&mut ben, &[&theirs]);
+    ana.exchange(&mut ben);
+    assert_eq!(ana.wrongs(), NOTHING);
+
+    let valves = [ana.put("valve", [900, 30]), ben.put("valve", [1000, 30])];
+    ana.exchange(&mut ben);
+    assert_eq!(ana.wrongs(), [format!("{} lies over {} on {mine}", valves[1], valves[0])]);
+    ana.drag(&[&valves[1]], [170.0, 0.0]);
+    assert_eq!(ana.wrongs(), NOTHING);
+}
+
+#[test]
+fn a_copy_is_on_the_copies_of_its_shapes() {
+    let (mut desk, pipes) = run(false);
+    desk.select(&[&pipes[0], &pipes[1]]);
+    desk.run("duplicate");
+    assert_eq!(desk.wrongs(), NOTHING);
+    let copies = desk.selected();
+    delete(&mut desk, &[&copies[0]]);
+    assert_eq!(desk.wrongs(), [open(&copies[1], &copies[0])]);
+}

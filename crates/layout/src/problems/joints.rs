@@ -1,0 +1,223 @@
+//! Pipe ends and fittings that were put on something, and are now on nothing, or on top of each other.
+//!
+//! Deleting a shape takes its constraints and checks with it, so they cannot tell an end that has lost its shape from one
+//! that was always open. A *mount*, such as `start_on`, can: it is a text that names what the end or the fitting was put on.
+
+use loft_solver::Attr;
+
+use super::piping::{ENDS, Point, distance, is_fitting};
+use super::{Problem, ProblemKind};
+use crate::field::PIPE_KIND;
+use crate::{Field, Layout, ShapeView, Value};
+
+/// A port's place is rounded once by whoever chose it and once by the layout.
+const ROUNDING: i64 = 2;
+
+static CORNER: [Field; 2] = [Field::X, Field::Y];
+
+impl Field {
+    /// The texts that name what a pipe's start, a pipe's end and a fitting were put on.
+    pub const MOUNTS: [&'static str; 3] = ["start_on", "end_on", "sits_on"];
+}
+
+/// A pipe's start or end, or a fitting.
+#[derive(Clone, Copy)]
+struct Part {
+    shape: u32,
+    /// Its place in [`Field::MOUNTS`].
+    index: usize,
+}
+
+impl Part {
+    fn position(self) -> &'static [Field; 2] {
+        ENDS.get(self.index).unwrap_or(&CORNER)
+    }
+
+    fn is_end(self) -> bool {
+        self.index < ENDS.len()
+    }
+}
+
+impl<'a> ShapeView<'a> {
+    /// Each mount that it could have, with the shapes that constraints hold that end or fitting on now.
+    pub fn mountings(&self, layout: &'a Layout) -> Vec<(&'static str, Vec<ShapeView<'a>>)> {
+        let held = |part: Part| {
+            let hosts = layout.tied_hosts(part).filter(|&host| layout.is_held_by(part, host));
+            (Field::MOUNTS[part.index], hosts.filter_map(|host| layout.shape_at(host)).collect())
+        };
+        layout.parts_of(self.slot()).map(held).collect()
+    }
+}
+
+impl Layout {
+    fn parts_of(&self, shape: u32) -> impl Iterator<Item = Part> + use<> {
+        let indices = match self.shapes.kind(shape) {
+            PIPE_KIND => 0..2,
+            kind if is_fitting(kind) => 2..3,
+            _ => 0..0,
+        };
+        indices.map(move |index| Part { shape, index })
+    }
+
+    /// The parts of a shape whose mounts name something, each with the mount and that name.
+    fn mounted(&self, shape: u32) -> impl Iterator<Item = (Part, Attr, String)> {
+        self.shapes.attrs(shape).filter_map(move |(field, attr)| {
+            let Field::Text(name) = field else { return None };
+            let index = Field::MOUNTS.iter().position(|mount| *mount == &**name)?;
+            let part = self.parts_of(shape).find(|part| part.index == index)?;
+            let Value::Text(host) = self.shown(attr) else { return None };
+            (!host.is_empty()).then_some((part, attr, host))
+        })
+    }
+
+    /// The other shapes in the constraints on one coordinate of a part, each with whether it may move that.
+    fn tied_on(&self, part: Part, axis: usize) -> impl Iterator<Item = (u32, bool)> {
+        let (solver, own) = (&self.solver, self.shapes.attr(part.shape, &part.position()[axis]));
+        let ties = own.into_iter().flat_map(|own| solver.constraints_at(own).map(move |con| (own, con)));
+        ties.flat_map(move |(own, con)| {
+            let moves = self.ties_to_another(con, own) && (part.is_end() || solver.adjustable(con) == 1);
+            let others = solver.terms(con).map(|term| solver.owner(term));
+            others.filter(move |&other| other != part.shape).map(move |other| (other, moves))
+        })
+    }
+
+    /// The shapes that a part is tied to and is on.
+    fn tied_hosts(&self, part: Part) -> impl Iterator<Item = u32> {
+        let tied = (0..2).flat_map(move |axis| self.tied_on(part, axis));
+        tied.map(|(host, _)| host).filter(move |&host| self.is_on(part, host))
+    }
+
+    fn holds_on(&self, part: Part, host: u32, axis: usize) -> bool {
+        self.tied_on(part, axis).any(|tie| tie == (host, true))
+    }
+
+    /// A valve that rides up to the end of its pipe does not hold that end. A pipe that goes on from there does.
+    fn is_held_by(&self, part: Part, host: u32) -> bool {
+        (part.is_end() && self.shapes.kind(host) == PIPE_KIND)
+            || (0..2).any(|axis| self.holds_on(part, host, axis))
+    }
+
+    /// The low and high corners of a shape that is not a pipe.
+    fn body(&self, shape: u32) -> Option<[Point; 2]> {
+        let (corner, size) = (self.pair(shape, &CORNER)?, self.pair(shape, &[Field::W, Field::H])?);
+        Some([i64::min, i64::max].map(|pick| [0, 1].map(|axis| corner[axis] + pick(size[axis], 0))))
+    }
+
+    /// Where an end is, or the middle of a fitting.
+    fn spot(&self, part: Part) -> Option<Point> {
+        if part.is_end() {
+            return self.pair(part.shape, part.position());
+        }
+        self.body(part.shape).map(|[low, high]| [0, 1].map(|axis| low[axis].midpoint(high[axis])))
+    }
+
+    fn nearest_on(&self, shape: u32, to: Point) -> Option<Point> {
+        match self.shapes.kind(shape) {
+            PIPE_KIND => Some(self.line(shape)?.nearest(to).0),
+            "text" | "frame" => None,
+            _ => self.body(shape).map(|[low, high]| [0, 1].map(|axis| to[axis].clamp(low[axis], high[axis]))),
+        }
+    }
+
+    fn is_on(&self, part: Part, host: u32) -> bool {
+        let judge = || {
+            let at = self.spot(part)?;
+            let nearest = self.nearest_on(host, at).filter(|_| host != part.shape)?;
+            if !part.is_end() {
+                let is_inside = distance(nearest, self.nearest_on(part.shape, nearest)?) <= ROUNDING;
+                return Some(is_inside && self.shapes.kind(host) == PIPE_KIND);
+            }
+            // An imported line may stop a little short of its shape, and is held there.
+            let (gap, bore) = (distance(at, nearest), self.shapes.attr(part.shape, &Field::Bore)?);
+            let is_held_short =
+                || gap / 2 <= self.solver.value(bore) && (0..2).all(|axis| self.holds_on(part, host, axis));
+            Some(gap <= ROUNDING || is_held_short())
+        };
+        judge().unwrap_or(false)
+    }
+
+    /// Adds the parts of a shape that are neither on what their mounts name, nor on anything that they are tied to.
+    /// `known` is where the shape's problems begin in `found`.
+    pub(super) fn find_unmounted(&self, shape: u32, known: usize, found: &mut Vec<Problem>) {
+        for (part, mount, name) in self.mounted(shape) {
+            let host = self.shapes.named(&name);
+            if host.is_some_and(|host| self.is_on(part, host)) || self.tied_hosts(part).next().is_some() {
+                continue;
+            }
+            let Some(at) = self.spot(part) else { continue };
+            if found[known..].iter().any(|it| it.gap.is_some_and(|[place, _]| place == at) && it.by.is_some())
+            {
+                continue;
+            }
+            let subject = self.attr_name(mount);
+            if let Some((host, nearest)) = host.and_then(|host| Some((host, self.nearest_on(host, at)?))) {
+                found.extend(self.loose(ProblemKind::Loose, subject, [shape, host], [at, nearest]));
+                continue;
+            }
+            let own = self.shapes.name(shape).into_owned();
+            let what = if part.is_end() { "has an open end" } else { "is on no pipe" };
+            found.push(Problem {
+                kind: ProblemKind::Loose,
+                message: format!("{own} {what}, since {name:.80} is gone"),
+                subject,
+                id: self.shapes.id(shape),
+                by: None,
+                shapes: vec![own],
+                gap: Some([at, at]),
+            });
+        }
+    }
+
+    /// The parts with mounts that are tied to a shape and are on it.
+    fn guests(&self, host: u32) -> Vec<(Part, Attr)> {
+        let solver = &self.solver;
+        let ties = self.shapes.attrs(host).flat_map(|(_, attr)| solver.constraints_at(attr));
+        let followers = ties.map(|con| solver.owner(solver.term(con, 0))).filter(|&other| other != host);
+        let mut guests: Vec<_> = followers.filter(|&other| self.mounted(other).next().is_some()).collect();
+        guests.sort_unstable_by_key(|&guest| self.shapes.id(guest));
+        guests.dedup();
+        let parts = guests.into_iter().flat_map(|guest| self.mounted(guest));
+        parts.map(|(part, mount, _)| (part, mount)).filter(|&(part, _)| self.is_on(part, host)).collect()
+    }
+
+    /// Adds the pipes that leave a shape at one place in one direction, and the fittings that overlap on it. The tools
+    /// keep clear of what they can see, so these come from people who had not seen each other's work.
+    pub(super) fn find_overlaps(&self, host: u32, found: &mut Vec<Problem>) {
+        // Each is a line, and the stretch of it that the part takes up.
+        let stretch = |(part, mount): (Part, Attr)| {
+            let (line, span) = if part.is_end() {
+                let [at, far] = [part.index, 1 - part.index].map(|end| self.pair(part.shape, &ENDS[end]));
+                let (at, far) = at.zip(far).filter(|(at, far)| at != far)?;
+                let axis = self.line(part.shape)?.heading()?;
+                (Some((at, axis, far[axis] > at[axis])), [0, 1])
+            } else {
+                let axis = self.line(host)?.heading()?;
+                self.holds_on(part, host, 1 - axis).then_some(())?;
+                (None, self.body(part.shape)?.map(|corner| corner[axis]))
+            };
+            Some((line, span, part, mount))
+        };
+        let mut taken: Vec<_> = self.guests(host).into_iter().filter_map(stretch).collect();
+        taken.sort_by_key(|&(line, span, ..)| (line, span));
+        let mut reached = None;
+        for (line, [from, to], part, mount) in taken {
+            let under = reached.filter(|&(same, end, _)| same == line && from < end);
+            if let Some((.., other)) = under.filter(|&(.., other)| !self.has_broken_check(part.shape, other))
+            {
+                let shapes = [host, part.shape, other].map(|shape| self.shapes.name(shape).into_owned());
+                let [on, own, other] = &shapes;
+                let at = if part.is_end() { "where they join" } else { "on" };
+                found.push(Problem {
+                    kind: ProblemKind::Overlap,
+                    message: format!("{own} lies over {other} {at} {on}"),
+                    subject: self.attr_name(mount),
+                    id: self.shapes.id(host),
+                    by: None,
+                    shapes: shapes.into(),
+                    gap: self.spot(part).map(|at| [at, at]),
+                });
+            }
+            reached = under.filter(|&(_, end, _)| end > to).or(Some((line, to, part.shape)));
+        }
+    }
+}
