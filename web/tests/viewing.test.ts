@@ -1,6 +1,7 @@
 /** Finding one's way: the camera, search, links, help and signing in. */
 
 import assert from "node:assert/strict";
+import { toScreen } from "../src/model/camera";
 import { box, scenario } from "./harness/scenario";
 import type { Tab } from "./harness/tab";
 import { becomes, eventually } from "./harness/wait";
@@ -142,3 +143,58 @@ scenario(
     await ann.showsNo("--system-7", [495, 395], [585, 465]);
   },
 );
+
+/** 12,000 small boxes far from the view, of which two are tied, with many others made between them. */
+const crowd = [
+  ...Array.from({ length: 12_000 }, (_, n) =>
+    box(`S${n}`, 50_000 + (n % 120) * 100, 50_000 + Math.floor(n / 120) * 100, {
+      system: { 1010: "fuel", 9020: "fire main" }[n] ?? "",
+    }),
+  ),
+  { constraint: "x", eq: "S9020.x = S1010.x + 200" },
+  { constraint: "y", eq: "S9020.y = S1010.y" },
+];
+
+scenario("a follower is never drawn later than its leader", { layout: crowd }, async ({ ann, cluster }) => {
+  const native = await cluster.native(1);
+  for (const [x, y, width] of [
+    [400, 300, 1400],
+    [66_000, 55_000, 40_000],
+  ]) {
+    const corner = [x - width * 0.4, y - width * 0.25];
+    const view = [...corner, corner[0] + width, corner[1] + width / 2];
+    await ann.page.evaluate((fragment) => location.assign(fragment), `#view=${view}`);
+    await eventually(async () => {
+      const before = await ann.view();
+      await ann.sync();
+      assert.deepEqual(await ann.view(), before);
+      assert(before.min[0] < x && x < before.max[0] && before.max[0] - before.min[0] < 2 * width);
+    });
+    const camera = await ann.latest("camera");
+    const places = [x, x + 200].map((left) => toScreen(camera, [left + 40, y + 30]));
+    const watch = await ann.page.evaluateHandle(firstChanged, { places, reach: 50 * camera.scale });
+    await native.ask({ op: "set", values: { "S1010.x": x, "S1010.y": y } }, "saved");
+    assert.deepEqual(await watch.evaluate(({ seen }) => seen), [true, true]);
+  }
+});
+
+/** Looks at the canvas in every frame, until it differs near any of some places. Says near which it then does. */
+function firstChanged({ places, reach }: { places: number[][]; reach: number }) {
+  const canvas = document.querySelector("[data-testid=canvas]") as HTMLCanvasElement;
+  const context = new OffscreenCanvas(canvas.width, canvas.height).getContext("2d");
+  const half = Math.ceil(reach);
+  const look = () => {
+    context?.drawImage(canvas, 0, 0);
+    return places.map(([x, y]) => String(context?.getImageData(x - half, y - half, 2 * half, 2 * half).data));
+  };
+  const before = look();
+  const seen = new Promise<boolean[]>((resolve) => {
+    const frame = () => {
+      const changed = look().map((now, at) => now !== before[at]);
+      if (changed.includes(true)) resolve(changed);
+      else requestAnimationFrame(frame);
+    };
+    frame();
+  });
+  return { seen };
+}

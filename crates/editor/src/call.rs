@@ -29,9 +29,7 @@ enum Op {
     // Looking.
     Overlay,
     Panel,
-    Extent {
-        exact: bool,
-    },
+    Extent,
     Shapes {
         names: Vec<String>,
     },
@@ -170,12 +168,7 @@ impl Editor {
         match op {
             Op::Overlay => json!(self.overlay(layout)),
             Op::Panel => json!(self.panel(layout)),
-            Op::Extent { exact } => {
-                if exact {
-                    self.scene.survey(layout);
-                }
-                json!(self.scene.extent())
-            }
+            Op::Extent => json!(self.scene.extent()),
             Op::Shapes { names } => {
                 let shapes = names.iter().filter_map(|name| layout.shape(name));
                 json!(shapes.map(|shape| Found::of(layout, shape)).collect::<Vec<_>>())

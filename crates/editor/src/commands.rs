@@ -34,7 +34,6 @@ impl Editor {
     pub(crate) fn select_named(&mut self, layout: &Layout, names: &[String]) {
         let shapes: Vec<_> = names.iter().filter_map(|name| layout.shape(name)).collect();
         if !shapes.is_empty() {
-            self.scene.freshen(layout, shapes.iter().map(|shape| shape.slot()));
             self.selection.pick(Mode::Replace, shapes);
         }
     }

@@ -45,7 +45,7 @@ use loft_layout::{Refusal, Request, Writer};
 pub use call::Call;
 pub use geometry::Camera;
 pub use host::{Host, Solo};
-pub use scene::{Palette, Picture, Raster, Surface};
+pub use scene::{Palette, Patch, Picture, Surface};
 
 /// One person's view of a layout, and their work in progress.
 pub struct Editor {
@@ -90,7 +90,7 @@ impl Editor {
 
     /// Says that the layout has changed, other than through this editor.
     pub fn layout_changed(&mut self, layout: &loft_layout::Layout) {
-        self.scene.invalidate(layout);
+        self.scene.follow(layout);
         self.survey.invalidate();
         self.selection.revalidate(layout);
     }
@@ -98,7 +98,8 @@ impl Editor {
     /// Says that the layout has been replaced, so that no slot means what it did.
     pub fn layout_reloaded(&mut self, layout: &loft_layout::Layout) {
         self.focus = explain::Focus::default();
-        self.scene.reload(layout);
+        self.scene.forget_backdrop();
+        self.scene.follow(layout);
         self.survey.reload();
         self.selection.revalidate(layout);
     }

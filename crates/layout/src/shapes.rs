@@ -1,9 +1,9 @@
 //! Shapes and their attributes. The standard attributes lie side by side in the solver, and the rest in a list.
 
 pub(crate) mod append;
+mod changes;
 pub(crate) mod outline;
 mod shared;
-mod touched;
 
 use std::borrow::Cow;
 
@@ -57,7 +57,6 @@ pub(crate) struct Shapes {
     pub registry: Registry<true>,
     kinds: Shared<Box<str>>,
     fields: Shared<Field>,
-    touched: touched::Touched,
 }
 
 impl Shapes {
@@ -195,7 +194,6 @@ impl Layout {
             values.map(|(text, value)| (value.to_raw(text, &mut self.solver.texts), text)).collect();
         let shape = self.insert_shape(id, &kind, &raw);
         self.shapes.registry.insert_name(shape, name);
-        self.shapes.touched.note(shape);
         shape
     }
 
@@ -211,7 +209,6 @@ impl Layout {
         self.shapes.kinds.release(self.shapes.slab[shape].kind());
         self.shapes.slab[shape].tag = NONE;
         self.shapes.slab.remove(shape);
-        self.shapes.touched.note(shape);
     }
 
     /// Gives a shape an attribute that it lacks.
@@ -266,7 +263,6 @@ impl Layout {
         let attr = self.shapes.attr(shape, field);
         if attr.map_or_else(|| field.can_be_added(), |attr| priority > self.solver.written(attr).1) {
             let raw = value.to_raw(field.is_text(), &mut self.solver.texts);
-            self.shapes.touched.note(shape);
             match attr {
                 Some(attr) => self.set_write(attr, raw, priority),
                 None => drop(self.add_further(shape, field, raw, priority)),

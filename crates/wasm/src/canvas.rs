@@ -1,6 +1,6 @@
 //! What the page draws from.
 
-use loft_editor::{Camera, Picture};
+use loft_editor::{Camera, Patch, Picture, Surface};
 use wasm_bindgen::prelude::*;
 
 use crate::{Host, Session};
@@ -12,7 +12,7 @@ fn camera(numbers: &[f64]) -> Camera {
     }
 }
 
-/// A camera is `[x, y, scale, width, height]`. A surface is 0 for the view and 1 for the minimap.
+/// A camera is `[x, y, scale, width, height]`. A surface is 0 for the backdrop and 1 for the minimap.
 #[wasm_bindgen]
 impl Session {
     /// Says what is in view.
@@ -42,15 +42,10 @@ impl Session {
         self.picture.texts.clone()
     }
 
-    /// Whether sweeping has found a change near the view since this was last asked.
+    /// Whether the problem list has changed since this was last asked.
     #[wasm_bindgen(js_name = takeFound)]
     pub fn take_found(&mut self) -> bool {
         self.editor.take_found()
-    }
-
-    /// Brings one slice of the index up to date. Returns whether there is more to do.
-    pub fn sweep(&mut self) -> bool {
-        self.editor.sweep(self.copy.layout())
     }
 
     /// Brings one slice of the problem list up to date. Returns whether there is more to do.
@@ -61,22 +56,33 @@ impl Session {
     /// Sets the colours of the rasters, from JSON.
     #[wasm_bindgen(js_name = setPalette)]
     pub fn set_palette(&mut self, palette: &str) -> Result<(), JsError> {
-        self.palette = serde_json::from_str(palette)?;
+        self.editor.set_palette(&serde_json::from_str(palette)?);
         Ok(())
     }
 
-    /// Whether a raster needs painting.
-    #[wasm_bindgen(js_name = isStale)]
-    pub fn is_stale(&self, surface: usize, view: &[f64]) -> bool {
-        self.editor.is_stale(&self.rasters[surface], camera(view), &self.palette)
+    /// Brings the raster of a crowded view up to date.
+    #[wasm_bindgen(js_name = paintBackdrop)]
+    pub fn paint_backdrop(&mut self) {
+        self.editor.paint_backdrop();
     }
 
-    /// Paints one slice of a raster. When that finishes a pass, returns its camera and its pixels' address.
-    pub fn paint(&mut self, surface: usize, view: &[f64]) -> Option<Vec<f64>> {
-        let raster = &mut self.rasters[surface];
-        self.editor.paint(self.copy.layout(), raster, camera(view), &self.palette).then(|| {
-            let (Camera { x, y, scale, .. }, [width, height]) = (raster.camera, raster.size());
-            vec![x, y, scale, width as f64, height as f64, raster.pixels.as_ptr() as usize as f64]
-        })
+    /// Whether the minimap needs painting.
+    #[wasm_bindgen(js_name = isMinimapStale)]
+    pub fn is_minimap_stale(&self, view: &[f64]) -> bool {
+        self.editor.is_minimap_stale(camera(view))
+    }
+
+    /// Paints one slice of the minimap. Returns whether that finished a pass.
+    #[wasm_bindgen(js_name = paintMinimap)]
+    pub fn paint_minimap(&mut self, view: &[f64]) -> bool {
+        self.editor.paint_minimap(camera(view))
+    }
+
+    /// Takes a part of a raster that painting has changed: its left, top, width and height, and its pixels' address.
+    #[wasm_bindgen(js_name = takePatch)]
+    pub fn take_patch(&mut self, surface: usize) -> Option<Vec<usize>> {
+        let Patch { corner: [x, y], width, pixels } =
+            self.editor.take_patch([Surface::Backdrop, Surface::Minimap][surface])?;
+        Some(vec![x, y, width, pixels.len() / width, pixels.as_ptr() as usize])
     }
 }

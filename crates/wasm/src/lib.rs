@@ -10,7 +10,7 @@ mod network;
 mod release;
 
 use loft_copy::{Config, LocalCopy};
-use loft_editor::{Editor, Host, Raster, Surface};
+use loft_editor::{Editor, Host};
 use loft_layout::{Edit, Layout, Reason, Refusal, Request, Sight, Watch, Writer};
 use wasm_bindgen::prelude::*;
 
@@ -35,8 +35,6 @@ extern "C" {
 pub struct Session {
     copy: Timed,
     editor: Editor,
-    rasters: [Raster; 2],
-    palette: loft_editor::Palette,
     picture: loft_editor::Picture,
     /// The vector when the editor was last told of a change, encoded.
     seen: Vec<u8>,
@@ -110,8 +108,6 @@ impl Session {
                 release: None,
             },
             editor: Editor::new(seed),
-            rasters: [Surface::View, Surface::Minimap].map(Raster::new),
-            palette: loft_editor::Palette::default(),
             picture: loft_editor::Picture::default(),
             seen: Vec::new(),
             noted: losses::Noted::default(),

@@ -168,7 +168,7 @@ type None = Record<string, never>;
 export type Calls = {
   overlay: [None, Overlay];
   panel: [None, Panel];
-  extent: [{ exact: boolean }, Rect | null];
+  extent: [None, Rect | null];
   shapes: [{ names: string[] }, Found[]];
   search: [{ query: string }, { found: Found[]; total: number }];
   complete: [{ typed: string }, Completion[]];

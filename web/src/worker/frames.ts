@@ -1,6 +1,6 @@
 /**
- * The frame loop. Each frame merges what has arrived, spends what is left of its budget on the index, the problem
- * list and the rasters, and draws. A frame in which nothing has changed draws nothing.
+ * The frame loop. Each frame merges what has arrived, spends what is left of its budget on the problem list and the
+ * minimap, and draws. A frame in which nothing has changed draws nothing.
  */
 
 import type { Pointer } from "../model/messages";
@@ -13,9 +13,9 @@ import { publish, tellValues } from "./page";
 import type { Stage } from "./stage";
 
 /** Background work stops when the frame, its drawing included, has taken this long. */
-const BUDGET_MS = 3.5;
+const BUDGET_MS = 2.5;
 /** Each kind still gets a slice, unless the frame would pass this. No more than a few frames in a row go without. */
-const LATE_MS = 5;
+const LATE_MS = 3;
 const MOST_STARVED = 3;
 /** How often the panels follow changes that the user did not just ask for. */
 const PANEL_MS = 200;
@@ -121,19 +121,15 @@ export class Frames {
     const isLate = performance.now() + view.drawingMs > start + LATE_MS && this.starved < MOST_STARVED;
     this.starved = isLate ? this.starved + 1 : 0;
 
-    // The problem list takes its time from the index: that one's slice in some frames, and half of any time to spare.
+    // The problem list has a slice in some frames, and any time to spare.
     const isSurveyTurn = !isLate && this.unsurveyed >= MOST_STARVED;
-    // One slice covers a small layout whole.
-    let sweeping = isLate || isSurveyTurn || stage.session.sweep();
     const spare = isLate || stage.gesture.busy ? 0 : deadline - view.drawingMs - performance.now();
     const surveys = isSurveyTurn || spare > 0;
-    const surveying = !surveys || stage.problems.work(performance.now() + spare / 2);
+    const surveying = !surveys || stage.problems.work(performance.now() + spare);
     this.unsurveyed = surveys ? 0 : this.unsurveyed + 1;
-    if (stage.session.takeFound() || changed) view.update(forced, isLate ? null : deadline - view.drawingMs);
-    while (sweeping && !isLate && performance.now() < deadline) sweeping = stage.session.sweep();
-    if (stage.session.takeFound() || view.isBehind()) this.recheck();
-    if (sweeping || surveying) this.request();
-    const wait = isLate && !this.minimap.isBlank ? 0 : this.minimap.work(deadline);
+    if (stage.session.takeFound() || changed) view.update(forced);
+    if (surveying) this.request();
+    const wait = isLate && !this.minimap.isBlank ? 0 : this.minimap.work(stage.gesture.busy ? 0 : deadline);
     if (wait !== null) this.requestIn(wait);
     this.minimap.draw();
 

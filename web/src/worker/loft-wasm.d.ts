@@ -48,10 +48,11 @@ declare module "loft-wasm" {
     picture(): Uint32Array;
     texts(): string;
     takeFound(): boolean;
-    sweep(): boolean;
     survey(): boolean;
     setPalette(palette: string): void;
-    isStale(surface: number, camera: Float64Array): boolean;
-    paint(surface: number, camera: Float64Array): Float64Array | undefined;
+    paintBackdrop(): void;
+    isMinimapStale(camera: Float64Array): boolean;
+    paintMinimap(camera: Float64Array): boolean;
+    takePatch(surface: number): Uint32Array | undefined;
   }
 }

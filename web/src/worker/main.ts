@@ -49,7 +49,7 @@ async function start(setup: Start): Promise<void> {
   const connection = new Connection(session, setup, store);
   const surface = (canvas: OffscreenCanvas) => canvas.getContext("2d", { alpha: false }) as Context;
   const minimap = new Minimap(stage, surface(setup.minimap), new Raster(session, memory, SURFACES.minimap));
-  const raster = new Raster(session, memory, SURFACES.view);
+  const raster = new Raster(session, memory, SURFACES.backdrop);
   const view = new View(stage, surface(setup.canvas), new Picture(session, memory), raster);
   const frames = new Frames(stage, connection, view, minimap);
 

@@ -135,7 +135,7 @@ export function requests({ stage, frames, connection, minimap, memory }: Parts):
       follow();
     },
     show(what, animate) {
-      if (what === "all") show(stage.call("extent", { exact: true }), animate);
+      if (what === "all") show(stage.call("extent", {}), animate);
       else show(what === "selection" ? stage.call("overlay", {}).bounds : what, animate, 1.5);
     },
     setView: (area, animate) =>

@@ -16,9 +16,11 @@ pub use self::wrong::{Watched, Wrong};
 /// What is being pointed out on the canvas.
 #[derive(Default)]
 pub struct Focus {
-    /// By slot, the shapes that a drag or a constraint moves, or would move, and how many they are.
-    follows: Vec<bool>,
+    /// As a bit for each slot, the shapes that a drag or a constraint moves, or would move, and how many they are.
+    follows: Vec<u64>,
     moving: usize,
+    /// Counts changes to those.
+    pub shown: u64,
     /// The constraints that the pointer is on in a panel.
     pub pointed: Vec<String>,
     /// The selection's constraints, as last worked out.
@@ -29,13 +31,19 @@ pub struct Focus {
 
 impl Focus {
     pub fn show_moving(&mut self, slots: &[u32]) {
-        self.follows = vec![false; slots.iter().max().map_or(0, |&last| last as usize + 1)];
-        slots.iter().for_each(|&slot| self.follows[slot as usize] = true);
+        self.shown += u64::from(self.moving + slots.len() > 0);
+        self.follows = vec![0; slots.iter().max().map_or(0, |&last| last as usize / 64 + 1)];
+        slots.iter().for_each(|&slot| self.follows[slot as usize / 64] |= 1 << (slot % 64));
         self.moving = slots.len();
     }
 
     pub fn follows(&self, slot: u32) -> bool {
-        self.follows.get(slot as usize) == Some(&true)
+        self.following(slot as usize / 64) >> (slot % 64) & 1 != 0
+    }
+
+    /// The same for the 64 slots of a chunk.
+    pub fn following(&self, chunk: usize) -> u64 {
+        self.follows.get(chunk).copied().unwrap_or(0)
     }
 
     pub fn moving(&self) -> usize {

@@ -45,6 +45,7 @@ pub struct Survey {
     is_near_turn: bool,
     /// Counts changes to the list.
     version: u64,
+    found: bool,
 }
 
 #[derive(Serialize)]
@@ -155,9 +156,12 @@ impl Editor {
         let near = survey.is_near_turn.then(|| survey.stale(true)).flatten();
         let Some(part) = near.or_else(|| survey.stale(false)) else { return false };
         survey.next[usize::from(near.is_some())] = part + 1;
-        if survey.read(layout, part) {
-            self.scene.note_found();
-        }
+        survey.found |= survey.read(layout, part);
         survey.stale(false).is_some()
+    }
+
+    /// Whether that has changed the list, and so perhaps the marks in view, since this was last asked.
+    pub fn take_found(&mut self) -> bool {
+        std::mem::take(&mut self.survey.found)
     }
 }

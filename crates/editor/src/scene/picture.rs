@@ -4,7 +4,6 @@ use loft_layout::Layout;
 
 use crate::Editor;
 use crate::figure::{Figure, figures};
-use crate::geometry::MM;
 use crate::print::Print;
 
 /// With more shapes than this in view, only the large ones are drawn as symbols, and the rest as a raster.
@@ -15,7 +14,7 @@ const MOST_MARKED: usize = 1000;
 pub(super) const LARGE_PX: f64 = 12.0;
 const SMALLEST_FONT_PX: f64 = 5.0;
 const LARGEST_FONT_PX: f64 = 2000.0;
-/// The index is searched this far outside the view, for labels that overhang and shapes that are moving in.
+/// The index is searched this far outside the view, for labels that overhang.
 const MARGIN_PX: f64 = 80.0;
 
 /// What to draw, in pixels from the view's corner.
@@ -47,7 +46,6 @@ impl Picture {
 impl Editor {
     /// What to draw now. Every shape in it is as the layout has it.
     pub fn picture(&mut self, layout: &Layout) -> Picture {
-        self.scene.freshen(layout, self.selection.slots().take(MOST_MARKED));
         let (camera, figure) = (self.camera, figures(layout));
         let area = camera.view().grown(camera.length(MARGIN_PX));
         let hovered = self.hovered.and_then(|id| layout.shape_with(id)).map(|shape| shape.slot());
@@ -59,7 +57,7 @@ impl Editor {
         self.scene.crowded = slots.len() > limit;
         if self.scene.crowded {
             slots.clear();
-            slots.extend(self.scene.near(area, (camera.length(LARGE_PX) / MM) as u32).take(MOST_SYMBOLS * 4));
+            slots.extend(self.scene.near(area, camera.length(LARGE_PX)).take(MOST_SYMBOLS * 4));
             slots.extend(self.selection.slots().take(MOST_MARKED).chain(hovered));
             slots.extend(troubled.iter().take(MOST_MARKED));
             slots.sort_unstable();

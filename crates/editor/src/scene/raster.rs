@@ -1,186 +1,152 @@
-//! Small shapes as pixels, for crowded views and the minimap.
+//! An image of strokes, which is repainted by tiles.
 //!
-//! A raster is painted in passes, a slice at a time, each pass with the camera that it started with. Whoever
-//! shows it keeps the last finished pass, so a frame never waits for a whole one.
+//! A change *damages* the tiles in which it alters a pixel. Those are wiped, and the strokes that meet them are painted
+//! again. That needs no clipping, since painting a stroke twice changes nothing.
 
-use loft_layout::Layout;
+use std::ops::Range;
 
-use super::picture::LARGE_PX;
-use super::{Cell, corners, meet, shifted};
-use crate::Editor;
-use crate::figure::{COLOURS, Symbol, figures};
-use crate::geometry::{Camera, MM};
+use super::stroke::{Area, COLOUR_BITS, Form, Ink, Stroke};
+use crate::figure::COLOURS;
 
-const MOST_PIXELS_A_SIDE: f64 = 4096.0;
-/// With more chunks than this in view, a pass probes them, and reads only those that have not moved as a whole.
-const MOST_READ_CHUNKS: usize = 200;
-/// A slice paints this many chunks, a chunk that must be read counting as several, or clears this many pixels.
-const SLICE_CHUNKS: usize = 24;
-const READ_COST: usize = 6;
-const SLICE_PIXELS: usize = 200_000;
+/// A row of tiles is a `u128`.
+pub const TILE_PX: usize = 32;
+/// What lies behind the pipes that would move.
+pub const HALO: Ink = 4 << COLOUR_BITS | COLOURS as u8;
 
-/// Colours as `0xAABBGGRR`, which is RGBA in memory.
-#[derive(Clone, Copy, Default, PartialEq, Eq, serde::Deserialize)]
-pub struct Palette {
-    /// The background.
-    pub paper: u32,
-    /// What lies behind the shapes that would move.
-    pub follow: u32,
-    /// One for each colour that a shape can have.
-    pub inks: [u32; COLOURS],
-}
-
-/// What a raster is for.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Surface {
-    /// It lies under the symbols, so it leaves large shapes to them, and reads what is moving afresh.
-    View,
-    /// It shows every shape as last read.
-    Minimap,
-}
-
-/// An image, and the progress of the pass over it.
+#[derive(Default)]
 pub struct Raster {
-    /// The pixels, row by row. They are whole only just after a pass has finished.
-    pub pixels: Vec<u32>,
-    /// The camera of the latest pass.
-    pub camera: Camera,
-    surface: Surface,
-    palette: Palette,
-    /// The epoch in which the latest pass began, and how many shapes were marked as moving.
-    epoch: Option<(u64, usize)>,
-    /// The next chunk to paint, while a pass is under way.
-    cursor: Option<usize>,
+    /// Whole tiles, by rows of pixels.
+    inks: Vec<Ink>,
     size: [usize; 2],
-    /// Whether the pass reads every chunk afresh.
-    thorough: bool,
+    /// By row, the tiles that must be painted, and those that have been since they were last taken.
+    damaged: Vec<u128>,
+    untaken: Vec<u128>,
 }
 
 impl Raster {
-    /// A raster that has never been painted.
-    pub fn new(surface: Surface) -> Self {
-        let (pixels, camera, palette, size) = Default::default();
-        Self { pixels, camera, size, surface, palette, epoch: None, cursor: None, thorough: false }
+    /// Starts again, with every tile damaged.
+    pub fn reset(&mut self, size: [usize; 2]) {
+        let [columns, rows] = size.map(|side| side.div_ceil(TILE_PX));
+        self.size = [columns * TILE_PX, rows * TILE_PX];
+        let pixels = self.size[0] * self.size[1];
+        self.inks.reserve_exact(pixels.saturating_sub(self.inks.len()));
+        self.inks.resize(pixels, 0);
+        (self.damaged, self.untaken) = (vec![run(0..columns); rows], vec![0; rows]);
     }
 
-    /// Its width and height.
-    pub fn size(&self) -> [usize; 2] {
-        self.size
-    }
-
-    fn paint(&mut self, cell: &Cell, [x, y, scale]: [f32; 3], follows: bool) {
-        let [left, top, right, bottom] = cell.bounds.map(|mm| mm as f32);
-        let area = [(left - x) * scale, (top - y) * scale, (right - x) * scale, (bottom - y) * scale];
-        let (ink, [width, height]) =
-            (self.palette.inks[cell.colour as usize], [area[2] - area[0], area[3] - area[1]]);
-        let (thinnest, longest) = (width.min(height), width.max(height));
-        if follows && cell.symbol == Symbol::Pipe {
-            self.fill([area[0] - 1.0, area[1] - 1.0, area[2] + 1.0, area[3] + 1.0], self.palette.follow, 0.5);
-        }
-        match cell.symbol {
-            Symbol::Pipe if thinnest > 1.0 => {
-                let steps = longest.min(MOST_PIXELS_A_SIDE as f32).ceil();
-                for along in (0..steps as u32).map(|step| step as f32 / steps) {
-                    let down = if cell.rising { 1.0 - along } else { along };
-                    let (x, y) = (area[0] + width * along, area[1] + height * down);
-                    self.fill([x, y, x, y], ink, 0.5);
-                }
-            }
-            Symbol::Pipe => {
-                self.fill(area, ink, (f32::from(cell.bore_mm) * scale).max(0.42) * longest.min(1.0))
-            }
-            Symbol::Frame => self.fill(area, ink, 0.2),
-            Symbol::Text => self.fill(area, self.palette.inks[0], 0.14 * thinnest.min(1.0)),
-            _ if thinnest < 4.0 => self.fill(area, ink, 0.5 * (width * height).min(1.0)),
-            _ => {
-                let [left, top, right, bottom] = area;
-                let sides = [[left, top, right, top], [left, bottom, right, bottom]];
-                let ends = [[left, top, left, bottom], [right, top, right, bottom]];
-                sides.into_iter().chain(ends).for_each(|edge| self.fill(edge, ink, 0.55));
-            }
-        }
-    }
-
-    /// Blends ink into the pixels that an area covers, and into one at least.
+    /// The rows and the columns of the tiles that an area meets, with a halo.
     #[inline]
-    fn fill(&mut self, [left, top, right, bottom]: [f32; 4], ink: u32, opacity: f32) {
-        let ([width, height], alpha) = (self.size(), ((opacity * 256.0) as i32).clamp(0, 256) as u32);
-        if alpha < 4 || right < 0.0 || bottom < 0.0 {
-            return;
-        }
-        let span = |low: f32, high: f32, limit: usize| {
-            // WebAssembly converts to signed integers much faster than to unsigned ones.
-            let [low, high] = [low, high + 0.5].map(|edge| (edge as i32).max(0) as usize);
-            low.min(limit)..high.max(low + 1).min(limit)
+    fn tiles(&self, [left, top, right, bottom]: Area) -> (Range<usize>, u128) {
+        let span = |first: i16, last: i16, pixels: usize| {
+            let tile = |pixel: i16| pixel.div_euclid(TILE_PX as i16);
+            let within = |tile: i16| (tile.max(0) as usize).min(pixels / TILE_PX);
+            within(tile(first - 1))..within(tile(last + 1) + 1)
         };
-        let blend =
-            |paper: u32, mask: u32| (((paper & mask) * (256 - alpha) + (ink & mask) * alpha) >> 8) & mask;
-        let columns = span(left, right, width);
-        for row in span(top, bottom, height) {
-            for pixel in &mut self.pixels[row * width..][columns.clone()] {
-                *pixel = 0xff00_0000 | blend(*pixel, 0x00ff_00ff) | blend(*pixel, 0x0000_ff00);
+        (span(top, bottom, self.size[1]), run(span(left, right, self.size[0])))
+    }
+
+    pub fn damage(&mut self, area: Area) {
+        let (rows, columns) = self.tiles(area);
+        self.damaged[rows].iter_mut().for_each(|row| *row |= columns);
+    }
+
+    #[inline]
+    pub fn is_damaged(&self, area: Area) -> bool {
+        let (rows, columns) = self.tiles(area);
+        self.damaged[rows].iter().any(|row| row & columns != 0)
+    }
+
+    /// Wipes the damaged tiles, and returns whether there are any.
+    pub fn wipe(&mut self) -> bool {
+        for (band, &tiles) in self.inks.chunks_mut(self.size[0] * TILE_PX).zip(&self.damaged) {
+            let mut rest = tiles;
+            while let Some(columns) = take_run(&mut rest) {
+                let columns = columns.start * TILE_PX..columns.end * TILE_PX;
+                band.chunks_mut(self.size[0]).for_each(|row| row[columns.clone()].fill(0));
             }
         }
+        self.damaged.iter().any(|&row| row != 0)
+    }
+
+    #[inline(never)]
+    pub fn paint(&mut self, strokes: &[Stroke]) {
+        let (inks, size) = (&mut self.inks[..], self.size.map(|side| side as i32));
+        for &Stroke { area, form, ink } in strokes {
+            let area @ [left, top, right, bottom] = area.map(i32::from);
+            match form {
+                Form::Solid => fill(inks, size, area, ink),
+                Form::Haloed => {
+                    fill(inks, size, [left - 1, top - 1, right + 1, bottom + 1], HALO);
+                    fill(inks, size, area, ink);
+                }
+                Form::Hollow => outline(inks, size, area, ink),
+                Form::Falling | Form::Rising => slant(inks, size, area, form, ink),
+            }
+        }
+    }
+
+    /// Says that every stroke has been painted.
+    pub fn finish(&mut self) {
+        self.untaken.iter_mut().zip(&mut self.damaged).for_each(|(row, new)| *row |= std::mem::take(new));
+    }
+
+    /// Takes a run of tiles that have been painted: its left and top pixel, and its rows.
+    pub fn take(&mut self) -> Option<([usize; 2], impl Iterator<Item = &[Ink]>)> {
+        let (row, columns) =
+            self.untaken.iter_mut().enumerate().find_map(|(at, row)| Some((at, take_run(row)?)))?;
+        let (top, columns) = (row * TILE_PX, columns.start * TILE_PX..columns.end * TILE_PX);
+        let rows = self.inks[top * self.size[0]..].chunks(self.size[0]).take(TILE_PX);
+        Some(([columns.start, top], rows.map(move |row| &row[columns.clone()])))
     }
 }
 
-impl Editor {
-    /// Whether a raster has a pass under way, or its last one is out of date.
-    pub fn is_stale(&self, raster: &Raster, camera: Camera, palette: &Palette) -> bool {
-        raster.cursor.is_some()
-            || (raster.epoch, raster.camera, raster.palette)
-                != (Some((self.scene.epoch, self.focus.moving())), camera, *palette)
-    }
+fn outline(inks: &mut [Ink], size: [i32; 2], [left, top, right, bottom]: [i32; 4], ink: Ink) {
+    let sides = [[left, top, right, top], [left, bottom, right, bottom]];
+    let ends = [[left, top, left, bottom], [right, top, right, bottom]];
+    sides.into_iter().chain(ends).for_each(|edge| fill(inks, size, edge, ink));
+}
 
-    /// Paints one slice of a raster, starting a pass if none is under way. Returns whether that finished the pass.
-    pub fn paint(&mut self, layout: &Layout, raster: &mut Raster, camera: Camera, palette: &Palette) -> bool {
-        let (scene, focus) = (&mut self.scene, &self.focus);
-        let Some(first) = raster.cursor else {
-            (raster.camera, raster.palette, raster.cursor) = (camera, *palette, Some(0));
-            // While the sweep goes on, it may yet find shapes that belong in the image.
-            raster.epoch = Some((scene.epoch, focus.moving())).filter(|_| scene.rounds.unread == 0);
-            let area = corners(camera.view().min, camera.view().max);
-            raster.thorough =
-                scene.chunks.iter().filter(|chunk| chunk.meets(area)).count() <= MOST_READ_CHUNKS;
-            raster.size =
-                [camera.width, camera.height].map(|side| side.ceil().clamp(1.0, MOST_PIXELS_A_SIDE) as usize);
-            raster.pixels.clear();
-            raster.pixels.reserve_exact(raster.size.iter().product());
-            return false;
-        };
-        let uncleared = raster.size.iter().product::<usize>() - raster.pixels.len();
-        if uncleared > 0 {
-            raster.pixels.resize(raster.pixels.len() + uncleared.min(SLICE_PIXELS), raster.palette.paper);
-            return false;
-        }
-        let (camera, figure, for_view) = (raster.camera, figures(layout), raster.surface == Surface::View);
-        let area = corners(camera.view().min, camera.view().max);
-        let large_mm = if for_view { (camera.length(LARGE_PX) / MM) as u32 } else { u32::MAX };
-        let transform = [camera.x, camera.y, camera.scale].map(|number| number as f32);
-        let (pixel_mm, mut work) = ((camera.length(1.0) / MM) as u32, 0);
-        raster.cursor = (first..scene.chunks.len()).find(|&chunk| {
-            if work >= SLICE_CHUNKS || !scene.chunks[chunk].meets(area) {
-                return work >= SLICE_CHUNKS;
-            }
-            if for_view && raster.thorough {
-                scene.refresh(chunk, &figure);
-                work += READ_COST;
-            } else {
-                work += if for_view && scene.probe(layout, chunk, pixel_mm) { READ_COST } else { 1 };
-            }
-            let drift = scene.chunks[chunk].drift;
-            for slot in scene.slots_of(chunk) {
-                let cell = scene.cells[slot];
-                if (cell.symbol == Symbol::Pipe || cell.length_mm() >= pixel_mm) && cell.girth_mm() < large_mm
-                {
-                    let cell = Cell { bounds: shifted(cell.bounds, drift), ..cell };
-                    if meet(cell.bounds, area) {
-                        raster.paint(&cell, transform, for_view && focus.follows(slot as u32));
-                    }
-                }
-            }
-            false
-        });
-        raster.cursor.is_none()
+/// Paints a line as one run of pixels in each row.
+fn slant(inks: &mut [Ink], size: [i32; 2], [left, top, right, bottom]: [i32; 4], form: Form, ink: Ink) {
+    for row in top.max(0)..=bottom.min(size[1]) {
+        let down = if form == Form::Rising { bottom - row } else { row - top };
+        let [first, next] =
+            [down, down + 1].map(|down| left + down * (right - left + 1) / (bottom - top + 1));
+        fill(inks, size, [first, row, first.max(next - 1), row], ink);
     }
+}
+
+#[inline(always)]
+fn fill(inks: &mut [Ink], [width, height]: [i32; 2], [left, top, right, bottom]: [i32; 4], ink: Ink) {
+    let (left, top, right, bottom) = (left.max(0), top.max(0), right.min(width - 1), bottom.min(height - 1));
+    if left > right || top > bottom {
+        return;
+    }
+    let mut put = |at: i32| inks[at as usize] = inks[at as usize].max(ink);
+    let (first, last) = (top * width + left, bottom * width + right);
+    // Most strokes are three pixels or fewer. Without a loop, those take no branch that is hard to foresee.
+    if (right - left) + (bottom - top) <= 2 && (left == right || top == bottom) {
+        put(first);
+        put(last);
+        put(((top + bottom) >> 1) * width + ((left + right) >> 1));
+        return;
+    }
+    for row in top..bottom + 1 {
+        (row * width + left..row * width + right + 1).for_each(&mut put);
+    }
+}
+
+/// The tiles of some columns.
+#[inline]
+fn run(columns: Range<usize>) -> u128 {
+    let before = |column: usize| !u128::MAX.unbounded_shl(column as u32);
+    before(columns.end) & !before(columns.start)
+}
+
+/// Takes the first run of tiles out of a row.
+fn take_run(tiles: &mut u128) -> Option<Range<usize>> {
+    let start = (*tiles != 0).then(|| tiles.trailing_zeros() as usize)?;
+    let columns = start..start + (*tiles >> start).trailing_ones() as usize;
+    *tiles &= !run(columns.clone());
+    Some(columns)
 }

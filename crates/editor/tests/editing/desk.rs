@@ -69,17 +69,29 @@ impl Desk {
 
     /// Gives every pending definition its verdict.
     pub fn judge(&mut self) {
+        let ruling = self.ruling();
+        self.rule(&ruling);
+    }
+
+    /// The same, for a colleague who has the same edits too.
+    pub fn judge_for(&mut self, other: &mut Self) {
+        let ruling = self.ruling();
+        [self, other].into_iter().for_each(|desk| desk.rule(&ruling));
+    }
+
+    fn ruling(&mut self) -> Ruling {
+        Ruling { verdicts: self.host.layout.judge(&[]).unwrap(), ..Ruling::default() }
+    }
+
+    fn rule(&mut self, ruling: &Ruling) {
         let layout = &mut self.host.layout;
-        let ruling = Ruling { verdicts: layout.judge(&[]).unwrap(), ..Ruling::default() };
-        let verdicts = layout.apply_ruling(&ruling);
+        let verdicts = layout.apply_ruling(ruling);
         layout.solve();
         self.editor.layout_changed(layout);
         verdicts.iter().for_each(|verdict| self.editor.hear(layout, verdict));
     }
 
-    /// Makes a call, after the frame that would have come before it.
     pub fn call(&mut self, op: &str, mut args: Json) -> Json {
-        while self.editor.sweep(&self.host.layout) {}
         args["op"] = op.into();
         self.editor.call(&mut self.host, serde_json::from_value(args).unwrap())
     }

@@ -5,6 +5,7 @@ mod colleagues;
 mod constraints;
 mod desk;
 mod dimensions;
+mod frames;
 mod gestures;
 mod history;
 mod joints;

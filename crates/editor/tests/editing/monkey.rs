@@ -1,6 +1,6 @@
 //! Two people make random calls in any order, with awkward values. A panic would stop a tab.
 
-use loft_editor::{Camera, Palette, Raster, Surface};
+use loft_editor::{Camera, Surface};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -47,7 +47,7 @@ fn arguments(random: &mut ChaCha8Rng, desk: &Desk) -> Json {
     });
     let count = random.random_range(1..4);
     json!({
-        "exact": true, "snap": random.random_bool(0.5), "repeat": random.random_bool(0.5), "index": 0,
+        "snap": random.random_bool(0.5), "repeat": random.random_bool(0.5), "index": 0,
         "names": shapes.choose_multiple(random, count).collect::<Vec<_>>(), "shape": shapes.choose(random),
         "constraints": [constraints.choose(random)], "constraint": constraints.choose(random),
         "check": layout.checks().last().map_or("gone".into(), |it| it.name()), "attribute": a, "field": word(random, FIELDS), "eq": eq, "text": clip.to_string(),
@@ -69,7 +69,6 @@ fn no_sequence_of_calls_panics_or_parts_two_copies() {
             // With the same tag, the two make shapes that share ids.
             ben.editor = loft_editor::Editor::new(1);
         }
-        let mut raster = Raster::new(Surface::View);
         for _ in 0..300 {
             let desk = if random.random_bool(0.5) { &mut ana } else { &mut ben };
             let scale = *[1.0, 1.0, 0.05, 2e-7, 500.0].choose(&mut random).unwrap();
@@ -79,7 +78,9 @@ fn no_sequence_of_calls_panics_or_parts_two_copies() {
             desk.call(word(&mut random, OPS), arguments);
             desk.editor.survey(&desk.host.layout);
             desk.editor.picture(&desk.host.layout);
-            desk.editor.paint(&desk.host.layout, &mut raster, camera, &Palette::default());
+            desk.editor.paint_backdrop();
+            desk.editor.paint_minimap(camera);
+            while desk.editor.take_patch(Surface::Backdrop).is_some() {}
             if random.random_bool(0.1) {
                 ana.exchange(&mut ben);
             }

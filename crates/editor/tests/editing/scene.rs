@@ -1,11 +1,10 @@
 //! What is drawn, and what a click hits.
 
-use loft_editor::{Camera, Palette, Picture, Raster, Surface};
+use loft_editor::{Camera, Picture, Surface};
 use serde_json::json;
 
 use crate::desk::{Desk, RUN};
-
-const PALETTE: Palette = Palette { paper: 0xffff_ffff, follow: 0xff00_ffff, inks: [0xff00_0000; 12] };
+use crate::frames::{PAPER, Screen};
 
 fn hit(desk: &mut Desk, at: [i64; 2]) -> Option<String> {
     desk.call("hover", json!({"at": at}))["name"].as_str().map(Into::into)
@@ -97,48 +96,99 @@ fn crowd() -> Desk {
 }
 
 #[test]
-fn a_crowded_view_is_a_raster_that_catches_up_with_a_ripple() {
+fn a_crowded_view_is_a_raster_that_shows_a_ripple_in_the_next_frame() {
     let mut desk = crowd();
-    let (camera, mut raster) = (Camera::default(), Raster::new(Surface::View));
+    let mut screen = Screen::on(&mut desk.editor);
     let mut inked_rows = |desk: &mut Desk| {
-        let Desk { editor, host } = desk;
-        while editor.sweep(&host.layout) | editor.is_stale(&raster, camera, &PALETTE) {
-            editor.paint(&host.layout, &mut raster, camera, &PALETTE);
-        }
-        let rows = raster.pixels.chunks(1000).enumerate();
+        screen.draw(&mut desk.editor, &desk.host.layout, Camera::default());
+        assert!(screen.picture.crowded && screen.picture.shapes.is_empty());
+        let rows = screen.pixels.chunks(1000).enumerate();
         let inked: Vec<usize> =
-            rows.filter(|(_, row)| row.iter().any(|&it| it != PALETTE.paper)).map(|it| it.0).collect();
+            rows.filter(|(_, row)| row.iter().any(|&it| it != PAPER)).map(|it| it.0).collect();
         (inked[0], inked[inked.len() - 1])
     };
-    let picture = desk.editor.picture(&desk.host.layout);
-    assert!(picture.crowded && picture.shapes.is_empty());
     assert_eq!(inked_rows(&mut desk), (0, 448));
-    desk.set("S0", "y", "300");
-    assert_eq!(inked_rows(&mut desk), (300, 748));
+    for y in [300, 100, 551] {
+        desk.set("S0", "y", &y.to_string());
+        assert_eq!(inked_rows(&mut desk), (y, y + 448));
+    }
 }
 
 #[test]
-fn a_large_layout_shows_what_comes_into_view_long_before_it_is_all_read() {
+fn a_small_change_to_a_crowded_view_repaints_only_its_tiles() {
+    let mut desk = crowd();
+    let mut screen = Screen::on(&mut desk.editor);
+    let mut pixels_after = |x: &str| {
+        desk.set("S2010", "x", x);
+        screen.draw(&mut desk.editor, &desk.host.layout, Camera::default())
+    };
+    assert!(pixels_after("50") >= 1_000_000);
+    assert_eq!([pixels_after("50.1"), pixels_after("53")], [0, 2 * 32 * 32]);
+}
+
+#[test]
+fn the_halos_of_a_crowded_view_come_and_go_with_a_drag() {
+    let pipes = (0..3000).map(|n| {
+        json!({"shape": format!("P{n}"), "kind": "pipe", "x1": n / 100 * 30, "y1": n % 100 * 9,
+            "x2": n / 100 * 30 + 20, "y2": n % 100 * 9})
+    });
+    let lines: Vec<String> = pipes.map(|line| line.to_string()).collect();
+    let mut desk = Desk::new(&lines.iter().map(String::as_str).collect::<Vec<_>>());
+    assert!(desk.define("P505.x1 = P0.x1 + 150"));
+    let mut screen = Screen::on(&mut desk.editor);
+    let mut has_halo = |desk: &mut Desk| {
+        screen.draw(&mut desk.editor, &desk.host.layout, Camera::default());
+        screen.pixels[44 * 1000 + 160] != PAPER
+    };
+    desk.select(&["P0"]);
+    assert!(!has_halo(&mut desk));
+    desk.call("beginDrag", json!({"handle": null}));
+    assert!(has_halo(&mut desk));
+    desk.run("drop");
+    assert!(!has_halo(&mut desk));
+}
+
+#[test]
+fn the_minimap_is_stale_until_a_pass_has_seen_the_last_change() {
+    let mut desk = crowd();
+    let camera = Camera { scale: 0.5, width: 64.0, height: 32.0, ..Camera::default() };
+    Screen::on(&mut desk.editor);
+    let is_inked = |desk: &mut Desk| {
+        while desk.editor.is_minimap_stale(camera) {
+            desk.editor.paint_minimap(camera);
+        }
+        desk.editor.take_patch(Surface::Minimap).unwrap().pixels.iter().any(|&pixel| pixel != PAPER)
+    };
+    assert!(!desk.editor.paint_minimap(camera));
+    desk.set("S0", "y", "300");
+    assert!(!is_inked(&mut desk));
+    desk.set("S0", "y", "0");
+    assert!(is_inked(&mut desk));
+}
+
+#[test]
+fn what_a_constraint_moves_into_view_is_drawn_in_the_same_frame_as_its_leader() {
     let mut ana = crowd();
+    // Each is in the middle of other shapes, which stay where they are.
+    for eq in ["S20010.x = S110.x + 7", "S9050.x := max(S20010.x, 0) + 9"] {
+        assert!(ana.define(eq));
+    }
+    ana.host.edits.clear();
     let mut ben = ana.colleague();
-    ana.editor.look(Camera { x: 0.0, y: 9000.0, scale: 20.0, ..Camera::default() });
+    ana.editor.look(Camera { x: 9000.0, y: 0.0, scale: 2.0, ..Camera::default() });
     let in_view = |desk: &mut Desk| desk.editor.picture(&desk.host.layout).shapes.len() / 8;
-    assert_eq!(in_view(&mut ana), 0);
+    for (x, shapes) in [("9100", 3), ("500", 0), ("9200", 3), ("7000", 0), ("9000", 3)] {
+        ben.set("S110", "x", x);
+        ana.exchange(&mut ben);
+        assert_eq!(in_view(&mut ana), shapes);
+    }
 
     // The new shape takes the slot of one that is far from the view.
     ben.select(&["S15000"]);
     ben.run("delete");
-    ben.call("place", json!({"kind": "ellipse", "from": [10, 9010], "to": [20, 9020]}));
+    ben.call("place", json!({"kind": "ellipse", "from": [9010, 10], "to": [9020, 20]}));
     ana.exchange(&mut ben);
-    assert_eq!(in_view(&mut ana), 1);
-
-    ben.set("S0", "y", "8800");
-    ana.exchange(&mut ben);
-    let slices = std::iter::from_fn(|| ana.editor.sweep(&ana.host.layout).then(|| in_view(&mut ana)));
-    let shown: Vec<usize> = slices.collect();
-    let all = in_view(&mut ana);
-    assert!(all > 100 && shown.len() > 200);
-    assert_eq!(shown[20], all);
+    assert_eq!(in_view(&mut ana), 4);
 }
 
 #[test]

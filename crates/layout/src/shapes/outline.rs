@@ -2,7 +2,7 @@
 //!
 //! A slot is a small number that a shape keeps until it is deleted or the layout is loaded anew.
 
-use loft_solver::NONE;
+use loft_solver::{Attr, Mover, NONE};
 
 use crate::{Field, Layout};
 
@@ -30,28 +30,43 @@ impl Layout {
         slot < self.shape_slots() && self.shapes.slab[slot].tag != NONE
     }
 
-    /// The first two numbers of a slot's outline, which are much quicker to read than all of it.
-    #[inline]
-    pub fn corner(&self, slot: u32) -> Option<[i64; 2]> {
-        let first = self.is_occupied(slot).then(|| self.shapes.slab[slot].first)?;
-        Some([0, 1].map(|index| self.solver.value(first.nth(index))))
-    }
-
     /// A reader of outlines by slot, which also reads the further text attribute called `tag`.
     pub fn outlines<'a>(&'a self, tag: &str) -> impl Fn(u32) -> Option<Outline<'a>> + use<'a> {
+        let attrs = self.outline_attrs(tag);
+        move |slot| {
+            let (first, bore, tag) = attrs(slot)?;
+            let number = |index| self.solver.value(first.nth(index));
+            Some(Outline {
+                kind: self.shapes.kind(slot),
+                numbers: [number(0), number(1), number(2), number(3)],
+                bore: bore.map_or(0, |bore| self.solver.value(bore)),
+                tag: tag.and_then(|tag| self.solver.texts.get(self.solver.value(tag))).unwrap_or(""),
+            })
+        }
+    }
+
+    /// A reader of what an outline's four numbers, its bore and its tag move with.
+    pub fn outline_movers<'a>(&'a self, tag: &str) -> impl Fn(u32) -> [Option<Mover>; 6] + use<'a> {
+        let attrs = self.outline_attrs(tag);
+        move |slot| {
+            let Some((first, bore, tag)) = attrs(slot) else { return [None; 6] };
+            let [a, b, c, d] = [0, 1, 2, 3].map(|index| Some(first.nth(index)));
+            [a, b, c, d, bore, tag].map(|attr| self.solver.mover(attr?))
+        }
+    }
+
+    /// A reader of a shape's first attribute, its bore and its tag.
+    fn outline_attrs<'a>(
+        &'a self,
+        tag: &str,
+    ) -> impl Fn(u32) -> Option<(Attr, Option<Attr>, Option<Attr>)> + use<'a> {
         let shapes = &self.shapes;
         let tag = shapes.fields.find(&Field::named(tag, true));
         move |slot| {
             let shape = self.is_occupied(slot).then(|| &shapes.slab[slot])?;
-            let number = |index| self.solver.value(shape.first.nth(index));
             let mut further = shapes.further_slots(slot).map(|slot| &shapes.further[slot]);
-            let tag = further.find(|further| Some(further.field) == tag);
-            Some(Outline {
-                kind: shapes.kind(slot),
-                numbers: [number(0), number(1), number(2), number(3)],
-                bore: if shape.is_pipe() { number(4) } else { 0 },
-                tag: tag.and_then(|tag| self.solver.texts.get(self.solver.value(tag.attr))).unwrap_or(""),
-            })
+            let tag = further.find(|further| Some(further.field) == tag).map(|tag| tag.attr);
+            Some((shape.first, shape.is_pipe().then(|| shape.first.nth(4)), tag))
         }
     }
 }

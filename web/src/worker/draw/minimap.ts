@@ -1,7 +1,7 @@
 /** The whole layout in small, with the view marked on it. */
 
 import type { Point } from "../../model/calls";
-import { type Camera, fitted, toScreen, toWorld, viewOf } from "../../model/camera";
+import { type Camera, fitted, packed, toScreen, toWorld, viewOf } from "../../model/camera";
 import type { Context, Stage } from "../stage";
 import { sizeCanvas } from "./pen";
 import type { Raster } from "./raster";
@@ -43,7 +43,7 @@ export class Minimap {
   work(deadline: number): number | null {
     const wait = this.paintedAt + REPAINT_MS - performance.now();
     if (!this.painting && wait <= 0) {
-      const extent = this.stage.call("extent", { exact: false });
+      const extent = this.stage.call("extent", {});
       if (extent) this.camera = fitted(this.camera, extent, MARGIN);
     }
     const { x, y, scale, width, height } = this.camera;
@@ -54,11 +54,16 @@ export class Minimap {
       width: width * OVERSAMPLING,
       height: height * OVERSAMPLING,
     };
-    if (!this.raster.isStale(fine)) return null;
+    const [{ session }, view] = [this.stage, packed(fine)];
+    if (!session.isMinimapStale(view)) return null;
     if (!this.painting && wait > 0) return wait;
-    this.painting = !this.raster.paint(fine, this.isBlank ? performance.now() + FIRST_PAINT_MS : deadline);
-    if (!this.painting) [this.paintedAt, this.shown, this.isBlank] = [performance.now(), "", false];
-    if (!this.painting && this.passIsOutdated) this.hurry();
+    const until = this.isBlank ? performance.now() + FIRST_PAINT_MS : deadline;
+    do this.painting = !session.paintMinimap(view);
+    while (this.painting && performance.now() < until);
+    if (this.painting) return 0;
+    this.raster.update(fine);
+    [this.paintedAt, this.shown, this.isBlank] = [performance.now(), "", false];
+    if (this.passIsOutdated) this.hurry();
     return 0;
   }
 
@@ -78,7 +83,7 @@ export class Minimap {
     sizeCanvas(context, SIZE, pixelRatio);
     context.fillStyle = theme.paper;
     context.fillRect(0, 0, SIZE.width, SIZE.height);
-    this.raster.draw(context, camera);
+    this.raster.draw(context, 1 / OVERSAMPLING);
     const [width, height] = [Math.max(right - x, 5), Math.max(bottom - y, 5)];
     context.beginPath();
     context.roundRect((x + right - width) / 2, (y + bottom - height) / 2, width, height, 2);
