@@ -50,7 +50,14 @@ async fn open(connector: &Connector, address: &str) -> Result<Socket> {
     let ClusterFile { secret, layout, .. } = connector.cluster().clone();
     let config = WebSocketConfig::default().read_buffer_size(8 << 10);
     let mut socket = connector.dial(address, &loft_wire::copy_path(&layout), config).await?;
-    let hello = Hello { secret, layout, writers: Vec::new(), have: None, needs: Default::default() };
+    let hello = Hello {
+        secret,
+        layout,
+        writers: Vec::new(),
+        have: None,
+        needs: Default::default(),
+        is_second: false,
+    };
     socket.send(hello.encode().into()).await?;
     let caught_up = loft_wire::encode(&ToCopy::CaughtUp).remove(0);
     while let Some(frame) = socket.next().await {

@@ -1,6 +1,6 @@
 //! The driver: moves frames, journal writes and timers between a [`LocalCopy`] and the world.
 //!
-//! Everything waiting on the socket is handed over before the copy advances, so a copy that has
+//! Everything waiting on the sockets is handed over before the copy advances, so a copy that has
 //! fallen behind solves once for all of it, and never takes its own slowness for a silent server.
 
 use std::future::poll_fn;
@@ -55,7 +55,7 @@ pub struct Client {
     copy: LocalCopy,
     nodes: Nodes,
     connector: Connector,
-    socket: Option<Socket>,
+    sockets: Vec<Socket>,
     /// Here while idle, and inside `storing` while it writes.
     journal: Option<Journal>,
     storing: Option<JoinHandle<Result<Journal>>>,
@@ -86,7 +86,7 @@ impl Client {
                 .context("the client folder holds an unreadable edit")?,
             nodes: Nodes::new(nodes, cluster.version()),
             connector: Connector::new(cluster)?,
-            socket: None,
+            sockets: Vec::new(),
             journal,
             storing: None,
             epoch,
@@ -264,19 +264,22 @@ impl Client {
             self.copy.handle_stored();
             self.has_input = true;
         }
-        for _ in 0..MAX_FRAMES_PER_SOLVE {
-            let Some(socket) = &mut self.socket else { break };
-            let link = socket.link;
-            match socket.poll_frame(context) {
-                Poll::Pending => break,
-                Poll::Ready(Ok(frame)) => self.copy.handle_frame(self.now_us(), link, &frame),
-                Poll::Ready(Err(error)) => {
-                    self.copy.handle_closed(link, &error.to_string());
-                    self.socket = None;
+        self.sockets.retain_mut(|socket| {
+            for _ in 0..MAX_FRAMES_PER_SOLVE {
+                let Poll::Ready(frame) = socket.poll_frame(context) else { break };
+                self.has_input = true;
+                match frame {
+                    Ok(frame) => {
+                        self.copy.handle_frame(self.epoch.elapsed().as_micros() as u64, socket.link, &frame)
+                    }
+                    Err(error) => {
+                        self.copy.handle_closed(socket.link, &error.to_string());
+                        return false;
+                    }
                 }
             }
-            self.has_input = true;
-        }
+            true
+        });
         if self.has_input { Poll::Ready(Ok(())) } else { Poll::Pending }
     }
 
@@ -285,14 +288,14 @@ impl Client {
             match action {
                 Action::Connect { link, server, hello } => {
                     let address = self.node(server).address.clone();
-                    self.socket = Some(Socket::dial(link, self.connector.clone(), address, hello));
+                    self.sockets.push(Socket::dial(link, self.connector.clone(), address, hello));
                 }
-                Action::Send { frame, .. } => {
-                    if let Some(socket) = &mut self.socket {
+                Action::Send { link, frame } => {
+                    if let Some(socket) = self.sockets.iter_mut().find(|it| it.link == link) {
                         socket.send(frame);
                     }
                 }
-                Action::Close { .. } => self.socket = None,
+                Action::Close { link } => self.sockets.retain(|it| it.link != link),
                 Action::Store(store) => {
                     let mut journal = self.journal.take().expect("the copy makes one change at a time");
                     self.storing =

@@ -14,6 +14,10 @@ pub struct Config {
     pub servers: usize,
     /// How many of those, from the first, are relays. They are preferred.
     pub relays: usize,
+    /// How many of them, at the end, are servers of other sites. They are used while the copy's own site cannot save.
+    pub far: usize,
+    /// Whether to keep a second connection, so that no one node can delay an edit. It costs a third more packets.
+    pub has_second: bool,
     /// Decides the writer and the choice of servers. It must be fresh randomness for every run.
     pub seed: u64,
     /// Whether the driver keeps a journal: see [`Action::Store`](crate::Action::Store).
@@ -60,6 +64,8 @@ impl Config {
             secret: secret.into(),
             servers,
             relays: 0,
+            far: 0,
+            has_second: true,
             seed,
             journal: false,
             send_unstored: false,

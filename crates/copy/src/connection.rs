@@ -1,10 +1,13 @@
 //! One connection to a server: what has arrived on it, and by when more must.
 
+use bytes::Bytes;
 use loft_layout::Writer;
-use loft_wire::{Decoder, FeedItem, Last, MAX_MESSAGE_BYTES, ToCopy, Unpacker};
+use loft_wire::{Decoder, FeedItem, Last, MAX_MESSAGE_BYTES, ToCopy, ToServer, Unpacker, Vector};
 
+use crate::copy::joined;
+use crate::pair::Arrears;
 use crate::wait::{Phase, Wait};
-use crate::{Config, Link};
+use crate::{Action, Config, Link};
 
 /// With no layout to keep current, or a snapshot on its way, leaving a busy server gains nothing.
 const LOADING_PATIENCE: u64 = 10;
@@ -37,7 +40,10 @@ impl<T: std::fmt::Display> From<T> for Failure {
 #[derive(Clone, Debug)]
 pub(crate) struct Connection {
     pub(crate) link: Link,
+    pub(crate) node: usize,
+    pub(crate) dialled_us: u64,
     pub(crate) phase: Phase,
+    pub(crate) arrears: Arrears,
     /// The writers that the hello named, each with its last saved edit as far as the server has said.
     pub(crate) writers: Vec<(Writer, Last)>,
     /// Whether it has asked for the sync that [parting](crate::twins) waits for.
@@ -48,7 +54,7 @@ pub(crate) struct Connection {
     pub(crate) failure: Option<Failure>,
     /// When the server last got on with what the copy is waiting for.
     pub(crate) progress_us: u64,
-    heard_us: u64,
+    pub(crate) heard_us: u64,
     decoder: Decoder,
     unpacker: Unpacker,
     inbox: Vec<ToCopy>,
@@ -66,10 +72,13 @@ fn unpacked_bytes(item: &FeedItem) -> usize {
 }
 
 impl Connection {
-    pub(crate) fn new(link: Link, writers: &[Writer], now_us: u64) -> Self {
+    pub(crate) fn new(link: Link, node: usize, writers: &[Writer], now_us: u64) -> Self {
         Connection {
             link,
+            node,
+            dialled_us: now_us,
             phase: Phase::Greeting,
+            arrears: Arrears::default(),
             writers: writers.iter().map(|&writer| (writer, Last::default())).collect(),
             has_asked_to_part: false,
             marked: None,
@@ -87,6 +96,30 @@ impl Connection {
     /// Whether the hello named this writer. The server takes edits from no other.
     pub(crate) fn names(&self, writer: Writer) -> bool {
         self.writers.iter().any(|&(named, _)| named == writer)
+    }
+
+    /// Whether a snapshot is on its way.
+    pub(crate) fn is_loading(&self) -> bool {
+        self.held_from.is_some()
+    }
+
+    pub(crate) fn sends(&self, message: &ToServer) -> impl Iterator<Item = Action> + use<> {
+        let link = self.link;
+        loft_wire::encode(message).into_iter().map(move |frame| Action::Send { link, frame })
+    }
+
+    /// The node takes edits only once it shows what the other connection has fed or acknowledged.
+    pub(crate) fn sends_edits(&self, edits: Vec<Bytes>, needs: &Vector) -> Vec<Action> {
+        if edits.is_empty() {
+            return Vec::new();
+        }
+        let after = Some(joined(self.arrears.owed(), needs)).filter(|after| *after != Vector::default());
+        after
+            .map(ToServer::After)
+            .into_iter()
+            .chain([ToServer::Edits(edits)])
+            .flat_map(|it| self.sends(&it))
+            .collect()
     }
 
     /// Queues what a frame completes. Returns the server's time if the frame tells it.

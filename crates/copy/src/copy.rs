@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use loft_layout::{DecodeError, Edit, Layout, Priority, Refusal, Request, Sight, Watch, Writer};
-use loft_wire::{ToCopy, Vector};
+use loft_wire::{LACKS_EDITS, ToCopy, Vector};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -13,9 +13,9 @@ use crate::connection::Connection;
 use crate::dialer::Dialer;
 use crate::outbox::Outbox;
 use crate::own::Own;
+use crate::pair::Redial;
 use crate::syncs::Syncs;
 use crate::twins::Parting;
-use crate::wait::{LACKS_EDITS, Phase};
 use crate::{Action, Applied, Config, Event, Link, Record};
 
 /// A journal is emptied in a pause this long, not between the steps of a drag.
@@ -48,6 +48,13 @@ pub struct LocalCopy {
     pub(crate) unconfirmed: BTreeSet<Priority>,
     pub(crate) dialer: Dialer,
     pub(crate) connection: Option<Connection>,
+    /// There is one only beside a first that is live.
+    pub(crate) second: Option<Connection>,
+    pub(crate) redial: Redial,
+    /// The second connection is to become the first, once it is live.
+    pub(crate) wants_to_move: bool,
+    /// The layout may have retired writers to forget.
+    pub(crate) has_retired: bool,
     pub(crate) cut_off: bool,
     /// When the digest was last taken, or the layout loaded.
     pub(crate) checked_us: u64,
@@ -94,8 +101,12 @@ impl LocalCopy {
             syncs: Syncs::default(),
             parting: Parting::No,
             unconfirmed: BTreeSet::new(),
-            dialer: Dialer::new(config.servers, config.relays, &mut random),
+            dialer: Dialer::new(config.servers, config.relays, config.far, &mut random),
             connection: None,
+            second: None,
+            redial: Redial::default(),
+            wants_to_move: false,
+            has_retired: false,
             cut_off: false,
             checked_us: now_us,
             events: VecDeque::new(),
@@ -161,10 +172,18 @@ impl LocalCopy {
         if servers.is_empty() {
             return;
         }
-        if !relays.iter().chain(servers).any(|&node| node == self.dialer.server()) {
-            self.disconnect("the node has left the cluster".into());
+        self.dialer.set_nodes(relays, servers, &mut self.random);
+        if self.second.as_ref().is_some_and(|it| !self.dialer.has(it.node)) {
+            self.close_second();
         }
-        self.dialer.set_nodes(now_us, relays, servers, &mut self.random);
+        if self.connection.as_ref().is_some_and(|it| !self.dialer.has(it.node)) {
+            let failure = "the node has left the cluster".into();
+            if self.has_live_second(now_us) {
+                self.lose_first(now_us, failure)
+            } else {
+                self.disconnect(failure)
+            }
+        }
     }
 
     /// Empties the journal without waiting for a pause, if all is saved. For the end of a run.
@@ -174,10 +193,11 @@ impl LocalCopy {
 
     /// Queues a frame from a server.
     pub fn handle_frame(&mut self, now_us: u64, link: Link, frame: &[u8]) {
+        let is_first = self.connection.as_ref().is_some_and(|it| it.link == link);
         let Some(connection) = self.working_connection(link) else { return };
         match connection.receive(now_us, frame) {
-            Ok(Some(server_us)) => self.clock.read(now_us, link, server_us),
-            Ok(None) => {}
+            Ok(Some(server_us)) if is_first => self.clock.read(now_us, link, server_us),
+            Ok(_) => {}
             Err(failure) => connection.failure = Some(failure),
         }
     }
@@ -202,6 +222,9 @@ impl LocalCopy {
             Err(failure) => self.fail_over(now_us, failure),
             Ok(()) => {}
         }
+        if let Some(failure) = self.connection.as_mut().and_then(|it| it.failure.take()) {
+            self.lose_first(now_us, failure);
+        }
         if self.ready && self.layout.last_seq(self.writer) != self.last_seq {
             // The writer was retired while idle, or a twin has used it.
             self.become_new_writer(now_us);
@@ -209,24 +232,21 @@ impl LocalCopy {
         if self.connection.as_ref().is_some_and(|connection| !connection.names(self.writer)) {
             self.disconnect("the copy has a new writer to introduce".into());
         }
-        if self.is_at_rest() && self.dialer.should_return(now_us) {
-            self.disconnect("the copy is going back to a relay".into());
-            self.dialer.return_to_relays(now_us, &mut self.random);
-        }
+        self.tend_second(now_us);
         self.look_for_losses(now_us);
         let store = self.outbox.take_store(now_us >= self.tidy_us, || joined(&self.vector, &self.needs));
         self.actions.extend(store.map(Action::Store));
         if self.connection.is_some() {
             self.send(now_us);
         } else if self.online && now_us >= self.dialer.retry_us {
-            self.connect(now_us);
+            self.connection = Some(self.dial(now_us, self.dialer.server(), false));
         }
     }
 
     /// Whether the next [`advance`](Self::advance) loads a snapshot, merges an import or a patch, or takes a
     /// digest, and so should not run where it would hold up other work.
     pub fn has_heavy_work(&self, now_us: u64) -> bool {
-        self.connection.as_ref().is_some_and(|connection| connection.is_heavy(self.check_is_due(now_us)))
+        self.connection.iter().chain(&self.second).any(|it| it.is_heavy(self.check_is_due(now_us)))
     }
 
     /// When to call [`handle_timer`](Self::handle_timer).
@@ -309,12 +329,8 @@ impl LocalCopy {
         now_us.saturating_sub(self.checked_us) >= self.config.check_interval_us
     }
 
-    fn is_at_rest(&self) -> bool {
-        self.connection.as_ref().is_some_and(|it| it.phase == Phase::Live) && self.unsaved() == 0
-    }
-
     fn working_connection(&mut self, link: Link) -> Option<&mut Connection> {
-        self.connection.as_mut().filter(|connection| connection.link == link && connection.failure.is_none())
+        self.connection.iter_mut().chain(&mut self.second).find(|it| it.link == link && it.failure.is_none())
     }
 }
 

@@ -1,14 +1,16 @@
 //! Which node to use, and when to give up on it.
 //!
-//! Nodes are tried in rounds: a few of the site's relays, drawn at random so that copies spread out, and then
-//! every server. When one fails the next is tried at once. Two rules keep failover quick without reconnect storms:
+//! Nodes are tried in rounds: a few of the site's relays, drawn at random so that copies spread out, then
+//! its servers, and then one server of another site. When one fails the next is tried at once. A copy comes back to a
+//! better kind of node by way of its second connection.
+//! Two rules keep failover quick without reconnect storms:
 //! - Only after failing a whole round does it wait between attempts, and double its patience.
 //!   Patience wears off again while a connection lasts.
 //! - A deadline takes two separate timers to pass. A copy that was itself stalled finds the first
 //!   one overdue, and has the time until the second to read what the server sent meanwhile.
 
 use rand::Rng;
-use rand::seq::SliceRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 
 /// The second timer comes this long after the first fired, and is part of the limit.
 const LAST_CHANCE_US: u64 = 30_000;
@@ -22,19 +24,23 @@ const RELAYS_PER_ROUND: usize = 3;
 /// The end of a connection that lasted this long starts a new round. If a shorter one did, relays that
 /// welcome a copy and then fail it could keep it from the servers.
 const SETTLED_US: u64 = 1_000_000;
-/// A copy that has fallen back to a server tries the relays again after one to two times this. It doubles for as
-/// long as that fails.
-const RETURN_US: u64 = 5_000_000;
+/// A server of another site is given at least this much patience, since even its handshake takes several round trips.
+const FAR_PATIENCE: u64 = 8;
+/// A site is not left for another until the copy has been trying to reach it for this long.
+const FAR_AFTER_US: u64 = 250_000;
 
-/// The choice among a site's nodes, by index.
+/// The choice among nodes, by index.
 #[derive(Clone, Debug)]
 pub struct Dialer {
-    /// The relays come first.
-    nodes: Vec<usize>,
-    relays: usize,
-    /// This round, as places in `nodes`.
+    relays: Vec<usize>,
+    servers: Vec<usize>,
+    /// The servers of other sites.
+    far: Vec<usize>,
+    /// This round.
     order: Vec<usize>,
     current: usize,
+    /// When the last connection that had settled ended.
+    failing_us: Option<u64>,
     /// Attempts since the copy last caught up with a server.
     attempts: usize,
     /// Timeouts that have not been made up for.
@@ -42,9 +48,6 @@ pub struct Dialer {
     forgiven_us: u64,
     /// When the present connection caught up.
     settled_us: Option<u64>,
-    /// When to leave a server for the relays, and how often that has been in vain.
-    return_us: u64,
-    returns: usize,
     /// No attempt starts before this.
     pub retry_us: u64,
     /// When the first timer of a deadline fired.
@@ -52,23 +55,24 @@ pub struct Dialer {
 }
 
 impl Dialer {
-    /// Chooses among `nodes`, of which the first `relays` are relays.
+    /// Chooses among `nodes`, of which the first `relays` are relays, and the last `far` are at other sites.
     ///
     /// # Panics
-    /// If there are no nodes.
-    pub fn new(nodes: usize, relays: usize, random: &mut impl Rng) -> Self {
-        assert!(nodes > 0, "a copy needs a server to talk to");
+    /// If the site has no nodes.
+    pub fn new(nodes: usize, relays: usize, far: usize, random: &mut impl Rng) -> Self {
+        assert!(nodes > far, "a copy needs a server to talk to");
+        let near = nodes - far;
         let mut dialer = Dialer {
-            nodes: (0..nodes).collect(),
-            relays: relays.min(nodes),
+            relays: (0..relays.min(near)).collect(),
+            servers: (relays..near).collect(),
+            far: (near..nodes).collect(),
             order: Vec::new(),
+            failing_us: None,
             current: 0,
             attempts: 0,
             timeouts: 0,
             forgiven_us: 0,
             settled_us: None,
-            return_us: 0,
-            returns: 0,
             retry_us: 0,
             suspected_us: None,
         };
@@ -76,37 +80,60 @@ impl Dialer {
         dialer
     }
 
-    /// Chooses among other nodes from now on, and stays with the one in use if it is among them.
+    /// Chooses among other nodes of the site from now on, and stays with the one in use if it is among them.
     ///
     /// # Panics
     /// If there are no servers.
-    pub fn set_nodes(&mut self, now_us: u64, relays: &[usize], servers: &[usize], random: &mut impl Rng) {
+    pub fn set_nodes(&mut self, relays: &[usize], servers: &[usize], random: &mut impl Rng) {
         assert!(!servers.is_empty(), "a copy needs a server to talk to");
-        if self.relays == 0 && !relays.is_empty() {
-            self.return_us = now_us + random.random_range(0..RETURN_US);
+        (self.relays, self.servers) = (relays.to_vec(), servers.to_vec());
+        match self.server() {
+            in_use if self.has(in_use) => self.adopt(in_use, random),
+            _ => self.start_round(None, random),
         }
-        let in_use = self.server();
-        (self.nodes, self.relays) = ([relays, servers].concat(), relays.len());
-        let current = self.nodes.iter().position(|&node| node == in_use);
-        self.start_round(current, random);
-        if let Some(current) = current {
-            self.order.retain(|&place| place != current);
-            self.order.insert(0, current);
-        }
+    }
+
+    /// Whether a node is among those to choose from.
+    pub fn has(&self, node: usize) -> bool {
+        [&self.relays, &self.servers, &self.far].iter().any(|nodes| nodes.contains(&node))
+    }
+
+    /// Whether one node is of a better kind than another.
+    pub fn prefers(&self, node: usize, other: usize) -> bool {
+        let kind = |node| [&self.relays, &self.servers, &self.far].iter().position(|it| it.contains(&node));
+        kind(node) < kind(other)
+    }
+
+    fn preferred(&self) -> &[usize] {
+        if self.relays.is_empty() { &self.servers } else { &self.relays }
     }
 
     /// The node that is in use, or is to be tried next.
     pub fn server(&self) -> usize {
-        self.nodes[self.place()]
+        self.order[self.current]
     }
 
-    fn place(&self) -> usize {
-        self.order[self.current]
+    /// A node for a second connection. It is the one to `avoid` only if there is no other.
+    pub fn second(&self, avoid: Option<usize>, random: &mut impl Rng) -> Option<usize> {
+        let is_far = self.far.contains(&self.server());
+        let at_home = self.servers.iter().filter(|_| is_far && !self.relays.is_empty());
+        let others = self.preferred().iter().chain(at_home).copied().filter(|&node| node != self.server());
+        let (avoided, others): (Vec<_>, Vec<_>) = others.partition(|&node| Some(node) == avoid);
+        others.choose(random).or(avoided.first()).copied()
+    }
+
+    /// The second connection, to `node`, has become the first.
+    pub fn adopt(&mut self, node: usize, random: &mut impl Rng) {
+        self.start_round(Some(node), random);
+        self.order.retain(|&other| other != node);
+        self.order.insert(0, node);
+        self.suspected_us = None;
     }
 
     /// What every time limit is multiplied by.
     pub fn patience(&self) -> u64 {
-        1 << (self.timeouts / self.order.len()).min(MAX_DOUBLINGS)
+        let least = if self.far.contains(&self.server()) { FAR_PATIENCE } else { 1 };
+        least.max(1 << (self.timeouts / self.order.len()).min(MAX_DOUBLINGS))
     }
 
     /// The connection is in good order.
@@ -116,22 +143,19 @@ impl Dialer {
         if now_us >= self.forgiven_us + FORGIVE_US {
             self.forgiven_us = now_us;
             self.timeouts = self.timeouts.saturating_sub(self.order.len());
-            if self.place() < self.relays {
-                self.returns = 0;
-            }
         }
     }
 
     /// The connection has ended: moves on to the next node.
     pub fn fail(&mut self, now_us: u64, random: &mut impl Rng) {
         let had_settled = self.settled_us.take().is_some_and(|since_us| now_us >= since_us + SETTLED_US);
-        if self.relays > 0 && (had_settled || self.current + 1 == self.order.len()) {
-            self.start_round(Some(self.place()), random);
-        } else {
-            self.current = (self.current + 1) % self.order.len();
-        }
-        if self.relays > 0 {
-            self.return_us = now_us + (random.random_range(RETURN_US..2 * RETURN_US) << self.returns);
+        self.failing_us.take_if(|_| had_settled);
+        let may_go_far = now_us >= *self.failing_us.get_or_insert(now_us) + FAR_AFTER_US;
+        let last = self.server();
+        self.current += 1;
+        let is_over = self.order.get(self.current).is_none_or(|next| !may_go_far && self.far.contains(next));
+        if had_settled || is_over {
+            self.start_round(Some(last), random);
         }
         self.attempts += 1;
         self.forgiven_us = now_us;
@@ -142,18 +166,6 @@ impl Dialer {
             let backoff_us = (FIRST_BACKOFF_US << rounds).min(MAX_BACKOFF_US);
             self.retry_us += random.random_range(backoff_us / 2..=backoff_us);
         }
-    }
-
-    /// Whether it is time to leave a server for a relay.
-    pub fn should_return(&self, now_us: u64) -> bool {
-        (1..=self.place()).contains(&self.relays) && now_us >= self.return_us
-    }
-
-    /// Moves on to a relay.
-    pub fn return_to_relays(&mut self, now_us: u64, random: &mut impl Rng) {
-        (self.returns, self.settled_us) = ((self.returns + 1).min(MAX_DOUBLINGS), None);
-        (self.forgiven_us, self.suspected_us) = (now_us, None);
-        self.start_round(None, random);
     }
 
     /// When to look at a deadline next.
@@ -179,16 +191,19 @@ impl Dialer {
         true
     }
 
-    /// Draws a round, which ends with the node that has just been used if it has it at all.
+    /// Draws a round. Of the site's nodes, the one that has just been used comes last, if at all.
     fn start_round(&mut self, last: Option<usize>, random: &mut impl Rng) {
-        let mut shuffled = |nodes: std::ops::Range<usize>| {
-            let mut nodes: Vec<usize> = nodes.filter(|&node| Some(node) != last).collect();
+        let [relays, servers, far] = [&self.relays, &self.servers, &self.far].map(|nodes| {
+            let mut nodes: Vec<usize> = nodes.iter().copied().filter(|&node| Some(node) != last).collect();
             nodes.shuffle(random);
             nodes
-        };
-        let (relays, servers) = (shuffled(0..self.relays), shuffled(self.relays..self.nodes.len()));
-        let last = last.filter(|&last| last >= self.relays || relays.len() < RELAYS_PER_ROUND);
-        self.order = relays.into_iter().take(RELAYS_PER_ROUND).chain(servers).chain(last).collect();
+        });
+        let again = last.filter(|last| {
+            self.servers.contains(last) || self.relays.contains(last) && relays.len() < RELAYS_PER_ROUND
+        });
+        let far = far.first().copied().or(last.filter(|last| self.far.contains(last)));
+        self.order =
+            relays.into_iter().take(RELAYS_PER_ROUND).chain(servers).chain(again).chain(far).collect();
         self.current = 0;
     }
 }
@@ -202,7 +217,7 @@ mod tests {
 
     fn dialer(relays: usize, seed: u64) -> (Dialer, ChaCha8Rng) {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
-        (Dialer::new(relays + 3, relays, &mut random), random)
+        (Dialer::new(relays + 3, relays, 0, &mut random), random)
     }
 
     #[test]
@@ -231,20 +246,16 @@ mod tests {
     }
 
     #[test]
-    fn a_copy_on_a_server_tries_its_relay_again_at_ever_longer_intervals() {
-        let (mut dialer, mut random) = dialer(1, 3);
-        let mut tries_us = Vec::new();
-        dialer.fail(0, &mut random);
-        for now_us in (0..1_000).map(|second| second * 1_000_000) {
-            assert_ne!(dialer.server(), 0);
-            dialer.succeed(now_us);
-            if dialer.should_return(now_us) {
-                dialer.return_to_relays(now_us, &mut random);
-                assert_eq!(dialer.server(), 0);
-                tries_us.push(now_us);
+    fn another_site_is_tried_once_in_each_round_but_not_at_the_first_failures() {
+        let mut random = ChaCha8Rng::seed_from_u64(3);
+        let mut dialer = Dialer::new(9, 0, 6, &mut random);
+        let mut far_tries = |now_us| {
+            let is_far = |_: &u8| {
                 dialer.fail(now_us, &mut random);
-            }
-        }
-        assert!(tries_us[0] <= 2 * RETURN_US && (6..=8).contains(&tries_us.len()), "{tries_us:?}");
+                dialer.server() >= 3
+            };
+            (0..40).filter(is_far).count()
+        };
+        assert_eq!([0, FAR_AFTER_US].map(&mut far_tries), [0, 10]);
     }
 }

@@ -63,6 +63,8 @@ pub(crate) struct Outbox {
     bytes: usize,
     last_ticket: u64,
     sent_ticket: u64,
+    /// The last edit that the second connection has been sent.
+    spare_ticket: u64,
     /// The last edit of an earlier run.
     restored_ticket: u64,
     /// The last edit that may have reached a server, on any connection or in an earlier run.
@@ -167,7 +169,7 @@ impl Outbox {
         let (index, bytes) = (self.index_after(ticket - 1), Bytes::from(edit.encode()));
         self.bytes = self.bytes + bytes.len() - self.queue[index].bytes.len();
         self.queue[index] = Unsaved { ticket, writer: edit.writer, seq: edit.seq, bytes, fate: Fate::Open };
-        (self.sent_ticket, self.in_flight_bytes) = (0, 0);
+        self.rewind();
         self.journal.iter_mut().for_each(|journal| journal.is_outdated = true);
         self.queue[index].bytes.clone()
     }
@@ -203,6 +205,23 @@ impl Outbox {
         edits
     }
 
+    /// The edits that have been sent on the first connection, and not on the second.
+    pub(crate) fn take_spares(&mut self) -> Vec<Bytes> {
+        let from = self.index_after(self.spare_ticket);
+        self.spare_ticket = self.sent_ticket;
+        let spares = self.queue.range(from..self.index_after(self.sent_ticket));
+        spares.filter(|edit| edit.is_open()).map(|edit| edit.bytes.clone()).collect()
+    }
+
+    pub(crate) fn rewind_spares(&mut self) {
+        self.spare_ticket = 0;
+    }
+
+    /// Everything unsaved is to be sent again.
+    pub(crate) fn rewind(&mut self) {
+        (self.sent_ticket, self.spare_ticket, self.in_flight_bytes) = (0, 0, 0);
+    }
+
     /// A connection has caught up. All that is unsaved by now is a backlog, and no flood.
     pub(crate) fn connect(&mut self) {
         self.backlog_ticket = Some(self.last_ticket);
@@ -213,11 +232,9 @@ impl Outbox {
         self.backlog_ticket.map_or(0, |backlog| self.last_ticket - backlog.max(self.saved_ticket()))
     }
 
-    /// Everything unsaved is to be sent again.
     pub(crate) fn disconnect(&mut self) {
         self.backlog_ticket = None;
-        self.sent_ticket = 0;
-        self.in_flight_bytes = 0;
+        self.rewind();
     }
 
     /// The next change to the journal, unless one is under way. With `tidy`, a journal that holds

@@ -5,7 +5,7 @@ use loft_layout::{Edit, Loss, Verdict, Writer};
 use loft_wire::Vector;
 use serde::{Deserialize, Serialize};
 
-/// Names one connection. A copy has one at a time, and ignores input from earlier ones.
+/// Names one connection. A copy has up to two at a time, and ignores input from those that it has closed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Link(pub u64);
 
@@ -142,7 +142,7 @@ pub enum Event {
         /// Whether they were equal.
         matched: bool,
     },
-    /// The copy has caught up with a server.
+    /// The copy has caught up with a server, or its second connection has become its first.
     Connected {
         /// The server's index.
         server: usize,

@@ -11,6 +11,7 @@ use loft_layout::{Belated, Edit, Layout, Ruling, Trace, Verdict, Watch, Writer};
 use loft_wire::{FeedItem, Last, Position, Tally, ToCopy, Vector};
 
 use crate::connection::{Connection, Failure};
+use crate::copy::joined;
 use crate::twins::{PARTING_SYNC, Parting};
 use crate::wait::Phase;
 use crate::{Event, LocalCopy};
@@ -33,20 +34,27 @@ enum Merged<'a> {
     Edit { writer: Writer, seq: u64, bytes: &'a Bytes, fresh: bool },
     Verdict(Verdict),
     Belated(Belated),
+    Retirement,
 }
 
 impl LocalCopy {
-    /// Acts on every waiting message, then solves once. An error ends the connection.
+    /// Acts on every waiting message, then solves once. An error ends both connections.
     pub(crate) fn receive(&mut self, now_us: u64) -> Result<(), Failure> {
         let Some(connection) = &mut self.connection else { return Ok(()) };
         let mut messages = std::mem::take(&mut self.messages);
         connection.take_messages(&mut messages);
         let mut reload = None;
         let result = messages.drain(..).try_for_each(|message| self.route(now_us, message, &mut reload));
+        let result = result.and_then(|()| self.receive_second(now_us, &mut messages));
         self.messages = messages;
+        // A feed that is not yet past the retirement may bring a second batch with a retired writer's edit.
+        let mut connections = self.connection.iter().chain(&self.second);
+        if self.has_retired && connections.all(|it| it.arrears.owed().rulings == 0) {
+            self.has_retired = false;
+            self.layout.forget_retired(|_| false);
+        }
         self.layout.solve();
-        result?;
-        self.connection().failure.take().map_or(Ok(()), Err)
+        result
     }
 
     pub(crate) fn connection(&mut self) -> &mut Connection {
@@ -64,6 +72,7 @@ impl LocalCopy {
             (ToCopy::Nodes(nodes), _) => self.events.push_back(Event::Nodes(nodes)),
             (ToCopy::Snapshot { vector, layout, is_provisional }, _) => {
                 let layout = Layout::load(&layout).map_err(|error| format!("bad snapshot: {error}"))?;
+                self.close_second();
                 let deferred = reload.take().map_or(Vec::new(), |earlier| earlier.deferred);
                 *reload = Some(Reload { layout, vector, is_provisional, deferred, verdicts: Vec::new() });
             }
@@ -82,6 +91,7 @@ impl LocalCopy {
                             Merged::Belated(belated) if is_news => {
                                 self.events.extend(self.own.told_of(&belated))
                             }
+                            Merged::Retirement => self.has_retired = true,
                             _ => {}
                         },
                     )?;
@@ -99,7 +109,7 @@ impl LocalCopy {
         Ok(())
     }
 
-    fn act(&mut self, now_us: u64, message: ToCopy) -> Result<(), Failure> {
+    pub(crate) fn act(&mut self, now_us: u64, message: ToCopy) -> Result<(), Failure> {
         match message {
             ToCopy::Welcome { last_seqs, .. } => {
                 self.stranded_us = None;
@@ -113,9 +123,11 @@ impl LocalCopy {
                 }
             }
             ToCopy::Feed(_) if self.wants_snapshot => return Err("the server sent no snapshot".into()),
-            ToCopy::Feed(items) => {
-                items.chunks(ITEMS_READ_AHEAD).try_for_each(|items| self.feed_all(now_us, items))?
+            ToCopy::Feed(mut items) => {
+                self.sift(now_us, &mut items);
+                self.merge_feed(now_us, &items)?
             }
+            ToCopy::Crowded => self.crowded()?,
             ToCopy::Saved { at, prints } => self.acknowledged(now_us, at, prints),
             ToCopy::Reached { writer, last } => self.reach(now_us, Writer::from_random(writer), last)?,
             ToCopy::Heartbeat { cut_off, .. } => self.set_cut_off(cut_off),
@@ -159,6 +171,10 @@ impl LocalCopy {
         Ok(())
     }
 
+    pub(crate) fn merge_feed(&mut self, now_us: u64, items: &[FeedItem]) -> Result<(), Failure> {
+        items.chunks(ITEMS_READ_AHEAD).try_for_each(|items| self.feed_all(now_us, items))
+    }
+
     fn feed_all(&mut self, now_us: u64, items: &[FeedItem]) -> Result<(), Failure> {
         let edits: Vec<_> = items.iter().map(edits_in).collect();
         self.layout.anticipate(edits.iter().flatten().flatten());
@@ -169,7 +185,7 @@ impl LocalCopy {
         if let FeedItem::Patch { tally, .. } = item {
             return self.patch(now_us, item, tally);
         }
-        let LocalCopy { layout, watch, vector, own, events, config, connection, .. } = self;
+        let LocalCopy { layout, watch, vector, own, events, config, connection, has_retired, .. } = self;
         let mut saved = Vec::new();
         merge(layout, watch, vector, item, edits, |merged| match merged {
             Merged::Edit { writer, seq, bytes, fresh } => {
@@ -182,6 +198,7 @@ impl LocalCopy {
             }
             Merged::Verdict(verdict) => report_verdict(own.forget(verdict.id), verdict, events),
             Merged::Belated(belated) => events.extend(own.told_of(&belated)),
+            Merged::Retirement => *has_retired = true,
         })?;
         if let &FeedItem::Batch { stream, seq, .. } = item {
             self.needs.seal(Position { stream, seq });
@@ -193,6 +210,7 @@ impl LocalCopy {
     fn patch(&mut self, now_us: u64, item: &FeedItem, tally: &Tally) -> Result<(), Failure> {
         merge(&mut self.layout, &mut self.watch, &mut self.vector, item, &[], |_| {})
             .inspect_err(|_| self.wants_snapshot = true)?;
+        self.has_retired = true;
         let writers = self.connection().writers.clone();
         let reached =
             writers.iter().try_for_each(|(it, _)| self.reach(now_us, *it, tally.writers.last(it.get())));
@@ -205,6 +223,14 @@ impl LocalCopy {
     fn become_live(&mut self, now_us: u64, reload: Option<Reload>) -> Result<(), Failure> {
         if self.wants_snapshot && reload.is_none() {
             return Err("the server sent no snapshot".into());
+        }
+        let first = self.connection();
+        let (was_live, arrears) = (first.phase == Phase::Live, std::mem::take(&mut first.arrears));
+        if was_live
+            && reload.as_ref().is_some_and(|it| !it.vector.covers(&joined(arrears.owed(), &self.needs)))
+        {
+            self.wants_snapshot = true;
+            return Err(Failure::own("the snapshot lacks something that another server has sent"));
         }
         self.needs = Vector::default();
         match reload {
@@ -261,7 +287,8 @@ impl LocalCopy {
     }
 
     fn holds_only_the_feed(&self) -> bool {
-        let live = self.connection.as_ref().is_some_and(|connection| connection.phase == Phase::Live);
+        let live =
+            self.connection.as_ref().is_some_and(|it| it.phase == Phase::Live && it.arrears.is_clear());
         live && self.unsaved() == 0 && self.needs == Vector::default()
     }
 
@@ -305,15 +332,15 @@ fn merge<'a>(
             let ruling: Ruling =
                 postcard::from_bytes(ruling).map_err(|error| format!("bad ruling {number}: {error}"))?;
             layout.apply_ruling(&ruling).into_iter().map(Merged::Verdict).for_each(&mut report);
-            ruling.belated.iter().cloned().map(Merged::Belated).for_each(report);
+            ruling.belated.iter().cloned().map(Merged::Belated).for_each(&mut report);
             if !ruling.retired.is_empty() {
-                layout.forget_retired(|_| false);
+                report(Merged::Retirement);
             }
         }
         FeedItem::Ruling { .. } => {}
         FeedItem::Patch { patch, .. } => {
             watch.merge(layout, patch).map_err(|error| format!("bad patch: {error}"))?;
-            layout.forget_retired(|_| false);
+            report(Merged::Retirement);
         }
     }
     item.advance(vector);

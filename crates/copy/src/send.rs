@@ -15,11 +15,14 @@ const REFUSED_PAUSE_US: u64 = 5_000_000;
 
 impl LocalCopy {
     pub(crate) fn deadline(&self) -> Option<(u64, &'static str)> {
-        let (patience, in_flight_bytes) = (self.dialer.patience(), self.outbox.in_flight_bytes());
+        // If the second connection is no better, the trouble is likely to be at this end.
+        let has_second = self.second.as_ref().is_some_and(|it| it.phase == Phase::Live);
+        let in_flight_bytes = self.outbox.in_flight_bytes();
+        let patience = self.dialer.patience() << u8::from(has_second);
         Some(self.connection.as_ref()?.deadline(&self.config, patience, self.wants_snapshot, in_flight_bytes))
     }
 
-    pub(crate) fn connect(&mut self, now_us: u64) {
+    pub(crate) fn dial(&mut self, now_us: u64, server: usize, is_second: bool) -> Connection {
         let mut writers = self.outbox.writers();
         writers.retain(|&writer| writer != self.writer);
         writers.truncate(MAX_HELLO_WRITERS - 1);
@@ -30,11 +33,12 @@ impl LocalCopy {
             writers: writers.iter().map(|writer| writer.get()).collect(),
             have: (!self.wants_snapshot).then(|| self.vector.clone()),
             needs: if self.wants_snapshot { joined(&self.vector, &self.needs) } else { self.needs.clone() },
+            is_second,
         };
         self.links += 1;
         let link = Link(self.links);
-        self.connection = Some(Connection::new(link, &writers, now_us));
-        self.actions.push_back(Action::Connect { link, server: self.dialer.server(), hello: hello.encode() });
+        self.actions.push_back(Action::Connect { link, server, hello: hello.encode() });
+        Connection::new(link, server, &writers, now_us)
     }
 
     /// The last part of [`advance`](Self::advance) alone: own edits go out, and what has arrived stays queued.
@@ -49,17 +53,28 @@ impl LocalCopy {
         }
         if self.parting == Parting::Waiting {
             if !std::mem::replace(&mut connection.has_asked_to_part, true) {
-                let frames = loft_wire::encode(&ToServer::Sync { id: PARTING_SYNC });
-                self.actions
-                    .extend(frames.into_iter().map(|frame| Action::Send { link: connection.link, frame }));
+                self.actions.extend(connection.sends(&ToServer::Sync { id: PARTING_SYNC }));
             }
             return;
         }
         let edits = self.outbox.take_sendable(self.config.send_unstored);
-        let edits = (!edits.is_empty()).then_some(ToServer::Edits(edits));
+        self.actions.extend(connection.sends_edits(edits, &self.needs));
         let sync = self.syncs.take_due(self.outbox.saved_ticket()).map(|id| ToServer::Sync { id });
-        let frames = edits.iter().chain(&sync).flat_map(loft_wire::encode);
-        self.actions.extend(frames.map(|frame| Action::Send { link: connection.link, frame }));
+        self.actions.extend(sync.iter().flat_map(|sync| connection.sends(sync)));
+        self.send_spares();
+    }
+
+    /// The first connection has ended. The second takes its place if it can.
+    pub(crate) fn lose_first(&mut self, now_us: u64, failure: Failure) {
+        if failure.permanent || !self.has_live_second(now_us) || self.parting != Parting::No {
+            return self.fail_over(now_us, failure);
+        }
+        let Connection { link, node, dialled_us, .. } = *self.connection();
+        self.connection = None;
+        self.actions.push_back(Action::Close { link });
+        self.events.push_back(Event::Disconnected { server: node, cause: failure.cause, permanent: false });
+        self.redial.fail(now_us, node, dialled_us, &mut self.random);
+        self.change_places(now_us);
     }
 
     pub(crate) fn fail_over(&mut self, now_us: u64, failure: Failure) {
@@ -72,9 +87,11 @@ impl LocalCopy {
 
     pub(crate) fn disconnect(&mut self, Failure { cause, permanent, .. }: Failure) {
         let Some(connection) = self.connection.take() else { return };
+        self.close_second();
+        self.wants_to_move = false;
         self.outbox.disconnect();
         self.syncs.disconnect();
         self.actions.push_back(Action::Close { link: connection.link });
-        self.events.push_back(Event::Disconnected { server: self.dialer.server(), cause, permanent });
+        self.events.push_back(Event::Disconnected { server: connection.node, cause, permanent });
     }
 }

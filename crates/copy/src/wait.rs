@@ -1,9 +1,9 @@
 //! How long a copy waits for its node, and a relay for its server.
 
+use loft_wire::LACKS_EDITS;
+
 /// How long a live node may take to make a snapshot, or to start on what is lacking.
 pub const CATCH_UP_US: u64 = 30_000_000;
-/// Why a node that is alive and serving has not answered the hello.
-pub(crate) const LACKS_EDITS: &str = "the server lacks edits that this copy has seen";
 /// Time to save is allowed at the rate of a slow link: a megabyte a second.
 const SAVE_US_PER_BYTE: u64 = 1;
 /// Leaving a node means sending again all that is in flight, so the more that is, the longer it may be silent.

@@ -62,6 +62,7 @@ impl Host for Server {
                 writers: writer.iter().map(|writer| writer.get()).collect(),
                 have: Some(moment(status)?.visible),
                 needs,
+                is_second: false,
             };
             let copy = node.next_copy.fetch_add(1, Ordering::Relaxed);
             let (outbox, drain) = outbox(OUTBOX_BYTES);

@@ -17,6 +17,8 @@ pub struct Config {
     pub silence_us: u64,
     /// So is one that takes this long to answer a hello or to save an edit. A copy waits longer.
     pub stall_us: u64,
+    /// How long an edit that a copy has sent to another relay may take to be fed, before its spare is passed on.
+    pub spare_us: u64,
     /// After this long without a server, the relay sends its copies away.
     pub give_up_us: u64,
     /// After this long it forgets its feed too, in case that holds something that no server has any more.
@@ -35,6 +37,7 @@ impl Config {
             seed,
             silence_us: 60_000,
             stall_us: 100_000,
+            spare_us: 12_000,
             give_up_us: 500_000,
             forget_us: 10_000_000,
             // A relay may have one core, and what fills that is packets.

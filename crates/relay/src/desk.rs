@@ -50,7 +50,7 @@ impl Desk {
         let visible = self.compact_visible();
         let (have, needs) = if can_resume { (Some(visible), Vector::default()) } else { (None, visible) };
         let (secret, layout) = (self.config.secret.clone(), self.config.layout.clone());
-        let hello = Hello { secret, layout, writers: Vec::new(), have, needs }.encode();
+        let hello = Hello { secret, layout, writers: Vec::new(), have, needs, is_second: false }.encode();
         self.links += 1;
         let link = Link(self.links);
         self.actions.push(Action::Connect { link, server, purpose, hello });
@@ -89,6 +89,10 @@ impl Host for Desk {
 
     fn is_behind(&self) -> bool {
         self.unsaved.size_bytes() > self.config.limits.backlog_bytes
+    }
+
+    fn spare_us(&self) -> u64 {
+        self.config.spare_us
     }
 
     fn send(&mut self, copy: CopyId, frame: Bytes) {

@@ -55,6 +55,7 @@ impl Relay {
             (_, ToCopy::Digest { id, digest }) if uplink.marked == Some(id) => {
                 self.audience.digest(desk, self.marks, digest)
             }
+            (_, ToCopy::Crowded) => return Err("another server of this site has fewer copies".into()),
             _ => {}
         }
         Ok(())

@@ -62,7 +62,7 @@ impl Relay {
     pub fn new(config: Config, now_us: u64) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(config.seed);
         Self {
-            dialer: Dialer::new(config.servers, 0, &mut random),
+            dialer: Dialer::new(config.servers, 0, 0, &mut random),
             desk: Desk::new(config, now_us),
             audience: Audience::default(),
             random,
@@ -148,13 +148,14 @@ impl Relay {
         if !servers.contains(&self.dialer.server()) {
             self.leave_server("the server has left the cluster");
         }
-        self.dialer.set_nodes(self.desk.now_us, &[], servers, &mut self.random);
+        self.dialer.set_nodes(&[], servers, &mut self.random);
     }
 
     /// Acts on the inputs since the last call and on the time, and returns what the driver must do.
     pub fn poll(&mut self, now_us: u64) -> Vec<Action> {
         self.desk.now_us = now_us;
         self.desk.clock.watch(now_us);
+        self.audience.poll_edits(&mut self.desk);
         self.poll_uplink();
         self.finish_fetch();
         self.audience.poll(&mut self.desk);
@@ -303,11 +304,9 @@ impl Relay {
         let (copies, least) = self.standing.unzip();
         // Copies draw their relays at random, and each move holds one up, so chance alone must not cause any.
         let least = least.map(|least| least.saturating_mul(UNEVENNESS));
-        if self.spread.should_shed(now_us, copies.unwrap_or(0).min(audience.count()), least)
-            && let Some(copy) = { audience.at_rest(desk).find(|&copy| !desk.syncs.has(copy)) }
-        {
-            let cause = "another relay of this site has fewer copies";
-            audience.close(desk, copy, ErrorKind::Unavailable, cause.into());
+        if self.spread.should_shed(now_us, copies.unwrap_or(0).min(audience.count()), least) {
+            let syncing: Vec<CopyId> = audience.at_rest(desk).filter(|&copy| desk.syncs.has(copy)).collect();
+            audience.nudge(desk, |copy| !syncing.contains(&copy));
         }
         audience.keep_alive(desk, self.cut_off);
     }

@@ -117,7 +117,7 @@ impl Bench {
         self.relay.handle_hello(
             self.now_us,
             copy,
-            Hello { secret, layout, writers: vec![copy], have, needs },
+            Hello { secret, layout, writers: vec![copy], have, needs, is_second: false },
         );
         self.poll();
     }

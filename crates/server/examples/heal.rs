@@ -82,8 +82,14 @@ fn main() -> Result<(), Box<dyn Error>> {
     let now = world.now();
     for (node, creation) in world.nodes.iter_mut().zip(creations) {
         let (writers, have) = (vec![creation.writer.get()], Some(Vector::default()));
-        let hello =
-            Hello { secret: String::new(), layout: "main".into(), writers, have, needs: Vector::default() };
+        let hello = Hello {
+            secret: String::new(),
+            layout: "main".into(),
+            writers,
+            have,
+            needs: Vector::default(),
+            is_second: false,
+        };
         node.server.handle_hello(now, 0, hello);
         node.server.poll(now);
         node.server.handle_copy(now, 0, ToServer::Edits(vec![creation.encode().into()]));

@@ -20,8 +20,10 @@ pub struct Config {
     pub tick_us: u64,
     /// The least time between two batches. An edit that arrives after a pause does not wait.
     pub batch_interval_us: u64,
-    /// Two sends of the feed are this far apart for each copy, since each is a packet for each copy. A batch
-    /// that arrives after a pause does not wait.
+    /// How long after that a batch with a copy's edit may take to come from a peer, before the edit's spare is saved.
+    pub spare_us: u64,
+    /// Under a steady load, sends of the feed are this far apart for each copy, since each is a packet for each copy.
+    /// A short burst of batches does not wait.
     pub feed_interval_per_copy_us: u64,
     /// But the feed waits no longer than this, unless there are very many edits.
     pub feed_interval_us: u64,
@@ -154,7 +156,8 @@ impl Config {
             seed,
             tick_us: 10 * MILLISECOND,
             batch_interval_us: MILLISECOND,
-            feed_interval_per_copy_us: 100,
+            spare_us: 3 * MILLISECOND,
+            feed_interval_per_copy_us: 35,
             feed_interval_us: 8 * MILLISECOND,
             report_interval_us: 20 * MILLISECOND,
             gap_us: 20 * MILLISECOND,

@@ -1,9 +1,10 @@
 //! The desks that copies run on: driving a copy as the real client does, and checking what it shows.
 
+use std::collections::BTreeMap;
 use std::hash::Hasher;
 
 use bytes::Bytes;
-use loft_copy::{Action, Config, Event as CopyEvent, LocalCopy, Record, Store};
+use loft_copy::{Action, Config, Event as CopyEvent, Link, LocalCopy, Record, Store};
 use loft_layout::Verdict;
 use loft_wire::{Decoder, ToCopy, Vector};
 
@@ -39,7 +40,9 @@ pub struct Desk {
     pub is_twin: bool,
     saved_tickets: u64,
     vector: Vector,
-    connection: usize,
+    /// Its connections, and the node of the first.
+    connections: BTreeMap<Link, usize>,
+    node: usize,
     timer_us: u64,
 }
 
@@ -90,7 +93,8 @@ impl World<'_> {
             is_twin: false,
             saved_tickets: 0,
             vector: Vector::default(),
-            connection: 0,
+            connections: BTreeMap::new(),
+            node: 0,
             timer_us: u64::MAX,
         });
         self.advance_copy(copy)?;
@@ -186,14 +190,18 @@ impl World<'_> {
     }
 
     fn carry_out(&mut self, copy: usize, action: Action) {
-        let connection = self.desks[copy].connection;
         match action {
             Action::Connect { link, server, hello } => {
                 let callee = self.ways_in(self.desks[copy].site)[server];
-                self.desks[copy].connection = self.connect(Caller::Copy(copy), link, callee, hello);
+                let connection = self.connect(Caller::Copy(copy), link, callee, hello);
+                self.desks[copy].connections.insert(link, connection);
             }
-            Action::Send { frame, .. } => self.transmit(connection, Direction::ToServer, Some(frame)),
-            Action::Close { .. } => self.hang_up(copy),
+            Action::Send { link, frame } => {
+                self.transmit(self.desks[copy].connections[&link], Direction::ToServer, Some(frame))
+            }
+            Action::Close { link } => {
+                self.desks[copy].connections.remove(&link).into_iter().for_each(|it| self.hang_up_on(it))
+            }
             Action::Store(change) => {
                 self.desks[copy].storing = Some(change);
                 let delay_us = self.dice.scale(100..=20 * MS);
@@ -203,7 +211,7 @@ impl World<'_> {
     }
 
     pub fn hang_up(&mut self, copy: usize) {
-        self.hang_up_on(self.desks[copy].connection);
+        self.desks[copy].connections.clone().into_values().for_each(|it| self.hang_up_on(it));
     }
 
     /// The nodes that a copy at this site chooses from, as it numbers them.
@@ -261,11 +269,12 @@ impl World<'_> {
                 if !is_twin {
                     durability::acknowledged_is_saved(&self.history, copy, edit)?;
                 }
-                let server = match self.connections[desk.connection].callee {
+                let (site, node) = (desk.site, desk.node);
+                let server = match self.ways_in(site)[node] {
                     Callee::Server(server) => server,
                     Callee::Relay(_) => {
                         self.tally.path("an edit was acknowledged by a relay");
-                        self.scenario.servers_at(desk.site)[0]
+                        self.scenario.servers_at(site)[0]
                     }
                 };
                 self.spring(Ambush::Acknowledgement, server);
@@ -295,6 +304,7 @@ impl World<'_> {
                 self.tally.path("a copy merged a patch beside unsaved edits")
             }
             CopyEvent::Patched => self.tally.path("a copy merged a patch"),
+            CopyEvent::Connected { server } => desk.node = server,
             CopyEvent::Disconnected { permanent, cause, .. } => {
                 self.tally.path("a copy lost or left its server");
                 ensure!(!permanent, Check::Liveness, "c{copy} was turned away for good: {cause}");

@@ -49,6 +49,8 @@ pub const WINDOW_BYTES: usize = 64 << 10;
 pub const MAX_HELLO_WRITERS: usize = 1024;
 /// A server that has sent a copy nothing for this long sends it a heartbeat.
 pub const HEARTBEAT_US: u64 = 30_000;
+/// Why a node that is alive and serving does not get on with a copy.
+pub const LACKS_EDITS: &str = "the server lacks edits that this copy has seen";
 /// The latest time that a clock shows. Times must be exact as JavaScript numbers, with room to count on.
 pub const MAX_TIME_US: u64 = 1 << 52;
 /// An edit that is further than this ahead of the cluster's time moves that time on.

@@ -10,6 +10,8 @@
 //! - A snapshot may be older than what the copy has seen. Snapshot and feed together, at the next
 //!   `CaughtUp`, may not; the copy shows none of it until then.
 //! - A slow copy is sent `Snapshot Feed.. CaughtUp` again, or is simply disconnected.
+//! - A copy's *second* connection, to another node, is sent the same feed a few milliseconds later, and no snapshot
+//!   or mark. Its edits are *spares*, which are saved only if they do not turn up by another way.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -33,6 +35,8 @@ pub struct Hello {
     /// What else the server must have first (compact): acknowledged edits that the feed has not
     /// brought yet, and whatever the unsaved edits depend on.
     pub needs: Vector,
+    /// Whether the connection starts as the copy's second.
+    pub is_second: bool,
 }
 
 impl Hello {
@@ -61,7 +65,7 @@ impl Hello {
 /// Leaves the secret out, so that a hello can be logged.
 impl std::fmt::Debug for Hello {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let Hello { secret: _, layout, writers, have, needs } = self;
+        let Hello { secret: _, layout, writers, have, needs, .. } = self;
         write!(formatter, "Hello {{ {layout:?}, writers: {writers:?}, have: {have:?}, needs: {needs:?} }}")
     }
 }
@@ -70,15 +74,22 @@ impl std::fmt::Debug for Hello {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToServer {
     /// Encoded edits in the order they were made. They depend on the hello's vectors, on what this
-    /// connection has fed, and on the edits before them. Any of them may be a duplicate.
+    /// connection has fed, on any `After`, and on the edits before them. Any of them may be a duplicate.
     Edits(#[serde(deserialize_with = "bounded_list")] Vec<Bytes>),
     /// Asks for all that any site has saved by now, with its verdicts and corrections.
     Sync {
-        /// Rises on each connection. Answering one answers all before it.
+        /// Never falls on a connection. Answering one answers all before it.
         id: u64,
     },
     /// From a relay only.
     Relay(crate::FromRelay),
+    /// What follows must wait until the node shows this (compact), which the copy has from another.
+    After(Vector),
+    /// The copy's two connections have changed places.
+    Become {
+        /// Whether this one is now the second.
+        second: bool,
+    },
 }
 
 /// What a server sends.
@@ -163,6 +174,8 @@ pub enum ToCopy {
         /// Its last edit.
         last: Last,
     },
+    /// Another node of the site has clearly fewer copies, so this copy should move.
+    Crowded,
 }
 
 /// One step of the feed.

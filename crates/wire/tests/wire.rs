@@ -21,6 +21,7 @@ fn hello() -> Hello {
         writers: vec![3, 4],
         have,
         needs: Vector::default(),
+        is_second: false,
     }
 }
 

@@ -90,7 +90,7 @@ impl Design for Streams {
                 layout: "main".into(),
                 writers,
                 have,
-                needs: Vector::default(),
+                needs: Vector::default(), is_second: false,
             };
             node.server.handle_hello(now(now_us), 0, hello);
         }

@@ -30,7 +30,7 @@ pub struct Script {
 impl Script {
     /// A copy that has just dialled, of a layout with boxes A and B.
     pub fn dialling(configure: impl FnOnce(&mut Config)) -> Script {
-        let mut config = Config::new("main", "secret", 3, 1);
+        let mut config = Config { has_second: false, ..Config::new("main", "secret", 3, 1) };
         configure(&mut config);
         let mut script = Script {
             copy: LocalCopy::new(config, Vec::new(), 0).unwrap(),
@@ -63,7 +63,7 @@ impl Script {
 
     /// Replaces the copy with a new run that starts from the journal.
     pub fn restart(&mut self, seed: u64) {
-        let config = Config { journal: true, ..Config::new("main", "secret", 3, seed) };
+        let config = Config { journal: true, has_second: false, ..Config::new("main", "secret", 3, seed) };
         self.copy = LocalCopy::new(config, self.journal.clone(), self.now_us).unwrap();
         self.servers.clear();
         self.advance();
@@ -256,6 +256,8 @@ impl Script {
             }
             Action::Send { frame, .. } => match Decoder::default().push(&frame).unwrap().unwrap() {
                 ToServer::Relay(message) => panic!("a copy sent {message:?}"),
+                ToServer::After(vector) => format!("send after {}", vector.get(STREAM)),
+                ToServer::Become { second } => format!("become {}", if second { "second" } else { "first" }),
                 ToServer::Sync { id } => format!("send sync {id}"),
                 ToServer::Edits(edits) => {
                     self.sent.extend(edits.clone());

@@ -93,7 +93,14 @@ fn packed_feed() {
 #[test]
 fn hello() {
     let (secret, layout) = ("secret".into(), "main".into());
-    let hello = Hello { secret, layout, writers: vec![1, 1 << 40], have: Some(vector()), needs: vector() };
+    let hello = Hello {
+        secret,
+        layout,
+        writers: vec![1, 1 << 40],
+        have: Some(vector()),
+        needs: vector(),
+        is_second: false,
+    };
     let run = |input: &Input| input.iter().all(|frame| Hello::decode(frame).is_ok());
     let examples = vec![vec![hello.encode().into()]];
     Target {

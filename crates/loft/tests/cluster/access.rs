@@ -42,7 +42,14 @@ fn get(address: &str, path: &str, token: &str) -> String {
 /// A copy's connection, once it has caught up or been refused.
 pub fn connect(address: &str, token: &str, writer: u64) -> Result<crate::door::Socket, (ErrorKind, String)> {
     let (secret, layout) = (token.into(), "main".into());
-    let hello = Hello { secret, layout, writers: vec![writer], have: None, needs: Vector::default() };
+    let hello = Hello {
+        secret,
+        layout,
+        writers: vec![writer],
+        have: None,
+        needs: Vector::default(),
+        is_second: false,
+    };
     let mut socket = dial(address, &copy_path("main"), &[&hello.encode()]);
     let mut decoder = loft_wire::Decoder::default();
     loop {

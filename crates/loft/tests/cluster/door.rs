@@ -57,7 +57,9 @@ pub fn answers(mut socket: Socket) -> Vec<ToCopy> {
 
 fn hello(secret: &str, layout: &str) -> Vec<u8> {
     let (secret, layout) = (secret.into(), layout.into());
-    Hello { secret, layout, writers: vec![1], have: None, needs: Vector::default() }.encode().into()
+    Hello { secret, layout, writers: vec![1], have: None, needs: Vector::default(), is_second: false }
+        .encode()
+        .into()
 }
 
 #[test]

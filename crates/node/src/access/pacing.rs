@@ -79,7 +79,7 @@ async fn pass_one(
     mut share: OwnedSemaphorePermit,
 ) -> Result<()> {
     let ToServer::Edits(edits) = message else {
-        pass.pace_edits(REQUEST_COST).await;
+        pass.pace_edits(if matches!(message, ToServer::After(_)) { 0 } else { REQUEST_COST }).await;
         node.send(Input::FromCopy(copy, message, share));
         return Ok(());
     };

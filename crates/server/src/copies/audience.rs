@@ -7,22 +7,21 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use loft_wire::{ErrorKind, FeedItem, Hello, Position, ToCopy, ToServer, Vector};
+use loft_wire::{ErrorKind, FeedItem, Hello, LACKS_EDITS, Position, ToCopy, ToServer, Vector, WINDOW_BYTES};
 
-use super::feed::Feed;
+use super::feed::{Feed, feed_item_bytes};
 use super::host::{Host, News};
 use super::intake::{Vetted, vet};
-use super::pace::Pace;
+use super::rhythm::Rhythm;
 use super::session::{Session, Stage, message_bytes};
 use crate::{CopyId, Entry};
 
-/// A relay spaces the feed out as much as this many copies. A server that has relays has a great deal else to do.
-const RELAY_PACE: u64 = 3;
-/// Copies cost a solve for each send, and a solve costs less for each edit the more it covers. So past this many
-/// edits a second, their sends are further apart in proportion.
-const EASY_EDITS_PER_S: u64 = 7_500;
-/// That stops at this interval, which is under a heartbeat's.
-const MAX_BUSY_INTERVAL_US: u64 = 20_000;
+/// More than this is not sent twice: a second connection is closed, and comes back when it has passed.
+const MAX_SECOND_BYTES: usize = 1 << 20;
+const ONLY_ONCE: &str = "the first connection must bring what this one lacks";
+/// How long, and how much, may wait for what a copy has from another node.
+const MAX_AWAIT_US: u64 = 2_000_000;
+const MAX_AWAITING_BYTES: usize = 16 * WINDOW_BYTES;
 
 struct Snapshot {
     vector: Vector,
@@ -35,11 +34,11 @@ struct Snapshot {
 pub struct Audience {
     sessions: BTreeMap<CopyId, Session>,
     feed: Feed,
-    /// When the feed may next be sent.
-    next_feed_us: u64,
-    /// The edits that have been sent on lately, and those that are still to be.
-    pace: Pace,
-    unsent_edits: usize,
+    rhythm: Rhythm,
+    /// When the next spare is overdue.
+    spare_us: Option<u64>,
+    /// Whether the unsent feed has something that second connections are not sent.
+    has_bulk: bool,
     snapshot: Option<Snapshot>,
     is_making_snapshot: bool,
     is_snapshot_stale: bool,
@@ -50,9 +49,9 @@ impl Audience {
         Self { feed, ..Self::default() }
     }
 
-    /// How many sessions there are, relays included.
+    /// How many copies and relays have their first connection here.
     pub fn count(&self) -> usize {
-        self.sessions.len()
+        self.sessions.values().filter(|it| !it.is_second).count()
     }
 
     /// Whether a connection is still served.
@@ -75,6 +74,15 @@ impl Audience {
         self.sessions.iter().filter(|(_, session)| session.is_at_rest(host)).map(|(&copy, _)| copy)
     }
 
+    /// Asks one of the copies that `may_move` to move to another node. They take turns, since it may stay.
+    pub fn nudge(&mut self, host: &mut impl Host, may_move: impl Fn(CopyId) -> bool) {
+        let resting = self.sessions.iter_mut().filter(|(copy, it)| may_move(**copy) && it.is_at_rest(host));
+        if let Some((_, session)) = resting.min_by_key(|(_, it)| it.nudged_us) {
+            session.nudged_us = host.now_us();
+            session.send(host, &ToCopy::Crowded);
+        }
+    }
+
     /// The memory that the recent feed takes.
     pub fn feed_bytes(&self) -> usize {
         self.feed.size_bytes()
@@ -82,7 +90,8 @@ impl Audience {
 
     /// When to [`poll`](Self::poll) if nothing else happens.
     pub fn deadline_us(&self) -> Option<u64> {
-        self.feed.has_unsent().then_some(self.next_feed_us)
+        let feed_us = self.feed.has_unsent().then_some(self.rhythm.next_us());
+        [feed_us, self.rhythm.seconds_us, self.spare_us].into_iter().flatten().min()
     }
 
     /// Takes the first message of a copy.
@@ -96,7 +105,8 @@ impl Audience {
 
     fn admit(&mut self, host: &mut impl Host, copy: CopyId, session: Session) {
         let max_copies = host.limits().max_copies;
-        if self.sessions.len() >= max_copies && !session.is_relay {
+        let alike = self.sessions.values().filter(|it| it.is_second == session.is_second);
+        if alike.count() >= max_copies && !session.is_relay {
             let message = format!("the server has its limit of {max_copies} copies");
             return host.refuse(copy, ErrorKind::Unavailable, message);
         }
@@ -128,11 +138,16 @@ impl Audience {
         if matches!(session.stage, Stage::Waiting { .. }) {
             return self.close(host, copy, ErrorKind::Protocol, "a message came before the welcome".into());
         }
-        if host.is_behind() || session.held_up_bytes > limits.backlog_bytes {
+        let room_bytes = if session.awaited.is_some() { MAX_AWAITING_BYTES } else { limits.backlog_bytes };
+        if host.is_behind() || session.held_up_bytes > room_bytes {
             let problem = "the server is behind with saving edits";
             return self.close(host, copy, ErrorKind::Unavailable, problem.into());
         }
         match (&mut session.held_up, message) {
+            (_, ToServer::Become { second }) => {
+                session.is_second = second;
+                session.send_frames(host, &[]);
+            }
             (Some(held_up), message) => {
                 session.held_up_bytes += size_bytes;
                 held_up.push_back(message);
@@ -142,6 +157,10 @@ impl Audience {
                 host.vet_later(copy, edits);
             }
             (None, ToServer::Edits(edits)) => self.vetted(host, copy, vet(edits)),
+            (None, ToServer::After(vector)) if host.visible().covers(&vector) => {}
+            (None, ToServer::After(vector)) => {
+                (session.awaited, session.held_up) = (Some((vector, host.now_us())), Some(VecDeque::new()));
+            }
             (None, ToServer::Sync { id }) => host.ask_sync(copy, id),
             (None, ToServer::Relay(_)) => {
                 self.close(host, copy, ErrorKind::Protocol, "only a relay may send that".into())
@@ -155,7 +174,13 @@ impl Audience {
         if let Err(breach) = edits.and_then(|edits| session.take(host, edits)) {
             return self.close(host, copy, ErrorKind::Protocol, breach);
         }
-        session.held_up_bytes = 0;
+        self.resume(host, copy);
+    }
+
+    /// Takes the messages that were held up.
+    fn resume(&mut self, host: &mut impl Host, copy: CopyId) {
+        let Some(session) = self.sessions.get_mut(&copy) else { return };
+        (session.held_up_bytes, session.awaited) = (0, None);
         for message in session.held_up.take().into_iter().flatten() {
             self.handle(host, copy, message);
         }
@@ -164,17 +189,18 @@ impl Audience {
     /// Takes an item that has become visible. It says whether it is a ruling that retires writers.
     pub fn show(&mut self, item: FeedItem, retires: bool) {
         if let FeedItem::Batch { edits, .. } = &item {
-            self.unsent_edits += edits.len();
+            self.rhythm.unsent_edits += edits.len();
         }
+        self.has_bulk |= matches!(item, FeedItem::Patch { .. }) || feed_item_bytes(&item) > MAX_SECOND_BYTES;
         self.feed.push(item, retires);
     }
 
     /// Tells the authors of a batch that has become visible. An author takes its edit in the feed as saved, so it is
     /// told only if the feed must wait.
     pub fn acknowledge(&mut self, host: &mut impl Host, at: Position, edits: &[Entry]) {
-        let is_held = host.now_us() < self.next_feed_us;
+        let is_held = host.now_us() < self.rhythm.next_us();
         for session in self.sessions.values_mut().filter(|it| !it.is_relay) {
-            if session.is_loading() || session.is_live() && is_held {
+            if session.is_loading() || session.is_first() && is_held {
                 session.acknowledge(host, at, edits);
             }
         }
@@ -211,24 +237,58 @@ impl Audience {
         (self.snapshot, self.is_snapshot_stale) = (None, true);
     }
 
+    /// Passes on the edits that need wait no longer. Call it whenever more is visible, and at the deadline.
+    pub fn poll_edits(&mut self, host: &mut impl Host) {
+        let (mut ready, mut failed) = (Vec::new(), Vec::new());
+        for (&copy, session) in &self.sessions {
+            match &session.awaited {
+                Some((vector, _)) if host.visible().covers(vector) => ready.push(copy),
+                Some((_, since_us)) if host.now_us() > since_us + MAX_AWAIT_US => {
+                    failed.push((copy, ErrorKind::Unavailable, LACKS_EDITS.into()))
+                }
+                _ => {}
+            }
+        }
+        ready.into_iter().for_each(|copy| self.resume(host, copy));
+        self.spare_us = None;
+        for (&copy, session) in &mut self.sessions {
+            match session.poll_spares(host) {
+                Ok(due_us) => self.spare_us = self.spare_us.into_iter().chain(due_us).min(),
+                Err(breach) => failed.push((copy, ErrorKind::Protocol, breach)),
+            }
+        }
+        failed.into_iter().for_each(|(copy, kind, cause)| self.close(host, copy, kind, cause));
+    }
+
     /// Sends the feed if it is due, and answers hellos.
     pub fn poll(&mut self, host: &mut impl Host) {
-        if host.now_us() >= self.next_feed_us || self.sessions.values().any(|session| session.is_due(host)) {
+        if host.now_us() >= self.rhythm.next_us()
+            || self.sessions.values().any(|session| session.is_due(host))
+        {
             self.send_feed(host);
         }
-        let mut needs_snapshot = false;
-        for session in self.sessions.values_mut() {
+        let is_seconds_turn = self.rhythm.seconds_us.take_if(|due_us| *due_us <= host.now_us()).is_some();
+        let (mut needs_snapshot, mut left_out) = (false, Vec::new());
+        for (&copy, session) in &mut self.sessions {
+            if is_seconds_turn {
+                session.send_frames(host, &[]);
+            }
             if session.is_due(host) {
                 if session.is_live() {
                     session.pay(host);
                 } else if let Some(have) = session.welcome(host)
                     && let Some(feed) = self.feed.since(&have)
+                    && !(session.is_second && feed.iter().map(Bytes::len).sum::<usize>() > MAX_SECOND_BYTES)
                 {
                     session.catch_up(host, &[], &feed);
                 }
             }
-            needs_snapshot |= session.is_loading() && !session.is_relay;
+            left_out.extend((session.is_loading() && session.is_second).then_some(copy));
+            needs_snapshot |= session.is_loading() && !session.is_relay && !session.is_second;
         }
+        left_out
+            .into_iter()
+            .for_each(|copy| self.close(host, copy, ErrorKind::Unavailable, ONLY_ONCE.into()));
         if needs_snapshot && !self.is_making_snapshot {
             self.send_snapshots(host);
         }
@@ -259,12 +319,12 @@ impl Audience {
     /// Tells every live copy that a digest will follow for what is visible.
     pub fn mark(&mut self, host: &mut impl Host, id: u64, slice: Option<u32>) {
         self.send_feed(host);
-        self.send_live(host, &loft_wire::encode(&ToCopy::Mark { id, slice }));
+        self.send_firsts(host, &loft_wire::encode(&ToCopy::Mark { id, slice }));
     }
 
     /// Sends every live copy the digest at a mark.
     pub fn digest(&mut self, host: &mut impl Host, id: u64, digest: [u8; 32]) {
-        self.send_live(host, &loft_wire::encode(&ToCopy::Digest { id, digest }));
+        self.send_firsts(host, &loft_wire::encode(&ToCopy::Digest { id, digest }));
     }
 
     /// Whether the feed cannot bring this relay up to date.
@@ -283,32 +343,23 @@ impl Audience {
     }
 
     fn send_feed(&mut self, host: &mut impl Host) {
-        if self.feed.has_unsent() {
-            let frames = self.feed.take_unsent(self.has_live());
-            self.send_live(host, &frames);
-            self.pace.count(host.now_us(), std::mem::take(&mut self.unsent_edits));
-            self.next_feed_us = host.now_us() + self.feed_interval_us(host);
-            host.note(News::Fed);
+        if !self.feed.has_unsent() {
+            return;
         }
+        if std::mem::take(&mut self.has_bulk) {
+            for (copy, _) in self.sessions.extract_if(.., |_, it| it.is_second && it.is_live()) {
+                host.refuse(copy, ErrorKind::Unavailable, ONLY_ONCE.into());
+            }
+        }
+        let frames = self.feed.take_unsent(self.has_live());
+        self.sessions.values_mut().filter(|it| it.is_live()).for_each(|session| session.feed(host, &frames));
+        self.rhythm.sent(host.now_us(), &host.limits(), self.sessions.values().filter(|it| it.is_live()));
+        host.note(News::Fed);
     }
 
-    fn feed_interval_us(&self, host: &impl Host) -> u64 {
-        let (limits, live) = (host.limits(), || self.sessions.values().filter(|it| it.is_live()));
-        let relays = live().filter(|it| it.is_relay).count() as u64;
-        let copies = live().count() as u64 - relays;
-        let calm_us =
-            limits.feed_interval_us.min((copies + relays * RELAY_PACE) * limits.feed_interval_per_copy_us);
-        if relays > 0 {
-            // Their copies would wait twice.
-            return calm_us;
-        }
-        let busy_us = calm_us * self.pace.edits_per_s(host.now_us()) / EASY_EDITS_PER_S;
-        busy_us.min(MAX_BUSY_INTERVAL_US).max(calm_us)
-    }
-
-    fn send_live(&mut self, host: &mut impl Host, frames: &[Bytes]) {
-        let live = self.sessions.values_mut().filter(|it| it.is_live());
-        live.for_each(|session| session.send_frames(host, frames));
+    fn send_firsts(&mut self, host: &mut impl Host, frames: &[Bytes]) {
+        let firsts = self.sessions.values_mut().filter(|it| it.is_first());
+        firsts.for_each(|session| session.send_frames(host, frames));
     }
 
     /// Sends the last snapshot and the feed since to every copy that needs one, or has a new one made.

@@ -10,8 +10,12 @@ use super::host::{Host, Limits, News};
 use super::intake::{Intake, Vetted};
 use super::sync::Syncs;
 use crate::context::Context;
+use crate::item::Item;
 use crate::workers::{ArchiveTask, LiveTask};
 use crate::{Action, CopyId, Entry, Forks, Notice};
+
+/// A spare's edit is looked for in this many unsaved batches at most.
+const SEARCHED_BATCHES: usize = 512;
 
 /// What a server does for its copies that a relay passes on instead.
 #[derive(Default)]
@@ -74,6 +78,16 @@ impl Host for Desk<'_> {
 
     fn is_behind(&self) -> bool {
         self.cx.is_backlogged() || self.cx.replica.pending_bytes() > self.cx.config.backlog_bytes
+    }
+
+    fn spare_us(&self) -> u64 {
+        self.cx.config.spare_us + self.duties.intake.interval_us(self.cx)
+    }
+
+    fn is_saving(&self, edit: &Entry) -> bool {
+        let is_it = |other: &Entry| (other.writer, other.seq) == (edit.writer, edit.seq);
+        let mut newest = self.cx.replica.pending().iter().rev().take(SEARCHED_BATCHES);
+        newest.any(|item| matches!(&**item, Item::Batch(batch) if batch.edits.iter().any(is_it)))
     }
 
     fn send(&mut self, copy: CopyId, frame: Bytes) {

@@ -38,6 +38,8 @@ pub trait Host {
     fn writers(&self) -> &Writers;
     /// Whether so much waits to be saved that no more is taken.
     fn is_behind(&self) -> bool;
+    /// How long an edit that was sent to another node may take to be heard of here, before its spare is saved.
+    fn spare_us(&self) -> u64;
 
     /// Sends one frame.
     fn send(&mut self, copy: CopyId, frame: Bytes);
@@ -62,6 +64,11 @@ pub trait Host {
 
     /// Whether the visible edit with this one's writer and number is known to be another.
     fn has_another(&self, _edit: &Entry) -> bool {
+        false
+    }
+
+    /// Whether a batch that has this edit's writer and number is known to be on its way to being saved.
+    fn is_saving(&self, _edit: &Entry) -> bool {
         false
     }
 

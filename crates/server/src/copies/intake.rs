@@ -61,6 +61,11 @@ impl Intake {
         self.latest_us.max(cx.replica.ledger().latest_us)
     }
 
+    /// How far apart batches are now, here and at any other server.
+    pub fn interval_us(&self, cx: &Context) -> u64 {
+        self.pace.interval_us(cx.now_us(), cx.config.batch_interval_us, cx.config.peers().count() + 1)
+    }
+
     pub fn deadline_us(&self) -> Option<u64> {
         (!self.open.is_empty()).then_some(self.next_us)
     }
@@ -100,8 +105,7 @@ impl Intake {
             edits: self.open.drain(..).collect(),
         }));
         self.open_bytes = 0;
-        let (now_us, servers) = (cx.now_us(), cx.config.peers().count() + 1);
-        self.next_us = now_us + self.pace.interval_us(now_us, cx.config.batch_interval_us, servers);
+        self.next_us = cx.now_us() + self.interval_us(cx);
         cx.replica.offer(&cx.config, [item.clone()]);
         let push = Message::Push(vec![item]);
         cx.send_each(|config, peer| config.is_near(peer), &push);

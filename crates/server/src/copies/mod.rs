@@ -10,6 +10,7 @@ mod feed;
 mod host;
 mod intake;
 mod pace;
+mod rhythm;
 mod session;
 mod spread;
 mod sync;
@@ -185,7 +186,8 @@ impl Copies {
     }
 
     pub fn poll(&mut self, cx: &mut Context, time_us: u64) {
-        self.audience.poll(&mut self.duties.desk_at(cx, time_us));
+        self.audience.poll_edits(&mut self.duties.desk_at(cx, time_us));
+        self.audience.poll(&mut self.duties.desk(cx));
         let loading = self.relays.keys().copied().filter(|&relay| self.audience.is_loading(relay));
         for relay in loading.collect::<Vec<_>>() {
             self.send_tally(cx, relay);
@@ -219,11 +221,9 @@ impl Copies {
             .filter(|&peer| cx.config.is_near(peer) && cx.peers[peer].is_member() && cx.stage(peer).is_old());
         let least = near.map(|peer| cx.peers[peer].copies).min();
         let desk = &mut duties.desk(cx);
-        if spread.should_shed(desk.now_us(), load, least)
-            && let Some(copy) = { audience.at_rest(desk).find(|copy| !desk.duties.syncs.contains_key(copy)) }
-        {
-            let cause = "another server of this site has fewer copies";
-            audience.close(desk, copy, ErrorKind::Unavailable, cause.into());
+        if spread.should_shed(desk.now_us(), load, least) {
+            let syncing: Vec<CopyId> = desk.duties.syncs.keys().copied().collect();
+            audience.nudge(desk, |copy| !syncing.contains(&copy));
         }
         if is_crowded && let Some(copy) = { audience.at_rest(desk).find(|copy| !relays.contains_key(copy)) } {
             audience.close(desk, copy, ErrorKind::Unavailable, USE_A_RELAY.into());

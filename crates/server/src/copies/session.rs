@@ -6,6 +6,7 @@
 //! - An edit is acknowledged only by being visible, and never by its number alone.
 //! - An edit is not passed on behind a twin's that has the number of the one before it.
 //! - An edit is passed on only behind all that it names.
+//! - A second connection is sent the same frames as a first, several at a time. Its edits wait as spares.
 //! - A relay may send any writer's edits. It has checked what they name. One that is known to differ from the visible
 //!   edit with its number is saved beside that, since the relay has passed on those that follow it.
 
@@ -23,6 +24,8 @@ use crate::item::{ENTRY_BYTES, Entry};
 
 /// A copy is told the time at least this often, however busy its feed.
 const TIME_INTERVAL_US: u64 = 500_000;
+/// A spare waits no longer than this for a batch that has its edit and is not yet saved.
+const MAX_SPARE_US: u64 = 100_000;
 
 pub(super) enum Stage {
     /// Until the node shows all that the hello names.
@@ -36,6 +39,7 @@ pub(super) enum Stage {
 pub(super) struct Session {
     id: CopyId,
     pub is_relay: bool,
+    pub is_second: bool,
     pub stage: Stage,
     /// The hello's writers, in its order.
     writers: Vec<u64>,
@@ -45,9 +49,17 @@ pub(super) struct Session {
     dropped: BTreeMap<u64, Last>,
     /// Writers that are owed a `Reached`, because the feed will not bring their edits.
     owed: Vec<u64>,
-    /// While a large message is checked elsewhere, those that came after it.
+    /// Edits that the copy has sent to another node too, each with when it came.
+    spares: VecDeque<(u64, Vetted)>,
+    /// The feed that a second connection has yet to be sent.
+    deferred: Vec<Bytes>,
+    /// What the node must show before it takes more, and since when.
+    pub awaited: Option<(Vector, u64)>,
+    /// The messages that wait for that, or for a large one to be checked elsewhere.
     pub held_up: Option<VecDeque<ToServer>>,
     pub held_up_bytes: usize,
+    /// When it was last asked to move.
+    pub nudged_us: u64,
     sent_us: u64,
     told_time_us: u64,
 }
@@ -57,6 +69,7 @@ pub(super) fn message_bytes(message: &ToServer) -> usize {
         ToServer::Edits(edits) => {
             ENTRY_BYTES + edits.iter().map(|edit| ENTRY_BYTES + edit.len()).sum::<usize>()
         }
+        ToServer::After(vector) => ENTRY_BYTES * (1 + vector.iter().len()),
         _ => ENTRY_BYTES,
     }
 }
@@ -66,11 +79,16 @@ impl Session {
         Self {
             id,
             is_relay,
+            is_second: hello.is_second,
             stage: Stage::Waiting { have: hello.have, needs: hello.needs },
             taken: hello.writers.iter().map(|&writer| (writer, Last::default())).collect(),
             writers: hello.writers,
             dropped: BTreeMap::new(),
             owed: Vec::new(),
+            spares: VecDeque::new(),
+            deferred: Vec::new(),
+            awaited: None,
+            nudged_us: 0,
             held_up: None,
             held_up_bytes: 0,
             sent_us: host.now_us(),
@@ -82,13 +100,18 @@ impl Session {
         matches!(self.stage, Stage::Live)
     }
 
+    /// Whether it is live, and the connection that its copy goes by.
+    pub fn is_first(&self) -> bool {
+        self.is_live() && !self.is_second
+    }
+
     pub fn is_loading(&self) -> bool {
         matches!(self.stage, Stage::Loading)
     }
 
     pub fn is_at_rest(&self, host: &impl Host) -> bool {
         let is_saved = |(&writer, last): (&u64, &Last)| last.seq <= host.last_seq(writer);
-        self.is_live() && self.held_up.is_none() && self.taken.iter().all(is_saved)
+        self.is_first() && self.held_up.is_none() && self.taken.iter().all(is_saved)
     }
 
     /// Whether it has something to be sent as soon as the feed has been.
@@ -105,10 +128,15 @@ impl Session {
     }
 
     pub fn send_frames(&mut self, host: &mut impl Host, frames: &[Bytes]) {
-        for frame in frames {
-            host.send(self.id, frame.clone());
+        for frame in self.deferred.drain(..).chain(frames.iter().cloned()) {
+            host.send(self.id, frame);
             self.sent_us = host.now_us();
         }
+    }
+
+    /// Sends frames of the feed, or on a second connection keeps them for the next send.
+    pub fn feed(&mut self, host: &mut impl Host, frames: &[Bytes]) {
+        if self.is_second { self.deferred.extend_from_slice(frames) } else { self.send_frames(host, frames) }
     }
 
     /// Answers the hello, and returns what the copy has, in full.
@@ -164,8 +192,38 @@ impl Session {
         }
     }
 
-    /// Passes edits on to be saved. An error is the copy's breach of the protocol.
+    /// Takes a message's edits. An error is the copy's breach of the protocol.
     pub fn take(&mut self, host: &mut impl Host, edits: Vec<Vetted>) -> Result<(), String> {
+        if self.is_second {
+            self.spares.extend(edits.into_iter().map(|edit| (host.now_us(), edit)));
+            return Ok(());
+        }
+        self.poll_spares(host)?;
+        self.pass_on(host, edits)
+    }
+
+    /// Passes on the spares that are overdue, and drops those that have been saved. Returns when to look again.
+    pub fn poll_spares(&mut self, host: &mut impl Host) -> Result<Option<u64>, String> {
+        while let Some((came_us, Vetted { entry, .. })) = self.spares.front() {
+            if self.is_second && entry.seq > host.last_seq(entry.writer) {
+                let (now_us, spare_us) = (host.now_us(), host.spare_us());
+                if now_us < came_us + spare_us {
+                    return Ok(Some(came_us + spare_us));
+                } else if now_us < came_us + MAX_SPARE_US && host.is_saving(entry) {
+                    return Ok(Some(now_us + spare_us));
+                }
+            }
+            let spare = self.spares.pop_front().map(|(_, edit)| edit);
+            self.pass_on(host, spare)?;
+        }
+        Ok(None)
+    }
+
+    fn pass_on(
+        &mut self,
+        host: &mut impl Host,
+        edits: impl IntoIterator<Item = Vetted>,
+    ) -> Result<(), String> {
         for edit in edits {
             let (writer, seq) = (edit.entry.writer, edit.entry.seq);
             if self.is_relay {
@@ -178,7 +236,7 @@ impl Session {
                 if !self.is_relay {
                     self.dropped.insert(writer, Last { seq, time_us: edit.time_us });
                 }
-                self.owed.extend((!self.owed.contains(&writer)).then_some(writer));
+                self.owed.extend((!self.is_second && !self.owed.contains(&writer)).then_some(writer));
             } else if self.follows_a_twin(host, writer) {
                 return Err(format!("a clone of this client has saved an edit under number {saved}"));
             } else if seq - 1 > saved.max(taken) {

@@ -1,6 +1,6 @@
 //! Evening out a site's copies after a server or a relay has been away.
 //!
-//! A node with clearly more copies than another sends one away now and then. It slows down for as long as
+//! A node with clearly more copies than another asks one to move now and then. It slows down for as long as
 //! that brings the other nothing, since the copies may be unable to reach it.
 
 /// How many more copies than a peer a node puts up with.

@@ -84,7 +84,14 @@ impl Copy {
         (self.connection, self.decoder, self.error) = (Some((server, id)), Decoder::default(), None);
         (self.is_caught_up, self.sent_seq) = (false, 0);
         let (writers, have) = (vec![self.writer.get()], self.vector.clone());
-        Hello { secret: String::new(), layout: "main".into(), writers, have, needs: Vector::default() }
+        Hello {
+            secret: String::new(),
+            layout: "main".into(),
+            writers,
+            have,
+            needs: Vector::default(),
+            is_second: false,
+        }
     }
 
     pub fn take_unsent(&mut self) -> Option<ToServer> {
@@ -124,6 +131,7 @@ impl Copy {
             ToCopy::Heartbeat { time_us, cut_off } => (self.time_us, self.is_cut_off) = (time_us, cut_off),
             ToCopy::Synced { id } => self.synced = id,
             ToCopy::Relay(loft_wire::ToRelay::Least { .. }) => {}
+            ToCopy::Crowded => (self.error, self.connection) = (Some(ErrorKind::Unavailable), None),
             message @ (ToCopy::Relay(_) | ToCopy::Nodes(_)) => panic!("a copy was sent {message:?}"),
             ToCopy::Mark { slice, .. } => {
                 self.marked = self.unsaved.is_empty().then(|| self.layout.digest_of(slice))

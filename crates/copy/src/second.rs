@@ -1,0 +1,156 @@
+//! The copy's second connection, which keeps any one node, link or packet from delaying an edit.
+//!
+//! It brings the feed too, and takes a spare of each edit. All else goes by the first. The two change places with one
+//! message each, so a false alarm costs nothing.
+
+use loft_wire::{FeedItem, ToCopy, ToServer};
+
+use crate::connection::{Connection, Failure};
+use crate::pair::{SECOND_PATIENCE_US, is_outrun};
+use crate::twins::Parting;
+use crate::wait::Phase;
+use crate::{Action, Event, LocalCopy};
+
+/// With more than this in flight, sending it twice would take longer than waiting.
+pub(crate) const MAX_SPARE_BYTES: usize = 32 << 10;
+/// A copy goes back to a better kind of node once that has served it for this long.
+const PROBATION_US: u64 = 1_000_000;
+
+impl LocalCopy {
+    /// Acts on the second connection's messages. An error ends both.
+    pub(crate) fn receive_second(&mut self, now_us: u64, messages: &mut Vec<ToCopy>) -> Result<(), Failure> {
+        if self.connection.as_ref().is_none_or(Connection::is_loading) {
+            self.close_second();
+        }
+        let Some(second) = &mut self.second else { return Ok(()) };
+        second.take_messages(messages);
+        let mut is_sound = !second.is_loading() && second.failure.is_none();
+        for message in messages.drain(..) {
+            let (Some(first), Some(second)) = (&mut self.connection, &mut self.second) else { break };
+            match (second.phase, message) {
+                (
+                    _,
+                    ToCopy::Heartbeat { .. } | ToCopy::Mark { .. } | ToCopy::Digest { .. } | ToCopy::Crowded,
+                ) => {}
+                (_, ToCopy::Nodes(nodes)) => self.events.push_back(Event::Nodes(nodes)),
+                (Phase::Greeting, ToCopy::Welcome { .. }) => second.phase = Phase::CatchingUp,
+                (Phase::CatchingUp, ToCopy::CaughtUp) => second.phase = Phase::Live,
+                (Phase::CatchingUp | Phase::Live, ToCopy::Feed(mut items)) if !items.iter().any(is_patch) => {
+                    items.retain_mut(|item| second.arrears.sift(now_us, item, Some(&mut first.arrears)));
+                    self.merge_feed(now_us, &items)?;
+                }
+                (
+                    Phase::Live,
+                    told @ (ToCopy::Saved { .. } | ToCopy::Reached { .. } | ToCopy::Synced { .. }),
+                ) => self.act(now_us, told)?,
+                _ => {
+                    is_sound = false;
+                    break;
+                }
+            }
+        }
+        if !is_sound {
+            self.give_up_second(now_us);
+        }
+        Ok(())
+    }
+
+    /// Leaves out of the first connection's feed what the second has brought.
+    pub(crate) fn sift(&mut self, now_us: u64, items: &mut Vec<FeedItem>) {
+        if items.iter().any(is_patch) {
+            self.give_up_second(now_us);
+        }
+        let Some(first) = &mut self.connection else { return };
+        let mut second = self.second.as_mut().map(|second| &mut second.arrears);
+        items.retain_mut(|item| first.arrears.sift(now_us, item, second.as_deref_mut()));
+    }
+
+    /// Opens or ends the second connection, or has it change places with the first.
+    pub(crate) fn tend_second(&mut self, now_us: u64) {
+        let Some(first) = self.connection.as_ref().filter(|it| it.phase == Phase::Live && !it.is_loading())
+        else {
+            return;
+        };
+        let Some(second) = &self.second else {
+            if self.config.has_second
+                && self.parting == Parting::No
+                && now_us >= self.redial.at_us
+                && let Some(node) = self.dialer.second(self.redial.avoid, &mut self.random)
+            {
+                self.second = Some(self.dial(now_us, node, true));
+                self.outbox.rewind_spares();
+            }
+            return;
+        };
+        let is_live = second.phase == Phase::Live;
+        let waited_us = now_us.saturating_sub(if is_live { second.heard_us } else { second.progress_us });
+        if waited_us.max(second.arrears.lag_us(now_us)) > SECOND_PATIENCE_US * self.dialer.patience() {
+            return self.give_up_second(now_us);
+        }
+        if !is_live || self.outbox.in_flight_bytes() > MAX_SPARE_BYTES || self.parting != Parting::No {
+            return;
+        }
+        let is_better = self.dialer.prefers(second.node, first.node);
+        if is_better && now_us >= second.dialled_us + PROBATION_US && self.has_live_second(now_us) {
+            self.change_places(now_us);
+            self.close_second();
+        } else if self.wants_to_move || is_outrun(now_us, &first.arrears, first.heard_us, second.heard_us) {
+            self.change_places(now_us);
+        }
+    }
+
+    /// The first connection's node asks the copy to move. It goes by way of a new second connection.
+    pub(crate) fn crowded(&mut self) -> Result<(), Failure> {
+        if !self.config.has_second {
+            return Err("another node of this site has fewer copies".into());
+        }
+        self.close_second();
+        (self.wants_to_move, self.redial) = (true, Default::default());
+        Ok(())
+    }
+
+    pub(crate) fn has_live_second(&self, now_us: u64) -> bool {
+        self.second.as_ref().is_some_and(|second| {
+            second.phase == Phase::Live
+                && second.failure.is_none()
+                && now_us < second.heard_us + self.config.silence_us
+        })
+    }
+
+    pub(crate) fn change_places(&mut self, now_us: u64) {
+        std::mem::swap(&mut self.connection, &mut self.second);
+        for (connection, second) in [(&self.connection, false), (&self.second, true)] {
+            self.actions.extend(connection.iter().flat_map(|it| it.sends(&ToServer::Become { second })));
+        }
+        self.outbox.rewind();
+        self.syncs.disconnect();
+        self.wants_to_move = false;
+        self.connection().progress_us = now_us;
+        let server = self.connection().node;
+        self.dialer.adopt(server, &mut self.random);
+        self.events.push_back(Event::Connected { server });
+    }
+
+    pub(crate) fn send_spares(&mut self) {
+        let Some(second) = self.second.as_ref().filter(|it| it.phase == Phase::Live) else { return };
+        if self.outbox.in_flight_bytes() <= MAX_SPARE_BYTES {
+            self.actions.extend(second.sends_edits(self.outbox.take_spares(), &self.needs));
+        }
+    }
+
+    pub(crate) fn give_up_second(&mut self, now_us: u64) {
+        if let Some(second) = &self.second {
+            self.redial.fail(now_us, second.node, second.dialled_us, &mut self.random);
+            self.wants_to_move = false;
+        }
+        self.close_second();
+    }
+
+    pub(crate) fn close_second(&mut self) {
+        self.actions.extend(self.second.take().map(|second| Action::Close { link: second.link }));
+    }
+}
+
+fn is_patch(item: &FeedItem) -> bool {
+    matches!(item, FeedItem::Patch { .. })
+}
