@@ -66,11 +66,13 @@ pub struct Client {
 }
 
 impl Client {
-    /// Connects to a relay or server of `site`, and returns once the layout is open.
+    /// Connects to a relay or server of `site`, or of another if none there can serve, and returns once the layout is open.
     pub async fn open(cluster: &ClusterFile, site: &str, options: Options) -> Result<Client> {
-        let (nodes, relays) = cluster.ways_in(site)?;
+        let (mut nodes, relays) = cluster.ways_in(site)?;
+        let near = nodes.len();
+        nodes.extend(cluster.servers().filter(|server| server.site != site).cloned());
         let mut config = Config::new(&cluster.layout, &cluster.secret, nodes.len(), rand::random());
-        config.relays = relays;
+        (config.relays, config.far) = (relays, nodes.len() - near);
         config.journal = options.dir.is_some();
         config.report_applied = options.report_applied;
         config.check_interval_us = options.check_interval.as_micros().try_into().unwrap_or(u64::MAX);

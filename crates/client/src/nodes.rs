@@ -10,7 +10,7 @@ pub(crate) struct Nodes {
 }
 
 impl Nodes {
-    /// `known` is not empty, and is all of one site.
+    /// `known` starts with a node of the client's own site.
     pub fn new(known: Vec<Node>, version: u64) -> Self {
         Self { known, version }
     }

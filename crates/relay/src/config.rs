@@ -11,6 +11,8 @@ pub struct Config {
     pub secret: String,
     /// How many servers it can choose from. Actions name them by index.
     pub servers: usize,
+    /// Whether to keep a second connection, so that no one server can delay an edit.
+    pub has_second: bool,
     /// Decides the choice of servers. It must be fresh randomness for every run.
     pub seed: u64,
     /// A server that sends nothing for this long is left for another.
@@ -18,6 +20,7 @@ pub struct Config {
     /// So is one that takes this long to answer a hello or to save an edit. A copy waits longer.
     pub stall_us: u64,
     /// How long an edit that a copy has sent to another relay may take to be fed, before its spare is passed on.
+    /// It is longer while this relay's own edits take nearly as long.
     pub spare_us: u64,
     /// After this long without a server, the relay sends its copies away.
     pub give_up_us: u64,
@@ -37,12 +40,13 @@ impl Config {
             seed,
             silence_us: 60_000,
             stall_us: 100_000,
-            spare_us: 12_000,
+            spare_us: 8_000,
+            has_second: true,
             give_up_us: 500_000,
             forget_us: 10_000_000,
             // A relay may have one core, and what fills that is packets.
             limits: Limits {
-                feed_interval_per_copy_us: 200,
+                feed_interval_per_copy_us: 80,
                 feed_interval_us: 16_000,
                 ..loft_server::Config::new(0, vec![0], 0).limits()
             },

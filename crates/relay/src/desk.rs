@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use loft_copy::Clock;
 use loft_server::serving::{Host, Limits, News, Vetted};
-use loft_wire::{Hello, Tally, Vector, Writers};
+use loft_wire::{Hello, Tally, ToServer, Vector, Writers};
 
 use crate::line::Line;
 use crate::syncs::Syncs;
@@ -46,15 +46,20 @@ impl Desk {
     }
 
     /// Opens a connection, which the server will answer once it shows all that is visible here.
-    pub fn dial(&mut self, server: usize, purpose: Purpose, can_resume: bool) -> Line {
+    pub fn dial(&mut self, server: usize, purpose: Purpose, can_resume: bool, is_second: bool) -> Line {
         let visible = self.compact_visible();
         let (have, needs) = if can_resume { (Some(visible), Vector::default()) } else { (None, visible) };
         let (secret, layout) = (self.config.secret.clone(), self.config.layout.clone());
-        let hello = Hello { secret, layout, writers: Vec::new(), have, needs, is_second: false }.encode();
+        let hello = Hello { secret, layout, writers: Vec::new(), have, needs, is_second }.encode();
         self.links += 1;
         let link = Link(self.links);
         self.actions.push(Action::Connect { link, server, purpose, hello });
         Line::new(link, self.now_us)
+    }
+
+    pub fn say(&mut self, line: &Line, messages: impl IntoIterator<Item = ToServer>) {
+        let frames = messages.into_iter().flat_map(|message| loft_wire::encode(&message));
+        self.actions.extend(frames.map(|frame| Action::Send { link: line.link, frame }));
     }
 }
 
@@ -92,7 +97,7 @@ impl Host for Desk {
     }
 
     fn spare_us(&self) -> u64 {
-        self.config.spare_us
+        self.config.spare_us.max(self.unsaved.usual_us * 3 / 2)
     }
 
     fn send(&mut self, copy: CopyId, frame: Bytes) {
@@ -104,7 +109,7 @@ impl Host for Desk {
     }
 
     fn save(&mut self, edit: Vetted) {
-        self.unsaved.push(edit);
+        self.unsaved.push(self.now_us, edit);
     }
 
     fn vet_later(&mut self, copy: CopyId, edits: Vec<Bytes>) {

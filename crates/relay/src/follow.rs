@@ -28,26 +28,33 @@ impl Relay {
             (_, ToCopy::Heartbeat { cut_off, .. }) => self.cut_off = cut_off,
             (Phase::Greeting, ToCopy::Welcome { .. }) => uplink.phase = Phase::CatchingUp,
             (Phase::Greeting, _) => return Err("the server sent a message before its welcome".into()),
-            (_, ToCopy::Relay(ToRelay::Tally(tally))) => self.take_tally(*tally)?,
+            (_, ToCopy::Relay(ToRelay::Tally(tally))) => {
+                self.close_second();
+                self.take_tally(*tally)?;
+                uplink.arrears = Default::default();
+            }
             (_, ToCopy::Relay(ToRelay::Least { copies })) => {
                 self.standing = Some((self.audience.count(), copies))
             }
             _ if !self.has_feed => return Err("the server sent no tally".into()),
             (_, ToCopy::Packed(packed)) => {
-                uplink.line.unpack(&packed)?.into_iter().try_for_each(|item| self.show(item))?
+                let mut items = uplink.line.unpack(&packed)?;
+                if items.iter().any(|item| matches!(item, FeedItem::Patch { .. })) {
+                    self.give_up_second();
+                }
+                let mut second = self.second.as_mut().map(|second| &mut second.arrears);
+                items.retain_mut(|item| uplink.arrears.sift(now_us, item, second.as_deref_mut()));
+                // The second connection would leave out what has not been shown.
+                items.into_iter().try_for_each(|item| self.show(item)).inspect_err(|_| self.close_second())?
             }
             (Phase::CatchingUp, ToCopy::CaughtUp) => {
                 uplink.phase = Phase::Live;
                 desk.counts.connections += 1;
                 desk.actions.push(Action::Notice(Notice::Connected(self.dialer.server())));
             }
-            (_, ToCopy::Synced { id }) => {
-                for (copy, id) in desk.syncs.answer(id, |copy| self.audience.is_live(copy)) {
-                    self.audience.synced(desk, copy, id);
-                }
-            }
+            (_, ToCopy::Synced { id }) => self.synced(id),
             // Each server numbers its own marks, and a copy must not pair one's mark with another's digest.
-            (_, ToCopy::Mark { id, slice }) => {
+            (_, ToCopy::Mark { id, slice }) if uplink.arrears.is_clear() => {
                 self.marks += 1;
                 uplink.marked = Some(id);
                 self.audience.mark(desk, self.marks, slice);
@@ -55,10 +62,20 @@ impl Relay {
             (_, ToCopy::Digest { id, digest }) if uplink.marked == Some(id) => {
                 self.audience.digest(desk, self.marks, digest)
             }
+            (_, ToCopy::Crowded) if desk.config.has_second => {
+                self.close_second();
+                (self.wants_to_move, self.redial) = (true, Default::default());
+            }
             (_, ToCopy::Crowded) => return Err("another server of this site has fewer copies".into()),
             _ => {}
         }
         Ok(())
+    }
+
+    pub(crate) fn synced(&mut self, id: u64) {
+        for (copy, id) in self.desk.syncs.answer(id, |copy| self.audience.is_live(copy)) {
+            self.audience.synced(&mut self.desk, copy, id);
+        }
     }
 
     fn take_tally(&mut self, tally: Tally) -> Result<(), String> {
@@ -75,7 +92,7 @@ impl Relay {
         Ok(())
     }
 
-    fn show(&mut self, item: FeedItem) -> Result<(), String> {
+    pub(crate) fn show(&mut self, item: FeedItem) -> Result<(), String> {
         let vector = &self.desk.tally.vector;
         match item {
             FeedItem::Batch { stream, seq, edits } if seq == vector.get(stream) + 1 => {

@@ -26,6 +26,7 @@ mod fetch;
 mod follow;
 mod line;
 mod relay;
+mod second;
 mod syncs;
 mod unsaved;
 

@@ -1,6 +1,7 @@
 //! The relay's interface, and the order in which it does its work.
 
 use loft_copy::Dialer;
+use loft_copy::pair::{Arrears, Redial};
 use loft_copy::wait::{Phase, Wait, time_to_save_us};
 use loft_server::serving::{Audience, Host, Spread, Vetted};
 use loft_wire::{ErrorKind, FromRelay, Hello, Tally, ToServer};
@@ -18,12 +19,22 @@ const UNEVENNESS: usize = 2;
 const LOAD_INTERVAL_US: u64 = 250_000;
 const FETCH_RETRY_US: u64 = 50_000;
 
-/// The connection that brings the feed.
+/// A connection that brings the feed.
 pub(crate) struct Uplink {
     pub line: Line,
+    pub server: usize,
+    pub dialled_us: u64,
+    pub arrears: Arrears,
     pub phase: Phase,
     /// The server's id for the last mark.
     pub marked: Option<u64>,
+}
+
+impl Uplink {
+    pub fn new(line: Line, server: usize) -> Self {
+        let (dialled_us, arrears) = (line.heard_us, Arrears::default());
+        Self { line, server, dialled_us, arrears, phase: Phase::Greeting, marked: None }
+    }
 }
 
 /// One relay of one layout. Every `now_us` is the driver's monotonic clock, from any epoch.
@@ -31,8 +42,13 @@ pub struct Relay {
     pub(crate) desk: Desk,
     pub(crate) audience: Audience,
     pub(crate) dialer: Dialer,
-    random: ChaCha8Rng,
-    uplink: Option<Uplink>,
+    pub(crate) random: ChaCha8Rng,
+    pub(crate) uplink: Option<Uplink>,
+    /// There is one only beside an uplink that is live.
+    pub(crate) second: Option<Uplink>,
+    pub(crate) redial: Redial,
+    /// The second connection is to become the first, once it is live.
+    pub(crate) wants_to_move: bool,
     /// Whether a server has given it a tally to start from.
     pub(crate) has_feed: bool,
     /// When it last had a server.
@@ -67,6 +83,9 @@ impl Relay {
             audience: Audience::default(),
             random,
             uplink: None,
+            second: None,
+            redial: Redial::default(),
+            wants_to_move: false,
             has_feed: false,
             served_us: now_us,
             saved_us: now_us,
@@ -122,6 +141,8 @@ impl Relay {
         if let Some(mut uplink) = self.uplink.take_if(|it| it.line.link == link) {
             outcome = self.receive(&mut uplink, frame);
             self.uplink = Some(uplink);
+        } else if self.second.as_ref().is_some_and(|it| it.line.link == link) {
+            outcome = self.receive_second(frame);
         } else if let Some(fetch) = self.fetch.as_mut().filter(|it| it.line.link == link && !it.is_complete) {
             outcome = fetch.receive(now_us, frame);
         }
@@ -135,6 +156,8 @@ impl Relay {
         self.desk.now_us = now_us;
         if self.uplink.as_ref().is_some_and(|it| it.line.link == link) {
             self.leave_server(cause);
+        } else if self.second.as_ref().is_some_and(|it| it.line.link == link) {
+            self.give_up_second();
         } else if self.fetch.as_ref().is_some_and(|it| it.line.link == link && !it.is_complete) {
             self.abandon_fetch();
         }
@@ -145,6 +168,9 @@ impl Relay {
     /// # Panics
     /// If there are none.
     pub fn set_servers(&mut self, servers: &[usize]) {
+        if self.second.as_ref().is_some_and(|it| !servers.contains(&it.server)) {
+            self.close_second();
+        }
         if !servers.contains(&self.dialer.server()) {
             self.leave_server("the server has left the cluster");
         }
@@ -162,7 +188,8 @@ impl Relay {
         if self.desk.wants_snapshot && self.fetch.is_none() && self.is_live() && now_us >= self.next_fetch_us
         {
             self.desk.wants_snapshot = false;
-            self.fetch = Some(Fetch::new(self.desk.dial(self.dialer.server(), Purpose::Snapshot, false)));
+            self.fetch =
+                Some(Fetch::new(self.desk.dial(self.dialer.server(), Purpose::Snapshot, false, false)));
         }
         if now_us >= self.next_tick_us {
             self.next_tick_us = now_us + self.desk.config.limits.tick_us;
@@ -205,33 +232,44 @@ impl Relay {
         let (heard_us, progress_us) = (line.heard_us, line.progress_us);
         let wait =
             Wait { phase: *phase, heard_us, progress_us, unsaved_bytes: self.desk.unsaved.size_bytes() };
-        Some(wait.deadline(config.silence_us, config.stall_us, self.dialer.patience()))
+        // If the second connection is no better, the trouble is likely to be at this end.
+        let has_second = self.second.as_ref().is_some_and(|it| it.phase == Phase::Live);
+        Some(wait.deadline(
+            config.silence_us,
+            config.stall_us,
+            self.dialer.patience() << u8::from(has_second),
+        ))
     }
 
     fn poll_uplink(&mut self) {
+        let has_saved = self.desk.unsaved.drop_saved(self.desk.now_us, &self.desk.tally);
+        self.tend_second();
         let (now_us, desk) = (self.desk.now_us, &mut self.desk);
-        let has_saved = desk.unsaved.drop_saved(&desk.tally);
         if has_saved || desk.unsaved.len() == 0 {
             self.saved_us = now_us;
         }
-        if let Some(Uplink { line, phase: Phase::Live, .. }) = &mut self.uplink {
+        if let Some(Uplink { line, arrears, phase: Phase::Live, .. }) = &mut self.uplink {
             (self.served_us, self.problem) = (now_us, None);
             self.dialer.succeed(now_us);
             if has_saved || !desk.unsaved.is_in_flight() {
                 line.progress_us = now_us;
             }
-            let edits = std::iter::from_fn(|| desk.unsaved.take_unsent()).map(ToServer::Edits);
+            let edits = desk.unsaved.take_unsent(false, arrears);
             let sync = desk.syncs.take_due().map(|id| ToServer::Sync { id });
             let load = (now_us >= self.next_load_us).then(|| {
                 self.next_load_us = now_us + LOAD_INTERVAL_US;
                 ToServer::Relay(FromRelay::Load { copies: self.audience.count() })
             });
-            let frames = edits.chain(sync).chain(load).flat_map(|message| loft_wire::encode(&message));
-            desk.actions.extend(frames.map(|frame| Action::Send { link: line.link, frame }));
+            desk.say(line, edits.into_iter().chain(sync).chain(load.clone()));
+            if let Some(Uplink { line, arrears, phase: Phase::Live, .. }) = &self.second {
+                let spares = desk.unsaved.take_unsent(true, arrears);
+                desk.say(line, spares.into_iter().chain(load));
+            }
         }
         if let Some((deadline_us, cause)) = self.deadline()
             && self.dialer.expire(now_us, deadline_us)
         {
+            self.close_second();
             self.leave_server(cause);
         }
         if self.uplink.is_none() && now_us >= self.dialer.retry_us {
@@ -239,12 +277,13 @@ impl Relay {
                 (self.desk.tally, self.audience, self.has_feed) =
                     (Tally::default(), Audience::default(), false);
             }
-            let line = self.desk.dial(self.dialer.server(), Purpose::Feed, self.has_feed);
-            self.uplink = Some(Uplink { line, phase: Phase::Greeting, marked: None });
+            let line = self.desk.dial(self.dialer.server(), Purpose::Feed, self.has_feed, false);
+            self.uplink = Some(Uplink::new(line, self.dialer.server()));
         }
     }
 
-    fn leave_server(&mut self, cause: &str) {
+    /// The second connection takes the first's place if it can.
+    pub(crate) fn leave_server(&mut self, cause: &str) {
         let Some(uplink) = self.uplink.take() else { return };
         let left = Notice::Left(self.dialer.server(), cause.into());
         self.desk.actions.extend([Action::HangUp(uplink.line.link), Action::Notice(left)]);
@@ -252,7 +291,18 @@ impl Relay {
         self.desk.syncs.disconnect();
         self.abandon_fetch();
         (self.last_cause, self.standing) = (cause.into(), None);
-        self.dialer.fail(self.desk.now_us, &mut self.random);
+        let (now_us, silence_us) = (self.desk.now_us, self.desk.config.silence_us);
+        if self
+            .second
+            .as_ref()
+            .is_some_and(|it| it.phase == Phase::Live && now_us < it.line.heard_us + silence_us)
+        {
+            self.redial.fail(now_us, uplink.server, uplink.dialled_us, &mut self.random);
+            return self.change_places();
+        }
+        self.close_second();
+        self.wants_to_move = false;
+        self.dialer.fail(now_us, &mut self.random);
     }
 
     /// A fetched snapshot may be a little ahead of the feed, and is shown to nobody until that has passed it.
@@ -293,6 +343,7 @@ impl Relay {
         }
         let (config, unsaved_bytes) = (&self.desk.config, self.desk.unsaved.size_bytes());
         if now_us >= self.saved_us + config.forget_us + time_to_save_us(unsaved_bytes) && unsaved_bytes > 0 {
+            self.close_second();
             self.leave_server("no server saves the relay's edits");
             self.give_up();
         } else if now_us >= self.served_us + config.give_up_us {

@@ -5,26 +5,33 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use bytes::Bytes;
+use loft_copy::pair::Arrears;
 use loft_server::Entry;
 use loft_server::serving::Vetted;
-use loft_wire::Tally;
+use loft_wire::{Tally, ToServer};
 
 /// What an edit takes in memory besides its contents, roughly.
 const ENTRY_BYTES: usize = 64;
 /// Small enough for a server to check without handing it to a worker.
 const MESSAGE_BYTES: usize = 32 << 10;
+/// With more than this unsaved, sending it twice would take longer than waiting.
+const MAX_SPARE_BYTES: usize = 256 << 10;
+/// One edit that took longer than this to be saved says nothing about the next.
+const MAX_USUAL_US: u64 = 50_000;
 
 #[derive(Default)]
 pub(crate) struct Unsaved {
-    queue: VecDeque<Entry>,
+    /// Each with when it was taken.
+    queue: VecDeque<(u64, Entry)>,
     size_bytes: usize,
-    /// How many of the queue the present server has been sent.
-    sent: usize,
+    /// How many of the queue the first connection has been sent, and the second.
+    sent: [usize; 2],
     /// How many of the queue each writer has.
     writers: BTreeMap<u64, usize>,
     /// The time of the newest edit that has been taken.
     pub latest_us: u64,
+    /// How long the last few dozen edits took to be saved, on average.
+    pub usual_us: u64,
 }
 
 fn size_bytes(edit: &Entry) -> usize {
@@ -41,26 +48,34 @@ impl Unsaved {
     }
 
     pub fn is_in_flight(&self) -> bool {
-        self.sent > 0
+        self.sent[0] > 0
+    }
+
+    /// Whether the second connection is sent them too.
+    pub fn has_spares(&self) -> bool {
+        self.size_bytes <= MAX_SPARE_BYTES
     }
 
     pub fn has_writer(&self, writer: u64) -> bool {
         self.writers.contains_key(&writer)
     }
 
-    pub fn push(&mut self, Vetted { entry, time_us, .. }: Vetted) {
+    pub fn push(&mut self, now_us: u64, Vetted { entry, time_us, .. }: Vetted) {
         self.latest_us = self.latest_us.max(time_us);
         self.size_bytes += size_bytes(&entry);
         *self.writers.entry(entry.writer).or_default() += 1;
-        self.queue.push_back(entry);
+        self.queue.push_back((now_us, entry));
     }
 
     /// Drops the oldest edits as far as they are visible, and says whether there were any.
-    pub fn drop_saved(&mut self, tally: &Tally) -> bool {
+    pub fn drop_saved(&mut self, now_us: u64, tally: &Tally) -> bool {
         let before = self.len();
-        while let Some(edit) = self.queue.pop_front_if(|edit| edit.seq <= tally.last_seq(edit.writer)) {
+        while let Some((taken_us, edit)) =
+            self.queue.pop_front_if(|(_, edit)| edit.seq <= tally.last_seq(edit.writer))
+        {
             self.size_bytes -= size_bytes(&edit);
-            self.sent = self.sent.saturating_sub(1);
+            self.sent = self.sent.map(|sent| sent.saturating_sub(1));
+            self.usual_us = (31 * self.usual_us + MAX_USUAL_US.min(now_us - taken_us)) / 32;
             match self.writers.get_mut(&edit.writer) {
                 Some(count @ 2..) => *count -= 1,
                 _ => _ = self.writers.remove(&edit.writer),
@@ -69,22 +84,34 @@ impl Unsaved {
         self.len() < before
     }
 
-    /// The edits for the next message, if there are any.
-    pub fn take_unsent(&mut self) -> Option<Vec<Bytes>> {
-        let (mut edits, mut message_bytes) = (Vec::new(), 0);
-        for edit in self.queue.range(self.sent..) {
-            message_bytes += size_bytes(edit);
-            if message_bytes > MESSAGE_BYTES && !edits.is_empty() {
-                break;
-            }
-            edits.push(edit.bytes.clone());
+    /// The messages for what a connection has not been sent. They wait for what the other has fed.
+    pub fn take_unsent(&mut self, is_second: bool, arrears: &Arrears) -> Vec<ToServer> {
+        if is_second && !self.has_spares() {
+            return Vec::new();
         }
-        self.sent += edits.len();
-        (!edits.is_empty()).then_some(edits)
+        let from = std::mem::replace(&mut self.sent[usize::from(is_second)], self.queue.len());
+        let mut unsent = self.queue.range(from..).map(|(_, edit)| edit).peekable();
+        let waits = unsent.peek().is_some() && !arrears.is_clear();
+        let mut messages = Vec::from_iter(waits.then(|| ToServer::After(arrears.owed().clone())));
+        while let Some(first) = unsent.next() {
+            let mut message_bytes = size_bytes(first);
+            let rest = std::iter::from_fn(|| {
+                let fitting = unsent.next_if(|edit| message_bytes + size_bytes(edit) <= MESSAGE_BYTES);
+                fitting.inspect(|edit| message_bytes += size_bytes(edit))
+            });
+            messages.push(ToServer::Edits(
+                [first].into_iter().chain(rest).map(|edit| edit.bytes.clone()).collect(),
+            ));
+        }
+        messages
+    }
+
+    pub fn rewind_spares(&mut self) {
+        self.sent[1] = 0;
     }
 
     /// All are to be sent again.
     pub fn disconnect(&mut self) {
-        self.sent = 0;
+        self.sent = [0; 2];
     }
 }

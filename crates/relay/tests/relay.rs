@@ -46,7 +46,7 @@ fn welcome() -> ToCopy {
 impl Bench {
     /// It has caught up with a server of an empty layout, and has these copies. Each is its own writer.
     fn serving(copies: impl IntoIterator<Item = CopyId>) -> Self {
-        let relay = Relay::new(Config::new("main", "secret", 3, 1), 0);
+        let relay = Relay::new(Config { has_second: false, ..Config::new("main", "secret", 3, 1) }, 0);
         let mut bench = Self {
             relay,
             now_us: 0,
@@ -74,6 +74,10 @@ impl Bench {
                     let (unpacker, messages) = self.to_copies.entry(copy).or_default();
                     messages.push(match Decoder::default().push(&frame).unwrap().unwrap() {
                         ToCopy::Packed(packed) => ToCopy::Feed(unpacker.unpack(&packed).unwrap()),
+                        ToCopy::Crowded => {
+                            self.relay.handle_copy_closed(copy);
+                            ToCopy::Crowded
+                        }
                         message => message,
                     });
                 }
@@ -85,7 +89,7 @@ impl Bench {
     fn wait(&mut self, span_us: u64) {
         let end_us = self.now_us + span_us;
         while self.now_us < end_us {
-            self.now_us = self.relay.next_deadline_us().min(end_us);
+            self.now_us = self.relay.next_deadline_us().clamp(self.now_us, end_us);
             self.poll();
         }
     }
@@ -307,6 +311,6 @@ fn sends_are_further_apart_the_more_copies_and_edits_there_are() {
         }
         bench.to_copies[&1].1.iter().filter(|message| matches!(message, ToCopy::Feed(_))).count()
     };
-    assert_eq!([sends_in_a_second(25, 3), sends_in_a_second(100, 3)], [200, 63]);
+    assert_eq!([sends_in_a_second(25, 3), sends_in_a_second(100, 3)], [500, 125]);
     assert_eq!(sends_in_a_second(40, 30), 50);
 }

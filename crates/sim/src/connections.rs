@@ -77,7 +77,13 @@ impl World<'_> {
 
     /// Sends a frame, or with `None` closes the connection after the frames already sent.
     pub fn transmit(&mut self, connection: usize, direction: Direction, frame: Option<Bytes>) {
-        let earliest_us = self.now_us() + self.lan_us();
+        let is_far = match self.connections[connection] {
+            Connection { caller: Caller::Copy(copy), callee: Callee::Server(server), .. } => {
+                self.desks[copy].site != self.scenario.site_of(server)
+            }
+            _ => false,
+        };
+        let earliest_us = self.now_us() + self.lan_us() + if is_far { self.scenario.wan_us } else { 0 };
         let busy_until_us = &mut self.connections[connection].busy_until_us[direction as usize];
         *busy_until_us = earliest_us.max(*busy_until_us);
         self.queue.at(*busy_until_us, Event::Frame { connection, direction, frame });

@@ -6,7 +6,7 @@ use std::hash::Hasher;
 use bytes::Bytes;
 use loft_copy::{Action, Config, Event as CopyEvent, Link, LocalCopy, Record, Store};
 use loft_layout::Verdict;
-use loft_wire::{Decoder, ToCopy, Vector};
+use loft_wire::{Decoder, ToCopy, ToServer, Vector};
 
 use crate::checks::{Check, Checked, convergence, durability, ensure, forks, order, sync};
 use crate::connections::{Callee, Caller, Direction};
@@ -40,6 +40,8 @@ pub struct Desk {
     pub is_twin: bool,
     saved_tickets: u64,
     vector: Vector,
+    /// The nodes that it chooses from.
+    nodes: Vec<Callee>,
     /// Its connections, and the node of the first.
     connections: BTreeMap<Link, usize>,
     node: usize,
@@ -63,7 +65,13 @@ fn is_load(event: &CopyEvent) -> bool {
 impl World<'_> {
     /// Starts a copy, with the journal of an earlier run if it has a folder. Returns its index.
     pub fn open_copy(&mut self, site: usize, folder: Option<Vec<Record>>) -> Checked<usize> {
-        let mut config = Config::new("main", "secret", self.ways_in(site).len(), self.dice.bits());
+        let (seed, near) = (self.dice.bits(), self.ways_in(site));
+        let far = (0..self.scenario.servers()).filter(|&server| self.scenario.site_of(server) != site);
+        // Half of all copies cannot reach another site, and a few have no second connection.
+        let far = far.filter(|_| seed.is_multiple_of(2)).map(Callee::Server);
+        let nodes: Vec<Callee> = near.iter().copied().chain(far).collect();
+        let mut config = Config::new("main", "secret", nodes.len(), seed);
+        (config.far, config.has_second) = (nodes.len() - near.len(), seed % 7 > 0);
         config.relays = self.relays_at(site).len();
         config.journal = folder.is_some();
         config.send_unstored = config.seed.is_multiple_of(2);
@@ -93,6 +101,7 @@ impl World<'_> {
             is_twin: false,
             saved_tickets: 0,
             vector: Vector::default(),
+            nodes,
             connections: BTreeMap::new(),
             node: 0,
             timer_us: u64::MAX,
@@ -192,11 +201,14 @@ impl World<'_> {
     fn carry_out(&mut self, copy: usize, action: Action) {
         match action {
             Action::Connect { link, server, hello } => {
-                let callee = self.ways_in(self.desks[copy].site)[server];
+                let callee = self.desks[copy].nodes[server];
                 let connection = self.connect(Caller::Copy(copy), link, callee, hello);
                 self.desks[copy].connections.insert(link, connection);
             }
             Action::Send { link, frame } => {
+                if let Ok(Some(ToServer::After(_))) = Decoder::default().push(&frame) {
+                    self.tally.path("an edit rested on what its server had not fed");
+                }
                 self.transmit(self.desks[copy].connections[&link], Direction::ToServer, Some(frame))
             }
             Action::Close { link } => {
@@ -269,12 +281,11 @@ impl World<'_> {
                 if !is_twin {
                     durability::acknowledged_is_saved(&self.history, copy, edit)?;
                 }
-                let (site, node) = (desk.site, desk.node);
-                let server = match self.ways_in(site)[node] {
+                let server = match desk.nodes[desk.node] {
                     Callee::Server(server) => server,
                     Callee::Relay(_) => {
                         self.tally.path("an edit was acknowledged by a relay");
-                        self.scenario.servers_at(site)[0]
+                        self.scenario.servers_at(desk.site)[0]
                     }
                 };
                 self.spring(Ambush::Acknowledgement, server);
@@ -304,7 +315,16 @@ impl World<'_> {
                 self.tally.path("a copy merged a patch beside unsaved edits")
             }
             CopyEvent::Patched => self.tally.path("a copy merged a patch"),
-            CopyEvent::Connected { server } => desk.node = server,
+            CopyEvent::Connected { server } => {
+                desk.node = server;
+                if desk.connections.len() == 2 {
+                    self.tally.path("a copy's connections changed places");
+                }
+                if matches!(desk.nodes[server], Callee::Server(it) if self.scenario.site_of(it) != desk.site)
+                {
+                    self.tally.path("a copy went to another site");
+                }
+            }
             CopyEvent::Disconnected { permanent, cause, .. } => {
                 self.tally.path("a copy lost or left its server");
                 ensure!(!permanent, Check::Liveness, "c{copy} was turned away for good: {cause}");

@@ -54,6 +54,11 @@ impl Audience {
         self.sessions.values().filter(|it| !it.is_second).count()
     }
 
+    /// Whether a connection is one of those.
+    pub(super) fn counts(&self, copy: CopyId) -> bool {
+        self.sessions.get(&copy).is_some_and(|it| !it.is_second)
+    }
+
     /// Whether a connection is still served.
     pub fn has(&self, copy: CopyId) -> bool {
         self.sessions.contains_key(&copy)

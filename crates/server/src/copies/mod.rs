@@ -66,7 +66,11 @@ impl Copies {
 
     /// How busy its sessions keep it, in copies.
     pub fn load(&self) -> usize {
-        self.len() + self.relays.len() * (spread::RELAY_WEIGHT - 1)
+        self.len() + self.first_relays() * (spread::RELAY_WEIGHT - 1)
+    }
+
+    fn first_relays(&self) -> usize {
+        self.relays.keys().filter(|&&relay| self.audience.counts(relay)).count()
     }
 
     /// The fewest copies that any of its relays has.
@@ -244,7 +248,7 @@ impl Copies {
         let limit = DIRECT_EDITS_PER_S
             .checked_div(edits_per_s)
             .map_or(i64::MAX, |it| it.max(MIN_DIRECT_COPIES) as i64);
-        limit - self.len().saturating_sub(self.relays.len()) as i64
+        limit - self.len().saturating_sub(self.first_relays()) as i64
     }
 
     fn send_tally(&mut self, cx: &mut Context, relay: CopyId) {

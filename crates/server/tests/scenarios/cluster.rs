@@ -315,7 +315,12 @@ impl Cluster {
                 Action::ToPeer { to, message } => self.in_flight.push_back((at, to, message)),
                 Action::ToCopy { copy, frame } => {
                     let found = self.copies.iter_mut().find(|it| it.connection == Some((at, copy)));
-                    found.into_iter().for_each(|it| it.receive(&frame));
+                    if let Some(found) = found {
+                        found.receive(&frame);
+                        if found.connection.is_none() {
+                            server.handle_copy_closed(copy);
+                        }
+                    }
                 }
                 Action::Close(_) => {}
                 Action::Work(lane, job) => jobs[lane as usize].push(job),
