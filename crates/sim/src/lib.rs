@@ -15,6 +15,7 @@ mod changes;
 mod checks;
 mod connections;
 mod copies;
+pub mod delays;
 mod dice;
 mod disk;
 mod disk_loss;

@@ -3,8 +3,9 @@
 use std::io::{self, Write};
 use std::process::ExitCode;
 
-use clap::{Parser, Subcommand};
+use clap::{Parser, Subcommand, ValueEnum};
 use indicatif::{ProgressBar, ProgressStyle};
+use loft_sim::delays::{Setting, Trouble, measure};
 use loft_sim::{Detail, Options};
 
 /// Runs Loft's servers and copies under seeded faults in virtual time, and checks every promise.
@@ -32,6 +33,14 @@ enum Command {
         #[arg(long, default_value_t = 0)]
         threads: usize,
     },
+    /// Measure the time to the last copy under each kind of trouble.
+    Delays {
+        #[command(flatten)]
+        setting: Setting,
+        /// The kinds of trouble [default: all].
+        #[arg(value_enum)]
+        troubles: Vec<Trouble>,
+    },
     /// Run one seed, and print its transcript.
     Replay {
         /// The seed.
@@ -50,6 +59,27 @@ fn planted(name: &str) -> Result<loft_server::Planted, String> {
     all.into_iter().find(|fault| format!("{fault:?}") == name).ok_or(format!("expected one of {all:?}"))
 }
 
+/// Returns whether every edit reached every copy.
+fn print_delays(setting: Setting, troubles: &[Trouble]) -> io::Result<bool> {
+    let (mut out, mut has_arrived) = (io::stdout().lock(), true);
+    writeln!(
+        out,
+        "trouble        p50 ms     p99   p99.9 slowest  packets/copy/s  bytes/copy/edit  saves/edit  disconnects"
+    )?;
+    for &trouble in troubles {
+        let delays = measure(setting, trouble);
+        let [p50, p99, p999, slowest] = [500, 990, 999, 1_000].map(|it| delays.within_us(it) as f64 / 1e3);
+        let (name, edits, copies) =
+            (format!("{trouble:?}"), delays.visible_us.len() as f64, setting.copies as f64);
+        let packets = delays.packets as f64 / copies / setting.seconds as f64;
+        let (bytes, saves) = (delays.bytes as f64 / copies / edits, delays.saves as f64 / edits);
+        write!(out, "{name:<13} {p50:>7.1} {p99:>7.1} {p999:>7.1} {slowest:>7.1} ")?;
+        writeln!(out, "{packets:>15.0} {bytes:>16.1} {saves:>11.3} {:>12}", delays.disconnects)?;
+        has_arrived &= delays.within_us(1_000) < u64::MAX;
+    }
+    Ok(has_arrived)
+}
+
 fn main() -> ExitCode {
     let args = Args::parse();
     let options = |detail| Options {
@@ -58,6 +88,9 @@ fn main() -> ExitCode {
         planted: args.planted,
     };
     let passed = match args.command {
+        Command::Delays { setting, troubles } => {
+            print_delays(setting, if troubles.is_empty() { Trouble::value_variants() } else { &troubles })
+        }
         Command::Run { seeds, first, threads } => {
             run(first.into(), seeds.into(), threads, &options(Detail::None))
         }

@@ -1,0 +1,161 @@
+//! How long edits take to reach the last copy while something is slow, in virtual time.
+//!
+//! Three sites of three real servers, with their default settings, serve real copies. Processors take no time, so
+//! the figures are what the protocol costs, and are the same on any machine.
+
+mod hosts;
+mod paths;
+
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use self::hosts::Host;
+use self::paths::{Event, Paths};
+use crate::dice::Dice;
+use crate::queue::{MS, SECOND};
+
+const SITES: usize = 3;
+const SERVERS: usize = 9;
+/// Servers start, copies open and make a shape each, and the traffic gets going.
+const OPEN_US: u64 = 2 * SECOND;
+const SHAPES_US: u64 = 3 * SECOND;
+const TRAFFIC_US: u64 = 4 * SECOND;
+/// The trouble, and the counting, begin.
+const START_US: u64 = 5 * SECOND;
+/// How long the last edit has to arrive.
+const END_US: u64 = 5 * SECOND;
+
+/// What goes wrong.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Trouble {
+    /// Nothing.
+    Calm,
+    /// One server at each site sends everything 40 ms late.
+    SlowNetwork,
+    /// One server at each site takes 40 ms longer to sync its disk.
+    SlowDisk,
+    /// Every second, some server stands still for 250 ms.
+    Stalls,
+    /// One packet in a hundred is lost on the copies' own links.
+    Loss,
+    /// One server at each site stands still for 2 s.
+    Hang,
+    /// One server at each site is cut off from its peers for 2 s.
+    CutOff,
+    /// Two servers of one site stand still for 2 s.
+    SiteDown,
+}
+
+/// One run.
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct Setting {
+    /// How many copies.
+    #[arg(long, default_value_t = 400)]
+    pub copies: usize,
+    /// How many relays each site has.
+    #[arg(long, default_value_t = 0)]
+    pub relays: usize,
+    /// Edits a second.
+    #[arg(long, default_value_t = 3_000)]
+    pub rate: u64,
+    /// How long to count for.
+    #[arg(long, default_value_t = 5)]
+    pub seconds: u64,
+    /// Give copies and relays no second connection.
+    #[arg(long)]
+    pub single: bool,
+    /// The interval between a server's sends of the feed, for each copy [default: the server's].
+    #[arg(long)]
+    pub feed_interval_per_copy_us: Option<u64>,
+}
+
+/// What a run measured.
+#[derive(Clone, Debug, Default)]
+pub struct Delays {
+    /// Each edit's time to the last copy, in order. One that never got there has `u64::MAX`.
+    pub visible_us: Vec<u64>,
+    /// The writes to copies' connections, and by copies.
+    pub packets: u64,
+    /// What those held.
+    pub bytes: u64,
+    /// The edits in all batches, so one that was saved twice counts twice.
+    pub saves: u64,
+    /// How often a copy lost or left its first connection.
+    pub disconnects: u64,
+    /// The copies whose first connection is to another site at the end.
+    pub away: usize,
+}
+
+impl Delays {
+    /// The time that this many edits in a thousand kept to.
+    pub fn within_us(&self, per_thousand: usize) -> u64 {
+        self.visible_us[(self.visible_us.len() - 1) * per_thousand / 1_000]
+    }
+}
+
+struct Run {
+    setting: Setting,
+    /// Servers, then relays, then copies. Each kind is dealt round the sites.
+    hosts: Vec<Host>,
+    paths: Paths,
+    /// The connections that bring a relay's feed.
+    uplinks: FxHashSet<usize>,
+    /// By writer and number: when each edit was made, and how many copies lack it.
+    travelling: FxHashMap<(u64, u64), (u64, usize)>,
+    delays: Delays,
+}
+
+/// Plays the same traffic whatever the trouble.
+pub fn measure(setting: Setting, trouble: Trouble) -> Delays {
+    let mut run = Run {
+        setting,
+        hosts: Vec::new(),
+        paths: Paths::new(trouble, SERVERS + SITES * setting.relays),
+        uplinks: FxHashSet::default(),
+        travelling: FxHashMap::default(),
+        delays: Delays::default(),
+    };
+    (0..SERVERS).for_each(|_| run.start_server());
+    (0..SITES * setting.relays).for_each(|_| run.start_relay());
+    run.until(OPEN_US);
+    let first = run.hosts.len();
+    (0..setting.copies).for_each(|_| run.start_copy());
+    run.until(SHAPES_US);
+    (first..run.hosts.len()).for_each(|copy| run.edit(copy, false));
+    run.until(TRAFFIC_US);
+
+    let (mut dice, stop_us) = (Dice::new(1), START_US + setting.seconds * SECOND);
+    while run.paths.now_us() < stop_us {
+        run.edit(first + dice.index(setting.copies), run.paths.now_us() >= START_US);
+        run.until(run.paths.now_us() + dice.within(0..=2 * SECOND / setting.rate));
+    }
+    (run.delays.packets, run.delays.bytes) = (run.paths.packets, run.paths.bytes);
+    while run.paths.now_us() < stop_us + END_US && (!run.travelling.is_empty() || run.away() > 0) {
+        run.until(run.paths.now_us() + 100 * MS);
+    }
+    run.delays.away = run.away();
+    run.delays.visible_us.extend(run.travelling.values().map(|_| u64::MAX));
+    run.delays.visible_us.sort_unstable();
+    run.delays
+}
+
+impl Run {
+    fn until(&mut self, end_us: u64) {
+        while let Some((host, event)) = self.paths.next(end_us) {
+            self.handle(host, event);
+        }
+    }
+
+    fn applied(&mut self, edit: (u64, u64)) {
+        let Some((made_us, lacking)) = self.travelling.get_mut(&edit) else { return };
+        *lacking -= 1;
+        if *lacking == 0 {
+            self.delays.visible_us.push(self.paths.now_us() - *made_us);
+            self.travelling.remove(&edit);
+        }
+    }
+
+    fn add(&mut self, host: Host) {
+        self.hosts.push(host);
+        self.handle(self.hosts.len() - 1, Event::Timer);
+    }
+}

@@ -1,0 +1,48 @@
+//! No one server, link or packet delays an edit. These are counts of virtual time, so no machine changes them.
+
+use loft_sim::delays::{Setting, Trouble, measure};
+
+const MS: u64 = 1_000;
+const DIRECT: Setting =
+    Setting { copies: 45, relays: 0, rate: 500, seconds: 4, single: false, feed_interval_per_copy_us: None };
+
+#[test]
+fn in_calm_nothing_is_saved_twice_and_no_copy_moves() {
+    let delays = measure(DIRECT, Trouble::Calm);
+    assert!(delays.within_us(1_000) < 50 * MS, "{}", delays.within_us(1_000));
+    assert!(delays.saves <= delays.visible_us.len() as u64 * 101 / 100, "{}", delays.saves);
+    assert_eq!(delays.disconnects, 0);
+}
+
+#[test]
+fn a_slow_or_lost_server_and_a_lost_packet_cost_a_few_milliseconds() {
+    use Trouble::*;
+    for (relays, usual_us) in [(0, 55 * MS), (2, 65 * MS)] {
+        for trouble in [SlowNetwork, SlowDisk, Stalls, Loss, Hang, CutOff] {
+            let delays = measure(Setting { relays, ..DIRECT }, trouble);
+            let (p99_us, slowest_us) = (delays.within_us(990), delays.within_us(1_000));
+            assert!(p99_us < usual_us, "{trouble:?} with {relays} relays: {p99_us}");
+            assert!(
+                slowest_us < 100 * MS || trouble == Loss,
+                "{trouble:?} with {relays} relays: {slowest_us}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_lone_edit_needs_no_other_traffic_to_get_round_a_server_that_stands_still() {
+    let slowest_us = |single| {
+        measure(Setting { rate: 10, seconds: 20, single, ..DIRECT }, Trouble::Stalls).within_us(1_000)
+    };
+    assert!(slowest_us(false) < 60 * MS && slowest_us(true) > 100 * MS);
+}
+
+#[test]
+fn copies_save_at_another_site_while_theirs_cannot_and_then_come_back() {
+    for relays in [0, 2] {
+        let delays = measure(Setting { relays, ..DIRECT }, Trouble::SiteDown);
+        assert!(delays.within_us(1_000) < 1_900 * MS, "with {relays} relays: {}", delays.within_us(1_000));
+        assert_eq!(delays.away, 0);
+    }
+}
