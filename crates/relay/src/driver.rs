@@ -82,7 +82,7 @@ pub struct Status {
     pub latest_us: u64,
     /// Its copies' edits that are not yet saved.
     pub unsaved: usize,
-    /// How often it has caught up with a server.
+    /// How often it has caught up with a server, or made its second connection its first.
     pub connections: u64,
     /// The snapshots that it has fetched.
     pub snapshots_fetched: u64,

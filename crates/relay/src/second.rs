@@ -17,7 +17,10 @@ impl Relay {
         let Some(message) = second.line.receive(now_us, frame)? else { return Ok(()) };
         match (second.phase, message) {
             (Phase::Greeting, ToCopy::Welcome { .. }) => second.phase = Phase::CatchingUp,
-            (Phase::CatchingUp, ToCopy::CaughtUp) => second.phase = Phase::Live,
+            (Phase::CatchingUp, ToCopy::CaughtUp) => {
+                second.phase = Phase::Live;
+                self.desk.counts.connections += 1;
+            }
             (_, ToCopy::Packed(packed)) => {
                 let mut items = second.line.unpack(&packed)?;
                 if items.iter().any(|item| matches!(item, FeedItem::Patch { .. })) {

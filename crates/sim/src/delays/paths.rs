@@ -93,9 +93,11 @@ impl Paths {
     }
 
     pub fn tell_peer(&mut self, from: usize, to: usize, message: PeerMessage) {
-        if self.trouble != Trouble::CutOff || from.min(to) >= SITES || !OUTAGE_US.contains(&self.now_us()) {
-            let due_us = (self.now_us() + self.hop_us(from, to)).max(self.peers_busy_us[from][to]);
-            self.peers_busy_us[from][to] = due_us;
+        let due_us = (self.now_us() + self.hop_us(from, to)).max(self.peers_busy_us[from][to]);
+        self.peers_busy_us[from][to] = due_us;
+        let is_cut =
+            |server, at_us| self.trouble == Trouble::CutOff && server < SITES && OUTAGE_US.contains(&at_us);
+        if !is_cut(from, self.now_us()) && !is_cut(to, due_us) {
             self.queue.at(due_us, (to, Event::Peer(from, message)));
         }
     }
