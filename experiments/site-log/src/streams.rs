@@ -90,7 +90,8 @@ impl Design for Streams {
                 layout: "main".into(),
                 writers,
                 have,
-                needs: Vector::default(), is_second: false,
+                needs: Vector::default(),
+                is_second: false,
             };
             node.server.handle_hello(now(now_us), 0, hello);
         }

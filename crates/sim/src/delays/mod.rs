@@ -41,7 +41,7 @@ pub enum Trouble {
     Hang,
     /// One server at each site is cut off from its peers for 2 s.
     CutOff,
-    /// Two servers of one site stand still for 2 s.
+    /// Two servers of one site stand still for 4 s.
     SiteDown,
 }
 

@@ -168,7 +168,7 @@ impl Paths {
                 second * SECOND..second * SECOND + STALL_US
             }
             Trouble::Hang if host < SITES => OUTAGE_US,
-            Trouble::SiteDown if host == 0 || host == SITES => OUTAGE_US,
+            Trouble::SiteDown if host == 0 || host == SITES => OUTAGE_US.start..OUTAGE_US.end + 2 * SECOND,
             _ => return None,
         };
         still_us.contains(&now_us).then_some(still_us.end)
