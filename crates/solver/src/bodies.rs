@@ -75,7 +75,7 @@ pub(crate) struct Bodies {
     /// Constraints that the values may not satisfy yet.
     pub upset: Vec<u32>,
     pub convoys: Slab<Convoy>,
-    /// The bodies of the large groups that the solve in progress has rebuilt.
+    /// New bodies that a large ripple could go through, and perhaps some slots that no longer are.
     pub rebuilt: Vec<u32>,
     /// A node of each large body that has doubled since the last solve.
     pub overgrown: Vec<u32>,

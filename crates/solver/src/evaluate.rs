@@ -134,15 +134,33 @@ impl Solver {
         }
     }
 
-    /// Forms the convoys of the large groups that have just been rebuilt, which their first drag would wait for.
-    pub(crate) fn form_first_convoys(&mut self, agenda: &mut Agenda) {
-        for handle in std::mem::take(&mut self.bodies.rebuilt) {
-            let body = &self.bodies.slab[handle];
-            if !body.wild && self.could_haul(handle, self.graph.ports_at(body.entry)) {
-                self.bodies.slab[handle].hauls = Hauls::Always;
-                self.gather_convoy(handle, agenda);
-            }
+    /// Gives new bodies the convoys and pages that their first drag would wait for.
+    #[inline]
+    pub(crate) fn prepare_rebuilt(&mut self, agenda: &mut Agenda) {
+        if !self.bodies.rebuilt.is_empty() {
+            let mut bodies = std::mem::take(&mut self.bodies.rebuilt);
+            // At opening, that is the order in which they were evaluated.
+            bodies.sort();
+            bodies.dedup();
+            bodies.retain(|&handle| self.prepare(handle, agenda));
+            self.admit(bodies, agenda);
         }
+    }
+
+    /// Forms a new body's convoy, and returns whether it should be on a page. A source with one constraint is
+    /// mostly a size, which no drag moves.
+    fn prepare(&mut self, handle: u32, agenda: &mut Agenda) -> bool {
+        let body = &self.bodies.slab[handle];
+        if body.size == 0 || body.wild || body.anchor != NONE {
+            return false;
+        }
+        let is_spare =
+            body.size == 1 && body.driver == NONE && self.graph.terms_at(body.entry).nth(1).is_none();
+        if self.could_haul(handle, self.graph.ports_at(body.entry)) {
+            self.bodies.slab[handle].hauls = Hauls::Always;
+            self.gather_convoy(handle, agenda);
+        }
+        !is_spare
     }
 
     /// Lists the constraints that moving a body would upset. Returns how many nodes would ride along.

@@ -8,6 +8,7 @@ use rustc_hash::FxHashMap;
 use crate::Solver;
 use crate::bodies::Body;
 use crate::convoys::Hauls;
+use crate::graph::PASSIVE;
 use crate::propagate::Agenda;
 use crate::slab::NONE;
 
@@ -30,31 +31,43 @@ impl Strains {
 }
 
 impl Solver {
-    /// Follows up a large ripple, and returns whether that divided any body.
-    pub(crate) fn loosen_strained(&mut self, agenda: &mut Agenda) -> bool {
-        let (solves, mut links) = (self.bodies.pages.solves, Vec::new());
+    /// Follows up a large ripple, and returns how many constraints that has loosened.
+    pub(crate) fn loosen_strained(&mut self, agenda: &mut Agenda) -> usize {
+        let (solves, mut bodies) = (self.bodies.pages.solves, Vec::new());
         for link in agenda.strains.drain(..) {
             let body = self.target(link);
             if *self.strains.0.entry(body).or_insert(solves) != solves {
-                links.push((body, link));
+                bodies.push(body);
             }
         }
-        links.sort_unstable();
-        for links in links.chunk_by(|first, second| first.0 == second.0) {
-            self.loosen(links[0].0, links.iter().map(|it| it.1), &mut agenda.members);
-        }
+        bodies.sort_unstable();
+        bodies.dedup();
+        let count = bodies.into_iter().map(|body| self.loosen(body, &mut agenda.members)).sum();
         self.plan();
-        !links.is_empty()
+        count
     }
 
-    /// Divides a body at some of its rigid constraints, without changing a value or the plan.
-    fn loosen(&mut self, handle: u32, links: impl Iterator<Item = u32>, members: &mut Vec<(u32, u32)>) {
-        // The new bodies belong between those of its page, so the next ripple gives them all new ones.
-        self.dissolve_page_of(handle);
-        self.leave_convoy(self.bodies.slab[handle].entry);
-        self.bodies.disband(handle);
+    /// Divides a body at each rigid constraint that reads a node, since where some are strained the others soon are.
+    /// That changes no value, and not the plan. Returns how many there were.
+    fn loosen(&mut self, handle: u32, members: &mut Vec<(u32, u32)>) -> usize {
         self.list_members(handle, members);
-        links.for_each(|link| self.graph.constraints[link].set_rigid(false));
+        let graph = &self.graph;
+        let reads_node = |&link: &u32| {
+            (2..graph.constraints[link].terms).any(|it| graph.any_node(link, it.into()) != PASSIVE)
+        };
+        let links: Vec<u32> = members[1..].iter().map(|member| member.1).filter(reads_node).collect();
+        if !links.is_empty() {
+            // The new bodies belong between those of its page, so the next ripple gives them all new ones.
+            self.dissolve_page_of(handle);
+            self.leave_convoy(members[0].0);
+            self.bodies.disband(handle);
+            links.iter().for_each(|&link| self.graph.constraints[link].set_rigid(false));
+            self.divide_at_loose(handle, members);
+        }
+        links.len()
+    }
+
+    fn divide_at_loose(&mut self, handle: u32, members: &[(u32, u32)]) {
         self.graph.nodes[members[0].0].up = NONE;
         let blank = Body { size: 0, hauls: Hauls::No, dirty: false, ..self.bodies.slab[handle].clone() };
         for &(node, link) in &members[1..] {

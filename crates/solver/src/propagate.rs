@@ -68,7 +68,7 @@ impl Solver {
         agenda.first.sort_unstable();
         self.work_through(&mut agenda);
 
-        self.form_first_convoys(&mut agenda);
+        self.prepare_rebuilt(&mut agenda);
         self.bodies.forget_old_drags();
         self.admit_ripple(changes, &mut agenda);
         self.work_through(&mut agenda);

@@ -10,8 +10,8 @@ use crate::slab::NONE;
 use crate::tree::Tree;
 use crate::walk::Reach;
 
-/// So many nodes get their convoys as soon as their bodies are built.
-const LARGE_GROUP: usize = 8 * LARGE_BODY as usize;
+/// So many nodes get their convoys and pages as soon as their bodies are built.
+pub(crate) const LARGE_GROUP: usize = 8 * LARGE_BODY as usize;
 
 impl Solver {
     #[inline]

@@ -181,6 +181,25 @@ impl Web {
         }
     }
 
+    /// Goes on in a solver that is built all at once, as an opened layout is.
+    fn reopen(&mut self) {
+        let old = std::mem::take(&mut self.solver);
+        let mut attrs: Vec<Attr> = [&self.places[..], &self.data, &self.sizes].concat();
+        attrs.sort();
+        for attr in attrs {
+            let (value, priority) = old.written(attr);
+            assert_eq!(self.solver.add_attributes(0, priority, &[(value, false)]), attr);
+            self.solver.set_keep(attr, old.keep(attr));
+        }
+        self.cut.clear();
+        for con in &mut self.active {
+            let (stated, attrs) = (old.to_reference(*con), old.terms(*con).collect::<Vec<_>>());
+            let relation = self.solver.add_relation(stated.relation);
+            *con = self.solver.store_constraint(stated.priority, relation, stated.gap, &attrs);
+        }
+        assert!(self.solver.activate_together(&[]));
+    }
+
     fn cut_the_last(&mut self) {
         if let Some(con) = self.active.pop() {
             self.solver.deactivate(con, None);
@@ -198,6 +217,10 @@ fn every_frame_of_a_ripple_leaves_the_reference_solution() {
         let last = web.places[web.places.len() - 1];
         let grips = [web.places[0], web.places[0], last, web.place(), web.data[0], web.data[1]];
         for _ in 0..25 {
+            if web.random.random_ratio(1, 15) {
+                web.reopen();
+                web.disturb();
+            }
             let hands: Vec<Attr> = grips.choose_multiple(&mut web.random, 3).copied().collect();
             let hands = &hands[..*[1, 1, 2, 3].choose(&mut web.random).unwrap()];
             for _ in 0..web.random.random_range(1..4) {

@@ -18,19 +18,22 @@ const FILLED_SEATS: usize = if cfg!(debug_assertions) { 5 } else { PAGE_SLOTS as
 const MOST_IDLE_SOLVES: u64 = if cfg!(debug_assertions) { 40 } else { 1 << 22 };
 
 /// One page is looked at in so many solves.
-const SOLVES_TO_A_LOOK: u64 = if cfg!(debug_assertions) { 1 } else { 16 };
+const SOLVES_TO_A_LOOK: u64 = if cfg!(debug_assertions) { 1 } else { 256 };
 
 impl Solver {
     /// Puts the bodies that a solve has evaluated on pages, if it was a large ripple from so many changes.
     #[inline]
     pub(crate) fn admit_ripple(&mut self, changes: usize, agenda: &mut Agenda) {
-        if agenda.upsets >= RIPPLE_FROM + SPREAD * changes && !self.loosen_strained(agenda) {
-            self.admit(agenda);
+        if agenda.upsets >= RIPPLE_FROM + SPREAD * changes {
+            // Loosened bodies belong among the others, so unless they are few, all wait for the next ripple.
+            if SPREAD * self.loosen_strained(agenda) <= agenda.evaluated.len() {
+                self.admit(std::mem::take(&mut agenda.evaluated), agenda);
+            }
         }
     }
 
-    fn admit(&mut self, agenda: &mut Agenda) {
-        let mut bodies = std::mem::take(&mut agenda.evaluated);
+    /// Puts bodies on new pages in this order, unless they are on one already or can ride with an earlier one.
+    pub(crate) fn admit(&mut self, mut bodies: Vec<u32>, agenda: &mut Agenda) {
         // A rider that had to be evaluated is better off with a line. Slot 0 keeps it from boarding again.
         let riders = bodies.iter().copied().filter(|&handle| self.bodies.slab[handle].carrier().is_some());
         for rider in riders.collect::<Vec<_>>() {

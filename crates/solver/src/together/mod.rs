@@ -10,6 +10,7 @@ use crate::batches::{in_batches, try_in_batches};
 use crate::bodies::is_tame;
 use crate::graph::Graph;
 use crate::parts::Parts;
+use crate::reshape::LARGE_GROUP;
 use crate::slab::NONE;
 use crate::tree::{Member, Tree};
 use crate::{Attr, Con, Priority, RelationId, Solver};
@@ -56,7 +57,9 @@ impl Solver {
         let chosen = (0..count).filter(|&constraint| left_out.binary_search(&Con(constraint)).is_err());
         self.graph.nodes.shrink_to_fit();
         let Some((mut parts, roots)) = divide::divide(&mut self.graph, chosen.clone()) else { return false };
-        let Some(order) = order::order(&self.graph, &parts, &roots, chosen.clone()) else { return false };
+        let Some((order, trains)) = order::order(&self.graph, &parts, &roots, chosen.clone()) else {
+            return false;
+        };
         let mut joins = 0;
         let attached = try_in_batches(chosen, |constraint| {
             joins += usize::from(self.could_be_rigid(constraint));
@@ -68,12 +71,18 @@ impl Solver {
         }
         self.groups.start_with(parts, &order);
         self.bodies.slab.reserve(self.graph.nodes.slots() as usize - joins);
-        let mut tree = Tree::default();
-        in_batches(order.into_iter().map(|group| roots[group as usize]), |root| {
+        let (mut tree, mut first_body) = (Tree::default(), self.bodies.slab.slots());
+        in_batches(order.iter().map(|&group| roots[group as usize]).zip(1..), |(root, next)| {
             if self.groups.is_alone(&self.graph, root) {
                 self.solve_alone(root);
             } else {
                 self.solve_tree(root, &mut tree);
+            }
+            if next == order.len() || trains[next] {
+                let train = std::mem::replace(&mut first_body, self.bodies.slab.slots())..first_body;
+                if train.len() >= LARGE_GROUP {
+                    self.bodies.rebuilt.extend(train);
+                }
             }
         });
         true

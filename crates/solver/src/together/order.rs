@@ -1,5 +1,7 @@
 //! Putting all the groups in order, each after those that it reads.
 
+use fixedbitset::FixedBitSet;
+
 use crate::batches::in_batches;
 use crate::graph::{Graph, PASSIVE};
 use crate::parts::Parts;
@@ -13,13 +15,14 @@ struct Entry {
     waits: u32,
 }
 
-/// The groups, which are the numbers that have `roots`. `None` if one would depend on itself.
+/// The groups, which are the numbers that have `roots`, and the places among them where a *train* starts: a group,
+/// and then some that all depend on it. `None` if one would depend on itself.
 pub(super) fn order(
     graph: &Graph,
     parts: &Parts,
     roots: &[u32],
     chosen: impl Iterator<Item = u32>,
-) -> Option<Vec<u32>> {
+) -> Option<(Vec<u32>, FixedBitSet)> {
     let group = |node| parts.group(graph.nodes[node].part);
     let mut entries = vec![Entry { readers: NONE, waits: 0 }; roots.len()];
     // Each reader, with the next in its list.
@@ -39,9 +42,13 @@ pub(super) fn order(
     });
     // A group's followers come straight after it where they can, while its nodes are still in the cache.
     let (mut order, mut ready) = (Vec::with_capacity(roots.len()), Vec::new());
+    let mut trains = FixedBitSet::with_capacity(roots.len());
     let groups = (0..roots.len() as u32).filter(|&group| roots[group as usize] != NONE);
     in_batches(groups.clone(), |start| {
-        ready.extend((entries[start as usize].waits == 0).then_some(start));
+        if entries[start as usize].waits == 0 {
+            ready.push(start);
+            trains.insert(order.len());
+        }
         while let Some(group) = ready.pop() {
             order.push(group);
             entries[group as usize].waits = NONE;
@@ -53,5 +60,5 @@ pub(super) fn order(
             }
         }
     });
-    (order.len() == groups.count()).then_some(order)
+    (order.len() == groups.count()).then_some((order, trains))
 }
