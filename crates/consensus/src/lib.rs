@@ -25,6 +25,7 @@
 
 mod durable;
 mod election;
+mod lobby;
 mod log;
 mod machine;
 mod message;
@@ -35,6 +36,7 @@ mod translate;
 
 use bytes::Bytes;
 
+pub use lobby::Lobby;
 pub use machine::Consensus;
 pub use message::Message;
 

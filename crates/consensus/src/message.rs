@@ -30,6 +30,8 @@ pub(crate) enum Body {
         term: u64,
         call: Call,
     },
+    /// The sender has this entry on disk, and is in the term that made it.
+    Holds(EntryId),
 }
 
 /// The part of raft-rs's protocol that is in use.
@@ -61,6 +63,7 @@ impl Message {
     pub(crate) fn is_well_formed(&self, servers: usize) -> bool {
         let body = match &self.body {
             Body::Outdated | Body::Ask { .. } => true,
+            Body::Holds(last) => last.can_precede([], last.term),
             Body::Answer { report, .. } => report.last.can_precede([], report.term),
             Body::Raft { term, call } => (1..NUMBER_LIMIT).contains(term) && call.is_well_formed(*term),
         };

@@ -4,7 +4,7 @@
 //!
 //! 1. It takes a new incarnation. Every message carries the sender's vector of incarnations. A message from
 //!    or to an older incarnation is dropped, and whoever learns of a newer one stops counting what the older
-//!    one said: a candidate gives up, a leader forgets that peer's progress, and a round starts again.
+//!    one said: a candidate gives up, everyone forgets what that peer held, and a round starts again.
 //! 2. It takes no part until a round of reports is [`enough`]: every majority that it may once have belonged
 //!    to has a member that reported and has lost nothing.
 //! 3. It never votes in a term up to the highest reported.

@@ -3,7 +3,7 @@
 //! Invariants:
 //! - Every method that changes raft-rs ends by draining it, so a message carries the incarnations known when
 //!   it was made, and the store always equals the records issued.
-//! - Only a leader's messages leave before the records that precede them are on disk.
+//! - Only a leader's messages, and word of what is on disk already, leave before the records that precede them are.
 //! - raft-rs panics on calls that contradict its state, so those never reach it.
 
 use std::collections::VecDeque;
@@ -54,6 +54,8 @@ impl Replica {
             max_election_tick: NEVER_TICKS + 1,
             pre_vote: true,
             check_quorum: true,
+            // Followers count for themselves, and the next heartbeat tells any that could not.
+            skip_bcast_commit: true,
             max_size_per_msg: MAX_APPEND_BYTES,
             max_inflight_msgs: MAX_APPENDS_IN_FLIGHT,
             max_uncommitted_size: MAX_UNCOMMITTED_BYTES,
@@ -77,6 +79,10 @@ impl Replica {
 
     pub fn last(&self) -> EntryId {
         self.durable().log.last()
+    }
+
+    pub fn last_on_disk(&self) -> EntryId {
+        self.durable().log.id(self.node.raft.raft_log.persisted).unwrap_or_default()
     }
 
     pub fn role(&self) -> StateRole {
@@ -170,6 +176,13 @@ impl Replica {
         Ok(())
     }
 
+    /// As follower, commits up to an entry that a majority holds, if it is in this log.
+    pub fn commit(&mut self, entry: EntryId) {
+        if self.node.raft.raft_log.maybe_commit(entry.index, entry.term) {
+            self.drain();
+        }
+    }
+
     pub fn persisted(&mut self, ticket: u64) {
         self.outbox.persisted(ticket);
         self.drain();
@@ -190,6 +203,10 @@ impl Replica {
 
     pub fn send(&mut self, to: usize, body: Body) {
         self.outbox.send_once_durable(to, self.stamp(body));
+    }
+
+    pub fn send_now(&mut self, to: usize, body: Body) {
+        self.outbox.push(Output::Send { to, message: self.stamp(body) });
     }
 
     fn stamp(&self, body: Body) -> Message {

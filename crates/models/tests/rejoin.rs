@@ -10,6 +10,7 @@ const NO_DELAY: &[Fate] = &[Fate::Answered, Fate::ReplyLost];
 const THREE: Rejoin = Rejoin {
     sites: &[0; 3],
     candidates: 3,
+    counters: 0,
     terms: 2,
     restarts: 1,
     disks: ANY_DISK,
@@ -56,6 +57,40 @@ fn every_mutant_has_a_counterexample() {
     for (mutant, terms, broken) in mutants {
         let model = Rejoin { terms, symmetry: terms > 1, mutant: Some(mutant), ..FIVE };
         assert_eq!(refute(model), Some(broken), "{mutant:?}");
+    }
+}
+
+/// Three sites of one server, each of which counts.
+const COUNTING: Rejoin = Rejoin { sites: &[0, 1, 2], counters: 3, fates: NO_DELAY, ..THREE };
+/// It takes four terms for an entry that a majority holds to be overwritten.
+const COUNTING_LONG: Rejoin =
+    Rejoin { sites: &[0; 3], candidates: 2, counters: 1, terms: 4, restarts: 0, ..COUNTING };
+const COUNTING_FIVE: Rejoin = Rejoin { counters: 1, ..FIVE };
+
+#[test]
+fn followers_may_count_three() {
+    prove(COUNTING);
+    prove(COUNTING_LONG);
+    prove(Rejoin { sites: &[0; 3], candidates: 2, counters: 1, fates: ANY_FATE, ..COUNTING });
+}
+
+#[test]
+fn followers_may_count_five() {
+    prove(COUNTING_FIVE);
+}
+
+#[test]
+fn every_mutant_of_counting_has_a_counterexample() {
+    let lost_entry = "a leader has every committed entry";
+    let mutants = [
+        (Mutant::NoLobby, COUNTING, "two sites have had a committed entry's batches"),
+        (Mutant::NoLobby, COUNTING_LONG, "a leader has its entries' batches"),
+        (Mutant::OldEntriesCount, COUNTING_LONG, lost_entry),
+        (Mutant::CounterKeepsWord, COUNTING_FIVE, lost_entry),
+        (Mutant::AskingTells, COUNTING, lost_entry),
+    ];
+    for (mutant, model, broken) in mutants {
+        assert_eq!(refute(Rejoin { mutant: Some(mutant), ..model }), Some(broken), "{mutant:?}");
     }
 }
 

@@ -112,6 +112,8 @@ pub enum Planted {
     SkipDependency,
     /// The server votes without confirming its disk.
     VoteOnOldDisk,
+    /// The server takes a proposal into its log without the batches that it depends on.
+    VoteWithoutBatches,
     /// The arbiter releases cuts without their corrections.
     DropCorrection,
     /// The log is trimmed before a checkpoint covers it.

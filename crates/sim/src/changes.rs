@@ -59,6 +59,11 @@ impl Plan {
         sizes.filter(|&size| size > 0).min().expect("every site has servers at some time")
     }
 
+    /// The fewest sites that serve at any time.
+    pub fn least_sites(&self) -> usize {
+        self.rosters.iter().map(|roster| roster.serving_sites().count()).min().expect("there is a first")
+    }
+
     /// The roster that the administrator wants to follow `roster`.
     fn step_from(&self, roster: &Roster) -> Option<Roster> {
         let begun = roster.version.div_ceil(STEPS) as usize;

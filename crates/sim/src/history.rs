@@ -82,6 +82,8 @@ pub struct History {
     /// Whether any server has replaced its live layout.
     pub has_mended: bool,
     pub syncs_after_forks: Vec<forks::Synced>,
+    /// All that each site's servers have been seen to have on disk.
+    pub held_at: BTreeMap<usize, Vector>,
     by_identity: BTreeMap<(u64, u64), Vec<usize>>,
     streams: BTreeMap<StreamId, Vec<Step>>,
     seals: Seals,
@@ -196,6 +198,10 @@ impl History {
         let edits_before = self.edits.len();
         self.rulings.push(Ruled { decision: decision.clone(), ruling, cut, released, edits_before });
         Ok(true)
+    }
+
+    pub fn saw_held(&mut self, site: usize, held: &Vector) {
+        self.held_at.entry(site).or_default().join(&self.seals.expand(held));
     }
 
     /// What a vector covers, leaving out batches that no server has shown.

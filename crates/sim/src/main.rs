@@ -54,8 +54,16 @@ enum Command {
 #[cfg(feature = "planted")]
 fn planted(name: &str) -> Result<loft_server::Planted, String> {
     use loft_server::Planted::*;
-    let all =
-        [AckBeforeFsync, SkipDependency, VoteOnOldDisk, DropCorrection, TrimTooEarly, SkipAudit, SyncInDoubt];
+    let all = [
+        AckBeforeFsync,
+        SkipDependency,
+        VoteOnOldDisk,
+        VoteWithoutBatches,
+        DropCorrection,
+        TrimTooEarly,
+        SkipAudit,
+        SyncInDoubt,
+    ];
     all.into_iter().find(|fault| format!("{fault:?}") == name).ok_or(format!("expected one of {all:?}"))
 }
 

@@ -3,7 +3,7 @@
 use loft_server::{Item, Notice};
 use loft_store::Condition;
 
-use crate::checks::{Check, Checked, ensure, recovery};
+use crate::checks::{Check, Checked, ensure, recovery, verdicts};
 use crate::faults::{Ambush, Fault};
 use crate::queue::{MS, SECOND};
 use crate::world::{Event, World, note};
@@ -65,6 +65,13 @@ impl World<'_> {
         Ok(())
     }
 
+    /// Notes what a server has on disk, if it is running.
+    pub fn observe_disk(&mut self, server: usize) {
+        if let Some(status) = self.status(server) {
+            self.history.saw_held(self.scenario.site_of(server), &status.held);
+        }
+    }
+
     fn observe_item(&mut self, server: usize, item: &Item) -> Checked {
         match item {
             Item::Batch(batch) => {
@@ -86,6 +93,8 @@ impl World<'_> {
                         "s{server} saw {}",
                         self.history.rulings[decision.number as usize - 1]
                     );
+                    (0..self.machines.len()).for_each(|each| self.observe_disk(each));
+                    verdicts::rests_on_two_sites(&self.history, decision, self.scenario.plan.least_sites())?;
                 }
             }
         }

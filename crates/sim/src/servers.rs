@@ -152,6 +152,7 @@ impl World<'_> {
 
     /// Ends the process, if there is one, and has it started again after a while.
     pub fn stop_server(&mut self, server: usize, stop: Stop) {
+        self.observe_disk(server);
         let machine = &mut self.machines[server];
         let was_running = machine.process.take().is_some();
         if stop == Stop::PowerCut && machine.disk.lose_power() > 1 {

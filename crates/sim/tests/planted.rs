@@ -40,6 +40,11 @@ fn voting_on_an_old_disk_gives_two_rulings_one_number() {
 }
 
 #[test]
+fn voting_without_the_batches_lets_a_ruling_rest_on_one_site() {
+    assert_caught(Planted::VoteWithoutBatches, Check::Verdicts);
+}
+
+#[test]
 fn dropping_corrections_differs_from_the_replay() {
     assert_caught(Planted::DropCorrection, Check::Settlement);
 }

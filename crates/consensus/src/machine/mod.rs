@@ -1,6 +1,7 @@
 //! The public state machine: it keeps time, applies the rules of [`rejoin`](crate::rejoin), and lets through
 //! to Raft only what those allow.
 
+mod holders;
 mod rejoining;
 
 use bytes::Bytes;
@@ -34,6 +35,8 @@ pub struct Consensus {
     phase: Phase,
     is_new: bool,
     round: Option<Round>,
+    /// The last entry that each server has said that it holds.
+    holders: Vec<EntryId>,
     ticked_us: u64,
     ticks: u64,
     next_ask_tick: u64,
@@ -69,6 +72,7 @@ impl Consensus {
         durable.number = rng.next_u64() >> 24;
         let mut consensus = Consensus {
             me,
+            holders: vec![EntryId::default(); sites.len()],
             sites,
             replica: Replica::new(me, durable),
             timer: ElectionTimer::new(rng.next_u64()),
@@ -106,8 +110,10 @@ impl Consensus {
                 }
             }
             Body::Raft { term, call } => self.step(from, term, call),
+            Body::Holds(last) => self.note_holder(from, last),
         }
         self.advance_phase();
+        self.count_holders();
     }
 
     /// Tells the monotonic time. Call it at least every 50 ms.
@@ -142,6 +148,7 @@ impl Consensus {
         }
         self.replica.persisted(ticket);
         self.advance_phase();
+        self.count_holders();
     }
 
     /// Reports a fresh connection to a peer, so that what it missed is sent without waiting for a timer.
@@ -167,6 +174,11 @@ impl Consensus {
     /// that came from it. Once it is on disk, they may be trimmed.
     pub fn durable_state(&self) -> Bytes {
         self.replica.durable().record()
+    }
+
+    /// The data of every entry in this server's log, committed or not.
+    pub fn entries(&self) -> impl Iterator<Item = &Bytes> {
+        self.replica.durable().log.entries.iter().map(|entry| &entry.data).filter(|data| !data.is_empty())
     }
 
     /// The server that this one takes for the leader.

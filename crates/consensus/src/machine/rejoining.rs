@@ -46,7 +46,10 @@ impl Consensus {
             newer.iter().for_each(|&server| header.incarnations[server] = theirs[server]);
             header.incarnations[self.me] = own.unwrap_or(header.incarnations[self.me]);
         });
-        newer.iter().for_each(|&server| self.replica.forget_progress(server));
+        for &server in &newer {
+            self.replica.forget_progress(server);
+            self.holders[server] = EntryId::default();
+        }
         if is_outranked {
             self.phase = Phase::Asking;
         }

@@ -1,4 +1,5 @@
-//! The rule by which a server rejoins the arbiter's log, whatever its disk has forgotten.
+//! The rule by which a server rejoins the arbiter's log, whatever its disk has forgotten, and those by which
+//! followers wait for an entry's batches and count a majority themselves.
 //!
 //! Writes are durable at once, which is what withholding messages until an fsync amounts to. A request and its
 //! reply take one step, unless the reply is lost, or either is held back to arrive any number of times later.
@@ -11,7 +12,7 @@ use stateright::{Model, Property};
 use server::{Body, INCARNATION_STEP, Log, Message, Phase, Role, Server};
 
 const MAX_SERVERS: usize = 5;
-const MAX_TERMS: usize = 3;
+const MAX_TERMS: usize = 4;
 
 /// A part of the rule to leave out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,6 +31,14 @@ pub enum Mutant {
     NoAbstention,
     /// A server may vote for a log behind the best that it heard.
     NoFloor,
+    /// A follower takes an entry without its batches.
+    NoLobby,
+    /// A server says that it holds an entry of an earlier term, and counts those.
+    OldEntriesCount,
+    /// A follower that learns of a newer incarnation keeps what the older one told it.
+    CounterKeepsWord,
+    /// A server says what it holds before it has heard enough reports.
+    AskingTells,
 }
 
 /// The bounds of one check.
@@ -39,7 +48,9 @@ pub struct Rejoin {
     pub sites: &'static [usize],
     /// This many servers, from the first, may campaign.
     pub candidates: usize,
-    /// Up to three.
+    /// This many, from the last, are told what others hold. With none, entries have no batches either.
+    pub counters: usize,
+    /// Up to four.
     pub terms: u8,
     /// Restarts in all, of any servers on any disks.
     pub restarts: u8,
@@ -86,6 +97,10 @@ pub enum Action {
     Campaign(usize),
     /// The first server asks, canvasses or appends to the second, as its role has it.
     Request(usize, usize, Fate),
+    /// The first server tells the second what it holds.
+    Tell(usize, usize, Fate),
+    /// A server gets the batches of this term's entry, from any that has them.
+    Fetch(usize, u8),
     /// The held message arrives, and so does its reply if `true`.
     Release(bool),
     /// A server restarts.
@@ -103,11 +118,24 @@ pub struct State {
     /// The log of each term's leader.
     elected: [Option<Log>; MAX_TERMS + 1],
     has_two_leaders: bool,
-    /// The terms whose leaders counted a majority for their entry.
+    /// The terms for whose entry some server counted a majority.
     committed: Log,
+    /// Whether a follower did so before the leader.
+    is_counted_first: bool,
+    /// For each site, the entries whose batches it has ever had.
+    batches_at: [Log; MAX_SERVERS],
 }
 
 impl Rejoin {
+    fn is_counter(&self, server: usize) -> bool {
+        server + self.counters >= self.sites.len()
+    }
+
+    fn give_batches(&self, state: &mut State, me: usize, term: u8) {
+        state.servers[me].batches |= 1 << term;
+        state.batches_at[self.sites[me]] |= 1 << term;
+    }
+
     fn may_lose_state(&self, state: &State, server: usize) -> bool {
         let all = || 0..self.sites.len();
         let is_lost = |&other: &usize| other == server || state.servers[other].has_lost_state;
@@ -122,14 +150,17 @@ impl Rejoin {
         let old = state.servers[me];
         let mut new = match disk {
             Disk::Intact => old,
-            Disk::Older => Server { log: old.log & !(1 << old.log.ilog2()), has_lost_state: true, ..old },
+            Disk::Older => {
+                let log = old.log & !(1 << old.log.ilog2());
+                Server { log, batches: old.batches & log, has_lost_state: true, ..old }
+            }
             _ => Server { is_empty: disk == Disk::Empty, has_lost_state: true, ..Server::default() },
         };
         state.restarts += 1;
         // The worst luck: of two starts that found the same count, the forgotten one drew the higher number.
         let count = new.incarnations[me] / INCARNATION_STEP + 1;
         new.incarnations[me] = count * INCARNATION_STEP + (INCARNATION_STEP - state.restarts);
-        (new.role, new.phase) = (Role::Follower, Phase::Asking);
+        (new.role, new.phase, new.told) = (Role::Follower, Phase::Asking, [0; _]);
         new.begin_round();
         new.advance_phase(self, me);
         state.servers[me] = new;
@@ -147,6 +178,9 @@ impl Rejoin {
                 if server.term == self.terms {
                     // No later leader could lack its entry, so it need not append it anywhere.
                     (server.role, server.log) = (Role::Follower, server.log & !(1 << server.term));
+                } else if self.counters > 0 {
+                    let term = server.term;
+                    self.give_batches(state, me, term);
                 }
             }
             Role::Leader(holders) if holders.count_ones() >= majority => {
@@ -156,12 +190,16 @@ impl Rejoin {
             }
             _ => {}
         }
+        let server = &state.servers[me];
+        if let Some(term) = server.counted(self).filter(|term| state.committed >> term & 1 == 0) {
+            state.committed |= 1 << term;
+            state.is_counted_first = true;
+        }
         reply.map(|body| Message { from: me, to: message.from, incarnations: server.incarnations, body })
     }
 
-    fn request(&self, state: &mut State, from: usize, to: usize, fate: Fate) -> Option<()> {
-        let sender = state.servers[from];
-        let request = Message { from, to, incarnations: sender.incarnations, body: sender.request(to)? };
+    fn send(&self, state: &mut State, from: usize, to: usize, body: Body, fate: Fate) -> Option<()> {
+        let request = Message { from, to, incarnations: state.servers[from].incarnations, body };
         let last = if fate == Fate::Held { Some(request) } else { self.deliver(state, request, true) };
         match fate {
             Fate::Answered => _ = self.deliver(state, last?, true),
@@ -192,6 +230,15 @@ impl Model for Rejoin {
             for peer in (0..self.sites.len()).filter(|&peer| peer != me && server.request(peer).is_some()) {
                 actions.extend(self.fates.iter().map(|&fate| Action::Request(me, peer, fate)));
             }
+            for peer in (0..self.sites.len()).filter(|&peer| peer != me && self.is_counter(peer)) {
+                let fates =
+                    self.fates.iter().chain([&Fate::ReplyLost]).filter(|_| server.holds(self).is_some());
+                actions.extend(fates.map(|&fate| Action::Tell(me, peer, fate)));
+            }
+            let on_offer = state.servers.iter().fold(0, |all, other| all | other.batches) & !server.batches;
+            actions.extend(
+                (1..self.terms).filter(|term| on_offer >> term & 1 == 1).map(|term| Action::Fetch(me, term)),
+            );
             if matches!(server.phase, Phase::Behind(_)) && server.round.is_none() {
                 actions.push(Action::Repeat(me));
             }
@@ -217,7 +264,15 @@ impl Model for Rejoin {
                 (server.term, server.has_voted, server.role) =
                     (server.term + 1, true, Role::Candidate(1 << me));
             }
-            Action::Request(from, to, fate) => self.request(&mut state, from, to, fate)?,
+            Action::Request(from, to, fate) => {
+                let body = state.servers[from].request(to)?;
+                self.send(&mut state, from, to, body, fate)?;
+            }
+            Action::Tell(from, to, fate) => {
+                let body = Body::Holds { term: state.servers[from].holds(self)? };
+                self.send(&mut state, from, to, body, fate)?;
+            }
+            Action::Fetch(me, term) => self.give_batches(&mut state, me, term),
             Action::Release(is_answered) => {
                 let held = state.held?;
                 let is_this_round = state.servers.iter().any(|server| server.round_is_held);
@@ -241,10 +296,27 @@ impl Model for Rejoin {
                     log.is_none_or(|log| log & earlier == earlier)
                 })
             }),
+            Property::always("a leader has its entries' batches", |model: &Self, state: &State| {
+                let mut leaders =
+                    state.servers.iter().filter(|server| matches!(server.role, Role::Leader(_)));
+                model.counters == 0 || leaders.all(|leader| leader.log & !leader.batches == 0)
+            }),
+            Property::always(
+                "two sites have had a committed entry's batches",
+                |model: &Self, state: &State| {
+                    let servers_at = |site: &usize| model.sites.iter().filter(|&other| other == site).count();
+                    let is_lopsided = model.sites.iter().any(|site| 2 * servers_at(site) > model.sites.len());
+                    let holders =
+                        |term: u8| state.batches_at.iter().filter(|&had| had >> term & 1 == 1).count();
+                    let mut committed = (1..model.terms).filter(|term| state.committed >> term & 1 == 1);
+                    model.counters == 0 || is_lopsided || committed.all(|term| holders(term) > 1)
+                },
+            ),
             Property::sometimes(
                 "all rejoin, all terms elect, and all but the last commit",
                 |model: &Self, state: &State| {
                     state.restarts == model.restarts
+                        && state.is_counted_first == (model.counters > 0)
                         && state.committed.count_ones() == u32::from(model.terms) - 1
                         && state.elected[model.terms as usize].is_some()
                         && state.servers.iter().all(|server| server.phase == Phase::Voting)

@@ -40,6 +40,10 @@ pub struct Server {
     pub term: u8,
     pub has_voted: bool,
     pub log: Log,
+    /// The entries whose batches it has.
+    pub batches: Log,
+    /// The term of the entry that each peer has said that it holds, or 0.
+    pub told: [u8; MAX_SERVERS],
     pub incarnations: [u8; MAX_SERVERS],
     pub is_empty: bool,
     pub role: Role,
@@ -60,6 +64,7 @@ pub enum Body {
     Vote { term: u8 },
     Append { term: u8, log: Log },
     Appended { term: u8 },
+    Holds { term: u8 },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -80,6 +85,21 @@ impl Server {
             (_, Some(round)) if round.heard[peer] != Some(Standing::Confirmed) => Some(Body::Ask),
             _ => None,
         }
+    }
+
+    /// The term of the entry that it would tell others that it holds.
+    pub fn holds(&self, model: &Rejoin) -> Option<u8> {
+        let last = self.log.checked_ilog2()? as u8;
+        let is_of_this_term = last == self.term || model.mutant == Some(Mutant::OldEntriesCount);
+        (is_of_this_term && (self.phase != Phase::Asking || model.mutant == Some(Mutant::AskingTells)))
+            .then_some(last)
+    }
+
+    /// The term of the entry that it finds to be committed, from what peers have told it.
+    pub fn counted(&self, model: &Rejoin) -> Option<u8> {
+        let term = self.holds(model)?;
+        let holders = 1 + self.told.iter().filter(|&&told| told == term).count();
+        (holders > model.sites.len() / 2).then_some(term)
     }
 
     /// Takes a message and returns the reply. `is_this_round` says whether an answer's nonce matches.
@@ -103,6 +123,14 @@ impl Server {
                 None
             }
             _ if self.phase == Phase::Asking => None,
+            Body::Holds { term } => {
+                self.told[from] = self.told[from].max(term);
+                None
+            }
+            Body::Append { term, log } if model.counters > 0 && model.mutant != Some(Mutant::NoLobby) => {
+                let ready = (1 << (log & !self.batches).trailing_zeros()) - 1_u16;
+                self.step_raft(from, Body::Append { term, log: log & ready as Log })
+            }
             _ => self.step_raft(from, body),
         };
         self.advance_phase(model, me);
@@ -127,6 +155,9 @@ impl Server {
         for (server, incarnation) in theirs.into_iter().enumerate() {
             if incarnation <= self.incarnations[server] {
                 continue;
+            }
+            if model.mutant != Some(Mutant::CounterKeepsWord) {
+                self.told[server] = 0;
             }
             if server == me {
                 let count = incarnation / INCARNATION_STEP + 1;
@@ -165,8 +196,10 @@ impl Server {
                 return Some(Body::Vote { term });
             }
             (Body::Append { term, log }, _) if self.enter(term) => {
-                (self.log, self.role) = (log, Role::Follower);
-                return Some(Body::Appended { term });
+                // Entries that it has already leave those after them alone.
+                let has_them = self.log & Log::MAX.unbounded_shr(log.leading_zeros()) == log;
+                (self.log, self.role) = (if has_them { self.log } else { log }, Role::Follower);
+                return (log >> term == 1).then_some(Body::Appended { term });
             }
             (Body::Vote { term }, Role::Candidate(votes)) if term == self.term => {
                 self.role = Role::Candidate(votes | 1 << from);

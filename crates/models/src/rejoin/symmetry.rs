@@ -19,9 +19,17 @@ impl Rejoin {
             let known: u8 = incarnations.iter().map(|incarnation| incarnation.count_ones() as u8).sum();
             let held = state.held.map(|held| (held.from == me, held.to == me));
             let own = (incarnations[me], term, has_voted, log, phase, role == Role::Follower);
-            (own, known, seen_as.map(u32::from).sum::<u32>(), held)
+            (
+                own,
+                state.servers[me].batches,
+                state.servers.map(|other| other.told[me]),
+                known,
+                seen_as.map(u32::from).sum::<u32>(),
+                held,
+            )
         };
-        let class = |server: usize| (self.sites.get(server), server < self.candidates);
+        let class =
+            |server: usize| (self.sites.get(server), server < self.candidates, self.is_counter(server));
         let mut old: [usize; MAX_SERVERS] = from_fn(|server| server);
         old.chunk_by_mut(|&a, &b| class(a) == class(b)).for_each(|alike| alike.sort_by_key(key));
 
@@ -30,6 +38,7 @@ impl Rejoin {
             |servers: Servers| (0..MAX_SERVERS).map(|server| (servers >> old[server] & 1) << server).sum();
         let renumber = |server: Server| Server {
             incarnations: old.map(|other| server.incarnations[other]),
+            told: old.map(|other| server.told[other]),
             round: server.round.map(|round| Round { heard: old.map(|other| round.heard[other]), ..round }),
             role: match server.role {
                 Role::Follower => Role::Follower,

@@ -4,16 +4,20 @@
 //! the assumption that its predecessors stand. A ruling leaves the consensus log only once the majorities
 //! of two sites have it in their own logs, from which anyone can be given it.
 //!
+//! No server takes a proposal into its log before the batches that it depends on, and they go to the disk in that
+//! order. So a majority holds those once it commits, and so does every later arbiter.
+//!
 //! A proposal may instead name the next panel. Nothing after that one is read, and the chain goes on in a new log.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use loft_consensus::{Consensus, Disk, Output};
-use loft_wire::StreamId;
+use loft_consensus::{Consensus, Disk, Lobby, Output};
+use loft_wire::{StreamId, Vector};
 use serde::{Deserialize, Serialize};
 
+use crate::config::planted;
 use crate::context::Context;
 use crate::item::{Decision, Item, Source};
 use crate::members::{Membership, Panel};
@@ -48,6 +52,30 @@ enum Motion<D> {
     HandOver(Membership),
 }
 
+/// The first fields of a [`Decision`], which can be read without the rest.
+#[derive(Deserialize)]
+struct Opening {
+    _number: u64,
+    deps: Vector,
+}
+
+/// The batches that a proposal depends on, and the ruling before it does not.
+fn deps_of(data: &[u8]) -> Vector {
+    match record::decode(data) {
+        Ok(Proposal { motion: Motion::Rule(Opening { deps, .. }), .. }) => deps,
+        // One that cannot be read stops the server if it commits.
+        _ => Vector::default(),
+    }
+}
+
+/// Whether a proposal may go into this server's log.
+fn is_ready(cx: &mut Context, data: &[u8]) -> bool {
+    let deps = deps_of(data);
+    // An arbiter has shown them. Should this server be the next, it must give them to other sites.
+    cx.replica.learn_saved(&deps);
+    cx.replica.accepted().covers(&deps) || planted!(cx.config, VoteWithoutBatches)
+}
+
 pub(crate) enum Event {
     Leading(bool),
     Committed {
@@ -74,6 +102,7 @@ pub(crate) struct Chain {
     consensus: Option<Consensus>,
     /// Until then, the records that it will start from.
     records: Vec<Bytes>,
+    lobby: Lobby,
     head: Link,
     /// The rulings that are still in the consensus log, with consecutive numbers.
     committed: VecDeque<Committed>,
@@ -93,7 +122,7 @@ impl Chain {
         *self = Self { earlier_tickets: self.last_ticket, last_ticket: self.last_ticket, ..Self::default() };
     }
 
-    pub fn start(&mut self, cx: &Context, mut disk: Disk) -> Result<(), String> {
+    pub fn start(&mut self, cx: &mut Context, mut disk: Disk) -> Result<(), String> {
         (self.panel, self.head) = (cx.members.current.panel.clone(), cx.panel().head);
         let Some(me) = self.panel.place_of(cx.config.me) else { return Ok(()) };
         if matches!(disk, Disk::New) && !self.records.is_empty() {
@@ -104,9 +133,10 @@ impl Chain {
         let records = std::mem::take(&mut self.records);
         let consensus =
             Consensus::start(config, disk, records, cx.now_us()).map_err(|error| error.to_string())?;
+        consensus.entries().for_each(|data| cx.replica.learn_saved(&deps_of(data)));
         self.consensus = Some(consensus);
         #[cfg(feature = "planted")]
-        if crate::config::planted!(cx.config, VoteOnOldDisk) {
+        if planted!(cx.config, VoteOnOldDisk) {
             self.with(Consensus::plant_vote_on_old_disk);
         }
         Ok(())
@@ -126,8 +156,9 @@ impl Chain {
         Some(self.panel.voters[self.consensus.as_ref()?.leader()?])
     }
 
-    pub fn handle(&mut self, from: usize, panel: u64, message: loft_consensus::Message) {
+    pub fn handle(&mut self, cx: &mut Context, from: usize, panel: u64, message: loft_consensus::Message) {
         if let Some(from) = self.panel.place_of(from).filter(|_| panel == self.panel.number) {
+            let message = self.lobby.pass(from, message, |data| is_ready(cx, data));
             self.with(|consensus| consensus.handle(from, message));
         }
     }
@@ -178,12 +209,16 @@ impl Chain {
     }
 
     pub fn drain(&mut self, cx: &mut Context, log: &mut LogTask) -> Result<Vec<Event>, String> {
+        if let Some((from, message)) = self.lobby.release(|data| is_ready(cx, data)) {
+            self.with(|consensus| consensus.handle(from, message));
+        }
         let mut events = Vec::new();
         while !matches!(events.last(), Some(Event::HandedOver(_)))
             && let Some(output) = self.consensus.as_mut().and_then(Consensus::poll)
         {
             match output {
                 Output::Persist { ticket, record } => {
+                    log.records.append(&mut cx.replica.take_unlogged());
                     log.records.push(Record::Consensus(record));
                     self.last_ticket = self.earlier_tickets + ticket;
                     log.consensus_ticket = Some(self.last_ticket);

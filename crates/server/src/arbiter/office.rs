@@ -2,7 +2,8 @@
 //!
 //! - The office opens only once every earlier ruling, and so all that they depend on, is visible here.
 //! - A ruling is judged against everything visible, and depends on it.
-//! - It is proposed only once the majorities of two sites hold all of that.
+//! - It is proposed at once, since [no server votes for it](super::chain) without all of that. But where one site could
+//!   commit it alone, it waits until the majorities of two sites hold that.
 //! - Corrections come only from cuts that are committed and visible.
 //! - No cut is made while the trailing copy is at work on one, so overdue edits that come meanwhile share a replay.
 //! - With nothing to judge, cut, release, seal or change, no ruling is made.
@@ -34,6 +35,9 @@ const MAX_IN_FLIGHT: usize = 128;
 const MAX_UNRELEASED: usize = 8;
 /// The most changes to the register in one ruling. Others are asked for again.
 const MAX_CHANGES: usize = 32;
+/// Rulings are this far apart for each voter, since every voter tells every other of each. One that follows a pause
+/// does not wait.
+const INTERVAL_PER_VOTER_US: u64 = 500;
 
 pub(crate) struct Office {
     /// Tells this term's rulings from any other's.
@@ -44,9 +48,10 @@ pub(crate) struct Office {
     hearing: Option<(Decision, Vector)>,
     /// The batches in which no definition is left to judge.
     heard: Vector,
-    /// Judged, and waiting for a second site to hold what they depend on.
+    /// Judged, and not yet proposed.
     drafts: VecDeque<Decision>,
     last_proposed: Link,
+    next_hearing_us: u64,
     /// The verdicts of each ruling that is not yet visible.
     in_flight: VecDeque<(u64, Arc<Verdicts>)>,
     /// Nothing can be judged until this ruling is visible.
@@ -75,6 +80,7 @@ impl Office {
             heard: rulings.judged.clone(),
             drafts: VecDeque::new(),
             last_proposed: chain.head(),
+            next_hearing_us: 0,
             in_flight: VecDeque::new(),
             awaited_ruling: 0,
             rebased: None,
@@ -89,6 +95,11 @@ impl Office {
 
     pub fn len(&self) -> usize {
         self.in_flight.len()
+    }
+
+    /// When the pause after the last ruling ends, unless it has.
+    pub fn deadline_us(&self, cx: &Context) -> Option<u64> {
+        Some(self.next_hearing_us).filter(|&at_us| at_us > cx.now_us())
     }
 
     pub fn take_rebased(&mut self, number: u64) -> Option<Arc<TrailingCheckpoint>> {
@@ -117,11 +128,13 @@ impl Office {
         let visible_rulings = cx.replica.visible().rulings;
         self.in_flight.retain(|(number, _)| *number > visible_rulings);
         while let Some(draft) = self.drafts.front()
-            && draft.deps.entries().all(|(source, seq)| cx.is_stable(source, seq))
+            && (!cx.members.is_lopsided
+                || draft.deps.entries().all(|(source, seq)| cx.is_stable(source, seq)))
             && chain.propose(self.last_proposed, self.tag, draft)
         {
             self.last_proposed = Link { number: draft.number, tag: Some(self.tag) };
             self.drafts.pop_front();
+            self.next_hearing_us = cx.now_us() + INTERVAL_PER_VOTER_US * cx.panel().voters.len() as u64;
         }
         if let Some(successor) = &self.successor {
             let is_ready = self.hearing.is_none()
@@ -133,6 +146,9 @@ impl Office {
         } else if self.hearing.is_none()
             && self.in_flight.len() < MAX_IN_FLIGHT
             && visible_rulings >= self.awaited_ruling
+            // A follower may count a rebase, and send it here, before this server has taken up its trailing copy.
+            && self.rebased.is_none()
+            && cx.now_us() >= self.next_hearing_us
         {
             self.hear(cx, marks, settlement, retention);
         }

@@ -128,13 +128,19 @@ pub(crate) struct Members {
     /// For each site, the sets that its majority must be a majority of.
     pub sets: Vec<Vec<Vec<usize>>>,
     pub serving_sites: Vec<usize>,
+    /// Whether there are several sites, and one has a majority of the panel by itself.
+    pub is_lopsided: bool,
 }
 
 impl Members {
     pub fn new(current: Membership, since_us: u64) -> Self {
         let roster = &current.roster;
         let sets = (0..roster.sites.len()).map(|site| roster.sets(site).map(Vec::from_iter).collect());
-        Self { sets: sets.collect(), serving_sites: roster.serving_sites().collect(), since_us, current }
+        let (serving_sites, voters) = (Vec::from_iter(roster.serving_sites()), &current.panel.voters);
+        let voters_at = |site| voters.iter().filter(|&&voter| roster.seats[voter].site == site).count();
+        let is_lopsided =
+            serving_sites.len() > 1 && (0..roster.sites.len()).any(|site| 2 * voters_at(site) > voters.len());
+        Self { sets: sets.collect(), serving_sites, is_lopsided, since_us, current }
     }
 }
 

@@ -59,7 +59,7 @@ impl Server {
             Disk::New if panel.number > 0 => Disk::Intact,
             disk => disk,
         };
-        self.chain.start(&self.cx, disk)
+        self.chain.start(&mut self.cx, disk)
     }
 
     /// Stops for good if the roster says so, once that is on disk.

@@ -208,7 +208,7 @@ impl Server {
                 }
             }
             Message::Report(report) => self.take_report(from, &report),
-            Message::Consensus { panel, message } => self.chain.handle(from, panel, message),
+            Message::Consensus { panel, message } => self.chain.handle(cx, from, panel, message),
             Message::Ask { id, purpose, after, upto } => {
                 let reader = Reader { server: from, purpose, id };
                 if !self.supply.ask(cx, &self.shelf, reader, after, upto) {

@@ -34,9 +34,10 @@ impl Server {
 
     /// When to poll next if no input comes first, on the monotonic clock.
     pub fn next_deadline_us(&self) -> u64 {
+        let hearing_us = self.office.as_ref().and_then(|office| office.deadline_us(&self.cx));
         match self.failure {
             Some(_) => u64::MAX,
-            None => self.copies.deadline_us().unwrap_or(u64::MAX).min(self.next_tick_us),
+            None => self.copies.deadline_us().into_iter().chain(hearing_us).fold(self.next_tick_us, u64::min),
         }
     }
 
@@ -115,7 +116,8 @@ impl Server {
 
     /// Tells those who are waiting for it what is now on disk, ahead of the next report.
     fn tell_held(&mut self) {
-        let (cx, arbiter) = (&mut self.cx, self.chain.arbiter());
+        let arbiter = self.chain.arbiter().filter(|_| self.cx.members.is_lopsided);
+        let cx = &mut self.cx;
         let Some(held) = cx.held_by(cx.config.me) else { return };
         let is_news = |at: Position| {
             cx.config.is_near(at.stream.server.into()) && at.seq > self.told_site.get(at.stream)
@@ -157,7 +159,13 @@ impl Server {
                     // Batches here will depend on it at once, so it must not reach anyone after they do.
                     self.cx.send_each(|_, _| true, &Message::Push(vec![item]));
                 }
-                Event::Committed { .. } => self.leave_office(),
+                Event::Committed { item, .. } => {
+                    self.leave_office();
+                    // The same goes for the rest of this site, which may have missed what this server counted.
+                    if item.size_bytes() <= self.cx.config.bulk_bytes {
+                        self.cx.hand_round(&[item]);
+                    }
+                }
                 Event::Ignored { tag } if Some(tag) == own_tag => self.leave_office(),
                 Event::Ignored { .. } => {}
                 Event::HandedOver(successor) => {

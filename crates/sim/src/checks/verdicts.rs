@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 
 use loft_layout::{Id, Layout, Reason, Rejection, Verdict, WrittenBy, model};
+use loft_server::Decision;
 
 use super::{Check, Checked, ensure};
 use crate::Tally;
@@ -50,6 +51,20 @@ pub fn final_and_complete<'a>(
         ensure!(enforced, Check::Verdicts, "at rest, {} is pending or does not fit", constraint.name());
     }
     Ok(verdicts)
+}
+
+/// By the time any server shows a ruling, all that it depends on has been on disks at two sites, if there are two.
+pub fn rests_on_two_sites(history: &History, decision: &Decision, sites: usize) -> Checked {
+    for at in decision.deps.iter() {
+        let holders = history.held_at.values().filter(|held| held.get(at.stream) >= at.seq).count();
+        let number = decision.number;
+        ensure!(
+            holders >= sites.min(2),
+            Check::Verdicts,
+            "ruling {number} rests on {at:?}, at {holders} sites"
+        );
+    }
+    Ok(())
 }
 
 /// Whether it is the rejection of a constraint that had been accepted without one side of a fork.
