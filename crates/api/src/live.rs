@@ -1,6 +1,6 @@
 //! Reading and editing the layout of the server that a route runs in.
 //!
-//! - At most one visit is queued for the live layout's thread, so rulings and snapshots wait for one at most.
+//! - At most one visit is queued for the live layout's thread, so snapshots wait for one at most.
 //! - At most one clone of the layout exists.
 //! - No wait here has a time limit. Dropping the future gives up.
 
@@ -35,7 +35,7 @@ impl Live {
         Self { host: Arc::new(host), writers, visit_turn, clone_turn }
     }
 
-    /// Reads from one state that holds every edit that this server has called saved. Be quick: verdicts wait.
+    /// Reads from one state that holds every edit that this server has called saved. Be quick: snapshots wait.
     pub async fn read<T: Send + 'static>(
         &self,
         read: impl FnOnce(&Layout) -> T + Send + 'static,

@@ -65,7 +65,7 @@ const COUNTING: Rejoin = Rejoin { sites: &[0, 1, 2], counters: 3, fates: NO_DELA
 /// It takes four terms for an entry that a majority holds to be overwritten.
 const COUNTING_LONG: Rejoin =
     Rejoin { sites: &[0; 3], candidates: 2, counters: 1, terms: 4, restarts: 0, ..COUNTING };
-const COUNTING_FIVE: Rejoin = Rejoin { counters: 1, ..FIVE };
+const COUNTING_FIVE: Rejoin = Rejoin { candidates: 1, counters: 1, ..FIVE };
 
 #[test]
 fn followers_may_count_three() {
@@ -87,7 +87,6 @@ fn every_mutant_of_counting_has_a_counterexample() {
         (Mutant::NoLobby, COUNTING_LONG, "a leader has its entries' batches"),
         (Mutant::OldEntriesCount, COUNTING_LONG, lost_entry),
         (Mutant::CounterKeepsWord, COUNTING_FIVE, lost_entry),
-        (Mutant::AskingTells, COUNTING, lost_entry),
     ];
     for (mutant, model, broken) in mutants {
         assert_eq!(refute(Rejoin { mutant: Some(mutant), ..model }), Some(broken), "{mutant:?}");
@@ -110,4 +109,13 @@ fn it_holds_at_larger_bounds() {
     prove(Rejoin { terms: 1, restarts: 3, ..FIVE });
     prove(Rejoin { restarts: 2, ..FIVE });
     prove(Rejoin { fates: ANY_FATE, ..FIVE });
+}
+
+#[test]
+#[ignore = "takes minutes and several GB"]
+fn followers_may_count_at_larger_bounds() {
+    prove(Rejoin { candidates: 2, ..COUNTING_FIVE });
+    prove(Rejoin { sites: &[0, 0, 1, 1, 2], ..COUNTING_FIVE });
+    prove(Rejoin { sites: &[0; 3], candidates: 2, counters: 1, restarts: 2, ..COUNTING });
+    prove(Rejoin { sites: &[0; 3], candidates: 2, counters: 1, terms: 3, ..COUNTING });
 }

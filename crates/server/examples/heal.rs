@@ -11,7 +11,7 @@ use std::error::Error;
 use std::time::Instant;
 
 use loft_layout::{Edit, Layout, Request, Value, Writer};
-use loft_server::{Action, Config, Done, Job, Now, PeerMessage, Server, Worker};
+use loft_server::{Action, Config, Done, Job, Lane, Now, PeerMessage, Server, Worker};
 use loft_store::{Folder, Identity, Store};
 use loft_wire::{Hello, ToServer, Vector};
 
@@ -32,10 +32,10 @@ enum Input {
 
 struct Node {
     server: Server,
-    workers: [Worker; 4],
-    jobs: [Vec<Job>; 4],
+    workers: [Worker; Lane::ALL.len()],
+    jobs: [Vec<Job>; Lane::ALL.len()],
     busy_until_us: u64,
-    lane_busy_until_us: [u64; 4],
+    lane_busy_until_us: [u64; Lane::ALL.len()],
     link_busy_until_us: [u64; SERVERS],
     /// By time of arrival, then order of sending.
     inbox: BTreeMap<(u64, u64), Input>,
@@ -72,7 +72,7 @@ fn main() -> Result<(), Box<dyn Error>> {
             workers,
             jobs: Default::default(),
             busy_until_us: 0,
-            lane_busy_until_us: [0; 4],
+            lane_busy_until_us: [0; _],
             link_busy_until_us: [0; SERVERS],
             inbox: BTreeMap::new(),
             edit: Edit { seq: 1, ..edit },
@@ -172,7 +172,7 @@ impl World {
                 }
             }
         }
-        for lane in 0..4 {
+        for lane in 0..Lane::ALL.len() {
             let (node, started) = (&mut self.nodes[at], Instant::now());
             if node.lane_busy_until_us[lane] <= self.now_us && !node.jobs[lane].is_empty() {
                 let results = node.workers[lane].run(std::mem::take(&mut node.jobs[lane]));

@@ -55,8 +55,8 @@ impl Context {
     }
 
     pub fn work(&mut self, task: impl Into<Task>) {
-        // An import is in two jobs at once, and must not by itself make the server shed its input.
-        let job = Job::new(task.into(), self.config.backlog_bytes / 3);
+        // An import is in up to three jobs at once, and must not by itself make the server shed its input.
+        let job = Job::new(task.into(), self.config.backlog_bytes / 4);
         self.backlog_bytes += job.size_bytes();
         self.actions.push(Action::Work(job.lane(), job));
     }

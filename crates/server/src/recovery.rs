@@ -18,7 +18,7 @@ use crate::peers::Peer;
 use crate::record::{self, Checkpoint, LIVE_BLOB, Place, Record, TRAILING_BLOB, TrailingCheckpoint};
 use crate::replica::{Merged, Replica};
 use crate::shelf::Shelf;
-use crate::workers::{Archive, Blobs, Failure, Live, LiveTask, Log, Machine, Settler};
+use crate::workers::{Archive, Blobs, Failure, Judge, Lane, Live, LiveTask, Log, Machine, Settler};
 use crate::{Action, Config, Notice, Now, Server, Worker};
 
 /// Why a server cannot start.
@@ -45,8 +45,12 @@ fn unusable(part: impl ToString, cause: impl ToString) -> StartError {
 }
 
 /// Reads the data folder, blocking, and returns the server and its workers, in the order of
-/// [`Lane::ALL`](crate::Lane::ALL). The server serves nobody until it has caught up with its site.
-pub fn start(mut config: Config, store: Store, now: Now) -> Result<(Server, [Worker; 4]), StartError> {
+/// [`Lane::ALL`]. The server serves nobody until it has caught up with its site.
+pub fn start(
+    mut config: Config,
+    store: Store,
+    now: Now,
+) -> Result<(Server, [Worker; Lane::ALL.len()]), StartError> {
     config.check().map_err(StartError::Config)?;
     let folder = store.handle().clone();
     let (replica, layout) = match read_blob(&folder, LIVE_BLOB, record::decode::<Checkpoint>)? {
@@ -103,6 +107,7 @@ pub fn start(mut config: Config, store: Store, now: Now) -> Result<(Server, [Wor
         Machine::Archive(Archive { folder }),
         Machine::Live(replay.live),
         Machine::Trailing(Box::new(settler)),
+        Machine::Judge(Judge::default()),
     ];
     let server =
         Server::new(cx, shelf, replay.feed, progress, replay.consensus, condition == Condition::Fresh);

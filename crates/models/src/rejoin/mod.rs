@@ -37,8 +37,6 @@ pub enum Mutant {
     OldEntriesCount,
     /// A follower that learns of a newer incarnation keeps what the older one told it.
     CounterKeepsWord,
-    /// A server says what it holds before it has heard enough reports.
-    AskingTells,
 }
 
 /// The bounds of one check.

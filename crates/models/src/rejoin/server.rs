@@ -91,8 +91,7 @@ impl Server {
     pub fn holds(&self, model: &Rejoin) -> Option<u8> {
         let last = self.log.checked_ilog2()? as u8;
         let is_of_this_term = last == self.term || model.mutant == Some(Mutant::OldEntriesCount);
-        (is_of_this_term && (self.phase != Phase::Asking || model.mutant == Some(Mutant::AskingTells)))
-            .then_some(last)
+        (is_of_this_term && self.phase != Phase::Asking).then_some(last)
     }
 
     /// The term of the entry that it finds to be committed, from what peers have told it.

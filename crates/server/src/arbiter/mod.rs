@@ -2,6 +2,7 @@
 
 mod ageing;
 mod chain;
+mod docket;
 mod marks;
 mod office;
 

@@ -17,6 +17,7 @@ use loft_wire::{Position, Vector};
 
 use super::ageing::Ageing;
 use super::chain::{Chain, Link, Tag};
+use super::docket::Docket;
 use super::marks::Marks;
 use crate::config::planted;
 use crate::context::Context;
@@ -27,7 +28,7 @@ use crate::members::Membership;
 use crate::record::{Place, TrailingCheckpoint};
 use crate::register::Change;
 use crate::settlement::Settlement;
-use crate::workers::{Case, Judgement, LiveTask};
+use crate::workers::{Case, Judgement};
 
 /// The most rulings that may be made and not yet visible.
 const MAX_IN_FLIGHT: usize = 128;
@@ -42,9 +43,10 @@ const INTERVAL_PER_VOTER_US: u64 = 500;
 pub(crate) struct Office {
     /// Tells this term's rulings from any other's.
     pub tag: Tag,
+    pub docket: Docket,
     /// The rulings as they will be once all of this term's are committed.
     rulings: Rulings,
-    /// The ruling that the live lane is judging, and the batches that it is judged against.
+    /// The ruling that is being judged, and the batches that it is judged against.
     hearing: Option<(Decision, Vector)>,
     /// The batches in which no definition is left to judge.
     heard: Vector,
@@ -71,10 +73,16 @@ pub(crate) struct Office {
 
 impl Office {
     /// Opens the office, if every ruling so far is visible. `earlier_terms` counts those of this run.
-    pub fn open(cx: &Context, chain: &Chain, earlier_terms: u64) -> Option<Self> {
+    pub fn open(cx: &mut Context, chain: &Chain, earlier_terms: u64) -> Option<Self> {
+        if cx.replica.ledger().rulings.count != chain.head().number {
+            return None;
+        }
+        let tag = Tag { stream: cx.stream, term: earlier_terms };
+        let docket = Docket::new(cx, tag);
         let rulings = &cx.replica.ledger().rulings;
-        (rulings.count == chain.head().number).then(|| Self {
-            tag: Tag { stream: cx.stream, term: earlier_terms },
+        Some(Self {
+            tag,
+            docket,
             rulings: rulings.clone(),
             hearing: None,
             heard: rulings.judged.clone(),
@@ -144,6 +152,7 @@ impl Office {
                 self.has_handed_over = chain.propose_successor(self.last_proposed, self.tag, successor);
             }
         } else if self.hearing.is_none()
+            && self.docket.is_seated()
             && self.in_flight.len() < MAX_IN_FLIGHT
             && visible_rulings >= self.awaited_ruling
             // A follower may count a rebase, and send it here, before this server has taken up its trailing copy.
@@ -154,7 +163,7 @@ impl Office {
         }
     }
 
-    /// Takes the live lane's answer.
+    /// Takes the judge's answer.
     pub fn judged(&mut self, Judgement { ruling, verdicts, retires, trailing }: Judgement) {
         let Some((mut decision, batches)) = self.hearing.take() else { return };
         (decision.ruling, decision.retires, self.heard) = (ruling, retires, batches);
@@ -174,7 +183,7 @@ impl Office {
         self.drafts.push_back(decision);
     }
 
-    /// Gives the live lane a case, if there is anything to rule on.
+    /// Gives the judge a case, if there is anything to rule on.
     fn hear(&mut self, cx: &mut Context, marks: &Marks, settlement: &Settlement, retention: Retention) {
         let mut decision = Decision { number: self.rulings.count + 1, ..Decision::default() };
         let (mut corrections, belated) = self.release(settlement.place(), &mut decision);
@@ -215,7 +224,7 @@ impl Office {
             is_mended,
         };
         self.hearing = Some((decision, ledger.reach().batches));
-        cx.work(LiveTask::Judge(case));
+        self.docket.hear(cx, case);
     }
 
     /// Puts in the outcomes of the cuts that the trailing copy has worked through and no ruling has carried.

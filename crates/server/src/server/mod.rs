@@ -288,6 +288,11 @@ impl Server {
             Finished::Base { peer, vector, base } => cx.send(peer, Message::AskPatch { vector, base }),
             Finished::Patch { peer, patch, pending } => self.supply.patch_made(cx, peer, patch, pending),
             Finished::Digest { id, digest } => self.copies.digest_made(cx, id, digest),
+            Finished::Cloned { seating, layout } => {
+                if let Some(office) = &mut self.office {
+                    office.docket.cloned(cx, seating, layout);
+                }
+            }
             Finished::Judged { tag, judgement } => {
                 if let Some(office) = self.office.as_mut().filter(|office| office.tag == tag) {
                     office.judged(judgement);
@@ -296,7 +301,11 @@ impl Server {
             Finished::Understudy { place, understudy, forked } => {
                 self.audit.understudy_made(cx, place, understudy, &forked)
             }
-            Finished::Compared { differed } => self.audit.compared(cx, differed),
+            Finished::Compared { differed } => {
+                // The audit may have replaced the live layout, and has not looked at the judge's.
+                self.office.iter_mut().for_each(|office| office.docket.start_again(cx));
+                self.audit.compared(cx, differed)
+            }
             Finished::Progress(progress) => self.settlement.progressed(progress),
             Finished::Exported(checkpoint) => self.supply.trailing_made(cx, checkpoint),
         }

@@ -38,7 +38,9 @@ impl Server {
                 cx.send(peer, Message::Patch { patch: patch.clone(), pending: Vec::new() });
             }
             let merged = cx.replica.merge(&cx.config, patch);
-            cx.work(LiveTask::Apply(vec![merged.shown.clone()]));
+            let shown = vec![merged.shown.clone()];
+            self.office.iter_mut().for_each(|office| office.docket.show(&shown));
+            cx.work(LiveTask::Apply(shown));
             cx.notice(Notice::Merged(from));
             self.copies.show_patch(cx, merged);
             self.is_answered = true;

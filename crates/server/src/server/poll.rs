@@ -14,7 +14,7 @@ use crate::context::Context;
 use crate::item::{BySource, Item, Source};
 use crate::message::{Message, Standing};
 use crate::record::Record;
-use crate::workers::{Condition, LiveTask};
+use crate::workers::{Condition, JudgeTask, LiveTask};
 use crate::{Action, Notice, Now};
 
 impl Server {
@@ -110,6 +110,7 @@ impl Server {
         }
         cx.send_across(items);
         if !for_live.is_empty() {
+            self.office.iter_mut().for_each(|office| office.docket.show(&for_live));
             cx.work(LiveTask::Apply(for_live));
         }
     }
@@ -179,13 +180,14 @@ impl Server {
 
     pub(super) fn leave_office(&mut self) {
         if self.office.take().is_some() {
+            self.cx.work(JudgeTask::Seat(None));
             self.cx.notice(Notice::Arbiter(false));
         }
     }
 
     fn arbitrate(&mut self) {
         if self.is_leading && self.office.is_none() {
-            self.office = Office::open(&self.cx, &self.chain, self.terms_of_office);
+            self.office = Office::open(&mut self.cx, &self.chain, self.terms_of_office);
             if self.office.is_some() {
                 self.terms_of_office += 1;
                 self.cx.notice(Notice::Arbiter(true));
@@ -216,6 +218,7 @@ impl Server {
             self.marks.tick(cx);
         }
         if let Some(office) = &mut self.office {
+            office.docket.tick(cx);
             self.steward.tick(cx, office);
         }
         self.supply.expire(cx);

@@ -5,12 +5,11 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
-use loft_layout::{Base, Belated, Correction, Edit, Layout, Ruling, Trailing, Understudy, Verdicts};
+use loft_layout::{Base, Edit, Layout, Understudy};
 use loft_wire::{FeedItem, ToCopy, Vector};
 
-use super::{AuditTask, Failure, Finished, Task, decode_ruling};
-use crate::arbiter::{Aged, Tag};
+use super::{AuditTask, Cloned, Failure, Finished, Task, decode_ruling};
+use crate::arbiter::Tag;
 use crate::copies::feed_item_bytes;
 use crate::item::Item;
 use crate::ledger::Ledger;
@@ -46,32 +45,11 @@ pub(crate) enum LiveTask {
         id: u64,
         slice: Option<u32>,
     },
-    Judge(Case),
+    /// For the judge.
+    Clone {
+        seating: (Tag, u64),
+    },
     Audit(AuditTask),
-}
-
-/// What the arbiter wants a ruling made from.
-#[derive(Debug)]
-pub(crate) struct Case {
-    pub tag: Tag,
-    /// The verdicts of rulings that are not yet visible.
-    pub in_flight: Vec<Arc<Verdicts>>,
-    pub corrections: Vec<Correction>,
-    pub belated: Vec<Belated>,
-    pub aged: Option<Aged>,
-    pub rebase: bool,
-    /// Whether there may have been a fork, and the layout is known to have both sides.
-    pub is_mended: bool,
-}
-
-#[derive(Debug)]
-pub(crate) struct Judgement {
-    /// The encoded `Ruling`, or nothing if it is empty.
-    pub ruling: Bytes,
-    pub verdicts: Arc<Verdicts>,
-    pub retires: usize,
-    /// For a rebase, a trailing copy of the layout after this ruling.
-    pub trailing: Option<Bytes>,
 }
 
 impl LiveTask {
@@ -111,7 +89,12 @@ impl Live {
     pub fn run(&mut self, task: LiveTask) -> Result<Option<Finished>, Failure> {
         Ok(match task {
             LiveTask::Apply(items) => {
-                items.iter().try_for_each(|item| self.apply(item))?;
+                for item in &items {
+                    self.unsolved_edits += apply(&mut self.layout, item)?;
+                    if self.unsolved_edits > MAX_UNSOLVED_EDITS {
+                        self.solved();
+                    }
+                }
                 None
             }
             LiveTask::Base { peer, vector } => {
@@ -134,59 +117,28 @@ impl Live {
                 Some(Finished::Digest { id, digest: self.solved().digest_of(slice) })
             }
             LiveTask::Audit(task) => task.run(&mut self.understudy, &mut self.layout)?,
-            LiveTask::Judge(case) => Some(Finished::Judged { tag: case.tag, judgement: self.judge(case) }),
+            LiveTask::Clone { seating } => {
+                Some(Finished::Cloned { seating, layout: Cloned(Box::new(self.solved().clone())) })
+            }
         })
     }
+}
 
-    fn apply(&mut self, item: &FeedItem) -> Result<(), Failure> {
-        match item {
-            FeedItem::Batch { edits, .. } => {
-                for bytes in edits {
-                    self.layout.apply(&Edit::decode(bytes)?);
-                }
-                self.unsolved_edits += edits.len();
-                if self.unsolved_edits > MAX_UNSOLVED_EDITS {
-                    self.solved();
-                }
+/// Returns how many edits that leaves to be solved.
+pub(super) fn apply(layout: &mut Layout, item: &FeedItem) -> Result<usize, Failure> {
+    match item {
+        FeedItem::Batch { edits, .. } => {
+            for bytes in edits {
+                layout.apply(&Edit::decode(bytes)?);
             }
-            FeedItem::Patch { patch, .. } => {
-                self.layout.merge(patch)?;
-                self.solved();
-            }
-            FeedItem::Ruling { ruling, .. } if ruling.is_empty() => {}
-            FeedItem::Ruling { ruling, .. } => _ = self.layout.apply_ruling(&decode_ruling(ruling)?),
+            return Ok(edits.len());
         }
-        Ok(())
+        FeedItem::Patch { patch, .. } => {
+            layout.merge(patch)?;
+            layout.solve();
+        }
+        FeedItem::Ruling { ruling, .. } if ruling.is_empty() => {}
+        FeedItem::Ruling { ruling, .. } => _ = layout.apply_ruling(&decode_ruling(ruling)?),
     }
-
-    fn judge(&mut self, case: Case) -> Judgement {
-        let in_flight: Vec<&Verdicts> = case.in_flight.iter().map(Arc::as_ref).collect();
-        let mut verdicts = self.layout.judge_after(&in_flight);
-        if case.is_mended {
-            self.layout.reject_misfits(&in_flight, &mut verdicts);
-        }
-        let layout = self.solved();
-        let ruling = Ruling {
-            verdicts,
-            corrections: case.corrections,
-            belated: case.belated,
-            retired: case.aged.map_or_else(Vec::new, |aged| {
-                let idle = layout.idle_writers(aged.writers_us).into_iter();
-                idle.chain(layout.stale_rejections(aged.rejections_us)).collect()
-            }),
-        };
-        let trailing = case.rebase.then(|| {
-            let mut after = layout.clone();
-            after.apply_ruling(&ruling);
-            after.solve();
-            Trailing::rebase(after).checkpoint().into()
-        });
-        let encode = || postcard::to_stdvec(&ruling).expect("a ruling is plain data").into();
-        Judgement {
-            ruling: if ruling.is_empty() { Bytes::new() } else { encode() },
-            retires: ruling.retired.len(),
-            verdicts: Arc::new(ruling.verdicts),
-            trailing,
-        }
-    }
+    Ok(0)
 }

@@ -1,10 +1,11 @@
-//! The work that takes time, in four lanes that may each run on a thread of their own.
+//! The work that takes time, in five lanes that may each run on a thread of their own.
 //!
 //! A lane does its jobs in order, and gives one [`Done`] for each, or for several. Lanes share nothing
 //! but the data folder.
 
 mod archive;
 mod audit;
+mod judge;
 mod library;
 mod live;
 mod log;
@@ -18,8 +19,9 @@ use loft_wire::Vector;
 
 pub(crate) use self::archive::{Archive, ArchiveTask, Read};
 pub(crate) use self::audit::AuditTask;
+pub(crate) use self::judge::{Case, Cloned, Judge, JudgeTask, Judgement};
 pub(crate) use self::library::{Blobs, Past};
-pub(crate) use self::live::{Case, Judgement, Live, LiveTask};
+pub(crate) use self::live::{Live, LiveTask};
 pub(crate) use self::log::{Condition, Log, LogTask, Synced};
 pub(crate) use self::trailing::{Need, Progress, Settler, TrailingTask};
 use crate::CopyId;
@@ -37,19 +39,21 @@ pub enum Lane {
     Log,
     /// Reads and trims the log, writes checkpoints, and checks large edits.
     Archive,
-    /// Keeps the live layout: snapshots, checkpoints, patches, digests and verdicts.
+    /// Keeps the live layout: snapshots, checkpoints, patches and digests.
     Live,
     /// Keeps the trailing copy.
     Trailing,
+    /// Keeps the arbiter's own layout, and makes rulings. Verdicts wait for this lane and the log's alone.
+    Judge,
 }
 
 impl Lane {
     /// Every lane, in the order of the workers.
-    pub const ALL: [Lane; 4] = [Lane::Log, Lane::Archive, Lane::Live, Lane::Trailing];
+    pub const ALL: [Lane; 5] = [Lane::Log, Lane::Archive, Lane::Live, Lane::Trailing, Lane::Judge];
 
     /// A name for its thread.
     pub fn name(self) -> &'static str {
-        ["log", "archive", "live", "trailing"][self as usize]
+        ["log", "archive", "live", "trailing", "judge"][self as usize]
     }
 }
 
@@ -59,6 +63,7 @@ pub(crate) enum Task {
     Archive(ArchiveTask),
     Live(LiveTask),
     Trailing(TrailingTask),
+    Judge(JudgeTask),
 }
 
 /// Something for a [`Worker`] to do.
@@ -77,6 +82,7 @@ impl Job {
             Task::Archive(task) => task.size_bytes(),
             Task::Live(task) => task.size_bytes(),
             Task::Trailing(_) => 0,
+            Task::Judge(task) => task.size_bytes(),
         };
         Self { task, size_bytes: size_bytes.min(most_bytes) }
     }
@@ -91,6 +97,7 @@ impl Job {
             Task::Archive(_) => Lane::Archive,
             Task::Live(_) => Lane::Live,
             Task::Trailing(_) => Lane::Trailing,
+            Task::Judge(_) => Lane::Judge,
         }
     }
 }
@@ -119,6 +126,7 @@ pub(crate) enum Finished {
     Base { peer: usize, vector: Vector, base: Base },
     Patch { peer: usize, patch: Arc<Patch>, pending: Vec<Arc<Item>> },
     Digest { id: u64, digest: [u8; 32] },
+    Cloned { seating: (Tag, u64), layout: Cloned },
     Judged { tag: Tag, judgement: Judgement },
     Understudy { place: Place, understudy: Box<Understudy>, forked: Vec<(Writer, u64)> },
     Compared { differed: bool },
@@ -134,6 +142,7 @@ pub(crate) enum Machine {
     Archive(Archive),
     Live(Box<Live>),
     Trailing(Box<Settler>),
+    Judge(Judge),
 }
 
 /// Does the jobs of one [`Lane`].
@@ -166,7 +175,7 @@ impl Worker {
         match self.machine.as_mut()? {
             Machine::Live(live) => Some(live.solved()),
             Machine::Trailing(settler) => Some(settler.layout()),
-            Machine::Log(_) | Machine::Archive(_) => None,
+            Machine::Log(_) | Machine::Archive(_) | Machine::Judge(_) => None,
         }
     }
 
@@ -204,6 +213,7 @@ impl Machine {
                 (Machine::Archive(archive), Task::Archive(task)) => archive.run(task, results)?,
                 (Machine::Live(live), Task::Live(task)) => results.extend(live.run(task)?),
                 (Machine::Trailing(settler), Task::Trailing(task)) => settler.run(task, results)?,
+                (Machine::Judge(judge), Task::Judge(task)) => results.extend(judge.run(task)?),
                 _ => panic!("a job was given to another lane's worker"),
             }
         }

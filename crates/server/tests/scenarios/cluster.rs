@@ -20,8 +20,8 @@ const EPOCH_US: u64 = 1_800_000_000 * SECOND;
 
 struct Running {
     server: Server,
-    workers: [Worker; 4],
-    jobs: [Vec<Job>; 4],
+    workers: [Worker; Lane::ALL.len()],
+    jobs: [Vec<Job>; Lane::ALL.len()],
 }
 
 pub struct Node {
@@ -48,7 +48,11 @@ pub struct Cluster {
     tune: fn(&mut Config),
     starts: u64,
     now_us: u64,
+    pub step_us: u64,
     in_flight: VecDeque<(usize, usize, PeerMessage)>,
+    /// Messages between sites first wait this long in `crossing`, each with the time at which that ends.
+    pub wan_us: u64,
+    crossing: VecDeque<(u64, (usize, usize, PeerMessage))>,
     /// Pairs of sender and receiver whose messages are lost.
     pub cut: BTreeSet<(usize, usize)>,
     /// Messages that are lost on any link.
@@ -74,7 +78,10 @@ impl Cluster {
             tune,
             starts: 0,
             now_us: 0,
+            step_us: STEP_US,
             in_flight: VecDeque::new(),
+            wan_us: 0,
+            crossing: VecDeque::new(),
             cut: BTreeSet::new(),
             is_lost: |_| false,
             messages_sent: 0,
@@ -100,7 +107,7 @@ impl Cluster {
         &self.nodes[server].running.as_ref().unwrap().server
     }
 
-    pub fn parts(&mut self, server: usize) -> (&mut Server, &mut [Worker; 4]) {
+    pub fn parts(&mut self, server: usize) -> (&mut Server, &mut [Worker; Lane::ALL.len()]) {
         let Running { server, workers, .. } = self.nodes[server].running.as_mut().unwrap();
         (server, workers)
     }
@@ -232,7 +239,7 @@ impl Cluster {
     }
 
     pub fn run(&mut self, duration_us: u64) {
-        (0..duration_us / STEP_US).for_each(|_| self.step());
+        (0..duration_us / self.step_us).for_each(|_| self.step());
     }
 
     pub fn until(&mut self, what: &str, is_so: impl Fn(&Self) -> bool) {
@@ -271,7 +278,10 @@ impl Cluster {
 
     /// Every message and job takes one step.
     fn step(&mut self) {
-        self.now_us += STEP_US;
+        self.now_us += self.step_us;
+        while let Some((_, sent)) = self.crossing.pop_front_if(|(due_us, _)| *due_us < self.now_us) {
+            self.in_flight.push_back(sent);
+        }
         for &(from, to, _) in &self.slow {
             let now = self.now(to);
             self.nodes[to].running.iter_mut().for_each(|running| running.server.handle_piece(now, from));
@@ -311,6 +321,11 @@ impl Cluster {
                         && node.roster.seats[at].site != node.roster.seats[to].site =>
                 {
                     self.slow.push((at, to, message))
+                }
+                Action::ToPeer { to, message }
+                    if self.wan_us > 0 && node.roster.seats[at].site != node.roster.seats[to].site =>
+                {
+                    self.crossing.push_back((self.now_us + self.wan_us, (at, to, message)))
                 }
                 Action::ToPeer { to, message } => self.in_flight.push_back((at, to, message)),
                 Action::ToCopy { copy, frame } => {

@@ -13,3 +13,4 @@ mod overdue;
 mod register;
 mod restart;
 mod saving;
+mod verdicts;

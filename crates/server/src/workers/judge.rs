@@ -1,0 +1,130 @@
+//! The judge's lane: a clone of the live layout that the arbiter keeps for nothing but making rulings, so that no
+//! snapshot, checkpoint, digest or patch is ever ahead of one. At other servers it is empty.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use loft_layout::{Belated, Correction, Layout, Ruling, Trailing, Verdicts};
+use loft_wire::FeedItem;
+
+use super::live::apply;
+use super::{Failure, Finished, Task};
+use crate::arbiter::{Aged, Tag};
+use crate::copies::feed_item_bytes;
+
+/// Verdicts need no values. But what is left unsolved piles up, and a case may have to wait for one solve.
+const MAX_UNSOLVED_EDITS: usize = 256;
+
+/// A clone of the live layout, on its way to the judge.
+pub(crate) struct Cloned(pub Box<Layout>);
+
+impl std::fmt::Debug for Cloned {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("Cloned").finish_non_exhaustive()
+    }
+}
+
+#[derive(Debug)]
+pub(crate) enum JudgeTask {
+    /// Starts from this layout, or drops the one that it has.
+    Seat(Option<Cloned>),
+    /// The items that have become visible since the last, and perhaps a case to judge after them.
+    Hear(Vec<FeedItem>, Option<Case>),
+}
+
+/// What the arbiter wants a ruling made from.
+#[derive(Debug)]
+pub(crate) struct Case {
+    pub tag: Tag,
+    /// The verdicts of rulings that are not yet visible.
+    pub in_flight: Vec<Arc<Verdicts>>,
+    pub corrections: Vec<Correction>,
+    pub belated: Vec<Belated>,
+    pub aged: Option<Aged>,
+    pub rebase: bool,
+    /// Whether there may have been a fork, and the layout is known to have both sides.
+    pub is_mended: bool,
+}
+
+#[derive(Debug)]
+pub(crate) struct Judgement {
+    /// The encoded `Ruling`, or nothing if it is empty.
+    pub ruling: Bytes,
+    pub verdicts: Arc<Verdicts>,
+    pub retires: usize,
+    /// For a rebase, a trailing copy of the layout after this ruling.
+    pub trailing: Option<Bytes>,
+}
+
+impl JudgeTask {
+    pub(super) fn size_bytes(&self) -> usize {
+        match self {
+            JudgeTask::Seat(_) => 0,
+            JudgeTask::Hear(items, _) => items.iter().map(feed_item_bytes).sum(),
+        }
+    }
+}
+
+impl From<JudgeTask> for Task {
+    fn from(task: JudgeTask) -> Self {
+        Task::Judge(task)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Judge {
+    layout: Option<Box<Layout>>,
+    unsolved_edits: usize,
+}
+
+impl Judge {
+    pub fn run(&mut self, task: JudgeTask) -> Result<Option<Finished>, Failure> {
+        match task {
+            JudgeTask::Seat(layout) => *self = Self { layout: layout.map(|it| it.0), unsolved_edits: 0 },
+            JudgeTask::Hear(items, case) => {
+                let layout = self.layout.as_mut().expect("nothing is heard before the judge is seated");
+                for item in &items {
+                    self.unsolved_edits += apply(layout, item)?;
+                }
+                if let Some(case) = case {
+                    return Ok(Some(Finished::Judged { tag: case.tag, judgement: judge(layout, case) }));
+                }
+                if self.unsolved_edits > MAX_UNSOLVED_EDITS {
+                    layout.solve();
+                    self.unsolved_edits = 0;
+                }
+            }
+        }
+        Ok(None)
+    }
+}
+
+fn judge(layout: &mut Layout, case: Case) -> Judgement {
+    let in_flight: Vec<&Verdicts> = case.in_flight.iter().map(Arc::as_ref).collect();
+    let mut verdicts = layout.judge_after(&in_flight);
+    if case.is_mended {
+        layout.reject_misfits(&in_flight, &mut verdicts);
+    }
+    let ruling = Ruling {
+        verdicts,
+        corrections: case.corrections,
+        belated: case.belated,
+        retired: case.aged.map_or_else(Vec::new, |aged| {
+            let idle = layout.idle_writers(aged.writers_us).into_iter();
+            idle.chain(layout.stale_rejections(aged.rejections_us)).collect()
+        }),
+    };
+    let trailing = case.rebase.then(|| {
+        let mut after = layout.clone();
+        after.apply_ruling(&ruling);
+        after.solve();
+        Trailing::rebase(after).checkpoint().into()
+    });
+    let encode = || postcard::to_stdvec(&ruling).expect("a ruling is plain data").into();
+    Judgement {
+        ruling: if ruling.is_empty() { Bytes::new() } else { encode() },
+        retires: ruling.retired.len(),
+        verdicts: Arc::new(ruling.verdicts),
+        trailing,
+    }
+}
