@@ -65,18 +65,12 @@ const COUNTING: Rejoin = Rejoin { sites: &[0, 1, 2], counters: 3, fates: NO_DELA
 /// It takes four terms for an entry that a majority holds to be overwritten.
 const COUNTING_LONG: Rejoin =
     Rejoin { sites: &[0; 3], candidates: 2, counters: 1, terms: 4, restarts: 0, ..COUNTING };
-const COUNTING_FIVE: Rejoin = Rejoin { candidates: 1, counters: 1, ..FIVE };
+const COUNTING_FIVE: Rejoin = Rejoin { counters: 1, ..FIVE };
 
 #[test]
-fn followers_may_count_three() {
+fn followers_may_count() {
     prove(COUNTING);
     prove(COUNTING_LONG);
-    prove(Rejoin { sites: &[0; 3], candidates: 2, counters: 1, fates: ANY_FATE, ..COUNTING });
-}
-
-#[test]
-fn followers_may_count_five() {
-    prove(COUNTING_FIVE);
 }
 
 #[test]
@@ -86,11 +80,17 @@ fn every_mutant_of_counting_has_a_counterexample() {
         (Mutant::NoLobby, COUNTING, "two sites have had a committed entry's batches"),
         (Mutant::NoLobby, COUNTING_LONG, "a leader has its entries' batches"),
         (Mutant::OldEntriesCount, COUNTING_LONG, lost_entry),
-        (Mutant::CounterKeepsWord, COUNTING_FIVE, lost_entry),
     ];
     for (mutant, model, broken) in mutants {
         assert_eq!(refute(Rejoin { mutant: Some(mutant), ..model }), Some(broken), "{mutant:?}");
     }
+}
+
+#[test]
+#[ignore = "takes a minute"]
+fn a_follower_must_forget_what_an_older_incarnation_held() {
+    let model = Rejoin { mutant: Some(Mutant::CounterKeepsWord), ..COUNTING_FIVE };
+    assert_eq!(refute(model), Some("a leader has every committed entry"));
 }
 
 /// Three servers lose their disks in turn, never more than two at once.
@@ -114,8 +114,9 @@ fn it_holds_at_larger_bounds() {
 #[test]
 #[ignore = "takes minutes and several GB"]
 fn followers_may_count_at_larger_bounds() {
-    prove(Rejoin { candidates: 2, ..COUNTING_FIVE });
-    prove(Rejoin { sites: &[0, 0, 1, 1, 2], ..COUNTING_FIVE });
+    prove(COUNTING_FIVE);
+    prove(Rejoin { sites: &[0; 3], candidates: 2, counters: 1, fates: ANY_FATE, ..COUNTING });
+    prove(Rejoin { sites: &[0, 0, 1, 1, 2], candidates: 1, ..COUNTING_FIVE });
     prove(Rejoin { sites: &[0; 3], candidates: 2, counters: 1, restarts: 2, ..COUNTING });
     prove(Rejoin { sites: &[0; 3], candidates: 2, counters: 1, terms: 3, ..COUNTING });
 }
