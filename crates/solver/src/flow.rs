@@ -3,6 +3,7 @@
 use rustc_hash::FxHashSet;
 
 use crate::bodies::towards_root;
+use crate::parts::PART_EDGES;
 use crate::slab::NONE;
 use crate::{Attr, Con, Rank, Solver};
 
@@ -22,13 +23,20 @@ impl Solver {
     }
 
     /// The sources of which one gives way if the attribute is written, as of the last solve. It takes a step for each
-    /// body on the way, and passes over those whose entries are in `visited`, to which it adds.
+    /// body or part on the way, and passes over those whose starts are in `visited`, to which it adds.
     pub fn sources_behind(&self, attr: Attr, visited: &mut FxHashSet<Attr>) -> Vec<Attr> {
         let Some(node) = self.node_of(attr) else { return vec![attr] };
         let (graph, mut sources, mut stack) = (&self.graph, Vec::new(), vec![node]);
         while let Some(node) = stack.pop() {
             let body = &self.bodies.slab[graph.nodes[node].body];
-            if self.is_locked_node(node) || !visited.insert(graph.nodes[body.entry].attr()) {
+            let junction =
+                (body.size < PART_EDGES.into()).then(|| self.groups.parts.inflow(graph, node)).flatten();
+            let step = if junction.is_some() { node } else { body.entry };
+            if self.is_locked_node(node) || !visited.insert(graph.nodes[step].attr()) {
+                continue;
+            }
+            if let Some(junction) = junction {
+                stack.push(junction);
                 continue;
             }
             match body.driver {

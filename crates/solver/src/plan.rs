@@ -58,16 +58,29 @@ impl Solver {
         self.divide_overgrown();
     }
 
+    /// Corrects an end that is wrong, unless its part is to be planned anyway.
     #[inline]
     fn correct(&mut self, end: u32, wrong: &mut Vec<(u32, bool)>) {
         let parts = &mut self.groups.parts;
         let part = parts.part_with(end);
-        match (!parts.is_touched(part)).then(|| parts.turn_bypass(end)).flatten() {
-            Some(far) => {
-                self.turn_spine(end);
-                self.check_junction(far, wrong);
+        if parts.is_touched(part) {
+            return;
+        }
+        if let Some(from) = parts.rigid_inflow(end) {
+            for index in 0..parts.ends_of(part).len() {
+                let parts = &mut self.groups.parts;
+                let other = parts.ends_of(part)[index];
+                if std::mem::replace(&mut parts.ends[other].takes, other != from) == (other == from)
+                    && other != end
+                {
+                    self.check_junction(other, wrong);
+                }
             }
-            None => self.plan_part(part, self.groups.parts.ends[end].node, wrong),
+        } else if let Some(far) = parts.turn_bypass(end) {
+            self.turn_spine(end);
+            self.check_junction(far, wrong);
+        } else {
+            self.plan_part(part, self.groups.parts.ends[end].node, wrong);
         }
     }
 

@@ -199,6 +199,24 @@ impl Run {
         }
     }
 
+    /// Those are the sources that the attribute follows, by way of terms that are adjustable and not locked.
+    fn check_sources_behind(&mut self, start: Attr) {
+        self.solve_and_compare();
+        let (solver, mut stack, mut sources) = (&self.solver, vec![start], Vec::new());
+        while let Some(attr) = stack.pop() {
+            match solver.constraints_at(attr).find(|&con| solver.output(con) == attr) {
+                _ if solver.is_locked(attr) => {}
+                Some(con) => {
+                    stack.extend(solver.terms(con).take(solver.adjustable(con)).filter(|&it| it != attr))
+                }
+                None => sources.push(attr),
+            }
+        }
+        let mut found = solver.sources_behind(start, &mut Default::default());
+        [&mut found, &mut sources].into_iter().for_each(|list| list.sort());
+        assert_eq!(found, sources);
+    }
+
     fn replace_attribute(&mut self) {
         let index = self.random.random_range(0..self.attrs.len());
         for con in self.solver.constraints_at(self.attrs[index]).collect::<Vec<_>>() {
@@ -312,7 +330,7 @@ impl Run {
             (49..55, _) => self.drag(attr, 4),
             (55, _) => self.remove_several(),
             (56..60, _) => {
-                self.solve_and_compare();
+                self.check_sources_behind(attr);
                 self.attrs.iter().for_each(|&attr| _ = self.solver.taken_at(attr));
                 self.solve_and_compare();
             }

@@ -172,8 +172,8 @@ impl Parts {
         let piece = self.ends[end].piece;
         let (claim, decided_by) = if self.vertices[piece].bypassed.contains(&end) {
             self.pass(piece, end)
-        } else if let Some((claim, _)) = self.ruling_claim(piece, end) {
-            (*claim, NONE)
+        } else if let Some((claim, from)) = self.ruling_claim(piece, end) {
+            (*claim, from)
         } else {
             self.walk_to(graph, end)
         };
@@ -235,6 +235,13 @@ impl Parts {
             }
         }
         taker == NONE
+    }
+
+    /// If a wrong end's part is rigid, and flow is to come into it at an end, gives that end. It takes all the others.
+    #[inline]
+    pub fn rigid_inflow(&self, end: u32) -> Option<u32> {
+        let from = if self.ends[end].takes { end } else { self.ends[end].decided_by };
+        (from != NONE && self.vertices[self.ends[end].piece].is_rigid()).then_some(from)
     }
 
     /// Corrects a wrong end of an untouched part, if that only turns its bypass round. Returns the far end.

@@ -1,12 +1,31 @@
 //! What a part knows of itself, so that most questions about it need no walk.
 
-use super::Parts;
+use super::{Parts, Vertex};
 use crate::claim::Claim;
 use crate::graph::Graph;
 use crate::slab::NONE;
 use crate::tree::Tree;
 
+impl Vertex {
+    /// Whether it is a part that is known to have only rigid constraints.
+    #[inline]
+    pub(super) fn is_rigid(&self) -> bool {
+        self.top != Claim::LOCKED
+    }
+}
+
 impl Parts {
+    /// The junction that a node follows, if the part that computes it leaves no choice on the way. Solve first.
+    pub fn inflow(&self, graph: &Graph, node: u32) -> Option<u32> {
+        let own = graph.nodes[node].part;
+        let part = match self.junction_at(graph, node) {
+            Some(_) => self.part_with(*self.ends_of(own).iter().find(|&&end| self.ends[end].takes)?),
+            None => own,
+        };
+        let piece = Some(&self.vertices[self.vertex(part)?]).filter(|piece| piece.is_tied)?;
+        piece.ends.iter().map(|&end| &self.ends[end]).find(|end| !end.takes).map(|end| end.node)
+    }
+
     #[inline]
     pub(super) fn is_unsummed(&self, part: u32) -> bool {
         self.vertex(part).is_some_and(|piece| !self.vertices[piece].is_summed)
@@ -37,7 +56,7 @@ impl Parts {
     #[inline]
     pub(super) fn note_wish(&mut self, graph: &Graph, piece: u32, node: u32) {
         let piece = &mut self.vertices[piece];
-        if piece.top != Claim::LOCKED {
+        if piece.is_rigid() {
             let wish = graph.wish(node);
             if wish >= piece.top {
                 piece.top = wish;
@@ -68,7 +87,7 @@ impl Parts {
     #[inline]
     pub(super) fn ruling_claim(&self, piece: u32, except: u32) -> Option<(&Claim, u32)> {
         let piece = &self.vertices[piece];
-        let mut best = (Some(&piece.top).filter(|&top| *top != Claim::LOCKED)?, NONE);
+        let mut best = piece.is_rigid().then_some((&piece.top, NONE))?;
         for &end in piece.ends.iter().filter(|&&end| end != except) {
             best = best.max((self.offer(end), end));
         }

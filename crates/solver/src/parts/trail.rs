@@ -13,8 +13,8 @@ use crate::{Naming, Priority};
 #[derive(Default)]
 pub(crate) struct Trail {
     pub named: Vec<u32>,
-    /// Parts that are crossed from one end to the other, by their newest definitions.
-    crossed: BinaryHeap<(Priority, u32)>,
+    /// Parts that are crossed from one end to the other, each with its newest definition.
+    crossed: Vec<(Priority, u32)>,
     /// How many constraints that takes.
     pub unnamed: usize,
     tree: Tree,
@@ -45,20 +45,24 @@ impl Trail {
 
     /// Names at least the constraints that are asked for.
     pub fn name_newest(&mut self, parts: &Parts, graph: &Graph, naming: Naming) {
-        let (mut newest, mut ranked) = (BinaryHeap::new(), 0);
-        while let Some(&(bound, part)) = self.crossed.peek() {
+        let mut crossed = BinaryHeap::from(std::mem::take(&mut self.crossed));
+        // The priorities of the newest that are named, the oldest of them on top, and how many have been looked at.
+        let (mut newest, mut ranked) =
+            (BinaryHeap::from(vec![Reverse(Priority::default()); naming.newest]), 0);
+        while let Some((bound, part)) = crossed.pop() {
             if bound < naming.since {
                 for &constraint in &self.named[std::mem::replace(&mut ranked, self.named.len())..] {
-                    newest.push(Reverse(graph.priority(constraint)));
-                    if newest.len() > naming.newest {
-                        newest.pop();
-                    }
+                    let priority = graph.priority(constraint);
+                    newest
+                        .peek_mut()
+                        .filter(|oldest| oldest.0 < priority)
+                        .into_iter()
+                        .for_each(|mut it| it.0 = priority);
                 }
-                if newest.len() == naming.newest && newest.peek().is_none_or(|oldest| oldest.0 > bound) {
+                if newest.peek().is_none_or(|oldest| oldest.0 > bound) {
                     return;
                 }
             }
-            self.crossed.pop();
             let before = self.named.len();
             self.name(parts, graph, part, [0, 1].map(|side| parts.ends[parts.ends_of(part)[side]].node));
             self.unnamed -= self.named.len() - before;
