@@ -6,6 +6,10 @@ use crate::graph::Graph;
 use crate::slab::NONE;
 use crate::tree::Tree;
 
+/// A junction counts as so many edges. A part with many ends is walked far more often than one along a path, whose
+/// bypass lasts, so it should be smaller.
+const JUNCTION_EDGES: u32 = PART_EDGES as u32 / 8;
+
 impl Parts {
     /// Carves a touched part that holds `node`.
     pub(super) fn carve_again(&mut self, graph: &mut Graph, part: u32, node: u32) {
@@ -69,7 +73,7 @@ impl Parts {
             let above = &mut tree.members[branch.above];
             above.hung += hung;
             if index == 0 || above.hung >= u32::from(PART_EDGES / 2) {
-                (above.hung, parts[index]) = (0, self.add_vertex(group, None));
+                (above.hung, parts[index]) = (JUNCTION_EDGES, self.add_vertex(group, None));
                 if index > 0 && self.junction_at(graph, above.node).is_none() {
                     graph.nodes[above.node].part = self.add_vertex(group, Some(graph.wish(above.node)));
                 }
