@@ -54,24 +54,30 @@ impl Solver {
     pub fn activate(&mut self, con: Con) -> Result<(), Misfit> {
         self.bodies.pages.reorder();
         let is_conflict = self.graph.adjustable(con.0).all(|node| self.is_locked_node(node));
+        let only_takes_a_source = self.only_takes_a_source(con.0);
         self.graph.constraints[con.0].set_rigid(false);
         if is_conflict || !self.groups.attach(&mut self.graph, con.0) {
             return Err(Misfit);
         }
         self.groups.parts.lock(&mut self.graph, con.0);
         self.join_bodies(con.0);
+        if only_takes_a_source {
+            self.take_source(con.0);
+        }
         self.add_port(con.0);
         Ok(())
     }
 
     /// Stops enforcing an active constraint, and sets `keep` as [`Solver::set_keep`] would.
     pub fn deactivate(&mut self, con: Con, keep: Option<(Attr, Keep)>) {
+        let freed = self.settled_output(con.0);
         if self.adjustable(con) == 1 || self.graph.constraints[con.0].is_rigid() {
             self.leave_convoy(self.graph.node(con.0, 0));
         }
         self.groups.parts.unlock(&mut self.graph, con.0);
         self.groups.detach(&mut self.graph, con.0);
         self.part_bodies(con.0);
+        freed.into_iter().for_each(|node| self.plan_only_at(node));
         keep.into_iter().for_each(|(attr, keep)| self.set_keep(attr, Some(keep)));
     }
 

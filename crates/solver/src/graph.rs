@@ -48,10 +48,12 @@ impl Node {
 }
 
 const READ: u32 = 1 << 31;
+/// On a term that is read: so are all that follow it in its list.
+pub(crate) const ONLY_READS: u32 = 1 << 30;
 
 #[derive(Clone)]
 pub(crate) struct Term {
-    /// The node of an adjustable term. Any other has its attribute here, below the `READ` flag.
+    /// The node of an adjustable term. Any other has its attribute here, below two flags.
     pub target: u32,
     pub next: u32,
 }
@@ -60,7 +62,7 @@ impl Term {
     /// Its attribute, if it is only read.
     #[inline]
     pub fn read(&self) -> Option<Attr> {
-        (self.target & READ != 0).then_some(Attr(self.target & !READ))
+        (self.target & READ != 0).then_some(Attr(self.target & HANDLE))
     }
 }
 

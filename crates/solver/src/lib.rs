@@ -72,6 +72,8 @@ mod together;
 mod tree;
 mod turn;
 mod walk;
+#[cfg(test)]
+mod walk_tests;
 
 pub use attributes::{Attr, Keep};
 pub use batches::try_in_batches;

@@ -3,9 +3,12 @@
 //! A list is linked one way, since nearly all are a few terms long. The first time that a term is taken from deep in
 //! a long one, each term's predecessor is noted, so that emptying a hub takes time in proportion to its size. The
 //! terms that are noted are always the last of their list.
+//!
+//! Terms that only read go behind the adjustable ones, so that a walk over a group need not pass thousands of readers.
 
 use crate::Attr;
-use crate::graph::Graph;
+use crate::graph::{Graph, ONLY_READS};
+use crate::parts::PART_EDGES;
 use crate::slab::NONE;
 
 /// Debug builds use a low number, so that tests go both ways.
@@ -29,6 +32,12 @@ impl Graph {
         })
     }
 
+    /// Whether no adjustable term is left in a list, from one term on, which may be `NONE`.
+    #[inline(always)]
+    fn only_reads_from(&self, term: u32) -> bool {
+        term == NONE || self.terms[term].target & ONLY_READS != 0
+    }
+
     /// The attached terms at a node, each with its constraint.
     #[inline]
     pub fn terms_at(&self, node: u32) -> impl Iterator<Item = (u32, u32)> + '_ {
@@ -42,7 +51,7 @@ impl Graph {
         std::iter::from_fn(
             #[inline(always)]
             move || {
-                while next != NONE {
+                while !self.only_reads_from(next) {
                     let term = next;
                     next = self.terms[term].next;
                     if self.is_adjustable(term) {
@@ -65,8 +74,35 @@ impl Graph {
     pub fn attach_term(&mut self, constraint: u32) {
         let (term, head) = self.term_and_head(constraint, self.constraints[constraint].attached);
         self.constraints[constraint].attached += 1;
-        self.terms[term].next = self.first_at(head);
+        let first = self.first_at(head);
+        if !self.is_adjustable(term) {
+            self.terms[term].target |= ONLY_READS;
+            if matches!(head, Head::Node(_)) && !self.only_reads_from(first) {
+                // A node with more is a junction, whose list no walk reads.
+                let ahead = self.list_from(first).take(2 * usize::from(PART_EDGES));
+                let last = ahead
+                    .take_while(|&it| self.is_adjustable(it))
+                    .find(|&it| self.only_reads_from(self.terms[it].next));
+                match last {
+                    Some(last) => return self.insert_after(last, term),
+                    None => self.terms[term].target &= !ONLY_READS,
+                }
+            }
+        }
+        self.terms[term].next = first;
         self.set_first(head, term);
+    }
+
+    #[inline]
+    fn insert_after(&mut self, previous: u32, term: u32) {
+        let next = std::mem::replace(&mut self.terms[previous].next, term);
+        self.terms[term].next = next;
+        if !self.previous.is_empty() {
+            self.previous.get_mut(&next).into_iter().for_each(|noted| *noted = term);
+            if self.previous.contains_key(&previous) {
+                self.previous.insert(term, previous);
+            }
+        }
     }
 
     /// Detaches the constraint's last attached term.

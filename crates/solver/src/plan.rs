@@ -43,6 +43,43 @@ impl Solver {
         }
     }
 
+    /// Whether a new constraint will compute its follower, in place of that one's own wish. That is as if the wish rose.
+    #[inline]
+    pub(crate) fn only_takes_a_source(&self, constraint: u32) -> bool {
+        let (graph, follower) = (&self.graph, self.graph.node(constraint, 0));
+        self.groups.parts.is_settled_at(graph, follower)
+            && self.is_source_node(follower)
+            && (graph.constraints[constraint].adjustable == 1
+                || graph.definition(constraint) > graph.wish(follower))
+    }
+
+    /// Plans such a constraint, once it is attached. If its follower is still the entry of a body that it has joined,
+    /// that is left to the next solve.
+    #[inline]
+    pub(crate) fn take_source(&mut self, constraint: u32) {
+        let (follower, is_rigid) =
+            (self.graph.node(constraint, 0), self.graph.constraints[constraint].is_rigid());
+        if is_rigid && self.is_source_node(follower) {
+            return;
+        }
+        if self.groups.parts.untouch() && !is_rigid {
+            self.turn_link(constraint, follower);
+        }
+    }
+
+    /// The node that a constraint computes, if the plan is current and that is no junction.
+    pub(crate) fn settled_output(&mut self, constraint: u32) -> Option<u32> {
+        let output = self.groups.parts.is_settled().then(|| self.rooted_output(constraint))?;
+        self.groups.parts.is_settled_at(&self.graph, output).then_some(output)
+    }
+
+    /// Follows up the removal of the constraint that computed such a node. Its inputs have lost only a refused claim.
+    pub(crate) fn plan_only_at(&mut self, node: u32) {
+        if self.groups.parts.untouch() && !self.groups.is_alone(&self.graph, node) {
+            self.groups.parts.touch(&self.graph, node);
+        }
+    }
+
     /// Brings every output, entry and driver up to date.
     #[inline]
     pub(crate) fn plan(&mut self) {

@@ -9,6 +9,12 @@ use crate::claim::Claim;
 use crate::graph::Graph;
 use crate::slab::NONE;
 
+#[cfg(test)]
+thread_local! {
+    /// How many nodes have been hung.
+    pub static WALKED: std::cell::Cell<usize> = const { std::cell::Cell::new(0) };
+}
+
 #[derive(Clone)]
 pub(crate) struct Member {
     pub node: u32,
@@ -54,6 +60,8 @@ impl Tree {
             branch_out(self, above);
             above += 1;
         }
+        #[cfg(test)]
+        WALKED.set(WALKED.get() + above);
     }
 
     /// Hangs constraints from a member, but for the one that it hangs from itself.

@@ -22,6 +22,7 @@ impl Parts {
             }
         }
         self.tidy(graph, parts[0], node);
+        self.has_carved = true;
         self.tree = tree;
     }
 

@@ -98,6 +98,8 @@ pub(crate) struct Parts {
     pub ends: Slab<End>,
     /// Each touched part with one of its nodes, and some entries that no longer mean anything.
     touched: Vec<(u32, u32)>,
+    /// Some of those have new ends, which do not know yet what they take.
+    has_carved: bool,
     /// Kept only for their room.
     pub tree: Tree,
     stack: Vec<u32>,
@@ -105,8 +107,8 @@ pub(crate) struct Parts {
 
 impl Default for Parts {
     fn default() -> Self {
-        let (slab, vertices, ends, touched, tree, stack) = Default::default();
-        let mut parts = Self { slab, vertices, ends, touched, tree, stack };
+        let (slab, vertices, ends, touched, has_carved, tree, stack) = Default::default();
+        let mut parts = Self { slab, vertices, ends, touched, has_carved, tree, stack };
         let passive = parts.add(i64::MIN, 0);
         debug_assert_eq!(passive, PASSIVE);
         parts
@@ -283,6 +285,28 @@ impl Parts {
         self.slab[part].is_touched
     }
 
+    /// Whether the whole plan is current.
+    #[inline]
+    pub fn is_settled(&self) -> bool {
+        self.touched.is_empty()
+    }
+
+    /// Whether it is, and a node is no junction.
+    #[inline]
+    pub fn is_settled_at(&self, graph: &Graph, node: u32) -> bool {
+        self.is_settled() && self.junction_at(graph, node).is_none()
+    }
+
+    /// Takes back every touch, since no part computes other junctions than it did, unless parts have been carved.
+    /// Returns whether it did.
+    #[inline]
+    pub fn untouch(&mut self) -> bool {
+        if !self.has_carved {
+            self.touched.drain(..).for_each(|(part, _)| self.slab[part].is_touched = false);
+        }
+        !self.has_carved
+    }
+
     /// A part that is still to be planned, and one of its nodes.
     #[inline]
     pub fn next_touched(&mut self, graph: &Graph) -> Option<(u32, u32)> {
@@ -296,6 +320,7 @@ impl Parts {
             }
         }
         self.touched.shrink_to(1 << 10);
+        self.has_carved = false;
         None
     }
 }
