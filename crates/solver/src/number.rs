@@ -1,5 +1,7 @@
 //! Raw values. A number is a count of micrometres, and a text is an index into [`crate::Texts`].
 
+use num_integer::Integer;
+
 /// The one error value, for numbers and text alike.
 pub const ERROR: i64 = i64::MIN;
 
@@ -38,8 +40,8 @@ pub(crate) fn round(numerator: i128, denominator: i128) -> i128 {
             ((numerator + denominator / 2) as i64).div_euclid(denominator as i64).into()
         }
         _ => {
-            let rest = numerator.rem_euclid(denominator);
-            numerator.div_euclid(denominator) + i128::from(rest >= denominator - rest)
+            let (quotient, rest) = numerator.div_mod_floor(&denominator);
+            quotient + i128::from(rest >= denominator - rest)
         }
     }
 }

@@ -239,3 +239,30 @@ fn every_frame_of_a_ripple_leaves_the_reference_solution() {
         }
     }
 }
+
+/// Nothing reads these formulas, so that an error or a limit in one hides no other.
+#[test]
+fn any_formula_gives_the_reference_value_while_its_terms_are_dragged() {
+    for seed in 0..std::env::var("LOFT_SEEDS").map_or(150, |seeds| seeds.parse().unwrap()) {
+        let mut web = Web::new(seed, 1);
+        let root = web.places[0];
+        let terms = [3, -7, 2].map(|factor| {
+            let term = web.add_attr();
+            web.define(Relation::linear(vec![2, factor], 2, 0, 1), &[term, root]);
+            term
+        });
+        for _ in 0..300 {
+            let (mut steps, depth, place) = (Vec::new(), web.random.random_range(1..5), web.add_attr());
+            web.formula(depth, &mut steps);
+            let third = if web.random.random() { terms[2] } else { web.data[0] };
+            web.define(Relation::formula(steps, false), &[place, terms[0], terms[1], third]);
+        }
+        for _ in 0..12 {
+            let (scale, priority) =
+                (1 << web.random.random_range(1..[12, 30, 42][seed as usize % 3]), web.priority());
+            let hand = *[root, root, root, web.data[0]].choose(&mut web.random).unwrap();
+            web.solver.write(hand, web.random.random_range(-scale..scale), priority);
+            web.solve();
+        }
+    }
+}

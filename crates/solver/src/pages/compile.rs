@@ -3,87 +3,15 @@
 //! The relation is worked through with each term as a fixed number plus a slot. All that is fixed folds into
 //! constants over one denominator. Whatever might overflow, or leave the range of lengths, is left to be interpreted.
 
-use num_integer::Integer;
 use smallvec::SmallVec;
 
 use super::PAGE_SLOTS;
+use super::forms::{Affine, Share, Value};
 use super::line::{Line, MOST_SUM, Operands, REACH, Span};
 use crate::bodies::Body;
 use crate::graph::PASSIVE;
 use crate::slab::NONE;
 use crate::{ERROR, MAX_LENGTH, MAX_RAW, Solver, Step};
-
-/// A slot times a factor.
-#[derive(Clone, Copy, Default)]
-struct Share {
-    slot: u32,
-    factor: i64,
-    /// The slot never holds more than this, either way.
-    reach: i64,
-}
-
-/// `(Σ shares + constant) / denominator` micrometres, with a positive denominator.
-#[derive(Clone)]
-struct Affine {
-    shares: SmallVec<[Share; 2]>,
-    constant: i64,
-    denominator: i64,
-}
-
-impl Affine {
-    fn fixed(constant: i64) -> Self {
-        Self { shares: SmallVec::new(), constant, denominator: 1 }
-    }
-
-    #[inline]
-    fn add_share(&mut self, share: Share) -> Option<()> {
-        match self.shares.iter_mut().find(|other| other.slot == share.slot) {
-            Some(other) => other.factor = other.factor.checked_add(share.factor)?,
-            None if share.slot != 0 => self.shares.push(share),
-            None => {}
-        }
-        Some(())
-    }
-
-    /// Multiplies the numerator and the denominator. The latter's factor is positive.
-    #[inline]
-    fn scale(&mut self, above: i64, below: i64) -> Option<()> {
-        for share in &mut self.shares {
-            share.factor = share.factor.checked_mul(above)?;
-        }
-        self.constant = self.constant.checked_mul(above)?;
-        self.denominator = self.denominator.checked_mul(below)?;
-        Some(())
-    }
-
-    fn times(mut self, numerator: i64, denominator: i64) -> Option<Self> {
-        self.scale(numerator.checked_mul(denominator.signum())?, denominator.checked_abs()?)?;
-        (self.denominator != 0).then_some(())?;
-        let factors = self.shares.iter().map(|share| share.factor).chain([self.constant]);
-        let common = factors.fold(self.denominator, |common, factor| common.gcd(&factor));
-        self.shares.iter_mut().for_each(|share| share.factor /= common);
-        (self.constant, self.denominator) = (self.constant / common, self.denominator / common);
-        Some(self)
-    }
-
-    /// Gives two the same denominator.
-    fn align(&mut self, other: &mut Self) -> Option<()> {
-        if self.denominator != other.denominator {
-            let common = self.denominator.gcd(&other.denominator);
-            let (own, others) = (other.denominator / common, self.denominator / common);
-            self.scale(own, own)?;
-            other.scale(others, others)?;
-        }
-        Some(())
-    }
-
-    fn plus(mut self, mut other: Self) -> Option<Self> {
-        self.align(&mut other)?;
-        self.constant = self.constant.checked_add(other.constant)?;
-        other.shares.into_iter().try_for_each(|share| self.add_share(share))?;
-        Some(self)
-    }
-}
 
 /// The operands of a line, and the most that its result can be either way.
 #[inline]
@@ -141,25 +69,25 @@ impl Lines<'_> {
         Some(right)
     }
 
-    fn formula(&mut self, steps: &[Step], term: impl Fn(usize) -> (u32, i64)) -> Option<Affine> {
-        let mut stack = SmallVec::<[Affine; 4]>::new();
+    fn formula(&mut self, steps: &[Step], term: impl Fn(usize) -> (u32, i64)) -> Option<Value> {
+        let mut stack = SmallVec::<[Value; 4]>::new();
         for step in steps {
             let result = match step {
                 Step::Constant(constant) => {
                     let (above, below) = constant.lowest_terms();
-                    Affine::fixed(1_000).times(above.try_into().ok()?, below.try_into().ok()?)?
+                    Affine::fixed(1_000).times(above.try_into().ok()?, below.try_into().ok()?)?.into()
                 }
                 Step::Term(index) => {
                     let (slot, fixed) = term(*index);
                     let mut value = stays_in_range(fixed).then(|| Affine::fixed(fixed))?;
                     value.add_share(Share { slot, factor: 1, reach: REACH })?;
-                    value
+                    value.into()
                 }
-                Step::Negate => stack.pop()?.times(-1, 1)?,
+                Step::Negate => stack.pop()?.scaled(-1, 1)?,
                 Step::Abs => {
-                    let mut value = stack.pop()?;
+                    let mut value = stack.pop()?.into_affine()?;
                     self.narrow(&mut value, 1)?;
-                    self.extreme(value.clone().times(-1, 1)?, value, true)?
+                    self.extreme(value.clone().times(-1, 1)?, value, true)?.into()
                 }
                 Step::Add | Step::Multiply | Step::Divide | Step::Min | Step::Max => {
                     let (right, left) = (stack.pop()?, stack.pop()?);
@@ -172,18 +100,34 @@ impl Lines<'_> {
         stack.pop()
     }
 
-    fn combine(&mut self, step: &Step, left: Affine, right: Affine) -> Option<Affine> {
+    fn combine(&mut self, step: &Step, left: Value, right: Value) -> Option<Value> {
         match step {
             Step::Add => left.plus(right),
-            Step::Min | Step::Max => self.extreme(left, right, matches!(step, Step::Max)),
-            Step::Multiply if left.shares.is_empty() && !right.shares.is_empty() => {
-                self.combine(step, right, left)
-            }
-            _ if !right.shares.is_empty() => None,
-            // A factor counts in millimetres.
-            Step::Multiply => left.times(right.constant, right.denominator.checked_mul(1_000)?),
-            _ => left.times(right.denominator.checked_mul(1_000)?, right.constant),
+            Step::Multiply => left.times(right),
+            Step::Divide => left.over(right),
+            _ => self
+                .extreme(left.into_affine()?, right.into_affine()?, matches!(step, Step::Max))
+                .map(Value::from),
         }
+    }
+
+    /// The line that gives a formula's value to the nearest micrometre.
+    fn finish_formula(&mut self, Value { affine, ratio }: Value) -> Option<Line> {
+        let Some(ratio) = ratio else { return self.finish(affine, true) };
+        let (divisor, mut above) = (affine.denominator, ratio.above.into_iter());
+        let mut slots = [0; 4];
+        for (slot, part) in slots.iter_mut().zip([Some(affine), above.next(), above.next(), ratio.below]) {
+            let mut part = part.unwrap_or(Affine::fixed(1));
+            self.narrow(&mut part, 2)?;
+            let (operands, reach) = operands([part.shares.first(), part.shares.get(1)], part.constant)?;
+            *slot = self.push(Line::Sum(operands), reach)?.slot as u8;
+        }
+        self.further.push(Line::Ratio {
+            slots,
+            divisor,
+            scale: [ratio.scale.constant, ratio.scale.denominator],
+        });
+        Some(Line::Several(self.span()))
     }
 
     /// The line that gives a value to the nearest micrometre, with a tie going up if `tie_up` and else down.
@@ -266,8 +210,8 @@ impl Solver {
             (self.relation(stored.relation()), |index| self.slot_and_rest(body.driver, index));
         let Some(coefficients) = relation.coefficients() else {
             let added = stays_in_range(own_rest).then_some(gap)?.checked_sub(own_rest)?;
-            let value = lines.formula(relation.number_steps()?, term)?.plus(Affine::fixed(added))?;
-            return lines.finish(value, true);
+            let value = lines.formula(relation.number_steps()?, term)?.plus(Affine::fixed(added).into())?;
+            return lines.finish_formula(value);
         };
         let (output, mut value) = (usize::from(stored.output), Affine::fixed(0));
         let own = coefficients[output];

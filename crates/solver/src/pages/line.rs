@@ -1,9 +1,10 @@
-//! Lines: what a constraint does to the slot of the body that it computes, in plain 64-bit arithmetic.
+//! Lines: what a constraint does to the slot of the body that it computes, in plain integer arithmetic.
 //!
 //! The compiler has shown that nothing here overflows while every slot is within [`REACH`].
 
 use std::cell::Cell;
 
+use crate::number::round;
 use crate::{Relation, Slab, Texts};
 
 /// The furthest that a body may move from where it was put on its page: 68 km.
@@ -54,9 +55,11 @@ pub(super) enum Line {
     Max(Operands, i64),
     /// The lesser side, plus a constant.
     Min(Operands, i64),
+    /// `a / divisor + scale × b × c / d` to the nearest, of four scratch slots. It needs 128 bits.
+    Ratio { slots: [u8; 4], divisor: i64, scale: [i64; 2] },
     /// Lines that fill the scratch slots in turn. The last gives the result.
     Several(Span),
-    /// The relation itself is needed, as for a text or a product of two things that move. There is a line for
+    /// The relation itself is needed, as for a text. There is a line for
     /// each of its terms, and `rest` is the output's value less its slot.
     Interpreted { terms: Span, relation: u32, output: u8, gap: i64, rest: i64 },
     /// The body cannot stay on its page.
@@ -106,7 +109,17 @@ impl Line {
         match *self {
             Self::Several(span) => {
                 let mut lines = span.of(further).iter().zip(&slots[Self::SCRATCH as usize..]);
-                lines.try_fold(0, |_, (line, scratch)| run(line).inspect(|&result| scratch.set(result)))
+                lines.try_fold(0, |_, (line, scratch)| {
+                    run(line)
+                        .or_else(|| line.run_further(further, slots, context))
+                        .inspect(|&it| scratch.set(it))
+                })
+            }
+            Self::Ratio { slots, divisor, scale } => {
+                let [a, b, c, d] = slots.map(|slot| i128::from(read(slot.into())));
+                let (divisor, below) = (i128::from(divisor), d * i128::from(scale[1]));
+                let above = a * below + divisor * i128::from(scale[0]) * b * c;
+                (d != 0).then(|| round(above * d.signum(), divisor * below.abs()))?.try_into().ok()
             }
             Self::Interpreted { terms, relation, output, gap, rest } => {
                 let term = |index| run(&terms.of(further)[index]).expect("a term is a sum");

@@ -12,6 +12,7 @@
 
 mod admit;
 mod compile;
+mod forms;
 mod line;
 mod listing;
 mod page;
