@@ -153,3 +153,39 @@ scenario("a loss that cannot be taken back stays, with the reason", { layout }, 
   await ann.wasTold(/could be brought back: A.x is locked/);
   assert.equal(await ann.the("loss").count(), 1);
 });
+
+scenario("what is typed has not seen what a colleague set meanwhile", { layout }, async ({ ann, bob }) => {
+  const ways = [() => ann.the("attr-label").click(), () => ann.press("Enter")];
+  for (const [index, shape] of ["A", "B"].entries()) {
+    await ann.select(shape);
+    await ways[index]();
+    await ann.page.locator("input:focus").pressSequentially("Ann’s");
+    await relabel(bob, shape, "Bob’s");
+    await ann.has({ [`${shape}.label`]: "Bob’s" });
+    await ann.press("Enter");
+    for (const tab of [ann, bob]) await counts(tab, index + 1);
+  }
+  await bob.the("losses-open").click();
+  await bob.says("loss", /label\s+“Bob’s”\s+“Ann’s”/);
+});
+
+scenario("saved work is still watched after a reload", { layout }, async ({ ann, bob }) => {
+  await bob.setOnline(false);
+  for (const shape of ["A", "B"]) await relabel(ann, shape, "Ann’s");
+  await ann.sync();
+  const kept = () => ann.page.evaluate(() => Object.values(localStorage).join().split("Ann’s").length - 1);
+  await becomes(kept, 2);
+  await reload(ann);
+  await bob.select("A");
+  await bob.press("Delete");
+  await bob.setOnline(true);
+  await ann.wasTold(/deleted A, so your change to it is gone too/);
+  await bob.has({ "B.label": "Ann’s" });
+  await relabel(bob, "B", "In turn");
+  await ann.has({ "B.label": "In turn" });
+  await ann.the("losses-open").click();
+  await ann.the("loss-take-back").click();
+  await bob.has({ "A.label": "Ann’s" });
+  await ann.sync();
+  await counts(ann, 0);
+});

@@ -138,3 +138,21 @@ scenario("a release needs each problem accepted by name", { layout: faulty }, as
   await ann.the("release-compare").click();
   await ann.says("check-differences", /^1 check added$/);
 });
+
+scenario(
+  "a deletion that opens a run holds up a release",
+  { layout: tanks },
+  async ({ ann, bob, cluster }) => {
+    const [pipe] = await run(ann, "A", "B");
+    await ann.sync();
+    await bob.select("B");
+    await bob.press("Delete");
+    await bob.sync();
+    await counts(ann, 1);
+    await ann.says("shape-problems", /has an open end, since B is gone/);
+    await ann.shows("--danger", [780, 160], [820, 200]);
+    assert.throws(() => cluster.command("release", "create", "rev-A"), new RegExp(`loose:${pipe}.end_on`));
+    await ann.enter("attr-end_on", "");
+    await counts(bob, 0);
+  },
+);

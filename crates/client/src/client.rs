@@ -20,6 +20,7 @@ use tokio::time::{Instant, Sleep};
 
 use crate::journal::Journal;
 use crate::nodes::Nodes;
+use crate::notes::Notes;
 use crate::socket::Socket;
 use crate::{free_core, heavy};
 
@@ -59,6 +60,7 @@ pub struct Client {
     /// Here while idle, and inside `storing` while it writes.
     journal: Option<Journal>,
     storing: Option<JoinHandle<Result<Journal>>>,
+    notes: Option<Notes>,
     epoch: Instant,
     timer: Pin<Box<Sleep>>,
     /// The copy has input that it has not advanced past.
@@ -91,6 +93,7 @@ impl Client {
             sockets: Vec::new(),
             journal,
             storing: None,
+            notes: options.dir.as_deref().map(Notes::open).transpose()?,
             epoch,
             timer: Box::pin(tokio::time::sleep_until(epoch)),
             has_input: true,
@@ -127,7 +130,8 @@ impl Client {
 
     /// The next event that has already happened.
     pub fn try_next(&mut self) -> Option<Event> {
-        let event = self.copy.poll_event()?;
+        let mut event = self.copy.poll_event()?;
+        self.notes.iter_mut().for_each(|notes| notes.hear(&mut event));
         if let Event::Nodes(list) = event {
             if let Some([relays, servers]) = self.nodes.learn(list) {
                 self.copy.set_nodes(self.now_us(), &relays, &servers);
@@ -300,8 +304,11 @@ impl Client {
                 Action::Close { link } => self.sockets.retain(|it| it.link != link),
                 Action::Store(store) => {
                     let mut journal = self.journal.take().expect("the copy makes one change at a time");
-                    self.storing =
-                        Some(tokio::task::spawn_blocking(move || journal.store(store).map(|()| journal)));
+                    let note = self.notes.as_mut().map(|notes| notes.beside(&store, &self.copy));
+                    self.storing = Some(tokio::task::spawn_blocking(move || {
+                        note.map(|write| write()).transpose()?;
+                        journal.store(store).map(|()| journal)
+                    }));
                 }
             }
         }

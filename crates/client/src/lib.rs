@@ -20,6 +20,7 @@ mod client;
 mod import;
 mod journal;
 mod nodes;
+mod notes;
 mod presence;
 mod socket;
 

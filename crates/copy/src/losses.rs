@@ -15,6 +15,11 @@ impl LocalCopy {
         &self.watch
     }
 
+    /// Goes on watching the edits in an earlier copy's [keepsake](Watch::keepsake). The layout must be open.
+    pub fn inherit(&mut self, keepsake: &str) -> Result<(), impl std::error::Error + use<>> {
+        self.watch.inherit(&self.layout, keepsake)
+    }
+
     /// Whether a server is taking its edits.
     pub fn is_live(&self) -> bool {
         self.connection.as_ref().is_some_and(|connection| connection.phase == Phase::Live)

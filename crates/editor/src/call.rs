@@ -109,6 +109,7 @@ enum Op {
         system: String,
     },
     // Commands.
+    BeginTyping,
     SetValue {
         shape: String,
         field: String,
@@ -230,6 +231,7 @@ impl Editor {
             Op::Route { points } => json!(self.route(layout, &points)),
             Op::DrawPipe { points, system } => json!(self.draw_pipe(host, &points, &system)),
 
+            Op::BeginTyping => json!(self.history.begin_typing(layout)),
             Op::SetValue { shape, field, typed } => json!(self.set_value(host, &shape, &field, &typed)),
             Op::AddAttribute { shape, field, typed } => {
                 json!(self.add_attribute(host, &shape, &field, &typed))

@@ -68,7 +68,10 @@ impl Editor {
         });
         match clash {
             Some(message) => self.commit_parsed(host, "", Err(message)),
-            None => self.set_value(host, shape, field, typed),
+            None => {
+                self.history.end_typing();
+                self.set_value(host, shape, field, typed)
+            }
         }
     }
 
@@ -94,6 +97,8 @@ impl Editor {
         let label = attribute.filter(|it| field == "label" && !it.is_locked());
         let room = label.map(|label| room_for(label.shape(), typed)).unwrap_or_default();
         let request = write.map(|write| Request::Set { values: [vec![write], room].concat() });
+        let sight = self.history.end_typing();
+        self.history.enter(sight.filter(|_| request.is_ok()));
         self.commit_parsed(host, &format!("Change {field}"), request)
     }
 
@@ -142,7 +147,14 @@ impl Editor {
     /// Replaces a constraint with one that has the same id and follower, and another gap.
     pub(crate) fn set_gap(&mut self, host: &mut impl Host, name: &str, typed: &str) -> bool {
         let constraint = host.layout().constraint(name).ok_or_else(|| format!("{name} has been removed"));
+        let sight = self.history.end_typing();
         let request = constraint.and_then(|constraint| {
+            if sight.is_some_and(|sight| !sight.includes(host.layout(), constraint.id())) {
+                return Err(
+                    "a colleague changed this gap while you were typing. Type it again to replace theirs"
+                        .into(),
+                );
+            }
             let mut definition = definition_of(&constraint);
             if let Request::Define { eq, computes, .. } = &mut definition {
                 *eq = eq_showing(&constraint, parse_length(typed)?);

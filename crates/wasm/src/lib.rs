@@ -39,7 +39,8 @@ pub struct Session {
     /// The vector when the editor was last told of a change, encoded.
     seen: Vec<u8>,
     /// The shapes that unsaved edits have changed, and that the page has been told of.
-    noted: losses::Noted,
+    noted: loft_layout::Noted,
+    bequest: losses::Bequest,
 }
 
 /// A copy, with the time at which it was last called.
@@ -110,7 +111,8 @@ impl Session {
             editor: Editor::new(seed),
             picture: loft_editor::Picture::default(),
             seen: Vec::new(),
-            noted: losses::Noted::default(),
+            noted: loft_layout::Noted::default(),
+            bequest: losses::Bequest::default(),
         })
     }
 
@@ -133,6 +135,14 @@ impl Session {
         let encoded = journal.into_records().into_iter().flat_map(|record| record.edits);
         let edits: Vec<Edit> = encoded.map(|edit| Edit::decode(&edit)).collect::<Result<_, _>>()?;
         Ok(serde_json::to_string(&self.editor.make_again(&mut self.copy, &edits))?)
+    }
+
+    /// Goes on watching what an earlier tab left in a `watched` event. Text that cannot be read watches nothing.
+    pub fn inherit(&mut self, keepsake: &str) {
+        if let Err(error) = self.copy.copy.inherit(keepsake) {
+            log_error(&format!("an earlier tab's edits cannot be watched: {error}"));
+        }
+        self.bequest.hurry();
     }
 
     /// The hash of this copy's whole state, in hexadecimal.

@@ -1,13 +1,12 @@
-//! Losses for the page, and notes by which a later tab can bring back a shape that is deleted meanwhile.
-
-use std::collections::BTreeSet;
+//! Losses for the page, and what a later tab needs to go on watching, and to bring back a shape that is deleted meanwhile.
 
 use loft_copy::LocalCopy;
-use loft_layout::{Id, Loss, Request};
+use loft_layout::{Loss, Note, Noted, Request};
 use serde_json::{Value as Json, json};
 
-/// Of the shapes that one stretch of unsaved edits changes, so many are noted.
-const MOST_NOTED: usize = 1_000;
+/// Longer than the pauses in a drag.
+const STILL_US: u64 = 200_000;
+const RENEW_US: u64 = 10_000_000;
 
 fn parsed(text: &str) -> Json {
     serde_json::from_str(text).expect("the formats write JSON")
@@ -19,37 +18,44 @@ pub fn describe(loss: &Loss) -> Json {
     json!({"type": "lost", "loss": described})
 }
 
+/// When the page was last given a keepsake of the claims, for a later tab.
 #[derive(Default)]
-pub struct Noted {
-    /// The last edit that is saved, or whose shapes are noted.
-    ticket: u64,
-    shapes: BTreeSet<Id>,
+pub struct Bequest {
+    /// The number of claims and the newest one's ticket, when last looked at.
+    claims: (usize, u64),
+    due_us: Option<u64>,
 }
 
-impl Noted {
-    pub fn saved(&mut self, ticket: u64) {
-        self.ticket = self.ticket.max(ticket);
+impl Bequest {
+    pub fn hurry(&mut self) {
+        self.due_us = Some(0);
     }
 
-    /// While edits cannot be saved, the shapes that they have newly changed.
-    pub fn news(&mut self, copy: &LocalCopy) -> Option<Json> {
-        if copy.unsaved() == 0 {
-            self.shapes.clear();
+    /// A keepsake, once the claims have changed and then been still. It is renewed, since it says how long they were watched.
+    pub fn news(&mut self, copy: &LocalCopy, now_us: u64) -> Option<Json> {
+        let watch = copy.watch();
+        let claims = (watch.claims(), watch.latest_claims().next().map_or(0, |(ticket, _)| ticket));
+        if std::mem::replace(&mut self.claims, claims) != claims {
+            self.due_us = Some(now_us + STILL_US);
         }
-        if copy.is_live() {
-            return None;
-        }
-        let (mut notes, after) = (Vec::new(), self.ticket);
-        for (ticket, id) in copy.watch().latest_claims().take_while(|&(ticket, _)| ticket > after) {
-            self.ticket = self.ticket.max(ticket);
-            if let Some(shape) = copy.layout().shape_with(id)
-                && self.shapes.len() < MOST_NOTED
-                && self.shapes.insert(id)
-            {
-                let remake = parsed(&loft_formats::edit_json(&Request::Batch(shape.remake())));
-                notes.push(json!({"identity": format!("{id:?}"), "shape": shape.name(), "remake": remake}));
-            }
-        }
-        (!notes.is_empty()).then(|| json!({"type": "noted", "notes": notes}))
+        self.due_us.take_if(|due_us| *due_us <= now_us)?;
+        self.due_us = (claims.0 > 0).then_some(now_us + RENEW_US);
+        Some(json!({"type": "watched", "keepsake": watch.keepsake(copy.server_time(now_us))}))
     }
+}
+
+/// While edits cannot be saved, the shapes that they have newly changed.
+pub fn notes(noted: &mut Noted, copy: &LocalCopy) -> Option<Json> {
+    if copy.unsaved() == 0 {
+        noted.forget();
+    }
+    if copy.is_live() {
+        return None;
+    }
+    let describe = |Note { identity, shape, remake }| {
+        let remake = parsed(&loft_formats::edit_json(&Request::Batch(remake)));
+        json!({"identity": format!("{identity:?}"), "shape": shape, "remake": remake})
+    };
+    let notes: Vec<_> = noted.news(copy.watch(), copy.layout()).into_iter().map(describe).collect();
+    (!notes.is_empty()).then(|| json!({"type": "noted", "notes": notes}))
 }

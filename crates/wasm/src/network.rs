@@ -79,7 +79,8 @@ impl Session {
         }
         let doubles = self.editor.remove_doubles(&mut self.copy);
         events.extend(doubles.map(|text| json!({"type": "doubles", "text": text})));
-        events.extend(self.noted.news(&self.copy.copy));
+        events.extend(losses::notes(&mut self.noted, &self.copy.copy));
+        events.extend(self.bequest.news(&self.copy.copy, now_us));
         Json::from(events).to_string()
     }
 

@@ -198,6 +198,8 @@ export type Calls = {
   route: [{ points: Point[] }, Route];
   drawPipe: [{ points: Point[]; system: string }, boolean];
 
+  /** The next `setValue` or `setGap` has seen only what the layout holds now. */
+  beginTyping: [None, null];
   setValue: [{ shape: string; field: string; typed: string }, boolean];
   addAttribute: [{ shape: string; field: string; typed: string }, boolean];
   setSystem: [{ system: string }, boolean];

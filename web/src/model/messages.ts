@@ -88,6 +88,8 @@ export type News = {
   notice: Notice;
   losses: Loss[];
   notes: Note[];
+  /** The edits that this tab watches, for a later one to `inherit`. */
+  watched: string;
   /** Edits that were set aside have been made again, but for these changes. */
   rescued: string[];
   /** Stored changes that are not in the layout, and may never have been saved. */
@@ -104,6 +106,7 @@ export type Requests = {
   setTheme(theme: Theme): void;
   setTool(tool: Tool, system: string): void;
   setOnline(online: boolean): void;
+  inherit(keepsake: string): void;
   /** Answers once the page has a status that counts every edit so far. */
   report(): void;
   /** Leaves the unsaved edits for the next tab that opens to make again, as new ones. */

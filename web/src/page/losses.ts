@@ -5,6 +5,8 @@ import { addLoss, type Entry, type Loss, type Note, recognised } from "../model/
 /** Past these, the oldest entries are only counted, and the oldest notes are dropped. */
 const MOST_ENTRIES = 2000;
 const MOST_NOTES = 1000;
+/** The edits of so many tabs are kept for the next one to watch. */
+const MOST_KEEPSAKES = 4;
 
 type Stored = { entries: Entry[]; dropped: number };
 
@@ -43,10 +45,14 @@ export class Losses {
   onChange = () => {};
   private readonly list: Kept<Stored>;
   private readonly notes: Kept<Note[]>;
+  private readonly keepsakes: Kept<string[]>;
+  /** The keepsakes that this tab's next one takes the place of. */
+  private covered: string[] = [];
 
   constructor(scope: string) {
     this.list = new Kept<Stored>(`${scope}/losses/1`, { entries: [], dropped: 0 });
     this.notes = new Kept<Note[]>(`${scope}/shapes/1`, []);
+    this.keepsakes = new Kept<string[]>(`${scope}/watched/1`, []);
     addEventListener("storage", ({ key }) => key === this.list.key && this.onChange());
   }
 
@@ -79,6 +85,18 @@ export class Losses {
     const renewed = new Set(notes.map(({ identity }) => identity));
     const earlier = this.notes.read().filter(({ identity }) => !renewed.has(identity));
     this.notes.write([...earlier, ...notes].slice(-MOST_NOTES));
+  }
+
+  /** What earlier tabs were watching. */
+  inherit(): string[] {
+    this.covered = this.keepsakes.read();
+    return this.covered;
+  }
+
+  bequeath(keepsake: string): void {
+    const others = this.keepsakes.read().filter((it) => !this.covered.includes(it));
+    this.keepsakes.write([...others, keepsake].slice(-MOST_KEEPSAKES));
+    this.covered = [keepsake];
   }
 
   private write(entries: Entry[], dropped: number): void {

@@ -13,6 +13,7 @@ export type CopyEvent =
   | { type: "ready" | "changed" | "mismatch" | "stranded" }
   | { type: "lost"; loss: Loss }
   | { type: "noted"; notes: Note[] }
+  | { type: "watched"; keepsake: string }
   | { type: "doubles" | "belated"; text: string }
   | { type: "synced"; id: number }
   | { type: "connected"; server: number }

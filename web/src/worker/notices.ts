@@ -16,6 +16,8 @@ export function announce(event: CopyEvent): void {
     if (losses.push(event.loss) === 1) queueMicrotask(() => tell("losses", losses.splice(0)));
   } else if (event.type === "noted") {
     tell("notes", event.notes);
+  } else if (event.type === "watched") {
+    tell("watched", event.keepsake);
   } else if (event.type === "doubles") {
     tell("notice", { key: "doubles", tone: "warning", text: event.text });
   } else if (event.type === "belated") {

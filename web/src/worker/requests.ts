@@ -94,6 +94,7 @@ export function requests({ stage, frames, connection, minimap, memory }: Parts):
       stage.rest(tool);
     },
     setOnline: (online) => connection.setOnline(online),
+    inherit: (keepsake) => stage.session.inherit(keepsake),
     report: () => connection.advance(),
     setAside: () => connection.setAside(),
     layoutFile() {

@@ -36,6 +36,9 @@ pub struct History {
     /// For each constraint that undo has made again, the identity that it first had, which says whose it is.
     origins: Origins,
     revived: revived::Revived,
+    /// What had been seen when the user began to type over a value, and the same once they have entered it.
+    typing: Option<Sight>,
+    typed: Option<Sight>,
 }
 
 impl History {
@@ -48,7 +51,21 @@ impl History {
 
     /// What had been seen when the open step began. Its later edits are worked out from how things were then.
     pub fn sight(&self) -> Option<&Sight> {
-        self.open.as_ref().map(|step| &step.sight)
+        self.open.as_ref().map(|step| &step.sight).or(self.typed.as_ref())
+    }
+
+    /// A box shows no news while it is typed in, so what is entered has seen no more than this.
+    pub fn begin_typing(&mut self, layout: &Layout) {
+        self.typing = Some(layout.sight());
+    }
+
+    pub fn end_typing(&mut self) -> Option<Sight> {
+        self.typing.take()
+    }
+
+    /// Says what the next step was typed in sight of.
+    pub fn enter(&mut self, sight: Option<Sight>) {
+        self.typed = sight;
     }
 
     /// Adds an edit, which has just been made, to the open step.
@@ -74,6 +91,7 @@ impl History {
 
     /// Ends the open step, and keeps it if it changed anything.
     pub fn close(&mut self, label: &str) {
+        self.typed = None;
         if self.close_onto(Way::Undo, label) {
             self.stacks[Way::Redo as usize].clear();
         }

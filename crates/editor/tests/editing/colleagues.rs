@@ -1,6 +1,6 @@
 //! Undo never destroys a colleague's work.
 
-use loft_layout::{Cause, Layout, Value, attribute_name};
+use loft_layout::{Cause, Layout, Loss, Value, attribute_name};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -354,16 +354,15 @@ impl Yard {
                 self.meet();
                 let losses = self.desks.each_mut().map(Desk::losses);
                 for work in wiped.iter().filter(|work| !work.shows(&self.whole)) {
-                    let hears = |who: usize, cause| {
-                        losses[who].iter().filter(|loss| loss.cause == cause).any(|loss| match &work.what {
-                            What::Value(..) => loss.shape.as_ref() == Some(&work.shape),
-                            What::Tie(_) => !loss.constraints.is_empty(),
-                        })
+                    let is_about = |loss: &Loss| match &work.what {
+                        What::Value(name, _) => loss.attributes().iter().any(|(lost, _)| lost == name),
+                        What::Tie(_) => loss.constraints.iter().any(|text| text.contains(&work.shape)),
                     };
-                    // Where the loser's own later edit moved it, by a tie that the other made, only the loser can tell.
-                    let by_own_edit = losses[work.by]
-                        .iter()
-                        .any(|it| it.shape.as_ref() == Some(&work.shape) && it.colleague.is_none());
+                    let hears =
+                        |who: usize, cause| losses[who].iter().any(|it| it.cause == cause && is_about(it));
+                    // An edit of the loser's that is dated after the other's tie may have seen it, for all that the other knows.
+                    let by_own_edit = seed.is_multiple_of(3)
+                        && losses[work.by].iter().any(|it| is_about(it) && it.colleague.is_none());
                     let both =
                         hears(work.by, Cause::Overridden) && (by_own_edit || hears(by, Cause::Overwrote));
                     assert!(both, "seed {seed}, {op} {serial} wiped {work:?}, and they heard {losses:?}");
@@ -382,7 +381,7 @@ fn no_undo_removes_the_others_work_without_both_being_told() {
         let (ana, ben) = pair(&["B.x = A.right + 200"]);
         Yard { whole: ana.host.layout.clone(), desks: [ana, ben], works: Vec::new() }.play(seed)
     };
-    // The last four each once failed.
-    let told: usize = (0..seeds).chain([5121, 5270, 7298, 7329]).map(play).sum();
+    // The last five each once failed.
+    let told: usize = (0..seeds).chain([5121, 5270, 7298, 7329, 9381]).map(play).sum();
     assert!(told >= 20, "only {told} undos wiped anything");
 }

@@ -110,6 +110,18 @@ fn a_deletion_of_what_its_author_had_seen_is_no_loss() {
 }
 
 #[test]
+fn only_a_colleagues_deletion_of_a_changed_shape_is_told_and_only_once() {
+    let (mut ana, mut ben) = pair(&[]);
+    assert!(ana.set("B", "label", "Mine to delete") && ana.set("A", "label", "Inlet"));
+    for (desk, names) in [(&mut ana, &["B"][..]), (&mut ben, &["A", "C"])] {
+        desk.select(names);
+        desk.run("delete");
+    }
+    ana.exchange(&mut ben);
+    assert_eq!([ana.told(), ana.told()], [vec!["Overridden A.label (deleted)"], vec![]]);
+}
+
+#[test]
 fn every_loss_of_a_return_is_told() {
     let (mut ana, mut ben) = pair(&[]);
     for shape in ["A", "B", "C"] {
@@ -149,4 +161,103 @@ fn only_the_step_that_takes_over_from_a_colleague_is_a_few_bytes_longer() {
     ben.host.now_us = 3_600_000_000;
     ben.drag(&["A"], [10.0, 10.0]);
     assert_eq!(ben.host.edits.iter().map(extra_bytes).collect::<Vec<_>>(), [7, 0, 0, 0, 0, 0, 0, 0, 0, 0]);
+}
+
+#[test]
+fn both_hear_of_a_write_that_an_earlier_lock_holds_back() {
+    for moved in ["A", "B"] {
+        let (mut ana, mut ben) = pair(&["B.x = A.right + 200"]);
+        assert!(ana.define("A.x := 0") && ben.set(moved, "x", "40") && ben.set("C", "x", "40"));
+        ana.exchange(&mut ben);
+        ben.judge();
+        assert_eq!(
+            [ana.told(), ben.told()],
+            [[format!("Overwrote {moved}.x")], [format!("Overridden {moved}.x")]]
+        );
+    }
+}
+
+#[test]
+fn both_hear_when_a_tie_joins_a_value_to_what_its_author_had_moved_unseen() {
+    type Act = fn(&mut Desk) -> bool;
+    let moves: [Act; 2] = [|ana| ana.set("B", "x", "999"), |ana| ana.define("B.x := 999")];
+    for (act, is_seen) in moves.into_iter().flat_map(|act| [(act, true), (act, false)]) {
+        let (mut ana, mut ben) = pair(&[]);
+        ana.set("A", "x", "40");
+        if is_seen {
+            ana.exchange(&mut ben);
+        }
+        assert!(act(&mut ana) && ben.define(&format!("A.x = B.x - {}", 300.0 - ben.mm(["A.x"])[0])));
+        ana.exchange(&mut ben);
+        [&mut ana, &mut ben].into_iter().for_each(Desk::judge);
+        assert_eq!([ana.told(), ben.told()], [["Overridden A.x"], ["Overwrote A.x"]], "{is_seen}");
+    }
+}
+
+#[test]
+fn a_value_that_is_tied_and_then_moved_in_sight_is_no_loss() {
+    let (mut ana, mut ben) = pair(&[]);
+    ana.set("A", "x", "40");
+    ana.exchange(&mut ben);
+    assert!(ben.define("A.x = B.x - 260") && ben.set("B", "x", "500") && ana.set("C", "x", "1"));
+    ana.exchange(&mut ben);
+    assert!(ana.set("B", "x", "600"));
+    ana.exchange(&mut ben);
+    assert_eq!([ana.told(), ben.told()], [[""; 0]; 2]);
+}
+
+#[test]
+fn what_is_typed_has_not_seen_what_arrived_meanwhile() {
+    let (mut ana, mut ben) = pair(&["B.x = A.right + 200"]);
+    ben.run("beginTyping");
+    ana.set("A", "label", "Ana’s");
+    ana.exchange(&mut ben);
+    ben.set("A", "label", "Ben’s");
+    ana.exchange(&mut ben);
+    assert_eq!([ana.told(), ben.told()], [["Overridden A.label"], ["Overwrote A.label"]]);
+
+    // Typing that is given up leaves later gestures alone.
+    ben.run("beginTyping");
+    ana.set("C", "x", "1");
+    ana.call("setGap", json!({"constraint": "c1", "typed": "50"}));
+    ana.exchange(&mut ben);
+    ben.drag(&["C"], [10.0, 0.0]);
+    let set_gap = |ben: &mut Desk| ben.call("setGap", json!({"constraint": "c1", "typed": "80"}));
+    assert_eq!([set_gap(&mut ben), set_gap(&mut ben)], [false, true]);
+    ana.exchange(&mut ben);
+    assert_eq!([ana.told(), ben.told()], [[""; 0]; 2]);
+}
+
+#[test]
+fn a_later_copy_goes_on_watching_saved_work() {
+    let (mut ana, mut ben) = pair(&[]);
+    let mut away = Desk { host: loft_editor::Solo::new(3), ..ana.colleague() };
+    away.host.layout = ana.host.layout.clone();
+    away.host.now_us = 2_000;
+    for name in ["A.label", "A.part", "B.label", "B.part", "C.label", "C.part"] {
+        ana.set(&name[..1], &name[2..], "Ana’s");
+    }
+    let keepsake = ana.host.watch.keepsake(5_000);
+    ana.exchange(&mut ben);
+    assert!(away.set("A", "label", "Unseen") && away.set("B", "label", "Unseen"));
+    ben.host.now_us = 9_000;
+    assert!(ben.set("A", "part", "In turn") && ben.set("B", "part", "In turn"));
+    assert!(ana.set("C", "label", "From the tab that stayed open"));
+
+    let mut later = Desk { host: loft_editor::Solo::new(4), ..ana.colleague() };
+    later.host.layout = ben.host.layout.clone();
+    let [before, after] = [0, 1].map(|at| [&away.host.edits[at]]);
+    before.into_iter().for_each(|edit| _ = later.host.layout.apply(edit));
+    later.host.layout.solve();
+    later.host.watch.inherit(&later.host.layout, &keepsake).unwrap();
+    assert_eq!(
+        later.losses().iter().map(|it| (it.attributes(), it.sure)).collect::<Vec<_>>(),
+        [(vec![("A.label".into(), loft_layout::Value::Text("Ana’s".into()))], false)]
+    );
+    assert!(later.set("C", "part", "Again"));
+    for edit in after.into_iter().chain(&ana.host.edits) {
+        assert!(later.host.watch.apply(&mut later.host.layout, edit));
+    }
+    later.host.layout.solve();
+    assert_eq!(later.told(), ["Overridden B.label"]);
 }

@@ -252,13 +252,14 @@ fn a_branch_is_listed_and_marked_while_its_pipe_is_too_short_for_it() {
     let mut desk =
         Desk::new(&[r#"{"shape":"P","kind":"pipe","x1":100,"y1":100,"x2":800,"y2":100,"bore":10}"#]);
     let branch = desk.pipe(&[[600, 100], [600, 400], [900, 400]]).remove(0);
+    assert_eq!(desk.wrongs(), [""; 0]);
     assert!(desk.set("P", "x2", "450"));
     assert_eq!(desk.wrongs(), [format!("{branch} no longer reaches P")]);
     let marks = desk.run("overlay")["marks"].take();
     assert_eq!((&marks[0]["at"], &marks[0]["nearest"]), (&json!([600.0, 100.0]), &json!([450.0, 100.0])));
     for shape in ["P", &branch] {
         desk.select(&[shape]);
-        assert_eq!(desk.run("panel")["shape"]["problems"][0]["title"], desk.wrongs()[0]);
+        assert_eq!(desk.run("panel")["shape"]["problems"], json!(desk.listed()));
     }
     assert!(desk.set("P", "x2", "600"));
     assert_eq!((desk.wrongs(), desk.run("overlay")["marks"].take()), (vec![], json!([])));

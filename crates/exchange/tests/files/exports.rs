@@ -124,7 +124,14 @@ fn a_csv_export_holds_no_formula_and_restores_every_text() {
         "{file}"
     );
     for row in csv::Reader::from_reader(file.as_bytes()).records() {
-        assert!(row.unwrap().iter().take(5).all(|cell| !cell.trim_start().starts_with(['=', '+', '-', '@'])));
+        let row = row.unwrap();
+        assert_eq!(row.len(), 12);
+        assert!(
+            row.iter()
+                .take(5)
+                .chain([&row[11]])
+                .all(|cell| !cell.trim_start().starts_with(['=', '+', '-', '@']))
+        );
     }
     let report = import(&mut layout, "parts.csv", &file).unwrap();
     assert_eq!((report.updated, report.notes), (Some(0), vec![]));
@@ -159,7 +166,8 @@ fn a_shape_whose_place_is_an_error_is_left_out_of_drawings_and_named() {
     let (layout, _) = open("error.jsonl", r#"{"shape":"P","kind":"pipe","x1":null,"x2":5}"#);
     let exported = loft_exchange::export(&layout, Format::Dxf, None, Vec::new()).unwrap();
     assert_eq!((exported.shapes, exported.left_out), (0, vec!["P".to_owned()]));
-    assert!(export(&layout, Format::Csv, None).contains("P,pipe,,,,0,#error,#error,0,,,L"));
+    let list = export(&layout, Format::Csv, None);
+    assert!(list.rsplit_once(',').unwrap().0.ends_with("\r\nP,pipe,,,,0,#error,#error,0,,"), "{list}");
 }
 
 #[test]

@@ -28,9 +28,14 @@ fn every_dialect_gives_the_same_result() {
         utf16(&format!("\u{feff}{tabs}"), u16::to_le_bytes),
         utf16(&format!("\u{feff}{tabs}"), u16::to_be_bytes),
     ];
-    for (index, file) in files.into_iter().enumerate() {
-        let mut layout = plant();
-        let report = import(&mut layout, "parts.txt", file).unwrap();
+    let named = [
+        (encoding_rs::WINDOWS_1252.encode(semicolons).0.into(), "windows-1252".parse().unwrap()),
+        (utf16(tabs, u16::to_le_bytes), "utf-16le".parse().unwrap()),
+    ];
+    let files = files.map(|file| (file, ImportOptions::default().encoding));
+    for (index, (file, encoding)) in files.into_iter().chain(named).enumerate() {
+        let (mut layout, options) = (plant(), ImportOptions { encoding, ..ImportOptions::default() });
+        let report = import_with(&mut layout, "parts.txt", &file, options).unwrap();
         assert_eq!((report.updated, report.notes.len()), (Some(3), 0), "file {index}");
         assert_eq!([text(&layout, "V1.label"), text(&layout, "Tag.label")], ["Kühler, 2\" €", "PN K-1"]);
         assert_eq!(numbers(&layout, "Rør 1", ["bore"]), [60.3]);

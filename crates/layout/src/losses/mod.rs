@@ -1,17 +1,22 @@
 //! Finding out whose work was lost to an edit whose author had not seen it.
 //!
 //! - An edit names, with [`Op::Saw`](crate::Op::Saw), each edit of another writer whose standing write it displaced.
+//!   The name says whether its author saw the value change, or only saw it come to follow a constraint.
 //! - An own write is a *claim* while it is a source. One that falls to an edit which does not name it is overridden.
 //!   Once it follows a constraint, it can be overridden only by a write of that same attribute, or a deletion.
 //! - An edit that arrives after an own one was made cannot have been seen by it. If it is outranked, or its shape is
-//!   deleted, the own edit overwrote it.
+//!   deleted, the own edit overwrote it. So it did if it tied that write to something that had been moved unseen.
+//! - Nobody writes what they know to be locked, so a write that arrives for what an own constraint locks is overwritten too.
 //!
 //! Nothing here is part of the layout's state, and every table has a bound.
 
+mod keepsake;
+mod notes;
 mod review;
 mod stakes;
 mod watch;
 
+pub use self::notes::{Note, Noted};
 pub use self::stakes::Sight;
 pub(crate) use self::stakes::Stakes;
 pub use self::watch::Watch;

@@ -28,7 +28,7 @@ impl Layout {
     }
 
     /// The latest write of the attribute, if that shows another value.
-    fn rewriter(&self, write: &Stake) -> Option<Priority> {
+    pub(super) fn rewriter(&self, write: &Stake) -> Option<Priority> {
         let attr = self.attr_of(write.shape, &write.field).filter(|&attr| self.shown(attr) != write.value)?;
         Some(self.solver.written(attr).1)
     }
@@ -42,7 +42,7 @@ impl Watch {
             if self.deleted.entries.contains_key(&write.shape) {
                 self.note_overwritten(layout, write, None);
             } else if let Some(own) =
-                layout.displacer(&write).filter(|it| self.writers.contains(&it.writer()))
+                layout.displacer(&write).and_then(|it| self.own_part_in(layout, &write, it))
             {
                 let ticket = self.claims.get(&own).map(|claim| claim.ticket);
                 self.note_overwritten(layout, write, ticket);
@@ -50,6 +50,19 @@ impl Watch {
         }
         late.shrink_to(1024);
         self.late = late;
+    }
+
+    /// A write's displacer if that is an own edit, or else the own constraint that has since joined the two.
+    fn own_part_in(&self, layout: &Layout, write: &Stake, displacer: Priority) -> Option<Priority> {
+        let is_own = |it: &Priority| self.writers.contains(&it.writer());
+        if is_own(&displacer) {
+            return Some(displacer);
+        }
+        let attr =
+            layout.attr_of(write.shape, &write.field).filter(|_| displacer.time() <= self.defined_time)?;
+        let attribute = Some(layout.attribute_view(attr)).filter(|it| it.written() == write.priority)?;
+        let mut path = attribute.derivation().map(|(constraint, _)| constraint.id());
+        path.find(|tie| is_own(tie) && tie.time() >= displacer.time())
     }
 
     /// Looks at every claim, and returns what has been lost since this was last called. Solve first.
@@ -86,7 +99,8 @@ impl Watch {
             }
             let shape = claim.write.shape;
             let (is_lost, colleague) = if layout.shapes.find(shape).is_none() {
-                (!self.deleted.entries.contains_key(&shape), self.graves.get(&shape).and_then(|it| it.by))
+                let by = self.graves.get(&shape).and_then(|it| it.by);
+                (!self.deleted.entries.contains_key(&shape) && by != Some(priority.writer()), by)
             } else {
                 let other = if claim.follows {
                     layout.rewriter(&claim.write)
@@ -96,8 +110,11 @@ impl Watch {
                 // An own edit gives up the claims that it displaces. One that holds this now came by a colleague's tie.
                 let is_own = |it: &Priority| self.writers.contains(&it.writer());
                 let other = other.filter(|it| {
-                    !is_own(it)
-                        || !claim.follows && (*it == priority || it.with_part(0) != priority.with_part(0))
+                    if !is_own(it) {
+                        // The writer of an inherited claim may still be at work.
+                        return it.writer() != priority.writer();
+                    }
+                    !claim.follows && (*it == priority || it.with_part(0) != priority.with_part(0))
                 });
                 if other.is_some_and(|other| layout.is_unjudged(other)) {
                     continue;

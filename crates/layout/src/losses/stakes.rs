@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use loft_solver::Attr;
 use rustc_hash::{FxHashMap, FxHashSet};
+use serde::{Deserialize, Serialize};
 
 use crate::{Field, Id, Layout, Op, Priority, Request, ShapeView, Value, Writer, WrittenBy};
 
@@ -24,7 +25,7 @@ impl Sight {
 }
 
 /// A write, and the value that it showed.
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Stake {
     pub shape: Id,
     pub field: Field,
@@ -111,21 +112,23 @@ impl Stakes {
 
     /// The ops by which an edit names those that it knowingly displaced.
     pub fn names(&self, layout: &Layout, edit: Priority) -> Vec<Op> {
-        let seen = self.writes.iter().map(|stake| stake.priority).chain(self.others.iter().copied());
-        let seen = seen.map(|other| other.with_part(0)).filter(|&other| {
+        let writes = self.writes.iter().map(|stake| (stake.priority, layout.fate(stake) == Fate::Follows));
+        let seen = writes.chain(self.others.iter().map(|&other| (other, false)));
+        let seen = seen.map(|(other, only_tied)| (other.with_part(0), only_tied)).filter(|&(other, _)| {
             other.writer() != edit.writer()
                 && self.sight.as_ref().is_none_or(|sight| sight.includes(layout, other))
         });
         let mut seen: Vec<_> = seen.collect();
         seen.sort_unstable();
-        seen.dedup();
-        seen.into_iter().map(|other| saw(edit, other)).collect()
+        seen.dedup_by_key(|&mut (other, _)| other);
+        seen.into_iter().map(|(other, only_tied)| saw(edit, other, only_tied)).collect()
     }
 }
 
-/// The op by which an edit names an earlier one.
-pub(super) fn saw(edit: Priority, other: Priority) -> Op {
-    Op::Saw { age_us: edit.time().saturating_sub(other.time()), tag: other.writer_number() as u8 }
+/// The op by which an edit names an earlier one. `only_tied` if it left that one's values as they were, but as followers.
+pub(super) fn saw(edit: Priority, other: Priority, only_tied: bool) -> Op {
+    let tag = (other.writer_number() as u8) << 1 | u8::from(only_tied);
+    Op::Saw { age_us: edit.time().saturating_sub(other.time()), tag }
 }
 
 impl Layout {

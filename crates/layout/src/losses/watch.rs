@@ -13,6 +13,7 @@ use crate::{Authored, DecodeError, Edit, Id, Layout, Op, Priority, Refusal, Requ
 /// The oldest claims are given up beyond this many, and likewise own deletions and removals.
 const MOST_CLAIMS: usize = 100_000;
 const MOST_DELETIONS: usize = 20_000;
+const MOST_TIED: usize = 1_000;
 
 #[derive(Clone)]
 pub(super) struct Claim {
@@ -61,6 +62,10 @@ pub struct Watch {
     pub(super) writers: Vec<Writer>,
     /// The time of the latest own edit.
     latest_time: u64,
+    /// The time of the latest own definition, or 0.
+    pub(super) defined_time: u64,
+    /// Colleagues' writes that own definitions made into followers, with the values that they had.
+    tied: VecDeque<Stake>,
     pub(super) claims: BTreeMap<Priority, Claim>,
     /// The shapes that own edits deleted.
     pub(super) deleted: Latest<Id, Grave>,
@@ -131,24 +136,33 @@ impl Watch {
 
     /// Applies an edit from the feed, as [`Layout::apply`] does.
     pub fn apply(&mut self, layout: &mut Layout, edit: &Edit) -> bool {
-        if self.writers.is_empty() || self.writers.contains(&edit.writer) {
+        if (self.writers.is_empty() && self.claims.is_empty()) || self.writers.contains(&edit.writer) {
             return layout.apply(edit);
+        }
+        if edit.time <= self.defined_time && !self.tied.is_empty() {
+            // This edit was made before those definitions, and may move what they tied.
+            layout.solve();
+            self.tied.retain(|write| layout.fate(write) == Fate::Follows);
+            self.late.extend(self.tied.iter().cloned());
         }
         let is_plain = |op: &Op| matches!(op, Op::Write { .. });
         let named = if edit.ops.iter().all(is_plain) { Vec::new() } else { self.look_into(layout, edit) };
         if !layout.apply(edit) {
             return false;
         }
-        if edit.time <= self.latest_time || !self.deleted.entries.is_empty() {
+        if edit.time <= self.latest_time || !self.deleted.entries.is_empty() || self.defined_time > 0 {
             for (priority, op) in edit.parts() {
                 if let Op::Write { shape, field, value } = op {
-                    self.note_write(shape.resolve(edit.priority()), field, value, priority);
+                    self.note_write(layout, shape.resolve(edit.priority()), field, value, priority);
                 }
             }
         }
         if !named.is_empty() {
             layout.solve();
-            named.iter().for_each(|priority| self.release(layout, priority));
+            let (tied, given_up) = named.into_iter().partition(|&claim| only_ties(edit, claim));
+            // Its author expected these to keep their values.
+            self.review(layout, tied);
+            Vec::into_iter(given_up).for_each(|priority| self.release(layout, &priority));
         }
         true
     }
@@ -163,9 +177,9 @@ impl Watch {
                 writes.push((shape, field.clone(), value.clone(), priority));
             }
         })?;
-        writes
-            .iter()
-            .for_each(|(shape, field, value, priority)| self.note_write(*shape, field, value, *priority));
+        writes.iter().for_each(|(shape, field, value, priority)| {
+            self.note_write(layout, *shape, field, value, *priority)
+        });
         Ok(())
     }
 
@@ -213,15 +227,19 @@ impl Watch {
         for (shape, remains) in stakes.remains.into_iter().flatten() {
             self.deleted.insert(shape, Grave { remains, by: Some(edit.writer), ticket: Some(ticket) });
         }
-        let seen = Seen::by(edit);
+        let (seen, defines) = (Seen::by(edit), edit.definitions().next().is_some());
+        self.defined_time = self.defined_time.max(if defines { edit.time } else { 0 });
         for write in stakes.writes {
             let other = write.priority;
+            self.release(layout, &other);
             if self.writers.contains(&other.writer()) {
-                self.release(layout, &other);
+            } else if defines && layout.fate(&write) == Fate::Follows {
+                self.tied.push_back(write);
             } else if !seen.includes(other) {
                 self.note_overwritten(layout, write, Some(ticket));
             }
         }
+        self.tied.drain(..self.tied.len().saturating_sub(MOST_TIED));
         for (priority, op) in edit.parts() {
             match op {
                 Op::Write { shape, field, value } if shape.resolve(here).with_part(0) != here => {
@@ -258,9 +276,17 @@ impl Watch {
         }
     }
 
-    fn note_write(&mut self, shape: Id, field: &crate::Field, value: &crate::Value, priority: Priority) {
+    fn note_write(
+        &mut self,
+        layout: &Layout,
+        shape: Id,
+        field: &crate::Field,
+        value: &crate::Value,
+        priority: Priority,
+    ) {
         let is_late = priority.time() <= self.latest_time && shape.with_part(0) != priority.with_part(0);
-        if is_late || self.deleted.entries.contains_key(&shape) {
+        let is_locked = || layout.attr_of(shape, field).is_some_and(|attr| layout.solver.is_locked(attr));
+        if is_late || self.deleted.entries.contains_key(&shape) || (self.defined_time > 0 && is_locked()) {
             self.late.push(Stake { shape, field: field.clone(), priority, value: value.clone() });
         }
     }
@@ -278,7 +304,9 @@ impl Watch {
                     let time = edit.time.saturating_sub(*age_us);
                     let then = self.claims.range(Priority::new(time, 0, 0)..).map(|(&claim, _)| claim);
                     let then = then.take_while(|claim| claim.time() == time);
-                    named.extend(then.filter(|&claim| saw(here, claim) == *op));
+                    named.extend(
+                        then.filter(|&claim| [false, true].map(|it| saw(here, claim, it)).contains(op)),
+                    );
                 }
                 Op::Delete { shape } => {
                     let id = shape.resolve(here);
@@ -399,6 +427,12 @@ impl Claim {
     }
 }
 
+/// Whether an edit says that its definitions left a write's value as it was.
+fn only_ties(edit: &Edit, write: Priority) -> bool {
+    let mut names = edit.ops.iter().rev().take_while(|op| matches!(op, Op::Saw { .. }));
+    names.any(|op| *op == saw(edit.priority(), write, true)) && edit.definitions().next().is_some()
+}
+
 /// The id and text of the constraint or check that a request makes.
 fn tie_in(request: &Request) -> Option<(&String, &String)> {
     match request {
@@ -436,7 +470,8 @@ impl Seen {
     }
 
     fn names(&self, other: Priority) -> bool {
-        matches!(saw(self.edit, other), Op::Saw { age_us, tag } if self.names.contains(&(age_us, tag)))
+        let is_among = |op| matches!(op, Op::Saw { age_us, tag } if self.names.contains(&(age_us, tag)));
+        [false, true].into_iter().any(|only_tied| is_among(saw(self.edit, other, only_tied)))
     }
 
     /// The constraints and checks that deleting a shape would take with it unseen, each with its text.

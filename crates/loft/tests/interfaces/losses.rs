@@ -44,3 +44,26 @@ fn a_returning_client_and_its_colleague_both_hear_and_can_restore() {
     converge(&mut [&mut ana, &mut ben]);
     ana.sees(json!({"A.x": x, "B.label": "Inlet"}));
 }
+
+#[test]
+fn a_restarted_client_can_name_and_restore_a_shape_that_was_deleted_meanwhile() {
+    let yard = Yard::small();
+    let (mut ana, mut ben) = (yard.user_with(0, &["--dir", "folder"]), yard.user(0));
+    ben.boxes("A B");
+    ben.define("link", "B.x = A.right");
+    converge(&mut [&mut ana, &mut ben]);
+    ana.go("offline");
+    ana.set(json!({"A.label": "Inlet"}));
+    drop(ana);
+    ben.delete("A");
+    ben.sync();
+
+    let mut ana = yard.user_with(0, &["--dir", "folder"]);
+    ana.sync();
+    let mut lost = loss(&mut ana, "overridden", "A");
+    assert_eq!(lost["lost"], json!({"A.label": "Inlet"}));
+    ana.edit(lost["restore"].take());
+    converge(&mut [&mut ana, &mut ben]);
+    ben.sees(json!({"A.label": "Inlet"}));
+    assert_eq!(ben.constraints(), ["link"]);
+}

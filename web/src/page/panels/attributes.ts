@@ -7,7 +7,7 @@ import { canvas } from "../canvas";
 import { fill, h } from "../dom";
 import { type Icon, icon, iconButton } from "../icons";
 import { call, on } from "../worker";
-import { field } from "./field";
+import { beginTyping, field } from "./field";
 import { whyBox } from "./why";
 
 const NAMES: Record<string, string> = {
@@ -36,8 +36,10 @@ function row(shape: string, attribute: Attribute, explain: (attribute: string) =
     testid: `attr-${attribute.field}`,
     "aria-label": attribute.text ? name : `${name} in millimetres`,
   };
-  const { input, show } = field(options, (typed) =>
-    call("setValue", { shape, field: attribute.field, typed }),
+  const { input, show } = field(
+    options,
+    (typed) => call("setValue", { shape, field: attribute.field, typed }),
+    beginTyping,
   );
   const mark = iconButton("source", "", () => explain(attribute.name), { testid: `why-${attribute.field}` });
   const wide = attribute.text || name.length > 2;

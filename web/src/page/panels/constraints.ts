@@ -6,7 +6,7 @@ import { canEdit } from "../access/session";
 import { h, whenChanged } from "../dom";
 import { type Icon, icon, iconButton } from "../icons";
 import { call, on } from "../worker";
-import { field } from "./field";
+import { beginTyping, field } from "./field";
 
 const ICONS: Record<Family, Icon> = {
   lock: "lock",
@@ -35,8 +35,10 @@ function flow({ computes, from, oneWay, eq }: Constraint): string {
 
 function row(constraint: Constraint): HTMLElement {
   const { name, title, family, pending, broken, computes, gap, eq } = constraint;
-  const gapField = field({ testid: "constraint-gap", "aria-label": "Gap in millimetres" }, (typed) =>
-    call("setGap", { constraint: name, typed }),
+  const gapField = field(
+    { testid: "constraint-gap", "aria-label": "Gap in millimetres" },
+    (typed) => call("setGap", { constraint: name, typed }),
+    beginTyping,
   );
   gapField.show(gap ?? "");
   const remove = () => call("pointAt", { constraints: [] }).then(() => call("remove", { constraint: name }));

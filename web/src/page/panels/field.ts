@@ -3,9 +3,13 @@
 import { canEdit } from "../access/session";
 import { canvas } from "../canvas";
 import { h, type Options } from "../dom";
+import { call } from "../worker";
 
-/** Enter or leaving it commits what was typed, and Escape takes it back. News never overwrites typing. */
-export function field(options: Options, commit: (typed: string) => unknown) {
+/** Tells the editor that a box has stopped showing news, so that what is entered is not taken to have seen it. */
+export const beginTyping = () => call("beginTyping", {});
+
+/** Enter or leaving it commits what was typed, and Escape takes it back. News never overwrites typing, from `begin` on. */
+export function field(options: Options, commit: (typed: string) => unknown, begin?: () => unknown) {
   let [value, edited] = ["", false];
   const finish = () => {
     const typed = input.value;
@@ -19,7 +23,10 @@ export function field(options: Options, commit: (typed: string) => unknown) {
     if ((event.key === "Escape" || event.key === "Enter") && !event.isComposing) canvas.focus();
   };
   const on = {
-    input: () => (edited = true),
+    input: () => {
+      if (!edited) begin?.();
+      edited = true;
+    },
     focus: () => input.select(),
     blur: finish,
     keydown,

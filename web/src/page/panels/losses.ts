@@ -134,6 +134,10 @@ export function lossList(scope: string): HTMLElement[] {
 
   losses.onChange = render;
   on("notes", (notes) => losses.note(notes));
+  on("watched", (keepsake) => losses.bequeath(keepsake));
+  on("ready", () => {
+    for (const keepsake of losses.inherit()) send("inherit", keepsake);
+  });
   on("losses", (news) => {
     const [first, ...rest] = losses.add(news);
     const others = new Set(rest.map(({ identity }) => identity).filter((it) => it !== first.identity)).size;

@@ -3,7 +3,7 @@
 import { canvas } from "../canvas";
 import { releaseKeys } from "../typeahead";
 import { call, on } from "../worker";
-import { field } from "./field";
+import { beginTyping, field } from "./field";
 
 export function listenToPrompts(): void {
   on("prompt", (prompt) => {
@@ -19,6 +19,7 @@ export function listenToPrompts(): void {
         : call("setGap", { constraint: prompt.constraint, typed }),
     );
     show(prompt.value);
+    void beginTyping();
     // Half of its greatest width, so that it stays on the page as it grows.
     const margin = isLabel ? 215 : 60;
     input.style.left = `${Math.min(Math.max(prompt.at[0], margin), innerWidth - margin)}px`;

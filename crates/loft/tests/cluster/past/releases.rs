@@ -162,6 +162,7 @@ fn a_viewer_can_read_releases_and_can_neither_make_one_nor_take_a_backup() {
     for body in [json!({"name": "../x"}), json!({"name": "x", "note": "a\nb"}), json!({"nmae": "x"})] {
         admin.expect(400, "releases", Some(&body));
     }
+    admin.expect(400, "releases", Some(&json!({"name": "x", "note": "n".repeat(9_000)})));
     admin.expect(413, "releases", Some(&json!({"name": "x", "note": "n".repeat(8 << 20)})));
 }
 

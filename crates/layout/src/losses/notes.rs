@@ -1,0 +1,58 @@
+//! Notes by which a later copy can name, and bring back, a shape that is deleted before it delivers the edits to it.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use super::Watch;
+use crate::{Id, Layout, Request};
+
+/// Of the shapes that one stretch of unsaved edits changes, so many are noted.
+const MOST_NOTED: usize = 1_000;
+
+/// A shape that an unsaved edit has changed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Note {
+    /// Its identity.
+    pub identity: Id,
+    /// Its id.
+    pub shape: String,
+    /// What would make it again, and then tie it as it was.
+    pub remake: Vec<Request>,
+}
+
+/// Which shapes have been noted.
+#[derive(Default)]
+pub struct Noted {
+    /// The last edit that is saved, and the last whose shapes are noted.
+    saved: u64,
+    noted: u64,
+    shapes: BTreeSet<Id>,
+}
+
+impl Noted {
+    /// Says that the edits up to a ticket need no notes.
+    pub fn saved(&mut self, ticket: u64) {
+        self.saved = self.saved.max(ticket);
+    }
+
+    /// Says that the notes so far are gone, or no longer needed.
+    pub fn forget(&mut self) {
+        *self = Self { saved: self.saved, ..Self::default() };
+    }
+
+    /// The shapes that unsaved edits have newly changed.
+    pub fn news(&mut self, watch: &Watch, layout: &Layout) -> Vec<Note> {
+        let (mut notes, after) = (Vec::new(), self.saved.max(self.noted));
+        for (ticket, identity) in watch.latest_claims().take_while(|&(ticket, _)| ticket > after) {
+            self.noted = self.noted.max(ticket);
+            if let Some(shape) = layout.shape_with(identity)
+                && self.shapes.len() < MOST_NOTED
+                && self.shapes.insert(identity)
+            {
+                notes.push(Note { identity, shape: shape.name().into(), remake: shape.remake() });
+            }
+        }
+        notes
+    }
+}
