@@ -120,7 +120,7 @@ impl Shapes {
         standard.map(move |(index, field)| (field, first.nth(index))).chain(self.further_attrs(shape))
     }
 
-    fn further_attrs(&self, shape: u32) -> impl Iterator<Item = (&Field, Attr)> {
+    pub fn further_attrs(&self, shape: u32) -> impl Iterator<Item = (&Field, Attr)> {
         let further = self.further_slots(shape).map(|slot| &self.further[slot]);
         further.map(|further| (&self.fields.slab[further.field].0, further.attr))
     }

@@ -23,6 +23,7 @@ pub fn describe(loss: &Loss) -> Json {
 pub struct Bequest {
     /// The number of claims and the newest one's ticket, when last looked at.
     claims: (usize, u64),
+    changed_us: u64,
     due_us: Option<u64>,
 }
 
@@ -31,12 +32,13 @@ impl Bequest {
         self.due_us = Some(0);
     }
 
-    /// A keepsake, once the claims have changed and then been still. It is renewed, since it says how long they were watched.
+    /// A keepsake, when the claims have changed, but not at each step of a drag. It is renewed, since it says how long they were watched.
     pub fn news(&mut self, copy: &LocalCopy, now_us: u64) -> Option<Json> {
         let watch = copy.watch();
         let claims = (watch.claims(), watch.latest_claims().next().map_or(0, |(ticket, _)| ticket));
         if std::mem::replace(&mut self.claims, claims) != claims {
-            self.due_us = Some(now_us + STILL_US);
+            let was_still = now_us >= std::mem::replace(&mut self.changed_us, now_us) + STILL_US;
+            self.due_us = Some(if was_still { now_us } else { now_us + STILL_US });
         }
         self.due_us.take_if(|due_us| *due_us <= now_us)?;
         self.due_us = (claims.0 > 0).then_some(now_us + RENEW_US);

@@ -38,11 +38,13 @@ fn a_deletion_lists_the_ends_that_it_opens_until_they_are_mended() {
     for is_imported in [false, true] {
         let (mut desk, pipes) = run(is_imported);
         let [first, middle, last] = [0, 1, 2].map(|at| pipes[at].as_str());
+        // A valve that has slid up to an end does not close it.
+        let valve = desk.put("valve", [1900, 930]);
         delete(&mut desk, &["B"]);
         assert_eq!(desk.wrongs(), [open(last, "B")]);
         desk.run("undo");
         assert_eq!(desk.wrongs(), NOTHING);
-        delete(&mut desk, &[first, middle, last]);
+        delete(&mut desk, &[first, middle, last, &valve]);
         assert_eq!(desk.wrongs(), NOTHING);
         desk.run("undo");
 
@@ -94,8 +96,8 @@ fn what_is_put_on_a_pipe_that_a_colleague_deletes_is_listed() {
     assert_eq!(ana.wrongs(), [format!("{valve} is on no pipe, since {} is gone", pipes[0])]);
     ana.run("undo");
     assert_eq!(ana.wrongs(), NOTHING);
-    ana.drag(&["A"], [0.0, 200.0]);
-    assert_eq!(ana.wrongs(), [format!("{valve} is 200 mm off its pipe {}", pipes[0])]);
+    ana.drag(&["A"], [0.0, 20.0]);
+    assert_eq!(ana.wrongs(), [format!("{valve} is 20 mm off its pipe {}", pipes[0])]);
 }
 
 #[test]

@@ -14,6 +14,9 @@ pub(super) struct Key {
     ticket: Option<u64>,
 }
 
+/// How far from a write a share of the blame for it is looked for. This is on the path of merging.
+const MOST_STEPS: usize = 256;
+
 pub(super) type Found = BTreeMap<Key, Loss>;
 
 impl Layout {
@@ -52,17 +55,21 @@ impl Watch {
         self.late = late;
     }
 
-    /// A write's displacer if that is an own edit, or else the own constraint that has since joined the two.
+    /// A write's displacer if that is an own edit, or else a later own edit on the way to it: a constraint that joins the
+    /// two, or a write that leaves an equation no other term to move.
     fn own_part_in(&self, layout: &Layout, write: &Stake, displacer: Priority) -> Option<Priority> {
         let is_own = |it: &Priority| self.writers.contains(&it.writer());
         if is_own(&displacer) {
             return Some(displacer);
         }
         let attr =
-            layout.attr_of(write.shape, &write.field).filter(|_| displacer.time() <= self.defined_time)?;
+            layout.attr_of(write.shape, &write.field).filter(|_| displacer.time() <= self.latest_time)?;
         let attribute = Some(layout.attribute_view(attr)).filter(|it| it.written() == write.priority)?;
-        let mut path = attribute.derivation().map(|(constraint, _)| constraint.id());
-        path.find(|tie| is_own(tie) && tie.time() >= displacer.time())
+        let mut edits = attribute.derivation().take(MOST_STEPS).flat_map(|(constraint, _)| {
+            let sources = constraint.terms().take(constraint.adjustable()).filter(|term| term.is_source());
+            sources.map(|term| term.written()).chain([constraint.id()])
+        });
+        edits.find(|edit| is_own(edit) && edit.time() >= displacer.time())
     }
 
     /// Looks at every claim, and returns what has been lost since this was last called. Solve first.

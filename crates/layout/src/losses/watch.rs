@@ -61,9 +61,9 @@ impl<K: Copy + Eq + Hash, V> Latest<K, V> {
 pub struct Watch {
     pub(super) writers: Vec<Writer>,
     /// The time of the latest own edit.
-    latest_time: u64,
+    pub(super) latest_time: u64,
     /// The time of the latest own definition, or 0.
-    pub(super) defined_time: u64,
+    defined_time: u64,
     /// Colleagues' writes that own definitions made into followers, with the values that they had.
     tied: VecDeque<Stake>,
     pub(super) claims: BTreeMap<Priority, Claim>,

@@ -61,7 +61,7 @@ impl Layout {
 
     /// The parts of a shape whose mounts name something, each with the mount and that name.
     fn mounted(&self, shape: u32) -> impl Iterator<Item = (Part, Attr, String)> {
-        self.shapes.attrs(shape).filter_map(move |(field, attr)| {
+        self.shapes.further_attrs(shape).filter_map(move |(field, attr)| {
             let Field::Text(name) = field else { return None };
             let index = Field::MOUNTS.iter().position(|mount| *mount == &**name)?;
             let part = self.parts_of(shape).find(|part| part.index == index)?;
@@ -121,11 +121,14 @@ impl Layout {
 
     fn is_on(&self, part: Part, host: u32) -> bool {
         let judge = || {
-            let at = self.spot(part)?;
+            let at = self.spot(part).filter(|_| part.is_end() || self.shapes.kind(host) == PIPE_KIND)?;
             let nearest = self.nearest_on(host, at).filter(|_| host != part.shape)?;
             if !part.is_end() {
+                // It is on the pipe's centre line, or else is held across the pipe, or stands at an end of it.
                 let is_inside = distance(nearest, self.nearest_on(part.shape, nearest)?) <= ROUNDING;
-                return Some(is_inside && self.shapes.kind(host) == PIPE_KIND);
+                let is_placed =
+                    (0..2).all(|axis| self.holds_on(part, host, axis)) || self.line(host)?.nearest(at).1;
+                return Some(distance(at, nearest) <= ROUNDING || (is_inside && is_placed));
             }
             // An imported line may stop a little short of its shape, and is held there.
             let (gap, bore) = (distance(at, nearest), self.shapes.attr(part.shape, &Field::Bore)?);
@@ -141,7 +144,9 @@ impl Layout {
     pub(super) fn find_unmounted(&self, shape: u32, known: usize, found: &mut Vec<Problem>) {
         for (part, mount, name) in self.mounted(shape) {
             let host = self.shapes.named(&name);
-            if host.is_some_and(|host| self.is_on(part, host)) || self.tied_hosts(part).next().is_some() {
+            if host.is_some_and(|host| self.is_on(part, host))
+                || self.tied_hosts(part).any(|host| !part.is_end() || self.is_held_by(part, host))
+            {
                 continue;
             }
             let Some(at) = self.spot(part) else { continue };
@@ -168,10 +173,11 @@ impl Layout {
         }
     }
 
-    /// The parts with mounts that are tied to a shape and are on it.
+    /// The parts with mounts that are tied to a shape and are on it. Each follows the shape's position.
     fn guests(&self, host: u32) -> Vec<(Part, Attr)> {
         let solver = &self.solver;
-        let ties = self.shapes.attrs(host).flat_map(|(_, attr)| solver.constraints_at(attr));
+        let positions = self.shapes.attrs(host).take(if self.shapes.kind(host) == PIPE_KIND { 4 } else { 2 });
+        let ties = positions.flat_map(|(_, attr)| solver.constraints_at(attr));
         let followers = ties.map(|con| solver.owner(solver.term(con, 0))).filter(|&other| other != host);
         let mut guests: Vec<_> = followers.filter(|&other| self.mounted(other).next().is_some()).collect();
         guests.sort_unstable_by_key(|&guest| self.shapes.id(guest));
