@@ -168,7 +168,7 @@ impl Annals {
             put(&mut self.open, &part.len());
             self.open.extend(part);
         }
-        (self.next_number, self.upto_us) = (self.next_number + 1, upto_us);
+        (self.next_number, self.upto_us) = (self.next_number.saturating_add(1), upto_us);
     }
 
     /// Closes a volume if one is due, and drops the oldest, but for those that an edit at `needed_us` needs.
