@@ -23,7 +23,12 @@ noise. A 200-byte append and `fdatasync`, two runs of 1,500 a log, on ext4 on a 
 | mark (chosen) | 0.24 / 0.57, 0.21 / 0.52 | 0.36 / 0.76, 0.44 / 0.89 |
 | mark, in a file filled with zeros beforehand | 0.18 / 0.38, 0.15 / 0.28 | 0.28 / 0.66, 0.30 / 0.66 |
 
-Filling segments beforehand would save about 0.1 ms of a 10 ms target and write every byte twice. Not taken.
+Filling segments beforehand would save about 0.1 ms of a 10 ms target and write every byte twice. Not taken at first.
+
+That was a wrong guess for other disks. On the separate machines a round of the log's worker took 1.8 ms, and the worker was busy 97% of the time,
+so an edit waited for one and a half rounds. A 700-byte write and `fdatasync` there, twice on each of three machines: 0.70 to 1.06 ms appended, and
+0.27 to 0.42 ms over zeros. A commit that passes the end of the file now writes up to 64 KiB of zeros after itself. No format changed, since a tail of
+zeros was always a possible torn tail.
 
 ## What to keep of a damaged folder
 

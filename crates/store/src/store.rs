@@ -14,6 +14,12 @@ use crate::{Condition, Disk, DiskFile, Error, Handle, Identity, MAX_RECORD_BYTES
 /// The commit buffer shrinks back to this after a large commit.
 const KEPT_BUFFER_BYTES: usize = 256 << 10;
 
+/// A commit that passes the end of the file is followed by zeros: a share of the file's size, up to a limit. The next
+/// commits then change no size, and their fsyncs take under half as long. Opening drops the zeros as a torn tail.
+const BLANK_SHARE: u64 = 16;
+const MOST_BLANK_BYTES: u64 = 64 << 10;
+const BLOCK_BYTES: u64 = 4 << 10;
+
 /// An open data folder. One thread owns it and appends; others use a [`Handle`].
 pub struct Store {
     handle: Handle,
@@ -21,6 +27,7 @@ pub struct Store {
     file: Box<dyn DiskFile>,
     mark: Mark,
     synced: Position,
+    file_bytes: u64,
     commit: Vec<u8>,
 }
 
@@ -69,7 +76,7 @@ impl Store {
             blob_turn: Mutex::new(()),
             poison: OnceLock::new(),
         }));
-        Ok(Self { handle, damage, file, mark, synced, commit: Vec::new() })
+        Ok(Self { handle, damage, file, mark, synced, file_bytes: synced.offset, commit: Vec::new() })
     }
 
     /// How far the folder can be trusted.
@@ -130,7 +137,14 @@ impl Store {
                 return Ok(());
             }
             let name = segment_file(end.segment);
-            let written = self.file.write_at(self.synced.offset, &self.commit).during("write", &name);
+            let mut written = self.file.write_at(self.synced.offset, &self.commit);
+            let blank_bytes = (end.offset / BLANK_SHARE).min(MOST_BLANK_BYTES) / BLOCK_BYTES * BLOCK_BYTES;
+            if end.offset > self.file_bytes && blank_bytes > 0 {
+                written =
+                    written.and_then(|()| self.file.write_at(end.offset, &vec![0; blank_bytes as usize]));
+                self.file_bytes = end.offset + blank_bytes;
+            }
+            let written = written.during("write", &name);
             written.and_then(|()| self.file.sync().during("fsync", &name)).inspect_err(|_| {
                 // After a failed fsync the cache may go on showing bytes that never reach the disk, and the
                 // next opening would believe them.
@@ -150,6 +164,9 @@ impl Store {
         self.sync()?;
         let segment = self.synced.segment + 1;
         self.file = self.handle.writing(|disk| {
+            if self.file_bytes > self.synced.offset {
+                self.file.truncate(self.synced.offset).during("truncate", &segment_file(segment - 1))?;
+            }
             let file = segment::create(disk, segment)?;
             self.handle.update_manifest(|manifest| {
                 manifest.segment_sizes.push(self.synced.offset);
@@ -157,7 +174,7 @@ impl Store {
             Ok(file)
         })?;
         self.handle.sizes().segments.insert(segment, 0);
-        self.synced = Position::start_of(segment);
+        (self.synced, self.file_bytes) = (Position::start_of(segment), 0);
         Ok(segment)
     }
 }

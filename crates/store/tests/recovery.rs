@@ -237,3 +237,41 @@ fn damage_under_an_open_store_is_an_error() {
     }
     assert!(matches!(store.handle().read_blob("live"), Err(Error::Damaged { .. })));
 }
+
+#[test]
+fn the_zeros_after_a_long_log_are_neither_records_nor_a_cover_for_damage() {
+    let long_log = || {
+        let dir = tempfile::tempdir().unwrap();
+        let mut store = filled(dir.path());
+        for record in [vec![1; 200_000], vec![2; RECORD_BYTES], vec![3; RECORD_BYTES]] {
+            store.append(&record).unwrap();
+            store.sync().unwrap();
+        }
+        let end = store.end().offset;
+        assert!(fs::metadata(dir.path().join(LAST)).unwrap().len() > end);
+        (dir, store, end as usize)
+    };
+    let opened = |dir: &Path| {
+        let store = open(dir);
+        (store.condition(), records(&store).len())
+    };
+
+    let (dir, mut store, end) = long_log();
+    store.roll().unwrap();
+    drop(store);
+    assert_eq!(fs::metadata(dir.path().join(LAST)).unwrap().len(), end as u64);
+    assert_eq!(opened(dir.path()), (Condition::Intact, 15));
+    let (dir, store, _) = long_log();
+    drop(store);
+    assert_eq!(opened(lose_power(dir.path())), (Condition::Intact, 15));
+    for (back, has_mark, expected) in [
+        (1, false, (Condition::Intact, 14)),
+        (1, true, (Condition::Damaged, 0)),
+        (STRIDE + 1, false, (Condition::Damaged, 0)),
+    ] {
+        let (dir, store, end) = long_log();
+        drop(store);
+        edit(dir.path(), LAST, |bytes| bytes[end - back] = 0);
+        assert_eq!(opened(if has_mark { dir.path() } else { lose_power(dir.path()) }), expected);
+    }
+}
