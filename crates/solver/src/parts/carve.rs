@@ -1,7 +1,6 @@
 //! Carving a part that is too large into several.
 
 use super::{PART_EDGES, Parts};
-use crate::claim::Claim;
 use crate::graph::Graph;
 use crate::slab::NONE;
 use crate::tree::Tree;
@@ -43,21 +42,17 @@ impl Parts {
                 if parts.get(member.via as usize) != Some(&part) {
                     self.vertices[self.ends[end].piece].entered = end;
                     let end = &mut self.ends[end];
-                    (end.claim, end.is_fresh, end.is_stirred) =
-                        (end.claim.max(tree.claim_of(branch)), true, true);
+                    (end.claim, end.is_fresh) = (end.claim.max(tree.claim_of(branch)), true);
                 }
             }
         }
         self.tidy(graph, parts[0], root);
-        let mut piece = std::mem::take(&mut self.tree);
+        // Otherwise the first change far from the root would walk all the way there, long after this left the cache.
         for (branch, &part) in tree.branches.iter().zip(&parts) {
             if self.is_unsummed(part) {
-                self.hang(graph, part, tree.members[branch.above].node, &mut piece);
-                piece.weigh(graph, |_| Claim::NOTHING);
-                self.sum_up(graph, part, &piece);
+                self.claim_downwards(graph, part, tree.members[branch.above].node);
             }
         }
-        self.tree = piece;
     }
 
     /// Replaces a part, all of which is in `tree`. Returns each branch's new part.

@@ -11,6 +11,9 @@ use crate::graph::Graph;
 use crate::slab::NONE;
 use crate::tree::{Branch, Tree};
 
+/// In place of a junction's one listener.
+const SEVERAL: u32 = NONE - 1;
+
 /// A constraint on a path, with its two nodes and terms on it.
 #[derive(Clone, Copy)]
 pub(crate) struct Link {
@@ -66,20 +69,32 @@ impl Parts {
 
     #[inline]
     fn stir_junction(&mut self, junction: u32, from: u32) {
-        for index in 0..self.vertices[junction].ends.len() {
-            let end = self.vertices[junction].ends[index];
-            if end == from {
-                continue;
+        let listeners = self.vertices[junction].listeners;
+        if listeners == SEVERAL {
+            for index in 0..self.vertices[junction].ends.len() {
+                let end = self.vertices[junction].ends[index];
+                if end != from {
+                    self.stir_end(end);
+                }
             }
-            self.ends[end].is_stirred = true;
-            let piece = &mut self.vertices[self.ends[end].piece];
-            piece.entered = end;
-            if !piece.bypassed.contains(&end) {
-                piece.bypassed = [NONE; 2];
-            }
-            for &other in piece.ends.iter().filter(|&&other| other != end && self.ends[other].is_fresh) {
-                self.stack.push(other);
-            }
+            self.vertices[junction].listeners = from;
+        } else if listeners != NONE && listeners != from {
+            self.stir_end(listeners);
+            self.vertices[junction].listeners = NONE;
+        }
+    }
+
+    /// Tells a part that what it is offered at an end may have changed.
+    #[inline]
+    fn stir_end(&mut self, end: u32) {
+        self.ends[end].is_stirred = true;
+        let piece = &mut self.vertices[self.ends[end].piece];
+        piece.entered = end;
+        if !piece.bypassed.contains(&end) {
+            piece.bypassed = [NONE; 2];
+        }
+        for &other in piece.ends.iter().filter(|&&other| other != end && self.ends[other].is_fresh) {
+            self.stack.push(other);
         }
     }
 
@@ -106,9 +121,14 @@ impl Parts {
     /// Puts on the stack the stale claims that a part's offers are made of, but for the offer at one end.
     #[inline]
     fn list_stale(&mut self, piece: u32, except: u32) {
-        for &end in self.vertices[piece].ends.iter().filter(|&&end| end != except) {
-            for &other in &self.vertices[self.ends[end].junction].ends {
-                if other != end && !self.ends[other].is_fresh {
+        for index in 0..self.vertices[piece].ends.len() {
+            let end = self.vertices[piece].ends[index];
+            if end != except {
+                let junction = &mut self.vertices[self.ends[end].junction];
+                junction.listeners = if [NONE, end].contains(&junction.listeners) { end } else { SEVERAL };
+                for &other in
+                    junction.ends.iter().filter(|&&other| other != end && !self.ends[other].is_fresh)
+                {
                     self.stack.push(other);
                 }
             }
@@ -192,7 +212,28 @@ impl Parts {
         (claim, if is_decided { from } else { NONE })
     }
 
-    /// The same by a walk, which leaves a bypass from the likeliest other end, if there is one.
+    /// Sums up a new part that holds `node`, and works out its stale claims. All that it is offered must be fresh.
+    pub(super) fn claim_downwards(&mut self, graph: &Graph, part: u32, node: u32) {
+        let piece = self.vertex(part).expect("it is part of a larger group");
+        for index in 0..self.vertices[piece].ends.len() {
+            let end = self.vertices[piece].ends[index];
+            (self.vertices[self.ends[end].junction].listeners, self.ends[end].is_stirred) = (SEVERAL, false);
+            if !self.ends[end].is_fresh {
+                self.refresh(graph, end);
+            }
+        }
+        if self.is_unsummed(part) {
+            let mut tree = std::mem::take(&mut self.tree);
+            self.hang(graph, part, node, &mut tree);
+            tree.weigh(graph, |_| Claim::NOTHING);
+            self.sum_up(graph, part, &tree);
+            self.tree = tree;
+        } else if self.vertices[piece].is_rigid() {
+            (self.vertices[piece].bypassed, self.vertices[piece].bypass) = ([NONE; 2], None);
+        }
+    }
+
+    /// As `pass`, by a walk, which leaves a bypass from the likeliest other end, if there is one.
     #[inline(never)]
     fn walk_to(&mut self, graph: &Graph, to: u32) -> (Claim, u32) {
         let (handle, mut tree) = (self.ends[to].piece, std::mem::take(&mut self.tree));

@@ -58,6 +58,8 @@ struct Vertex {
     /// The end at which a change last came in.
     entered: u32,
     bypass: Option<Box<Bypass>>,
+    /// The end of a junction whose part has asked for its offer since it was last told of a change, if only one has.
+    listeners: u32,
     /// A junction's wish, or the strongest wish or definition in a rigid part. Otherwise `LOCKED`.
     top: Claim,
     /// The end from which it is locked as a whole, or `NONE`.
@@ -213,6 +215,7 @@ impl Parts {
             bypassed: [NONE; 2],
             entered: NONE,
             bypass: None,
+            listeners: NONE,
             top: wish.unwrap_or(Claim::LOCKED),
             locked_from: NONE,
             is_summed: false,
@@ -238,7 +241,7 @@ impl Parts {
             claim: Claim::NOTHING,
             is_fresh: false,
             decided_by: NONE,
-            is_stirred: false,
+            is_stirred: true,
             takes: false,
         });
         [piece, junction].into_iter().for_each(|vertex| self.vertices[vertex].ends.push(end));
@@ -248,6 +251,10 @@ impl Parts {
     fn remove_end(&mut self, end: u32) {
         for vertex in [self.ends[end].piece, self.ends[end].junction] {
             self.unlist(vertex, end);
+        }
+        let junction = &mut self.vertices[self.ends[end].junction];
+        if junction.listeners == end {
+            junction.listeners = NONE;
         }
         self.ends.remove(end);
     }
