@@ -88,3 +88,4 @@ The tab's memory and its time to open are now set by the core: about 250 MB of l
 from the editor's side. Interning priorities, the first cut that we costed, would by our estimate save about 13 MB of the 130 that are needed.
 
 [Bringing a tab within its memory and its frame](a-tab-within-its-budget.md) takes up these misses.
+[A screen that is never stale](a-screen-that-is-never-stale.md) replaces the swept index.

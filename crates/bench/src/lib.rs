@@ -2,10 +2,13 @@
 
 pub mod sites;
 
+use std::time::Duration;
+
 use anyhow::Result;
 use loft_formats::read_layout;
 use loft_layout::{Layout, Request, Ruling, Writer};
 use loft_workload::hard::Knot;
+use rustix::time::{ClockId, clock_gettime};
 
 /// What the writer of an import is drawn from.
 pub const IMPORTER: u64 = u64::MAX;
@@ -23,4 +26,9 @@ pub fn open(knot: &Knot) -> Result<Layout> {
     layout.author(Writer::from_random(IMPORTER), 1, &Request::Batch(read_layout(file.as_bytes())?.edits))?;
     accept(&mut layout);
     Ok(Layout::load(&layout.snapshot())?)
+}
+
+/// The time that this thread has run for, which other work on the machine disturbs less than it does the clock.
+pub fn cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("it is not negative")
 }

@@ -55,6 +55,7 @@ impl From<Point> for [f64; 2] {
 }
 
 impl Point {
+    #[inline]
     pub fn from_fn(coordinate: impl FnMut(Axis) -> i64) -> Self {
         Self(AXES.map(coordinate))
     }
@@ -79,6 +80,7 @@ impl Point {
 impl Index<Axis> for Point {
     type Output = i64;
 
+    #[inline]
     fn index(&self, axis: Axis) -> &i64 {
         &self.0[axis as usize]
     }
@@ -93,6 +95,7 @@ impl IndexMut<Axis> for Point {
 impl Add for Point {
     type Output = Self;
 
+    #[inline]
     fn add(self, other: Self) -> Self {
         Self::from_fn(|axis| self[axis] + other[axis])
     }
@@ -101,6 +104,7 @@ impl Add for Point {
 impl Sub for Point {
     type Output = Self;
 
+    #[inline]
     fn sub(self, other: Self) -> Self {
         Self::from_fn(|axis| self[axis] - other[axis])
     }
@@ -114,6 +118,7 @@ pub struct Rect {
 }
 
 impl Rect {
+    #[inline]
     pub fn between(a: Point, b: Point) -> Self {
         Self {
             min: Point::from_fn(|axis| a[axis].min(b[axis])),
@@ -125,6 +130,7 @@ impl Rect {
         Self { min: point, max: point }.grown(margin)
     }
 
+    #[inline]
     pub fn grown(self, margin: i64) -> Self {
         Self { min: self.min - Point([margin; 2]), max: self.max + Point([margin; 2]) }
     }
@@ -133,10 +139,15 @@ impl Rect {
         Self { min: self.min + by, max: self.max + by }
     }
 
+    #[inline]
     pub fn union(self, other: Self) -> Self {
-        Self { min: Self::between(self.min, other.min).min, max: Self::between(self.max, other.max).max }
+        Self {
+            min: Point::from_fn(|axis| self.min[axis].min(other.min[axis])),
+            max: Point::from_fn(|axis| self.max[axis].max(other.max[axis])),
+        }
     }
 
+    #[inline]
     pub fn size(self) -> Point {
         self.max - self.min
     }
@@ -154,6 +165,7 @@ impl Rect {
         Point::from_fn(|axis| self.at(axis, Side::Middle))
     }
 
+    #[inline]
     pub fn meets(self, other: Self) -> bool {
         AXES.iter().all(|&axis| self.min[axis] <= other.max[axis] && other.min[axis] <= self.max[axis])
     }
@@ -163,6 +175,7 @@ impl Rect {
         AXES.iter().all(|&axis| self.min[axis] < other.max[axis] && other.min[axis] < self.max[axis])
     }
 
+    #[inline]
     pub fn contains(self, other: Self) -> bool {
         self.union(other) == self
     }

@@ -98,7 +98,6 @@ impl Editor {
     /// Says that the layout has been replaced, so that no slot means what it did.
     pub fn layout_reloaded(&mut self, layout: &loft_layout::Layout) {
         self.focus = explain::Focus::default();
-        self.scene.forget_backdrop();
         self.scene.follow(layout);
         self.survey.reload();
         self.selection.revalidate(layout);

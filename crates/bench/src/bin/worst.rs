@@ -9,11 +9,10 @@ use std::time::Duration;
 use anyhow::{Result, anyhow, ensure};
 use clap::Parser;
 use loft_bench::sites::{self, Played};
-use loft_bench::{IMPORTER, accept};
+use loft_bench::{IMPORTER, accept, cpu_time};
 use loft_formats::read_layout;
 use loft_layout::{Layout, Request, Writer};
 use loft_workload::hard::{Crew, Form, Knot, Links, Traffic};
-use rustix::time::{ClockId, clock_gettime};
 
 #[derive(Parser)]
 #[command(about)]
@@ -51,11 +50,6 @@ impl Cost {
     fn total(&self) -> Duration {
         self.receiving.iter().sum()
     }
-}
-
-/// The time that this thread has run for, which other work on the machine disturbs less than it does the clock.
-fn cpu_time() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("it is not negative")
 }
 
 fn open(knot: &Knot) -> Result<Layout> {

@@ -19,8 +19,6 @@ pub struct Focus {
     /// As a bit for each slot, the shapes that a drag or a constraint moves, or would move, and how many they are.
     follows: Vec<u64>,
     moving: usize,
-    /// Counts changes to those.
-    pub shown: u64,
     /// The constraints that the pointer is on in a panel.
     pub pointed: Vec<String>,
     /// The selection's constraints, as last worked out.
@@ -31,7 +29,6 @@ pub struct Focus {
 
 impl Focus {
     pub fn show_moving(&mut self, slots: &[u32]) {
-        self.shown += u64::from(self.moving + slots.len() > 0);
         self.follows = vec![0; slots.iter().max().map_or(0, |&last| last as usize / 64 + 1)];
         slots.iter().for_each(|&slot| self.follows[slot as usize / 64] |= 1 << (slot % 64));
         self.moving = slots.len();

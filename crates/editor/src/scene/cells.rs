@@ -78,7 +78,10 @@ impl Cells {
 
     #[inline]
     pub fn all(&self, positions: &Positions) -> impl Iterator<Item = (usize, Cell)> {
-        places(self.occupied).map(|place| (place, self.get(place, positions)))
+        places(self.occupied).map(
+            #[inline(always)]
+            |place| (place, self.get(place, positions)),
+        )
     }
 
     #[inline]

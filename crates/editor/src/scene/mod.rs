@@ -58,9 +58,4 @@ impl Scene {
         Some(self.chunks.iter().fold(measured.fold(NOWHERE, Rect::union), include))
             .filter(|&all| all != NOWHERE)
     }
-
-    /// Has the backdrop painted from nothing when it is next needed.
-    pub fn forget_backdrop(&mut self) {
-        self.backdrop.forget();
-    }
 }

@@ -16,6 +16,8 @@ const SMALLEST_FONT_PX: f64 = 5.0;
 const LARGEST_FONT_PX: f64 = 2000.0;
 /// The index is searched this far outside the view, for labels that overhang.
 const MARGIN_PX: f64 = 80.0;
+/// No outline or halo reaches further than this from its shape.
+const HALO_PX: f64 = 12.0;
 
 /// What to draw, in pixels from the view's corner.
 #[derive(Default, PartialEq)]
@@ -73,7 +75,7 @@ impl Editor {
         self.survey.attend(in_view.chain(self.selection.slots().take(MOST_MARKED)));
 
         let mut picture = Picture { crowded: self.scene.crowded, ..Picture::default() };
-        let mut lines = Vec::new();
+        let (mut lines, seen) = (Vec::new(), camera.view().grown(camera.length(HALO_PX)));
         picture.shapes.reserve(shown.len() * 8);
         for (slot, figure) in shown {
             let marks = [
@@ -88,7 +90,9 @@ impl Editor {
             let print = print(slot, figure);
             let detail =
                 if figure.symbol.is_line() { camera.pixels(figure.bore) } else { print.pose().code() };
-            picture.shapes.extend([symbol, colour, marks, x1, y1, x2, y2, detail]);
+            if figure.bounds().grown(figure.bore / 2).meets(seen) {
+                picture.shapes.extend([symbol, colour, marks, x1, y1, x2, y2, detail]);
+            }
             let label = print.folded_label().into_iter();
             lines.extend(label.filter(|line| line.font * camera.scale >= SMALLEST_FONT_PX));
         }

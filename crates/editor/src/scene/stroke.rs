@@ -76,7 +76,11 @@ impl Grid {
         }
     }
 
-    /// The places of the shapes that may leave a stroke, however their tracks move.
+    pub fn has_scale_of(&self, other: &Self) -> bool {
+        (self.scale, self.shortest, self.large) == (other.scale, other.shortest, other.large)
+    }
+
+    /// The places of the shapes that may leave a stroke, however their tracks move and the camera pans.
     pub fn showing(&self, cells: &Cells, positions: &Positions) -> u64 {
         let shows = |cell: &Cell| {
             let [width, height] = cell.bounds.size().0;

@@ -14,8 +14,8 @@ pub const PAPER: u32 = 0xffff_ffff;
 const SIDE: i64 = 4000;
 const UNITS: usize = 900;
 
-/// What a page would show: it keeps the raster, and puts each patch on it.
-#[derive(Default, PartialEq)]
+/// What a page would show: it keeps the raster, puts each patch on it, and shows it if the view is crowded.
+#[derive(Default)]
 pub struct Screen {
     pub picture: Picture,
     pub pixels: Vec<u32>,
@@ -33,7 +33,7 @@ impl Screen {
         editor.look(camera);
         self.picture = editor.picture(layout);
         let (width, mut taken) = (camera.width as usize, 0);
-        self.pixels.resize(if self.picture.crowded { width * camera.height as usize } else { 0 }, 0);
+        self.pixels.resize(width * camera.height as usize, 0);
         if self.picture.crowded {
             editor.paint_backdrop();
             while let Some(patch) = editor.take_patch(Surface::Backdrop) {
@@ -178,7 +178,8 @@ fn every_frame_equals_one_drawn_from_nothing() {
                     ana.host.layout = Layout::load(&ana.host.layout.snapshot()).unwrap();
                     ana.editor.layout_reloaded(&ana.host.layout);
                 }
-                4..8 => view = camera(&mut random),
+                4..6 => view = camera(&mut random),
+                6..8 => view.x += random.random_range(-300.0..300.0),
                 8..14 => change(&mut random, &mut ana, &busy),
                 _ => ana.exchange(&mut ben),
             }
@@ -188,7 +189,8 @@ fn every_frame_equals_one_drawn_from_nothing() {
             let (fresh, extent) = from_nothing(&ana.host.layout, view, screen.picture.crowded);
             let taken = screen.draw(&mut ana.editor, &ana.host.layout, view);
             assert!(screen.picture == fresh.picture, "the symbols differ in frame {frame} of seed {seed}");
-            assert!(screen.pixels == fresh.pixels, "the pixels differ in frame {frame} of seed {seed}");
+            let shown = [&screen, &fresh].map(|it| it.picture.crowded.then_some(&it.pixels));
+            assert!(shown[0] == shown[1], "the pixels differ in frame {frame} of seed {seed}");
             assert_eq!(ana.run("extent"), extent, "frame {frame} of seed {seed}");
             repaired += usize::from((1..screen.pixels.len()).contains(&taken));
             symbols += usize::from(!screen.picture.crowded && !screen.picture.shapes.is_empty());
