@@ -89,3 +89,5 @@ The threshold hardly matters, and is 128. That setting's own pass ran half as sl
   would help no other kind.
 - A fight along a long chain cannot reach 0.15 ms while each link's direction is stored. It would take a direction for each stretch of 64 links, which every reader of the plan would consult.
 - A ripple that opening cannot foresee still pays for its first frame, or its first three if links must be loosened: one from an attribute that is only read, or through links made since.
+- Scattered writes over layers of mixed links loosen them a few bodies at a time, and each round dissolves pages. Over two seconds the median frame was 1.4 ms, against 2.5
+  before, but the p99 was 56 ms against 12, at four times the load. Loosening a whole group at once is the next thing to try.
