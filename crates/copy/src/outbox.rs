@@ -11,7 +11,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use loft_layout::{Edit, Writer};
-use loft_wire::{MAX_LIST_ITEMS, Vector, WINDOW_BYTES};
+use loft_wire::{Last, MAX_LIST_ITEMS, Vector, WINDOW_BYTES};
 
 use crate::{Record, Store};
 
@@ -47,8 +47,8 @@ impl Unsaved {
         matches!(self.fate, Fate::Open | Fate::Displaced)
     }
 
-    pub(crate) fn time_us(&self) -> u64 {
-        Edit::heading(&self.bytes).map_or(0, |(.., time_us)| time_us)
+    pub(crate) fn as_last(&self) -> Last {
+        Last::of(self.seq, Edit::heading(&self.bytes).map_or(0, |(.., time_us)| time_us), &self.bytes)
     }
 
     pub(crate) fn decode(&self) -> Edit {
@@ -142,6 +142,10 @@ impl Outbox {
     pub(crate) fn last_made(&self, writer: Writer) -> Option<u64> {
         let mut made = self.queue.range(self.index_after(self.restored_ticket)..);
         made.rfind(|edit| edit.writer == writer).map(|edit| edit.seq)
+    }
+
+    pub(crate) fn is_restored(&self, edit: &Unsaved) -> bool {
+        edit.ticket <= self.restored_ticket
     }
 
     pub(crate) fn was_exposed(&self, edit: &Unsaved) -> bool {

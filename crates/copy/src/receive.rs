@@ -101,7 +101,7 @@ impl LocalCopy {
             (ToCopy::Mark { .. }, Some(_)) => {}
             (ToCopy::Reached { writer, last }, Some(_)) => {
                 let named = self.connection().writers.iter_mut().filter(|(own, _)| own.get() == writer);
-                named.for_each(|(_, known)| _ = known.advance(last.seq, last.time_us));
+                named.for_each(|(_, known)| _ = known.advance(last));
             }
             (message, Some(reload)) => reload.deferred.push(message),
             (message, None) => self.act(now_us, message)?,

@@ -1,5 +1,5 @@
 //! Taking own edits as saved. A clone of this copy uses the same writer and numbers, so it takes the edit's bytes in
-//! the feed, their print in an acknowledgement, or its time as the writer's last. Where a server has an edit's number
+//! the feed, or their print in an acknowledgement or as the writer's last. Where a server has an edit's number
 //! and there is none of these, the copy reloads and [examines](crate::twins) the layout.
 
 use std::collections::BTreeSet;
@@ -47,7 +47,8 @@ impl LocalCopy {
     pub(crate) fn reach(&mut self, now_us: u64, writer: Writer, last: Last) -> Result<(), Failure> {
         let covered: Vec<_> = self.outbox.open_up_to(writer, last.seq).collect();
         let Some(own) = covered.last() else { return Ok(()) };
-        if last != (Last { seq: own.seq, time_us: own.time_us() })
+        if last.seq != own.seq
+            || last.clashes_with(own.as_last())
             || !self.outbox.was_exposed(own)
             || covered.iter().any(|it| it.fate != Fate::Open)
         {

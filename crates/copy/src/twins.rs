@@ -5,12 +5,13 @@
 //!
 //! | evidence | they are |
 //! |---|---|
-//! | a sign of a twin: an edit that the layout lacks or the feed has displaced, or a last edit that does not fit or never left | made again under a new writer, but for those that the layout shows and that name nothing of the others |
+//! | a sign of a twin: an edit that the layout lacks or the feed has displaced, or a last edit that does not fit or never left | made again under a new writer, from after the last that the layout shows |
 //! | none, and the layout shows the edit or a later one, or would not change by it | saved |
 //! | none, and what it makes is gone | unconfirmed, with those after it |
 //!
-//! Servers keep both sides of a fork. So an edit that may have reached one is made again only if it is still lacking
-//! after a sync. Nothing is sent meanwhile.
+//! No node saves an edit without those that its copy made before it, and servers keep both sides of a fork. Even an edit
+//! that never left may have been sent by a twin. So one is made again only if it is still lacking after a sync.
+//! Nothing is sent meanwhile.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -46,26 +47,26 @@ impl LocalCopy {
     pub(crate) fn examine_unsaved(&mut self, now_us: u64) -> (Vec<Edit>, Result<(), Failure>) {
         let mut forked = BTreeSet::new();
         for (writer, mut last) in self.connection().writers.clone() {
-            last.advance(self.layout.last_seq(writer), self.layout.last_time(writer));
+            let (seq, time_us) = (self.layout.last_seq(writer), self.layout.last_time(writer));
+            last.advance(Last { seq, time_us, print: 0 });
             let Findings { has_twin, fates } = self.findings(writer, last);
             fates.into_iter().for_each(|(ticket, fate)| self.outbox.set_fate(ticket, fate));
             forked.extend(has_twin.then_some(writer));
             self.give_up_past_a_gap(writer, last.seq);
         }
         self.report_finished(now_us);
-        let mut lost = self.outbox.edits().iter().filter(|it| it.is_open() && forked.contains(&it.writer));
-        let is_exposed = lost.next().map(|first| self.outbox.was_exposed(first));
+        let has_lost = self.outbox.edits().iter().any(|it| it.is_open() && forked.contains(&it.writer));
         if forked.contains(&self.writer) {
             self.become_new_writer(now_us);
         }
-        match (is_exposed, std::mem::replace(&mut self.parting, Parting::No)) {
-            (None, _) => (Vec::new(), Ok(())),
-            (Some(true), was @ (Parting::No | Parting::Waiting)) => {
+        match (has_lost, std::mem::replace(&mut self.parting, Parting::No)) {
+            (false, _) => (Vec::new(), Ok(())),
+            (true, was @ (Parting::No | Parting::Waiting)) => {
                 self.parting = Parting::Waiting;
                 let failure = Failure::own("the copy is parting from its clone");
                 (Vec::new(), if was == Parting::No { Err(failure) } else { Ok(()) })
             }
-            (Some(_), _) => {
+            (true, Parting::Settled) => {
                 // A clone of the journal makes the same edits again, and only a new snapshot shows whether it has.
                 self.wants_snapshot = true;
                 (self.remake(now_us, &forked), Err(Failure::own("the copy has parted from its clone")))
@@ -76,32 +77,23 @@ impl LocalCopy {
     fn findings(&self, writer: Writer, last: Last) -> Findings {
         let covered: Vec<&Unsaved> = self.outbox.open_up_to(writer, last.seq).collect();
         let Some(newest) = covered.last() else { return Findings::default() };
-        let (mut traces, mut unshown) = (Vec::new(), BTreeSet::new());
-        for edit in covered.iter().map(|edit| edit.decode()) {
-            let trace = self.layout.trace(&edit);
-            let is_stray = !unshown.is_empty() && edit.names_any(|named| unshown.contains(&named));
-            unshown.extend(
-                (is_stray || !matches!(trace, Trace::Found | Trace::Outranked)).then(|| edit.priority()),
-            );
-            traces.push((trace, is_stray));
-        }
-        let has_twin = newest.seq.cmp(&last.seq) != newest.time_us().cmp(&last.time_us)
+        let traces: Vec<Trace> = covered.iter().map(|edit| self.layout.trace(&edit.decode())).collect();
+        let has_twin = newest.as_last().clashes_with(last)
             || self.outbox.last_made(writer).is_some_and(|seq| seq < last.seq)
             // With a journal, another run may have delivered what this one never sent.
             || !self.config.journal && !self.outbox.was_exposed(newest)
             || covered.iter().any(|edit| edit.fate == Fate::Displaced)
-            || traces.iter().any(|&(trace, _)| trace >= Trace::Lacking);
-        let found = traces.iter().rposition(|&(trace, _)| trace == Trace::Found).map_or(0, |index| index + 1);
-        // Twins whose clocks are behind the layout's time count on from it alike, so a last edit may fit by chance.
+            || traces.iter().any(|&trace| trace >= Trace::Lacking);
+        let found = traces.iter().rposition(|&trace| trace == Trace::Found).map_or(0, |index| index + 1);
         let is_last = newest.seq == last.seq && self.outbox.was_exposed(newest);
         let confirmed = if is_last && !has_twin { covered.len() } else { found };
-        let gone = traces[confirmed..].iter().position(|&(trace, _)| trace == Trace::Gone);
-        let fate = |index: usize| match traces[index] {
-            (Trace::Found | Trace::Outranked, false) if index < confirmed => Fate::Saved,
-            _ if has_twin => Fate::Displaced,
-            _ if gone.is_some_and(|gone| index >= confirmed + gone) => Fate::Unconfirmed,
-            _ => Fate::Saved,
-        };
+        // A journal has saved edits too. After a fork, only a mended layout shows that one would change nothing.
+        let may_be_old =
+            |edit| !has_twin || self.parting == Parting::Settled && self.outbox.is_restored(edit);
+        let is_moot = |&index: &usize| traces[index] == Trace::Outranked && may_be_old(covered[index]);
+        let saved = confirmed + (confirmed..covered.len()).take_while(is_moot).count();
+        let rest = if has_twin { Fate::Displaced } else { Fate::Unconfirmed };
+        let fate = |index: usize| if index < saved { Fate::Saved } else { rest };
         Findings {
             has_twin,
             fates: (0..covered.len()).map(|index| (covered[index].ticket, fate(index))).collect(),

@@ -197,7 +197,7 @@ impl Rows {
                 }
                 Op::Uncheck { check } => self.push(Key::Structure(check.resolve(here)), at, &Fact::Unchecked),
                 Op::Delete { shape } => self.push(Key::Structure(shape.resolve(here)), at, &Fact::Deleted),
-                Op::Template(_) | Op::Heard { .. } | Op::Saw { .. } => {}
+                Op::Template(_) | Op::Heard { .. } | Op::Saw { .. } | Op::Start { .. } => {}
             }
         }
         for (shape, (at, values)) in writes {

@@ -135,6 +135,7 @@ impl Layout {
             }
             Op::Uncheck { check } => self.checks.remove_with(check.resolve(edit)),
             Op::Saw { .. } => {}
+            Op::Start { .. } => context.removal = context.removal.max(priority),
         }
     }
 

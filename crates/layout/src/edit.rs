@@ -100,6 +100,9 @@ pub enum Op {
     /// That edit is `age_us` older, and
     /// its writer's number ends in the byte `tag`. These come last.
     Saw { age_us: u64, tag: u8 },
+    /// As the first op, numbers the ops from `at` and not from 0. That keeps their priorities, and so the identities
+    /// of what they make, clear of those in another edit with the same writer and time.
+    Start { at: u32 },
 }
 
 impl Op {
@@ -114,7 +117,7 @@ impl Op {
                     && values.len() == Field::standard(kind).len()
                     && values.iter().all(fits)
             }
-            Self::Template(_) | Self::Saw { .. } => true,
+            Self::Template(_) | Self::Saw { .. } | Self::Start { .. } => true,
             Self::Define { name, shapes, gap, .. } | Self::Check { name, shapes, gap, .. } => {
                 is_name(name) && shapes.iter().all(past) && loft_solver::in_range(*gap)
             }
@@ -140,6 +143,11 @@ pub struct Edit {
     pub time: u64,
     /// What it does, in order.
     pub ops: Vec<Op>,
+}
+
+/// The number of the first of an edit's ops.
+pub(crate) fn start_of(ops: &[Op]) -> usize {
+    if let Some(&Op::Start { at }) = ops.first() { at as usize } else { 0 }
 }
 
 /// The priority of op number `index` in an edit.
@@ -169,7 +177,7 @@ impl Edit {
 
     /// Each op with its priority, which is also the identity of whatever it makes.
     pub fn parts(&self) -> impl Iterator<Item = (Priority, &Op)> {
-        self.ops.iter().enumerate().map(|(index, op)| (op_priority(self.priority(), index), op))
+        (start_of(&self.ops)..).zip(&self.ops).map(|(index, op)| (op_priority(self.priority(), index), op))
     }
 
     /// The constraints that it defines.
@@ -196,7 +204,11 @@ impl Edit {
                     note(constraint);
                     keep.iter().for_each(|keep| note(&keep.shape));
                 }
-                Op::Create { .. } | Op::Template(_) | Op::Heard { .. } | Op::Saw { .. } => {}
+                Op::Create { .. }
+                | Op::Template(_)
+                | Op::Heard { .. }
+                | Op::Saw { .. }
+                | Op::Start { .. } => {}
             }
         }
         latest.into_iter().collect()
@@ -234,7 +246,10 @@ impl Edit {
         require(self.writer == Writer::from_random(self.writer.0), "the edit's writer is out of range")?;
         require((1..1 << 62).contains(&self.seq), "the edit's number is out of range")?;
         require((1..=LATEST_TIME).contains(&self.time), "the edit's time is out of range")?;
-        require(self.ops.len() <= MAX_OPS, "the edit has too many parts")?;
+        require(
+            start_of(&self.ops).saturating_add(self.ops.len()) <= MAX_OPS,
+            "the edit has too many parts",
+        )?;
         require(
             self.ops.iter().all(|op| op.is_valid(self.time)),
             "the edit is past a limit or names the future",

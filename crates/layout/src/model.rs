@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use loft_solver::{Rank, Texts, reference};
 
-use crate::equation::{Form, compile};
+use crate::equation::{Form, Rule, compile};
 use crate::{Belated, Edit, Field, Id, Layout, Op, Priority, Ruling, Value};
 
 /// More keeps than one edit of a test makes.
@@ -164,7 +164,7 @@ impl Model {
     /// `placed` orders the keeps of a belated edit.
     fn apply(&mut self, edit: &Edit, rejected: &BTreeSet<Id>, placed: Option<Priority>) {
         let (base, is_belated) = (edit.priority(), placed.is_some());
-        let start = placed.unwrap_or(base);
+        let start = placed.unwrap_or(edit.span().start);
         let (mut forms, mut lifts) = (Vec::new(), (1..).map(|count| start.with_part(start.part() + count)));
         for (priority, op) in edit.parts() {
             match op {
@@ -201,9 +201,14 @@ impl Model {
                         is_belated,
                     );
                 }
-                Op::Check { shapes, .. } => {
+                Op::Check { rule, shapes, .. } => {
                     let shapes: Vec<Id> = shapes.iter().map(|shape| shape.resolve(base)).collect();
-                    if shapes.iter().all(|shape| self.shapes.contains(shape)) {
+                    // After a modified client's fork, a shape may be of another kind than its author saw.
+                    let may_have = |(slot, field): &(usize, Field)| {
+                        field.can_be_added() || self.writes.contains_key(&(shapes[*slot], field.clone()))
+                    };
+                    let fits = Rule::compile(rule).is_ok_and(|rule| rule.terms.iter().all(may_have));
+                    if fits && shapes.iter().all(|shape| self.shapes.contains(shape)) {
                         self.checks.insert(priority, shapes);
                     }
                 }
@@ -220,7 +225,11 @@ impl Model {
                     self.checks.retain(|_, shapes| !shapes.contains(&shape));
                     self.writes.retain(|place, _| place.0 != shape);
                 }
-                Op::Write { .. } | Op::Define { .. } | Op::Heard { .. } | Op::Saw { .. } => {}
+                Op::Write { .. }
+                | Op::Define { .. }
+                | Op::Heard { .. }
+                | Op::Saw { .. }
+                | Op::Start { .. } => {}
             }
         }
     }
@@ -233,7 +242,8 @@ pub fn replay(edits: &[Edit], rulings: &[Ruling]) -> Picture {
 
 /// The same, for the edits since a layout that was taken as settled.
 ///
-/// Those that a ruling calls belated come where it says, and under the last resort.
+/// Those that a ruling calls belated come where it says, and under the last resort. Twins' edits of one priority come
+/// in the order given. One with no start of its own is set aside, unless it is the first, or the first to make something.
 pub fn replay_from(start: &Layout, edits: &[Edit], rulings: &[Ruling]) -> Picture {
     let rejected =
         rulings.iter().flat_map(|ruling| &ruling.verdicts.rejected).map(|rejection| rejection.id).collect();
@@ -243,11 +253,23 @@ pub fn replay_from(start: &Layout, edits: &[Edit], rulings: &[Ruling]) -> Pictur
         let belated = rulings.iter().flat_map(|ruling| &ruling.belated).find(is_among);
         (belated.map_or((edit.time, None), |it| (it.at_us, Some(it.cut_us))), edit.priority())
     };
-    let in_order: BTreeMap<_, &Edit> = edits.iter().map(|edit| (turn(edit), edit)).collect();
+    let mut turns: BTreeMap<_, Vec<&Edit>> = BTreeMap::new();
+    for edit in edits {
+        let tied = turns.entry(turn(edit)).or_default();
+        tied.extend((!tied.contains(&edit)).then_some(edit));
+    }
+    let in_order = turns.iter().flat_map(|(&turn, tied)| {
+        tied.iter().enumerate().map(move |(place, &edit)| {
+            let is_first_maker =
+                edit.makes_something() && !tied[..place].iter().any(|it| it.makes_something());
+            let stays = place == 0 || is_first_maker || edit.span().start > edit.priority();
+            (turn, if stays { edit.clone() } else { edit.clone().set_aside() })
+        })
+    });
     let mut model = Model::of(start);
     for (index, (((at_us, cut_us), _), edit)) in (0..).zip(in_order) {
         let placed = cut_us.map(|_| Priority::new(at_us, Priority::MAX_WRITER, index * PARTS_PER_EDIT));
-        model.apply(edit, &rejected, placed);
+        model.apply(&edit, &rejected, placed);
     }
     let Solved { values, outputs, .. } = model.solve();
     Picture {

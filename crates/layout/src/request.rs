@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::Value;
 
 /// An edit that names things by their ids, before an author has checked it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "the fields are those of the JSON form")]
 pub enum Request {
     /// Makes a shape. A standard attribute that is left out is 0 or empty.

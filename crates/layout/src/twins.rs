@@ -1,17 +1,49 @@
 //! Edits of **twins**: clients that were cloned from one memory, and so have one writer and use the same numbers.
 //!
 //! A layout keeps no past edits, so a number cannot say whose edit it has. Its contents often can.
+//!
+//! Twins may even give their edits the same time. So an edit that makes something [starts](Op::Start) its parts at a
+//! place that depends on all that its copy has been asked to do, and the two share no identity.
 
 use std::collections::BTreeMap;
+use std::hash::BuildHasher;
+use std::ops::Range;
 
-use crate::edit::{PARTS_PER_OP, op_priority};
-use crate::{Edit, Id, Layout, MAX_OPS, Op, Priority, Ref, Value, Writer, WrittenBy};
+use rustc_hash::FxBuildHasher;
 
-/// An edit that is set aside gets this many empty ops in front, and up to [`ASIDE_PLACES`] more.
-const ASIDE_OPS: usize = 1 << 10;
-const ASIDE_PLACES: u64 = 1 << 12;
+use crate::edit::{PARTS_PER_OP, op_priority, start_of};
+use crate::{Edit, Id, Layout, MAX_OPS, Op, Priority, Ref, Request, Value, Writer, WrittenBy};
+
+/// Where an edit may start. Those that do not say lie below.
+pub(crate) const STARTS: Range<u32> = 1 << 10..1 << 22;
 /// A print covers this many ops.
 const PRINTED_OPS: usize = 1 << 10;
+
+/// A hash of all that a copy has been asked to do. Twins' differ once they have been asked different things.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Lineage(u64);
+
+impl Lineage {
+    /// Takes in a request, and says where its edit starts. A plain one is spared the bytes if the clock gives it its
+    /// time. If it counts on from its writer's last, a twin's does too.
+    pub fn start(&mut self, layout: &Layout, writer: Writer, now_us: u64, request: &Request) -> Option<u32> {
+        self.0 = FxBuildHasher.hash_one((self.0, layout.latest_time, request));
+        (now_us <= layout.last_time(writer) || request.makes_something()).then(|| start_for(self.0))
+    }
+}
+
+fn start_for(hash: u64) -> u32 {
+    STARTS.start + (hash % STARTS.len() as u64) as u32
+}
+
+impl Request {
+    fn makes_something(&self) -> bool {
+        match self {
+            Self::Batch(items) => items.iter().any(Self::makes_something),
+            _ => matches!(self, Self::Create { .. } | Self::Define { .. } | Self::Check { .. }),
+        }
+    }
+}
 
 /// What a layout shows of an edit. A later variant outweighs an earlier one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -47,7 +79,7 @@ impl Layout {
         let (shape, constraint) = (self.shapes.find(priority), self.find_constraint(priority));
         let check = self.checks.find(priority);
         match op {
-            Op::Heard { .. } | Op::Saw { .. } => Trace::Outranked,
+            Op::Heard { .. } | Op::Saw { .. } | Op::Start { .. } => Trace::Outranked,
             Op::Check { name, shapes, .. } if shape.is_none() && constraint.is_none() => match check {
                 Some(check) => found_if(self.checks.given_name(check) == &**name),
                 None => gone_from(shapes),
@@ -136,29 +168,42 @@ impl Edit {
         is_named
     }
 
+    /// The priorities that its ops have.
+    pub fn span(&self) -> Range<Priority> {
+        let start = start_of(&self.ops);
+        op_priority(self.priority(), start)..op_priority(self.priority(), start + self.ops.len())
+    }
+
     /// The same edit under another writer and number. `remade` has the old priority of every edit that has been made
-    /// again before it, with the new one of its end, and gains this one's. What was set aside lies past the end.
-    pub fn remade(mut self, writer: Writer, seq: u64, remade: &mut BTreeMap<Priority, Priority>) -> Self {
+    /// again before it, with its new span, and gains this one's. What a twin made at that time lies outside the span.
+    pub fn remade(
+        mut self,
+        writer: Writer,
+        seq: u64,
+        remade: &mut BTreeMap<Priority, Range<Priority>>,
+    ) -> Self {
         self.rename(|id| {
-            let end = remade.get(&id.with_part(0)).filter(|end| id.part() < end.part());
-            end.map_or(id, |end| end.with_part(id.part()))
+            let moved =
+                |span: &Range<Priority>| Some(span.start.with_part(id.part())).filter(|it| span.contains(it));
+            remade.get(&id.with_part(0)).and_then(moved).unwrap_or(id)
         });
         let old = self.priority();
         (self.writer, self.seq) = (writer, seq);
-        remade.insert(old, op_priority(self.priority(), self.ops.len()));
+        remade.insert(old, self.span());
         self
     }
 
-    /// The same edit behind some ops that do nothing, where its parts are clear of a twin's with the same time.
+    /// The same edit with another start, where its parts are clear of a twin's with the same time.
     pub(crate) fn set_aside(mut self) -> Self {
-        let count = (ASIDE_OPS + (self.print() % ASIDE_PLACES) as usize).min(MAX_OPS - self.ops.len());
-        let (edit, parts) = (self.priority(), op_priority(Priority::default(), count).part());
-        self.rename(|id| match id.with_part(0) == edit {
-            true => id.with_part(id.part().saturating_add(parts).min(Priority::MAX_PART)),
-            false => id,
+        let (edit, old, print) = (self.priority(), self.span(), self.print());
+        let had_start = matches!(self.ops.first(), Some(Op::Start { .. }));
+        let Some(last) = (MAX_OPS - self.ops.len()).checked_sub(1) else { return self };
+        let at = start_for(print).min(last as u32);
+        let first = (at + u32::from(!had_start)) * PARTS_PER_OP;
+        self.rename(|id| {
+            if old.contains(&id) { edit.with_part(first + id.part() - old.start.part()) } else { id }
         });
-        let nothing = Op::Heard { constraint: Ref::new(edit.with_part(Priority::MAX_PART), edit) };
-        self.ops.splice(..0, std::iter::repeat_n(nothing, count));
+        self.ops.splice(..usize::from(had_start), [Op::Start { at }]);
         self
     }
 
@@ -178,7 +223,7 @@ impl Edit {
                     rename(constraint);
                     keep.iter_mut().flat_map(|keep| [&mut keep.shape, &mut keep.above]).for_each(&mut rename);
                 }
-                Op::Create { .. } | Op::Template(_) | Op::Saw { .. } => {}
+                Op::Create { .. } | Op::Template(_) | Op::Saw { .. } | Op::Start { .. } => {}
             }
         }
     }

@@ -3,7 +3,7 @@
 //! They go to each server in the order in which they were taken, which is causal and leaves no gap in any
 //! writer's edits. An edit stays even if its copy leaves, since a later one here may follow it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use loft_copy::pair::Arrears;
 use loft_server::Entry;
@@ -70,8 +70,9 @@ impl Unsaved {
     /// Drops the oldest edits as far as they are visible, and says whether there were any.
     pub fn drop_saved(&mut self, now_us: u64, tally: &Tally) -> bool {
         let before = self.len();
-        while let Some((taken_us, edit)) =
-            self.queue.pop_front_if(|(_, edit)| edit.seq <= tally.last_seq(edit.writer))
+        let mut cleared = BTreeSet::new();
+        while self.first_is_done(tally, &mut cleared)
+            && let Some((taken_us, edit)) = self.queue.pop_front()
         {
             self.size_bytes -= size_bytes(&edit);
             self.sent = self.sent.map(|sent| sent.saturating_sub(1));
@@ -82,6 +83,20 @@ impl Unsaved {
             }
         }
         self.len() < before
+    }
+
+    /// Whether the oldest edit's number is visible. If a clone's edit has it, this one must still be saved before any
+    /// that follow it. `cleared` has the writers that have been looked at.
+    fn first_is_done(&self, tally: &Tally, cleared: &mut BTreeSet<u64>) -> bool {
+        let mut edits = self.queue.iter().map(|(_, edit)| edit).peekable();
+        let Some(&&Entry { writer, seq, .. }) = edits.peek() else { return false };
+        let last = tally.writers.last(writer);
+        if seq > last.seq || !cleared.insert(writer) {
+            return seq <= last.seq;
+        }
+        let mut own = edits.filter(|edit| edit.writer == writer).take(self.writers[&writer]);
+        let is_displaced = |edit: &Entry| edit.seq == last.seq && loft_wire::print(&edit.bytes) != last.print;
+        !(own.any(is_displaced) && own.any(|edit| edit.seq > last.seq))
     }
 
     /// The messages for what a connection has not been sent. They wait for what the other has fed.

@@ -239,14 +239,14 @@ impl World<'_> {
         let mut holds = self.history.contents(&desk.vector);
         if is_twin {
             // Its own edits may be out of sight until they are made again.
-            desk.holds = holds;
-            return Ok(());
+            desk.holds.edits.difference_with(&desk.own.iter().copied().collect());
+        } else {
+            if events.iter().any(is_load) {
+                let saved = desk.own.len() - desk.copy().unsaved();
+                convergence::applied_once(copy, &holds.edits, &desk.own[saved..])?;
+            }
+            holds.edits.extend(desk.own.iter().copied());
         }
-        if events.iter().any(is_load) {
-            let saved = desk.own.len() - desk.copy().unsaved();
-            convergence::applied_once(copy, &holds.edits, &desk.own[saved..])?;
-        }
-        holds.edits.extend(desk.own.iter().copied());
         self.tally.check("a copy is causally closed and has lost nothing");
         order::never_back(copy, &desk.holds, &holds)?;
         order::causal(&self.history, copy, &desk.holds, &holds)?;
@@ -273,7 +273,6 @@ impl World<'_> {
                 );
                 if matches!(event, CopyEvent::Unconfirmed { .. }) {
                     self.tally.path("an edit from a folder was unconfirmed");
-                    self.history.marks_handed_back.extend(self.history.marks.get(&edit).cloned());
                 } else if let Some(mark) = self.history.marks.get(&edit) {
                     self.history.marks_saved.insert(mark.clone());
                 }

@@ -73,10 +73,11 @@ pub struct History {
     pub saved: Edits,
     /// The edits that a copy has said are in its folder.
     pub stored: Edits,
-    /// The marks of twins' edits, those that a twin has been told are saved, and those reported as unconfirmed.
+    /// The marks of twins' edits, and those that a twin has been told are saved.
     pub marks: BTreeMap<usize, String>,
     pub marks_saved: BTreeSet<String>,
-    pub marks_handed_back: BTreeSet<String>,
+    /// The edits that were made again while no server had saved them.
+    pub replaced: Edits,
     /// The writers of the modified client, and of twins.
     pub forkers: BTreeSet<Writer>,
     /// Whether any server has replaced its live layout.

@@ -78,7 +78,9 @@ impl World<'_> {
             self.history.forkers.insert(applied.writer);
             desk.holds = self.history.contents(desk.copy().vector());
         }
-        let index = self.history.made(applied.edit, desk.holds.clone())?;
+        let mut after = desk.holds.clone();
+        after.edits.extend(desk.own.last().copied().filter(|_| applied.seq > 1));
+        let index = self.history.made(applied.edit, after)?;
         desk.own.push(index);
         desk.holds.edits.extend((!is_twin).then_some(index));
         self.tally.work("edits made");

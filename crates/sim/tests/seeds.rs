@@ -117,6 +117,7 @@ fn a_client_that_forks_leaves_every_copy_the_same_and_costs_others_no_edit() {
         assert!(summary.tally.times(Section::Path, path) > 0, "no seed took the path: {path}");
     }
     assert!(summary.tally.times(Section::Check, "a sync after a fork had every side") > 0);
+    assert!(summary.tally.times(Section::Check, "equals the replay, where twins' edits had one time") > 0);
 }
 
 #[test]

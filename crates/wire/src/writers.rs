@@ -16,19 +16,49 @@ pub fn print(edit: &[u8]) -> u64 {
 
 /// A writer's last edit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "(u64, u128)", into = "(u64, u128)")]
 pub struct Last {
     /// Its number, or 0.
     pub seq: u64,
     /// The latest time of any so far, counting each side of a fork. An edit may name what either side made.
     pub time_us: u64,
+    /// Its [`print`], or 0 if only a layout or release 0.1.0 has told of it.
+    pub print: u64,
 }
 
 impl Last {
+    /// An encoded edit with this number and time.
+    pub fn of(seq: u64, time_us: u64, edit: &[u8]) -> Self {
+        Self { seq, time_us, print: print(edit) }
+    }
+
     /// Moves on to an edit, and returns whether that is new.
-    pub fn advance(&mut self, seq: u64, time_us: u64) -> bool {
-        let is_new = seq > self.seq;
-        *self = Self { seq: seq.max(self.seq), time_us: time_us.max(self.time_us) };
+    pub fn advance(&mut self, edit: Self) -> bool {
+        let is_new = edit.seq > self.seq;
+        if is_new || edit.seq == self.seq && self.print == 0 {
+            (self.seq, self.print) = (edit.seq, edit.print);
+        }
+        self.time_us = edit.time_us.max(self.time_us);
         is_new
+    }
+
+    /// Whether no one run of a client could have made both: its times rise with its numbers, and it uses each once.
+    pub fn clashes_with(self, other: Self) -> bool {
+        self.seq.cmp(&other.seq) != self.time_us.cmp(&other.time_us)
+            || self.seq == other.seq && self.print != other.print && self.print.min(other.print) > 0
+    }
+}
+
+/// The print lies above the time in one varint, so a pair that was stored without it reads as it is.
+impl From<Last> for (u64, u128) {
+    fn from(Last { seq, time_us, print }: Last) -> Self {
+        (seq, u128::from(print) << 64 | u128::from(time_us))
+    }
+}
+
+impl From<(u64, u128)> for Last {
+    fn from((seq, packed): (u64, u128)) -> Self {
+        Self { seq, time_us: packed as u64, print: (packed >> 64) as u64 }
     }
 }
 
@@ -43,12 +73,25 @@ impl Writers {
     }
 
     /// Counts an edit, and returns whether it is new.
-    pub fn advance(&mut self, writer: u64, seq: u64, time_us: u64) -> bool {
-        self.0.entry(writer).or_default().advance(seq, time_us)
+    pub fn advance(&mut self, writer: u64, edit: Last) -> bool {
+        self.0.entry(writer).or_default().advance(edit)
     }
 
     /// Takes whichever is further on, for each writer.
     pub fn merge(&mut self, other: &Self) {
-        other.0.iter().for_each(|(&writer, last)| _ = self.advance(writer, last.seq, last.time_us));
+        other.0.iter().for_each(|(&writer, &last)| _ = self.advance(writer, last));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_last_edit_keeps_its_print_and_one_that_was_stored_without_any_still_reads() {
+        let read = |bytes: Vec<u8>| postcard::from_bytes::<Last>(&bytes).unwrap();
+        let last = Last::of(7, 1 << 52, b"an edit");
+        assert_eq!(read(postcard::to_stdvec(&last).unwrap()), last);
+        assert_eq!(read(postcard::to_stdvec(&(7u64, 1u64 << 52)).unwrap()), Last { print: 0, ..last });
     }
 }

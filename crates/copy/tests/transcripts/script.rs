@@ -25,6 +25,8 @@ pub struct Script {
     servers: Vec<usize>,
     writers: Vec<u64>,
     transcript: Vec<String>,
+    /// The print of each writer's last saved edit.
+    prints: std::collections::BTreeMap<Writer, u64>,
 }
 
 impl Script {
@@ -45,6 +47,7 @@ impl Script {
             servers: Vec::new(),
             writers: Vec::new(),
             transcript: Vec::new(),
+            prints: Default::default(),
         };
         script.colleague(
             r#"{"op":"batch","edits":[{"op":"create","shape":"A","kind":"box"},{"op":"create","shape":"B","kind":"box"}]}"#,
@@ -161,7 +164,10 @@ impl Script {
         let writers = &self.hello.as_ref().unwrap().writers;
         let named = self.saved.last_edits().filter(|(writer, ..)| writers.contains(&writer.get()));
         named
-            .map(|(it, seq, time_us)| ToCopy::Reached { writer: it.get(), last: Last { seq, time_us } })
+            .map(|(it, seq, time_us)| ToCopy::Reached {
+                writer: it.get(),
+                last: Last { seq, time_us, print: self.prints.get(&it).copied().unwrap_or(0) },
+            })
             .collect()
     }
 
@@ -240,6 +246,7 @@ impl Script {
     fn batch(&mut self, edits: Vec<Bytes>) -> ToCopy {
         let seq = self.vector.get(STREAM) + 1;
         self.vector.advance(STREAM, seq);
+        self.prints.extend(edits.iter().map(|edit| (Edit::heading(edit).unwrap().0, loft_wire::print(edit))));
         ToCopy::Feed(vec![FeedItem::Batch { stream: STREAM, seq, edits }])
     }
 

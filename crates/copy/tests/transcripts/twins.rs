@@ -101,6 +101,19 @@ fn an_edit_that_never_left_is_made_again_though_the_clones_has_its_number_and_ti
 }
 
 #[test]
+fn an_edit_that_was_sent_is_made_again_though_the_clones_last_has_its_number_and_time() {
+    let mut script = Script::open(|_| {});
+    script.saved_by(script.copy.writer(), &set("B.x", 7));
+    script.edit(&create("C"));
+    script.take_transcript();
+    script.copy.set_online(false);
+    script.copy.set_online(true);
+    script.advance();
+    assert_eq!(serve_until_saved(&mut script), ["remade 1", "saved #1"]);
+    assert_eq!(["C.x", "B.x"].map(|it| script.mm(it)), [0, 7]);
+}
+
+#[test]
 fn edits_from_before_the_cloning_are_not_made_twice() {
     let mut script = Script::open(|_| {});
     script.edit(&create("Shared"));

@@ -13,8 +13,9 @@ use rustc_hash::FxHashMap;
 
 use self::undo::Undo;
 use crate::apply::Context;
-use crate::edit::{LATEST_TIME, MAX_WRITTEN_ATTRIBUTES, crowds_a_shape, is_name, op_priority};
+use crate::edit::{LATEST_TIME, MAX_WRITTEN_ATTRIBUTES, crowds_a_shape, is_name, op_priority, start_of};
 use crate::losses::Stakes;
+use crate::twins::STARTS;
 use crate::{
     Edit, Layout, MAX_EDIT_BYTES, MAX_NAME_BYTES, MAX_NESTING, MAX_OPS, Op, Priority, Reason, Ref, Refusal,
     Request, Writer,
@@ -30,6 +31,10 @@ pub struct Authored {
     /// How many of its definitions did not hold on the values that they found.
     pub moved: usize,
 }
+
+/// An author makes no more ops than fit after any start.
+const MAX_AUTHORED_OPS: usize = 12_000_000;
+const _: () = assert!(MAX_AUTHORED_OPS + STARTS.end as usize <= MAX_OPS);
 
 /// To see what its writes and definitions displace, a batch is solved before each, until it has changed this many
 /// attributes. The rest are seen to displace only the writes of the attributes that they name.
@@ -50,31 +55,29 @@ struct Draft<'a> {
 impl Layout {
     /// Checks a request, and applies and solves it as the writer's next edit. A refusal changes nothing.
     pub fn author(&mut self, writer: Writer, now_us: u64, request: &Request) -> Result<Authored, Refusal> {
-        Ok(self.author_staking(writer, now_us, request, Stakes::default())?.0)
+        Ok(self.author_staking((writer, now_us, None), request, Stakes::default())?.0)
     }
 
-    /// The same, and says what it has displaced.
+    /// The same, from a [start](Op::Start) if one is given, and says what it has displaced.
     pub(crate) fn author_staking(
         &mut self,
-        writer: Writer,
-        now_us: u64,
+        stamp: (Writer, u64, Option<u32>),
         request: &Request,
         stakes: Stakes,
     ) -> Result<(Authored, Stakes), Refusal> {
-        let (authored, stakes) = self.draft(writer, now_us, request, stakes, true)?;
+        let (authored, stakes) = self.draft(stamp, request, stakes, true)?;
         self.count_edit(&authored.edit);
         Ok((authored, stakes))
     }
 
     /// Works out the writer's next edit as [`author`](Self::author) does, and leaves the layout as it was.
     pub fn rehearse(&mut self, writer: Writer, now_us: u64, request: &Request) -> Result<Authored, Refusal> {
-        Ok(self.draft(writer, now_us, request, Stakes::default(), false)?.0)
+        Ok(self.draft((writer, now_us, None), request, Stakes::default(), false)?.0)
     }
 
     fn draft(
         &mut self,
-        writer: Writer,
-        now_us: u64,
+        (writer, now_us, start): (Writer, u64, Option<u32>),
         request: &Request,
         stakes: Stakes,
         keep: bool,
@@ -91,7 +94,8 @@ impl Layout {
         let context = Context::new(Priority::new(time, writer.get(), 0));
         let (ops, undo, templates) = Default::default();
         let mut draft = Draft { layout: self, stakes, context, ops, undo, templates, changed: 0, moved: 0 };
-        let outcome = draft.request(request, 0).and_then(|()| draft.check_size());
+        let outcome = start.into_iter().try_for_each(|at| draft.push(Op::Start { at }));
+        let outcome = outcome.and_then(|()| draft.request(request, 0)).and_then(|()| draft.check_size());
         let outcome = outcome.and_then(|()| draft.layout.check_growth(bytes_before));
         let outcome = outcome.and_then(|()| if keep { draft.note_heard(writer) } else { Ok(()) });
         let outcome = outcome.and_then(|()| draft.note_seen());
@@ -145,14 +149,20 @@ impl Draft<'_> {
     }
 
     fn next_priority(&self) -> Priority {
-        op_priority(self.context.edit, self.ops.len())
+        op_priority(self.context.edit, start_of(&self.ops) + self.ops.len())
     }
 
     fn push(&mut self, op: Op) -> Result<(), Refusal> {
-        if self.ops.len() == MAX_OPS {
-            return Err(Refusal::new(Reason::Limit, format!("the edit has more than {MAX_OPS} parts")));
+        if self.ops.len() == MAX_AUTHORED_OPS {
+            return Err(Refusal::new(
+                Reason::Limit,
+                format!("the edit has more than {MAX_AUTHORED_OPS} parts"),
+            ));
         }
-        let priority = self.next_priority();
+        let priority = match op {
+            Op::Start { at } => op_priority(self.context.edit, at as usize),
+            _ => self.next_priority(),
+        };
         self.prepare_undo(priority, &op);
         self.layout.apply_op(&mut self.context, priority, &op);
         self.ops.push(op);
@@ -238,7 +248,8 @@ impl Draft<'_> {
             .rejections
             .range((writer, Priority::default())..)
             .take_while(|(key, _)| key.0 == writer);
-        let heard: Vec<_> = own.take((MAX_OPS - self.ops.len()).min(10_000)).map(|(key, _)| key.1).collect();
+        let heard: Vec<_> =
+            own.take((MAX_AUTHORED_OPS - self.ops.len()).min(10_000)).map(|(key, _)| key.1).collect();
         heard
             .into_iter()
             .try_for_each(|id| self.push(Op::Heard { constraint: Ref::new(id, self.context.edit) }))

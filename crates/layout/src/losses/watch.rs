@@ -8,6 +8,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::review::Found;
 use super::stakes::{Fate, Remains, Stake, saw};
 use super::{Cause, Sight, Stakes};
+use crate::twins::Lineage;
 use crate::{Authored, DecodeError, Edit, Id, Layout, Op, Priority, Refusal, Request, Writer, WrittenBy};
 
 /// The oldest claims are given up beyond this many, and likewise own deletions and removals.
@@ -76,6 +77,7 @@ pub struct Watch {
     /// Others' writes, merged since the last solve, that an own edit may outrank.
     pub(super) late: Vec<Stake>,
     pub(super) found: Found,
+    lineage: Lineage,
 }
 
 impl Watch {
@@ -89,7 +91,8 @@ impl Watch {
         sight: Option<&Sight>,
     ) -> Result<Authored, Refusal> {
         let stakes = Stakes::with_remains(sight.cloned());
-        let (authored, stakes) = layout.author_staking(writer, now_us, request, stakes)?;
+        let start = self.lineage.start(layout, writer, now_us, request);
+        let (authored, stakes) = layout.author_staking((writer, now_us, start), request, stakes)?;
         self.note_own(layout, &authored.edit, ticket, stakes, false);
         Ok(authored)
     }

@@ -120,6 +120,10 @@ pub(super) struct Draft {
 }
 
 impl Draft {
+    pub fn has_edits(&self) -> bool {
+        !self.overdue.is_empty() || !self.on_time.is_empty()
+    }
+
     pub fn push(&mut self, edit: &Edit, is_overdue: bool) {
         put(if is_overdue { &mut self.overdue } else { &mut self.on_time }, edit);
     }
@@ -158,7 +162,7 @@ impl Annals {
     }
 
     pub fn append(&mut self, draft: Draft, upto_us: u64) {
-        if draft.overdue.is_empty() && draft.on_time.is_empty() && draft.notes.tracks.is_empty() {
+        if !draft.has_edits() && draft.notes.tracks.is_empty() {
             return;
         }
         put(&mut self.open, &(self.next_number, self.upto_us, upto_us));

@@ -6,12 +6,14 @@
 //! | the edit | is new if |
 //! |---|---|
 //! | makes a shape or constraint, and the writer's like it are remembered back to its time | it is not among them |
+//! | makes one that is not there, and the annals go back to its time | it is not in them |
 //! | any other | the layout [lacks](Trace) it, or lacks what it makes and its number does not fit its time |
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use super::annals::{Annals, AnnalsError, Library};
 use crate::{Edit, Id, Layout, Trace, Writer, WrittenBy};
 
 const MAX_WRITERS: usize = 64;
@@ -30,6 +32,9 @@ pub(super) struct Forked {
     /// The newer first.
     generations: [BTreeMap<Writer, Makers>; 2],
     newer_entries: usize,
+    /// The priority and print of each edit in hand that the annals do not have. It is empty between cuts.
+    #[serde(skip)]
+    unrecorded: BTreeSet<(Id, u64)>,
     /// Writers, each with the highest number under which it is known to have forked. It is no part of the state.
     #[serde(skip)]
     pub writers: BTreeMap<Writer, u64>,
@@ -39,7 +44,9 @@ impl Forked {
     /// Whether a layout has yet to be given an edit.
     pub fn is_new(&self, layout: &Layout, edit: &Edit) -> bool {
         let last = layout.progress(edit.writer);
-        if edit.time > last.time {
+        if edit.time > last.time
+            || !self.unrecorded.is_empty() && self.unrecorded.contains(&(edit.priority(), edit.print()))
+        {
             return true;
         }
         if let Some(mut prints) = self.prints_at(edit.priority()).filter(|_| edit.makes_something()) {
@@ -50,6 +57,43 @@ impl Forked {
             Trace::Gone => edit.seq.cmp(&last.seq) != edit.time.cmp(&last.time),
             Trace::Lacking | Trace::Displaced => true,
         }
+    }
+
+    /// Whether only the annals can tell if an edit is new, or what it makes has been removed.
+    pub fn has_forgotten(&self, layout: &Layout, annals: &Annals, edit: &Edit) -> bool {
+        layout.has_seen(edit.priority())
+            && edit.time > annals.horizon_us()
+            && edit.makes_something()
+            && self.prints_at(edit.priority()).is_none()
+            && layout.trace(edit) <= Trace::Gone
+    }
+
+    /// Looks up the forgotten edits, and leaves out those that have been applied.
+    pub fn recall(
+        &mut self,
+        layout: &Layout,
+        annals: &Annals,
+        edits: &mut Vec<Edit>,
+        library: &mut dyn Library,
+    ) -> Result<(), AnnalsError> {
+        let forgotten: Vec<_> =
+            edits.extract_if(.., |edit| self.has_forgotten(layout, annals, edit)).collect();
+        let mut unrecorded: BTreeMap<_, _> =
+            forgotten.into_iter().map(|edit| ((edit.priority(), edit.print()), edit)).collect();
+        let Some(&(first, _)) = unrecorded.keys().next() else { return Ok(()) };
+        annals.read_from(first.time(), library, |chapter| {
+            for mut recorded in [chapter.overdue, chapter.on_time] {
+                while let Some((edit, _)) = recorded.take()? {
+                    if edit.makes_something() {
+                        unrecorded.remove(&(edit.priority(), edit.print()));
+                    }
+                }
+            }
+            Ok(())
+        })?;
+        self.unrecorded = unrecorded.keys().copied().collect();
+        edits.extend(unrecorded.into_values());
+        Ok(())
     }
 
     /// Whether the edit that made something may still come.
@@ -65,12 +109,15 @@ impl Forked {
         let last = layout.progress(edit.writer);
         if edit.seq <= last.seq || edit.time <= last.time {
             self.note(&edit);
+            self.unrecorded.remove(&(edit.priority(), edit.print()));
         }
-        // Other edits name what it makes, so that keeps its identity unless a twin's is known to have it.
-        let stays = edit.time > last.time
-            || edit.makes_something()
-                && self.prints_at(edit.priority()).is_none_or(|mut prints| prints.next().is_none())
-                && layout.trace(&edit) != Trace::Displaced;
+        // Other edits name what it makes, so that keeps its identity unless a twin's may have it.
+        let is_clear = || {
+            edit.span().start > edit.priority()
+                || edit.makes_something()
+                    && self.prints_at(edit.priority()).is_none_or(|mut prints| prints.next().is_none())
+        };
+        let stays = edit.time > last.time || is_clear() && layout.trace(&edit) != Trace::Displaced;
         self.remember(&edit, last.time);
         if stays {
             return Some(edit);

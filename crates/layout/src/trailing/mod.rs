@@ -50,7 +50,7 @@ struct Progress {
     bound_us: u64,
     /// In any order, and perhaps with duplicates.
     buffered: Vec<Edit>,
-    /// Rejected definitions in edits that are still to be applied.
+    /// Rejected definitions that the annals have yet to be told of.
     rejected: BTreeSet<Id>,
     /// Empty between cuts. Checkpoints have them all the same.
     unused: (Vec<Place>, Vec<(Writer, u64)>),
@@ -102,15 +102,18 @@ impl Trailing {
     /// Buffers a saved edit. Duplicates are ignored.
     pub fn add(&mut self, edit: Edit) {
         // A twin's edit may seem outranked only because the shape that it names is still in the buffer.
-        if self.forked.is_new(&self.layout, &edit) || self.layout.trace(&edit) == Trace::Outranked {
+        if self.may_be_new(&edit) || self.layout.trace(&edit) == Trace::Outranked {
             self.progress.buffered.push(edit);
         }
     }
 
+    fn may_be_new(&self, edit: &Edit) -> bool {
+        self.forked.is_new(&self.layout, edit) || self.forked.has_forgotten(&self.layout, &self.annals, edit)
+    }
+
     /// Learns a ruling's verdicts. Do so before cutting the edits that they are for.
     pub fn note(&mut self, ruling: &Ruling) {
-        let rejected = ruling.verdicts.rejected.iter().map(|rejection| rejection.id);
-        self.progress.rejected.extend(rejected.filter(|&id| self.forked.may_come(&self.layout, id)));
+        self.progress.rejected.extend(ruling.verdicts.rejected.iter().map(|rejection| rejection.id));
         self.layout.apply_verdicts(&ruling.verdicts);
     }
 
@@ -126,12 +129,13 @@ impl Trailing {
 
     /// The volumes that a cut would read now.
     pub fn volumes_needed(&self) -> impl Iterator<Item = &Volume> {
-        let new = self.progress.buffered.iter().filter(|edit| self.forked.is_new(&self.layout, edit));
+        let new = self.progress.buffered.iter().filter(|edit| self.may_be_new(edit));
         let new = new.map(|edit| edit.time).filter(|&time| time <= self.bound());
         self.annals.volumes_for(new.chain(self.reopened.from_us).min().unwrap_or(u64::MAX))
     }
 
-    /// Settles a part of a long cut: the buffered edits that are overdue, or up to a time. It reads no volume.
+    /// Settles a part of a long cut: the buffered edits that are overdue, or up to a time. It reads no volume,
+    /// and so leaves all to the cut if some edit must be looked up in one.
     ///
     /// A cut with no retention is one that release 0.1.0 made. It keeps no past, and settles an overdue edit at the
     /// bound with no last resort, so that it still comes to what was released for it.
@@ -141,6 +145,10 @@ impl Trailing {
         retention: Option<Retention>,
         library: &mut dyn Library,
     ) -> Result<(), AnnalsError> {
+        let is_forgotten = |edit| self.forked.has_forgotten(&self.layout, &self.annals, edit);
+        if self.progress.buffered.iter().any(is_forgotten) {
+            return Ok(());
+        }
         let bound_us = bound_us.max(self.progress.bound_us);
         self.settle_up_to(bound_us, retention.is_some());
         self.end_step(bound_us, BTreeMap::new(), retention, library)
@@ -154,6 +162,7 @@ impl Trailing {
         library: &mut dyn Library,
     ) -> Result<Settlement, AnnalsError> {
         let bound_us = bound_us.max(self.progress.bound_us + 1);
+        self.forked.recall(&self.layout, &self.annals, &mut self.progress.buffered, library)?;
         self.settle_up_to(bound_us, retention.is_some());
         let replayed = replay(&self.layout, &mut self.annals, std::mem::take(&mut self.reopened), library)?;
         let mut amendment = Draft::default();
@@ -198,7 +207,7 @@ impl Trailing {
         let mut buffered = std::mem::take(&mut self.progress.buffered);
         // Of twins' edits with one priority, the first keeps its identities, which later edits may name.
         buffered.sort_by(|a, b| {
-            a.priority().cmp(&b.priority()).then_with(|| b.makes_something().cmp(&a.makes_something()))
+            a.span().start.cmp(&b.span().start).then_with(|| b.makes_something().cmp(&a.makes_something()))
         });
         buffered.dedup();
         self.progress.buffered = buffered.split_off(buffered.partition_point(|edit| edit.time <= bound_us));
@@ -215,6 +224,12 @@ impl Trailing {
             }
         }
         self.deferred.make_all(&mut self.layout);
+        if draft.has_edits() {
+            // After a fork, a definition may be rejected once it is settled. No replay must bring it back.
+            let settled =
+                self.progress.rejected.extract_if(.., |&id| !self.forked.may_come(&self.layout, id));
+            draft.notes.rejected.extend(settled);
+        }
         let track = std::mem::take(&mut self.changes.track);
         draft.notes.tracks.extend((!track.is_empty()).then_some((self.annals.next_number, track)));
         self.annals.append(draft, bound_us);

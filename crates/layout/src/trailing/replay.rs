@@ -224,6 +224,7 @@ impl Stage {
                 Op::Define { .. } => {
                     !self.past.rejected.contains(&id) && layout.find_constraint(id).is_none()
                 }
+                Op::Start { .. } => true,
                 _ => matches!(op, Op::Write { .. } | Op::Template(_) | Op::Remove { .. } | Op::Delete { .. }),
             });
         }

@@ -132,4 +132,14 @@ mod tests {
         let rulings = [(); 2].map(|()| waiting.next().now_or_never().map(|(ruling, _)| ruling));
         assert_eq!(rulings, [Some(9), None]);
     }
+
+    #[test]
+    fn a_point_is_served_by_later_findings_and_never_by_an_earlier_one() {
+        let points = Points::default();
+        (1..=3).for_each(|id| points.waiting.add(id, 10 * id, &Layout::new()));
+        let finding = |ruling| Finding { ruling, contents: Contents::of(&Layout::new()), disk_problem: None };
+        locked(&points.findings).extend([30, 10].map(finding));
+        let rulings = |point| points.findings(point).iter().map(|it| it.ruling).collect::<Vec<_>>();
+        assert_eq!([1, 2, 3, 4].map(rulings), [vec![30, 10], vec![30], vec![30], vec![]]);
+    }
 }

@@ -73,7 +73,7 @@ impl Host for Desk<'_> {
     }
 
     fn has_another(&self, edit: &Entry) -> bool {
-        self.cx.replica.prints.is_same(edit) == Some(false)
+        self.cx.replica.prints.is_same(edit) != Some(true)
     }
 
     fn is_behind(&self) -> bool {

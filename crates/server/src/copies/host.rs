@@ -62,7 +62,7 @@ pub trait Host {
         self.writers().last(writer).seq
     }
 
-    /// Whether the visible edit with this one's writer and number is known to be another.
+    /// Whether the visible edit with this one's writer and number may be another.
     fn has_another(&self, _edit: &Entry) -> bool {
         false
     }

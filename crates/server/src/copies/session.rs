@@ -7,10 +7,10 @@
 //! - An edit is not passed on behind a twin's that has the number of the one before it.
 //! - An edit is passed on only behind all that it names.
 //! - A second connection is sent the same frames as a first, several at a time. Its edits wait as spares.
-//! - A relay may send any writer's edits. It has checked what they name. One that is known to differ from the visible
+//! - A relay may send any writer's edits. It has checked what they name. One that may differ from another
 //!   edit with its number is saved beside that, since the relay has passed on those that follow it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use loft_wire::{
@@ -45,8 +45,10 @@ pub(super) struct Session {
     writers: Vec<u64>,
     /// Each writer's last edit that this connection has passed on. A relay's are dropped once visible.
     taken: BTreeMap<u64, Last>,
-    /// Each writer's last edit that this connection has dropped for its number, unless another has followed.
-    dropped: BTreeMap<u64, Last>,
+    /// The writer, number and print of a relay's edits, until those numbers are visible. It may serve two clones.
+    relayed: BTreeSet<(u64, u64, u64)>,
+    /// Each writer's last edit that a copy has sent on this connection.
+    previous: BTreeMap<u64, Last>,
     /// Writers that are owed a `Reached`, because the feed will not bring their edits.
     owed: Vec<u64>,
     /// Edits that the copy has sent to another node too, each with when it came.
@@ -82,8 +84,9 @@ impl Session {
             is_second: hello.is_second,
             stage: Stage::Waiting { have: hello.have, needs: hello.needs },
             taken: hello.writers.iter().map(|&writer| (writer, Last::default())).collect(),
+            relayed: BTreeSet::new(),
             writers: hello.writers,
-            dropped: BTreeMap::new(),
+            previous: BTreeMap::new(),
             owed: Vec::new(),
             spares: VecDeque::new(),
             deferred: Vec::new(),
@@ -232,12 +235,10 @@ impl Session {
             let taken =
                 self.taken.get(&writer).ok_or_else(|| format!("the hello did not name writer {writer}"))?.seq;
             let saved = host.last_seq(writer);
+            let follows_a_twin = !self.is_relay && self.follows_a_twin(host, &edit);
             if seq <= saved && !(self.is_relay && host.has_another(&edit.entry)) {
-                if !self.is_relay {
-                    self.dropped.insert(writer, Last { seq, time_us: edit.time_us });
-                }
                 self.owed.extend((!self.is_second && !self.owed.contains(&writer)).then_some(writer));
-            } else if self.follows_a_twin(host, writer) {
+            } else if follows_a_twin {
                 return Err(format!("a clone of this client has saved an edit under number {saved}"));
             } else if seq - 1 > saved.max(taken) {
                 return Err(format!("edit {seq} of writer {writer} came after edit {}", saved.max(taken)));
@@ -247,20 +248,29 @@ impl Session {
                 return Err(format!(
                     "edit {seq} of writer {writer} names something that its author cannot have seen"
                 ));
-            } else if seq > taken {
+            } else if self.is_first_sight(&edit.entry, taken) {
                 if edit.time_us > host.time_us().max(host.latest_us()).saturating_add(MAX_AHEAD_US) {
                     host.note(News::Ahead(edit.time_us - host.time_us()));
                 }
-                self.taken.entry(writer).or_default().advance(seq, edit.time_us);
+                self.taken.entry(writer).or_default().advance(Last { seq, time_us: edit.time_us, print: 0 });
                 host.save(edit);
             }
         }
         Ok(())
     }
 
-    fn follows_a_twin(&mut self, host: &impl Host, writer: u64) -> bool {
-        let last = host.writers().last(writer);
-        self.dropped.remove(&writer).is_some_and(|dropped| dropped.seq == last.seq && dropped != last)
+    fn is_first_sight(&mut self, edit: &Entry, taken: u64) -> bool {
+        match self.is_relay {
+            true => self.relayed.insert((edit.writer, edit.seq, loft_wire::print(&edit.bytes))),
+            false => edit.seq > taken,
+        }
+    }
+
+    /// Notes an edit, and says whether a twin's has been saved in place of the one before it.
+    fn follows_a_twin(&mut self, host: &impl Host, Vetted { entry, time_us, .. }: &Vetted) -> bool {
+        let previous = self.previous.insert(entry.writer, Last::of(entry.seq, *time_us, &entry.bytes));
+        let last = host.writers().last(entry.writer);
+        previous.is_some_and(|it| it.seq == last.seq && it.print != last.print && it.clashes_with(last))
     }
 
     /// Whether every copy will get what an edit names before the edit: it is visible, or came on this connection.
@@ -280,6 +290,7 @@ impl Session {
             self.send(host, heartbeat);
             if self.is_relay {
                 self.taken.retain(|&writer, last| last.seq > host.last_seq(writer));
+                self.relayed.retain(|&(writer, seq, _)| seq > host.last_seq(writer));
             }
         }
     }

@@ -6,7 +6,7 @@
 //! |---|---|
 //! | a second edit under one number, unless the two have the same fingerprint | the prints differ, or it is later than all its writer's |
 //! | an edit that is no later than its writer's last | always |
-//! | a patch, where each side's last edit of a writer came in a batch that the other lacks | their numbers and times disagree |
+//! | a patch, where each side's last edit of a writer came in a batch that the other lacks | they cannot be of one run |
 //! | a patch from a server in doubt, or across a doubt that one side never had | never |
 //! | a rebase after any doubt, since it takes one live layout for the truth | never |
 
@@ -68,7 +68,7 @@ impl Doubts {
         let time_us = Edit::heading(&edit.bytes).map_or(0, |(.., time_us)| time_us);
         let last = writers.0.entry(edit.writer).or_default();
         let is_later = time_us > last.time_us;
-        let is_new = last.advance(edit.seq, time_us);
+        let is_new = last.advance(Last::of(edit.seq, time_us, &edit.bytes));
         let is_proof = if is_new {
             self.tips.insert(edit.writer, at);
             prints.add(edit);
@@ -92,7 +92,7 @@ impl Doubts {
             let (own, their) = (writers.last(writer), other.writers.last(writer));
             let own_tip = self.tips.get(&writer).copied();
             if lacks(vector, their_tip) && own_tip.is_some_and(|tip| lacks(&other.vector, tip)) {
-                self.suspect(writer, Sign { is_proof: disagree(own, their), seq: own.seq.min(their.seq) });
+                self.suspect(writer, Sign { is_proof: own.clashes_with(their), seq: own.seq.min(their.seq) });
                 is_doubtful = true;
             }
             if their.seq > own.seq {
@@ -138,9 +138,4 @@ impl Doubts {
             self.suspects.retain(|&writer, _| Some(writer) != weakest);
         }
     }
-}
-
-/// Whether no one writer could have made both: its times rise with its numbers.
-fn disagree(a: Last, b: Last) -> bool {
-    a.seq.cmp(&b.seq) != a.time_us.cmp(&b.time_us)
 }

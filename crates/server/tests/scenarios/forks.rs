@@ -78,7 +78,6 @@ fn edits_and_verdicts_that_were_built_on_either_side_survive() {
     cluster.assert_agreed(&[honest, twins].concat());
     let read = ["West.y", "East.y", "ByWest.x", "ByEast.x"].map(|it| cluster.copies[honest[1]].get(it));
     assert_eq!(read, [Some(9), Some(9), Some(5), Some(5)]);
-    // The two definitions close a cycle, and the arbiter had seen only one of them.
     let constraints = cluster.copies[honest[1]].layout.constraints();
     let constraints: Vec<_> =
         constraints.map(|it| (it.name().into_owned(), it.computes().is_some())).collect();

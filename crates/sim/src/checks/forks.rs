@@ -1,6 +1,6 @@
 //! Forks: every side takes effect, the same everywhere, and so does every edit that a twin was told is saved.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use loft_layout::model::{self, Picture};
 use loft_layout::{Edit, Id, Layout, Op, Ruling, Writer, WrittenBy};
@@ -8,6 +8,7 @@ use loft_server::Forks;
 
 use super::{Check, Checked, ensure};
 use crate::Tally;
+use crate::copies::Desk;
 use crate::forker::RECEIPT;
 use crate::history::{Edits, History};
 use crate::twins::count_marks;
@@ -28,7 +29,8 @@ pub fn receipts(layout: &Layout) -> BTreeSet<String> {
 pub fn syncs_were_final(history: &History, at_rest: &Layout, tally: &mut Tally) -> Checked {
     let (forged, won): (Edits, _) =
         (history.saved.ones().filter(|&edit| history.is_forged(edit)).collect(), receipts(at_rest));
-    let is_late = |sync: &&Synced| forged.is_subset(&sync.wanted) && !history.has_rebased();
+    let is_whole = rebased_in_a_fork(history).next().is_none();
+    let is_late = |sync: &&Synced| forged.is_subset(&sync.wanted) && is_whole;
     for Synced { copy, receipts, .. } in history.syncs_after_forks.iter().filter(is_late) {
         tally.check("a sync after a fork had every side");
         ensure!(
@@ -40,8 +42,9 @@ pub fn syncs_were_final(history: &History, at_rest: &Layout, tally: &mut Tally) 
     Ok(())
 }
 
-/// Every saved edit took effect. Only a rebase, which takes a live layout as settled, can lose one side of a fork.
-pub fn all_kept(history: &History, at_rest: &Layout, tally: &mut Tally) -> Checked {
+/// Every saved edit took effect. Only a rebase, which takes a live layout as settled, can lose one side of a fork. None
+/// took effect twice, unless it turned up after it was made again, or several copies had it and made it again differently.
+pub fn all_kept(history: &History, desks: &[Desk], at_rest: &Layout, tally: &mut Tally) -> Checked {
     for index in history.saved.ones().filter(|&index| !history.is_forged(index)) {
         let edit = &history.edits[index].edit;
         let has_it = at_rest.last_seq(edit.writer) >= edit.seq;
@@ -49,34 +52,65 @@ pub fn all_kept(history: &History, at_rest: &Layout, tally: &mut Tally) -> Check
     }
     let saved = history.saved.ones().filter_map(|edit| history.marks.get(&edit));
     let forged = saved.filter(|mark| mark.starts_with('R'));
-    for mark in forged
-        .chain(history.marks_saved.difference(&history.marks_handed_back))
-        .filter(|_| !history.has_rebased())
-    {
+    let at_risk: BTreeSet<_> =
+        rebased_in_a_fork(history).filter_map(|edit| history.marks.get(&edit)).collect();
+    let turned_up: BTreeSet<_> =
+        history.replaced.intersection(&history.saved).filter_map(|edit| history.marks.get(&edit)).collect();
+    for mark in forged.chain(&history.marks_saved) {
         tally.check("a saved edit of a fork took effect");
         let count = count_marks(at_rest, mark);
+        let is_kept = count > 0 || at_risk.contains(mark);
         ensure!(
-            count > 0,
+            is_kept,
             Check::Durability,
             "the saved edit with the mark {mark} is not in the layout at rest"
         );
         if count > 1 {
-            tally.path(match defy_replay(history) {
-                true => "a twin's edit took effect twice, in a seed with a tie",
-                false => "a twin's edit took effect twice",
-            });
+            let made_it = |desk: &&Desk| desk.own.iter().any(|edit| history.marks.get(edit) == Some(mark));
+            let has_cause = desks.iter().filter(made_it).count() > 1 || turned_up.contains(mark);
+            ensure!(has_cause, Check::Order, "the edit with the mark {mark} took effect {count} times");
+            tally.path("a twin's edit took effect twice");
         }
     }
     Ok(())
 }
 
-/// Whether a replay cannot say what the forks come to: an edit was set aside for sharing its priority with another,
-/// or a live layout with parts of both sides may have been taken as settled.
-pub fn defy_replay(history: &History) -> bool {
-    let distinct: BTreeSet<_> = history.saved.ones().map(|edit| &history.edits[edit].bytes).collect();
-    let priorities: BTreeSet<_> =
-        history.saved.ones().map(|edit| history.edits[edit].edit.priority()).collect();
-    history.has_forked() && (history.has_rebased() || priorities.len() < distinct.len())
+/// The edits of each writer that had forked when a live layout was taken as settled, and those that name what they made.
+pub fn rebased_in_a_fork(history: &History) -> impl Iterator<Item = usize> {
+    let rebase = history.rulings.iter().rfind(|ruled| ruled.decision.rebase);
+    let settled = rebase.into_iter().flat_map(|ruled| ruled.cut.ones()).map(|edit| &history.edits[edit].edit);
+    let settled: BTreeSet<_> = settled.map(|edit| edit.writer).collect();
+    let mut by_writer: BTreeMap<Writer, Vec<&Edit>> = BTreeMap::new();
+    for edit in history.saved.ones().map(|edit| &history.edits[edit].edit) {
+        by_writer.entry(edit.writer).or_default().push(edit);
+    }
+    let mut forked = BTreeSet::new();
+    for (writer, mut edits) in by_writer.into_iter().filter(|(writer, _)| settled.contains(writer)) {
+        edits.sort_by_key(|edit| edit.seq);
+        let is_fork = |pair: &[&Edit]| pair[0].seq == pair[1].seq || pair[0].time >= pair[1].time;
+        forked.extend(edits.windows(2).any(is_fork).then_some(writer));
+    }
+    (0..history.edits.len()).filter(move |&index| {
+        let edit = &history.edits[index].edit;
+        forked.contains(&edit.writer) || edit.names_any(|named| forked.contains(&named.writer()))
+    })
+}
+
+/// Every way to order the edits that share a priority, which is for the cluster to choose.
+pub fn orders(edits: Vec<Edit>) -> impl Iterator<Item = Vec<Edit>> {
+    let mut ties: BTreeMap<_, Vec<Edit>> = BTreeMap::new();
+    edits.into_iter().for_each(|edit| ties.entry(edit.priority()).or_default().push(edit));
+    ties.values_mut().for_each(|tied| tied.sort_by_key(|edit| edit.span().start));
+    (0..).map_while(move |mut choice: usize| {
+        let mut order = Vec::new();
+        for mut tied in ties.values().cloned() {
+            for left in (1..=tied.len()).rev() {
+                order.push(tied.remove(choice % left));
+                choice /= left;
+            }
+        }
+        (choice == 0).then_some(order)
+    })
 }
 
 /// What holds of honest edits whichever parts of a fork took effect: their shapes are there unless some edit deleted

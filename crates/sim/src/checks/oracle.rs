@@ -21,8 +21,8 @@ pub fn settled(history: &History, kept: &Edits, at_rest: &Layout, tally: &mut Ta
     let rulings: Vec<_> = history.rulings.iter().map(|ruled| ruled.ruling.clone()).collect();
     let counted: u64 = history.rulings.iter().map(|ruled| ruled.decision.overdue).sum();
     let (found, rebased) = (model::observe(at_rest), history.has_rebased());
-    if forks::defy_replay(history) {
-        tally.path(if rebased { "rebased after a fork" } else { "two sides of a fork had one priority" });
+    if forks::rebased_in_a_fork(history).next().is_some() {
+        tally.path("rebased after a fork");
         forks::others_were_spared(history, &found, &rulings)?;
     } else {
         let rebase = history.rulings.iter().rfind(|ruled| ruled.decision.rebase);
@@ -30,7 +30,13 @@ pub fn settled(history: &History, kept: &Edits, at_rest: &Layout, tally: &mut Ta
         let start = start.unwrap_or_default();
         let edits: Vec<_> =
             kept.difference(&start.edits).map(|edit| history.edits[edit].edit.clone()).collect();
-        let replayed = model::replay_from(&history.rebuild(&start), &edits, &rulings);
+        let start = history.rebuild(&start);
+        if forks::orders(edits.clone()).nth(1).is_some() {
+            tally.check("equals the replay, where twins' edits had one time");
+        }
+        let mut replays = forks::orders(edits).map(|edits| model::replay_from(&start, &edits, &rulings));
+        let first = replays.next().expect("there is an order");
+        let replayed = if first == found { first } else { replays.find(|it| *it == found).unwrap_or(first) };
         tally.check(match rulings.iter().any(|ruling| !ruling.belated.is_empty()) {
             true => "equals the replay, with edits under the last resort",
             false if rebased => "equals the replay since a rebase",

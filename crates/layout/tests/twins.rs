@@ -1,0 +1,71 @@
+//! Clones of one copy, whose edits have one writer and the same numbers, and are all saved.
+
+use std::collections::BTreeMap;
+
+use loft_layout::{Edit, Layout, Request, Retention, Trailing, Value, Watch, Writer};
+
+#[derive(Clone, Default)]
+struct Copy(Layout, Watch);
+
+impl Copy {
+    fn edit(&mut self, now_us: u64, request: Request) -> Edit {
+        self.1.author(&mut self.0, (Writer::from_random(1), 0, now_us), &request, None).unwrap().edit
+    }
+}
+
+fn create(shape: &str) -> Request {
+    Request::Create { shape: shape.into(), kind: "box".into(), values: vec![] }
+}
+
+fn set(name: &str, value: i64) -> Request {
+    Request::Set { values: vec![(name.into(), Value::Number(value))] }
+}
+
+#[derive(Default)]
+struct Server(Trailing, BTreeMap<String, Vec<u8>>);
+
+impl Server {
+    fn settle(&mut self, edits: impl IntoIterator<Item = Edit>, bound_us: u64) {
+        let retention = Some(Retention { total_bytes: u64::MAX, volume_bytes: 1 });
+        for edit in edits {
+            self.0.add(edit);
+        }
+        self.0.step(0, retention, &mut self.1).unwrap();
+        self.0.cut(bound_us, retention, &mut self.1).unwrap();
+        self.0 = Trailing::load(&self.0.checkpoint()).unwrap();
+    }
+
+    fn shows(&self, name: &str) -> Option<Value> {
+        self.0.layout().get(name)
+    }
+}
+
+#[test]
+fn edits_of_the_very_same_times_keep_to_their_own_shapes_in_one_cut_or_two() {
+    for is_overdue in [false, true] {
+        let [west, east] = [("West", 1), ("East", 2)].map(|(name, x)| {
+            let mut copy = Copy::default();
+            [create(name), set(&format!("{name}.x"), x)].map(|request| copy.edit(5, request))
+        });
+        assert_eq!(west.clone().map(|it| it.priority()), east.clone().map(|it| it.priority()));
+        let mut server = Server::default();
+        server.settle(west, if is_overdue { 10 } else { 1 });
+        server.settle(east, 20);
+        assert_eq!(["West.x", "East.x"].map(|it| server.shows(it)), [1, 2].map(|x| Some(Value::Number(x))));
+    }
+}
+
+#[test]
+fn however_much_has_been_made_since_a_twins_shape_is_kept_and_a_deleted_one_stays_so() {
+    let (mut first, mut second, mut server) = (Copy::default(), Copy::default(), Server::default());
+    let late = [second.edit(10, create("Late")), second.edit(11, set("Late.x", 7))];
+    let deleted = first.edit(20, create("Deleted"));
+    let deletion = first.edit(30, Request::Delete { shape: "Deleted".into() });
+    server.settle([deleted.clone(), deletion, first.edit(40, create("Kept"))], 50);
+    let mut office = Layout::new();
+    let many = (100..40_000).map(|at| office.author(Writer::from_random(2), at, &create(&format!("S{at}"))));
+    server.settle(many.map(|authored| authored.unwrap().edit), 50_000);
+
+    server.settle(late.into_iter().chain([deleted]), 60_000);
+    assert_eq!(["Late.x", "Deleted.x"].map(|it| server.shows(it)), [Some(Value::Number(7)), None]);
+}
