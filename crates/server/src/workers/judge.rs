@@ -13,7 +13,8 @@ use crate::arbiter::{Aged, Tag};
 use crate::copies::feed_item_bytes;
 
 /// Verdicts need no values. But what is left unsolved piles up, and a case may have to wait for one solve.
-const MAX_UNSOLVED_EDITS: usize = 256;
+/// This is a few hundred edits. It goes by size, so that an import is solved at once, and not ahead of a later case.
+const MAX_UNSOLVED_BYTES: usize = 64 << 10;
 
 /// A clone of the live layout, on its way to the judge.
 pub(crate) struct Cloned(pub Box<Layout>);
@@ -74,24 +75,25 @@ impl From<JudgeTask> for Task {
 #[derive(Default)]
 pub(crate) struct Judge {
     layout: Option<Box<Layout>>,
-    unsolved_edits: usize,
+    unsolved_bytes: usize,
 }
 
 impl Judge {
     pub fn run(&mut self, task: JudgeTask) -> Result<Option<Finished>, Failure> {
         match task {
-            JudgeTask::Seat(layout) => *self = Self { layout: layout.map(|it| it.0), unsolved_edits: 0 },
+            JudgeTask::Seat(layout) => *self = Self { layout: layout.map(|it| it.0), unsolved_bytes: 0 },
             JudgeTask::Hear(items, case) => {
                 let layout = self.layout.as_mut().expect("nothing is heard before the judge is seated");
                 for item in &items {
-                    self.unsolved_edits += apply(layout, item)?;
+                    apply(layout, item)?;
+                    self.unsolved_bytes += feed_item_bytes(item);
                 }
                 if let Some(case) = case {
                     return Ok(Some(Finished::Judged { tag: case.tag, judgement: judge(layout, case) }));
                 }
-                if self.unsolved_edits > MAX_UNSOLVED_EDITS {
+                if self.unsolved_bytes > MAX_UNSOLVED_BYTES {
                     layout.solve();
-                    self.unsolved_edits = 0;
+                    self.unsolved_bytes = 0;
                 }
             }
         }
