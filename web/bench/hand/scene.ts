@@ -41,8 +41,8 @@ export class Scene {
     private readonly browsers: Record<"hand" | "screen", Browser>,
     private readonly copies: Record<"nearCopy" | "farCopy", NativeCopy>,
     private readonly block: Block,
-    /** The addresses of the views. */
-    private readonly views: Record<Case["zoom"], string>,
+    /** Left, top, right and bottom. */
+    private readonly views: Record<Case["zoom"], number[]>,
   ) {}
 
   static async open(cluster: Cluster, hand: Browser, screen: Browser, block: Block): Promise<Scene> {
@@ -56,7 +56,7 @@ export class Scene {
     const camera = await latest(hand, "camera");
     const hull = [toWorld(camera, [0, 0]), toWorld(camera, [camera.width, camera.height])];
     const [x, y] = await numbers(nearCopy, `${block.shape}.x`, `${block.shape}.y`);
-    const views = { hull: `#view=${hull}`, working: `#view=${[x, y - 1, x + WORKING_WIDTH_MM, y + 1]}` };
+    const views = { hull: hull.flat(), working: [x, y - 1, x + WORKING_WIDTH_MM, y + 1] };
     return new Scene(cluster, { hand, screen }, { nearCopy, farCopy }, block, views);
   }
 
@@ -144,8 +144,7 @@ export class Scene {
   /** Gives both the same view, with the marker in it. Returns what turns the marker's values into a place. */
   private async prepare(zoom: Case["zoom"], drags: Case["drags"]) {
     const [browsers, { nearCopy }] = [Object.values(this.browsers), this.copies];
-    for (const browser of browsers) await browser.run((view) => location.assign(view), this.views[zoom]);
-    await sleep(SETTLE_MS);
+    await Promise.all(browsers.map((browser) => look(browser, this.views[zoom])));
     const camera = await latest(this.browsers.hand, "camera");
     const [x, y] = toWorld(camera, MARKER.corner).map(Math.round);
     const [w, h] = MARKER.size.map((px) => Math.round(px / camera.scale));
@@ -166,6 +165,16 @@ export class Scene {
     await this.copies.farCopy.ask({ op: "sync" }, "synced");
     return ([nowX, nowY]: number[]): Point => [(nowX - x) * camera.scale, (nowY - y) * camera.scale];
   }
+}
+
+/** A tab that is still writing its last view into its address can miss a new one. */
+function look(browser: Browser, view: number[]): Promise<void> {
+  return eventually(async () => {
+    await browser.run((view) => location.assign(`#view=${view}`), view);
+    await sleep(SETTLE_MS);
+    const { x, scale } = await latest(browser, "camera");
+    assert(Math.abs(x - view[0]) * scale < 0.1, "the tab shows another view");
+  });
 }
 
 async function numbers(copy: NativeCopy, ...attrs: string[]): Promise<number[]> {

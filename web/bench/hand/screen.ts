@@ -16,8 +16,8 @@ export const MARKER = {
   corner: [440, 120] as Point,
   size: [48, 64] as Point,
 };
-/** Places on it at which it can be held. */
-export const GRIPS = [52, 42, 12].flatMap((down) =>
+/** Places at which it can be held, and where the cursor's name hides neither its top nor its bottom. */
+export const GRIPS = [14, 20, 8].flatMap((down) =>
   [36, 24, 12].map((across): Point => [MARKER.corner[0] + across, MARKER.corner[1] + down]),
 );
 
