@@ -2,7 +2,7 @@
 //! are right. No edit passes from a viewer, and the connection ends with its sign-in.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
@@ -27,8 +27,10 @@ use crate::socket::{self, Reader, Refusal};
 /// How far a copy may fall behind. All copies share the same frames, so this is not a cost for each.
 const OUTBOX_BYTES: usize = 16 << 20;
 const ALLOWANCE_BYTES: usize = 256 << 10;
-/// A copy that takes bundles merges once for each frame that it draws, so it is written to no more often than this.
-const BUNDLE_INTERVAL: Duration = Duration::from_millis(12);
+/// Each message costs a browser memory, so a copy that takes bundles is written to no more often than this.
+const BUNDLE_INTERVAL: Duration = Duration::from_millis(3);
+/// The same on its second connection, which an edit waits for only when the first is late.
+const SECOND_BUNDLE_INTERVAL: Duration = Duration::from_millis(12);
 
 /// Who is at the other end.
 pub enum Guest {
@@ -52,6 +54,7 @@ pub async fn converse(node: &Node, caller: &Caller, guest: Guest, hello: Hello, 
     let (outbox, drain) = outbox(OUTBOX_BYTES);
     let (abort, aborted) = oneshot::channel();
     let bar = Bar::new(node, hello.writers.clone());
+    let is_second = AtomicBool::new(hello.is_second);
     let (hello, link) = (Box::new(hello), CopyLink { outbox, abort });
     let bundles = matches!(guest, Guest::Copy { bundles: true, .. });
     let (input, pass, who) = match guest {
@@ -66,8 +69,8 @@ pub async fn converse(node: &Node, caller: &Caller, guest: Guest, hello: Hello, 
     let (mut sink, source) = socket.split();
     let mut reader = Reader::new(source, ALLOWANCE_BYTES, node.large_turns.clone());
     let outcome = tokio::select! {
-        outcome = write(node, pass.is_some(), bundles, &mut sink, drain) => outcome,
-        outcome = read(node, copy, pass.as_ref(), bar, &mut reader) => outcome,
+        outcome = write(node, pass.is_some(), bundles, &is_second, &mut sink, drain) => outcome,
+        outcome = read(node, copy, pass.as_ref(), bar, &is_second, &mut reader) => outcome,
         Some(denied) = OptionFuture::from(pass.as_ref().map(|pass| node.gate.ended(&pass.user))) => Err(denied.into()),
         Ok(()) = aborted => Err(anyhow!("it fell {} MiB behind", OUTBOX_BYTES >> 20)),
     };
@@ -103,10 +106,11 @@ async fn read(
     copy: CopyId,
     pass: Option<&Pass>,
     bar: Bar,
+    is_second: &AtomicBool,
     reader: &mut Reader<SplitStream<WebSocket>>,
 ) -> Result<()> {
     if let Some(pass) = pass {
-        return crate::access::pass_on(node, copy, pass, bar, reader).await;
+        return crate::access::pass_on(node, copy, pass, bar, is_second, reader).await;
     }
     while let Some((message, share)) = reader.next().await? {
         node.send(Input::FromCopy(copy, message, share));
@@ -119,6 +123,7 @@ async fn write(
     node: &Node,
     is_copy: bool,
     bundles: bool,
+    is_second: &AtomicBool,
     sink: &mut SplitSink<WebSocket, Message>,
     mut drain: Drain<Vec<Bytes>>,
 ) -> Result<()> {
@@ -146,7 +151,8 @@ async fn write(
             socket::flush(sink).await?;
         }
         if bundles {
-            tokio::time::sleep(BUNDLE_INTERVAL).await;
+            let is_second = is_second.load(Ordering::Relaxed);
+            tokio::time::sleep(if is_second { SECOND_BUNDLE_INTERVAL } else { BUNDLE_INTERVAL }).await;
         }
     }
 }

@@ -3,7 +3,7 @@
 //! Loft's copies wait for answers once [`WINDOW_BYTES`] of edits are unanswered, however many more they have. A
 //! connection that runs well past that is a flood, and is refused. What it had waiting was never acknowledged.
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use anyhow::Result;
 use axum::extract::ws::WebSocket;
@@ -28,11 +28,13 @@ const MAX_WAITING_BYTES: usize = 2 * WINDOW_BYTES;
 const MAX_WAITING_MESSAGES: usize = 1 << 13;
 
 /// Reads a copy's connection to its end. It reads ahead of what it passes on, so a flood shows at once.
+/// It keeps `is_second` as the copy last said.
 pub async fn pass_on(
     node: &Node,
     copy: CopyId,
     pass: &Pass,
     mut bar: Bar,
+    is_second: &AtomicBool,
     reader: &mut Reader<SplitStream<WebSocket>>,
 ) -> Result<()> {
     let (sender, mut waiting) = mpsc::channel(MAX_WAITING_MESSAGES);
@@ -51,8 +53,10 @@ pub async fn pass_on(
     let pass_each = async {
         while let Some((message, size_bytes)) = waiting.recv().await {
             pass.pace_frame(size_bytes.min(MAX_FRAME_BYTES)).await;
-            if matches!(message, ToServer::Edits(_)) {
-                bar.check(&pass.user)?;
+            match message {
+                ToServer::Edits(_) => bar.check(&pass.user)?,
+                ToServer::Become { second } => is_second.store(second, Relaxed),
+                _ => {}
             }
             pass_one(node, copy, pass, message, allowance.share(size_bytes).await).await?;
             waiting_bytes.fetch_sub(size_bytes, Relaxed);
