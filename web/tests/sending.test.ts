@@ -59,6 +59,9 @@ scenario(
     assert.equal(await next.digest(), digest);
     assert.equal(await native.digest(), digest);
     await next.is("saved");
+    // The new tab cannot tell a shape that was deleted since from one that was never made, and says so.
+    await next.page.getByRole("heading", { name: /may not have been saved/ }).waitFor();
+    await next.press("Escape");
     await next.move("A", [50, 0]);
     await bob.has({ "A.x": 500, "A.y": 250 });
     assert.equal((await next.latest("status")).shapes, 2);
