@@ -53,8 +53,10 @@ impl Context {
 
     /// The servers at other sites that this one sends to.
     fn opposites(&self) -> Vec<usize> {
+        // One that is catching up sends nothing, but is sent to: it may have no neighbour that is further on.
         let is_at_work = |&server: &usize| {
-            server == self.config.me || self.reaches(server) && self.peers[server].is_member()
+            server == self.config.me
+                || self.reaches(server) && (self.config.is_far(server) || self.peers[server].is_member())
         };
         let roster = &self.config.roster;
         let at = |site| roster.present().filter(move |&it| roster.seats[it].site == site).filter(is_at_work);
