@@ -40,6 +40,7 @@ The same 1,000 seeds, with the exact replay on for ties. Each change moves the s
   With splices gone, the copy no longer looks for edits that name displaced ones.
 - **An edit that never left need not wait for a sync,** the code said. Its twin may have sent it.
 - **An edit that would change nothing can be called saved,** I thought. On a server that has yet to mend, it changes nothing because its shape is missing. One seed in 1,000 lost an edit to that.
+- **The check excused any edit that some copy had handed back.** That hid a loss in about one seed of 1,000: a copied folder sent an edit without the shape that it named, and the running clone found it saved. It is now made again.
 - **A replay brought back a constraint that was rejected after it was settled.** The annals now note such rejections.
 
 ## What is left

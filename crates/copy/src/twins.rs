@@ -109,15 +109,16 @@ impl LocalCopy {
     }
 
     /// Makes the open edits of some writers again, and with them those of any writer that names what they make.
+    /// A clone may have saved one of those without what it names, so even that is made again.
     fn remake(&mut self, now_us: u64, forked: &BTreeSet<Writer>) -> Vec<Edit> {
-        let open = self.outbox.edits().iter().filter(|edit| edit.is_open());
-        let open: Vec<_> =
-            open.map(|edit| (edit.ticket, loft_wire::print(&edit.bytes), edit.decode())).collect();
+        let kept = self.outbox.edits().iter().filter(|edit| edit.fate != Fate::Unconfirmed);
+        let kept: Vec<_> = kept
+            .map(|edit| (edit.ticket, edit.is_open(), loft_wire::print(&edit.bytes), edit.decode()))
+            .collect();
         let (mut heirs, mut remade) = (BTreeMap::new(), BTreeMap::new());
         let (mut withdrawn, mut edits) = (Vec::new(), Vec::new());
-        for (ticket, print, edit) in open {
-            if forked.contains(&edit.writer)
-                || heirs.contains_key(&edit.writer)
+        for (ticket, is_open, print, edit) in kept {
+            if is_open && (forked.contains(&edit.writer) || heirs.contains_key(&edit.writer))
                 || edit.names_any(|named| remade.contains_key(&named))
             {
                 // Each unbroken run has a writer of its own, so that a clone of the journal numbers it alike.
