@@ -11,6 +11,8 @@ use crate::{Action, Config, Link};
 
 /// With no layout to keep current, or a snapshot on its way, leaving a busy server gains nothing.
 const LOADING_PATIENCE: u64 = 10;
+/// Many copies that open together share the node's link, so the pieces of a snapshot can be seconds apart.
+const SNAPSHOT_PATIENCE: u64 = 50;
 /// More input than this is heavy work.
 const HEAVY_BYTES: usize = 512 << 10;
 /// The most that is held unapplied: a snapshot and the feed that follows it.
@@ -55,6 +57,7 @@ pub(crate) struct Connection {
     /// When the server last got on with what the copy is waiting for.
     pub(crate) progress_us: u64,
     pub(crate) heard_us: u64,
+    pub(crate) has_answered: bool,
     decoder: Decoder,
     unpacker: Unpacker,
     inbox: Vec<ToCopy>,
@@ -85,6 +88,7 @@ impl Connection {
             failure: None,
             progress_us: now_us,
             heard_us: now_us,
+            has_answered: false,
             decoder: Decoder::default(),
             unpacker: Unpacker::default(),
             inbox: Vec::new(),
@@ -124,7 +128,7 @@ impl Connection {
 
     /// Queues what a frame completes. Returns the server's time if the frame tells it.
     pub(crate) fn receive(&mut self, now_us: u64, frame: &[u8]) -> Result<Option<u64>, Failure> {
-        self.heard_us = now_us;
+        (self.heard_us, self.has_answered) = (now_us, true);
         self.inbox_bytes += frame.len();
         if self.inbox_bytes > MAX_HELD_BYTES {
             return Err("the server sent too much without letting the copy catch up".into());
@@ -194,7 +198,11 @@ impl Connection {
         in_flight_bytes: usize,
     ) -> (u64, &'static str) {
         let loading = wants_snapshot || self.held_from.is_some();
-        let patience = if loading { patience * LOADING_PATIENCE } else { patience };
+        let patience = match (loading, self.phase) {
+            (true, Phase::CatchingUp) => SNAPSHOT_PATIENCE.max(patience * LOADING_PATIENCE),
+            (true, _) => patience * LOADING_PATIENCE,
+            (false, _) => patience,
+        };
         let phase = if loading && self.phase == Phase::Live { Phase::CatchingUp } else { self.phase };
         let wait = Wait {
             phase,

@@ -11,6 +11,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::clock::Clock;
 use crate::connection::Connection;
 use crate::dialer::Dialer;
+use crate::holdup::Holdup;
 use crate::outbox::Outbox;
 use crate::own::Own;
 use crate::pair::Redial;
@@ -55,6 +56,7 @@ pub struct LocalCopy {
     pub(crate) wants_to_move: bool,
     /// The layout may have retired writers to forget.
     pub(crate) has_retired: bool,
+    pub(crate) holdup: Holdup,
     pub(crate) cut_off: bool,
     /// When the digest was last taken, or the layout loaded.
     pub(crate) checked_us: u64,
@@ -107,6 +109,7 @@ impl LocalCopy {
             redial: Redial::default(),
             wants_to_move: false,
             has_retired: false,
+            holdup: Holdup::default(),
             cut_off: false,
             checked_us: now_us,
             events: VecDeque::new(),
@@ -233,6 +236,7 @@ impl LocalCopy {
             self.disconnect("the copy has a new writer to introduce".into());
         }
         self.tend_second(now_us);
+        self.watch_holdup(now_us);
         self.look_for_losses(now_us);
         let store = self.outbox.take_store(now_us >= self.tidy_us, || joined(&self.vector, &self.needs));
         self.actions.extend(store.map(Action::Store));

@@ -25,6 +25,7 @@ mod connection;
 mod copy;
 mod courtesy;
 mod dialer;
+mod holdup;
 mod losses;
 mod outbox;
 mod output;

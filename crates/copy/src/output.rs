@@ -160,6 +160,11 @@ pub enum Event {
     Nodes(loft_wire::SiteNodes),
     /// The site has lost, or regained, touch with the arbiter.
     CutOff(bool),
+    /// Own edits have waited for three seconds, and none has been saved. It comes once, until one is.
+    NotSaving {
+        /// Why, for a person.
+        cause: String,
+    },
     /// For ten seconds, servers have been serving without edits that this copy has seen. See [`STRANDED`].
     Stranded,
 }

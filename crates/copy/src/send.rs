@@ -87,6 +87,7 @@ impl LocalCopy {
 
     pub(crate) fn disconnect(&mut self, Failure { cause, permanent, .. }: Failure) {
         let Some(connection) = self.connection.take() else { return };
+        self.holdup.note(&cause, connection.has_answered);
         self.close_second();
         self.wants_to_move = false;
         self.outbox.disconnect();

@@ -81,20 +81,22 @@ impl Host for Timed {
 
 #[wasm_bindgen]
 impl Session {
-    /// A copy that will open `layout` through one of so many nodes, of which the first are `relays`, and deliver
-    /// the edits in `journal`.
+    /// A copy that will open `layout` through one of so many nodes, of which the first are `relays` and the last are
+    /// `far`, and deliver the edits in `journal`.
     #[wasm_bindgen(constructor)]
     pub fn new(
         layout: &str,
         secret: &str,
         servers: usize,
         relays: usize,
+        far: usize,
         seed: u64,
         journal: Journal,
     ) -> Result<Self, JsError> {
         std::panic::set_hook(Box::new(|panic| log_error(&panic.to_string())));
         let config = Config {
             relays,
+            far,
             journal: true,
             send_unstored: true,
             silence_us: SILENCE_US,

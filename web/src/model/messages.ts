@@ -36,7 +36,7 @@ export type Start = {
   readOnly: boolean;
   /** A release's snapshot, to show instead of the layout. */
   release?: ArrayBuffer;
-  /** The site's nodes, each with the address of its WebSockets, such as `ws://host:port`. */
+  /** The site's nodes, then other sites' servers. `origin` is that of its WebSockets, such as `ws://host:port`. */
   nodes: (Node & { origin: string })[];
 };
 

@@ -52,10 +52,12 @@ async function open(): Promise<void> {
   // This node is reached the way that the page was, which may be through a proxy or a tunnel.
   const here = nodes.find(({ name }) => name === node) as Node;
   const scheme = location.protocol.replace("http", "ws");
+  const dialled = (it: Node) => ({ ...it, origin: `${scheme}//${it === here ? location.host : it.address}` });
   const neighbours = nodes
     .filter(({ site }) => site === here.site)
     .sort((one, other) => Number(other.role === "relay") - Number(one.role === "relay"))
-    .map((it) => ({ ...it, origin: `${scheme}//${it === here ? location.host : it.address}` }));
+    .map(dialled);
+  const far = nodes.filter(({ site, role }) => site !== here.site && role === "server").map(dialled);
 
   const ready = new Promise((resolve) => on("ready", resolve));
   const [main, minimap] = [canvas, minimapCanvas].map((element) => element.transferControlToOffscreen());
@@ -68,7 +70,7 @@ async function open(): Promise<void> {
     user: user.number,
     readOnly,
     release: release?.snapshot,
-    nodes: neighbours,
+    nodes: [...neighbours, ...far],
   });
   // The panels are built while the worker connects. They hear none of its news before this task ends.
   const losses = release ? [] : lossList(`loft/${cluster}/${layout}/${user.number}`);

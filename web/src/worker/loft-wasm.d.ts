@@ -20,6 +20,7 @@ declare module "loft-wasm" {
       secret: string,
       servers: number,
       relays: number,
+      far: number,
       seed: bigint,
       journal: Journal,
     );

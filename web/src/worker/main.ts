@@ -43,7 +43,9 @@ async function start(setup: Start): Promise<void> {
   const { memory } = await wasm;
   const [seed] = crypto.getRandomValues(new BigUint64Array(1));
   const relays = setup.nodes.filter(({ role }) => role === "relay").length;
-  const session = new Session(setup.layout, setup.secret, setup.nodes.length, relays, seed, await journal);
+  const far = setup.nodes.filter(({ site }) => site !== setup.nodes[0].site).length;
+  const { layout, secret, nodes } = setup;
+  const session = new Session(layout, secret, nodes.length, relays, far, seed, await journal);
 
   const stage = new Stage(session, setup.readOnly);
   const connection = new Connection(session, setup, store);

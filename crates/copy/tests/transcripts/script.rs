@@ -339,6 +339,7 @@ fn describe(event: Event) -> String {
         Event::Connected { .. } => "connected".into(),
         Event::Disconnected { cause, permanent: false, .. } => format!("left: {cause}"),
         Event::Disconnected { cause, permanent: true, .. } => format!("shut out: {cause}"),
+        Event::NotSaving { cause } => format!("not saving: {cause}"),
         Event::Stranded => "stranded".into(),
         Event::CutOff(cut_off) => format!("cut off: {cut_off}"),
         Event::Nodes(list) => format!("nodes, version {}", list.version),

@@ -212,6 +212,10 @@ impl Session {
             Event::Connected { server } if std::mem::take(&mut self.lost) => {
                 eprintln!("loft: connected to {}", self.client.node(server).name);
             }
+            Event::NotSaving { cause } => {
+                eprintln!("loft: edits are not being saved: {cause}");
+                self.answers.print(event::plain("not_saving", None).field("message", &cause))?;
+            }
             Event::Stranded => {
                 eprintln!("loft: {}", loft_client::STRANDED);
                 self.answers.print(event::plain("stranded", None))?;

@@ -10,6 +10,7 @@ mod commands;
 mod disks;
 mod door;
 mod editing;
+mod elsewhere;
 mod files;
 mod floods;
 mod forks;

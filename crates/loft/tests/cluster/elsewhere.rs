@@ -1,0 +1,67 @@
+//! A client goes on saving while any site can, and says why when none can.
+
+use rustix::process::Signal;
+use serde_json::json;
+
+use crate::harness::{Cluster, Copy, assert_converged, eventually, signal};
+
+fn copies_at(cluster: &Cluster, nodes: [&str; 3]) -> u64 {
+    nodes.into_iter().map(|node| cluster.status_of(node)["copies"].as_u64().unwrap()).sum()
+}
+
+#[test]
+fn a_client_saves_at_another_site_while_its_own_has_no_majority_and_then_comes_back() {
+    let mut cluster = Cluster::start(&["--sites", "2", "--wan-ms", "80"]);
+    let mut copies = [cluster.copy("a"), cluster.copy("b")];
+    copies[0].save_box("A", 1);
+    cluster.kill("a-1");
+    signal(cluster.pid("a-2"), Signal::STOP);
+    copies[0].save_box("B", 2);
+    assert_eq!(cluster.copy("a").get("A.x"), 1, "a new client opens there too");
+
+    signal(cluster.pid("a-2"), Signal::CONT);
+    cluster.restart("a-1");
+    cluster.wait_until_healthy();
+    eventually("it is back at its own site", || copies_at(&cluster, ["a-1", "a-2", "a-3"]) == 1);
+    copies[0].save_box("C", 3);
+    assert_converged(&mut copies);
+    assert_eq!(copies[1].get("B.x"), 2);
+}
+
+#[test]
+fn a_laptop_from_a_cut_off_site_opens_at_another_through_its_own() {
+    let cluster = Cluster::start(&["--servers", "1", "--allow-faults"]);
+    let folder = cluster.dir().join("laptop");
+    let open = |site| Copy::open_with(&cluster.path(), site, &["--dir", folder.to_str().unwrap()]);
+    let mut laptop = open("a");
+    cluster.cut(&[("a", "b"), ("a", "c"), ("b", "a"), ("c", "a")]);
+    eventually("the cut holds", || cluster.status()["healthy"] == false);
+    laptop.save_box("A", 1);
+    laptop.ask(json!({"op": "offline"}), "offline");
+    laptop.edit(json!({"op": "set", "values": {"A.x": 2}}));
+    drop(laptop);
+
+    let mut laptop = open("b");
+    assert_eq!(laptop.get("A.x"), 2);
+    laptop.save_box("B", 3);
+    cluster.cut(&[]);
+    let mut copies = [laptop, cluster.copy("b")];
+    assert_converged(&mut copies);
+    assert_eq!(["A.x", "B.x"].map(|attribute| copies[1].get(attribute)), [2, 3]);
+}
+
+#[test]
+fn a_client_says_why_no_site_saves() {
+    let mut cluster = Cluster::start(&["--sites", "1"]);
+    let mut copy = cluster.copy("a");
+    cluster.kill("a-1");
+    cluster.kill("a-2");
+    let unsaved = copy.edit(json!({"op": "create", "shape": "A", "kind": "box"}));
+    let notice = json!({"event": "not_saving", "message": "the server cannot reach a majority of its site"});
+    eventually("it says why", || {
+        copy.get("A.x");
+        copy.has_heard(|event| *event == notice)
+    });
+    cluster.restart("a-1");
+    copy.wait_until_saved(&unsaved);
+}
