@@ -1,5 +1,7 @@
 # How a copy leaves a server
 
+A copy now has [two connections](two-feeds.md), and these limits matter only when both fail.
+
 ## Problem
 
 No edit may take over 250 ms while a server is killed or paused. A killed server resets its connections, so that case

@@ -62,6 +62,8 @@ pub(crate) struct Connection {
     unpacker: Unpacker,
     inbox: Vec<ToCopy>,
     inbox_bytes: usize,
+    /// Whether the inbox has a snapshot.
+    has_snapshot: bool,
     /// Where in the inbox a snapshot starts that has no `CaughtUp` yet. From there on, all is held.
     held_from: Option<usize>,
 }
@@ -93,6 +95,7 @@ impl Connection {
             unpacker: Unpacker::default(),
             inbox: Vec::new(),
             inbox_bytes: 0,
+            has_snapshot: false,
             held_from: None,
         }
     }
@@ -138,7 +141,9 @@ impl Connection {
             return Ok(None);
         };
         if let ToCopy::Packed(packed) = &message {
-            let items = self.unpacker.unpack(packed)?;
+            // After a snapshot, the copy needs again what it has had from the other connection.
+            let had = if self.has_snapshot { &Vector::default() } else { self.arrears.owed() };
+            let items = self.unpacker.unpack_beyond(packed, had)?;
             self.inbox_bytes += items.iter().map(unpacked_bytes).sum::<usize>();
             message = ToCopy::Feed(items);
         }
@@ -148,7 +153,9 @@ impl Connection {
                 return Err(Failure { permanent: kind.is_permanent(), ..message.into() });
             }
             ToCopy::Welcome { time_us, .. } | ToCopy::Heartbeat { time_us, .. } => server_us = Some(*time_us),
-            ToCopy::Snapshot { .. } => self.held_from = self.held_from.or(Some(self.inbox.len())),
+            ToCopy::Snapshot { .. } => {
+                (self.held_from, self.has_snapshot) = (self.held_from.or(Some(self.inbox.len())), true)
+            }
             ToCopy::CaughtUp => self.held_from = None,
             _ => {}
         }
@@ -163,7 +170,7 @@ impl Connection {
     /// Moves the messages that can be acted on to `messages`.
     pub(crate) fn take_messages(&mut self, messages: &mut Vec<ToCopy>) {
         messages.extend(self.inbox.drain(..self.held_from.unwrap_or(self.inbox.len())));
-        self.held_from = self.held_from.map(|_| 0);
+        (self.held_from, self.has_snapshot) = (self.held_from.map(|_| 0), self.held_from.is_some());
         if !messages.is_empty() && self.held_from.is_none() {
             self.inbox_bytes = 0;
         }

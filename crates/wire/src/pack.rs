@@ -16,7 +16,7 @@ use bytes::{Bytes, BytesMut};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use crate::{FeedItem, MAX_LIST_ITEMS, Position, StreamId, WireError};
+use crate::{FeedItem, MAX_LIST_ITEMS, Position, StreamId, Vector, WireError};
 
 /// Edits are alike if this many of their first bytes are.
 const KEY_BYTES: usize = 7;
@@ -129,17 +129,22 @@ fn take<'a, T: Deserialize<'a>>(input: &mut &'a [u8]) -> Option<T> {
 impl Unpacker {
     /// The items of the next message. After an error the connection must be closed.
     pub fn unpack(&mut self, message: &[u8]) -> Result<Vec<FeedItem>, WireError> {
-        self.items(message).ok_or_else(|| WireError::Malformed("a packed feed is garbled".into()))
+        self.unpack_beyond(message, &Vector::default())
     }
 
-    fn items(&mut self, mut input: &[u8]) -> Option<Vec<FeedItem>> {
+    /// The same, but the batches that `had` covers may come without their edits, which is quicker.
+    pub fn unpack_beyond(&mut self, message: &[u8], had: &Vector) -> Result<Vec<FeedItem>, WireError> {
+        self.items(message, had).ok_or_else(|| WireError::Malformed("a packed feed is garbled".into()))
+    }
+
+    fn items(&mut self, mut input: &[u8], had: &Vector) -> Option<Vec<FeedItem>> {
         if take::<bool>(&mut input)? {
             *self = Self::default();
         }
         let (mut items, mut spare_edits) = (Vec::new(), MAX_LIST_ITEMS);
         while !input.is_empty() && items.len() < MAX_LIST_ITEMS {
             items.push(match take::<usize>(&mut input)?.checked_sub(1) {
-                Some(code) => self.batch(&mut input, code, &mut spare_edits)?,
+                Some(code) => self.batch(&mut input, code, &mut spare_edits, had)?,
                 None => self.plain(&mut input, &mut spare_edits)?,
             });
         }
@@ -155,7 +160,13 @@ impl Unpacker {
         Some(item)
     }
 
-    fn batch(&mut self, input: &mut &[u8], code: usize, spare_edits: &mut usize) -> Option<FeedItem> {
+    fn batch(
+        &mut self,
+        input: &mut &[u8],
+        code: usize,
+        spare_edits: &mut usize,
+        had: &Vector,
+    ) -> Option<FeedItem> {
         let slot = code / 2;
         if slot == self.streams.len() && slot < MAX_STREAM_SLOTS {
             self.streams.push(take(input)?);
@@ -165,12 +176,17 @@ impl Unpacker {
         }
         let count = if code % 2 == 1 { take(input)? } else { 1 };
         *spare_edits = spare_edits.checked_sub(count)?;
-        let edits = (0..count).map(|_| self.edit(input)).collect::<Option<_>>()?;
         let Position { stream, seq } = self.streams[slot];
+        if seq <= had.get(stream) {
+            (0..count).try_for_each(|_| self.read_edit(input).map(drop))?;
+            return Some(FeedItem::Batch { stream, seq, edits: Vec::new() });
+        }
+        let edits = (0..count).map(|_| self.edit(input)).collect::<Option<_>>()?;
         Some(FeedItem::Batch { stream, seq, edits })
     }
 
-    fn edit(&mut self, input: &mut &[u8]) -> Option<Bytes> {
+    /// Reads an edit into the table, and returns its slot.
+    fn read_edit(&mut self, input: &mut &[u8]) -> Option<usize> {
         let (slot, length): (usize, u8) = take(input)?;
         if slot == self.edits.len() && slot < MAX_EDIT_SLOTS {
             self.edits.push(Vec::new());
@@ -184,6 +200,12 @@ impl Unpacker {
             at += same + changed;
             edit.get_mut(at - changed..at)?.copy_from_slice(input.split_off(..changed)?);
         }
+        Some(slot)
+    }
+
+    fn edit(&mut self, input: &mut &[u8]) -> Option<Bytes> {
+        let slot = self.read_edit(input)?;
+        let edit = &self.edits[slot];
         if self.room.capacity() < edit.len() {
             self.room.reserve(ROOM_BYTES);
         }

@@ -6,7 +6,7 @@ use serde_json::json;
 use crate::harness::{Cluster, Copy, assert_converged, eventually, signal};
 
 fn copies_at(cluster: &Cluster, nodes: [&str; 3]) -> u64 {
-    nodes.into_iter().map(|node| cluster.status_of(node)["copies"].as_u64().unwrap()).sum()
+    nodes.into_iter().map(|node| cluster.status_of(node)["server"]["copies"].as_u64().unwrap()).sum()
 }
 
 #[test]
