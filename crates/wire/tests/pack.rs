@@ -56,3 +56,17 @@ fn an_edit_like_the_last_costs_only_its_differences() {
     assert_eq!(second[..], [0, 1, 0, 31, 29 << 3 | 2, b'2', b'5']);
     assert!(Unpacker::default().unpack(&second).is_err());
 }
+
+#[test]
+fn an_edit_that_is_skipped_still_serves_the_next_as_its_base() {
+    let stream = StreamId { server: 0, run: 7 };
+    let batch = |seq, edits: &[&'static str]| FeedItem::Batch {
+        stream,
+        seq,
+        edits: edits.iter().map(|&edit| edit.into()).collect(),
+    };
+    let second = batch(2, &["writer1 moves the valve to 1025"]);
+    let packed = Packer::default().pack([&batch(1, &["writer1 moves the valve to 1000"]), &second]);
+    let had = [loft_wire::Position { stream, seq: 1 }].into_iter().collect();
+    assert_eq!(Unpacker::default().unpack_beyond(&packed, &had), Ok(vec![batch(1, &[]), second]));
+}
