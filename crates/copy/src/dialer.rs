@@ -25,7 +25,8 @@ const RELAYS_PER_ROUND: usize = 3;
 /// welcome a copy and then fail it could keep it from the servers.
 const SETTLED_US: u64 = 1_000_000;
 /// A server of another site is given at least this much patience, since even its handshake takes several round trips.
-const FAR_PATIENCE: u64 = 8;
+/// So is the only node that there is, since leaving it helps only if the connection is dead.
+const LONG_PATIENCE: u64 = 8;
 /// A site is not left for another until the copy has been trying to reach it for this long.
 const FAR_AFTER_US: u64 = 250_000;
 
@@ -132,7 +133,8 @@ impl Dialer {
 
     /// What every time limit is multiplied by.
     pub fn patience(&self) -> u64 {
-        let least = if self.far.contains(&self.server()) { FAR_PATIENCE } else { 1 };
+        let least =
+            if self.far.contains(&self.server()) || self.order.len() == 1 { LONG_PATIENCE } else { 1 };
         least.max(1 << (self.timeouts / self.order.len()).min(MAX_DOUBLINGS))
     }
 
@@ -243,6 +245,12 @@ mod tests {
             dialer.fail(now_us + SETTLED_US, &mut random);
             assert_eq!(dialer.server(), 1 - dead);
         }
+    }
+
+    #[test]
+    fn the_only_node_is_not_left_for_a_short_pause() {
+        let mut random = ChaCha8Rng::seed_from_u64(4);
+        assert_eq!([1, 2].map(|nodes| Dialer::new(nodes, 0, 0, &mut random).patience()), [LONG_PATIENCE, 1]);
     }
 
     #[test]
