@@ -94,6 +94,8 @@ with 400 copies, the batches held 3.3% more edits than were counted, of which 3%
 - Evening out copies by closing connections would drop a copy onto a slow second, which is slow exactly when it has the fewest copies. The server now only asks, and the copy keeps the old connection as its second.
 - My first model of a cut let messages that were already in flight reach the server that was cut off. The slowest edit then took 1,176 ms. I believe that the arbiter committed a ruling on those
   answers and showed it to its copies, whose edits then waited at their second server for the next arbiter. With the messages dropped at both ends, as by a cable, it took 51 ms. A cut that only stops a server from sending can still do this.
+- `loft chaos` found a `sync` that never ended, which the simulator had not. Both connections can answer, and an older answer could be reported after a newer one, which set the client's
+  count back. That fits the record but was not reproduced. Answers now only rise.
 - With two servers of a site down, the slowest edit takes 1.2 s: the third server takes copies until it has missed its peers for 1 s.
 
 ## Not built

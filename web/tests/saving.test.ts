@@ -42,12 +42,12 @@ scenario("unsaved edits survive a reload", { layout }, async ({ ann, bob }) => {
 });
 
 scenario(
-  "unsaved edits survive closed tabs and a dead site",
+  "unsaved edits survive closed tabs and a dead cluster",
   { layout },
   async ({ ann, bob, cluster, openTab }) => {
     const second = await openTab(0);
-    const [{ name }] = cluster.at(0);
-    await cluster.kill(name);
+    const names = cluster.firstAtEachSite();
+    for (const name of names) await cluster.kill(name);
     for (const [tab, shape] of [
       [ann, "A"],
       [second, "B"],
@@ -57,7 +57,7 @@ scenario(
       await tab.stored();
       await tab.page.close();
     }
-    await cluster.restart(name);
+    for (const name of names) await cluster.restart(name);
     await openTab(0);
     await bob.has({ "A.x": 500, "B.x": 750 });
   },
@@ -67,18 +67,18 @@ scenario(
   "a moment without an answer loses no edit, even in mid-drag",
   { layout },
   async ({ ann, bob, cluster }) => {
-    const [{ name }] = cluster.at(0);
+    const names = cluster.firstAtEachSite();
     await ann.drag("A", [30, 40], async () => {
       await bob.has({ "A.x": 480 });
-      cluster.signal(name, "SIGSTOP");
+      for (const name of names) cluster.signal(name, "SIGSTOP");
       await ann.pointAt([590, 260], 5);
     });
     await ann.enter("attr-label", "Last words");
     await ann.has({ "A.x": 550, "A.label": "Last words" });
     await ann.says("status", /Saving|Offline/);
     // What was on its way dies with the server.
-    await cluster.kill(name);
-    await cluster.restart(name);
+    for (const name of names) await cluster.kill(name);
+    for (const name of names) await cluster.restart(name);
     await bob.has({ "A.x": 550, "A.y": 230, "A.label": "Last words" });
     await ann.is("saved");
   },
@@ -116,7 +116,7 @@ scenario(
   "an edit that only one server has stays Saving",
   { layout, options: [] },
   async ({ ann, bob, cluster }) => {
-    const [, ...others] = cluster.at(0);
+    const others = cluster.sites.flatMap((_, site) => cluster.at(site).slice(1));
     for (const { name } of others) await cluster.kill(name);
     await ann.move("A", [50, 0]);
     await ann.has({ "A.x": 500 });

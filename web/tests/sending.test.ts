@@ -104,14 +104,14 @@ scenario("a drag's steps are sent while the tab draws no frame", { layout }, asy
 });
 
 scenario("a long outage costs few failed WebSockets", { layout }, async ({ ann, bob, cluster }) => {
-  const [{ name }] = cluster.at(0);
+  const names = cluster.firstAtEachSite();
   const counts = { sockets: 0, requests: 0 };
   ann.page.on("websocket", () => counts.sockets++);
   ann.page.on("requestfailed", () => counts.requests++);
-  await cluster.kill(name);
+  for (const name of names) await cluster.kill(name);
   await eventually(() => assert(counts.sockets + counts.requests > 20));
   assert(counts.sockets <= 4, `${counts.sockets} were dialled`);
   await ann.move("A", [50, 0]);
-  await cluster.restart(name);
+  for (const name of names) await cluster.restart(name);
   await bob.has({ "A.x": 500 });
 });

@@ -13,6 +13,7 @@ pub(crate) struct Syncs {
     last_id: u64,
     /// The highest id sent on this connection.
     sent_id: u64,
+    answered_id: u64,
     /// The layout came from a server that had yet to mend a fork.
     is_provisional: bool,
     reloads: u8,
@@ -48,14 +49,32 @@ impl Syncs {
         wants_reload
     }
 
-    /// Takes an answer, and says whether it is one to a request of this connection.
+    /// Takes an answer, and says whether it is news. Both connections may answer, and in either order.
     pub(crate) fn answer(&mut self, id: u64) -> bool {
-        let asked = id <= self.sent_id;
-        self.waiting.retain(|&(waiting, _)| !asked || waiting > id);
-        asked
+        let is_news = (self.answered_id + 1..=self.sent_id).contains(&id);
+        if is_news {
+            self.answered_id = id;
+            self.waiting.retain(|&(waiting, _)| waiting > id);
+        }
+        is_news
     }
 
     pub(crate) fn disconnect(&mut self) {
         self.sent_id = 0;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_late_answer_from_the_other_connection_is_no_news() {
+        let mut syncs = Syncs::default();
+        for id in [1, 2] {
+            assert_eq!((syncs.request(0), syncs.take_due(0)), (id, Some(id)));
+            assert!(syncs.answer(id));
+        }
+        assert_eq!([1, 2, 3].map(|id| syncs.answer(id)), [false; 3]);
     }
 }

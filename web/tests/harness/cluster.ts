@@ -107,6 +107,11 @@ export class Cluster {
     return execFileSync(LOFT, [...words, "--cluster", this.file], { encoding: "utf8", stdio: "pipe" });
   }
 
+  /** Where sites have one server each, a tab cannot save once these are gone. */
+  firstAtEachSite(): string[] {
+    return this.sites.map((_, site) => this.at(site)[0].name);
+  }
+
   signal(name: string, signal: "SIGSTOP" | "SIGCONT"): void {
     process.kill(this.node(name).pid, signal);
   }
