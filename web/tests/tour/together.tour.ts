@@ -102,11 +102,11 @@ scenario("saving", { layout: plant, options: [] }, async ({ ann, cluster }) => {
   await ann.press("Escape");
   cluster.isolate();
   await ann.is("saved");
-  const [first, ...others] = cluster.at(0);
-  for (const { name } of others) await cluster.kill(name);
+  const servers = cluster.sites.map((_, site) => cluster.at(site));
+  for (const { name } of servers.flatMap((site) => site.slice(1))) await cluster.kill(name);
   await ann.move("D", [50, 0]);
   await details("saving");
-  await cluster.kill(first.name);
+  for (const name of cluster.firstAtEachSite()) await cluster.kill(name);
   await ann.is("offline");
   await details("offline");
   await ann.the("history-toggle").click();
@@ -114,7 +114,7 @@ scenario("saving", { layout: plant, options: [] }, async ({ ann, cluster }) => {
   await ann.choose("releases");
   await shot(ann, "offline-releases");
   await ann.page.close();
-  for (const { name } of cluster.at(0)) await cluster.restart(name);
+  for (const { name } of servers.flat()) await cluster.restart(name);
 });
 
 scenario("stranded", { layout: plant }, async ({ ann, bob, cluster }) => {
