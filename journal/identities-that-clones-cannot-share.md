@@ -50,3 +50,6 @@ Carrying displaced edits in the ledger would cover those that a server has seen,
 oracle now stands in only where a writer that really forked was rebased: 135 of 1,000 seeds, where it was 338.
 
 Two clones that make one edit again give it one writer only if they begin at the same edit. A writer for each new shape would settle that, but a hello names few writers.
+
+Seed 2,300,000,843 fails, alone of the last 1,900 that I ran. A folder's run hands back some edits and sends a later one that names them. A second run, on
+a journal that no longer has the first ones, calls it saved. Such an edit should not be sent at all, but the edits after it would then need a new writer.
