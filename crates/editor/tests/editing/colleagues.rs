@@ -381,7 +381,7 @@ fn no_undo_removes_the_others_work_without_both_being_told() {
         let (ana, ben) = pair(&["B.x = A.right + 200"]);
         Yard { whole: ana.host.layout.clone(), desks: [ana, ben], works: Vec::new() }.play(seed)
     };
-    // The last seven each once failed.
-    let told: usize = (0..seeds).chain([3001, 3776, 5121, 5270, 7298, 7329, 9381]).map(play).sum();
+    // The last eight each once failed.
+    let told: usize = (0..seeds).chain([3001, 3776, 5121, 5270, 7298, 7329, 9381, 12377]).map(play).sum();
     assert!(told >= 20, "only {told} undos wiped anything");
 }

@@ -43,6 +43,9 @@ fn an_error_value_is_marked_and_labels_keep_their_lines() {
     let picture = desk.editor.picture(&desk.host.layout);
     let marks = [picture.shapes[2], picture.shapes[10]];
     assert_eq!((marks, &*picture.texts), ([0.0, Picture::TROUBLED.into()], "<b>two\nlines</b>\n"));
+    // The page pairs each line of the texts with a place.
+    let [_, first_y, _, _, _, second_y, _, _] = picture.labels[..] else { panic!("{:?}", picture.labels) };
+    assert!(first_y < second_y);
 }
 
 #[test]

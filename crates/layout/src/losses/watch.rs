@@ -343,6 +343,7 @@ impl Watch {
             self.check_late(layout);
             self.review(layout, named.clone());
         }
+        self.notice_freed(layout, edit);
         if edit.time <= self.latest_time && edit.definitions().next().is_some() {
             self.before_late_definitions(layout, edit);
         }
@@ -370,6 +371,23 @@ impl Watch {
             ties.into_iter().for_each(|(_, eq)| self.note_tie(Cause::Overridden, id, by, eq));
         }
         freed
+    }
+
+    /// A claim that followed a constraint may be a source again by now, and so be at stake in an edit's definitions.
+    fn notice_freed(&mut self, layout: &mut Layout, edit: &Edit) {
+        let mut following = Vec::new();
+        for op in &edit.ops {
+            let Op::Define { shapes, .. } = op else { continue };
+            let shapes = shapes.iter().filter_map(|shape| layout.shapes.find(shape.resolve(edit.priority())));
+            let writes =
+                shapes.flat_map(|it| layout.shapes.attrs(it)).map(|(_, it)| layout.solver.written(it).1);
+            following
+                .extend(writes.filter(|write| self.claims.get(write).is_some_and(|claim| claim.follows)));
+        }
+        if !following.is_empty() {
+            layout.solve();
+            self.review(layout, following);
+        }
     }
 
     /// A definition may join a colleague's write to an own one that outranks it.
