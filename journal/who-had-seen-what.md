@@ -59,6 +59,6 @@ Two people, 59 random gestures, undos and redos, going offline at random, beside
 | 2161 | My own write can fall to my own later one, through a tie that I had not seen. Only the loser can know that, and the test accepts it. |
 | 5121, 5270 | A tied value becomes a source again when its tie goes, which was noticed only at the next review. |
 
-Seeds 0 to 9,380 pass, and 2,500 run in the tests. Seed 9381 (`LOFT_SEEDS=10000`) fails and is not mended. A redo ties a colleague's value, which
+Seeds 0 to 9,380 passed, and 2,500 run in the tests. Seed 9381 failed, and was [mended later](trying-to-break-a-ring.md). A redo ties a colleague's value, which
 it has seen, to another shape, and that colleague meanwhile locks the other shape elsewhere. Their value moves, and since the redo named it,
 nobody is told. Telling would need a name to say whether its author saw the value change, or only saw it become a follower.
