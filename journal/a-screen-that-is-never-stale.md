@@ -63,9 +63,10 @@ is 22 m of deck, and the chunks that meet it hold thousands of shapes.
 | swept | 84 to 129 | 4.6 to 5.6 / 8.9 to 14 | 4.6 to 4.7 / 7.4 to 8.8 | 156 to 163 MB |
 | swept | 318 to 370 | 4.1 to 4.6 / 9.8 to 14 | 4.1 to 4.4 / 7.0 to 9.1 | 161 MB |
 | following | 140 to 164 | 4.8 to 6.4 / 9.8 to 17 | 5.9 to 7.7 / 15 to 19 | 149 MB |
+| following, as committed | 98 to 154 | 4.1 to 4.7 / 9.5 to 13 | 5.5 to 7.5 / 14 to 18 | 149 MB |
 
 **The target of 4 ms at p99 is not met in these runs, and the whole hull costs more than it did.** The swept index did less whenever a frame was late, and
-this one always does all. The last row also has other changes, to the solver and to sending, so it is no clean comparison. In a profile at working zoom, a mean frame had 0.9 ms of
+this one always does all. The last two rows also have other changes, to the solver and to sending, so they are no clean comparison. In a profile at working zoom, a mean frame had 0.9 ms of
 merging, 0.8 of canvas calls, 0.5 on the page's thread, 0.4 of listing symbols, and 0.4 of the index. The slowest frames had no one cause: finding whose edit
 displaced whose took up to 4.5 ms, solving 4.6, the image 6 and the index 3.4. A drag's first frame still walks all that it will move, in 7 to 15 ms.
 
