@@ -395,3 +395,29 @@ fn a_drag_that_goes_on_through_other_changes_leaves_the_reference_solution() {
         }
     }
 }
+
+/// A part is passed over only while nothing but its two ends has changed, which takes long branched groups, and
+/// wishes that rise and fall at several places between two solves.
+#[test]
+fn several_wishes_at_once_in_a_deep_group_leave_the_reference_solution() {
+    for seed in 0..seeds(600) {
+        let mut run = Run::new(seed, 0, false);
+        let mut group = vec![run.add_attr()];
+        for _ in 0..run.random.random_range(10..50) {
+            let span = if run.random.random_ratio(1, 5) { group.len() } else { 1 };
+            let near = group[group.len() - run.random.random_range(1..=span)];
+            let links: &[&[i64]] = &[&[1, -1], &[1, 1], &[1, -1, -1]];
+            let coefficients = *links[..2 + seed as usize % 2].choose(&mut run.random).unwrap();
+            group.push(run.grow(coefficients, coefficients.len(), &[near]));
+        }
+        let handles: Vec<Attr> = run.attrs.choose_multiple(&mut run.random, 6).copied().collect();
+        for _ in 0..150 {
+            for _ in 0..run.random.random_range(1..5) {
+                let (attr, value) = (*handles.choose(&mut run.random).unwrap(), run.value());
+                let (priority, falls) = (run.priority(), run.random.random_ratio(1, 3));
+                run.solver.write(attr, value, if falls { Priority::new(0, run.clock, 0) } else { priority });
+            }
+            run.solve_and_compare();
+        }
+    }
+}

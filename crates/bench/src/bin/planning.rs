@@ -4,11 +4,11 @@
 //! solver's plan.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::Parser;
-use loft_bench::{accept, open};
+use loft_bench::{accept, cpu_time, open};
 use loft_layout::{Edit, Layout, Request, Value, Writer, format_mm};
 use loft_workload::hard::{Form, Knot, Links};
 
@@ -39,17 +39,17 @@ struct Run {
 impl Run {
     fn author(&mut self, kind: &'static str, request: &Request) -> Option<Edit> {
         self.now_us += 1_000;
-        let start = Instant::now();
+        let start = cpu_time();
         let authored = self.author.author(Writer::from_random(1), self.now_us, request);
-        self.times.entry(kind).or_default()[0].push(start.elapsed());
+        self.times.entry(kind).or_default()[0].push(cpu_time() - start);
         authored.ok().map(|authored| authored.edit)
     }
 
     fn receive(&mut self, kind: &'static str, edits: &[Edit]) {
-        let start = Instant::now();
+        let start = cpu_time();
         edits.iter().for_each(|edit| _ = self.copy.apply(edit));
         self.copy.solve();
-        self.times.entry(kind).or_default()[1].push(start.elapsed());
+        self.times.entry(kind).or_default()[1].push(cpu_time() - start);
     }
 
     fn edit(&mut self, kind: &'static str, request: &Request) {

@@ -9,9 +9,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow, ensure};
 use clap::Parser;
 use loft_bench::sites::{self, Played};
-use loft_bench::{IMPORTER, accept, cpu_time};
-use loft_formats::read_layout;
-use loft_layout::{Layout, Request, Writer};
+use loft_bench::{cpu_time, open};
 use loft_workload::hard::{Crew, Form, Knot, Links, Traffic};
 
 #[derive(Parser)]
@@ -50,14 +48,6 @@ impl Cost {
     fn total(&self) -> Duration {
         self.receiving.iter().sum()
     }
-}
-
-fn open(knot: &Knot) -> Result<Layout> {
-    let file: String = knot.lines().map(|line| format!("{line}\n")).collect();
-    let mut layout = Layout::new();
-    layout.author(Writer::from_random(IMPORTER), 1, &Request::Batch(read_layout(file.as_bytes())?.edits))?;
-    accept(&mut layout);
-    Ok(Layout::load(&layout.snapshot())?)
 }
 
 fn measure(name: String, knot: &Knot, traffic: Traffic, args: &Args) -> Result<Cost> {
