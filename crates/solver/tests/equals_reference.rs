@@ -421,3 +421,21 @@ fn several_wishes_at_once_in_a_deep_group_leave_the_reference_solution() {
         }
     }
 }
+
+/// One constraint can have more terms than a part has room for.
+#[test]
+fn the_widest_constraints_leave_the_reference_solution() {
+    for seed in 0..seeds(1_500).div_ceil(150) {
+        let mut run = Run::new(seed, 60, false);
+        let mut near = run.add_attr();
+        for terms in [Relation::MAX_TERMS, 140, 9] {
+            run.grow(&vec![1; terms], terms, &[near]);
+            near = run.attr();
+            run.grow_group(near, 20, 30);
+        }
+        for _ in 0..150 {
+            run.step();
+            run.solve_and_compare();
+        }
+    }
+}
