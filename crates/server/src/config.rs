@@ -159,7 +159,7 @@ impl Config {
             tick_us: 10 * MILLISECOND,
             batch_interval_us: MILLISECOND,
             spare_us: 3 * MILLISECOND,
-            feed_interval_per_copy_us: 35,
+            feed_interval_per_copy_us: 70,
             feed_interval_us: 8 * MILLISECOND,
             report_interval_us: 20 * MILLISECOND,
             gap_us: 20 * MILLISECOND,
