@@ -56,6 +56,8 @@ pub struct LocalCopy {
     pub(crate) wants_to_move: bool,
     /// The layout may have retired writers to forget.
     pub(crate) has_retired: bool,
+    /// The last edit that may have been sent to another site.
+    pub(crate) elsewhere_ticket: u64,
     pub(crate) holdup: Holdup,
     pub(crate) cut_off: bool,
     /// When the digest was last taken, or the layout loaded.
@@ -109,6 +111,7 @@ impl LocalCopy {
             redial: Redial::default(),
             wants_to_move: false,
             has_retired: false,
+            elsewhere_ticket: 0,
             holdup: Holdup::default(),
             cut_off: false,
             checked_us: now_us,
@@ -305,6 +308,11 @@ impl LocalCopy {
     /// How many own edits are not yet saved.
     pub fn unsaved(&self) -> usize {
         self.outbox.edits().len()
+    }
+
+    /// Whether an edit that has just been saved may be on another site's disks, and not yet on this one's.
+    pub fn went_elsewhere(&self, ticket: u64) -> bool {
+        ticket <= self.elsewhere_ticket
     }
 
     /// The writer of the latest own edit.

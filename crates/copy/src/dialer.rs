@@ -105,6 +105,11 @@ impl Dialer {
         kind(node) < kind(other)
     }
 
+    /// Whether the node in use is at another site.
+    pub fn is_far(&self) -> bool {
+        self.far.contains(&self.server())
+    }
+
     fn preferred(&self) -> &[usize] {
         if self.relays.is_empty() { &self.servers } else { &self.relays }
     }
@@ -116,8 +121,7 @@ impl Dialer {
 
     /// A node for a second connection. It is the one to `avoid` only if there is no other.
     pub fn second(&self, avoid: Option<usize>, random: &mut impl Rng) -> Option<usize> {
-        let is_far = self.far.contains(&self.server());
-        let at_home = self.servers.iter().filter(|_| is_far && !self.relays.is_empty());
+        let at_home = self.servers.iter().filter(|_| self.is_far() && !self.relays.is_empty());
         let others = self.preferred().iter().chain(at_home).copied().filter(|&node| node != self.server());
         let (avoided, others): (Vec<_>, Vec<_>) = others.partition(|&node| Some(node) == avoid);
         others.choose(random).or(avoided.first()).copied()
@@ -133,8 +137,7 @@ impl Dialer {
 
     /// What every time limit is multiplied by.
     pub fn patience(&self) -> u64 {
-        let least =
-            if self.far.contains(&self.server()) || self.order.len() == 1 { LONG_PATIENCE } else { 1 };
+        let least = if self.is_far() || self.order.len() == 1 { LONG_PATIENCE } else { 1 };
         least.max(1 << (self.timeouts / self.order.len()).min(MAX_DOUBLINGS))
     }
 

@@ -91,10 +91,12 @@ impl LocalCopy {
             return;
         }
         let is_better = self.dialer.prefers(second.node, first.node);
-        if is_better && now_us >= second.dialled_us + PROBATION_US && self.has_live_second(now_us) {
-            self.change_places(now_us);
-            self.close_second();
-        } else if self.wants_to_move || is_outrun(now_us, &first.arrears, first.heard_us, second.heard_us) {
+        let goes_back =
+            is_better && now_us >= second.dialled_us + PROBATION_US && self.has_live_second(now_us);
+        if goes_back
+            || self.wants_to_move
+            || is_outrun(now_us, &first.arrears, first.heard_us, second.heard_us)
+        {
             self.change_places(now_us);
         }
     }
@@ -129,6 +131,9 @@ impl LocalCopy {
         let server = self.connection().node;
         self.dialer.adopt(server, &mut self.random);
         self.events.push_back(Event::Connected { server });
+        if self.second.as_ref().is_some_and(|it| self.dialer.prefers(server, it.node)) {
+            self.close_second();
+        }
     }
 
     pub(crate) fn send_spares(&mut self) {

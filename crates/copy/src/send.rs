@@ -57,6 +57,9 @@ impl LocalCopy {
             }
             return;
         }
+        if self.dialer.is_far() {
+            self.elsewhere_ticket = self.outbox.last_ticket();
+        }
         let edits = self.outbox.take_sendable(self.config.send_unstored);
         self.actions.extend(connection.sends_edits(edits, &self.needs));
         let sync = self.syncs.take_due(self.outbox.saved_ticket()).map(|id| ToServer::Sync { id });

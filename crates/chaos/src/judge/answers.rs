@@ -17,7 +17,7 @@ impl Judge {
         let id = line["id"].as_u64();
         match line["event"].as_str() {
             None => self.report.flag(Rule::WrongAnswer, format!("run {run} printed {line}")),
-            Some("saved") => self.saved(run, id),
+            Some("saved") => self.saved(run, id, line["elsewhere"] == true),
             Some("verdict") => self.verdict(run, line),
             Some("mismatch") => self.report.flag(Rule::Diverged, format!("run {run} printed {line}")),
             Some(event) => {
@@ -87,13 +87,13 @@ impl Judge {
         }
     }
 
-    fn saved(&mut self, run: Run, id: Option<u64>) {
+    fn saved(&mut self, run: Run, id: Option<u64>, is_elsewhere: bool) {
         // A client also announces the edits that it took over from its folder, which this run never asked for.
         let Some((number, faults)) = id.and_then(|id| self.reader(run).unsaved.remove(&id)) else { return };
         self.report.count("acknowledgements");
         raise(&mut self.ledger.saved, (run, number));
         let author = self.ledger.author(run);
-        if number > author.taken_away {
+        if number > author.taken_away && !is_elsewhere {
             author.saved_here = author.saved_here.max(number);
         }
         let Some(made) = author.edits.get(number - 1) else { return };

@@ -103,6 +103,24 @@ fn a_returned_server_owes_what_was_acknowledged_before_a_clone_could_deliver_it_
 }
 
 #[test]
+fn a_returned_server_does_not_owe_what_its_client_saved_at_another_site() {
+    for is_elsewhere in [false, true] {
+        let mut story = Story { names: Names { prefix: "z".into() }, ..Story::default() };
+        story.push("", Event::Began { prefix: "z".into(), any_overdue: false });
+        story.open(1, "a", None, None);
+        let id = story.edit("", 1, Action::Mark);
+        story.push(
+            "",
+            Event::Got { run: 1, line: json!({"event": "saved", "id": id, "elsewhere": is_elsewhere}) },
+        );
+        story.push("", Event::Restarted { server: "a1".into(), site: "a".into() });
+        story.open(3, "a", None, Some("a1"));
+        story.read("", 3, [0; 5], 0);
+        assert_eq!(story.broken().contains(&Rule::Stale), !is_elsewhere);
+    }
+}
+
+#[test]
 fn copies_with_the_same_edits_differ() {
     assert_breaks(Rule::Diverged, |story| story.reread("the same drags", [1, 1, 1, 0, 0], 100));
     assert_breaks(Rule::Diverged, |story| story.reread("own drag", [1, 1, 1, 0, 0], 100));

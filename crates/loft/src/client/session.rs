@@ -179,7 +179,9 @@ impl Session {
             Event::Stored { ticket } => self.answers.release(ticket)?,
             Event::Saved { ticket, .. } => {
                 let restored = (!self.ids.contains_key(&ticket)).then_some(true);
-                self.answers.print(event::plain("saved", id(ticket)).optional("restored", restored))?;
+                let saved = event::plain("saved", id(ticket)).optional("restored", restored);
+                let elsewhere = self.client.went_elsewhere(ticket).then_some(true);
+                self.answers.print(saved.optional("elsewhere", elsewhere))?;
                 self.ids.remove(&ticket.saturating_sub(REMEMBERED_IDS));
             }
             Event::Unconfirmed { ticket, edit } => {

@@ -16,7 +16,11 @@ fn a_client_saves_at_another_site_while_its_own_has_no_majority_and_then_comes_b
     copies[0].save_box("A", 1);
     cluster.kill("a-1");
     signal(cluster.pid("a-2"), Signal::STOP);
-    copies[0].save_box("B", 2);
+    let edit = copies[0].edit(json!({"op": "create", "shape": "B", "kind": "box", "x": 2}));
+    eventually("it is saved at the other site", || {
+        copies[0].get("B.x");
+        copies[0].has_heard(|event| *event == json!({"event": "saved", "id": edit, "elsewhere": true}))
+    });
     assert_eq!(cluster.copy("a").get("A.x"), 1, "a new client opens there too");
 
     signal(cluster.pid("a-2"), Signal::CONT);
