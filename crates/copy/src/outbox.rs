@@ -6,6 +6,9 @@
 //!
 //! A copy that [sends unstored edits](crate::Config::send_unstored) never stores one that is saved first. Its journal
 //! may then skip edits, but only saved ones, which the next record needs.
+//!
+//! An unconfirmed edit stays in the journal as long as any that may name what it makes. A later run that had only
+//! those would take them as saved, though they did nothing.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -72,6 +75,8 @@ pub(crate) struct Outbox {
     in_flight_bytes: usize,
     /// The last edit made before the present connection caught up.
     backlog_ticket: Option<u64>,
+    /// Unconfirmed edits that have left the queue, each with the last ticket that may name what it makes.
+    handed_back: VecDeque<(u64, Bytes)>,
     journal: Option<Journal>,
 }
 
@@ -185,6 +190,10 @@ impl Outbox {
         if edit.ticket <= self.sent_ticket {
             self.in_flight_bytes -= edit.bytes.len();
         }
+        if edit.fate == Fate::Unconfirmed {
+            self.handed_back.push_back((self.last_ticket, edit.bytes.clone()));
+        }
+        while self.handed_back.pop_front_if(|(last, _)| *last <= edit.ticket).is_some() {}
         Some(edit)
     }
 
@@ -246,9 +255,12 @@ impl Outbox {
     pub(crate) fn take_store(&mut self, tidy: bool, needs: impl FnOnce() -> Vector) -> Option<Store> {
         let journal = self.journal.as_ref().filter(|journal| journal.storing.is_none())?;
         let slack_bytes = if tidy && self.queue.is_empty() { 0 } else { JOURNAL_SLACK_BYTES };
-        let rewrite = journal.is_outdated || journal.bytes > 2 * self.bytes + slack_bytes;
+        let handed_back = self.handed_back.iter().map(|(_, bytes)| bytes);
+        let needed_bytes = self.bytes + handed_back.clone().map(Bytes::len).sum::<usize>();
+        let rewrite = journal.is_outdated || journal.bytes > 2 * needed_bytes + slack_bytes;
         let first = if rewrite { 0 } else { self.index_after(journal.stored_ticket) };
-        let edits: Vec<Bytes> = self.queue.range(first..).map(|edit| edit.bytes.clone()).collect();
+        let queued = self.queue.range(first..).map(|edit| &edit.bytes);
+        let edits: Vec<Bytes> = handed_back.filter(|_| rewrite).chain(queued).cloned().collect();
         if edits.is_empty() && !rewrite {
             return None;
         }

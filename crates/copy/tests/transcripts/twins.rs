@@ -87,6 +87,38 @@ fn offline_edits_survive_however_far_the_clone_has_got_and_whether_or_not_it_is_
 }
 
 #[test]
+fn an_edit_that_names_one_handed_back_is_never_called_saved_wherever_a_run_stops() {
+    for was_sent in [false, true] {
+        let mut script = Script::open(|config| config.journal = true);
+        let writer = script.copy.writer();
+        script.edit(&create("C"));
+        script.stored();
+        script.restart(2);
+        script.serve();
+        script.set("C.x", 5);
+        script.stored();
+        script.wait_ms(10);
+        (0..3).for_each(|mm| _ = script.saved_by(writer, &set("B.x", mm)));
+        script.restart(3);
+        script.take_transcript();
+        script.serve();
+        assert!(script.take_transcript().contains(&"unconfirmed #1".into()));
+        script.stored();
+        script.set("A.x", 1);
+        script.stored();
+        if was_sent {
+            script.save();
+        }
+        script.take_transcript();
+        script.restart(4);
+        assert_eq!(serve_until_saved(&mut script), ["unconfirmed #1", "unconfirmed #2", "saved #3"]);
+        script.wait_ms(2_000);
+        serve_until_saved(&mut script);
+        assert!(script.journal.is_empty());
+    }
+}
+
+#[test]
 fn an_edit_that_never_left_is_made_again_though_the_clones_has_its_number_and_time() {
     let mut script = Script::open(|_| {});
     script.copy.set_online(false);
