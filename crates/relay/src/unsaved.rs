@@ -67,36 +67,48 @@ impl Unsaved {
         self.queue.push_back((now_us, entry));
     }
 
-    /// Drops the oldest edits as far as they are visible, and says whether there were any.
+    /// Drops the oldest edits as far as they are visible, and says whether there were any. Their writers' other
+    /// visible edits go with them: if those are a clone's, a server would save them without the ones before.
     pub fn drop_saved(&mut self, now_us: u64, tally: &Tally) -> bool {
         let before = self.len();
         let mut cleared = BTreeSet::new();
-        while self.first_is_done(tally, &mut cleared)
-            && let Some((taken_us, edit)) = self.queue.pop_front()
+        while let Some((_, first)) = self.queue.front()
+            && first.seq <= tally.writers.last(first.writer).seq
+            && (cleared.contains(&first.writer) || !self.is_needed(first.writer, tally))
         {
-            self.size_bytes -= size_bytes(&edit);
-            self.sent = self.sent.map(|sent| sent.saturating_sub(1));
-            self.usual_us = (31 * self.usual_us + MAX_USUAL_US.min(now_us - taken_us)) / 32;
-            match self.writers.get_mut(&edit.writer) {
-                Some(count @ 2..) => *count -= 1,
-                _ => _ = self.writers.remove(&edit.writer),
+            cleared.insert(first.writer);
+            let (taken_us, edit) = self.queue.pop_front().expect("there is a first");
+            self.forget(0, now_us - taken_us, &edit);
+        }
+        if cleared.iter().any(|&writer| self.has_writer(writer)) {
+            for (taken_us, edit) in std::mem::take(&mut self.queue) {
+                if cleared.contains(&edit.writer) && edit.seq <= tally.writers.last(edit.writer).seq {
+                    self.forget(self.len(), now_us - taken_us, &edit);
+                } else {
+                    self.queue.push_back((taken_us, edit));
+                }
             }
         }
         self.len() < before
     }
 
-    /// Whether the oldest edit's number is visible. If a clone's edit has it, this one must still be saved before any
-    /// that follow it. `cleared` has the writers that have been looked at.
-    fn first_is_done(&self, tally: &Tally, cleared: &mut BTreeSet<u64>) -> bool {
-        let mut edits = self.queue.iter().map(|(_, edit)| edit).peekable();
-        let Some(&&Entry { writer, seq, .. }) = edits.peek() else { return false };
-        let last = tally.writers.last(writer);
-        if seq > last.seq || !cleared.insert(writer) {
-            return seq <= last.seq;
+    /// Accounts for an edit that has left this place in the queue.
+    fn forget(&mut self, index: usize, waited_us: u64, edit: &Entry) {
+        self.size_bytes -= size_bytes(edit);
+        self.sent = self.sent.map(|sent| sent - usize::from(index < sent));
+        self.usual_us = (31 * self.usual_us + MAX_USUAL_US.min(waited_us)) / 32;
+        match self.writers.get_mut(&edit.writer) {
+            Some(count @ 2..) => *count -= 1,
+            _ => _ = self.writers.remove(&edit.writer),
         }
+    }
+
+    /// Whether a clone's edit has the number of one here, which must still be saved before those that follow it.
+    fn is_needed(&self, writer: u64, tally: &Tally) -> bool {
+        let (edits, last) = (self.queue.iter().map(|(_, edit)| edit), tally.writers.last(writer));
         let mut own = edits.filter(|edit| edit.writer == writer).take(self.writers[&writer]);
         let is_displaced = |edit: &Entry| edit.seq == last.seq && loft_wire::print(&edit.bytes) != last.print;
-        !(own.any(is_displaced) && own.any(|edit| edit.seq > last.seq))
+        own.any(is_displaced) && own.any(|edit| edit.seq > last.seq)
     }
 
     /// The messages for what a connection has not been sent. They wait for what the other has fed.
@@ -128,5 +140,37 @@ impl Unsaved {
     /// All are to be sent again.
     pub fn disconnect(&mut self) {
         self.sent = [0; 2];
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use loft_layout::{Edit, Writer};
+    use loft_wire::Last;
+
+    use super::*;
+
+    fn edit(writer: u64, seq: u64) -> bytes::Bytes {
+        Edit { writer: Writer::from_random(writer), seq, time: seq, ops: Vec::new() }.encode().into()
+    }
+
+    /// What is left to send of these edits, once a clone of writer 1 has saved its edits up to `clones_seq`.
+    fn left_of(edits: &[(u64, u64)], sent: usize, clones_seq: u64) -> Vec<(u64, u64)> {
+        let (mut unsaved, mut tally) = (Unsaved::default(), Tally::default());
+        let vetted =
+            loft_server::serving::vet(edits.iter().map(|&(writer, seq)| edit(writer, seq)).collect());
+        vetted.unwrap().into_iter().for_each(|edit| unsaved.push(0, edit));
+        unsaved.sent[0] = sent;
+        tally.writers.advance(1, Last::of(clones_seq, 99, b"the clone's"));
+        unsaved.drop_saved(0, &tally);
+        unsaved.queue.range(unsaved.sent[0]..).map(|(_, edit)| (edit.writer, edit.seq)).collect()
+    }
+
+    #[test]
+    fn a_writers_edits_that_a_clone_has_displaced_all_go_or_all_stay() {
+        let edits = [(1, 1), (2, 1), (1, 2), (2, 2), (1, 3), (2, 3)];
+        assert_eq!(left_of(&edits, 0, 5), [(2, 1), (2, 2), (2, 3)]);
+        assert_eq!(left_of(&edits, 3, 5), [(2, 2), (2, 3)]);
+        assert_eq!(left_of(&edits, 0, 2), edits);
     }
 }
