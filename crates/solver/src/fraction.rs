@@ -94,6 +94,7 @@ impl Fraction {
     pub fn plus(self, other: Self) -> Option<Self> {
         if self.denominator == other.denominator
             && let Some(sum) = self.numerator.checked_add(other.numerator)
+            && sum != i128::MIN
         {
             return Self::new(sum, self.denominator);
         }

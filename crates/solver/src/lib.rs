@@ -37,6 +37,8 @@
 //! three at once.
 
 mod anticipate;
+#[cfg(test)]
+mod arithmetic_tests;
 mod attributes;
 mod batches;
 mod blame;
