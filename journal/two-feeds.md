@@ -97,6 +97,7 @@ with 400 copies, the batches held 3.3% more edits than were counted, of which 3%
 - `loft chaos` found a `sync` that never ended, which the simulator had not. Both connections can answer, and an older answer could be reported after a newer one, which set the client's
   count back. That fits the record but was not reproduced. Answers now only rise.
 - With two servers of a site down, the slowest edit takes 1.2 s: the third server takes copies until it has missed its peers for 1 s.
+  Through relays, in the smaller run that the tests make, it takes 1.9 s.
 
 ## Not built
 
