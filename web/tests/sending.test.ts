@@ -61,6 +61,9 @@ scenario(
     await next.is("saved");
     // The new tab cannot tell a shape that was deleted since from one that was never made, and says so.
     await next.page.getByRole("heading", { name: /may not have been saved/ }).waitFor();
+    const [made, ...later] = await next.page.getByTestId("left-out").getByRole("listitem").allInnerTexts();
+    assert.match(made, /^{"op":"create","shape":"B/);
+    for (const line of later) assert.match(line, /^{"op":"set","values":{"A.x":\d+}}$/);
     await next.press("Escape");
     await next.move("A", [50, 0]);
     await bob.has({ "A.x": 500, "A.y": 250 });

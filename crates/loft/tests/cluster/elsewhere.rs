@@ -28,6 +28,10 @@ fn a_client_saves_at_another_site_while_its_own_has_no_majority_and_then_comes_b
     cluster.wait_until_healthy();
     eventually("it is back at its own site", || copies_at(&cluster, ["a-1", "a-2", "a-3"]) == 1);
     copies[0].save_box("C", 3);
+    eventually("an edit is saved there, and not called saved elsewhere", || {
+        copies[0].edit(json!({"op": "set", "values": {"C.x": 4}}));
+        copies[0].has_heard(|event| event["event"] == "saved" && event.get("elsewhere").is_none())
+    });
     assert_converged(&mut copies);
     assert_eq!(copies[1].get("B.x"), 2);
 }
