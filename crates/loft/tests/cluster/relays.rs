@@ -65,15 +65,19 @@ fn edits_and_verdicts_cross_sites_through_relays() {
 fn a_relay_outlives_a_paused_and_a_dead_server() {
     let mut cluster = Cluster::start(&["--sites", "1", "--servers", "3", "--relays", "1"]);
     let mut copies = [cluster.copy_of("a-r1"), cluster.copy_of("a-r1")];
-    let paused = cluster.pid(&server_of(&cluster, "a-r1"));
+    let first = server_of(&cluster, "a-r1");
+    let paused = cluster.pid(&first);
     signal(paused, Signal::STOP);
     copies[0].save_box("A", 1);
+    eventually("it has left the paused server", || server_of(&cluster, "a-r1") != first);
     signal(paused, Signal::CONT);
     cluster.wait_until_healthy();
 
     let unsaved = copies[1].edit(json!({"op": "create", "shape": "B", "kind": "box", "x": 2}));
-    cluster.kill(&server_of(&cluster, "a-r1"));
+    let dead = server_of(&cluster, "a-r1");
+    cluster.kill(&dead);
     copies[1].wait_until_saved(&unsaved);
+    eventually("it has left the dead server", || server_of(&cluster, "a-r1") != dead);
     copies[0].save_box("C", 3);
     assert_converged(&mut copies);
     assert_eq!(["A.x", "B.x", "C.x"].map(|attribute| copies[1].get(attribute)), [1, 2, 3]);
