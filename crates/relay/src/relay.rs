@@ -110,8 +110,12 @@ impl Relay {
             Some(problem) => self.desk.refuse(copy, ErrorKind::Unavailable, problem.clone()),
             // Its last server may have died with another site's edits that the next one lacks. A copy that was shown
             // those could not save until they came again.
-            None if !matches!(self.uplink, Some(Uplink { phase: Phase::Live, .. })) => {
+            None if !self.is_live() => {
                 self.desk.refuse(copy, ErrorKind::Unavailable, "the relay is changing its server".into())
+            }
+            // So may the server of its second connection.
+            None if self.is_ahead_of_its_servers() => {
+                self.desk.refuse(copy, ErrorKind::Unavailable, "the relay's server is behind it".into())
             }
             None => self.audience.hello(&mut self.desk, copy, hello),
         }
@@ -226,6 +230,15 @@ impl Relay {
         self.uplink.as_ref().is_some_and(|it| it.phase == Phase::Live)
     }
 
+    fn has_live_second(&self) -> bool {
+        self.second.as_ref().is_some_and(|it| it.phase == Phase::Live)
+    }
+
+    /// Whether a connection that has ended brought something that the remaining one has yet to.
+    fn is_ahead_of_its_servers(&self) -> bool {
+        !self.has_live_second() && self.uplink.as_ref().is_some_and(|it| !it.arrears.is_clear())
+    }
+
     /// When to give up on the server, and what it will then have failed to do.
     fn deadline(&self) -> Option<(u64, &'static str)> {
         let (Uplink { line, phase, .. }, config) = (self.uplink.as_ref()?, &self.desk.config);
@@ -233,11 +246,10 @@ impl Relay {
         let wait =
             Wait { phase: *phase, heard_us, progress_us, unsaved_bytes: self.desk.unsaved.size_bytes() };
         // If the second connection is no better, the trouble is likely to be at this end.
-        let has_second = self.second.as_ref().is_some_and(|it| it.phase == Phase::Live);
         Some(wait.deadline(
             config.silence_us,
             config.stall_us,
-            self.dialer.patience() << u8::from(has_second),
+            self.dialer.patience() << u8::from(self.has_live_second()),
         ))
     }
 

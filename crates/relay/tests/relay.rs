@@ -46,7 +46,11 @@ fn welcome() -> ToCopy {
 impl Bench {
     /// It has caught up with a server of an empty layout, and has these copies. Each is its own writer.
     fn serving(copies: impl IntoIterator<Item = CopyId>) -> Self {
-        let relay = Relay::new(Config { has_second: false, ..Config::new("main", "secret", 3, 1) }, 0);
+        Self::new(false, copies)
+    }
+
+    fn new(has_second: bool, copies: impl IntoIterator<Item = CopyId>) -> Self {
+        let relay = Relay::new(Config { has_second, ..Config::new("main", "secret", 3, 1) }, 0);
         let mut bench = Self {
             relay,
             now_us: 0,
@@ -99,7 +103,10 @@ impl Bench {
     }
 
     fn hear_on(&mut self, purpose: Purpose, messages: impl IntoIterator<Item = ToCopy>) {
-        let link = self.last_dial(purpose);
+        self.hear_from(self.last_dial(purpose), messages);
+    }
+
+    fn hear_from(&mut self, link: Link, messages: impl IntoIterator<Item = ToCopy>) {
         for frame in messages.into_iter().flat_map(|message| encode(&message)) {
             self.relay.handle_frame(self.now_us, link, &frame);
         }
@@ -262,6 +269,22 @@ fn between_servers_it_keeps_its_copies_and_shows_no_new_one_what_it_has() {
     bench.hello(2, Some(Vector::default()));
     assert!(matches!(bench.told(2)[..], [ToCopy::Error { kind: ErrorKind::Unavailable, .. }]));
     assert_eq!(bench.relay.status().copies, 1);
+}
+
+#[test]
+fn no_new_copy_is_shown_what_only_a_lost_second_connection_has_brought() {
+    let mut bench = Bench::new(true, [1]);
+    let items = [batch(0, 1, &[edit(9, 1)])];
+    bench.hear([welcome(), ToCopy::CaughtUp, feed(&items)]);
+    bench.hello(2, Some(Vector::default()));
+    bench.lose_server();
+    bench.hello(3, Some(Vector::default()));
+    assert!(matches!(bench.told(3)[..], [ToCopy::Error { kind: ErrorKind::Unavailable, .. }]));
+    assert_eq!(bench.relay.status().copies, 2);
+
+    bench.hear_from(bench.dials[0].0, [feed(&items)]);
+    bench.hello(4, Some(Vector::default()));
+    assert_eq!(bench.told(4), [ToCopy::Feed(items.into()), ToCopy::CaughtUp]);
 }
 
 #[test]
