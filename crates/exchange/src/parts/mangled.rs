@@ -21,7 +21,16 @@ const MONTHS: [&str; 12] = [
     "nov november lis marras",
     "dec december dez déc des dic gru joulu",
 ];
-const DITTOS: [&str; 12] = ["\"", "\"\"", "''", "“", "”", "„", "〃", "-\"-", "-„-", "ditto", "dito", "do."];
+/// What they make of `true`, and of `false`.
+const TRUTHS: [&str; 2] = [
+    "TRUE WAHR VRAI WAAR SAND SANN SANT TOSI VERO VERDADERO VERDADEIRO PRAWDA",
+    "FALSE FALSCH FAUX ONWAAR FALSK USANN FALSKT EPÄTOSI FALSO FAŁSZ",
+];
+/// Ditto marks, which may stand between dashes and have spaces in them.
+const DITTOS: &str = "\" \"\" '' ’’ ‘’ ´´ ,, “ ” „ “” ″ » « 〃 || ditto dito do. dto. idem";
+/// These are ditto marks only between dashes.
+const DASHED_DITTOS: &str = "// ii ll";
+const DASHES: [char; 4] = ['-', '–', '—', '−'];
 /// A spreadsheet keeps this many digits of a number, and shows at least this many of a fraction that it rounds.
 const KEPT_DIGITS: usize = 15;
 const SHOWN_DIGITS: usize = 8;
@@ -38,12 +47,17 @@ pub fn is_formula_error(cell: &str) -> bool {
 
 /// Two ditto marks side by side are read as quotes round the separator.
 pub fn is_ditto(cell: &str) -> bool {
-    matches!(cell, "," | ";" | "|") || DITTOS.iter().any(|ditto| ditto.eq_ignore_ascii_case(cell))
+    let mark = cell.trim_matches(DASHES).replace(char::is_whitespace, "");
+    let is_among = |marks: &str| marks.split(' ').any(|it| it.eq_ignore_ascii_case(&mark));
+    matches!(cell, "," | ";" | "|")
+        || is_among(DITTOS)
+        || cell.starts_with(DASHES) && cell.ends_with(DASHES) && is_among(DASHED_DITTOS)
 }
 
 /// Whether `cell` is what a spreadsheet makes of `old`, or is a form that only a spreadsheet writes.
 pub fn is_mangled(old: &str, cell: &str) -> bool {
-    let is_truth = matches!(cell, "TRUE" | "FALSE") && old.eq_ignore_ascii_case(cell);
+    let is_among = |words: &str, text: &str| words.split(' ').any(|word| word == text);
+    let is_truth = TRUTHS.iter().any(|words| is_among(words, cell) && is_among(words, &old.to_uppercase()));
     is_truth || is_renumbered(old, cell) || is_dated(old, cell)
 }
 

@@ -176,6 +176,22 @@ fn what_a_spreadsheet_makes_of_a_value_does_not_replace_it() {
 }
 
 #[test]
+fn nor_does_a_truth_in_another_language_or_any_ditto_mark() {
+    let truths =
+        [("true", "WAHR"), ("False", "FALSCH"), ("TRUE", "VRAI"), ("wahr", "WAHR"), ("fałsz", "FALSE")];
+    let dittos =
+        ["-||-", "- || -", "–„–", "--\"--", "— ” —", "-''-", "-,,-", "-//-", "-II-", "||", "»", "Idem"];
+    for (old, cell) in truths.into_iter().chain(dittos.map(|cell| ("A", cell))) {
+        assert_eq!(after(old, cell), (old.into(), true), "{cell}");
+    }
+    for (old, cell) in
+        [("true", "FALSCH"), ("A", "WAHR"), ("true", "wahr"), ("I", "II"), ("A", "-"), ("A", "2\"")]
+    {
+        assert_eq!(after(old, cell), (cell.into(), false), "{cell}");
+    }
+}
+
+#[test]
 fn what_a_person_makes_of_a_value_does() {
     let pairs = "10-12>10-13|10-12>12-10|10-12>10-12-3|10-12-5>10-12-6|3/4>1/2|420>00420|4711.1>4711.10|4711.10>4711.11|\
         1234567890123456789>1234567890123456788|123456789012345>123456789012346|123456789>123456780|A>DEC-10|A>46672|\
