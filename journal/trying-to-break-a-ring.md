@@ -23,8 +23,8 @@ ends of a run while apart; reloading with unsaved edits; Esc after a colleague h
 
 Other forms of the faults in numbers and files were tried too. Three rearranged equations were described rightly, and three that cannot be read were
 refused with a reason. So were bores in inches and centimetres. Dates, times, percentages and exponents from German and American spreadsheets were
-left alone and reported, as were raised and struck-out text in styled spans. Three cells are shown as changes and then written as they stand: `WAHR` for `true`,
-the ditto mark `-||-`, and text that was already garbled, such as `KÃ¸l`. Sign-in and signing out were not tried.
+left alone and reported, as were raised and struck-out text in styled spans. `WAHR` for `true` and the ditto mark `-||-` were written as they stood, and are now left alone.
+Text that was already garbled, such as `KÃ¸l`, is still shown as a change and then written. Sign-in and signing out were not tried.
 
 ## Telling an opened end from an open one
 
@@ -66,13 +66,27 @@ That benchmark has no own definitions. With one, each merged write costs one mor
 | What the other replaced by a gesture is no longer work. | Right. |
 
 Running on to 20,000 seeds found one more fault, at 12377: a value that had followed a constraint was freed and tied again within one batch of edits, and was
-still taken for a follower. Eight seeds still fail, and are not mended.
+still taken for a follower. Eight more seeds failed, and seven are mended.
+
+| seeds | cause | mended by |
+|---|---|---|
+| 10056, 19948 | A constraint that came back turned an equation of three terms round, which then rounded a colleague's value by 0.001 mm. A step that only removes had no anchors. | A reversal that is meant to move nothing takes the present values as anchors. Refusing such an undo was the other option, but it would block harmless ones. |
+| 15323, 15779, 16004 | The value had been moved by way of a constraint, and had come back. Its claim was gone. The test was right. | A fallen claim rests while it is its attribute's latest write. |
+| 19878 | The tied writes were listed for judging, and the list was then judged and emptied before the edit was applied. | They are listed after that. |
+| 15463 | An own write outranked the colleague's, but a keep gave the attribute the colleague's value until a deletion later in the batch. We first blamed the search for the displacer, and two changes to it did nothing. | Such a write is watched as a tied one. |
+| 13653 | Both brought one shape back. The value stands on the second, whose author is told its new id. The test looks it up by the old id. | Not mended, since the test seems to be wrong. |
+
+Resting claims at first broke seeds 37988 and 44842. An edit that named one caused late writes to be judged in the middle of a batch, while they still
+showed. That a late write is judged only once, at whatever moment comes first, remains the weak point of the design.
+
+Of seeds 0 to 59,999, 15 fail: 13653, and 14 that failed before these changes too. Those were only glanced at.
 
 | seeds | what happens |
 |---|---|
-| 10056, 19948 | An undo moves a colleague's value by 0.001 mm, and nobody is told. In the second it brings back a constraint beside an equation of three terms, which rounds. |
-| 13653, 15323, 15779, 16004 | Its own author had replaced the value, and it had come to show again. It is no longer watched. |
-| 15463, 19878 | Not understood. In the first, a shape is deleted at the same time. |
+| 39837, 57483 | Both brought one shape back, as at 13653. |
+| 27670, 53090, 57014, 59120 | An undo moves a colleague's value in plain sight. |
+| 25013, 25664, 28568, 39516, 59197 | Only one of the two hears. |
+| 27220, 40422, 54158 | Neither hears of that attribute. |
 
 ## Other tests that had been replaced
 

@@ -89,6 +89,7 @@ impl Editor {
         mut reversal: Reversal,
     ) -> Result<Reversal, loft_layout::Refusal> {
         let Reversal { requests, left, anchors, .. } = &mut reversal;
+        let is_still = hold_still(host.layout(), requests, anchors);
         let now = |name: &String| Some((name.clone(), host.layout().get(name)?));
         let anchors_now: Vec<_> = anchors.iter().filter_map(|(name, _)| now(name)).collect();
         let mut refusals = 0;
@@ -115,7 +116,7 @@ impl Editor {
             };
             left.extend(locked_shapes(values.iter().filter(is_held)));
         }
-        if left.is_empty() && !requests.is_empty() {
+        if (is_still || left.is_empty()) && !requests.is_empty() {
             // The way back may be through choices that this state does not show, so it keeps the same anchors.
             self.history.open.iter_mut().for_each(|step| step.add_anchors(host.layout(), &anchors_now));
             self.restore_anchors(host, std::mem::take(anchors));
@@ -136,6 +137,19 @@ impl Editor {
             self.attempt(host, &Request::Set { values: if round == 0 { values.clone() } else { astray } });
         }
     }
+}
+
+/// A constraint that comes back may turn a nearby equation round, which then rounds another term. So if a reversal is
+/// meant to move nothing, what its constraints could move is added to its anchors. Returns whether that is so.
+fn hold_still(layout: &Layout, requests: &[Request], anchors: &mut Vec<(String, Value)>) -> bool {
+    let is_still = !requests.iter().any(|it| matches!(it, Request::Set { .. }))
+        && anchors.iter().all(|(name, value)| layout.get(name).as_ref() == Some(value));
+    if is_still {
+        let mut near = Step::before(layout, &Request::Batch(requests.to_vec()), true).anchors;
+        anchors.iter().for_each(|(name, _)| _ = near.remove(name));
+        anchors.extend(near.into_iter().map(|(name, [now, _])| (name, now)));
+    }
+    is_still
 }
 
 fn locked_shapes<'a>(values: impl Iterator<Item = &'a (String, Value)>) -> Vec<(String, Deed)> {

@@ -146,6 +146,24 @@ fn both_hear_of_what_an_offline_undo_wiped() {
 }
 
 #[test]
+fn a_value_that_was_moved_by_a_tie_and_came_back_is_watched_again() {
+    for has_seen in [false, true] {
+        let (mut ana, mut ben) = pair(&["B.x = A.right + 200"]);
+        assert!(ana.set("B", "x", "16") && ana.set("A", "x", "18"));
+        ana.run("undo");
+        ana.call("remove", json!({"constraint": "c1"}));
+        if has_seen {
+            ana.exchange(&mut ben);
+        }
+        ben.host.now_us = 1_000;
+        assert!(ben.set("B", "x", "77"));
+        ana.exchange(&mut ben);
+        assert_eq!(ana.told(), if has_seen { vec![] } else { vec!["Overridden B.x"] });
+        assert_eq!(ana.told(), [""; 0]);
+    }
+}
+
+#[test]
 fn two_undos_of_one_deletion_leave_one_shape() {
     let mut ana = Desk::new(&RUN);
     let mut ben = ana.colleague();
@@ -381,7 +399,10 @@ fn no_undo_removes_the_others_work_without_both_being_told() {
         let (ana, ben) = pair(&["B.x = A.right + 200"]);
         Yard { whole: ana.host.layout.clone(), desks: [ana, ben], works: Vec::new() }.play(seed)
     };
-    // The last eight each once failed.
-    let told: usize = (0..seeds).chain([3001, 3776, 5121, 5270, 7298, 7329, 9381, 12377]).map(play).sum();
+    let once_failed = [
+        3001, 3776, 5121, 5270, 7298, 7329, 9381, 10056, 12377, 15323, 15463, 15779, 16004, 19878, 19948,
+        37988, 44842, 48678,
+    ];
+    let told: usize = (0..seeds).chain(once_failed).map(play).sum();
     assert!(told >= 20, "only {told} undos wiped anything");
 }

@@ -20,7 +20,8 @@ struct Keepsake {
 impl Watch {
     /// The newest claims, as text for [`inherit`](Self::inherit). `now_us` is in the time of edits.
     pub fn keepsake(&self, now_us: u64) -> String {
-        let writes = self.claims.values().rev().take(MOST_KEPT).map(|it| (it.write.clone(), it.follows));
+        let writes = self.claims.values().rev().filter(|it| !it.rests).take(MOST_KEPT);
+        let writes = writes.map(|it| (it.write.clone(), it.follows));
         serde_json::to_string(&Keepsake { until_us: now_us, writes: writes.collect() })
             .expect("it is plain data")
     }
@@ -39,7 +40,8 @@ impl Watch {
             };
             if fate != Fate::Fallen || is_lost() {
                 let name = layout.shape_with(write.shape).map(|shape| shape.name().into());
-                let claim = Claim { write, name, ticket: 0, sure: fate != Fate::Fallen, follows };
+                let claim =
+                    Claim { write, name, ticket: 0, sure: fate != Fate::Fallen, follows, rests: false };
                 self.claims.entry(priority).or_insert(claim);
             }
         }

@@ -4,6 +4,7 @@
 //!   The name says whether its author saw the value change, or only saw it come to follow a constraint.
 //! - An own write is a *claim* while it is a source. One that falls to an edit which does not name it is overridden.
 //!   Once it follows a constraint, it can be overridden only by a write of that same attribute, or a deletion.
+//!   One that was moved by way of a constraint *rests*, and is a claim again if its value comes back.
 //! - An edit that arrives after an own one was made cannot have been seen by it. If it is outranked, or its shape is
 //!   deleted, the own edit overwrote it. So it did if it tied that write to something that had been moved unseen.
 //! - Nobody writes what they know to be locked, so a write that arrives for what an own constraint locks is overwritten too.

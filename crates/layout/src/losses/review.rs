@@ -30,6 +30,12 @@ impl Layout {
         }
     }
 
+    /// Whether a write's attribute follows a constraint to the value that was written, whoever wrote it last.
+    pub(super) fn is_followed_to(&self, write: &Stake) -> bool {
+        self.attr_of(write.shape, &write.field)
+            .is_some_and(|attr| !self.solver.is_source(attr) && self.shown(attr) == write.value)
+    }
+
     /// The latest write of the attribute, if that shows another value.
     pub(super) fn rewriter(&self, write: &Stake) -> Option<Priority> {
         let attr = self.attr_of(write.shape, &write.field).filter(|&attr| self.shown(attr) != write.value)?;
@@ -49,10 +55,22 @@ impl Watch {
             {
                 let ticket = self.claims.get(&own).map(|claim| claim.ticket);
                 self.note_overwritten(layout, write, ticket);
+            } else if write.priority.time() <= self.defined_time
+                && self.is_rewritten(layout, &write)
+                && layout.is_followed_to(&write)
+            {
+                // Its value shows only for as long as a constraint gives it that.
+                self.note_tied(write);
             }
         }
         late.shrink_to(1024);
         self.late = late;
+    }
+
+    /// Whether a later own edit has written the same attribute.
+    fn is_rewritten(&self, layout: &Layout, write: &Stake) -> bool {
+        let latest = layout.attr_of(write.shape, &write.field).map(|attr| layout.solver.written(attr).1);
+        latest.is_some_and(|latest| latest > write.priority && self.writers.contains(&latest.writer()))
     }
 
     /// A write's displacer if that is an own edit, or else a later own edit on the way to it: a constraint that joins the
@@ -105,7 +123,9 @@ impl Watch {
                 continue;
             }
             let shape = claim.write.shape;
-            let (is_lost, colleague) = if layout.shapes.find(shape).is_none() {
+            let (is_lost, colleague) = if claim.rests {
+                (false, None)
+            } else if layout.shapes.find(shape).is_none() {
                 let by = self.graves.get(&shape).and_then(|it| it.by);
                 (!self.deleted.entries.contains_key(&shape) && by != Some(priority.writer()), by)
             } else {
@@ -128,13 +148,25 @@ impl Watch {
                 }
                 (other.is_some(), other.filter(|it| !is_own(it)).map(WrittenBy::writer))
             };
-            if let Some(claim) = self.claims.remove(&priority).filter(|_| is_lost) {
+            let lost = is_lost.then(|| claim.clone());
+            self.give_up(layout, &priority);
+            if let Some(claim) = lost.filter(|claim| !self.is_noted(&claim.write)) {
                 let key = Key { shape, cause: Cause::Overridden, colleague, ticket: Some(claim.ticket) };
                 let loss = self.note_value(key, claim.write);
                 loss.shape = claim.name.map(Into::into);
                 loss.sure &= claim.sure;
             }
         }
+    }
+
+    /// Whether the loss of an own write is about to be told. It may have come back since, and fallen again.
+    fn is_noted(&self, write: &Stake) -> bool {
+        let first = |cause| Key { shape: write.shape, cause, colleague: None, ticket: None };
+        let mut values = self
+            .found
+            .range(first(Cause::Overridden)..first(Cause::Overwrote))
+            .flat_map(|(_, loss)| &loss.values);
+        values.any(|(field, value)| field == write.field.name() && *value == write.value)
     }
 
     /// Notes a colleague's write that an own edit has displaced unseen, unless its value still shows.

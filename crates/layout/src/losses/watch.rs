@@ -25,6 +25,8 @@ pub(super) struct Claim {
     pub sure: bool,
     /// When it was last looked at, it followed a constraint.
     pub follows: bool,
+    /// Its value had been moved by then, and that is dealt with. It cannot be lost until it shows again.
+    pub rests: bool,
 }
 
 /// A shape that is gone, and who deleted it.
@@ -64,7 +66,7 @@ pub struct Watch {
     /// The time of the latest own edit.
     pub(super) latest_time: u64,
     /// The time of the latest own definition, or 0.
-    defined_time: u64,
+    pub(super) defined_time: u64,
     /// Colleagues' writes that own definitions made into followers, with the values that they had.
     tied: VecDeque<Stake>,
     pub(super) claims: BTreeMap<Priority, Claim>,
@@ -142,14 +144,17 @@ impl Watch {
         if (self.writers.is_empty() && self.claims.is_empty()) || self.writers.contains(&edit.writer) {
             return layout.apply(edit);
         }
+        let is_plain = |op: &Op| matches!(op, Op::Write { .. });
+        let named = if edit.ops.iter().all(is_plain) { Vec::new() } else { self.look_into(layout, edit) };
         if edit.time <= self.defined_time && !self.tied.is_empty() {
             // This edit was made before those definitions, and may move what they tied.
             layout.solve();
-            self.tied.retain(|write| layout.fate(write) == Fate::Follows);
-            self.late.extend(self.tied.iter().cloned());
+            if self.late.is_empty() {
+                // Until the late writes are judged, one of these may have moved only for a moment.
+                self.tied.retain(|write| layout.is_followed_to(write));
+            }
+            self.late.extend(self.tied.iter().filter(|write| layout.is_followed_to(write)).cloned());
         }
-        let is_plain = |op: &Op| matches!(op, Op::Write { .. });
-        let named = if edit.ops.iter().all(is_plain) { Vec::new() } else { self.look_into(layout, edit) };
         if !layout.apply(edit) {
             return false;
         }
@@ -216,6 +221,13 @@ impl Watch {
         self.claims.values().rev().map(|claim| (claim.ticket, claim.write.shape))
     }
 
+    /// Goes on watching a colleague's write whose value shows only by way of a constraint.
+    pub(super) fn note_tied(&mut self, write: Stake) {
+        if self.tied.len() < MOST_TIED && self.tied.iter().all(|it| it.priority != write.priority) {
+            self.tied.push_back(write);
+        }
+    }
+
     fn note_writer(&mut self, writer: Writer) {
         if !self.writers.contains(&writer) {
             self.writers.push(writer);
@@ -253,9 +265,10 @@ impl Watch {
                         let name = layout.shape_with(shape).map(|shape| shape.name().into());
                         let name =
                             name.or_else(|| self.graves.get(&shape).map(|it| (*it.remains.name).into()));
+                        let follows = fate == Fate::Follows;
                         self.claims.insert(
                             priority,
-                            Claim { write, name, ticket, sure: true, follows: fate == Fate::Follows },
+                            Claim { write, name, ticket, sure: true, follows, rests: false },
                         );
                     }
                 }
@@ -340,7 +353,9 @@ impl Watch {
         if !named.is_empty() {
             // Those that have fallen to an earlier edit are not this one's to give up.
             layout.solve();
-            self.check_late(layout);
+            if named.iter().any(|claim| self.claims.get(claim).is_some_and(|claim| !claim.rests)) {
+                self.check_late(layout);
+            }
             self.review(layout, named.clone());
         }
         self.notice_freed(layout, edit);
@@ -433,6 +448,17 @@ impl Watch {
     /// Gives up a claim if it has fallen, knowingly.
     fn release(&mut self, layout: &Layout, priority: &Priority) {
         if self.claims.get_mut(priority).is_some_and(|claim| !claim.still_shows(layout)) {
+            self.give_up(layout, priority);
+        }
+    }
+
+    /// A fallen write that is still its attribute's latest may show again, so its claim only rests.
+    pub(super) fn give_up(&mut self, layout: &Layout, priority: &Priority) {
+        let Some(claim) = self.claims.get_mut(priority) else { return };
+        let attr = layout.attr_of(claim.write.shape, &claim.write.field);
+        if attr.is_some_and(|attr| layout.solver.written(attr).1 == *priority) {
+            (claim.follows, claim.rests) = (true, true);
+        } else {
             self.claims.remove(priority);
         }
     }
@@ -442,7 +468,7 @@ impl Claim {
     pub(super) fn still_shows(&mut self, layout: &Layout) -> bool {
         let fate = layout.fate(&self.write);
         if fate != Fate::Fallen {
-            self.follows = fate == Fate::Follows;
+            (self.follows, self.rests) = (fate == Fate::Follows, false);
         }
         fate != Fate::Fallen
     }
