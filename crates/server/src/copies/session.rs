@@ -4,7 +4,8 @@
 //! - Each writer's edits are passed on in order and without a gap.
 //! - An edit is never refused for being ahead: another server may have taken it, so it could not be made anew.
 //! - An edit is acknowledged only by being visible, and never by its number alone.
-//! - An edit is not passed on behind a twin's that has the number of the one before it.
+//! - An edit is not passed on behind a twin's that has the number of the one before it, or of the last that
+//!   came from a writer that it names.
 //! - An edit is passed on only behind all that it names.
 //! - A second connection is sent the same frames as a first, several at a time. Its edits wait as spares.
 //! - A relay may send any writer's edits. It has checked what they name. One that may differ from another
@@ -239,7 +240,7 @@ impl Session {
             if seq <= saved && !(self.is_relay && host.has_another(&edit.entry)) {
                 self.owed.extend((!self.is_second && !self.owed.contains(&writer)).then_some(writer));
             } else if follows_a_twin {
-                return Err(format!("a clone of this client has saved an edit under number {saved}"));
+                return Err(format!("a clone of this client has displaced an edit before number {seq}"));
             } else if seq - 1 > saved.max(taken) {
                 return Err(format!("edit {seq} of writer {writer} came after edit {}", saved.max(taken)));
             } else if edit.time_us > MAX_TIME_US.max(host.latest_us().saturating_add(1)) {
@@ -266,11 +267,16 @@ impl Session {
         }
     }
 
-    /// Notes an edit, and says whether a twin's has been saved in place of the one before it.
-    fn follows_a_twin(&mut self, host: &impl Host, Vetted { entry, time_us, .. }: &Vetted) -> bool {
-        let previous = self.previous.insert(entry.writer, Last::of(entry.seq, *time_us, &entry.bytes));
-        let last = host.writers().last(entry.writer);
-        previous.is_some_and(|it| it.seq == last.seq && it.print != last.print && it.clashes_with(last))
+    /// Notes an edit, and says whether a twin's has been saved in place of the last before it, of its writer or of
+    /// one that it names.
+    fn follows_a_twin(&mut self, host: &impl Host, Vetted { entry, time_us, named, .. }: &Vetted) -> bool {
+        let is_displaced = |writer: u64| {
+            let (previous, last) = (self.previous.get(&writer), host.writers().last(writer));
+            previous.is_some_and(|it| it.seq == last.seq && it.print != last.print && it.clashes_with(last))
+        };
+        let follows = is_displaced(entry.writer) || named.iter().any(|(it, _)| is_displaced(it.get()));
+        self.previous.insert(entry.writer, Last::of(entry.seq, *time_us, &entry.bytes));
+        follows
     }
 
     /// Whether every copy will get what an edit names before the edit: it is visible, or came on this connection.

@@ -21,6 +21,8 @@ pub fn remove(constraint: &str) -> Request {
 
 pub struct Copy {
     pub writer: Writer,
+    /// The further writers that its hello names.
+    pub other_writers: Vec<u64>,
     pub layout: Layout,
     vector: Option<Vector>,
     pub unsaved: Vec<Edit>,
@@ -45,6 +47,7 @@ impl Copy {
     pub fn new(writer: u64) -> Self {
         Self {
             writer: Writer::from_random(writer),
+            other_writers: Vec::new(),
             layout: Layout::new(),
             vector: None,
             unsaved: Vec::new(),
@@ -83,7 +86,7 @@ impl Copy {
     pub fn dial(&mut self, server: usize, id: u64) -> Hello {
         (self.connection, self.decoder, self.error) = (Some((server, id)), Decoder::default(), None);
         (self.is_caught_up, self.sent_seq) = (false, 0);
-        let (writers, have) = (vec![self.writer.get()], self.vector.clone());
+        let (writers, have) = ([&[self.writer.get()], &self.other_writers[..]].concat(), self.vector.clone());
         Hello {
             secret: String::new(),
             layout: "main".into(),

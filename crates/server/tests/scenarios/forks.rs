@@ -1,6 +1,6 @@
 //! Different edits under one writer and number, through two servers.
 
-use loft_layout::Request;
+use loft_layout::{Request, Writer};
 use loft_server::{Checkup, Config, Lane, Notice};
 use loft_wire::ToServer;
 
@@ -43,6 +43,29 @@ fn mends(cluster: &Cluster) -> usize {
 
 fn by_patches(config: &mut Config) {
     config.merge_after_batches = 4;
+}
+
+#[test]
+fn another_writers_edit_is_not_saved_behind_a_displaced_one_that_it_names() {
+    let (mut cluster, honest, twins) = start(|_| {});
+    let mut layout = cluster.copies[twins[0]].layout.clone();
+    let requests = [create("C", 0), Request::Batch(vec![create("D", 0), set("C.x", 5)])];
+    let edits = [FORKER, FORKER + 1].into_iter().zip(&requests).map(|(writer, request)| {
+        layout.author(Writer::from_random(writer), cluster.time_us(), request).unwrap().edit.encode().into()
+    });
+    let edits = ToServer::Edits(edits.collect());
+    cluster.run(SECOND);
+    cluster.save(twins[1], set("B.x", 7));
+    cluster.assert_agreed(&honest);
+
+    cluster.copies[twins[0]].other_writers = vec![FORKER + 1];
+    cluster.connect(twins[0], 0);
+    cluster.until("the twin has caught up", |it| it.copies[twins[0]].is_caught_up);
+    cluster.send(twins[0], edits);
+    cluster.run(SECOND);
+    cluster.assert_agreed(&honest);
+    assert_eq!(cluster.copies[honest[0]].get("D.x"), None);
+    assert!(cluster.copies[twins[0]].error.is_some());
 }
 
 #[test]
