@@ -48,6 +48,12 @@ Dev profile, 32-core EPYC at a load of 50 to 125, single runs, three sites of on
 - **Two clones of one folder made the same edits again under one new writer, but skipped different ones,** and so forked it. Each unbroken run now has its own.
 - **I handed back every edit behind an unconfirmed one.** An honest copied folder then kept back edits that nobody had saved. They are now sent.
 - **A saved edit vouched for all before it in the queue.** That is false for a browser, whose store has several tabs' edits. Found by reading.
+- **A handed-back edit left the journal before those that named it,** so the next run called them saved. It now stays until they have gone.
+- **A relay dropped a clone's edits by number only at the head of its queue.** The rest waited behind another writer's, and were saved alone.
+- **Two folders began again at different edits, and gave a later run one new writer.** Its edits made the same shapes but named different
+  ones. The trailing copy kept both under one identity, and no snapshot of that layout would load. A new writer now depends on all that is
+  made again before it, and an edit whose identity is taken is set aside. Hashing a run's later edits too would stop clones with a common
+  beginning from forking their new writer, but would always make that beginning twice. I did not build that.
 
 ## Journals and live layouts
 

@@ -117,14 +117,17 @@ impl LocalCopy {
             .collect();
         let (mut heirs, mut remade) = (BTreeMap::new(), BTreeMap::new());
         let (mut withdrawn, mut edits) = (Vec::new(), Vec::new());
+        let mut prints = 0u64;
         for (ticket, is_open, print, edit) in kept {
             if is_open && (forked.contains(&edit.writer) || heirs.contains_key(&edit.writer))
                 || edit.names_any(|named| remade.contains_key(&named))
             {
-                // Each unbroken run has a writer of its own, so that a clone of the journal numbers it alike.
+                // Each unbroken run has a writer of its own, so that a clone of the journal numbers it alike. It
+                // depends on all that is made again before it, since that decides what its edits name.
+                prints = loft_wire::print(&[prints, print].map(u64::to_le_bytes).concat());
                 let run = heirs.get(&edit.writer).filter(|&&(_, _, old_seq)| old_seq + 1 == edit.seq);
                 let (heir, seq) =
-                    run.map_or((self.config.writer(print), 1), |&(heir, seq, _)| (heir, seq + 1));
+                    run.map_or((self.config.writer(prints), 1), |&(heir, seq, _)| (heir, seq + 1));
                 heirs.insert(edit.writer, (heir, seq, edit.seq));
                 let bytes = self.outbox.replace(ticket, &edit.clone().remade(heir, seq, &mut remade));
                 edits.push((ticket, bytes));

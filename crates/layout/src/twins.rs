@@ -45,6 +45,12 @@ impl Request {
     }
 }
 
+impl Op {
+    fn makes_something(&self) -> bool {
+        matches!(self, Self::Create { .. } | Self::Define { .. } | Self::Check { .. })
+    }
+}
+
 /// What a layout shows of an edit. A later variant outweighs an earlier one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Trace {
@@ -65,6 +71,14 @@ impl Layout {
     pub fn trace(&self, edit: &Edit) -> Trace {
         let traces = edit.parts().map(|(priority, op)| self.trace_op(priority, op));
         traces.max().unwrap_or(Trace::Outranked)
+    }
+
+    /// Whether something here has an identity that an edit would give. An edit's own trace does not say: clones that
+    /// make one edit again may agree on what it makes, and differ in what it names.
+    pub(crate) fn has_identity_of(&self, edit: &Edit) -> bool {
+        let is_taken =
+            |(priority, op)| matches!(self.trace_op(priority, op), Trace::Found | Trace::Displaced);
+        edit.parts().filter(|(_, op)| op.makes_something()).any(is_taken)
     }
 
     fn trace_op(&self, priority: Priority, op: &Op) -> Trace {
@@ -155,7 +169,7 @@ impl Edit {
 
     /// Whether it makes a shape, a constraint or a check, so that applying it twice could bring back what was removed.
     pub(crate) fn makes_something(&self) -> bool {
-        self.ops.iter().any(|op| matches!(op, Op::Create { .. } | Op::Define { .. } | Op::Check { .. }))
+        self.ops.iter().any(Op::makes_something)
     }
 
     /// Whether it names anything of another edit whose priority passes a test.

@@ -69,3 +69,19 @@ fn however_much_has_been_made_since_a_twins_shape_is_kept_and_a_deleted_one_stay
     server.settle(late.into_iter().chain([deleted]), 60_000);
     assert_eq!(["Late.x", "Deleted.x"].map(|it| server.shows(it)), [Some(Value::Number(7)), None]);
 }
+
+#[test]
+fn edits_that_make_the_same_shape_and_differ_otherwise_leave_a_layout_that_loads() {
+    for (is_overdue, other) in [(false, "B.x"), (true, "B.x"), (false, "A.x"), (true, "A.x")] {
+        let (mut copy, mut server) = (Copy::default(), Server::default());
+        let base = copy.edit(1, Request::Batch(vec![create("A"), create("B")]));
+        let [west, mut east] = [set("A.x", 1), set(other, 1)]
+            .map(|write| copy.clone().edit(5, Request::Batch(vec![create("C"), write, set("A.y", 2)])));
+        east.ops[0] = west.ops[0].clone();
+        east.ops.truncate(east.ops.len() - 1);
+        assert_eq!(west.span().start, east.span().start);
+        server.settle([base, west], if is_overdue { 10 } else { 2 });
+        server.settle([east], 20);
+        assert_eq!(["A.x", other].map(|it| server.shows(it)), [1, 1].map(|x| Some(Value::Number(x))));
+    }
+}

@@ -1,6 +1,6 @@
 //! A clone of the copy's memory makes other edits under the same writer and numbers.
 
-use loft_layout::Ruling;
+use loft_layout::{Ruling, WrittenBy};
 use loft_wire::{Position, ToCopy};
 
 use crate::script::{STREAM, Script, define, set};
@@ -210,4 +210,29 @@ fn a_copy_that_was_loaded_from_an_unmended_server_reloads_before_a_sync_ends() {
     script.serve();
     script.receive([ToCopy::Synced { id: 1 }]);
     script.expect(&["reloaded", "connected", "send sync 1", "synced 1"]);
+}
+
+#[test]
+fn folders_that_begin_again_at_different_edits_share_no_new_writer() {
+    let heirs = [0, 1].map(|first| {
+        let mut script = Script::open(|config| config.journal = true);
+        let writer = script.copy.writer();
+        for shape in ["C", "D"] {
+            script.edit(&create(shape));
+            script.stored();
+        }
+        script.restart(2);
+        script.serve();
+        script.set("D.x", 5);
+        script.stored();
+        script.wait_ms(10);
+        (0..2).for_each(|mm| _ = script.saved_by(writer, &set("B.x", mm)));
+        script.journal[0].edits.drain(..first);
+        script.take_transcript();
+        script.sent.clear();
+        script.restart(3);
+        assert_eq!(serve_until_saved(&mut script)[0], format!("remade {}", 3 - first));
+        script.saved.attribute("D.x").unwrap().written().writer()
+    });
+    assert_ne!(heirs[0], heirs[1]);
 }

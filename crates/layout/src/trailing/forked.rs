@@ -117,12 +117,15 @@ impl Forked {
                 || edit.makes_something()
                     && self.prints_at(edit.priority()).is_none_or(|mut prints| prints.next().is_none())
         };
-        let stays = edit.time > last.time || is_clear() && layout.trace(&edit) != Trace::Displaced;
+        let stays = edit.time > last.time
+            || is_clear() && layout.trace(&edit) != Trace::Displaced && !layout.has_identity_of(&edit);
         self.remember(&edit, last.time);
         if stays {
             return Some(edit);
         }
-        Some(edit.set_aside()).filter(|edit| !matches!(layout.trace(edit), Trace::Found | Trace::Displaced))
+        Some(edit.set_aside()).filter(|edit| {
+            !matches!(layout.trace(edit), Trace::Found | Trace::Displaced) && !layout.has_identity_of(edit)
+        })
     }
 
     /// The prints of the edits that have a priority's writer and time and make something, if they are remembered.
