@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import type { Locator } from "playwright-core";
 import { box, scenario, tie } from "./harness/scenario";
+import type { Tab } from "./harness/tab";
 import { becomes, eventually } from "./harness/wait";
 
 const layout = [
@@ -82,21 +83,45 @@ scenario("a constraint is shown to turn round during a drag", { layout }, async 
   await ann.drag("B", [60, 0], () => ann.says("constraint-flow", /^B\.x → A\.x$/));
 });
 
+/** The worker hears nothing of the action until it is over, as if it were busy. */
+async function aheadOfWorker(tab: Tab, action: () => Promise<void>): Promise<void> {
+  await tab.page.evaluate(`{
+    const [post, queue] = [Worker.prototype.postMessage, []];
+    Worker.prototype.postMessage = function (...args) { queue.push(() => post.apply(this, args)); };
+    self.resume = () => { Worker.prototype.postMessage = post; queue.forEach((it) => it()); };
+    0
+  }`);
+  await action();
+  await tab.page.evaluate("resume()");
+}
+
+scenario(
+  "an equation's late answer takes neither the next one nor the focus",
+  { layout },
+  async ({ ann }) => {
+    await aheadOfWorker(ann, async () => {
+      await ann.define("B.w = A.w + 5");
+      await ann.the("canvas").focus();
+      await ann.press("=");
+    });
+    await becomes(() => ann.the("equation").inputValue(), "");
+    assert(await ann.the("equation").isVisible());
+
+    await aheadOfWorker(ann, async () => {
+      await ann.enter("equation", "B.h = A.h + 5");
+      await ann.press("ControlOrMeta+a");
+      await ann.page.keyboard.type("C.y = A.y");
+    });
+    await ann.selection();
+    await ann.page.keyboard.type(" + 300\n");
+    await ann.has({ "C.y": 450 });
+  },
+);
+
 scenario("keys that are typed before a text box has opened go into it", { layout }, async ({ ann, bob }) => {
-  /** The worker hears nothing of the action until it is over, as if it were busy. */
-  async function aheadOfWorker(action: () => Promise<void>): Promise<void> {
-    await ann.page.evaluate(`{
-      const [post, queue] = [Worker.prototype.postMessage, []];
-      Worker.prototype.postMessage = function (...args) { queue.push(() => post.apply(this, args)); };
-      self.resume = () => { Worker.prototype.postMessage = post; queue.forEach((it) => it()); };
-      0
-    }`);
-    await action();
-    await ann.page.evaluate("resume()");
-  }
   const { keyboard } = ann.page;
   await ann.the("canvas").focus();
-  await aheadOfWorker(async () => {
+  await aheadOfWorker(ann, async () => {
     await ann.press("t");
     await ann.click([700, 500]);
     await keyboard.type("Port pumq");
@@ -107,17 +132,17 @@ scenario("keys that are typed before a text box has opened go into it", { layout
   const [text] = await ann.selection();
   await bob.has({ [`${text}.label`]: "Port pump" });
 
-  await aheadOfWorker(async () => {
+  await aheadOfWorker(ann, async () => {
     await ann.click([490, 430], 2);
     await keyboard.type("Old\n");
   });
   await bob.has({ "C.label": "Old" });
-  await aheadOfWorker(() => keyboard.type("\nRotor\n"));
+  await aheadOfWorker(ann, () => keyboard.type("\nRotor\n"));
   await bob.has({ "C.label": "Rotor" });
   assert.equal(await ann.latest("tool"), "select");
 
   // Where no box opens, they are shortcuts.
-  await aheadOfWorker(async () => {
+  await aheadOfWorker(ann, async () => {
     await ann.click([900, 600], 2);
     await ann.press("r");
   });

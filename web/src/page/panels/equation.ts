@@ -57,15 +57,21 @@ export function equationBox(): HTMLElement {
       );
   }
 
+  let timesLeft = 0;
+
+  /** The answer may come after the user has gone on, and then takes neither their text nor the focus. */
   async function define(): Promise<void> {
-    if (input.value.trim() && (await call("define", { eq: input.value }))) {
-      input.value = "";
-      canvas.focus();
-    }
+    const eq = input.value;
+    const leftBefore = timesLeft;
+    if (!eq.trim() || !(await call("define", { eq })) || input.value !== eq) return;
+    input.value = "";
+    if (timesLeft === leftBefore) canvas.focus();
+    else if (document.activeElement === input) void suggest();
   }
 
   input.oninput = input.onfocus = suggest;
   input.onblur = () => {
+    timesLeft++;
     choices.show([]);
     fill(preview);
     input.closest("aside")?.classList.remove("typing");
