@@ -10,7 +10,7 @@ use crate::world::{COPIES, Design, EditId, Output, SERVERS};
 
 struct Node {
     server: Server,
-    workers: [Worker; 4],
+    workers: [Worker; Lane::ALL.len()],
     is_connected: bool,
     waiting: Vec<Job>,
     syncing: Vec<Job>,
