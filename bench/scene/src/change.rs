@@ -17,6 +17,11 @@ pub enum Change {
     Remove { constraint: String },
 }
 
+/// A check is one more opaque record, kept among the constraints.
+fn key_of_check(check: &str) -> String {
+    format!("check {check}")
+}
+
 /// What a request writes, given the layout that has just taken it.
 pub fn changes(request: &Request, layout: &Layout) -> Vec<Change> {
     let write =
@@ -51,6 +56,10 @@ pub fn changes(request: &Request, layout: &Layout) -> Vec<Change> {
             vec![Change::Define { constraint: constraint.clone(), record }]
         }
         Request::Remove { constraint } => vec![Change::Remove { constraint: constraint.clone() }],
+        Request::Check { check, rule } => {
+            vec![Change::Define { constraint: key_of_check(check), record: rule.clone() }]
+        }
+        Request::Uncheck { check } => vec![Change::Remove { constraint: key_of_check(check) }],
         Request::Delete { shape } => vec![Change::Delete { shape: shape.clone() }],
         Request::Batch(requests) => requests.iter().flat_map(|request| changes(request, layout)).collect(),
     }
