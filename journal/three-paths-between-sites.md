@@ -47,3 +47,8 @@ queue it fills the queue before it backs off, which is probably the second of de
 
 A profile put 35% of a server's time in waking threads, so we tried fewer threads for sockets. With four, two and one, p50 was 58.9, 59.6 and 58.1 ms, and a server used 0.54, 0.53 and
 0.54 of a core. We kept four. The machines' own tunnels take another half of a core, by the packet.
+
+## A mistake that the simulator found
+
+At first only servers that had caught up were sent to. A new site, all of whose servers are joining, was then sent nothing, and asked for one ruling each round trip.
+Far servers now count as soon as they are in reach.

@@ -103,3 +103,20 @@ with 400 copies, the batches held 3.3% more edits than were counted, of which 3%
 
 A laptop whose unsaved edits rest on what only a cut-off site has opens through that site, if it can reach it. If it cannot, it does not open. Holding those edits back and
 opening without them would hide the user's own work, and needs a second queue in the journal.
+
+## The pace, on separate machines
+
+Virtual time has no price for a packet, and the machines do. With 400 copies, 1,500-byte packets and one run of 15 s each:
+
+| µs a packet | a spare waits, ms | batches apart, ms | `visible_ms` p50 / p99 | packets a second from a server |
+|--:|--:|--:|--:|--:|
+| 35 | 3 | 1 | 55.0 / 65.0 | 12,200 |
+| **70** | 3 | 1 | 53.0 / 59.4 | 9,700 |
+| 70 | 7 | 1 | 53.4 / 60.9 | 10,600 |
+| 50 | 7 | 2 | 54.7 / 63.5 | 11,300 |
+
+Sending half as often was quicker, so 70 is the default. We had guessed that spares were being saved needlessly, and waiting longer for them changed nothing.
+The same machines gave 68 to 86 ms at that setting a few minutes later, so differences of this size are within their noise, and only the packet counts are firm.
+
+In one run of five minutes, p99 stepped from about 75 to about 110 ms after 200 s, and stayed there. The copies' processor use did not step with it, though it crept from 26 to 31 cores over the run. No echo ran
+at that time, so we cannot tell the hosts from Loft. Run the echo throughout before trusting a long run.
