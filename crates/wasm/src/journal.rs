@@ -76,6 +76,15 @@ mod tests {
     use super::*;
 
     #[test]
+    fn an_entry_that_release_0_2_0_stored_is_read() {
+        let mut journal = Journal::new();
+        journal.read(include_bytes!("../../loft/tests/stored/0.2.0/browser-entry")).unwrap();
+        let [record] = &journal.into_records()[..] else { panic!("the entry has one step of a drag") };
+        let edit = Edit::decode(&record.edits[0]).unwrap();
+        assert_eq!((edit.writer.get(), edit.seq), (41592941152517, 5));
+    }
+
+    #[test]
     fn entries_from_several_tabs_are_ordered_and_deduplicated() {
         let mut layout = Layout::new();
         let records = ["A", "B", "C"].map(|name| {

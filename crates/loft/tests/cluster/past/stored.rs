@@ -1,4 +1,4 @@
-//! What version 0.1.0 wrote still opens whole. `tests/stored/make` made the samples, and they never change.
+//! What each release wrote still opens whole. `tests/stored/make` made the samples, and they never change.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -8,78 +8,107 @@ use serde_json::json;
 use super::{beside, json_of, offline, output_of, run};
 use crate::harness::{Cluster, Copy, assert_converged, eventually, free_address};
 
-/// Every copy's digest, without the client folder's edits.
-const STATE: &str = "d0a39bd563b72334be5f88ac8ad028c823ebcefb212ee43dab25d984dd8c6985";
-const STATE_WITH_UNSAVED: &str = "3406cac9ea39ae46630ef7eaaf7d46c1a86417aee23be6da5c0321310072ef11";
 const REV_A: &str = "f51c71bc52300ab06bea64fb25ecbb2446ad3693cce23ea27b40c647bf778ce7";
-/// Also that of the export.
-const REV_B: &str = "bf70bed0fea98ec3581f85954bf287ed2a527159bc7d33bb48d6082050cf25f2";
 
-fn sample(name: &str) -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/stored/0.1.0").join(name)
+/// One release's files, and the digests that it gave for them.
+struct Sample {
+    version: &'static str,
+    /// Every copy's, without the client folder's edits.
+    state: &'static str,
+    state_with_unsaved: &'static str,
+    /// Also that of the export.
+    rev_b: &'static str,
 }
 
-fn copy_folder(name: &str, to: &Path) {
-    fs::create_dir_all(to).unwrap();
-    for file in sample(name).read_dir().unwrap().map(Result::unwrap) {
-        fs::write(to.join(file.file_name()), fs::read(file.path()).unwrap()).unwrap();
+const SAMPLES: [Sample; 2] = [
+    Sample {
+        version: "0.1.0",
+        state: "d0a39bd563b72334be5f88ac8ad028c823ebcefb212ee43dab25d984dd8c6985",
+        state_with_unsaved: "3406cac9ea39ae46630ef7eaaf7d46c1a86417aee23be6da5c0321310072ef11",
+        rev_b: "bf70bed0fea98ec3581f85954bf287ed2a527159bc7d33bb48d6082050cf25f2",
+    },
+    Sample {
+        version: "0.2.0",
+        state: "2cbd628a3b2317ec8c7ed05e4012a65499dbe3e3c400ebd54224d1115d3da271",
+        state_with_unsaved: "85d5b1b2a2bf6dd0f15a40885f08913a72d36cbc11549003bf3610f61f606f7b",
+        rev_b: "6177050870ae890835268a12024504e9eb0393b8db92d030fea6243f1cfb1931",
+    },
+];
+
+impl Sample {
+    fn path(&self, name: &str) -> PathBuf {
+        Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/stored").join(self.version).join(name)
     }
-}
 
-fn stored_cluster() -> Cluster {
-    let (root, (address, _claim)) = (tempfile::tempdir().unwrap(), free_address());
-    let dir = root.path().join("cluster");
-    copy_folder("data", &dir.join("a-1"));
-    let mut file = loft_cluster::ClusterFile::read(&sample("nodes.json")).unwrap();
-    file.nodes[0].address = address;
-    file.write(&dir.join("nodes.json")).unwrap();
-    Cluster::start_in(root, &[])
-}
-
-fn assert_whole(cluster: &Cluster) {
-    assert_eq!(assert_converged(&mut [cluster.copy("a")]), STATE);
-    assert_eq!(run(cluster, "export"), fs::read_to_string(sample("main.jsonl")).unwrap());
-    for (name, digest) in [("rev-A", REV_A), ("rev-B", REV_B)] {
-        run(cluster, &format!("release export {name} -o {name}.jsonl"));
-        output_of(offline(cluster, &format!("release verify {name}.jsonl --digest {digest}")));
+    fn copy_folder(&self, name: &str, to: &Path) {
+        fs::create_dir_all(to).unwrap();
+        for file in self.path(name).read_dir().unwrap().map(Result::unwrap) {
+            fs::write(to.join(file.file_name()), fs::read(file.path()).unwrap()).unwrap();
+        }
     }
-    assert!(run(cluster, "release show rev-A").contains("For the pipe shop"));
-    assert!(run(cluster, "user list").contains("kari"));
-    assert_eq!(json_of(cluster, "history Valve")["follows"][0]["user"], "kari");
-    eventually("the history is whole", || json_of(cluster, "history Valve")["missing_batches"] == 0);
+
+    fn cluster(&self) -> Cluster {
+        let (root, (address, _claim)) = (tempfile::tempdir().unwrap(), free_address());
+        let dir = root.path().join("cluster");
+        self.copy_folder("data", &dir.join("a-1"));
+        let mut file = loft_cluster::ClusterFile::read(&self.path("nodes.json")).unwrap();
+        file.nodes[0].address = address;
+        file.write(&dir.join("nodes.json")).unwrap();
+        Cluster::start_in(root, &[])
+    }
+
+    fn new_cluster(&self, option: &str, file: &str) -> Cluster {
+        Cluster::start(&["--sites", "1", option, self.path(file).to_str().unwrap()])
+    }
+
+    fn assert_whole(&self, cluster: &Cluster) {
+        assert_eq!(assert_converged(&mut [cluster.copy("a")]), self.state);
+        assert_eq!(run(cluster, "export"), fs::read_to_string(self.path("main.jsonl")).unwrap());
+        for (name, digest) in [("rev-A", REV_A), ("rev-B", self.rev_b)] {
+            run(cluster, &format!("release export {name} -o {name}.jsonl"));
+            output_of(offline(cluster, &format!("release verify {name}.jsonl --digest {digest}")));
+        }
+        assert!(run(cluster, "release show rev-A").contains("For the pipe shop"));
+        assert!(run(cluster, "user list").contains("kari"));
+        assert_eq!(json_of(cluster, "history Valve")["follows"][0]["user"], "kari");
+        eventually("the history is whole", || json_of(cluster, "history Valve")["missing_batches"] == 0);
+    }
 }
 
 #[test]
 fn a_stored_data_folder_opens_whole() {
-    assert_whole(&stored_cluster());
+    for sample in SAMPLES {
+        sample.assert_whole(&sample.cluster());
+    }
 }
 
 #[test]
 fn a_stored_backup_restores_whole() {
-    assert_whole(&Cluster::start(&[
-        "--sites",
-        "1",
-        "--restore",
-        sample("main.loftbackup").to_str().unwrap(),
-    ]));
+    for sample in SAMPLES {
+        sample.assert_whole(&sample.new_cluster("--restore", "main.loftbackup"));
+    }
 }
 
 #[test]
 fn a_stored_export_imports_whole() {
-    let cluster = Cluster::start(&["--sites", "1", "--import", sample("main.jsonl").to_str().unwrap()]);
-    assert!(run(&cluster, "release create again").contains(REV_B));
+    for sample in SAMPLES {
+        let cluster = sample.new_cluster("--import", "main.jsonl");
+        assert!(run(&cluster, "release create again").contains(sample.rev_b));
+    }
 }
 
 #[test]
 fn a_stored_client_folder_delivers_all_its_unsaved_edits() {
-    let cluster = stored_cluster();
-    let folder = beside(&cluster, "laptop");
-    copy_folder("client", &folder);
-    let laptop = Copy::open_with(&cluster.path(), "a", &["--dir", folder.to_str().unwrap()]);
-    let mut copies = [laptop, cluster.copy("a")];
-    assert_eq!(assert_converged(&mut copies), STATE_WITH_UNSAVED);
-    assert_eq!(
-        ["Pump.x", "Tank.x", "Tank.w"].map(|it| copies[1].get(it)),
-        [json!(3000), json!(3750), json!(800)]
-    );
+    for sample in SAMPLES {
+        let cluster = sample.cluster();
+        let folder = beside(&cluster, "laptop");
+        sample.copy_folder("client", &folder);
+        let laptop = Copy::open_with(&cluster.path(), "a", &["--dir", folder.to_str().unwrap()]);
+        let mut copies = [laptop, cluster.copy("a")];
+        assert_eq!(assert_converged(&mut copies), sample.state_with_unsaved);
+        assert_eq!(
+            ["Pump.x", "Tank.x", "Tank.w"].map(|it| copies[1].get(it)),
+            [json!(3000), json!(3750), json!(800)]
+        );
+    }
 }
