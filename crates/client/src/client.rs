@@ -133,8 +133,8 @@ impl Client {
         let mut event = self.copy.poll_event()?;
         self.notes.iter_mut().for_each(|notes| notes.hear(&mut event));
         if let Event::Nodes(list) = event {
-            if let Some([relays, servers]) = self.nodes.learn(list) {
-                self.copy.set_nodes(self.now_us(), &relays, &servers);
+            if let Some([relays, servers, far]) = self.nodes.learn(&list) {
+                self.copy.set_nodes(self.now_us(), &relays, &servers, &far);
                 self.has_input = true;
             }
             return self.try_next();

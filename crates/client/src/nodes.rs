@@ -1,7 +1,7 @@
 //! The nodes that a client has heard of. Each keeps its index, so an event can name one that has gone.
 
 use loft_cluster::{Node, Role};
-use loft_wire::{SiteNode, SiteNodes};
+use loft_wire::{ListedNode, NodeList};
 
 pub(crate) struct Nodes {
     known: Vec<Node>,
@@ -19,22 +19,22 @@ impl Nodes {
         &self.known[index]
     }
 
-    /// The indices of a list's relays and of its servers, if the list is news.
-    pub fn learn(&mut self, list: SiteNodes) -> Option<[Vec<usize>; 2]> {
+    /// The indices of the list's [ways in](NodeList::ways_in), if the list is news.
+    pub fn learn(&mut self, list: &NodeList) -> Option<[Vec<usize>; 3]> {
         if list.version <= self.version {
             return None;
         }
         self.version = list.version;
-        let mut indices = [Vec::new(), Vec::new()];
-        for SiteNode { name, address, is_relay } in list.nodes {
-            let role = if is_relay { Role::Relay } else { Role::Server };
-            let node = Node::new(loft_roster::Node { name, site: self.known[0].site.clone(), address }, role);
-            let index = self.known.iter().position(|known| known.stands_for(&node)).unwrap_or_else(|| {
-                self.known.push(node);
-                self.known.len() - 1
-            });
-            indices[usize::from(!is_relay)].push(index);
-        }
-        Some(indices)
+        let ways_in = list.ways_in(&self.known[0].site);
+        Some(ways_in.map(|nodes| nodes.into_iter().map(|node| self.index_of(node.clone())).collect()))
+    }
+
+    fn index_of(&mut self, ListedNode { name, site, address, is_relay }: ListedNode) -> usize {
+        let role = if is_relay { Role::Relay } else { Role::Server };
+        let node = Node::new(loft_roster::Node { name, site, address }, role);
+        self.known.iter().position(|known| known.stands_for(&node)).unwrap_or_else(|| {
+            self.known.push(node);
+            self.known.len() - 1
+        })
     }
 }

@@ -200,7 +200,7 @@ impl Connection {
     pub(crate) fn deadline(
         &self,
         config: &Config,
-        patience: u64,
+        (patience, slowness): (u64, u64),
         wants_snapshot: bool,
         in_flight_bytes: usize,
     ) -> (u64, &'static str) {
@@ -216,6 +216,7 @@ impl Connection {
             heard_us: self.heard_us,
             progress_us: self.progress_us,
             unsaved_bytes: in_flight_bytes,
+            slowness,
         };
         wait.deadline(config.silence_us, config.stall_us, patience)
     }

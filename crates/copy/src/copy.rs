@@ -174,11 +174,11 @@ impl LocalCopy {
     }
 
     /// Chooses among these nodes from now on, by the driver's indices. A list without a server is ignored.
-    pub fn set_nodes(&mut self, now_us: u64, relays: &[usize], servers: &[usize]) {
+    pub fn set_nodes(&mut self, now_us: u64, relays: &[usize], servers: &[usize], far: &[usize]) {
         if servers.is_empty() {
             return;
         }
-        self.dialer.set_nodes(relays, servers, &mut self.random);
+        self.dialer.set_nodes(relays, servers, far, &mut self.random);
         if self.second.as_ref().is_some_and(|it| !self.dialer.has(it.node)) {
             self.close_second();
         }
@@ -271,9 +271,12 @@ impl LocalCopy {
         if let Some((deadline_us, cause)) = self.deadline()
             && self.dialer.expire(now_us, deadline_us)
         {
-            if cause == LACKS_EDITS && now_us >= *self.stranded_us.get_or_insert(now_us + STRANDED_AFTER_US) {
-                self.stranded_us = Some(u64::MAX);
-                self.events.push_back(Event::Stranded);
+            if cause == LACKS_EDITS {
+                self.dialer.widen(&mut self.random);
+                if now_us >= *self.stranded_us.get_or_insert(now_us + STRANDED_AFTER_US) {
+                    self.stranded_us = Some(u64::MAX);
+                    self.events.push_back(Event::Stranded);
+                }
             }
             self.fail_over(now_us, cause.into());
             self.advance(now_us);

@@ -2,10 +2,11 @@
 //!
 //! Nodes are tried in rounds: a few of the site's relays, drawn at random so that copies spread out, then
 //! its servers, and then one server of another site. When one fails the next is tried at once. A copy comes back to a
-//! better kind of node by way of its second connection.
+//! better kind of node by way of its second connection. A node counts as working only while no edit waits for it, or
+//! when it saves one. So a round goes on past nodes that merely answer.
 //! Two rules keep failover quick without reconnect storms:
 //! - Only after failing a whole round does it wait between attempts, and double its patience.
-//!   Patience wears off again while a connection lasts.
+//!   Patience wears off again while a connection works.
 //! - A deadline takes two separate timers to pass. A copy that was itself stalled finds the first
 //!   one overdue, and has the time until the second to read what the server sent meanwhile.
 
@@ -16,12 +17,12 @@ use rand::seq::{IndexedRandom, SliceRandom};
 const LAST_CHANCE_US: u64 = 30_000;
 /// Patience grows to at most this many doublings.
 const MAX_DOUBLINGS: usize = 6;
-/// A connection that lasts this long makes up for one round of failures.
+/// A connection that works for this long makes up for one round of failures.
 const FORGIVE_US: u64 = 10_000_000;
 const FIRST_BACKOFF_US: u64 = 20_000;
 const MAX_BACKOFF_US: u64 = 400_000;
 const RELAYS_PER_ROUND: usize = 3;
-/// The end of a connection that lasted this long starts a new round. If a shorter one did, relays that
+/// The end of a connection that worked for this long starts a new round. If a shorter one did, relays that
 /// welcome a copy and then fail it could keep it from the servers.
 const SETTLED_US: u64 = 1_000_000;
 /// A server of another site is given at least this much patience, since even its handshake takes several round trips.
@@ -29,6 +30,10 @@ const SETTLED_US: u64 = 1_000_000;
 const LONG_PATIENCE: u64 = 8;
 /// A site is not left for another until the copy has been trying to reach it for this long.
 const FAR_AFTER_US: u64 = 250_000;
+/// A copy goes back to a better kind of node once that has served it for this long.
+const PROBATION_US: u64 = 1_000_000;
+/// The time allowed for sending edits doubles at most this often, to 4 kB a second. Nodes give up on a slower link.
+const MAX_SLOWDOWNS: usize = 8;
 
 /// The choice among nodes, by index.
 #[derive(Clone, Debug)]
@@ -39,15 +44,21 @@ pub struct Dialer {
     far: Vec<usize>,
     /// This round.
     order: Vec<usize>,
+    /// Its length before it was [widened](Self::widen).
+    round: usize,
     current: usize,
     /// When the last connection that had settled ended.
     failing_us: Option<u64>,
-    /// Attempts since the copy last caught up with a server.
+    /// Attempts since a connection last worked.
     attempts: usize,
     /// Timeouts that have not been made up for.
     timeouts: usize,
+    /// Timeouts since a connection last worked.
+    stalls: usize,
+    /// How often the copy has come back from another site since its own last saved an edit.
+    homecomings: usize,
     forgiven_us: u64,
-    /// When the present connection caught up.
+    /// Since when the present connection has worked.
     settled_us: Option<u64>,
     /// No attempt starts before this.
     pub retry_us: u64,
@@ -68,6 +79,9 @@ impl Dialer {
             servers: (relays..near).collect(),
             far: (near..nodes).collect(),
             order: Vec::new(),
+            round: 0,
+            stalls: 0,
+            homecomings: 0,
             failing_us: None,
             current: 0,
             attempts: 0,
@@ -81,13 +95,13 @@ impl Dialer {
         dialer
     }
 
-    /// Chooses among other nodes of the site from now on, and stays with the one in use if it is among them.
+    /// Chooses among other nodes from now on, and stays with the one in use if it is among them.
     ///
     /// # Panics
     /// If there are no servers.
-    pub fn set_nodes(&mut self, relays: &[usize], servers: &[usize], random: &mut impl Rng) {
+    pub fn set_nodes(&mut self, relays: &[usize], servers: &[usize], far: &[usize], random: &mut impl Rng) {
         assert!(!servers.is_empty(), "a copy needs a server to talk to");
-        (self.relays, self.servers) = (relays.to_vec(), servers.to_vec());
+        (self.relays, self.servers, self.far) = (relays.to_vec(), servers.to_vec(), far.to_vec());
         match self.server() {
             in_use if self.has(in_use) => self.adopt(in_use, random),
             _ => self.start_round(None, random),
@@ -129,26 +143,61 @@ impl Dialer {
 
     /// The second connection, to `node`, has become the first.
     pub fn adopt(&mut self, node: usize, random: &mut impl Rng) {
+        self.homecomings += usize::from(self.is_far() && !self.far.contains(&node));
         self.start_round(Some(node), random);
         self.order.retain(|&other| other != node);
         self.order.insert(0, node);
+        self.round = self.order.len();
         self.suspected_us = None;
     }
 
     /// What every time limit is multiplied by.
     pub fn patience(&self) -> u64 {
-        let least = if self.is_far() || self.order.len() == 1 { LONG_PATIENCE } else { 1 };
-        least.max(1 << (self.timeouts / self.order.len()).min(MAX_DOUBLINGS))
+        let least = if self.is_far() || self.round == 1 { LONG_PATIENCE } else { 1 };
+        least.max(self.earned_patience())
     }
 
-    /// The connection is in good order.
+    /// The part of that which comes from failed rounds.
+    pub fn earned_patience(&self) -> u64 {
+        1 << (self.timeouts / self.round).min(MAX_DOUBLINGS)
+    }
+
+    /// What the time for sending edits is multiplied by. Each attempt starts from their first byte, so each that runs
+    /// out of time doubles it.
+    pub fn slowness(&self) -> u64 {
+        1 << self.stalls.min(MAX_SLOWDOWNS)
+    }
+
+    /// How long a better kind of node must feed the copy before it goes back there. A site can feed and yet not save, so
+    /// this doubles each time that the copy has gone back in vain.
+    pub fn probation_us(&self) -> u64 {
+        PROBATION_US << self.homecomings.min(MAX_DOUBLINGS)
+    }
+
+    /// An edit has been saved.
+    pub fn has_saved(&mut self, now_us: u64) {
+        if !self.is_far() {
+            self.homecomings = 0;
+        }
+        self.succeed(now_us);
+    }
+
+    /// The connection works: it is live, and has just saved an edit or has none to save.
     pub fn succeed(&mut self, now_us: u64) {
-        self.attempts = 0;
+        (self.attempts, self.stalls) = (0, 0);
         self.settled_us.get_or_insert(now_us);
         if now_us >= self.forgiven_us + FORGIVE_US {
             self.forgiven_us = now_us;
-            self.timeouts = self.timeouts.saturating_sub(self.order.len());
+            self.timeouts = self.timeouts.saturating_sub(self.round);
         }
+    }
+
+    /// A node lacks edits that the copy has seen. Any one site may have them, so this round goes on to all their servers.
+    pub fn widen(&mut self, random: &mut impl Rng) {
+        let mut untried: Vec<usize> =
+            self.far.iter().copied().filter(|it| !self.order.contains(it)).collect();
+        untried.shuffle(random);
+        self.order.extend(untried);
     }
 
     /// The connection has ended: moves on to the next node.
@@ -166,8 +215,8 @@ impl Dialer {
         self.forgiven_us = now_us;
         self.suspected_us = None;
         self.retry_us = now_us;
-        if self.attempts.is_multiple_of(self.order.len()) {
-            let rounds = (self.attempts / self.order.len() - 1).min(MAX_DOUBLINGS);
+        if self.attempts.is_multiple_of(self.round) {
+            let rounds = (self.attempts / self.round - 1).min(MAX_DOUBLINGS);
             let backoff_us = (FIRST_BACKOFF_US << rounds).min(MAX_BACKOFF_US);
             self.retry_us += random.random_range(backoff_us / 2..=backoff_us);
         }
@@ -192,7 +241,8 @@ impl Dialer {
             self.suspected_us = Some(now_us);
             return false;
         }
-        self.timeouts = (self.timeouts + 1).min(MAX_DOUBLINGS * self.order.len());
+        self.timeouts = (self.timeouts + 1).min(MAX_DOUBLINGS * self.round);
+        self.stalls += 1;
         true
     }
 
@@ -209,7 +259,7 @@ impl Dialer {
         let far = far.first().copied().or(last.filter(|last| self.far.contains(last)));
         self.order =
             relays.into_iter().take(RELAYS_PER_ROUND).chain(servers).chain(again).chain(far).collect();
-        self.current = 0;
+        (self.round, self.current) = (self.order.len(), 0);
     }
 }
 
@@ -248,6 +298,20 @@ mod tests {
             dialer.fail(now_us + SETTLED_US, &mut random);
             assert_eq!(dialer.server(), 1 - dead);
         }
+    }
+
+    #[test]
+    fn a_copy_that_went_home_in_vain_stays_away_longer_until_its_site_saves() {
+        let mut random = ChaCha8Rng::seed_from_u64(5);
+        let mut dialer = Dialer::new(9, 0, 6, &mut random);
+        for doublings in 0..3 {
+            dialer.adopt(8, &mut random);
+            dialer.has_saved(0);
+            assert_eq!(dialer.probation_us(), PROBATION_US << doublings);
+            dialer.adopt(0, &mut random);
+        }
+        dialer.has_saved(0);
+        assert_eq!(dialer.probation_us(), PROBATION_US);
     }
 
     #[test]

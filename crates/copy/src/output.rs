@@ -156,8 +156,8 @@ pub enum Event {
         /// Whether the server refused the secret, the layout's name or the protocol version.
         permanent: bool,
     },
-    /// A node says which nodes the site has. See [`set_nodes`](crate::LocalCopy::set_nodes).
-    Nodes(loft_wire::SiteNodes),
+    /// A node says which nodes the cluster has. See [`set_nodes`](crate::LocalCopy::set_nodes).
+    Nodes(loft_wire::NodeList),
     /// The site has lost, or regained, touch with the arbiter.
     CutOff(bool),
     /// Own edits have waited for three seconds, and none has been saved. It comes once, until one is.

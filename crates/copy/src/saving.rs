@@ -79,6 +79,7 @@ impl LocalCopy {
                     .push_back(Event::Unconfirmed { ticket: edit.ticket, edit: Box::new(edit.decode()) });
                 continue;
             }
+            self.dialer.has_saved(now_us);
             self.events.push_back(Event::Saved { ticket: edit.ticket, writer: edit.writer, seq: edit.seq });
         }
     }

@@ -13,8 +13,6 @@ use crate::{Action, Event, LocalCopy};
 
 /// With more than this in flight, sending it twice would take longer than waiting.
 pub(crate) const MAX_SPARE_BYTES: usize = 32 << 10;
-/// A copy goes back to a better kind of node once that has served it for this long.
-const PROBATION_US: u64 = 1_000_000;
 
 impl LocalCopy {
     /// Acts on the second connection's messages. An error ends both.
@@ -91,8 +89,8 @@ impl LocalCopy {
             return;
         }
         let is_better = self.dialer.prefers(second.node, first.node);
-        let goes_back =
-            is_better && now_us >= second.dialled_us + PROBATION_US && self.has_live_second(now_us);
+        let has_served = now_us >= second.dialled_us + self.dialer.probation_us();
+        let goes_back = is_better && has_served && self.has_live_second(now_us);
         if goes_back
             || self.wants_to_move
             || is_outrun(now_us, &first.arrears, first.heard_us, second.heard_us)

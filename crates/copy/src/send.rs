@@ -17,9 +17,16 @@ impl LocalCopy {
     pub(crate) fn deadline(&self) -> Option<(u64, &'static str)> {
         // If the second connection is no better, the trouble is likely to be at this end.
         let has_second = self.second.as_ref().is_some_and(|it| it.phase == Phase::Live);
-        let in_flight_bytes = self.outbox.in_flight_bytes();
-        let patience = self.dialer.patience() << u8::from(has_second);
-        Some(self.connection.as_ref()?.deadline(&self.config, patience, self.wants_snapshot, in_flight_bytes))
+        let connection = self.connection.as_ref()?;
+        let patience =
+            if connection.phase == Phase::Greeting && connection.has_answered && self.dialer.is_far() {
+                // The handshake is over, and other sites may be waiting their turn.
+                self.dialer.earned_patience()
+            } else {
+                self.dialer.patience() << u8::from(has_second)
+            };
+        let (limits, in_flight_bytes) = ((patience, self.dialer.slowness()), self.outbox.in_flight_bytes());
+        Some(connection.deadline(&self.config, limits, self.wants_snapshot, in_flight_bytes))
     }
 
     pub(crate) fn dial(&mut self, now_us: u64, server: usize, is_second: bool) -> Connection {
@@ -47,7 +54,9 @@ impl LocalCopy {
         if connection.phase != Phase::Live {
             return;
         }
-        self.dialer.succeed(now_us);
+        if self.outbox.edits().is_empty() {
+            self.dialer.succeed(now_us);
+        }
         if self.outbox.in_flight_bytes() == 0 {
             connection.progress_us = now_us;
         }

@@ -30,6 +30,8 @@ pub struct Wait {
     pub progress_us: u64,
     /// The size of the edits that it has yet to save.
     pub unsaved_bytes: usize,
+    /// How many times slower than usual their link may be: see [`Dialer::slowness`](crate::Dialer::slowness).
+    pub slowness: u64,
 }
 
 /// How much longer than usual it may take to save this much.
@@ -47,7 +49,7 @@ impl Wait {
             Phase::CatchingUp => (CATCH_UP_US, "the server is not sending the layout"),
             Phase::Live if self.unsaved_bytes == 0 => return silence,
             Phase::Live => (
-                (stall_us + time_to_save_us(self.unsaved_bytes)) * patience,
+                stall_us * patience + time_to_save_us(self.unsaved_bytes) * patience.max(self.slowness),
                 "the server is not saving edits",
             ),
         };

@@ -133,7 +133,7 @@ async fn write(
         tokio::select! {
             // A copy must hear of the other nodes before this one sends it away.
             biased;
-            nodes = next_nodes(&mut listing, &node.own().site), if is_copy => {
+            nodes = next_nodes(&mut listing), if is_copy => {
                 socket::feed(sink, loft_wire::encode(&ToCopy::Nodes(nodes))).await?;
             }
             queued = drain.recv() => {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use loft_cluster::{ClusterFile, Node as Member, Role};
 use loft_roster::Roster;
-use loft_wire::{SiteNode, SiteNodes};
+use loft_wire::{ListedNode, NodeList};
 use tokio::sync::watch;
 
 use crate::process::{Ending, Node};
@@ -33,18 +33,19 @@ impl Listing {
     }
 }
 
-/// What to tell a copy at `site`, once the listing has changed. The nodes that a cluster began with are no news.
-pub async fn next_nodes(listing: &mut watch::Receiver<Arc<Listing>>, site: &str) -> SiteNodes {
+/// What to tell a copy, once the listing has changed. The nodes that a cluster began with are no news.
+pub async fn next_nodes(listing: &mut watch::Receiver<Arc<Listing>>) -> NodeList {
     loop {
         _ = listing.changed().await;
         let listing = listing.borrow_and_update();
-        let nodes = listing.file.nodes.iter().filter(|node| node.site == site).map(|node| SiteNode {
+        let nodes = listing.file.nodes.iter().map(|node| ListedNode {
             name: node.name.clone(),
+            site: node.site.clone(),
             address: node.address.clone(),
             is_relay: node.role == Role::Relay,
         });
         if listing.roster.version > 0 {
-            return SiteNodes { version: listing.roster.version, nodes: nodes.collect() };
+            return NodeList { version: listing.roster.version, nodes: nodes.collect() };
         }
     }
 }

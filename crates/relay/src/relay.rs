@@ -178,7 +178,7 @@ impl Relay {
         if !servers.contains(&self.dialer.server()) {
             self.leave_server("the server has left the cluster");
         }
-        self.dialer.set_nodes(&[], servers, &mut self.random);
+        self.dialer.set_nodes(&[], servers, &[], &mut self.random);
     }
 
     /// Acts on the inputs since the last call and on the time, and returns what the driver must do.
@@ -243,8 +243,8 @@ impl Relay {
     fn deadline(&self) -> Option<(u64, &'static str)> {
         let (Uplink { line, phase, .. }, config) = (self.uplink.as_ref()?, &self.desk.config);
         let (heard_us, progress_us) = (line.heard_us, line.progress_us);
-        let wait =
-            Wait { phase: *phase, heard_us, progress_us, unsaved_bytes: self.desk.unsaved.size_bytes() };
+        let (unsaved_bytes, slowness) = (self.desk.unsaved.size_bytes(), self.dialer.slowness());
+        let wait = Wait { phase: *phase, heard_us, progress_us, unsaved_bytes, slowness };
         // If the second connection is no better, the trouble is likely to be at this end.
         Some(wait.deadline(
             config.silence_us,
@@ -262,7 +262,9 @@ impl Relay {
         }
         if let Some(Uplink { line, arrears, phase: Phase::Live, .. }) = &mut self.uplink {
             (self.served_us, self.problem) = (now_us, None);
-            self.dialer.succeed(now_us);
+            if has_saved || desk.unsaved.len() == 0 {
+                self.dialer.succeed(now_us);
+            }
             if has_saved || !desk.unsaved.is_in_flight() {
                 line.progress_us = now_us;
             }

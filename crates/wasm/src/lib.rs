@@ -33,6 +33,9 @@ extern "C" {
 /// One tab's copy, and its editor.
 #[wasm_bindgen]
 pub struct Session {
+    /// The site that the tab works at.
+    #[wasm_bindgen(getter_with_clone)]
+    pub site: String,
     copy: Timed,
     editor: Editor,
     picture: loft_editor::Picture,
@@ -105,6 +108,7 @@ impl Session {
             ..Config::new(layout, secret, servers.max(1), seed)
         };
         Ok(Self {
+            site: String::new(),
             copy: Timed {
                 copy: LocalCopy::new(config, journal.into_records(), 0)?,
                 now_us: 0,

@@ -47,9 +47,9 @@ impl Session {
 
     /// Chooses among these nodes from now on, by the page's indices.
     #[wasm_bindgen(js_name = setNodes)]
-    pub fn set_nodes(&mut self, now: f64, relays: &[usize], servers: &[usize]) {
+    pub fn set_nodes(&mut self, now: f64, relays: &[usize], servers: &[usize], far: &[usize]) {
         let (copy, now_us) = self.copy.at(now);
-        copy.set_nodes(now_us, relays, servers);
+        copy.set_nodes(now_us, relays, servers, far);
     }
 
     /// Asks for a `synced` event with the id returned.
@@ -136,7 +136,9 @@ impl Session {
                 json!({"type": "unconfirmed", "lines": Vec::from_iter(lines)})
             }
             Event::Stranded => json!({"type": "stranded"}),
-            Event::Nodes(list) => json!({"type": "nodes", "list": list}),
+            Event::Nodes(list) => {
+                json!({"type": "nodes", "list": {"version": list.version, "ways": list.ways_in(&self.site)}})
+            }
             Event::CutOff(cut_off) => json!({"type": "cutOff", "cutOff": cut_off}),
             _ => return None,
         })

@@ -26,7 +26,7 @@ pub use author::{Author, Claims, Role};
 pub use bundle::{BUNDLES_QUERY, bundle, unbundle};
 pub use frame::{Decoder, WireError, encode};
 pub use message::{ErrorKind, FeedItem, Hello, ToCopy, ToServer};
-pub use nodes::{SiteNode, SiteNodes};
+pub use nodes::{ListedNode, NodeList};
 pub use pack::{Packer, Unpacker};
 pub use relay::{FromRelay, Tally, ToRelay, relay_path};
 pub use vector::{Position, Seals, StreamId, Vector};

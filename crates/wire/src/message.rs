@@ -165,7 +165,7 @@ pub enum ToCopy {
     /// To a relay only.
     Relay(crate::ToRelay),
     /// It may come at any time, even before the welcome.
-    Nodes(crate::SiteNodes),
+    Nodes(crate::NodeList),
     /// How far a writer has got in what this connection has sent, where that may not show: a snapshot leaves retired
     /// writers out, and the feed duplicates. It does not say that those edits are this copy's.
     Reached {

@@ -5,7 +5,7 @@ import type { Loss, Note } from "../model/losses";
 import type { Start, Status } from "../model/messages";
 import { Socket } from "../model/socket";
 import { Alarm } from "./alarm";
-import { Nodes, type SiteNodes } from "./nodes";
+import { type NodeList, Nodes } from "./nodes";
 import { publish, tell } from "./page";
 import type { Store } from "./store";
 
@@ -19,7 +19,7 @@ export type CopyEvent =
   | { type: "connected"; server: number }
   | { type: "disconnected"; cause: string; permanent: boolean }
   | { type: "unconfirmed"; lines: string[] }
-  | { type: "nodes"; list: SiteNodes }
+  | { type: "nodes"; list: NodeList }
   | { type: "cutOff"; cutOff: boolean };
 
 /** Frames are merged once for each drawn frame, or after this long in a tab that is not being drawn. */
@@ -187,11 +187,11 @@ export class Connection {
     this.arrived();
   }
 
-  private follow(list: SiteNodes): void {
+  private follow(list: NodeList): void {
     const chosen = this.nodes.learn(list);
     if (!chosen) return;
-    const { relays, servers } = chosen;
-    this.session.setNodes(performance.now(), Uint32Array.from(relays), Uint32Array.from(servers));
+    const [relays, servers, far] = chosen.map((indices) => Uint32Array.from(indices));
+    this.session.setNodes(performance.now(), relays, servers, far);
     tell(
       "origins",
       [...relays, ...servers].map((index) => this.nodes.known[index].origin),

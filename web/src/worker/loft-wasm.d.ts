@@ -24,6 +24,7 @@ declare module "loft-wasm" {
       seed: bigint,
       journal: Journal,
     );
+    site: string;
     call(now: number, call: string): string;
     touch(now: number): void;
     makeAgain(now: number, journal: Journal): string;
@@ -39,7 +40,7 @@ declare module "loft-wasm" {
     closed(link: number, cause: string): void;
     stored(): void;
     send(now: number): void;
-    setNodes(now: number, relays: Uint32Array, servers: Uint32Array): void;
+    setNodes(now: number, relays: Uint32Array, servers: Uint32Array, far: Uint32Array): void;
     setOnline(online: boolean): void;
     sync(): number;
     nextTimer(): number | undefined;

@@ -46,6 +46,7 @@ async function start(setup: Start): Promise<void> {
   const far = setup.nodes.filter(({ site }) => site !== setup.nodes[0].site).length;
   const { layout, secret, nodes } = setup;
   const session = new Session(layout, secret, nodes.length, relays, far, seed, await journal);
+  session.site = nodes[0].site;
 
   const stage = new Stage(session, setup.readOnly);
   const connection = new Connection(session, setup, store);

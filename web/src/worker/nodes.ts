@@ -2,7 +2,9 @@
 
 import type { Start } from "../model/messages";
 
-export type SiteNodes = { version: number; nodes: { name: string; address: string; is_relay: boolean }[] };
+type Listed = { name: string; address: string };
+/** `ways` has the relays of this copy's site, its servers, and the servers of other sites. */
+export type NodeList = { version: number; ways: Listed[][] };
 
 export class Nodes {
   readonly known: { name: string; address: string; origin: string }[];
@@ -12,18 +14,15 @@ export class Nodes {
     this.known = [...first];
   }
 
-  /** The indices of a list's relays and of its servers, if the list is news. */
-  learn({ version, nodes }: SiteNodes): { relays: number[]; servers: number[] } | null {
+  /** The indices of a list's ways, if the list is news. */
+  learn({ version, ways }: NodeList): number[][] | null {
     if (version <= this.version) return null;
     this.version = version;
     const { protocol } = new URL(this.known[0].origin);
-    const indexOf = ({ name, address }: SiteNodes["nodes"][number]) => {
+    const indexOf = ({ name, address }: Listed) => {
       const index = this.known.findIndex((it) => it.name === name && it.address === address);
       return index >= 0 ? index : this.known.push({ name, address, origin: `${protocol}//${address}` }) - 1;
     };
-    return {
-      relays: nodes.filter((it) => it.is_relay).map(indexOf),
-      servers: nodes.filter((it) => !it.is_relay).map(indexOf),
-    };
+    return ways.map((nodes) => nodes.map(indexOf));
   }
 }

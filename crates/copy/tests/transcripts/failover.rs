@@ -131,3 +131,52 @@ fn a_copy_that_no_server_will_take_says_so_once() {
     };
     assert_eq!([9_000, 6_000, 60_000].map(&mut reports_within), [0, 1, 0]);
 }
+
+/// Three servers at the copy's site, and six at others.
+fn at_one_of_three_sites(config: &mut Config) {
+    (config.servers, config.far) = (9, 6);
+}
+
+/// Every server welcomes the copy at once. Runs until `is_enough` of the node and how long it has had the edits.
+fn fail_over_until(script: &mut Script, limit_s: u64, is_enough: impl Fn(usize, u64) -> bool) {
+    let (mut since_us, end_us) = (script.now_us, script.now_us + limit_s * 1_000_000);
+    while !is_enough(script.node, script.now_us - since_us) {
+        script.idle_ms(10);
+        if script.take_transcript().iter().any(|line| line.starts_with("dial")) {
+            script.serve();
+            since_us = script.now_us;
+        }
+        assert!(script.now_us < end_us, "the edit is never saved");
+    }
+}
+
+#[test]
+fn a_large_edit_is_given_the_time_that_a_slow_link_needs() {
+    let mut script = Script::open(|_| {});
+    let create = |n| format!(r#"{{"op":"create","shape":"S{n}","kind":"box","label":"{n:0200}"}}"#);
+    script
+        .edit(&format!(r#"{{"op":"batch","edits":[{}]}}"#, Vec::from_iter((0..1000).map(create)).join(",")));
+    let sending_us = script.sent[0].len() as u64 * 100;
+    fail_over_until(&mut script, 200, |_, had_us| had_us > sending_us);
+}
+
+#[test]
+fn a_site_that_answers_and_never_saves_is_left_however_patient_the_copy_has_grown() {
+    let mut script = Script::open(at_one_of_three_sites);
+    script.set("A.x", 1);
+    for _ in 0..10 {
+        fail_over_until(&mut script, 200, |node, _| node >= 3);
+        fail_over_until(&mut script, 200, |node, _| node < 3);
+    }
+}
+
+#[test]
+fn a_copy_tries_every_site_for_what_it_has_seen_before_a_client_gives_up() {
+    let mut script = Script::dialling(at_one_of_three_sites);
+    let mut tried = std::collections::BTreeSet::new();
+    while script.now_us < 30_000_000 {
+        tried.insert(script.node);
+        script.idle_ms(10);
+    }
+    assert_eq!(tried.len(), 9);
+}

@@ -21,6 +21,8 @@ pub struct Script {
     pub epoch_us: u64,
     /// Edits sent on this connection, and not yet saved.
     pub sent: Vec<Bytes>,
+    /// The node that the copy last dialled.
+    pub node: usize,
     link: Link,
     servers: Vec<usize>,
     writers: Vec<u64>,
@@ -43,6 +45,7 @@ impl Script {
             now_us: 0,
             epoch_us: 1000 * HOUR_US,
             sent: Vec::new(),
+            node: 0,
             link: Link(0),
             servers: Vec::new(),
             writers: Vec::new(),
@@ -254,6 +257,7 @@ impl Script {
         Some(match action {
             Action::Connect { link, server, hello } => {
                 let hello = Hello::decode(&hello).unwrap();
+                self.node = server;
                 let server = letter(&mut self.servers, server, 'A');
                 let writers: String =
                     hello.writers.iter().map(|&id| letter(&mut self.writers, id, 'w')).collect();
