@@ -1,19 +1,9 @@
 /** An open tab follows its site to other servers. */
 
 import assert from "node:assert/strict";
-import { once } from "node:events";
-import { type AddressInfo, createServer } from "node:net";
-import { LOFT, start } from "./harness/cluster";
+import { freePort, LOFT, start } from "./harness/cluster";
 import { box, scenario } from "./harness/scenario";
 import { becomes } from "./harness/wait";
-
-async function freePort(): Promise<number> {
-  const server = createServer().listen(0, "127.0.0.1");
-  await once(server, "listening");
-  const { port } = server.address() as AddressInfo;
-  await once(server.close(), "close");
-  return port;
-}
 
 scenario(
   "a tab goes on saving, and being seen, when its only server is replaced",

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { type ChildProcess, execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { cpSync, mkdtempSync, readFileSync, renameSync, rmSync, writeFileSync } from "node:fs";
-import { type AddressInfo, createServer } from "node:net";
+import { createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join, resolve } from "node:path";
 import { createInterface } from "node:readline";
@@ -51,12 +51,18 @@ export function temporaryFolder(): string {
   return mkdtempSync(join(tmpdir(), "loft-browser-"));
 }
 
-export async function freePort(): Promise<number> {
-  const listener = createServer().listen(0, "127.0.0.1");
-  await once(listener, "listening");
-  const { port } = listener.address() as AddressInfo;
-  await once(listener.close(), "close");
-  return port;
+/** The kernel hands these out to nobody, so one that is free stays so. Each process starts at another. */
+const [LOW_PORT, HIGH_PORT] = (process.env.LOFT_PORTS ?? "10000-12000").split("-").map(Number);
+let nextPort = process.pid * 7;
+
+export function freePort(): Promise<number> {
+  return eventually(async () => {
+    const port = LOW_PORT + (nextPort++ % (HIGH_PORT - LOW_PORT));
+    const listener = createServer().listen(port, "127.0.0.1");
+    await once(listener, "listening");
+    await once(listener.close(), "close");
+    return port;
+  });
 }
 
 export class Cluster {

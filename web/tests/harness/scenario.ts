@@ -42,6 +42,16 @@ export function tie(constraint: string, eq: string): Line {
   return { constraint, eq };
 }
 
+/** A tab's colour comes from its random id. Tests count pixels, so Ann, Bob and Cat always have the same three. */
+function pinColour(colour: number): void {
+  const fill = crypto.getRandomValues.bind(crypto);
+  crypto.getRandomValues = (array) => {
+    const filled = fill(array);
+    if (filled instanceof Uint32Array && filled.length === 1) filled[0] = (filled[0] & ~7) | colour;
+    return filled;
+  };
+}
+
 export function scenario(name: string, setup: Setup, play: (scene: Scene) => Promise<void>): void {
   const { layout, people = 2, options = ["--servers", "1"] } = setup;
   test(name, { timeout: 10 * PATIENCE_MS }, async (t) => {
@@ -54,6 +64,7 @@ export function scenario(name: string, setup: Setup, play: (scene: Scene) => Pro
       const permissions = ["clipboard-read"];
       contexts[site] ??= await (await browsers[site]).newContext({ viewport: VIEWPORT, permissions });
       const tab = await Tab.blank(contexts[site]);
+      if (tabs.length < people) await tab.page.addInitScript(pinColour, site);
       tabs.push(tab);
       await tab.open(url ?? `${cluster.urlAt(site)}&view=${VIEW.min},${VIEW.max}`);
       if (!url) await becomes(() => tab.view(), VIEW as never);

@@ -1,10 +1,8 @@
 /** How a person looks: their initial, and a colour that their own tab picks and tells everybody. */
 
+import { COLOURS } from "../../model/colours";
 import { h } from "../dom";
 import type { Card, Tint } from "./protocol";
-
-/** White text is legible on each, and each shows on both papers. */
-const COLOURS = ["#d6336c", "#7048e8", "#0c8599", "#d9480f", "#2b8a3e", "#ae3ec9", "#1971c2", "#9c6b00"];
 
 export function colourOf({ colour }: Tint): string {
   return COLOURS[colour % COLOURS.length];
