@@ -9,10 +9,11 @@ use crate::{Layout, Reason, Refusal};
 pub const MAX_LAYOUT_BYTES: usize = 256 << 20;
 
 impl Layout {
-    /// Its size, in constant time. Texts and ids count in full, each time that they are used.
+    /// Its size, in constant time. Texts, computed ones too, and ids count in full, each time that they are used.
+    /// Solve first.
     pub fn size_bytes(&self) -> usize {
         let constraints = self.constraints.size_bytes() + self.forms.size_bytes;
-        self.solver.wish_bytes() + self.shapes.size_bytes() + constraints + self.checks.size_bytes()
+        self.solver.size_bytes() + self.shapes.size_bytes() + constraints + self.checks.size_bytes()
     }
 
     /// Refuses an edit that has just been applied, if it has grown the layout past the limit.

@@ -58,7 +58,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let report_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         report_panic(panic);
-        std::process::exit(101);
+        if !loft_layout::recovers_from_panic() {
+            std::process::exit(101);
+        }
     }));
     if args.supervised {
         std::thread::spawn(|| {

@@ -1,5 +1,6 @@
 //! Attributes and their wishes: one write each, and rarely a keep.
 
+use crate::cells::Attributes;
 use crate::{Priority, Rank, Solver};
 
 const WRITE_BYTES: usize = 8;
@@ -44,10 +45,9 @@ impl Solver {
 
     /// Removes a run of attributes that no constraint names.
     pub fn remove_attributes(&mut self, first: Attr, count: usize) {
-        for index in 0..count {
-            let attr = first.nth(index);
-            self.store_keep(attr, None);
-            self.wish_bytes -= WRITE_BYTES + self.text_bytes(self.is_text(attr), self.written(attr).0);
+        for attr in (0..count).map(|index| first.nth(index)) {
+            self.uncount_texts(attr);
+            self.wish_bytes -= WRITE_BYTES;
             self.node_of(attr).into_iter().for_each(|node| self.remove_node(node));
         }
         self.bodies.log.owner(self.owner(first));
@@ -79,50 +79,26 @@ impl Solver {
 
     /// Replaces the attribute's write, even with a weaker one.
     pub fn write(&mut self, attr: Attr, value: i64, priority: Priority) {
-        let before = self.graph.attributes.wish(attr);
-        if self.is_text(attr) {
-            self.count_replaced_text(self.written(attr).0, value);
-        }
-        self.graph.attributes.store_write(attr, (value, priority));
-        self.after_wish(attr, before);
+        self.change_wish(attr, |attributes| attributes.store_write(attr, (value, priority)));
     }
 
     /// Replaces or clears the attribute's keep.
     pub fn set_keep(&mut self, attr: Attr, keep: Option<Keep>) {
-        let before = self.graph.attributes.wish(attr);
-        self.store_keep(attr, keep);
-        self.after_wish(attr, before);
-    }
-
-    pub(crate) fn store_keep(&mut self, attr: Attr, keep: Option<Keep>) {
-        if self.is_text(attr) {
-            let [old, new] = [self.keep(attr), keep].map(|keep| keep.map_or(0, |keep| keep.value));
-            self.count_replaced_text(old, new);
-        }
-        self.graph.attributes.store_keep(attr, keep);
-    }
-
-    /// About what it takes to store every write, with the texts of writes and keeps in full.
-    pub fn wish_bytes(&self) -> usize {
-        self.wish_bytes
-    }
-
-    fn count_replaced_text(&mut self, old: i64, new: i64) {
-        self.wish_bytes = self.wish_bytes + self.text_bytes(true, new) - self.text_bytes(true, old);
+        self.change_wish(attr, |attributes| attributes.store_keep(attr, keep));
     }
 
     #[inline]
-    fn text_bytes(&self, is_text: bool, raw: i64) -> usize {
-        if is_text { self.texts.get(raw).map_or(0, str::len) } else { 0 }
-    }
-
-    fn after_wish(&mut self, attr: Attr, before: (Rank, i64)) {
+    fn change_wish(&mut self, attr: Attr, change: impl FnOnce(&mut Attributes)) {
+        let before = self.graph.attributes.wish(attr);
+        self.uncount_texts(attr);
+        change(&mut self.graph.attributes);
         let after = self.graph.attributes.wish(attr);
         match self.node_of(attr) {
             None if after.1 != before.1 => self.after_passive_change(attr, before.1),
             Some(node) if after != before => self.plan_wish(node, before.0, after.0),
             _ => {}
         }
+        self.count_texts(attr);
     }
 
     /// The attribute's raw value as of the last solve, in constant time.

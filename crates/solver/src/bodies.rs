@@ -5,6 +5,8 @@
 //! - Flow enters a body at one node, its *entry*, and every rigid constraint computes its end further from
 //!   there. The `up` links form a tree whose root may lag behind the entry until [`reroot`] is called.
 //! - Unless a body is `wild`, its base and offsets are within [`TAME`], so their sums are exact.
+//! - A text's value is an index, of which a sum means nothing. So a body of texts is always `wild`: it is never shifted,
+//!   and is in no convoy and on no page. Each of its nodes holds a real text at every moment.
 //! - A rigid constraint with [`LARGE_BODY`] nodes on each side is left *loose*: it links two bodies as any other
 //!   constraint does. A drag then costs one step for each of them, and a cut only the body that it falls in.
 
@@ -42,7 +44,7 @@ pub(crate) struct Body {
     pub hauls: Hauls,
     /// It must be evaluated at the next solve.
     pub dirty: bool,
-    /// It must be evaluated node by node: it is new, or it holds an error or a huge value.
+    /// It must be evaluated node by node: it is new, or it holds texts, an error or a huge value.
     pub wild: bool,
     /// The solve in progress has it on its agenda.
     pub scheduled: bool,
@@ -200,6 +202,11 @@ pub(crate) fn towards_root(graph: &Graph, node: u32) -> impl Iterator<Item = (u3
 }
 
 impl Solver {
+    #[inline]
+    pub(crate) fn holds_text(&self, node: u32) -> bool {
+        self.is_text(self.graph.nodes[node].attr())
+    }
+
     /// Lists a body's nodes outwards from its entry, each with the rigid constraint that computes it.
     #[inline]
     pub(crate) fn list_members(&self, body: u32, members: &mut Vec<(u32, u32)>) {

@@ -52,6 +52,10 @@ impl Solver {
 
     /// Enforces an inactive constraint, if it fits with the active ones.
     pub fn activate(&mut self, con: Con) -> Result<(), Misfit> {
+        self.guarded(Some(con), |solver| solver.attach(con))
+    }
+
+    pub(crate) fn attach(&mut self, con: Con) -> Result<(), Misfit> {
         self.bodies.pages.reorder();
         let is_conflict = self.graph.adjustable(con.0).all(|node| self.is_locked_node(node));
         let only_takes_a_source = self.only_takes_a_source(con.0);
@@ -70,6 +74,11 @@ impl Solver {
 
     /// Stops enforcing an active constraint, and sets `keep` as [`Solver::set_keep`] would.
     pub fn deactivate(&mut self, con: Con, keep: Option<(Attr, Keep)>) {
+        self.guarded(Some(con), |solver| solver.detach(con));
+        keep.into_iter().for_each(|(attr, keep)| self.set_keep(attr, Some(keep)));
+    }
+
+    fn detach(&mut self, con: Con) {
         let freed = self.settled_output(con.0);
         if self.adjustable(con) == 1 || self.graph.constraints[con.0].is_rigid() {
             self.leave_convoy(self.graph.node(con.0, 0));
@@ -78,7 +87,6 @@ impl Solver {
         self.groups.detach(&mut self.graph, con.0);
         self.part_bodies(con.0);
         freed.into_iter().for_each(|node| self.plan_only_at(node));
-        keep.into_iter().for_each(|(attr, keep)| self.set_keep(attr, Some(keep)));
     }
 
     /// Whether the constraint is enforced.

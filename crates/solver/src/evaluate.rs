@@ -14,6 +14,10 @@ const CONVOY_FROM: usize = if cfg!(debug_assertions) { 3 } else { 64 };
 impl Solver {
     /// Updates a body, and returns how many values that changed.
     pub(crate) fn evaluate(&mut self, handle: u32, agenda: &mut Agenda) -> usize {
+        if self.size_bytes() > agenda.most_bytes && self.holds_text(self.bodies.slab[handle].entry) {
+            agenda.put_off.push(handle);
+            return 0;
+        }
         let mut shifted = 0;
         if !agenda.strained.is_empty() {
             for constraint in agenda.strained.remove(&handle).unwrap_or_default() {
@@ -212,7 +216,7 @@ impl Solver {
         self.bodies.slab[handle].base = 0;
         self.bodies.log.reshaped(handle);
         self.list_members(handle, &mut agenda.members);
-        let (mut changed, mut wild) = (0, false);
+        let (mut changed, mut wild) = (0, self.holds_text(self.bodies.slab[handle].entry));
         for &(node, constraint) in &agenda.members {
             let value = match constraint {
                 NONE => entry_value,
@@ -223,6 +227,7 @@ impl Solver {
             self.graph.nodes[node].offset = value;
             if value != before {
                 changed += 1;
+                self.count_shown(node, before, value);
                 agenda.upset.extend(self.graph.ports_at(node));
             }
         }

@@ -42,6 +42,11 @@ pub(crate) struct Node {
 
 impl Node {
     #[inline]
+    fn new(attr: Attr, value: i64, first_term: u32) -> Self {
+        Self { offset: value, body: PASSIVE, tag: attr.0, first_term, part: PASSIVE, up: NONE }
+    }
+
+    #[inline]
     pub fn attr(&self) -> Attr {
         Attr(self.tag & HANDLE)
     }
@@ -127,8 +132,7 @@ impl Default for Graph {
     fn default() -> Self {
         let (attributes, mut nodes, terms, constraints, previous, stamps, wide_gaps, later_locks) =
             Default::default();
-        let passive = Node { offset: 0, body: PASSIVE, tag: 0, first_term: NONE, part: PASSIVE, up: NONE };
-        Slab::insert(&mut nodes, passive);
+        Slab::insert(&mut nodes, Node::new(Attr(0), 0, NONE));
         Self { attributes, nodes, terms, constraints, previous, stamps, wide_gaps, later_locks }
     }
 }
@@ -137,11 +141,24 @@ impl Graph {
     /// Gives a passive attribute a node, in no group or body yet.
     #[inline]
     pub fn add_node(&mut self, attr: Attr, value: i64) -> u32 {
-        let first_term = self.attributes.first_term(attr);
-        let node = Node { offset: value, body: PASSIVE, tag: attr.0, first_term, part: PASSIVE, up: NONE };
-        let node = self.nodes.insert(node);
+        let node = self.nodes.insert(Node::new(attr, value, self.attributes.first_term(attr)));
         self.attributes.set_node(attr, node);
         node
+    }
+
+    /// Makes every constraint inactive and every node new, whatever state the lists are in.
+    pub fn detach_all(&mut self) {
+        (self.previous, self.later_locks) = Default::default();
+        for handle in 0..self.constraints.len() {
+            let constraint = &mut self.constraints[handle];
+            (constraint.tag, constraint.attached, constraint.output) = (constraint.relation(), 0, 0);
+        }
+        for attr in (0..self.attributes.slots()).map(Attr) {
+            match self.attributes.node(attr) {
+                Some(node) => self.nodes[node] = Node::new(attr, self.attributes.wished(attr), NONE),
+                None => self.attributes.set_first_term(attr, NONE),
+            }
+        }
     }
 
     /// Stores an inactive constraint. The first `adjustable` of its attributes must have nodes.

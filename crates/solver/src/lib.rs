@@ -34,7 +34,7 @@
 //! | values | `propagate`, `evaluate`, `convoys`, `pages`, `loosen` | what is each attribute's value? |
 //!
 //! Under them, `pile`, `slab`, `runs`, `stamps`, `cells` and `lists` keep all this small. `together` builds all
-//! three at once.
+//! three at once, and `recovery` builds them again after a panic.
 
 mod anticipate;
 #[cfg(test)]
@@ -62,6 +62,7 @@ mod pile;
 mod plan;
 mod priority;
 mod propagate;
+mod recovery;
 pub mod reference;
 mod relation;
 mod reshape;
@@ -70,6 +71,7 @@ mod self_check;
 mod slab;
 mod stamps;
 mod strings;
+mod text_bytes;
 mod together;
 mod tree;
 mod turn;
@@ -87,6 +89,7 @@ pub use log::{Changes, Mover};
 pub use number::{ERROR, MAX_LENGTH, MAX_RAW, MAX_TEXT_BYTES, format_mm, in_range};
 pub use pile::MAX_HANDLES;
 pub use priority::{Priority, Rank};
+pub use recovery::recovers_from_panic;
 pub use relation::{Relation, Step, run_exactly};
 pub use slab::{NONE, Slab};
 pub use stamps::{MAX_STAMPS, Stamp, Stamps};
@@ -106,6 +109,10 @@ pub struct Solver {
     /// Attributes that have changed since the last solve.
     changed: usize,
     wish_bytes: usize,
+    /// What computed texts add to that.
+    computed_bytes: usize,
+    /// How often it has gone on after a panic.
+    recoveries: usize,
     /// The strings that text values stand for.
     pub texts: Texts,
 }

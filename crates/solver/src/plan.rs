@@ -22,11 +22,16 @@ impl Solver {
     /// Gives a passive attribute a node that holds `value`, with a group and a body of its own.
     pub(crate) fn enlist(&mut self, attr: Attr, value: i64) -> u32 {
         let node = self.graph.add_node(attr, value);
+        self.house(node);
+        node
+    }
+
+    /// Gives a node a group and a body of its own.
+    pub(crate) fn house(&mut self, node: u32) {
         self.graph.nodes[node].part = self.groups.add_singleton(self.graph.nodes[node].first_term != NONE);
         let body = self.bodies.add_empty(node);
-        self.bodies.slab[body].wild = false;
+        self.bodies.slab[body].wild = self.holds_text(node);
         self.bodies.transfer(&mut self.graph.nodes[node], body);
-        node
     }
 
     /// Follows up a change in a node's wish. One that is granted and rises, or is refused and falls, turns nothing.

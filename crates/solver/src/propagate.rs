@@ -42,6 +42,9 @@ pub(crate) struct Agenda {
     pub evaluated: Vec<u32>,
     /// The rigid constraints that the changes have strained on their way.
     pub strains: Vec<u32>,
+    /// Past this size, bodies of texts are put off until the next solve.
+    pub most_bytes: usize,
+    pub put_off: Vec<u32>,
     pub evaluations: usize,
     /// How many constraints have been upset, each of which a page would have saved.
     pub upsets: usize,
@@ -50,7 +53,19 @@ pub(crate) struct Agenda {
 impl Solver {
     /// Brings every value up to date, and returns about how many attributes have changed since the last solve.
     pub fn solve(&mut self) -> usize {
-        let mut agenda = std::mem::take(&mut self.agenda);
+        self.solve_within(usize::MAX)
+    }
+
+    /// The same, but it computes no more texts once the [size](Self::size_bytes) is past a limit. If it is past that
+    /// afterwards, texts may be out of date until the next solve.
+    pub fn solve_within(&mut self, most_bytes: usize) -> usize {
+        self.guarded(None, |solver| solver.propagate(most_bytes));
+        self.sweep_texts();
+        std::mem::take(&mut self.changed)
+    }
+
+    fn propagate(&mut self, most_bytes: usize) {
+        let mut agenda = Agenda { most_bytes, ..std::mem::take(&mut self.agenda) };
         self.plan();
         let is_cause = |&&body: &&u32| self.bodies.slab[body].driver == NONE || self.bodies.slab[body].wild;
         let changes = self.bodies.upset.len() + self.bodies.dirty.iter().filter(is_cause).count();
@@ -73,13 +88,13 @@ impl Solver {
         self.admit_ripple(changes, &mut agenda);
         self.work_through(&mut agenda);
         self.free_empty_pages();
+        let put_off = std::mem::take(&mut agenda.put_off);
         if agenda.evaluations < 1 << 18 {
             self.agenda = agenda;
         } else {
             (self.bodies.dirty, self.bodies.upset) = Default::default();
         }
-        self.sweep_texts();
-        std::mem::take(&mut self.changed)
+        put_off.into_iter().for_each(|body| self.bodies.mark_dirty(body));
     }
 
     /// Takes groups and pages in turn, until none is left.

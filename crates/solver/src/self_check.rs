@@ -24,6 +24,9 @@ impl Solver {
 
     /// Solves everything again with the reference solver, and names the first difference. Solve first.
     pub fn self_check(&self) -> Result<(), String> {
+        if self.recoveries > 0 {
+            return Err(format!("the solver has recovered from {} panics", self.recoveries));
+        }
         let active: Vec<Con> =
             (0..self.graph.constraints.len()).map(Con).filter(|&con| self.is_active(con)).collect();
         let constraints: Vec<_> = active.iter().map(|&con| self.to_reference(con)).collect();

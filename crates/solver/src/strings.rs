@@ -135,6 +135,7 @@ impl<const SLOTS: usize> Arena<SLOTS> {
 pub struct Texts {
     arena: Arena<{ u16::MAX as usize / MAX_TEXT_BYTES }>,
     slots: Slab<()>,
+    /// A long string counts as several.
     added_since_sweep: usize,
 }
 
@@ -148,7 +149,7 @@ impl Texts {
         let slot = known.unwrap_or_else(|| {
             let slot = self.slots.insert(());
             self.arena.insert(slot, text);
-            self.added_since_sweep += 1;
+            self.added_since_sweep += 1 + text.len() / 1_024;
             slot
         });
         i64::from(slot) + 1

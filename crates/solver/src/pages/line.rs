@@ -59,7 +59,7 @@ pub(super) enum Line {
     Ratio { slots: [u8; 4], divisor: i64, scale: [i64; 2] },
     /// Lines that fill the scratch slots in turn. The last gives the result.
     Several(Span),
-    /// The relation itself is needed, as for a text. There is a line for
+    /// The relation itself is needed. There is a line for
     /// each of its terms, and `rest` is the output's value less its slot.
     Interpreted { terms: Span, relation: u32, output: u8, gap: i64, rest: i64 },
     /// The body cannot stay on its page.

@@ -92,11 +92,11 @@ impl Solver {
     fn solve_alone(&mut self, node: u32) {
         let driver = self.graph.nodes[node].up;
         if driver != NONE {
-            self.graph.nodes[node].offset = self.compute(driver, 0);
+            self.compute_node(node, driver, 0);
             self.graph.nodes[node].up = NONE;
         }
         let body = self.bodies.add_empty(node);
-        (self.bodies.slab[body].driver, self.bodies.slab[body].wild) = (driver, false);
+        (self.bodies.slab[body].driver, self.bodies.slab[body].wild) = (driver, self.holds_text(node));
         self.bodies.transfer(&mut self.graph.nodes[node], body);
     }
 
@@ -124,15 +124,24 @@ impl Solver {
         while let Some(body) = self.bodies.dirty.pop() {
             (self.bodies.slab[body].dirty, self.bodies.slab[body].wild) = (false, false);
         }
+        let holds_text = self.holds_text(root);
         let nodes = tree.members.iter().map(|member| &self.graph.nodes[member.node]);
-        nodes.filter(|node| !is_tame(node.offset)).for_each(|node| self.bodies.slab[node.body].wild = true);
+        let wild = nodes.filter(|node| holds_text || !is_tame(node.offset));
+        wild.for_each(|node| self.bodies.slab[node.body].wild = true);
     }
 
     #[inline]
     fn compute_member(&mut self, member: &Member) {
         let output = self.graph.index_of(member.taker, member.node);
         self.graph.constraints[member.taker].output = output;
-        self.graph.nodes[member.node].offset = self.compute(member.taker, output.into());
+        self.compute_node(member.node, member.taker, output);
+    }
+
+    #[inline]
+    fn compute_node(&mut self, node: u32, constraint: u32, output: u8) {
+        let (before, value) = (self.graph.nodes[node].offset, self.compute(constraint, output.into()));
+        self.graph.nodes[node].offset = value;
+        self.count_shown(node, before, value);
     }
 }
 
