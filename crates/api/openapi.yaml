@@ -587,8 +587,8 @@ components:
             properties:
               event: { const: refused }
               reason:
-                enum: [malformed, limit, sign_in, forbidden, unknown, duplicate, locked, cycle, conflict, cut_off, busy,
-                       exists, problems, error_value, mismatch, unusable, unavailable, timeout]
+                enum: [malformed, limit, sign_in, forbidden, unknown, duplicate, locked, cycle, conflict, displaced, busy,
+                       changed, deleted, exists, problems, error_value, mismatch, unusable, unavailable, timeout]
               message: { type: string }
               constraint: { type: string, description: The definition at fault. }
               accepted: { const: false }
@@ -647,7 +647,7 @@ components:
       required: [name, kind, shapes, message]
       properties:
         name: { type: string, description: What a release accepts it by., examples: ["check:k1"] }
-        kind: { enum: [check, waiting, error, negative, branch, fitting] }
+        kind: { enum: [check, waiting, error, negative, branch, fitting, loose, overlap] }
         check: { type: string, description: The check that is broken. }
         constraint: { type: string, description: The constraint that waits. }
         attr: { type: string, description: "The attribute that is an error, is negative, or holds a loose branch." }

@@ -8,7 +8,7 @@ use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use bytes::Bytes;
 use loft_cluster::ClusterFile;
 use loft_layout::{Authored, Edit, Writer};
-use loft_wire::Vector;
+use loft_wire::{Sent, Vector};
 use serde::{Deserialize, Serialize};
 
 use crate::Problem;
@@ -30,6 +30,11 @@ impl Draft {
     pub(crate) fn new(Authored { edit, changed, moved }: Authored, needs: Vector) -> Self {
         let id = EditId { writer: edit.writer, seq: edit.seq };
         Self { changed, moved, id, edit: edit.encode().into(), needs }
+    }
+
+    pub(crate) fn sent(&self) -> Sent<'_> {
+        let (_, seq, time_us) = Edit::heading(&self.edit).expect("a server encoded it");
+        Sent { seq, time_us, bytes: &self.edit }
     }
 
     pub(crate) fn decode(&self) -> Edit {

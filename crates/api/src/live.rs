@@ -4,13 +4,14 @@
 //! - At most one clone of the layout exists.
 //! - No wait here has a time limit. Dropping the future gives up.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::http::StatusCode;
 use loft_exchange::{Incoming, Plan};
 use loft_layout::{Layout, Op, Rejection, Request, Standing, Verdict};
-use loft_wire::{Author, ErrorKind, FeedItem, ToCopy, ToServer, Unpacker, Vector};
+use loft_wire::{Author, ErrorKind, Evidence, FeedItem, Proof, Sent, ToCopy, ToServer, Unpacker, Vector};
 use tokio::sync::{Mutex, oneshot};
 
 use crate::writers::{Writers, new_writer};
@@ -93,26 +94,35 @@ impl Live {
     /// Returns once the edit is saved. After a failure it may be saved or not, and can be sent again.
     pub async fn save(&self, draft: &Draft) -> Result<(), Problem> {
         let mut link = self.host.connect(Some(draft.id.writer), draft.needs.clone()).await?;
-        let mut unpacker = Unpacker::default();
+        let (mut unpacker, sent) = (Unpacker::default(), draft.sent());
         loop {
-            let feed = match next(&mut *link).await? {
-                ToCopy::Welcome { last_seqs, .. } if last_seqs.iter().any(|&seq| seq >= draft.id.seq) => {
-                    return Ok(());
-                }
-                ToCopy::Saved { .. } | ToCopy::Reached { .. } => return Ok(()),
+            let proof = match next(&mut *link).await? {
+                // A server that has the edit already answers with how far its writer has got.
                 ToCopy::CaughtUp => {
                     link.send(ToServer::Edits(vec![draft.edit.clone()]));
                     continue;
                 }
-                ToCopy::Packed(packed) => unpacker.unpack(&packed).expect("this server packed it"),
-                ToCopy::Feed(items) => items,
+                ToCopy::Saved { prints, .. } => {
+                    sent.weigh(Evidence::Acknowledged(&BTreeSet::from_iter(prints)))
+                }
+                ToCopy::Reached { writer, last } if writer == draft.id.writer.get() => {
+                    sent.weigh(Evidence::Reached(last))
+                }
+                ToCopy::Packed(packed) => {
+                    weigh_feed(sent, &unpacker.unpack(&packed).expect("this server packed it"))
+                }
+                ToCopy::Feed(items) => weigh_feed(sent, &items),
                 _ => continue,
             };
-            if feed
-                .iter()
-                .any(|item| matches!(item, FeedItem::Batch { edits, .. } if edits.contains(&draft.edit)))
-            {
-                return Ok(());
+            match proof {
+                Proof::Nothing => {}
+                // A writer is used again only on top of its last draft.
+                Proof::Saved | Proof::Passed => return Ok(()),
+                Proof::Displaced => {
+                    let message = "another program has sent an edit under this draft's writer, so the draft \
+                                   may never be saved: look at the layout, and draft again what it lacks";
+                    return Err(Problem::new(StatusCode::CONFLICT, "displaced", message));
+                }
             }
         }
     }
@@ -127,18 +137,22 @@ impl Live {
         }
         // One ruling judges all the definitions of an edit.
         let Some(first) = verdicts.first().map(|verdict| verdict.id) else { return Ok(verdicts) };
-        self.wait_until(move |layout| layout.standing(first) != Standing::Pending).await?;
+        let is_judged =
+            move |layout: &Layout| !matches!(layout.standing(first), Standing::Pending | Standing::Unknown);
+        self.wait_until(is_judged).await?;
         self.read(|layout| {
             for verdict in &mut verdicts {
                 verdict.rejection = match layout.standing(verdict.id) {
                     Standing::Rejected(rejection) => Some(rejection),
                     Standing::Gone => Some(Rejection::forgotten(verdict.id, verdict.constraint.clone())),
-                    Standing::Pending | Standing::Accepted => None,
+                    Standing::Accepted => None,
+                    // The server has started again from its disk.
+                    Standing::Pending | Standing::Unknown => return Err(stopped()),
                 };
             }
-            verdicts
+            Ok(verdicts)
         })
-        .await
+        .await?
     }
 
     /// Waits until this server has all that any site has saved by now, with its verdicts and corrections.
@@ -190,6 +204,15 @@ impl Live {
         });
         working.await.map_err(|_| stopped())
     }
+}
+
+fn weigh_feed(sent: Sent, feed: &[FeedItem]) -> Proof {
+    let edits = feed.iter().flat_map(|item| match item {
+        FeedItem::Batch { edits, .. } => &edits[..],
+        FeedItem::Ruling { .. } | FeedItem::Patch { .. } => &[],
+    });
+    let mut proofs = edits.map(|edit| sent.weigh(Evidence::Fed(edit)));
+    proofs.find(|&proof| proof != Proof::Nothing).unwrap_or(Proof::Nothing)
 }
 
 fn stopped() -> Problem {

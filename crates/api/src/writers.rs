@@ -11,9 +11,9 @@ use loft_wire::Author;
 /// A user with more unsaved drafts than this loses the writers of the oldest.
 const MAX_WRITERS_PER_USER: usize = 64;
 
-/// For each user, writers and the number of the last edit drafted under each.
+/// For each user, writers and the number and time of the last edit drafted under each.
 #[derive(Default)]
-pub(crate) struct Writers(HashMap<Author, VecDeque<(Writer, u64)>>);
+pub(crate) struct Writers(HashMap<Author, VecDeque<(Writer, u64, u64)>>);
 
 impl Writers {
     pub fn rehearse(
@@ -24,12 +24,14 @@ impl Writers {
         request: &Request,
     ) -> Result<Authored, Refusal> {
         let own = self.0.entry(author).or_default();
-        let free = own.iter().find(|&&(writer, seq)| layout.last_seq(writer) == seq);
-        let writer = free.map_or_else(|| new_writer(author, layout), |&(writer, _)| writer);
+        let free = own.iter().find(|&&(writer, seq, time_us)| {
+            (layout.last_seq(writer), layout.last_time(writer)) == (seq, time_us)
+        });
+        let writer = free.map_or_else(|| new_writer(author, layout), |&(writer, ..)| writer);
         let authored = layout.rehearse(writer, time_us, request)?;
-        own.retain(|&(other, _)| other != writer);
+        own.retain(|&(other, ..)| other != writer);
         own.truncate(MAX_WRITERS_PER_USER - 1);
-        own.push_front((writer, authored.edit.seq));
+        own.push_front((writer, authored.edit.seq, authored.edit.time));
         Ok(authored)
     }
 }

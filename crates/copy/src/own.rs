@@ -56,8 +56,13 @@ impl Own {
             let is_gone = || layout.constraint(name).is_none_or(|constraint| constraint.id() != id);
             let rejection = match layout.standing(id) {
                 Standing::Pending => return true,
-                Standing::Accepted if self.restored.contains(&id.writer()) && is_gone() => return false,
-                Standing::Accepted => None,
+                Standing::Accepted | Standing::Unknown
+                    if self.restored.contains(&id.writer()) && is_gone() =>
+                {
+                    return false;
+                }
+                // A snapshot leaves retired writers out, and keeps their rejections.
+                Standing::Accepted | Standing::Unknown => None,
                 Standing::Gone => Some(Rejection::forgotten(id, name.clone())),
                 Standing::Rejected(rejection) => Some(rejection),
             };

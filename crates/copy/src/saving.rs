@@ -5,13 +5,24 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use loft_layout::Writer;
-use loft_wire::{Last, Position};
+use loft_layout::{Edit, Writer};
+use loft_wire::{Evidence, Last, Position, Proof, Sent};
 
 use crate::connection::Failure;
-use crate::outbox::Fate;
+use crate::outbox::{Fate, Unsaved};
 use crate::twins::Parting;
 use crate::{Event, LocalCopy};
+
+impl Unsaved {
+    fn sent(&self) -> Sent<'_> {
+        let time_us = Edit::heading(&self.bytes).map_or(0, |(.., time_us)| time_us);
+        Sent { seq: self.seq, time_us, bytes: &self.bytes }
+    }
+
+    fn is_saved_by(&self, evidence: Evidence) -> bool {
+        self.sent().weigh(evidence) == Proof::Saved
+    }
+}
 
 impl LocalCopy {
     /// Takes edits of the hello's writers that the feed has brought.
@@ -20,7 +31,7 @@ impl LocalCopy {
         for (writer, seq, bytes) in edits {
             // An edit behind a displaced one may name what that makes, and so have done nothing.
             let own = self.outbox.open_up_to(writer, seq).enumerate().find(|(_, own)| own.seq == seq);
-            match own.map(|(place, own)| (own.ticket, place == 0 && own.bytes == bytes)) {
+            match own.map(|(place, own)| (own.ticket, place == 0 && own.is_saved_by(Evidence::Fed(bytes)))) {
                 Some((ticket, true)) => self.save(now_us, [ticket]),
                 Some((ticket, false)) => {
                     self.outbox.set_fate(ticket, Fate::Displaced);
@@ -35,7 +46,8 @@ impl LocalCopy {
 
     pub(crate) fn acknowledged(&mut self, now_us: u64, at: Position, prints: Vec<u64>) {
         let prints = BTreeSet::from_iter(prints);
-        let own = self.outbox.in_flight().take_while(|edit| prints.contains(&loft_wire::print(&edit.bytes)));
+        let own =
+            self.outbox.in_flight().take_while(|edit| edit.is_saved_by(Evidence::Acknowledged(&prints)));
         let tickets: Vec<u64> = own.map(|edit| edit.ticket).collect();
         if !tickets.is_empty() && self.vector.get(at.stream) < at.seq {
             self.needs.advance(at.stream, at.seq);
@@ -47,8 +59,7 @@ impl LocalCopy {
     pub(crate) fn reach(&mut self, now_us: u64, writer: Writer, last: Last) -> Result<(), Failure> {
         let covered: Vec<_> = self.outbox.open_up_to(writer, last.seq).collect();
         let Some(own) = covered.last() else { return Ok(()) };
-        if last.seq != own.seq
-            || last.clashes_with(own.as_last())
+        if !own.is_saved_by(Evidence::Reached(last))
             || !self.outbox.was_exposed(own)
             || covered.iter().any(|it| it.fate != Fate::Open)
         {

@@ -30,6 +30,8 @@ pub enum Standing {
     Rejected(Rejection),
     /// It was rejected, or accepted and then removed, too long ago to tell which.
     Gone,
+    /// Nothing shows that its edit has arrived.
+    Unknown,
 }
 
 /// Verdicts on all the definitions in some edits.

@@ -64,10 +64,10 @@ impl Layout {
         match self.rejections.get(&(id.writer(), id)) {
             Some(rejection) => Standing::Rejected(rejection.clone()),
             None if self.is_unjudged(id) => Standing::Pending,
-            None if id.time() <= self.forgotten_until_us() && self.find_constraint(id).is_none() => {
-                Standing::Gone
-            }
-            None => Standing::Accepted,
+            None if self.find_constraint(id).is_some() => Standing::Accepted,
+            None if id.time() <= self.forgotten_until_us() => Standing::Gone,
+            None if self.has_seen(id) => Standing::Accepted,
+            None => Standing::Unknown,
         }
     }
 

@@ -137,3 +137,10 @@ fn a_rejection_that_nobody_hears_is_forgotten_and_its_author_is_told_that_it_is_
     }
     assert_eq!(layout.standing(layout.constraint("c2").unwrap().id()), Standing::Accepted);
 }
+
+#[test]
+fn a_definition_that_has_not_arrived_is_not_accepted() {
+    let (layout, _) = with_a_late_loop(100);
+    let unsent = edit(&mut layout.clone(), 3, 30, &define("new", "S1.y := 1")).definitions().next().unwrap();
+    assert_eq!(layout.standing(unsent), Standing::Unknown);
+}
