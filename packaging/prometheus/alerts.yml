@@ -19,6 +19,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not serve. `loft status` says why."
 
+      - alert: LoftNotCaughtUp
+        expr: loft_caught_up == 0 or loft_releases_missing > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} lacks releases, history or past edits. Touch no other server's disk."
+
       - alert: LoftNoArbiter
         expr: max(loft_arbiter) == 0
         for: 1m

@@ -31,7 +31,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let create = |at| Request::Create { shape: format!("S{at}"), kind: "box".into(), values: vec![] };
     let mut author = |request| layout.author(Writer::from_random(1), START_US, &request).map(|it| it.edit);
     let import = author(Request::Batch((0..SHAPES).map(create).collect())).map_err(|it| it.message)?;
-    history.record(|| vec![item(1, &import)])?;
+    history.record(&[item(1, &import)])?;
     let mut shapes = Vec::new();
     for at in 0..SHAPES {
         let set = Request::Set { values: vec![(format!("S{at}.x"), Value::Number(0))] };
@@ -68,7 +68,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             }
             if frame % 6 == 0 {
                 let started = Instant::now();
-                history.record(|| std::mem::take(&mut items))?;
+                history.record(&std::mem::take(&mut items))?;
                 history.tidy(now_us)?;
                 recording += started.elapsed();
             }

@@ -101,13 +101,14 @@ impl History {
         Ok(Self { limits, state: Mutex::new(state), upkeep: Mutex::default() })
     }
 
-    /// Takes the items that `take` gives, which have become visible. Any that it has already are passed over.
-    /// `take` is called under the history's lock, so a question that follows this call sees all earlier items.
-    pub fn record(&self, take: impl FnOnce() -> Vec<Arc<Item>>) -> io::Result<()> {
+    /// Takes items that have become visible. Any that it has already are passed over. After an error, give them again.
+    pub fn record(&self, items: &[Arc<Item>]) -> io::Result<()> {
         let (mut state, mut rows) = (self.lock(), Rows::default());
-        for item in take() {
-            if !Coverage::item(item.source(), item.seq()).meets(&state.have) {
-                rows.add_item(&item)?;
+        for item in items {
+            if !Coverage::item(item.source(), item.seq()).meets(&state.have)
+                && let Err(error) = rows.add_item(item)
+            {
+                tracing::warn!("the history leaves out {:?} {}: {error}", item.source(), item.seq());
             }
         }
         if rows.coverage.is_empty() {
@@ -138,7 +139,8 @@ impl History {
 
     /// Makes all that has been recorded durable.
     pub fn sync(&self) -> io::Result<()> {
-        self.lock().journal.sync()
+        let mut state = self.lock();
+        state.journal.sync().or_else(|_| state.flush())
     }
 
     /// The items of a vector, with its sealed streams listed, that it neither has nor has forgotten on purpose.

@@ -22,6 +22,8 @@ pub(crate) struct Journal {
     file: File,
     pub size_bytes: u64,
     is_synced: bool,
+    /// A later fsync may succeed without having written what a failed one dropped.
+    has_failed: bool,
 }
 
 impl Journal {
@@ -51,7 +53,8 @@ impl Journal {
         }
         let size_bytes = (bytes.len() - rest.len()) as u64;
         file.set_len(size_bytes)?;
-        Ok((Self { file, size_bytes, is_synced: true }, rows))
+        // What a killed process wrote may still be only in the system's cache.
+        Ok((Self { file, size_bytes, is_synced: false, has_failed: false }, rows))
     }
 
     pub fn append(&mut self, rows: &Rows) -> io::Result<()> {
@@ -64,12 +67,19 @@ impl Journal {
         Ok(())
     }
 
+    /// Once it has failed, it fails until the journal is cleared.
     pub fn sync(&mut self) -> io::Result<()> {
-        if std::mem::replace(&mut self.is_synced, true) { Ok(()) } else { self.file.sync_data() }
+        if self.has_failed {
+            return Err(io::Error::other("an earlier fsync of the history's journal failed"));
+        }
+        if !std::mem::replace(&mut self.is_synced, true) {
+            self.file.sync_data().inspect_err(|_| self.has_failed = true)?;
+        }
+        Ok(())
     }
 
     pub fn clear(&mut self) -> io::Result<()> {
-        self.size_bytes = HEADER_BYTES as u64;
+        (self.size_bytes, self.has_failed) = (HEADER_BYTES as u64, false);
         self.file.set_len(self.size_bytes)
     }
 }

@@ -72,7 +72,7 @@ impl Row {
 pub(crate) struct Rows {
     /// The items that they came from.
     pub coverage: Coverage,
-    /// The time of the newest edit among those.
+    /// The time of the newest edit among those, or that they reject.
     pub newest_us: u64,
     /// Each row's key and priority, and where its fact starts.
     index: Vec<(Key, Priority, usize)>,
@@ -148,6 +148,7 @@ impl Rows {
             Item::Ruling(decision) => {
                 let ruling: Ruling = postcard::from_bytes(&decision.ruling).map_err(invalid)?;
                 for rejection in ruling.verdicts.rejected {
+                    self.newest_us = self.newest_us.max(rejection.id.time());
                     self.push(
                         Key::Structure(rejection.id),
                         rejection.id,

@@ -41,6 +41,9 @@ impl History {
                 }
                 rewrite.take(*number, segment, detail).err().map(|error| (*number, error))
             });
+            if detail == Detail::Whole {
+                rewrite.rows.newest_us = now_us.max(1);
+            }
             let file = rewrite.finish(detail)?;
             state = self.lock();
             match failure {
@@ -53,6 +56,10 @@ impl History {
 
     /// The segments to rewrite next, and as what.
     fn next_chore(&self, state: &State, now_us: u64) -> Option<(Detail, Vec<Numbered>)> {
+        // Rulings have no time, so a segment of nothing else is given today's.
+        if let Some(undated) = state.with_detail(Detail::Whole).find(|(_, it)| it.footer.newest_us == 0) {
+            return Some((Detail::Whole, vec![undated.clone()]));
+        }
         let limits = self.limits;
         let is_full = state.segment_bytes() + RESERVE * limits.recent_bytes() > limits.budget_bytes;
         let mut whole_bytes: u64 = state.with_detail(Detail::Whole).map(|(_, it)| it.size_bytes).sum();
@@ -88,7 +95,7 @@ impl Rewrite {
             if detail == Detail::Remains && row.fact == Fact::Deleted {
                 self.gone.insert(row.key);
             }
-            if detail == Detail::Thinned || matches!(row.key, Key::Name(_)) {
+            if detail != Detail::Remains || matches!(row.key, Key::Name(_)) {
                 last.take().filter(|last| !last.leads_to(&row)).into_iter().for_each(|it| self.keep(&it));
                 last = Some(row);
             }

@@ -35,6 +35,15 @@ impl Past {
         self.vector.advance(STREAM, seq);
     }
 
+    fn rule(&mut self) {
+        self.layout.solve();
+        let ruling = Ruling { verdicts: self.layout.judge(&[]).unwrap(), ..Ruling::default() };
+        self.layout.apply_ruling(&ruling);
+        self.vector.rulings += 1;
+        let (number, ruling) = (self.vector.rulings, postcard::to_stdvec(&ruling).unwrap().into());
+        self.items.push(Arc::new(Item::Ruling(Decision { number, ruling, ..Decision::default() })));
+    }
+
     /// Drags of 20 frames, 3 s apart, by two writers in turn, over ten shapes.
     fn of_drags(drags: u64) -> Self {
         let mut past = Past::default();
@@ -67,7 +76,7 @@ fn recorded(items: &[Arc<Item>], budget_bytes: u64) -> (TempDir, History) {
     let folder = tempfile::tempdir().unwrap();
     let history = History::open(folder.path(), Limits::within(budget_bytes)).unwrap();
     for some in items.chunks(7) {
-        history.record(|| some.to_vec()).unwrap();
+        history.record(some).unwrap();
         history.tidy(0).unwrap();
         assert!(history.size_bytes() <= budget_bytes);
     }
@@ -107,11 +116,7 @@ fn edits_that_lost_are_listed_in_their_place_and_marked() {
     past.edit(1, 3 * SECOND, set("A.x", 7));
     past.edit(1, 4 * SECOND, define("c", "B.x = A.x"));
     late.iter().for_each(|edit| past.save(edit));
-    past.layout.solve();
-    let ruling = Ruling { verdicts: past.layout.judge(&[]).unwrap(), ..Ruling::default() };
-    past.layout.apply_ruling(&ruling);
-    let ruling = postcard::to_stdvec(&ruling).unwrap().into();
-    past.items.push(Arc::new(Item::Ruling(Decision { number: 1, ruling, ..Decision::default() })));
+    past.rule();
     past.edit(3, 6 * SECOND, Request::Delete { shape: "A".into() });
     past.save(&too_late);
     past.save(&too_late);
@@ -214,13 +219,33 @@ fn a_shape_made_before_the_retention_is_found_for_as_long_as_its_deletion_is_rem
     let (_folder, history) = recorded(&past.items, ROOMY);
     history.tidy(2 * year_us).unwrap();
     past.edit(2, 2 * year_us, Request::Delete { shape: "A".into() });
-    history.record(|| past.items.clone()).unwrap();
+    history.record(&past.items).unwrap();
     history.tidy(2 * year_us).unwrap();
     let answer = history.ask(&about("A")).unwrap();
     assert_eq!(answer.forgotten_us, Some(SECOND));
     assert_eq!(lines(answer), ["2 deleted"]);
     history.tidy(4 * year_us).unwrap();
     assert!(!history.ask(&about("A")).unwrap().is_known);
+}
+
+#[test]
+fn a_segment_of_nothing_but_rulings_is_kept_as_long_as_any() {
+    let (mut past, today_us) = (Past::default(), 50 * Limits::within(0).retention_us);
+    past.edit(1, today_us, Request::Batch(vec![create("A"), create("B")]));
+    let clash = define("d", "A.x = B.x");
+    let clash = past.layout.clone().author(Writer::from_random(2), today_us + 2, &clash).unwrap().edit;
+    past.edit(1, today_us + 1, define("c", "B.x = A.x"));
+    past.save(&clash);
+    let (_folder, history) = recorded(&[], ROOMY);
+    for _ in 0..3 {
+        history.record(&past.items).unwrap();
+        history.archive(&past.layout, &past.vector).unwrap();
+        history.tidy(today_us).unwrap();
+        past.rule();
+    }
+    let answer = history.ask(&about("A")).unwrap();
+    assert_eq!(answer.forgotten_us, None);
+    assert_eq!(lines(answer)[0], "2 rejected: d would close a cycle with c");
 }
 
 #[test]

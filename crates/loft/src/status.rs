@@ -15,7 +15,7 @@ use self::health::Survey;
 pub use self::health::problem;
 
 const EXIT_STATUSES: &str = "Exit status:
-  0  Every node serves, there is an arbiter, no digests differ, and no client has forked for an hour
+  0  Every node serves and has caught up, there is an arbiter, no digests differ, and no client has forked for an hour
   3  Something needs attention, but every site saves edits
   4  A site cannot be seen to save edits, or two digests differ";
 

@@ -9,12 +9,14 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::Result;
 use loft_server::{Action, Config, Fork, Lane, Notice, Now, Server};
 use loft_store::Store;
+use tokio::sync::watch;
 
 use crate::copy_links::CopyLinks;
 use crate::dial::Links;
 use crate::inbox::{Arrival, Input};
 use crate::lanes::{Visit, Work, spawn};
 use crate::metrics::{ACTIVITY, incident};
+use crate::past::Findings;
 use crate::process::{Ending, Node};
 use crate::register::Changes;
 
@@ -33,6 +35,7 @@ pub struct Engine<'a> {
     /// exact to about 0.1 ms, and tokio's timers to 1 or 2.
     delayed: VecDeque<Arrival>,
     changes: Changes,
+    findings: watch::Receiver<Findings>,
     failure: Option<String>,
 }
 
@@ -58,6 +61,7 @@ impl<'a> Engine<'a> {
                 copies: CopyLinks::default(),
                 delayed: VecDeque::new(),
                 changes: Changes::default(),
+                findings: node.past.findings(),
                 failure: None,
             };
             node.outage.send_replace(None);
@@ -119,7 +123,9 @@ impl<'a> Engine<'a> {
 
     fn poll(&mut self) {
         let mut shown = Vec::new();
-        self.server.set_lacks_files(!self.node.past.is_complete());
+        if self.findings.has_changed().is_ok_and(|has_changed| has_changed) {
+            self.server.set_files(self.findings.borrow_and_update().files());
+        }
         let actions = self.server.poll(now(self.node));
         self.node.gate.set_date(self.server.date_us());
         self.node.follow(self.server.roster());

@@ -49,6 +49,11 @@ fn of_server(server: &loft_server::Status) -> Vec<MetricFamily> {
             "Whether this server is the arbiter.",
             server.role == loft_server::Role::Arbiter,
         ),
+        gauge(
+            "loft_caught_up",
+            "Whether it holds the layout, the register, the releases, the history and the stored past.",
+            server.unfinished.is_none(),
+        ),
         gauge("loft_peers", "Servers that this one is in touch with.", server.reachable.len() as f64),
         gauge(
             "loft_lag_batches",

@@ -44,6 +44,11 @@ pub fn spawn<'scope>(
                     }
                 }
             }
+            if jobs.iter().any(Job::is_checkpoint)
+                && let Err(error) = node.past.sync_history()
+            {
+                node.send(Input::Done(worker.fail(format!("cannot write the history: {error}"))));
+            }
             let results = if jobs.is_empty() { Vec::new() } else { worker.run(jobs) };
             if !results.is_empty() {
                 node.send(Input::Done(results));

@@ -41,6 +41,9 @@ pub struct NodeStatus {
     pub relay: Option<loft_relay::Status>,
     /// The forks of the last hour, if it is a server.
     pub forks: Vec<NamedFork>,
+    /// The releases whose snapshots no server has.
+    #[serde(default)]
+    pub lost_releases: Vec<String>,
     /// Only if `digest_at_us` asked for it.
     pub settled_digest: Option<SettledDigest>,
     /// Only if an administrator's `checkup` asked for it.
@@ -111,6 +114,7 @@ async fn of(node: &Node) -> NodeStatus {
         problem,
         forks: server.iter().flat_map(|server| recent_forks(node, server)).collect(),
         layout_bytes: server.as_ref().map(|_| crate::size::layout_bytes()),
+        lost_releases: node.past.lost_releases(),
         server,
         relay,
         settled_digest: None,

@@ -122,6 +122,14 @@ impl Roster {
         self.seats.iter().position(|seat| seat.name == name)
     }
 
+    /// Whether something that every server but these has said it lacks can be taken as lost. Silence is no answer,
+    /// except from a minority that an administrator is removing.
+    pub fn can_do_without(&self, silent: impl IntoIterator<Item = usize>) -> bool {
+        let silent = Vec::from_iter(silent);
+        silent.iter().all(|&server| self.seats[server].stage == Stage::Leaving)
+            && 2 * silent.len() < self.servers(Stage::is_old).count()
+    }
+
     /// A server's name, site and address.
     pub fn node(&self, server: usize) -> Node {
         let Seat { name, site, address, .. } = &self.seats[server];

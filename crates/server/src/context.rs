@@ -40,17 +40,17 @@ impl Context {
         if self.is_bulky(&message) {
             self.announce_bulk(to, &message);
         }
-        self.actions.push(Action::ToPeer { to, message: PeerMessage(message) });
+        self.actions.push(Action::ToPeer { to, message: PeerMessage(message, self.origin()) });
     }
 
     /// Sends to every peer that `pick` accepts.
     pub fn send_each(&mut self, pick: impl Fn(&Config, usize) -> bool, message: &Message) {
-        let is_bulky = self.is_bulky(message);
+        let (is_bulky, origin) = (self.is_bulky(message), self.origin());
         for to in self.config.peers().filter(|&peer| pick(&self.config, peer)).collect::<Vec<_>>() {
             if is_bulky {
                 self.announce_bulk(to, message);
             }
-            self.actions.push(Action::ToPeer { to, message: PeerMessage(message.clone()) });
+            self.actions.push(Action::ToPeer { to, message: PeerMessage(message.clone(), origin) });
         }
     }
 

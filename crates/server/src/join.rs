@@ -69,6 +69,9 @@ impl Join {
                 });
             }
         }
+        if cx.is_origin_unconfirmed() {
+            return false;
+        }
         let sets = &cx.members.sets[cx.config.site()];
         let confirmed = || cx.config.peers().filter(|&peer| self.has_confirmed(cx, peer));
         let is_sound = |&&peer: &&usize| {

@@ -52,7 +52,7 @@ pub(crate) struct Rulings {
     pub unreleased: VecDeque<(u64, Reach)>,
     /// The last cut whose corrections are out.
     pub released: Reach,
-    /// The number of the last ruling that rebased, or 0. Trailing copies from before it are useless.
+    /// The number of the last ruling that rebased, or 0, or 1 from a seed. Trailing copies from before it are useless.
     pub epoch: u64,
     /// The number of the last ruling that retired writers, or 0.
     pub retirement: u64,
@@ -136,7 +136,8 @@ impl Ledger {
         if self.settling.time_us > 0 {
             self.settling.batches = self.vector.iter().collect();
         }
-        if other.rulings.count > self.rulings.count {
+        // Before the first ruling, only a seed's have anything in them.
+        if other.rulings.count > self.rulings.count || !self.rulings.judged.covers(&other.rulings.judged) {
             self.rulings = other.rulings.clone();
         }
         self.doubt_if(is_doubtful);

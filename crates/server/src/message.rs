@@ -16,9 +16,9 @@ use crate::spool::Spool;
 
 const SMALL_BYTES: usize = 512;
 
-/// A message from one server to another.
+/// A message from one server to another, with the [origin](crate::seed) of the sender's data.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct PeerMessage(pub(crate) Message);
+pub struct PeerMessage(pub(crate) Message, pub(crate) Option<u64>);
 
 impl PeerMessage {
     /// Roughly the memory that it takes, for a driver's queue limits.
@@ -157,8 +157,8 @@ pub(crate) struct Report {
     /// Its trailing copy is stuck, so it would like a `Stock` with each report.
     pub stuck: bool,
     pub auditing: Auditing,
-    /// Its driver has yet to copy files that peers have.
-    pub lacks_files: bool,
+    /// The number of rulings as of which it holds all that a server should, if it does.
+    pub whole: Option<u64>,
     /// Items or a patch are arriving from another site, in bulk.
     pub awaits_bulk: bool,
     pub copies: usize,

@@ -43,7 +43,9 @@ pub(crate) struct Peer {
     pub answer: Option<(u64, Vector)>,
     pub stuck: bool,
     pub auditing: Auditing,
-    pub lacks_files: bool,
+    pub whole: Option<u64>,
+    /// When it last spoke from data of another origin.
+    pub foreign_us: Option<u64>,
     pub arriving: Option<Arriving>,
     /// Until when it is taken to await something in bulk from another site.
     pub awaits_until_us: u64,
@@ -71,7 +73,7 @@ impl Peer {
             if self.question.map(|(question_us, _)| question_us) != report.question_us {
                 self.question = report.question_us.map(|question_us| (question_us, now_us));
             }
-            (self.lacks_files, self.auditing) = (report.lacks_files, report.auditing);
+            (self.whole, self.auditing) = (report.whole, report.auditing);
             if !self.is_member() {
                 self.standing = report.standing;
             }

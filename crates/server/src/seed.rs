@@ -2,6 +2,12 @@
 //!
 //! The layout stands for the batches of a stream that no server ever runs. They are judged, settled and
 //! trimmed already, so the cluster starts as an old one would, and a server that lacks them merges a peer's checkpoint.
+//!
+//! No ruling depends on the seed, so each message names the *origin* of its sender's data: the seed's id, or 0 in a
+//! cluster that began with nothing. A server that has lost its data has none, until it merges a checkpoint.
+//!
+//! - Servers of different origins take nothing from each other, and only those in a majority serve.
+//! - A server with no origin takes no items from a seeded one, since they would apply to an empty layout.
 
 use std::sync::Arc;
 
@@ -10,9 +16,17 @@ use loft_layout::{Layout, Trailing};
 use loft_store::Store;
 use loft_wire::{StreamId, Vector};
 
+use crate::context::Context;
 use crate::ledger::Ledger;
+use crate::message::{Message, PeerMessage, Standing};
+use crate::peers::Peer;
 use crate::record::{self, Checkpoint, LIVE_BLOB, Place, TRAILING_BLOB, TrailingCheckpoint};
 use crate::register::{Change, Register, Write};
+
+const ORIGIN_KEY: &str = "members/origin";
+const UNSEEDED: u64 = 0;
+/// It makes an empty trailing copy as useless as one from before a rebase.
+const EPOCH: u64 = 1;
 
 /// A settled layout and a register, for every founding server to start from.
 pub struct Seed {
@@ -32,6 +46,7 @@ impl Seed {
         if layout.unjudged_count() > 0 {
             return Err("the layout has definitions with no verdict".into());
         }
+        let records = records.chain([(ORIGIN_KEY.into(), id.to_le_bytes().to_vec().into())]);
         let writes = records.map(|(key, value)| Write { key, expected: None, value: Some(value) }).collect();
         let mut register = Register::default();
         register.apply(&Change { id, writes });
@@ -44,10 +59,11 @@ impl Seed {
         }
         ledger.rulings.judged = ledger.vector.clone();
         ledger.rulings.released = ledger.reach();
+        ledger.rulings.epoch = EPOCH;
         ledger.rulings.register = Arc::new(register);
 
         let vector = ledger.vector.clone();
-        let place = Place { done: vector.clone(), judged: vector.clone(), ..Place::default() };
+        let place = Place { epoch: EPOCH, done: vector.clone(), judged: vector.clone(), ..Place::default() };
         let trailing =
             TrailingCheckpoint { place, trailing: Trailing::rebase(layout.clone()).checkpoint().into() };
         let live = Checkpoint { ledger, layout: layout.checkpoint().into(), pending: Vec::new() };
@@ -63,5 +79,52 @@ impl Seed {
     pub fn plant(&self, store: &Store) -> Result<(), loft_store::Error> {
         store.handle().write_blob(TRAILING_BLOB, &self.trailing)?;
         store.handle().write_blob(LIVE_BLOB, &self.live)
+    }
+}
+
+impl Context {
+    pub fn origin(&self) -> Option<u64> {
+        let stored = self.replica.ledger().rulings.register.get(ORIGIN_KEY);
+        let id = stored.and_then(|stored| stored.value.first_chunk()).map(|id| u64::from_le_bytes(*id));
+        let has_nothing = self.standing == Standing::Blank && *self.replica.accepted() == Vector::default();
+        id.or((!has_nothing).then_some(UNSEEDED))
+    }
+
+    /// Whether a peer's message may be acted on. A peer of another origin is noted.
+    pub fn admits(&mut self, from: usize, PeerMessage(message, origin): &PeerMessage) -> bool {
+        match (self.origin(), *origin) {
+            (Some(own), Some(other)) if own != other => {
+                let foreign = Peer { foreign_us: Some(self.now_us()), ..Peer::default() };
+                self.peers.get_mut(from).into_iter().for_each(|peer| *peer = foreign.clone());
+                false
+            }
+            (None, Some(other)) if other != UNSEEDED => match message {
+                Message::Push(items) | Message::Items { items, .. } => items.is_empty(),
+                _ => true,
+            },
+            _ => true,
+        }
+    }
+
+    /// Whether it was seeded, and nothing shows yet that most servers had the same seed.
+    pub fn is_origin_unconfirmed(&self) -> bool {
+        let rulings = &self.replica.ledger().rulings;
+        rulings.count == 0 && rulings.epoch == EPOCH && !self.reaches_most()
+    }
+
+    /// Why it must not serve, if servers of another origin may be the cluster.
+    pub fn mismatch(&self) -> Option<String> {
+        let is_recent = |at_us| self.since(at_us) <= self.config.silence_us;
+        let is_foreign = |&peer: &usize| self.peers[peer].foreign_us.is_some_and(is_recent);
+        let name = &self.config.roster.seats[self.config.peers().find(is_foreign)?].name;
+        (!self.reaches_most()).then(|| {
+            format!(
+                "the server's data and {name}'s are not from the same backup: restore every server from one"
+            )
+        })
+    }
+
+    fn reaches_most(&self) -> bool {
+        2 * (self.reachable().count() + 1) > self.config.peers().count() + 1
     }
 }

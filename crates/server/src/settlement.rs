@@ -48,6 +48,12 @@ impl Settlement {
         self.progress.past.from_us
     }
 
+    /// Whether peers may have a part of the past that is in neither this log nor this trailing copy and its volumes.
+    pub fn lacks_past(&self, cx: &Context) -> bool {
+        let needed = Extent { epoch: cx.replica.ledger().rulings.epoch, done: cx.replica.floor().clone() };
+        !self.place().extent().covers(&needed) || self.volumes.may_be_elsewhere(cx, &self.progress.past)
+    }
+
     fn is_in_cut(&self) -> bool {
         self.progress.need.is_some() || self.progress.past.awaited > 0
     }
@@ -102,7 +108,7 @@ impl Settlement {
     }
 
     pub fn volume_came(&mut self, cx: &mut Context, peer: usize, id: u64, contents: Option<Bytes>) {
-        self.volumes.answered(peer, id);
+        self.volumes.answered(peer, id, contents.is_some());
         contents.into_iter().for_each(|contents| self.work(cx, TrailingTask::Shelve(contents)));
     }
 

@@ -28,6 +28,8 @@ pub struct Status {
     pub serving: bool,
     /// Why not, if it does not.
     pub problem: Option<String>,
+    /// What it has yet to do before it holds the layout, the register, the releases, the history and the stored past.
+    pub unfinished: Option<String>,
     /// The arbiter, if one is known.
     pub arbiter: Option<usize>,
     /// Whether it votes for the arbiter.

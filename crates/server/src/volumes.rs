@@ -2,7 +2,7 @@
 //!
 //! One is asked for at a time, of each peer in turn, and of this site's first.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::context::Context;
 use crate::message::Message;
@@ -20,6 +20,8 @@ pub(crate) struct Volumes {
     /// Those that no peer had in this round, and in any.
     skipped: BTreeSet<String>,
     missed: BTreeSet<String>,
+    /// The peers that have answered that they lack each.
+    denied: BTreeMap<String, BTreeSet<usize>>,
     paused_until_us: u64,
 }
 
@@ -29,13 +31,26 @@ impl Volumes {
         past.awaited > 0 && !past.lacking[..past.awaited].iter().any(|name| self.missed.contains(name))
     }
 
-    pub fn answered(&mut self, peer: usize, id: u64) {
-        self.request.answered(peer, Some(id));
+    /// Whether it lacks a volume that some server may have.
+    pub fn may_be_elsewhere(&self, cx: &Context, past: &Past) -> bool {
+        past.lacking.iter().any(|name| {
+            let has_denied = |peer: &usize| self.denied.get(name).is_some_and(|peers| peers.contains(peer));
+            !cx.config.roster.can_do_without(cx.config.peers().filter(|peer| !has_denied(peer)))
+        })
+    }
+
+    pub fn answered(&mut self, peer: usize, id: u64, has_it: bool) {
+        if self.request.answered(peer, Some(id))
+            && let Some((name, _)) = self.wanted.as_ref().filter(|_| !has_it)
+        {
+            self.denied.entry(name.clone()).or_default().insert(peer);
+        }
     }
 
     pub fn poll(&mut self, cx: &mut Context, past: &Past) {
         if past.lacking.is_empty() {
             self.missed.clear();
+            self.denied.clear();
             return;
         }
         let is_paused = cx.now_us() < self.paused_until_us && !self.may_come(past);

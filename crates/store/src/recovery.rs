@@ -64,7 +64,10 @@ pub(crate) fn open(disk: &dyn Disk, identity: &Identity) -> Result<Recovered, Er
             let fingerprint = fingerprint(disk)?;
             if recovered.manifest.fingerprint != fingerprint {
                 recovered.manifest.fingerprint = fingerprint;
-                recovered.manifest.condition = Condition::Copied;
+                // A copy of a folder that had lost its data has lost it too.
+                if matches!(recovered.manifest.condition, Condition::Fresh | Condition::Intact) {
+                    recovered.manifest.condition = Condition::Copied;
+                }
                 recovered.manifest.write(disk)?;
             }
             remove_unlisted(disk, &recovered.manifest)?;

@@ -175,6 +175,19 @@ fn only_creation_makes_a_fresh_store_and_a_copy_of_one_is_not_fresh() {
 }
 
 #[test]
+fn a_copy_of_a_folder_that_lost_its_data_has_lost_it_too() {
+    let root = tempfile::tempdir().unwrap();
+    let dir = root.path().join("data");
+    assert_eq!(open(&dir).condition(), Condition::Empty);
+    replace_mark(&dir);
+    assert_eq!(open(&dir).condition(), Condition::Empty);
+    remove(&dir, "manifest");
+    assert_eq!(open(&dir).condition(), Condition::Damaged);
+    replace_with_copy(&dir);
+    assert_eq!(open(&dir).condition(), Condition::Damaged);
+}
+
+#[test]
 fn a_contradiction_is_remembered() {
     let dir = tempfile::tempdir().unwrap();
     filled(dir.path()).contradicted().unwrap();

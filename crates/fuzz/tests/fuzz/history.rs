@@ -40,7 +40,7 @@ fn items() -> (Vec<Arc<Item>>, Vector) {
 fn files() -> [Vec<u8>; 2] {
     let (folder, (items, vector)) = (tempfile::tempdir().unwrap(), items());
     let history = History::open(folder.path(), Limits::within(ROOMY_BYTES)).unwrap();
-    items.chunks(4).for_each(|some| history.record(|| some.to_vec()).unwrap());
+    items.chunks(4).for_each(|some| history.record(some).unwrap());
     let journal = fs::read(folder.path().join(JOURNAL)).unwrap();
     [journal, history.read_segment(history.offers(&Coverage::of(&vector)).unwrap()[0].number).unwrap()]
 }

@@ -6,6 +6,7 @@ use anyhow::Result;
 use loft_cluster::{ClusterFile, Node, Role};
 use loft_layout::MAX_LAYOUT_BYTES;
 use loft_node::{Checkup, NamedFork, NodeStatus};
+use loft_server::Status;
 
 const NEARLY_FULL_BYTES: u64 = MAX_LAYOUT_BYTES as u64 / 4 * 3;
 
@@ -40,6 +41,9 @@ pub fn problem(answer: &Result<NodeStatus>) -> Option<String> {
         Ok(NodeStatus { problem: Some(problem), .. }) => Some(problem.clone()),
         Ok(NodeStatus { server: Some(server), .. }) if server.arbiter.is_none() => {
             Some("saving edits, but with no arbiter: verdicts and settlement wait".into())
+        }
+        Ok(NodeStatus { server: Some(Status { unfinished: Some(what), .. }), .. }) => {
+            Some(format!("saving edits, but not caught up: it has yet to {what}"))
         }
         Ok(NodeStatus { server: Some(server), .. }) if server.in_doubt => {
             Some("saving edits, but auditing its layout for a fork: syncs wait".into())
@@ -111,10 +115,18 @@ impl Survey<'_> {
             .unwrap_or_default()
     }
 
+    /// The releases whose snapshots no server has.
+    pub fn lost_releases(&self) -> BTreeSet<&str> {
+        self.answers.iter().flatten().flat_map(|status| &status.lost_releases).map(String::as_str).collect()
+    }
+
     pub fn health(&self) -> Health {
         if self.digests() == Digests::Different || !self.sites_not_saving().is_empty() {
             Health::Failing
-        } else if self.answers.iter().any(|answer| problem(answer).is_some()) || !self.forks().is_empty() {
+        } else if self.answers.iter().any(|answer| problem(answer).is_some())
+            || !self.forks().is_empty()
+            || !self.lost_releases().is_empty()
+        {
             Health::Degraded
         } else {
             Health::Healthy

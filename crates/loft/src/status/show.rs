@@ -26,6 +26,7 @@ pub fn json(survey: &Survey) -> Value {
             Digests::Different => Some("different"),
         },
         "forks": survey.forks(),
+        "lost_releases": survey.lost_releases(),
         "nodes": Vec::from_iter(survey.nodes().map(|(node, answer)| node_json(survey, node, answer))),
     })
 }
@@ -51,6 +52,11 @@ fn summary(survey: &Survey) -> Vec<String> {
     let servers = survey.answers.iter().flatten().filter(|status| status.settled_digest.is_some());
     let unchecked = servers.filter(|status| status.live_layout.is_none()).count();
     sentences.extend((unchecked > 0).then(|| format!("{unchecked} live layouts could not be compared.")));
+    sentences.extend(survey.lost_releases().iter().map(|name| {
+        format!(
+            "No server has the snapshot of release {name}: only a backup may. Deleting the release ends this."
+        )
+    }));
     for (user, last) in BTreeMap::from_iter(survey.forks().iter().map(|fork| (&fork.user, fork))) {
         let (age, refusal) = (
             format!("{} min {} s", last.age_s / 60, last.age_s % 60),

@@ -53,7 +53,7 @@ async fn backup(call: Call, State(node): State<Arc<Node>>) -> Result<Response, P
         match mending::release_file(&node, &stores, state).await {
             Ok((file, true)) => files.push((state, file.len() as u64)),
             Ok(_) => return Err(Problem::unavailable("the server cannot store a release that it lacks")),
-            Err(error) => tracing::warn!("a backup goes without a release: {error}"),
+            Err(_) => tracing::warn!("a backup goes without a release: {}", mending::not_found(state)),
         }
     }
     let records =

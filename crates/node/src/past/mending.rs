@@ -1,79 +1,119 @@
 //! Bringing this server every release's snapshot and all of the history, and keeping both in order.
 //!
 //! Nothing here is told of a wiped disk, a merge or a new server. It compares what is held with what should be, and
-//! asks peers for the difference.
+//! asks peers for the difference. Something is taken as lost only once they have all answered that they lack it too.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow};
 use bytes::Bytes;
 use loft_history::{Coverage, RETENTION_US};
 use loft_release::Digest;
-use loft_server::{Calendar, Server};
+use loft_server::{Calendar, Files, Server};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::peers::Peer;
 use super::{Stores, aside, inspect, peers, releases};
 use crate::process::Node;
 
-const FIRST_PAUSE: Duration = Duration::from_secs(1);
-const LONGEST_PAUSE: Duration = Duration::from_secs(30);
+const LOOK_INTERVAL: Duration = Duration::from_secs(1);
+/// How often peers are asked again for what all have answered that they lack.
+const LOST_INTERVAL: Duration = Duration::from_secs(30);
 /// How often every release's file is read back.
 const SCRUB_INTERVAL: Duration = Duration::from_secs(24 * 3600);
 /// A file that no release names is from an attempt that failed, or a deleted release, once it is this old.
 const ORPHAN_AGE: Duration = Duration::from_secs(3600);
 
+/// What the last looks found.
+#[derive(Default)]
+pub(crate) struct Findings {
+    releases: Files,
+    history: Files,
+    pub(super) lost_releases: Vec<String>,
+}
+
+impl Findings {
+    pub fn files(&self) -> Files {
+        match (self.releases.clone(), &self.history) {
+            (Files::Held(mut both), Files::Held(history)) => {
+                both.meet(history);
+                Files::Held(both)
+            }
+            (Files::Held(_), history) => history.clone(),
+            (releases, _) => releases,
+        }
+    }
+}
+
+/// The peers that may have something which could not be copied.
+#[derive(Debug, Default)]
+pub(super) struct Silent(Vec<Peer>);
+
+impl Silent {
+    fn is_final(&self, node: &Node) -> bool {
+        node.listing().roster.can_do_without(BTreeSet::from_iter(self.0.iter().map(|peer| peer.index)))
+    }
+
+    fn lacking(&self, what: &str) -> Files {
+        let names = Vec::from_iter(BTreeSet::from_iter(self.0.iter().map(|peer| peer.name.as_str())));
+        Files::Lacking(match names[..] {
+            [] => what.into(),
+            _ => format!("{what}, which only {} may have", names.join(" or ")),
+        })
+    }
+}
+
 fn gauge(name: &str, help: &str) -> prometheus::Gauge {
     prometheus::register_gauge!(name, help).expect("a process has one server")
+}
+
+/// Waits until the server has first caught up. Before that it does not know what it lacks.
+async fn until_caught_up(node: &Node) {
+    _ = node.register.watch().wait_for(Option::is_some).await;
 }
 
 pub(super) async fn mend_history(node: Arc<Node>) {
     let size = gauge("loft_history_bytes", "The size of the history's files.");
     let gap = gauge("loft_history_missing_batches", "Batches and rulings that the history lacks.");
-    let (mut pause, mut next_try) = (FIRST_PAUSE, Instant::now());
+    let note = |files| node.past.findings.send_modify(|findings| findings.history = files);
+    until_caught_up(&node).await;
+    let (mut lost, mut silent) = (Coverage::default(), Silent::default());
+    let (mut pause, mut tried) = (Duration::ZERO, Instant::now());
     loop {
-        sleep(FIRST_PAUSE).await;
-        // Until the server has caught up, it does not know what it lacks.
-        if node.register.read().is_err() {
-            node.past.has_history.store(false, Ordering::Relaxed);
-            continue;
-        }
+        sleep(std::mem::replace(&mut pause, LOOK_INTERVAL)).await;
         let read = inspect(&node, |server| (server.extent().0, history_time_us(server))).await;
         let (Ok((visible, now_us)), Ok(stores)) = (read, node.past.stores()) else { continue };
-        let (here, there) = (node.clone(), stores.clone());
-        let missing = aside::light(move || {
+        let (here, there, wanted) = (node.clone(), stores.clone(), visible.clone());
+        let look = aside::light(move || {
             here.past.shown.empty_into(&there.history)?;
-            there.history.tidy(now_us).map(|()| (there.history.missing(&visible), there.history.size_bytes()))
+            there.history.tidy(now_us).map(|()| (there.history.missing(&wanted), there.history.size_bytes()))
         });
-        let measured = |(missing, size_bytes): (Coverage, u64)| {
-            gap.set(missing.count() as f64);
-            size.set(size_bytes as f64);
-            missing
-        };
-        match missing.await.map(measured) {
+        let (missing, size_bytes) = match look.await {
+            Ok(found) => found,
             Err(error) => {
-                loft_link::warn_sparingly(format_args!("cannot keep the history in order: {error}"))
+                loft_link::warn_sparingly(format_args!("cannot keep the history in order: {error}"));
+                note(Files::Lacking(format!("the history, which it cannot write: {error}")));
+                continue;
             }
-            Ok(missing) if missing.is_empty() => {
-                (pause, next_try) = (FIRST_PAUSE, Instant::now());
-                node.past.has_history.store(true, Ordering::Relaxed);
-            }
-            Ok(_) if Instant::now() < next_try => {}
-            Ok(missing) => {
-                let (left, is_final) = fill_history(&node, &stores, missing.clone(), now_us).await;
-                node.past.has_history.store(is_final && hears_most(&node).await, Ordering::Relaxed);
-                if left != missing {
-                    tracing::info!(
-                        "copied the history of {} batches from peers",
-                        missing.count() - left.count()
-                    );
-                    pause = FIRST_PAUSE;
-                }
-                (next_try, pause) = (Instant::now() + pause, LONGEST_PAUSE.min(2 * pause));
-            }
+        };
+        gap.set(missing.count() as f64);
+        size.set(size_bytes as f64);
+        let is_whole = missing.without(&lost).is_empty();
+        let what = format!("the history of {} batches", missing.count());
+        note(if is_whole { Files::Held(visible) } else { silent.lacking(&what) });
+        if missing.is_empty() || tried.elapsed() < if is_whole { LOST_INTERVAL } else { LOOK_INTERVAL } {
+            continue;
         }
+        let left;
+        (left, silent) = fill_history(&node, &stores, missing.clone(), now_us).await;
+        if left != missing {
+            tracing::info!("copied the history of {} batches from peers", missing.count() - left.count());
+        }
+        if silent.is_final(&node) {
+            lost = left;
+        }
+        (pause, tried) = (Duration::ZERO, Instant::now());
     }
 }
 
@@ -84,7 +124,7 @@ fn history_time_us(server: &Server) -> u64 {
     calendar.time_us(server.date_us().saturating_sub(RETENTION_US)) + RETENTION_US
 }
 
-/// Copies what peers have of some items. Returns the rest, and whether none of that was on offer.
+/// Copies what peers have of some items. Returns the rest, and who may have that.
 ///
 /// Only what no peer remembers is taken as expired.
 async fn fill_history(
@@ -92,77 +132,85 @@ async fn fill_history(
     stores: &Arc<Stores>,
     mut missing: Coverage,
     now_us: u64,
-) -> (Coverage, bool) {
-    let mut failed = Vec::new();
+) -> (Coverage, Silent) {
+    let mut silent = Silent::default();
     for is_expired in [false, true] {
         for peer in peers::others(node) {
             if missing.is_empty() {
-                break;
+                return (missing, Silent::default());
             }
-            let Ok(offers) = peer.offers(node, &missing).await else { continue };
-            for offer in offers.into_iter().filter(|offer| offer.is_expired == is_expired) {
-                if !offer.coverage.meets(&missing) {
-                    continue;
-                }
-                let copy = async {
+            if is_expired && silent.0.contains(&peer) {
+                continue;
+            }
+            let copy = async {
+                for offer in peer.offers(node, &missing).await? {
+                    if offer.is_expired != is_expired || !offer.coverage.meets(&missing) {
+                        continue;
+                    }
                     let (file, stores) = (peer.segment(node, offer.number).await?, stores.clone());
-                    let adopt =
-                        move || stores.history.adopt(&file).and_then(|()| stores.history.tidy(now_us));
-                    anyhow::Ok(aside::light(adopt).await?)
-                };
-                if let Err(error) = copy.await {
-                    loft_link::warn_sparingly(format_args!("cannot copy {}'s history: {error}", peer.name));
-                    failed.push(offer.coverage);
-                    break;
+                    aside::light(move || {
+                        stores.history.adopt(&file).and_then(|()| stores.history.tidy(now_us))
+                    })
+                    .await?;
+                    missing = missing.without(&offer.coverage);
                 }
-                missing = missing.without(&offer.coverage);
+                anyhow::Ok(())
+            };
+            if let Err(error) = copy.await {
+                loft_link::warn_sparingly(format_args!("cannot copy {}'s history: {error}", peer.name));
+                silent.0.push(peer);
             }
-        }
-        if failed.iter().any(|offered| offered.meets(&missing)) {
-            return (missing, false);
         }
     }
-    (missing, true)
-}
-
-/// Whether enough peers are in reach that what none of them has can be taken as lost.
-async fn hears_most(node: &Node) -> bool {
-    let heard = inspect(node, |server| server.status().reachable.len()).await;
-    heard.is_ok_and(|heard| 2 * (heard + 1) > peers::servers(node).len())
+    (missing, silent)
 }
 
 pub(super) async fn mend_releases(node: Arc<Node>) {
     let lacking = gauge("loft_releases_missing", "Releases whose snapshots this server lacks.");
-    let (mut register, mut pause) = (node.register.watch(), FIRST_PAUSE);
+    let note = |files| node.past.findings.send_modify(|findings| findings.releases = files);
+    until_caught_up(&node).await;
+    let (mut register, mut pause) = (node.register.watch(), Duration::ZERO);
     let (mut sound, mut scrubbed) = (BTreeSet::new(), Instant::now());
+    let (mut lost, mut retried) = (BTreeSet::new(), Instant::now());
     loop {
+        _ = timeout(std::mem::replace(&mut pause, LOOK_INTERVAL), register.changed()).await;
         if scrubbed.elapsed() > SCRUB_INTERVAL {
             (sound, scrubbed) = (BTreeSet::new(), Instant::now());
         }
-        let current = register.borrow_and_update().clone();
-        if let (Some(current), Ok(stores)) = (current, node.past.stores()) {
-            let wanted: BTreeSet<Digest> =
-                releases::all(&current).iter().map(|it| it.contents.state).collect();
-            let there = stores.clone();
-            let held = aside::blocking(move || there.vault.states()).await.unwrap_or_default();
-            sound = held.iter().copied().filter(|state| sound.contains(state)).collect();
-            let mut is_final = true;
-            for state in &wanted - &sound {
-                match release_file(&node, &stores, state).await {
-                    Ok((_, true)) => _ = sound.insert(state),
-                    Ok(_) => is_final = false,
-                    Err(error) => {
-                        loft_link::warn_sparingly(error);
-                        is_final &= hears_most(&node).await;
-                    }
-                }
+        let is_retry = retried.elapsed() > LOST_INTERVAL;
+        retried = if is_retry { Instant::now() } else { retried };
+        let read = inspect(&node, |server| (server.extent().0, server.register().cloned())).await;
+        let (Ok((visible, Some(current))), Ok(stores)) = (read, node.past.stores()) else { continue };
+        let all = releases::all(&current);
+        let wanted: BTreeSet<Digest> = all.iter().map(|it| it.contents.state).collect();
+        let there = stores.clone();
+        let held =
+            BTreeSet::from_iter(aside::blocking(move || there.vault.states()).await.unwrap_or_default());
+        sound.retain(|state| held.contains(state));
+        lost.retain(|state| wanted.contains(state));
+        let mut unfetched = None;
+        for state in &wanted - &sound {
+            if lost.contains(&state) && !is_retry {
+                continue;
             }
-            node.past.has_releases.store(is_final, Ordering::Relaxed);
-            lacking.set(wanted.difference(&sound).count() as f64);
-            pause = if sound.is_superset(&wanted) { LONGEST_PAUSE } else { FIRST_PAUSE * 5 };
-            remove_orphans(&node, stores, held.into_iter().filter(|it| !wanted.contains(it)).collect()).await;
+            let what = format!("{} releases", (&(&wanted - &sound) - &lost).len());
+            if !held.contains(&state) && !lost.contains(&state) && unfetched.is_none() {
+                note(Files::Lacking(what.clone()));
+            }
+            match release_file(&node, &stores, state).await {
+                Ok((_, true)) => _ = (sound.insert(state), lost.remove(&state)),
+                Ok(_) => unfetched = Some(Files::Lacking(format!("{what}, which it cannot store"))),
+                Err(silent) if silent.is_final(&node) || lost.contains(&state) => _ = lost.insert(state),
+                Err(silent) => unfetched = Some(silent.lacking(&what)),
+            }
         }
-        _ = timeout(pause, register.changed()).await;
+        let lost_releases = all.into_iter().filter(|it| lost.contains(&it.contents.state)).map(|it| it.name);
+        node.past.findings.send_modify(|findings| findings.lost_releases = lost_releases.collect());
+        note(unfetched.unwrap_or(Files::Held(visible)));
+        lacking.set(wanted.difference(&sound).count() as f64);
+        if is_retry {
+            remove_orphans(&node, stores, held.difference(&wanted).copied().collect()).await;
+        }
     }
 }
 
@@ -186,21 +234,33 @@ async fn remove_orphans(node: &Node, stores: Arc<Stores>, mut states: Vec<Digest
 }
 
 /// A state's checked file, from this server's disk or else from a peer, and whether it is on this disk now.
-pub(super) async fn release_file(node: &Node, stores: &Arc<Stores>, state: Digest) -> Result<(Bytes, bool)> {
+pub(super) async fn release_file(
+    node: &Node,
+    stores: &Arc<Stores>,
+    state: Digest,
+) -> Result<(Bytes, bool), Silent> {
     let there = stores.clone();
     let cause = match aside::blocking(move || there.vault.read(state)).await {
         Ok(file) => return Ok((file.into(), true)),
         Err(cause) => cause,
     };
+    let mut silent = Silent::default();
     for peer in peers::others(node) {
-        let (Ok(file), stores) = (peer.release_file(node, state).await, stores.clone()) else { continue };
-        let copy = file.clone();
+        let file = match peer.release_file(node, state).await {
+            Ok(Some(file)) => file,
+            Ok(None) => continue,
+            Err(_) => {
+                silent.0.push(peer);
+                continue;
+            }
+        };
+        let (copy, stores) = (file.clone(), stores.clone());
         match aside::blocking(move || stores.vault.write(state, &copy)).await {
             Ok(()) => {
                 tracing::info!("copied the release snapshot {state:.12} from {} ({cause})", peer.name);
                 return Ok((file, true));
             }
-            Err(error) if error.kind() == std::io::ErrorKind::InvalidData => {}
+            Err(error) if error.kind() == std::io::ErrorKind::InvalidData => silent.0.push(peer),
             Err(error) => {
                 loft_link::warn_sparingly(format_args!(
                     "cannot store the release snapshot {state:.12}: {error}"
@@ -209,7 +269,10 @@ pub(super) async fn release_file(node: &Node, stores: &Arc<Stores>, state: Diges
             }
         }
     }
-    Err(anyhow!(
-        "no server in reach has the release snapshot {state:.12}, and this one cannot read it: {cause}"
-    ))
+    loft_link::warn_sparingly(format_args!("{}, and this one cannot read it: {cause}", not_found(state)));
+    Err(silent)
+}
+
+pub(super) fn not_found(state: Digest) -> String {
+    format!("no server in reach has the release snapshot {state:.12}")
 }

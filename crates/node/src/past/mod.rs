@@ -15,7 +15,6 @@ mod witness;
 
 use std::io;
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, RwLock};
 
 use axum::Router;
@@ -24,9 +23,10 @@ use loft_api::Problem;
 use loft_history::{History, Limits};
 use loft_release::Vault;
 use loft_server::{Config, Server};
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::{Semaphore, oneshot, watch};
 
 pub use self::backup::Restore;
+pub(crate) use self::mending::Findings;
 use crate::in_use::once_released;
 use crate::inbox::Input;
 use crate::process::Node;
@@ -45,9 +45,8 @@ pub(crate) struct Past {
     layout_turns: Arc<Semaphore>,
     making_turns: Semaphore,
     history_turn: Semaphore,
-    /// Whether the last look found nothing left to copy from peers.
-    has_history: AtomicBool,
-    has_releases: AtomicBool,
+    /// Only a task that holds the stores writes here, so none is about an earlier server's.
+    findings: watch::Sender<Findings>,
 }
 
 struct Stores {
@@ -64,8 +63,7 @@ impl Default for Past {
             layout_turns: Semaphore::new(LAYOUT_TURNS).into(),
             making_turns: Semaphore::new(MAKING_TURNS),
             history_turn: Semaphore::new(1),
-            has_history: false.into(),
-            has_releases: false.into(),
+            findings: watch::Sender::default(),
         }
     }
 }
@@ -86,14 +84,28 @@ impl Past {
         };
         // After a disk error, work that the last server began must end before its files are opened again.
         once_released("the history", || is_free(&mut lock()))?;
+        self.findings.send_replace(Findings::default());
         let stores = Stores { history: History::open(dir, limits)?, vault: Vault::open(dir)? };
         *lock() = Some(Arc::new(stores));
         Ok(())
     }
 
-    /// Whether this server has caught up, and has every release and all the history that its peers can give it.
-    pub fn is_complete(&self) -> bool {
-        self.has_history.load(Ordering::Relaxed) && self.has_releases.load(Ordering::Relaxed)
+    /// What was last found of the releases and the history. The first counts as a change.
+    pub fn findings(&self) -> watch::Receiver<Findings> {
+        let mut findings = self.findings.subscribe();
+        findings.mark_changed();
+        findings
+    }
+
+    /// The releases whose snapshots no server has.
+    pub fn lost_releases(&self) -> Vec<String> {
+        self.findings.borrow().lost_releases.clone()
+    }
+
+    /// Makes the history of all that has been shown durable, blocking.
+    pub fn sync_history(&self) -> io::Result<()> {
+        let Ok(stores) = self.stores() else { return Ok(()) };
+        self.shown.empty_into(&stores.history).and_then(|()| stores.history.sync())
     }
 
     fn stores(&self) -> Result<Arc<Stores>, Problem> {

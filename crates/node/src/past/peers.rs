@@ -1,10 +1,12 @@
 //! What servers ask of each other: findings, releases' files and the history's segments. Only nodes may ask.
 
+use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use axum::extract::{FromRequestParts, Path, State};
+use axum::http::StatusCode;
 use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
 use axum::routing::{get, post};
@@ -13,17 +15,19 @@ use bytes::Bytes;
 use loft_api::Problem;
 use loft_history::{Coverage, Offer};
 use loft_link::Caller;
-use loft_link::reqwest::RequestBuilder;
+use loft_link::reqwest::{RequestBuilder, Response};
 use loft_release::Digest;
 use loft_roster::Stage;
+use tokio::time::timeout;
 
 use super::witness::Finding;
-use super::{aside, disk_problem};
+use super::{aside, disk_problem, unknown};
 use crate::listing::Listing;
 use crate::process::Node;
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
-const FILE_TIMEOUT: Duration = Duration::from_secs(120);
+/// An answer may take as long as it needs, while it moves.
+const STALL: Duration = Duration::from_secs(15);
 
 /// A server of the cluster, perhaps this one.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -35,22 +39,13 @@ pub(super) struct Peer {
     pub stage: Stage,
 }
 
-/// The servers that count towards their sites' majorities.
-pub(super) fn servers(node: &Node) -> Vec<Peer> {
-    at_stage(&node.listing(), Stage::is_old)
-}
-
-/// Those, and the servers that are being added.
+/// The servers that count towards their sites' majorities, and those that are being added.
 pub(super) fn present(listing: &Listing) -> Vec<Peer> {
-    at_stage(listing, |stage| stage != Stage::Retired)
-}
-
-fn at_stage(listing: &Listing, is_wanted: fn(Stage) -> bool) -> Vec<Peer> {
     let peer = |index| {
         let loft_cluster::Node { name, site, address, .. } = listing.server(index);
         Peer { index, name, site, address, stage: listing.roster.seats[index].stage }
     };
-    listing.roster.servers(is_wanted).map(peer).collect()
+    listing.roster.present().map(peer).collect()
 }
 
 /// The other servers, those of this site first.
@@ -68,29 +63,40 @@ impl Peer {
             return Ok(node.past.points.findings(point));
         }
         let request = node.connector.at(&self.address).get(&format!("peer/points/{point}"));
-        Ok(serde_json::from_slice(&self.ask(node, request, ANSWER_TIMEOUT).await?)?)
+        Ok(serde_json::from_slice(&read(self.ask(node, request).await?).await?)?)
     }
 
-    pub async fn release_file(&self, node: &Node, state: Digest) -> Result<Bytes> {
-        self.ask(node, node.connector.at(&self.address).get(&format!("peer/releases/{state}")), FILE_TIMEOUT)
-            .await
+    /// `None` if it answers that it has no sound one.
+    pub async fn release_file(&self, node: &Node, state: Digest) -> Result<Option<Bytes>> {
+        let request = node.connector.at(&self.address).get(&format!("peer/releases/{state}"));
+        match self.ask(node, request).await? {
+            answer if answer.status() == StatusCode::NOT_FOUND => Ok(None),
+            answer => read(answer).await.map(Some),
+        }
     }
 
     pub async fn offers(&self, node: &Node, missing: &Coverage) -> Result<Vec<Offer>> {
         let request = node.connector.at(&self.address).post("peer/history").json(missing);
-        Ok(serde_json::from_slice(&self.ask(node, request, ANSWER_TIMEOUT).await?)?)
+        Ok(serde_json::from_slice(&read(self.ask(node, request).await?).await?)?)
     }
 
     pub async fn segment(&self, node: &Node, number: u64) -> Result<Bytes> {
-        self.ask(node, node.connector.at(&self.address).get(&format!("peer/history/{number}")), FILE_TIMEOUT)
-            .await
+        let request = node.connector.at(&self.address).get(&format!("peer/history/{number}"));
+        read(self.ask(node, request).await?).await
     }
 
-    async fn ask(&self, node: &Node, request: RequestBuilder, patience: Duration) -> Result<Bytes> {
+    async fn ask(&self, node: &Node, request: RequestBuilder) -> Result<Response> {
         ensure!(!node.cuts.is_cut(self.index), "the link from {} is cut", self.name);
-        let answer = tokio::time::timeout(ANSWER_TIMEOUT, request.timeout(patience).send()).await??;
-        Ok(answer.error_for_status()?.bytes().await?)
+        Ok(timeout(ANSWER_TIMEOUT, request.send()).await??)
     }
+}
+
+async fn read(answer: Response) -> Result<Bytes> {
+    let (mut answer, mut body) = (answer.error_for_status()?, Vec::new());
+    while let Some(chunk) = timeout(STALL, answer.chunk()).await?? {
+        body.extend_from_slice(&chunk);
+    }
+    Ok(body.into())
 }
 
 pub(super) fn routes() -> Router<Arc<Node>> {
@@ -129,7 +135,10 @@ async fn release_file(
     Path((_, state)): Path<(String, Digest)>,
 ) -> Result<Vec<u8>, Problem> {
     let stores = node.past.stores()?;
-    aside::blocking(move || stores.vault.read(state)).await.map_err(disk_problem)
+    aside::blocking(move || stores.vault.read(state)).await.map_err(|error| match error.kind() {
+        ErrorKind::NotFound | ErrorKind::InvalidData => unknown(error.to_string()),
+        _ => disk_problem(error),
+    })
 }
 
 async fn offers(

@@ -102,7 +102,7 @@ struct Snapshot(Bytes);
 impl Snapshot {
     async fn of(node: &Node, state: Digest) -> Result<Self, Problem> {
         let found = mending::release_file(node, &node.past.stores()?, state).await;
-        let (file, _) = found.map_err(|error| Problem::unavailable(error.to_string()))?;
+        let (file, _) = found.map_err(|_| Problem::unavailable(mending::not_found(state)))?;
         Ok(Self(file.slice(..file.len() - Vault::CHECKSUM_BYTES)))
     }
 

@@ -1,11 +1,11 @@
 //! The arbiter's part in a change of servers: taking each step once it is safe. It keeps nothing that a new
 //! arbiter could not work out again.
 //!
-//! 1. The sets *overlap* once every newcomer keeps up, and enough of the new sets answer.
+//! 1. The sets *overlap* once every newcomer keeps up and is whole, and enough of the new sets are.
 //! 2. The panel hands over to one of the new sets.
 //! 3. The change *finishes* once a majority of each old set has the overlap on disk, and a majority of each new
 //!    set holds all that those servers held by then. A batch that only an old set saved was held by one of
-//!    them before it knew of the overlap, so it is among those.
+//!    them before it knew of the overlap, so it is among those. That majority is still whole.
 
 use std::sync::Arc;
 
@@ -16,6 +16,8 @@ use super::{Membership, Panel};
 use crate::arbiter::Office;
 use crate::context::Context;
 use crate::register::Change;
+
+const COPY_ALL: &str = "copy the releases, the history and the stored past";
 
 /// What is waited for, for a person.
 type Awaited = String;
@@ -37,7 +39,8 @@ impl Steward {
         self.awaited.as_ref()
     }
 
-    pub fn tick(&mut self, cx: &Context, office: &mut Office) {
+    /// `whole` is what this server would report of itself.
+    pub fn tick(&mut self, cx: &Context, office: &mut Office, whole: Option<u64>) {
         let roster = &*cx.config.roster;
         if self.version != roster.version {
             *self = Self { version: roster.version, ..Self::default() };
@@ -56,14 +59,24 @@ impl Steward {
         self.retargets +=
             u64::from(self.target.take_if(|(_, at_us)| cx.since(*at_us) > patience_us).is_some());
         let voters: Vec<usize> = roster.servers(Stage::is_new).collect();
+        let rulings = self.rulings;
+        let is_whole = |server: usize| {
+            let whole = if server == cx.config.me { whole } else { cx.peers[server].whole };
+            answers(cx, server) && whole >= Some(rulings)
+        };
+        let new_sets_are_whole = |()| {
+            let mut sets = roster.changing_sites().map(|site| roster.set(site, Stage::is_new));
+            sets.try_for_each(|set| majority(roster, set, &is_whole, COPY_ALL))
+        };
         let next = if !roster.is_overlapping {
-            self.newcomers_keep_up(cx).and_then(|()| new_sets_answer(cx)).map(|()| roster.overlap())
+            let ready = self.newcomers_keep_up(cx, &is_whole).and_then(|()| new_sets_answer(cx));
+            ready.and_then(new_sets_are_whole).map(|()| roster.overlap())
         } else if cx.panel().voters != voters {
             let ready = new_sets_answer(cx).map(|()| office.hand_over(successor(cx, voters)));
             self.awaited = ready.err();
             return;
         } else {
-            self.new_sets_hold_all(cx).map(|()| roster.finish())
+            self.new_sets_hold_all(cx).and_then(new_sets_are_whole).map(|()| roster.finish())
         };
         if let Ok(next) = &next {
             let id = cx.stream.run.reverse_bits() ^ register.version();
@@ -72,7 +85,7 @@ impl Steward {
         self.awaited = next.err();
     }
 
-    fn newcomers_keep_up(&mut self, cx: &Context) -> Result<(), Awaited> {
+    fn newcomers_keep_up(&mut self, cx: &Context, is_whole: &dyn Fn(usize) -> bool) -> Result<(), Awaited> {
         let roster = &*cx.config.roster;
         let newcomers = roster.servers(|stage| stage == Stage::Joining);
         let all = |is_done: &dyn Fn(usize) -> bool, what| {
@@ -81,7 +94,7 @@ impl Steward {
         };
         all(&|server| cx.reaches(server), "start")?;
         all(&|server| answers(cx, server) && !cx.peers[server].stuck, "catch up")?;
-        all(&|server| !cx.peers[server].lacks_files, "copy the releases and the history")?;
+        all(is_whole, COPY_ALL)?;
         let (target, _) = self.target.get_or_insert_with(|| (cx.replica.visible().clone(), cx.now_us()));
         all(&|server| holds(cx, server, target), "catch up")
     }

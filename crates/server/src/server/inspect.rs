@@ -58,6 +58,7 @@ impl Server {
             },
             serving: problem.is_none(),
             problem,
+            unfinished: self.whole().err(),
             arbiter: consensus.and(self.chain.arbiter()),
             voting: consensus.is_some_and(Consensus::is_voting),
             roster: cx.config.roster.version,
@@ -111,6 +112,7 @@ impl Server {
         let is = |stage| cx.stage(cx.config.me) == stage;
         (self.failure.clone())
             .or_else(|| is(Stage::Retired).then(|| "the server has been retired from the cluster".into()))
+            .or_else(|| cx.mismatch())
             .or_else(|| self.join.as_ref().map(|join| join.problem(cx)))
             .or_else(|| is(Stage::Joining).then(|| "the server has caught up, and is being added".into()))
             .or_else(|| is_cut_off.then(|| "the server cannot reach a majority of its site".into()))

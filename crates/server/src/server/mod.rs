@@ -6,11 +6,13 @@ mod inspect;
 mod patches;
 mod poll;
 mod reports;
+mod whole;
 
 use bytes::Bytes;
 use loft_consensus::Disk;
 use loft_wire::{Hello, ToServer, Vector};
 
+pub use self::whole::Files;
 use crate::arbiter::{Chain, Marks, Office};
 use crate::bulk::Arriving;
 use crate::clock::Clock;
@@ -54,7 +56,7 @@ pub struct Server {
     office: Option<Office>,
     terms_of_office: u64,
     steward: Steward,
-    lacks_files: bool,
+    files: Option<Files>,
     /// The server's time when it last had no visible edit newer than settlement.
     quiet_us: u64,
     requests: Requests,
@@ -101,7 +103,7 @@ impl Server {
             office: None,
             terms_of_office: 0,
             steward: Steward::default(),
-            lacks_files: false,
+            files: None,
             quiet_us: 0,
             requests: Requests::default(),
             log: LogTask::default(),
@@ -154,12 +156,6 @@ impl Server {
         self.requests.add(&mut self.cx, change);
     }
 
-    /// Says whether the driver has yet to copy files that it keeps beside the log. A new server does not count
-    /// until it has them, so none is lost with the server that it replaces.
-    pub fn set_lacks_files(&mut self, lacks_files: bool) {
-        self.lacks_files = lacks_files;
-    }
-
     /// Notes that messages to `peer` can flow again, so that lost ones are made up for at once.
     pub fn handle_link_up(&mut self, peer: usize) {
         if self.is_peer(peer) {
@@ -184,6 +180,9 @@ impl Server {
         self.cx.now = now;
         let is_peer = self.is_peer(from);
         let cx = &mut self.cx;
+        if !cx.admits(from, &message) {
+            return;
+        }
         let is_bulky = cx.is_bulky(&message.0);
         if is_peer && !cx.config.roster.is_retired(from) && is_bulky {
             cx.bulk_came(from, &message.0);

@@ -209,6 +209,7 @@ impl Server {
         {
             self.copies.close_all(&mut self.cx, &problem);
         }
+        let whole = self.office.as_ref().and_then(|_| self.whole().ok());
         let cx = &mut self.cx;
         if self.chain.arbiter().is_some() || self.chain.consensus().is_none() {
             self.arbiter_known_us = cx.now_us();
@@ -219,7 +220,7 @@ impl Server {
         }
         if let Some(office) = &mut self.office {
             office.docket.tick(cx);
-            self.steward.tick(cx, office);
+            self.steward.tick(cx, office, whole);
         }
         self.supply.expire(cx);
         if !self.audit.is_comparing() && self.shelf.wants_checkpoint(cx) {

@@ -14,6 +14,7 @@ const FAR_REPORTS: usize = 6;
 
 impl Server {
     pub(super) fn report(&mut self) {
+        let whole = self.whole().ok();
         let cx = &mut self.cx;
         let compact = |vector| cx.replica.ledger().compact(vector);
         let common = Report {
@@ -33,7 +34,7 @@ impl Server {
             answer: None,
             stuck: self.settlement.is_stuck(),
             auditing: self.audit.state(),
-            lacks_files: self.lacks_files,
+            whole,
             awaits_bulk: cx.awaits_bulk(false),
             copies: self.copies.load(),
             least_relayed: self.copies.least_relayed(),

@@ -87,6 +87,11 @@ impl Job {
         Self { task, size_bytes: size_bytes.min(most_bytes) }
     }
 
+    /// Whether it writes a checkpoint. The items that were visible until then are not shown again after a restart.
+    pub fn is_checkpoint(&self) -> bool {
+        matches!(self.task, Task::Archive(ArchiveTask::Save(_)))
+    }
+
     pub(crate) fn size_bytes(&self) -> usize {
         self.size_bytes
     }
@@ -168,6 +173,12 @@ impl Worker {
             self.machine = None;
         }
         vec![done]
+    }
+
+    /// Stops it, and with it the server, for a failure in the driver's own files.
+    pub fn fail(&mut self, cause: String) -> Vec<Done> {
+        self.machine = None;
+        vec![Done { results: vec![Finished::Failed(cause)], size_bytes: 0 }]
     }
 
     /// The live layout or the trailing copy's, if this worker keeps one.

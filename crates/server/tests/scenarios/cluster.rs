@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use loft_layout::Request;
 use loft_server::{
-    Action, Change, Config, Job, Lane, Notice, Now, PeerMessage, RegisterError, Role, Roster, Server, Status,
-    Worker, Write,
+    Action, Change, Config, Job, Lane, Notice, Now, PeerMessage, RegisterError, Role, Roster, Seed, Server,
+    Status, Worker, Write,
 };
 use loft_store::{Folder, Identity, Store};
 use loft_wire::ToServer;
@@ -42,6 +42,10 @@ impl Node {
     }
 }
 
+fn identity(server: usize) -> Identity {
+    Identity { cluster: "test".into(), layout: "main".into(), server: server.to_string() }
+}
+
 pub struct Cluster {
     pub nodes: Vec<Node>,
     pub copies: Vec<Copy>,
@@ -70,9 +74,18 @@ impl Cluster {
 
     /// Starts a new cluster, and waits until it serves and has an arbiter.
     pub fn tuned(sites: usize, servers: usize, tune: fn(&mut Config)) -> Self {
+        let mut cluster = Self::unstarted(sites, servers, tune);
+        cluster.servers().for_each(|server| cluster.boot(server, true));
+        cluster.until("it is ready", |it| {
+            it.servers().all(|at| it.status(at).serving) && it.arbiter().is_some()
+        });
+        cluster
+    }
+
+    pub fn unstarted(sites: usize, servers: usize, tune: fn(&mut Config)) -> Self {
         let sites: Vec<usize> = (0..sites * servers).map(|server| server / servers).collect();
         let roster = Config::new(0, sites, 0).roster;
-        let mut cluster = Self {
+        Self {
             nodes: roster.present().map(|_| Node::new(roster.clone())).collect(),
             copies: Vec::new(),
             tune,
@@ -87,12 +100,7 @@ impl Cluster {
             messages_sent: 0,
             slow_bytes: usize::MAX,
             slow: Vec::new(),
-        };
-        cluster.servers().for_each(|server| cluster.boot(server, true));
-        cluster.until("it is ready", |it| {
-            it.servers().all(|at| it.status(at).serving) && it.arbiter().is_some()
-        });
-        cluster
+        }
     }
 
     pub fn servers(&self) -> std::ops::Range<usize> {
@@ -163,6 +171,13 @@ impl Cluster {
 
     pub fn start(&mut self, server: usize) {
         self.boot(server, false);
+    }
+
+    /// Makes a server's folder from a seed, and starts it.
+    pub fn restore(&mut self, server: usize, seed: &Seed) {
+        let folder = Folder::lock(self.nodes[server].dir.path()).unwrap();
+        Store::create_with(folder, &identity(server), |store| seed.plant(store)).unwrap();
+        self.start(server);
     }
 
     /// Starts the server of the next seat, on an empty folder.
@@ -260,8 +275,8 @@ impl Cluster {
         Now { monotonic_us: self.now_us, wall_us: self.time_us() + self.nodes[server].clock_error_us }
     }
 
-    fn boot(&mut self, server: usize, is_new: bool) {
-        let identity = Identity { cluster: "test".into(), layout: "main".into(), server: server.to_string() };
+    pub fn boot(&mut self, server: usize, is_new: bool) {
+        let identity = identity(server);
         let folder = Folder::lock(self.nodes[server].dir.path()).unwrap();
         let store = if is_new { Store::create(folder, &identity) } else { Store::open(folder, &identity) };
         self.starts += 1;

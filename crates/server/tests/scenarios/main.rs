@@ -12,5 +12,6 @@ mod members;
 mod overdue;
 mod register;
 mod restart;
+mod restored;
 mod saving;
 mod verdicts;

@@ -1,7 +1,7 @@
 //! Changing a running cluster's servers.
 
 use loft_roster::{Node, Request};
-use loft_server::{Lane, Notice, Role};
+use loft_server::{Files, Lane, Notice, Role};
 
 use crate::cluster::{Cluster, SECOND};
 use crate::copy::{create, define, set};
@@ -103,6 +103,47 @@ fn a_server_is_not_retired_while_its_site_needs_it() {
     assert_eq!(awaited.as_deref(), Some("waiting for s0, s1 to be up"));
     cluster.start(0);
     finish(&mut cluster, 2);
+}
+
+#[test]
+fn no_server_goes_until_those_that_stay_have_the_releases_and_the_history_of_today() {
+    for (servers, add, remove, short) in [(3, &[0][..], &[0][..], &[3][..]), (5, &[], &[0, 1], &[3, 4])] {
+        let mut cluster = Cluster::new(1, servers);
+        let set_files = |cluster: &mut Cluster, files: Files| {
+            short.iter().for_each(|&at| cluster.parts(at).0.set_files(files.clone()));
+            cluster.run(5 * SECOND);
+            cluster.server(2).roster().is_changing()
+        };
+        let before = Files::Held(cluster.server(0).extent().0);
+        if add.is_empty() {
+            set_files(&mut cluster, before.clone());
+        }
+        begin(&mut cluster, add, remove);
+        assert!(set_files(&mut cluster, before));
+        assert!(set_files(&mut cluster, Files::Lacking("1 releases".into())));
+        assert_eq!(cluster.status(3).unfinished.as_deref(), Some("copy 1 releases"));
+        let today = Files::Held(cluster.server(2).extent().0);
+        short.iter().for_each(|&at| cluster.parts(at).0.set_files(today.clone()));
+        cluster.until("the sets overlap", |it| it.server(2).roster().is_overlapping);
+    }
+}
+
+#[test]
+fn old_servers_stay_until_the_new_have_every_volume_of_past_edits() {
+    let mut cluster = Cluster::tuned(1, 3, |config| {
+        (config.segment_bytes, config.checkpoint_bytes) = (2 << 10, 2 << 10);
+    });
+    let copy = cluster.open(0);
+    cluster.save(copy, create("A", 0));
+    (0..400).for_each(|value| cluster.save(copy, set("A.x", value)));
+    cluster.run(5 * SECOND);
+    cluster.is_lost = |message| format!("{message:?}").starts_with("PeerMessage(Volume");
+    begin(&mut cluster, &[0, 0, 0], &[0, 1, 2]);
+    cluster.run(20 * SECOND);
+    assert!(cluster.server(3).roster().is_changing() && cluster.status(3).unfinished.is_some());
+    cluster.is_lost = |_| false;
+    finish(&mut cluster, 3);
+    assert!((3..6).all(|at| cluster.status(at).reach_us.is_none()));
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Releases, history and backups, through the commands.
 
 mod backups;
+mod catching_up;
 mod history;
 mod problems;
 mod releases;

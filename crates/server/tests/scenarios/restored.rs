@@ -1,0 +1,72 @@
+//! Clusters that start from a backup.
+
+use loft_layout::{Layout, Writer};
+use loft_server::{Lane, Seed};
+
+use crate::cluster::{Cluster, SECOND};
+use crate::copy::{create, set};
+
+fn seed(id: u64) -> Seed {
+    let mut layout = Layout::new();
+    layout.author(Writer::from_random(99), SECOND, &create("A", 1)).unwrap();
+    Seed::new(id, 1, &layout, [("releases/first".into(), id.to_string().into())].into_iter()).unwrap()
+}
+
+/// Checks that an edit settles on the restored layout at every server, and that each has the restored register.
+fn assert_restored(cluster: &mut Cluster) {
+    cluster.until("all serve", |it| it.servers().all(|at| it.status(at).serving));
+    let copy = cluster.open(0);
+    cluster.save(copy, set("A.x", 2));
+    cluster.assert_agreed(&[copy]);
+    cluster.run(10 * SECOND);
+    let digest = cluster.copies[copy].layout.digest();
+    for at in cluster.servers() {
+        assert_eq!((cluster.status(at).unfinished, cluster.status(at).rebases), (None, 0));
+        let (server, workers) = cluster.parts(at);
+        assert_eq!(server.register().unwrap().get("releases/first").unwrap().value, "7");
+        let mut settled = workers[Lane::Trailing as usize].layout().unwrap().clone();
+        settled.solve();
+        assert_eq!(settled.digest(), digest, "at {at}");
+    }
+}
+
+#[test]
+fn servers_that_start_empty_get_the_restored_register_and_settle_on_the_restored_layout() {
+    for restored in [&[0, 1][..], &[1, 2], &[0], &[2]] {
+        let mut cluster = Cluster::unstarted(1, 3, |_| {});
+        for at in cluster.servers() {
+            if restored.contains(&at) { cluster.restore(at, &seed(7)) } else { cluster.start(at) }
+        }
+        assert_restored(&mut cluster);
+    }
+}
+
+#[test]
+fn servers_from_another_backup_or_from_none_do_not_mix_and_say_so() {
+    for other in [Some(seed(8)), None] {
+        let mut cluster = Cluster::unstarted(3, 3, |_| {});
+        (0..6).for_each(|at| cluster.restore(at, &seed(7)));
+        for at in 6..9 {
+            match &other {
+                Some(seed) => cluster.restore(at, seed),
+                None => cluster.boot(at, true),
+            }
+        }
+        cluster.until("there is an arbiter", |it| it.arbiter().is_some());
+        cluster.run(5 * SECOND);
+        assert!((6..9).all(|at| cluster.status(at).problem.unwrap().contains("not from the same backup")));
+        (6..9).for_each(|at| cluster.wipe(at));
+        (6..9).for_each(|at| cluster.start(at));
+        assert_restored(&mut cluster);
+    }
+}
+
+#[test]
+fn a_restored_site_saves_nothing_until_most_servers_show_the_same_backup() {
+    let mut cluster = Cluster::unstarted(3, 1, |_| {});
+    cluster.restore(0, &seed(7));
+    cluster.run(10 * SECOND);
+    assert!(!cluster.status(0).serving);
+    (1..3).for_each(|at| cluster.restore(at, &seed(7)));
+    assert_restored(&mut cluster);
+}
