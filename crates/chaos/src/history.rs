@@ -36,9 +36,8 @@ pub struct Record {
 #[serde(rename_all = "snake_case")]
 #[expect(missing_docs, reason = "each variant's text covers its fields")]
 pub enum Event {
-    /// The test's shapes and constraints all have ids that start with `prefix`. With `any_overdue`, an edit may be settled
-    /// out of its turn, as when the disk budget forces a rebase.
-    Began { prefix: String, any_overdue: bool },
+    /// The test's shapes and constraints all have ids that start with `prefix`.
+    Began { prefix: String },
     /// A client was started. `inherits` is the run, and the count of its edits, that its folder was taken from.
     /// With `only_server`, it can reach that server alone.
     Opened { run: Run, site: String, inherits: Option<(Run, usize)>, only_server: Option<String> },

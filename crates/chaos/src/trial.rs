@@ -61,8 +61,6 @@ pub struct Trial {
     pub edit_period: Duration,
     /// The longest wait for any one answer.
     pub patience: Duration,
-    /// Whether to accept that any edit may be settled out of its turn, as when the disk budget is tiny.
-    pub any_overdue: bool,
     /// A script for `loft load` to play meanwhile.
     pub load: Option<PathBuf>,
 }
@@ -92,7 +90,7 @@ impl Trial {
     fn stage(&self, cluster_file: PathBuf, recorder: Recorder) -> Result<Stage> {
         // The time makes the ids differ from those of any earlier test on the same cluster.
         let prefix = format!("z{:x}_", std::time::UNIX_EPOCH.elapsed()?.as_millis() & 0xffff_ffff);
-        recorder.record(Event::Began { prefix: prefix.clone(), any_overdue: self.any_overdue });
+        recorder.record(Event::Began { prefix: prefix.clone() });
         let dir = self.dir.join("clients");
         fs::create_dir_all(&dir)?;
         Ok(Stage {

@@ -53,9 +53,6 @@ pub struct Args {
     /// The longest wait for any one answer; make it longer than the longest fault
     #[arg(long, value_name = "SECONDS", default_value_t = 120, value_parser = value_parser!(u32).range(1..))]
     patience: u32,
-    /// Accept that any edit may be settled out of its turn. For a disk budget so small that it wins over settlement
-    #[arg(long)]
-    any_overdue: bool,
     /// A script for `loft load` to play meanwhile
     #[arg(long, value_name = "SCRIPT")]
     load: Option<PathBuf>,
@@ -100,7 +97,6 @@ pub fn run(args: Args) -> Result<ExitCode> {
         clients_per_site: args.clients.into(),
         edit_period: Duration::from_secs(1) / args.rate,
         patience: Duration::from_secs(args.patience.into()),
-        any_overdue: args.any_overdue,
         load: args.load,
     };
     let code = judge(&trial.run(&interrupted)?)?;

@@ -36,6 +36,9 @@ enum Command {
     Cancel,
     /// Wait for the change in hand, if there is one, and bring the cluster file up to date
     Wait,
+    /// Give up on past edits that settlement waits for, because every disk that had them is lost for good. No edit is
+    /// lost, but a shape that a removal freed may rest elsewhere than the order of priority would put it
+    Rebase,
     /// Restart nodes one at a time, each once the others can do without it
     Restart {
         /// The nodes [default: all]
@@ -60,6 +63,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
             }
         }
         Command::Cancel => session.cancel().await?,
+        Command::Rebase => session.rebase().await?,
         Command::Wait => session.wait().await?,
         Command::Restart { names } => restart::one_at_a_time(&session, &names).await?,
     }

@@ -99,8 +99,7 @@ fn every_promise_holds_under_a_load_when_a_partition_heals_by_a_patch() {
             path.display().to_string()
         });
     let faults = "long-partition,offline";
-    let options =
-        ["--seconds", "5", "--clients", "2", "--patience", "60", "--any-overdue", "--faults", faults];
+    let options = ["--seconds", "5", "--clients", "2", "--patience", "60", "--faults", faults];
     let cluster = ["--load", &script, "--", "--sites", "2", "--import", &layout, "--disk-budget-mb", "1"];
     assert_holds(&[&options[..], &cluster].concat(), faults, &["patches", "releases_and_backups"]);
 }

@@ -1,4 +1,4 @@
-//! The routes that show the roster, and begin or cancel a change to it.
+//! The routes that show the roster, and begin or cancel a change to it, and the one that orders a rebase.
 //!
 //! A route only records what is wanted. The arbiter takes the later steps, whether or not the caller waits.
 
@@ -26,6 +26,7 @@ pub fn routes() -> Router<Arc<Node>> {
     Router::new()
         .route("/layouts/{layout}/roster/begin", post(begin))
         .route("/layouts/{layout}/roster/cancel", post(cancel))
+        .route("/layouts/{layout}/settlement/rebase", post(rebase))
 }
 
 /// Why the roster was not changed.
@@ -79,6 +80,15 @@ async fn begin(
 
 async fn cancel(State(node): State<Arc<Node>>, user: User) -> Result<Json<Roster>, Problem> {
     step(&node, &user, |roster| Ok(roster.cancel()?)).await
+}
+
+/// Answers once the arbiter has obeyed or declined.
+async fn rebase(State(node): State<Arc<Node>>, user: User) -> Result<(), Problem> {
+    user.require(Role::Administrator).map_err(Problem::Denied)?;
+    node.register.update(|register| Ok::<_, Problem>(vec![register.ordering_rebase()])).await?;
+    tracing::warn!("{} ordered a rebase", user.name);
+    _ = node.register.watch().wait_for(|it| it.as_ref().is_some_and(|it| !it.has_rebase_order())).await;
+    Ok(())
 }
 
 async fn step(

@@ -10,17 +10,8 @@ use prometheus::{
 };
 
 const WORK_BUCKETS_S: [f64; 10] = [0.0005, 0.001, 0.002, 0.005, 0.01, 0.025, 0.1, 0.5, 2.5, 10.0];
-const INCIDENTS: [&str; 9] = [
-    "disk_failed",
-    "forced_trim",
-    "gave_up_on_site",
-    "rebased",
-    "merged",
-    "became_arbiter",
-    "audited",
-    "mended",
-    "forked",
-];
+const INCIDENTS: [&str; 8] =
+    ["disk_failed", "forced_trim", "rebased", "merged", "became_arbiter", "audited", "mended", "forked"];
 
 /// What this process has done.
 pub static ACTIVITY: LazyLock<Activity> = LazyLock::new(|| Activity::new().expect("the names are distinct"));
@@ -80,12 +71,10 @@ impl Activity {
 
 /// The name by which metrics and logs know a notice, if it is one to keep count of.
 pub fn incident(notice: &Notice) -> Option<&'static str> {
-    let [disk_failed, forced_trim, gave_up_on_site, rebased, merged, became_arbiter, audited, mended, forked] =
-        INCIDENTS;
+    let [disk_failed, forced_trim, rebased, merged, became_arbiter, audited, mended, forked] = INCIDENTS;
     Some(match notice {
         Notice::Failed(_) => disk_failed,
         Notice::Trimmed { forced: true } => forced_trim,
-        Notice::GaveUp(_) => gave_up_on_site,
         Notice::Rebased => rebased,
         Notice::Merged(_) => merged,
         Notice::Arbiter(true) => became_arbiter,

@@ -46,10 +46,6 @@ pub struct Config {
     pub grace_us: u64,
     /// The least time between two cuts.
     pub cut_interval_us: u64,
-    /// How long cuts wait for a site. After that, its edits will be overdue.
-    pub give_up_us: u64,
-    /// How long the arbiter looks for the edits that settlement needs before it rebases.
-    pub rebase_after_us: u64,
     /// The least time between two reloads for forks, once there have been three.
     pub reload_pause_us: u64,
     /// A writer is retired once its last edit is this much older than the newest edit, and than the date.
@@ -91,9 +87,11 @@ pub struct Config {
     pub index_step_bytes: u64,
     /// A checkpoint is written each time the log has grown by this much.
     pub checkpoint_bytes: u64,
-    /// The log is trimmed to keep the data folder under this, even if that forces a rebase. Up to half of it holds the past
-    /// edits from which settlement is taken up again.
+    /// The log is trimmed to keep the data folder under this, but for what settlement still needs. Up to half of it holds
+    /// the past edits from which settlement is taken up again.
     pub disk_budget_bytes: u64,
+    /// While settlement waits, edits are refused once the disk has only this much free besides the room to settle.
+    pub disk_margin_bytes: u64,
 
     /// Whether to give a [`Notice::Visible`](crate::Notice::Visible) for every batch and ruling.
     pub observe: bool,
@@ -170,8 +168,6 @@ impl Config {
             change_timeout_us: 5 * SECOND,
             grace_us: SECOND,
             cut_interval_us: 250 * MILLISECOND,
-            give_up_us: 3_600 * SECOND,
-            rebase_after_us: 10 * SECOND,
             reload_pause_us: 60 * SECOND,
             retire_after_us: 3_600 * SECOND,
             keep_rejections_us: loft_layout::REJECTIONS_KEPT_US,
@@ -193,6 +189,7 @@ impl Config {
             index_step_bytes: 512 << 10,
             checkpoint_bytes: 64 << 20,
             disk_budget_bytes: 4 << 30,
+            disk_margin_bytes: 64 << 20,
             observe: false,
             #[cfg(feature = "planted")]
             planted: None,

@@ -17,6 +17,10 @@ pub(crate) struct Context {
     /// This run's stream.
     pub stream: StreamId,
     pub standing: Standing,
+    /// Whether it has yet to [get back](crate::refill) what settlement needs of it.
+    pub lacks_past: bool,
+    /// What it held when it last had its past.
+    pub kept: Vector,
     pub members: Members,
     pub replica: Replica,
     /// By server index. This server's own entry is unused.
@@ -88,6 +92,11 @@ impl Context {
         self.config.peers().filter(|&peer| self.reaches(peer))
     }
 
+    /// These servers, for a person.
+    pub fn names(&self, servers: impl Iterator<Item = usize>) -> String {
+        servers.map(|server| self.config.roster.seats[server].name.as_str()).collect::<Vec<_>>().join(", ")
+    }
+
     /// What a peer would give if asked. Unsaved batches stay at their site.
     pub fn offer_of(&self, peer: usize) -> &Vector {
         if self.config.is_near(peer) { &self.peers[peer].accepted } else { &self.peers[peer].visible }
@@ -104,6 +113,15 @@ impl Context {
             self.is_member().then(|| self.replica.held())
         } else {
             self.peers[server].is_member().then(|| &self.peers[server].held)
+        }
+    }
+
+    /// What `server` holds in a form that settlement can use, if it is a member.
+    pub fn kept_by(&self, server: usize) -> Option<&Vector> {
+        if server == self.config.me {
+            self.is_member().then_some(&self.kept)
+        } else {
+            self.peers[server].is_member().then(|| &self.peers[server].kept)
         }
     }
 
@@ -125,11 +143,11 @@ impl Context {
 
     /// Whether an item would outlive the loss of a whole site: the majorities of two sites hold it.
     pub fn is_stable(&self, source: Source, seq: u64) -> bool {
+        let has = |server| match source {
+            Source::Rulings => self.kept_by(server).map_or(0, |kept| kept.rulings),
+            Source::Stream(stream) => self.held_by(server).map_or(0, |held| held.get(stream)),
+        };
         let sites = &self.members.serving_sites;
-        sites
-            .iter()
-            .filter(|&&site| self.site_holds(site, source) >= seq)
-            .nth(sites.len().min(2) - 1)
-            .is_some()
+        sites.iter().filter(|&&site| self.majority_at(site, has) >= seq).nth(sites.len().min(2) - 1).is_some()
     }
 }

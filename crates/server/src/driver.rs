@@ -78,13 +78,11 @@ pub enum Notice {
     Checkpointed,
     /// The log was trimmed.
     Trimmed {
-        /// Whether the disk budget took edits that settlement or a peer still needed.
+        /// Whether the disk budget took edits that a peer still needed.
         forced: bool,
     },
     /// An edit was this many microseconds ahead of the cluster's time, which will follow it.
     EditAhead(u64),
-    /// Cuts no longer wait for this site.
-    GaveUp(usize),
     /// A ruling reported this many overdue edits.
     Overdue(u64),
     /// A ruling restarted settlement from the live layout.
@@ -128,8 +126,6 @@ impl Notice {
             Recovered(Condition::Empty | Condition::Copied | Condition::Damaged)
                 | Contradicted(_)
                 | Failed(_)
-                | Trimmed { forced: true }
-                | GaveUp(_)
                 | Rebased
                 | Audited { mended: true }
                 | Suspected(_)
@@ -170,9 +166,8 @@ impl fmt::Display for Notice {
             Notice::EditAhead(us) => {
                 write!(f, "an edit moves the time on by {} s: check the clocks", us / 1_000_000)
             }
-            Notice::GaveUp(site) => write!(f, "settlement no longer waits for site {site}"),
             Notice::Overdue(count) => write!(f, "{count} edits missed their cut"),
-            Notice::Rebased => write!(f, "settlement restarted from the live layout: no log had its edits"),
+            Notice::Rebased => write!(f, "settlement restarted from the live layout, as ordered"),
             Notice::Doubted => write!(f, "an edit may have come in two forms: auditing the layout"),
             Notice::Audited { mended: false } => write!(f, "the layout passed its audit"),
             Notice::Audited { mended: true } => {

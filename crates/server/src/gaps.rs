@@ -15,6 +15,8 @@ use crate::workers::LiveTask;
 
 /// How long a server leaves it to each one before it to get a patch from another site, in request timeouts.
 const TURN: u64 = 4;
+/// A gap is filled from a log only if the disk budget has this much for each of its edits.
+const BUDGET_BYTES_FOR_AN_EDIT: u64 = 1 << 10;
 
 /// What a peer offered at some moment, and this server has lacked ever since.
 #[derive(Clone)]
@@ -38,9 +40,11 @@ pub(crate) struct Gaps {
 }
 
 impl Gaps {
-    /// The most batches that it is quicker to read from a log than to get by a patch. That goes by their edits.
+    /// The most batches that it is quicker to read from a log than to get by a patch. That goes by their edits. A small
+    /// disk budget lowers it, since a patch spares this server's log.
     pub fn most_batches(&self, cx: &Context) -> u64 {
-        cx.config.merge_after_batches / self.batch_edits.max(1)
+        let affordable = (cx.config.disk_budget_bytes / BUDGET_BYTES_FOR_AN_EDIT).max(1);
+        cx.config.merge_after_batches.min(affordable) / self.batch_edits.max(1)
     }
 
     pub fn answered(&mut self, cx: &Context, peer: usize, id: u64, items: &[Arc<Item>]) {

@@ -16,7 +16,7 @@ pub(crate) const ENTRY_BYTES: usize = 64;
 const POSITION_BYTES: usize = size_of::<Position>();
 
 /// A sequence of items, numbered from 1.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Source {
     /// The arbiter's rulings.
     Rulings,

@@ -8,11 +8,13 @@ use loft_wire::Vector;
 use serde::{Deserialize, Serialize};
 
 use crate::forks::Auditing;
+use crate::holes::Holes;
 use crate::item::Item;
 use crate::members::{Edition, Membership};
-use crate::record::{Patch, TrailingCheckpoint};
+use crate::record::Patch;
 use crate::register::Change;
 use crate::spool::Spool;
+use crate::workers::Loan;
 
 const SMALL_BYTES: usize = 512;
 
@@ -42,7 +44,7 @@ impl Message {
                 Message::Spool { spool, .. } => spool.size_bytes,
                 Message::AskPatch { base, .. } => base.size_bytes(),
                 Message::Patch { patch, .. } => patch.layout.len(),
-                Message::Trailing(checkpoint) => checkpoint.trailing.len(),
+                Message::Trailing(loan) => loan.checkpoint.trailing.len(),
                 Message::Volume { contents, .. } => contents.as_ref().map_or(0, Bytes::len),
                 Message::Consensus { message, .. } => message.size_bytes(),
                 Message::Membership(membership) => membership.size_bytes(),
@@ -80,9 +82,10 @@ pub(crate) enum Message {
         id: u64,
         items: Vec<Arc<Item>>,
     },
-    /// The same, for a trailing copy.
+    /// The same, for a trailing copy or a refill.
     Spool {
         id: u64,
+        purpose: Purpose,
         spool: Spool,
     },
     Stock(Stock),
@@ -98,7 +101,7 @@ pub(crate) enum Message {
     },
     /// Asks for a trailing copy that has come at least this far.
     AskTrailing(Extent),
-    Trailing(Arc<TrailingCheckpoint>),
+    Trailing(Arc<Loan>),
     /// Asks for a volume of the trailing copy's past edits.
     AskVolume {
         id: u64,
@@ -128,6 +131,8 @@ pub(crate) enum Purpose {
     Trailing,
     /// For this server's own audit.
     Audit,
+    /// To [put back](crate::refill) what a patch has skipped.
+    Refill,
 }
 
 /// What each server tells each peer, all the time. Vectors are compact, and only grow within a run.
@@ -154,8 +159,11 @@ pub(crate) struct Report {
     pub question_us: Option<u64>,
     /// The receiver's question, and a vector that covers all that any site had saved when that came.
     pub answer: Option<(u64, Vector)>,
-    /// Its trailing copy is stuck, so it would like a `Stock` with each report.
+    /// Its trailing copy is stuck, or it lacks its past. Either way it would like a `Stock` with each report.
     pub stuck: bool,
+    pub lacks_past: bool,
+    /// The last ruling that its trailing copy has worked through.
+    pub trailing_rulings: u64,
     pub auditing: Auditing,
     /// The number of rulings as of which it holds all that a server should, if it does.
     pub whole: Option<u64>,
@@ -184,8 +192,10 @@ pub(crate) enum Standing {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Stock {
     pub run: u64,
-    /// Of the items that it offers the receiver, its log has only those after these.
+    /// Of the items that it offers the receiver, it can fill a gap only with those after these.
     pub floor: Vector,
+    /// What it cannot give to a trailing copy.
+    pub missing: Holes,
     /// Its trailing copy, unless that is stuck in the middle of a cut.
     pub trailing: Option<Extent>,
 }

@@ -7,6 +7,7 @@ use loft_wire::Vector;
 
 use crate::bulk::Arriving;
 use crate::forks::Auditing;
+use crate::holes::Holes;
 use crate::ledger::Ledger;
 use crate::members::Edition;
 use crate::message::{Extent, Report, Standing, Stock};
@@ -32,6 +33,8 @@ pub(crate) struct Peer {
     pub offset_us: Option<i128>,
     pub accepted: Vector,
     pub held: Vector,
+    /// What it held when it last had [its past](crate::refill).
+    pub kept: Vector,
     pub visible: Vector,
     /// What it held when it was last a member, in this run or an earlier one.
     pub seen: Vector,
@@ -42,6 +45,8 @@ pub(crate) struct Peer {
     /// The last of this server's questions that it has answered, and the answer.
     pub answer: Option<(u64, Vector)>,
     pub stuck: bool,
+    pub lacks_past: bool,
+    pub trailing_rulings: u64,
     pub auditing: Auditing,
     pub whole: Option<u64>,
     /// When it last spoke from data of another origin.
@@ -53,6 +58,8 @@ pub(crate) struct Peer {
     pub least_relayed: Option<usize>,
     /// A lower bound on its log's floor.
     pub floor: Vector,
+    /// What it last said that it cannot give to a trailing copy.
+    pub missing: Holes,
     pub trailing: Option<Extent>,
 }
 
@@ -70,6 +77,7 @@ impl Peer {
             self.offset_us = Some(i128::from(report.wall_us) - i128::from(now_us));
             (self.stuck, self.copies, self.least_relayed) =
                 (report.stuck, report.copies, report.least_relayed);
+            self.lacks_past = report.lacks_past;
             if self.question.map(|(question_us, _)| question_us) != report.question_us {
                 self.question = report.question_us.map(|question_us| (question_us, now_us));
             }
@@ -92,6 +100,10 @@ impl Peer {
         self.least_mark_us = self.least_mark_us.max(report.least_mark_us);
         self.accepted.join(&ledger.expand(&report.accepted));
         self.visible.join(&ledger.expand(&report.visible));
+        self.trailing_rulings = self.trailing_rulings.max(report.trailing_rulings);
+        if !report.lacks_past {
+            self.kept.join(&ledger.expand(&report.held));
+        }
         self.take_held(&report.held, ledger, now_us);
     }
 
@@ -107,7 +119,7 @@ impl Peer {
     pub fn take_stock(&mut self, stock: Stock) {
         if self.run == Some(stock.run) {
             self.floor.join(&stock.floor);
-            self.trailing = stock.trailing;
+            (self.missing, self.trailing) = (stock.missing, stock.trailing);
         }
     }
 }

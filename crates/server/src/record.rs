@@ -12,8 +12,9 @@ use crate::item::{BySource, Item};
 use crate::ledger::Ledger;
 use crate::members::Membership;
 use crate::message::Extent;
+use crate::spool::Spool;
 
-const FORMAT: u32 = 5;
+const FORMAT: u32 = 6;
 /// The oldest that is read. A cut in it has no retention, and an outcome no belated edits.
 const RELEASED_FORMAT: u32 = 4;
 
@@ -33,6 +34,8 @@ pub(crate) enum Record {
     ConsensusState(Vec<Bytes>),
     /// With a newer panel, it voids every earlier consensus record.
     Membership(Membership),
+    /// Items that an earlier merge skipped, for trailing copies.
+    Refill(Spool),
 }
 
 /// The live layout at exactly its ledger's vector.

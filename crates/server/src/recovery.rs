@@ -93,6 +93,8 @@ pub fn start(
             Condition::Copied => Standing::Old,
             Condition::Empty | Condition::Damaged => Standing::Blank,
         },
+        lacks_past: false,
+        kept: Vector::default(),
         members: Members::new(replay.membership, now.monotonic_us),
         replica: replay.replica,
         peers: vec![Peer::default(); config.roster.seats.len()],
@@ -159,7 +161,7 @@ impl Replay {
                 }
                 index(&self.logged, at);
                 let part = || format!("the record at byte {} of log segment {segment}", at.offset);
-                self.apply(config, &bytes).map_err(|cause| unusable(part(), cause))?;
+                self.apply(config, at, &bytes).map_err(|cause| unusable(part(), cause))?;
             }
             index(&self.logged, Position { segment, offset: size_bytes });
             finished_bytes += size_bytes;
@@ -169,11 +171,16 @@ impl Replay {
         Ok(())
     }
 
-    fn apply(&mut self, config: &mut Config, bytes: &[u8]) -> Result<(), Failure> {
+    fn apply(&mut self, config: &mut Config, at: Position, bytes: &[u8]) -> Result<(), Failure> {
         match record::decode(bytes)? {
             Record::Consensus(record) => self.consensus.push(record),
             Record::ConsensusState(records) => self.consensus = records,
             Record::Membership(news) => self.adopt(config, &news),
+            Record::Refill(spool) => {
+                // Were its merge trimmed, it would be behind the trailing copy.
+                let wanted = spool.stretches().filter(|it| it.last <= self.logged.at(it.source));
+                wanted.for_each(|stretch| self.replica.refilled(stretch, at))
+            }
             Record::Merge(patch) => {
                 self.skip_to(&patch.ledger.vector);
                 // The base was visible here, though nothing else in the log may show it to be saved.
@@ -248,7 +255,7 @@ impl Replay {
 
     /// Notes that the log does not have the items up to `vector` that it has not shown yet.
     fn skip_to(&mut self, vector: &Vector) {
-        self.replica.raise_floor(&vector.beyond(&self.logged));
+        self.replica.skip(&self.logged, vector);
         self.logged.join(vector);
     }
 }

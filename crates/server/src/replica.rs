@@ -11,10 +11,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use loft_store::Position;
 use loft_wire::{FeedItem, Tally, Vector};
 
 use crate::Config;
 use crate::forks::{Doubts, Prints};
+use crate::holes::{Holes, Stretch};
 use crate::item::{BySource, Item, Source};
 use crate::ledger::Ledger;
 use crate::recent::Recent;
@@ -39,6 +41,9 @@ pub(crate) struct Replica {
     pub prints: Prints,
     /// The log has every accepted item after these.
     floor: Vector,
+    /// The accepted items that it has in no form, and the records that have put others back.
+    missing: Holes,
+    refills: Vec<(Stretch, Position)>,
     pub recent: Recent,
     /// Items that came before something that they depend on. Dropping them only costs a gap fill.
     early: BTreeMap<Source, BTreeMap<u64, Arc<Item>>>,
@@ -80,6 +85,33 @@ impl Replica {
 
     pub fn floor(&self) -> &Vector {
         &self.floor
+    }
+
+    pub fn missing(&self) -> &Holes {
+        &self.missing
+    }
+
+    /// Notes that the record at `position` has put these items back.
+    pub fn refilled(&mut self, stretch: Stretch, position: Position) {
+        self.missing.fill(stretch);
+        self.refills.push((stretch, position));
+    }
+
+    /// A refill that follows on from `after` within `upto`. If there is none, `upto` is made to stop short of all.
+    pub fn refill_for(&self, after: &Vector, upto: &mut Vector) -> Option<Position> {
+        let mut plain = Vector::default();
+        for (source, mut last) in upto.beyond(after).entries() {
+            let is_ahead = |it: &Stretch| it.source == source && it.last > after.at(source);
+            for (stretch, position) in self.refills.iter().filter(|(stretch, _)| is_ahead(stretch)) {
+                if stretch.after <= after.at(source) {
+                    return Some(*position);
+                }
+                last = last.min(stretch.after);
+            }
+            plain.raise(source, last);
+        }
+        *upto = plain;
+        None
     }
 
     pub fn pending(&self) -> &[Arc<Item>] {
@@ -124,7 +156,7 @@ impl Replica {
     /// Takes a peer's patch in place of the items that it covers. All of its base must be visible.
     pub fn merge(&mut self, config: &Config, patch: Arc<Patch>) -> Merged {
         let skipped = patch.ledger.vector.beyond(&self.accepted);
-        self.floor.join(&skipped);
+        self.skip(&self.accepted.clone(), &skipped);
         self.recent.skip(&skipped);
         self.accepted.join(&skipped);
         self.saved.join(&patch.ledger.vector);
@@ -190,8 +222,16 @@ impl Replica {
         self.held.clone_from(&self.accepted);
     }
 
-    pub fn raise_floor(&mut self, floor: &Vector) {
-        self.floor.join(floor);
+    /// Notes that the log lacks the items in `upto` and not in `after`.
+    pub fn skip(&mut self, after: &Vector, upto: &Vector) {
+        self.floor.join(&upto.beyond(after));
+        self.missing.add(after, upto);
+    }
+
+    /// Notes that the segments before `first_kept` are gone, which had nothing beyond `before`.
+    pub fn trim(&mut self, first_kept: u64, before: &Vector) {
+        self.skip(&Vector::default(), before);
+        self.refills.retain(|(_, position)| position.segment >= first_kept);
     }
 
     fn accept(&mut self, config: &Config, item: Arc<Item>) {

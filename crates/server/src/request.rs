@@ -2,7 +2,7 @@
 
 use crate::context::Context;
 
-/// Patience stops doubling after this many failures in a row.
+/// Patience stops doubling after this many missed deadlines.
 const MAX_DOUBLINGS: u32 = 5;
 /// A whole layout is given this many times as long as a window of items.
 pub(crate) const WHOLE_LAYOUT: u64 = 8;
@@ -13,31 +13,34 @@ pub(crate) struct Request {
     id: u64,
     peer: Option<usize>,
     deadline_us: Option<u64>,
-    failures: u32,
+    has_failed: bool,
+    /// The deadlines that have passed since the last answer. Losing a peer says nothing of how long an answer takes.
+    missed: u32,
 }
 
 impl Request {
-    /// Whether an answer is still awaited. Once the deadline passes with nothing arriving, it counts as a failure.
+    /// Whether an answer is still awaited. It fails if the peer is lost, or the deadline passes with nothing arriving.
     pub fn is_open(&mut self, cx: &Context) -> bool {
         let is_lost = self.peer.is_some_and(|peer| !cx.reaches(peer));
         let is_arriving = self.peer.is_some_and(|peer| cx.arriving_from(peer).is_some());
         let is_late = |deadline_us: &mut u64| is_lost || cx.now_us() >= *deadline_us && !is_arriving;
         if self.deadline_us.take_if(is_late).is_some() {
-            self.failures += 1;
+            self.has_failed = true;
+            self.missed += u32::from(!is_lost);
         }
         self.deadline_us.is_some()
     }
 
     /// The best peer to ask: not the one that just failed, then one of this site, then the last heard from.
     pub fn choose(&self, cx: &Context, candidates: impl Iterator<Item = usize>) -> Option<usize> {
-        let failed = self.peer.filter(|_| self.failures > 0);
+        let failed = self.peer.filter(|_| self.has_failed);
         candidates
             .max_by_key(|&peer| (Some(peer) != failed, cx.config.is_near(peer), cx.peers[peer].heard_us))
     }
 
     /// Starts waiting for `peer`, for `scale` times the usual time, and returns the request's id.
     pub fn open(&mut self, cx: &Context, peer: usize, scale: u64) -> u64 {
-        let patience_us = (scale * cx.config.request_timeout_us) << self.failures.min(MAX_DOUBLINGS);
+        let patience_us = (scale * cx.config.request_timeout_us) << self.missed.min(MAX_DOUBLINGS);
         self.id += 1;
         self.peer = Some(peer);
         self.deadline_us = Some(cx.now_us() + patience_us);
@@ -48,7 +51,7 @@ impl Request {
     pub fn answered(&mut self, peer: usize, id: Option<u64>) -> bool {
         let is_awaited = self.peer == Some(peer) && id.is_none_or(|id| id == self.id);
         if is_awaited {
-            (self.peer, self.deadline_us, self.failures) = (None, None, 0);
+            (self.peer, self.deadline_us, self.has_failed, self.missed) = (None, None, false, 0);
         }
         is_awaited
     }

@@ -1,28 +1,25 @@
 //! Keeping this server's trailing copy supplied with rulings and batches.
 //!
-//! Reads run one window ahead of the trailing copy. When the log lacks what it needs, it is *stuck*. The
-//! arbiter's then reads from a peer's log, or takes over any trailing copy that is further on. The others
-//! wait until a peer's has passed the whole hole and take that over, so that a long cut is worked through
-//! once and not at every server.
-//!
-//! It is stuck too while a cut waits for [volumes](crate::volumes), until those come or a peer has passed the cut.
+//! Reads run one window ahead of the trailing copy. When the log lacks what it needs, it is *stuck*, and reads from a
+//! peer's log. If no peer in reach has that, it takes over a trailing copy that is further on, with its
+//! [volumes](crate::volumes). If there is none, it waits: only an administrator can give up on the past.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use loft_wire::Vector;
 
 use crate::Notice;
 use crate::context::Context;
 use crate::item::{BySource, Source};
 use crate::message::{Extent, Message, Purpose};
-use crate::record::{Place, TrailingCheckpoint};
+use crate::record::Place;
+use crate::refill::lacks_past;
 use crate::request::{Request, WHOLE_LAYOUT};
 use crate::shelf::Shelf;
 use crate::spool::Spool;
-use crate::supply::{Reader, Supply};
+use crate::supply::{Reader, Supply, ask_for_past};
 use crate::volumes::Volumes;
-use crate::workers::{Need, Progress, TrailingTask};
+use crate::workers::{Loan, Need, Progress, TrailingTask};
 
 #[derive(Default)]
 pub(crate) struct Settlement {
@@ -48,14 +45,15 @@ impl Settlement {
         self.progress.past.from_us
     }
 
-    /// Whether peers may have a part of the past that is in neither this log nor this trailing copy and its volumes.
-    pub fn lacks_past(&self, cx: &Context) -> bool {
-        let needed = Extent { epoch: cx.replica.ledger().rulings.epoch, done: cx.replica.floor().clone() };
-        !self.place().extent().covers(&needed) || self.volumes.may_be_elsewhere(cx, &self.progress.past)
+    /// Whether it depends on peers for a part of the past.
+    pub fn lacks_past(&self, cx: &Context, shelf: &Shelf) -> bool {
+        self.is_stuck
+            || lacks_past(cx, &shelf.trailing)
+            || self.volumes.may_be_elsewhere(cx, &self.progress.past)
     }
 
     fn is_in_cut(&self) -> bool {
-        self.progress.need.is_some() || self.progress.past.awaited > 0
+        self.progress.need.is_some() || self.progress.past.is_awaited
     }
 
     pub fn place(&self) -> &Place {
@@ -71,17 +69,18 @@ impl Settlement {
         (!self.is_stuck || !self.is_in_cut()).then(|| self.place().extent())
     }
 
+    /// Whether it is stuck, and every peer in reach has had time to say that it cannot help.
     pub fn is_hopeless(&self, cx: &Context) -> bool {
-        // Most of the wait is for a peer that may come back, or finish the cut itself.
-        let is_stuck_too = |peer| cx.reaches(peer) && cx.peers[peer].is_member() && cx.peers[peer].stuck;
-        let wait_us = || cx.config.rebase_after_us / if cx.config.peers().all(is_stuck_too) { 10 } else { 1 };
-        self.hopeless_us.is_some_and(|since_us| cx.since(since_us) >= wait_us())
+        self.hopeless_us.is_some_and(|since_us| cx.since(since_us) >= cx.config.silence_us)
     }
 
-    pub fn progressed(&mut self, mut progress: Progress) {
+    pub fn progressed(&mut self, cx: &mut Context, mut progress: Progress) {
         self.working -= 1;
         if let (Some(new), Some(old), 1..) = (&mut progress.need, &self.progress.need, self.working) {
             new.after.join(&old.after);
+        }
+        if let Some(peer) = progress.lender {
+            cx.notice(Notice::FetchedTrailing(peer));
         }
         self.progress = progress;
     }
@@ -99,11 +98,11 @@ impl Settlement {
         }
     }
 
-    pub fn fetched(&mut self, cx: &mut Context, peer: usize, checkpoint: Arc<TrailingCheckpoint>) {
+    pub fn fetched(&mut self, cx: &mut Context, peer: usize, loan: Arc<Loan>) {
         self.request.answered(peer, None);
-        if self.is_stuck && self.working == 0 && checkpoint.place.done.rulings > self.place().done.rulings {
-            cx.notice(Notice::FetchedTrailing(peer));
-            self.install(cx, checkpoint);
+        if self.is_stuck && self.working == 0 && loan.rulings() > self.furthest_ruling() {
+            self.volumes.start_again();
+            self.install(cx, Some(peer), loan);
         }
     }
 
@@ -112,39 +111,55 @@ impl Settlement {
         contents.into_iter().for_each(|contents| self.work(cx, TrailingTask::Shelve(contents)));
     }
 
-    pub fn install(&mut self, cx: &mut Context, checkpoint: Arc<TrailingCheckpoint>) {
-        self.work(cx, TrailingTask::Install(checkpoint));
+    pub fn install(&mut self, cx: &mut Context, lender: Option<usize>, loan: Arc<Loan>) {
+        self.work(cx, TrailingTask::Install(lender, loan));
     }
 
-    pub fn poll(&mut self, cx: &mut Context, shelf: &Shelf, supply: &mut Supply, is_arbiter: bool) {
+    pub fn poll(&mut self, cx: &mut Context, shelf: &Shelf, supply: &mut Supply) {
         if self.working > usize::from(self.progress.need.is_some()) {
             return;
         }
         if self.working == 0 {
             self.volumes.poll(cx, &self.progress.past);
         }
-        if !self.is_in_cut() && shelf.wants_trailing_checkpoint(&self.place().done) {
+        if !self.is_in_cut() && self.wants_checkpoint(cx, shelf) {
             return self.work(cx, TrailingTask::Save);
         }
         // A trailing copy from before a rebase is given nothing more.
         let is_current = self.place().epoch >= cx.replica.ledger().rulings.epoch;
-        let mut is_stuck = !is_current || self.progress.past.awaited > 0;
+        let mut is_stuck = !is_current || self.progress.past.is_awaited;
         if let Some(need) = self.need(cx).filter(|_| !is_stuck) {
-            let logged = cx.replica.floor().at(need.starved)..cx.replica.accepted().at(need.starved);
-            is_stuck = !logged.contains(&need.after.at(need.starved));
-            self.read_own_log(cx, shelf, supply, &need);
-            if is_arbiter && !self.request.is_open(cx) {
-                self.read_peers_log(cx, &need);
+            let mut here = cx.replica.missing().reach(&need.after, &need.upto);
+            here.meet(cx.replica.accepted());
+            is_stuck = here.at(need.starved) <= need.after.at(need.starved);
+            if !self.is_reading && !need.after.covers(&here) {
+                self.is_reading = true;
+                let reader = Reader { server: cx.config.me, purpose: Purpose::Trailing, id: 0 };
+                if let Some(items) = supply.read(cx, shelf, reader, need.after.clone(), here) {
+                    self.read_here(cx, items.into_iter().collect());
+                }
+            }
+            if !self.request.is_open(cx) {
+                let elsewhere = cx.replica.missing().lack(&need.after, &need.upto);
+                ask_for_past(cx, &mut self.request, Purpose::Trailing, need.after, &elsewhere);
             }
         }
         if self.working == 0 {
             self.is_stuck = is_stuck;
             let has_hope = !is_stuck
                 || self.request.is_open(cx)
-                || self.fetch(cx, is_arbiter)
-                || self.volumes.may_come(&self.progress.past);
-            self.hopeless_us = (is_arbiter && !has_hope).then(|| self.hopeless_us.unwrap_or(cx.now_us()));
+                || self.volumes.may_come(&self.progress.past)
+                || self.fetch(cx);
+            self.hopeless_us = (!has_hope).then(|| self.hopeless_us.unwrap_or(cx.now_us()));
         }
+    }
+
+    /// Whether a checkpoint of the trailing copy would free some of the disk, or make up for a hole in the log.
+    fn wants_checkpoint(&self, cx: &Context, shelf: &Shelf) -> bool {
+        let (done, lacks) = (&self.place().done, |done| lacks_past(cx, done));
+        shelf.wants_trailing_checkpoint(done)
+            || self.progress.past.has_stale_volumes && shelf.is_over_budget(cx)
+            || cx.lacks_past && lacks(&shelf.trailing) && !lacks(done)
     }
 
     fn need(&self, cx: &Context) -> Option<Need> {
@@ -158,42 +173,15 @@ impl Settlement {
         })
     }
 
-    fn read_own_log(&mut self, cx: &mut Context, shelf: &Shelf, supply: &mut Supply, need: &Need) {
-        let mut upto = need.within(cx.replica.floor());
-        upto.meet(cx.replica.accepted());
-        if !self.is_reading && !need.after.covers(&upto) {
-            self.is_reading = true;
-            let reader = Reader { server: cx.config.me, purpose: Purpose::Trailing, id: 0 };
-            if let Some(items) = supply.read(cx, shelf, reader, need.after.clone(), upto) {
-                self.read_here(cx, items.into_iter().collect());
-            }
-        }
-    }
-
-    fn read_peers_log(&mut self, cx: &mut Context, need: &Need) {
-        if need.after.covers_both(&need.upto, cx.replica.floor()) {
-            return;
-        }
-        let supply = |peer: usize| -> Vector {
-            let mut upto = need.within(&cx.peers[peer].floor);
-            upto.meet(cx.replica.floor());
-            upto.meet(cx.offer_of(peer));
-            upto
-        };
-        let able = cx.reachable().filter(|&peer| !need.after.covers(&supply(peer)));
-        if let Some(peer) = self.request.choose(cx, able) {
-            let (id, upto) = (self.request.open(cx, peer, WHOLE_LAYOUT), Some(supply(peer)));
-            cx.send(peer, Message::Ask { id, purpose: Purpose::Trailing, after: need.after.clone(), upto });
-        }
+    /// The last ruling in its own trailing copy, or in one that it is taking over.
+    fn furthest_ruling(&self) -> u64 {
+        self.place().done.rulings.max(self.progress.incoming_rulings)
     }
 
     /// Asks for a peer's trailing copy, and returns whether anyone has one that would help.
-    fn fetch(&mut self, cx: &mut Context, is_arbiter: bool) -> bool {
+    fn fetch(&mut self, cx: &mut Context) -> bool {
         let mut wanted = Extent { epoch: cx.replica.ledger().rulings.epoch, ..Extent::default() };
-        if !is_arbiter {
-            wanted.done.clone_from(cx.replica.floor());
-        }
-        wanted.done.raise(Source::Rulings, self.place().done.rulings + 1);
+        wanted.done.raise(Source::Rulings, self.furthest_ruling() + 1);
         let has_it = |&peer: &usize| cx.peers[peer].trailing.as_ref().is_some_and(|it| it.covers(&wanted));
         let Some(peer) = self.request.choose(cx, cx.reachable().filter(has_it)) else { return false };
         self.request.open(cx, peer, WHOLE_LAYOUT);

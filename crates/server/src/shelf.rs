@@ -1,7 +1,7 @@
 //! The log as the server sees it: where things are in it, and when to checkpoint and trim it.
 //!
-//! Nothing is trimmed before a checkpoint of the live layout that covers it is on disk. Within the disk
-//! budget, trimming also waits for the trailing copy's checkpoint and for peers that are not long gone.
+//! Nothing is trimmed before checkpoints of both the live layout and the trailing copy cover it, whatever the disk
+//! budget. Within the budget, trimming also waits for peers that are not long gone.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -60,6 +60,10 @@ pub(crate) struct Shelf {
     large: Option<loft_wire::Position>,
     /// The live layout or its ledger has changed in a way that the log does not show.
     is_outdated: bool,
+    /// When the disk's free space was last asked for, and whether the answer has yet to come.
+    measured_us: u64,
+    is_measuring: bool,
+    is_out_of_room: bool,
 }
 
 impl Shelf {
@@ -108,13 +112,13 @@ impl Shelf {
     }
 
     /// Whether a checkpoint of the live layout should be made now. If so, it must be given to `save`.
-    pub fn wants_checkpoint(&mut self, cx: &Context) -> bool {
+    pub fn wants_checkpoint(&mut self, cx: &Context, settled: &Vector) -> bool {
         let is_judged =
             |at: &loft_wire::Position| cx.replica.ledger().rulings.judged.get(at.stream) >= at.seq;
         let is_due = self.written_bytes >= self.checkpointed_bytes + cx.config.checkpoint_bytes
             || self.large.as_ref().is_some_and(is_judged);
-        let is_needed =
-            self.is_over_budget(cx, &self.marks[0]) && self.first_boundary_past(&self.live).is_some();
+        let is_needed = self.is_over_budget(cx)
+            && self.first_boundary_past(&self.live).is_some_and(|next| settled.covers(&next.before));
         let wanted = matches!(self.saving, Saving::Idle)
             && (is_needed || self.is_outdated || is_due && !self.live.covers(cx.replica.accepted()));
         if wanted {
@@ -158,9 +162,10 @@ impl Shelf {
     pub fn trim(&mut self, cx: &mut Context) -> Option<u64> {
         let (mut start, mut forced) = (&self.marks[0], false);
         for next in &self.boundaries {
-            let is_spare = self.trailing.covers(&next.before) && peers_hold(cx, &next.before);
-            let is_covered = self.live.covers(&next.before) || planted!(cx.config, TrimTooEarly);
-            if !is_covered || !is_spare && !self.is_over_budget(cx, start) {
+            let is_spare = peers_have_passed(cx, &next.before, self.trailing.rulings);
+            let is_covered = self.live.covers(&next.before) && self.trailing.covers(&next.before)
+                || planted!(cx.config, TrimTooEarly);
+            if !is_covered || !is_spare && !self.is_over_budget_from(cx, start) {
                 break;
             }
             (start, forced) = (next, forced || !is_spare);
@@ -170,16 +175,44 @@ impl Shelf {
         if first.before.covers(&start.before) && first_kept - first.position.segment < 2 {
             return None;
         }
-        cx.replica.raise_floor(&start.before);
+        cx.replica.trim(first_kept, &start.before);
         self.boundaries.retain(|mark| mark.position.segment > first_kept);
         self.marks.retain(|mark| mark.position.segment >= first_kept);
         cx.notice(Notice::Trimmed { forced });
         Some(first_kept)
     }
 
+    /// Whether edits must be refused, so that the disk keeps the room to settle those that it has.
+    pub fn is_out_of_room(&self) -> bool {
+        self.is_out_of_room
+    }
+
+    /// Has the disk's free space measured now and then, while the log is held up by what `settled` lacks.
+    pub fn watch_room(&mut self, cx: &mut Context, settled: &Vector) {
+        if self.unsettled_bytes(settled) < cx.config.segment_bytes {
+            self.is_out_of_room = false;
+        } else if !self.is_measuring && cx.since(self.measured_us) >= cx.config.silence_us {
+            (self.is_measuring, self.measured_us) = (true, cx.now_us());
+            cx.work(ArchiveTask::MeasureRoom);
+        }
+    }
+
+    /// The cut that ends the wait may have to keep volumes of all that it settles, and every site may have saved as much.
+    pub fn measured(&mut self, cx: &Context, settled: &Vector, free_bytes: u64) {
+        let sites = cx.members.serving_sites.len() as u64;
+        let needed_bytes = self.reserve_bytes(cx) + sites * self.unsettled_bytes(settled);
+        let is_short = free_bytes.saturating_sub(cx.config.disk_margin_bytes) < needed_bytes;
+        (self.is_measuring, self.is_out_of_room) = (false, is_short);
+    }
+
+    /// The size of the log after the first segment that has something which `settled` lacks.
+    fn unsettled_bytes(&self, settled: &Vector) -> u64 {
+        self.first_boundary_past(settled).map_or(0, |next| self.written_bytes - next.written_bytes)
+    }
+
     /// The end of the first segment that has something which `vector` lacks.
     fn first_boundary_past(&self, vector: &Vector) -> Option<&Mark> {
-        self.boundaries.iter().find(|next| !vector.covers(&next.before))
+        self.boundaries.get(self.boundaries.partition_point(|next| vector.covers(&next.before)))
     }
 
     /// Room is left for a checkpoint being replaced, and for what is written meanwhile.
@@ -187,15 +220,20 @@ impl Shelf {
         2 * (self.blobs.checkpoint_bytes + cx.config.segment_bytes)
     }
 
-    fn is_over_budget(&self, cx: &Context, start: &Mark) -> bool {
+    pub fn is_over_budget(&self, cx: &Context) -> bool {
+        self.is_over_budget_from(cx, &self.marks[0])
+    }
+
+    fn is_over_budget_from(&self, cx: &Context, start: &Mark) -> bool {
         let log_bytes = self.written_bytes - start.written_bytes;
         log_bytes + self.blobs.volume_bytes + self.reserve_bytes(cx) > cx.config.disk_budget_bytes
     }
 }
 
-fn peers_hold(cx: &Context, vector: &Vector) -> bool {
+/// Whether the peers that are not long gone hold `vector`, and their trailing copies have worked through `rulings`.
+fn peers_have_passed(cx: &Context, vector: &Vector, rulings: u64) -> bool {
     let peers = cx.config.peers().map(|peer| &cx.peers[peer]);
     let mut present =
         peers.filter(|peer| peer.run.is_some() && cx.since(peer.heard_us) <= cx.config.keep_for_absent_us);
-    present.all(|peer| peer.held.covers(vector))
+    present.all(|peer| peer.held.covers(vector) && peer.trailing_rulings >= rulings)
 }

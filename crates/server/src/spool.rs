@@ -6,10 +6,11 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use loft_wire::StreamId;
+use loft_wire::{StreamId, Vector};
 use serde::{Deserialize, Serialize};
 
-use crate::item::Item;
+use crate::holes::Stretch;
+use crate::item::{Item, Source};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Spool {
@@ -30,11 +31,52 @@ fn put(bytes: &mut Vec<u8>, value: &impl Serialize) {
     *bytes = postcard::to_extend(value, std::mem::take(bytes)).expect("a vector takes any bytes");
 }
 
+fn skip_batches(mut bytes: &[u8], count: u64) -> postcard::Result<&[u8]> {
+    for _ in 0..count {
+        let ((_, edits), rest) = postcard::take_from_bytes::<(u64, usize)>(bytes)?;
+        bytes =
+            (0..edits).try_fold(rest, |rest, _| postcard::take_from_bytes::<&[u8]>(rest).map(|it| it.1))?;
+    }
+    Ok(bytes)
+}
+
 impl Spool {
     /// How many rulings and batches it has.
     pub fn count(&self) -> usize {
         self.rulings.len()
             + self.runs.values().map(|run| run.last.saturating_sub(run.after) as usize).sum::<usize>()
+    }
+
+    /// What it has of each source.
+    pub fn stretches(&self) -> impl Iterator<Item = Stretch> {
+        let rulings = self.rulings.first().zip(self.rulings.last()).map(|(first, last)| Stretch {
+            source: Source::Rulings,
+            after: first.seq().saturating_sub(1),
+            last: last.seq(),
+        });
+        let stretch = |(&stream, run): (_, &Run)| Stretch {
+            source: Source::Stream(stream),
+            after: run.after,
+            last: run.last,
+        };
+        rulings.into_iter().chain(self.runs.iter().map(stretch))
+    }
+
+    /// Its items that follow on from `after`, and are in `upto`.
+    pub fn part(self, after: &Vector, upto: &Vector) -> postcard::Result<Self> {
+        let rulings = self.rulings.into_iter().filter(|item| !item.is_in(after) && item.is_in(upto));
+        let in_turn = rulings.zip(after.rulings + 1..).take_while(|(item, seq)| item.seq() == *seq);
+        let mut part: Self = in_turn.map(|(item, _)| item).collect();
+        for (stream, run) in self.runs {
+            let (after, last) = (after.get(stream), upto.get(stream).min(run.last));
+            if run.after <= after && after < last {
+                let rest = skip_batches(&run.bytes, after - run.after)?;
+                let bytes = rest[..rest.len() - skip_batches(rest, last - after)?.len()].to_vec();
+                part.size_bytes += bytes.len();
+                part.runs.insert(stream, Run { after, last, bytes });
+            }
+        }
+        Ok(part)
     }
 
     /// Takes the next item of its source.

@@ -61,6 +61,9 @@ pub struct Status {
     pub unsettled_us: u64,
     /// Whether every visible edit is settled, and none is in doubt.
     pub settled: bool,
+    /// What settlement waits for, if that is more than its turn. `sync`, exports and releases wait with it.
+    #[serde(default)]
+    pub awaits: Option<String>,
     /// The last ruling that its trailing copy has worked through.
     pub trailing_rulings: u64,
     /// Edits that missed their cut, since the cluster began. After a rebase it is a lower bound.
@@ -76,4 +79,7 @@ pub struct Status {
     pub forks: Forks,
     /// The size of the log and the checkpoints.
     pub disk_bytes: u64,
+    /// Whether that is more than its disk budget, as when settlement waits.
+    #[serde(default)]
+    pub over_budget: bool,
 }

@@ -14,9 +14,10 @@ use crate::Config;
 use crate::context::Context;
 use crate::item::{BySource, Item};
 use crate::message::{Extent, Message, Purpose, Stock};
-use crate::record::{Patch, TrailingCheckpoint};
+use crate::record::Patch;
+use crate::request::{Request, WHOLE_LAYOUT};
 use crate::shelf::Shelf;
-use crate::workers::{ArchiveTask, LiveTask, Read, TrailingTask};
+use crate::workers::{ArchiveTask, LiveTask, Loan, Read, TrailingTask};
 
 /// Who a read is for. `server` may be this one.
 #[derive(Clone, Copy, Debug)]
@@ -30,9 +31,14 @@ impl Purpose {
     /// Items that fill a gap are taken in between one edit and the next, so they come in smaller windows.
     pub fn window_bytes(self, config: &Config) -> usize {
         match self {
-            Purpose::Gap => config.window_bytes / 4,
+            Purpose::Gap | Purpose::Refill => config.window_bytes / 4,
             Purpose::Trailing | Purpose::Audit => config.window_bytes / 2,
         }
+    }
+
+    /// Whether the items are wanted only for settlement, and so come as a [`Spool`](crate::spool::Spool).
+    pub fn is_spooled(self) -> bool {
+        matches!(self, Purpose::Trailing | Purpose::Refill)
     }
 }
 
@@ -42,7 +48,7 @@ pub(crate) struct Supply {
     patching: BTreeSet<usize>,
     lending: BTreeSet<usize>,
     /// The last checkpoint of the trailing copy, with when it was made, and the peers that wait for the next.
-    trailing: Option<(u64, Arc<TrailingCheckpoint>)>,
+    trailing: Option<(u64, Arc<Loan>)>,
     awaiting_trailing: BTreeSet<usize>,
 }
 
@@ -61,13 +67,11 @@ impl Supply {
         let items = cx.replica.recent.read(&after, &upto, window_bytes);
         if items.is_none() && self.reading.insert((reader.server, reader.purpose)) {
             upto.meet(cx.replica.held());
-            cx.work(ArchiveTask::Read(Read {
-                reader,
-                from: shelf.start_of(&after, &upto),
-                after,
-                upto,
-                window_bytes,
-            }));
+            let refill =
+                reader.purpose.is_spooled().then(|| cx.replica.refill_for(&after, &mut upto)).flatten();
+            let from = refill.unwrap_or_else(|| shelf.start_of(&after, &upto));
+            let read = Read { reader, from, after, upto, window_bytes };
+            cx.work(if refill.is_some() { ArchiveTask::ReadRefill(read) } else { ArchiveTask::Read(read) });
         }
         items
     }
@@ -87,7 +91,13 @@ impl Supply {
     ) -> bool {
         let mut offer = cx.offer_to(reader.server).clone();
         upto.inspect(|upto| offer.meet(upto));
-        if !after.covers_both(&offer, cx.replica.floor()) {
+        let is_in_log = if reader.purpose.is_spooled() {
+            offer = cx.replica.missing().reach(&after, &offer);
+            !after.covers(&offer)
+        } else {
+            after.covers_both(&offer, cx.replica.floor())
+        };
+        if !is_in_log {
             return false;
         }
         if let Some(items) = self.read(cx, shelf, reader, after, offer) {
@@ -110,8 +120,8 @@ impl Supply {
     }
 
     pub fn ask_trailing(&mut self, cx: &mut Context, peer: usize, wanted: &Extent) {
-        if let Some((_, made)) = self.trailing.as_ref().filter(|(_, made)| made.place.extent().covers(wanted))
-        {
+        let is_enough = |(_, made): &&(_, Arc<Loan>)| made.checkpoint.place.extent().covers(wanted);
+        if let Some((_, made)) = self.trailing.as_ref().filter(is_enough) {
             return cx.send(peer, Message::Trailing(made.clone()));
         }
         if self.awaiting_trailing.is_empty() {
@@ -120,10 +130,10 @@ impl Supply {
         self.awaiting_trailing.insert(peer);
     }
 
-    pub fn trailing_made(&mut self, cx: &mut Context, checkpoint: Arc<TrailingCheckpoint>) {
+    pub fn trailing_made(&mut self, cx: &mut Context, loan: Arc<Loan>) {
         let waiting = std::mem::take(&mut self.awaiting_trailing);
-        cx.send_each(|_, peer| waiting.contains(&peer), &Message::Trailing(checkpoint.clone()));
-        self.trailing = Some((cx.now_us(), checkpoint));
+        cx.send_each(|_, peer| waiting.contains(&peer), &Message::Trailing(loan.clone()));
+        self.trailing = Some((cx.now_us(), loan));
     }
 
     pub fn ask_volume(&mut self, cx: &mut Context, peer: usize, id: u64, name: String) {
@@ -143,15 +153,39 @@ impl Supply {
 }
 
 pub(crate) fn send_items(cx: &mut Context, reader: Reader, items: Vec<Arc<Item>>) {
-    let message = match reader.purpose {
-        Purpose::Gap | Purpose::Audit => Message::Items { id: reader.id, items },
-        Purpose::Trailing => Message::Spool { id: reader.id, spool: items.into_iter().collect() },
+    let Reader { server, purpose, id } = reader;
+    let message = match purpose.is_spooled() {
+        true => Message::Spool { id, purpose, spool: items.into_iter().collect() },
+        false => Message::Items { id, items },
     };
-    cx.send(reader.server, message);
+    cx.send(server, message);
+}
+
+/// Asks a peer for as much of `upto` as its log can go on with from `after`, if any can.
+pub(crate) fn ask_for_past(
+    cx: &mut Context,
+    request: &mut Request,
+    purpose: Purpose,
+    after: Vector,
+    upto: &Vector,
+) {
+    if after.covers(upto) {
+        return;
+    }
+    let supply = |peer: usize| {
+        let mut part = cx.peers[peer].missing.reach(&after, upto);
+        part.meet(cx.offer_of(peer));
+        part
+    };
+    if let Some(peer) = request.choose(cx, cx.reachable().filter(|&peer| !after.covers(&supply(peer)))) {
+        let (id, upto) = (request.open(cx, peer, WHOLE_LAYOUT), Some(supply(peer)));
+        cx.send(peer, Message::Ask { id, purpose, after, upto });
+    }
 }
 
 pub(crate) fn send_stock(cx: &mut Context, peer: usize, trailing: Option<Extent>) {
-    let mut stock = Stock { run: cx.stream.run, floor: cx.replica.floor().clone(), trailing };
+    let (floor, missing) = (cx.replica.floor().clone(), cx.replica.missing().clone());
+    let mut stock = Stock { run: cx.stream.run, floor, missing, trailing };
     stock.floor.meet(cx.offer_to(peer));
     cx.send(peer, Message::Stock(stock));
 }

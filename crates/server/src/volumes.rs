@@ -1,4 +1,4 @@
-//! Copying from peers the volumes of past edits that this server lacks, as after it takes over a trailing copy.
+//! Copying from peers the volumes of past edits that this server lacks, as before it takes over a trailing copy.
 //!
 //! One is asked for at a time, of each peer in turn, and of this site's first.
 
@@ -26,9 +26,15 @@ pub(crate) struct Volumes {
 }
 
 impl Volumes {
-    /// Whether the volumes that a cut waits for may yet come.
+    /// Whether the volumes that a cut or a take-over waits for may yet come.
     pub fn may_come(&self, past: &Past) -> bool {
-        past.awaited > 0 && !past.lacking[..past.awaited].iter().any(|name| self.missed.contains(name))
+        past.urgent > 0 && !past.lacking[..past.urgent].iter().any(|name| self.missed.contains(name))
+    }
+
+    /// Forgets which volumes no peer had.
+    pub fn start_again(&mut self) {
+        self.skipped.clear();
+        self.missed.clear();
     }
 
     /// Whether it lacks a volume that some server may have.
@@ -59,7 +65,7 @@ impl Volumes {
         }
         self.wanted.take_if(|(name, _)| !past.lacking.contains(name));
         // A site's servers start at different places, so that most volumes cross from another site only once.
-        let start = if past.awaited > 0 { 0 } else { cx.config.me % 3 * past.lacking.len() / 3 };
+        let start = if past.urgent > 0 { 0 } else { cx.config.me % 3 * past.lacking.len() / 3 };
         let mut names = past.lacking[start..].iter().chain(&past.lacking[..start]);
         let next = || Some((names.find(|&name| !self.skipped.contains(name))?.clone(), BTreeSet::new()));
         let Some((name, mut asked)) = self.wanted.take().or_else(next) else {

@@ -21,7 +21,7 @@ const PATIENCE_US: u64 = 60 * SECOND;
 impl World<'_> {
     pub fn finish(&mut self) -> Checked {
         self.mend()?;
-        // The disk budget holds however the network is split.
+        // However the network is split, only what settlement needs is kept past the disk budget.
         self.network.prolong(self.now_us());
         self.wait_until(Check::Bounded, Self::why_over_budget)?;
         if self.scenario.sites() > 1 && self.dice.percent(30) {
@@ -225,7 +225,14 @@ impl World<'_> {
     }
 
     fn why_over_budget(&self) -> Option<String> {
+        let keeps_for_settlement = |status: Status| {
+            let is_settled = status.settled && status.held == status.visible && self.trails_fully(&status);
+            status.over_budget && !is_settled
+        };
         self.present().into_iter().find_map(|server| {
+            if self.status(server).is_some_and(keeps_for_settlement) {
+                return None;
+            }
             Some(format!(
                 "s{server} has {}",
                 bounded::over_budget(&self.scenario.server, &self.machines[server].disk)?

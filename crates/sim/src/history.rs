@@ -125,10 +125,6 @@ impl History {
         !self.forkers.is_empty()
     }
 
-    pub fn has_rebased(&self) -> bool {
-        self.rulings.iter().any(|ruled| ruled.decision.rebase)
-    }
-
     /// The edits saved through any of these servers.
     pub fn saved_through(&self, servers: &[usize]) -> Edits {
         let theirs = self.streams.iter().filter(|(stream, _)| servers.contains(&stream.server.into()));
@@ -191,7 +187,7 @@ impl History {
         let in_bounds =
             |&edit: &usize| decision.cut.is_some_and(|cut| self.edits[edit].edit.time <= cut.bound_us);
         let cut: Edits = self.contents(&self.ruled_on).edits.ones().filter(in_bounds).collect();
-        let mut released = if decision.rebase { cut.clone() } else { Edits::new() };
+        let mut released = Edits::new();
         self.rulings
             .iter()
             .take(decision.released as usize)

@@ -44,6 +44,9 @@ impl World<'_> {
                     ensure!(has_cause, Check::Convergence, "nobody forked, and s{server} says: {notice}");
                     self.history.has_mended = true;
                 }
+                Notice::Rebased => {
+                    ensure!(false, Check::Settlement, "nobody ordered it, and s{server} says: {notice}")
+                }
                 Notice::Roster(roster) => self.saw_roster(server, roster)?,
                 Notice::Dismissed => self.saw_dismissal(server)?,
                 Notice::Recovered(Condition::Damaged) => {
@@ -107,6 +110,7 @@ fn path(notice: &Notice) -> Option<&'static str> {
         Notice::Recovered(Condition::Fresh)
         | Notice::Serving
         | Notice::Arbiter(false)
+        | Notice::Rebased
         | Notice::Visible(_) => {
             return None;
         }
@@ -126,9 +130,7 @@ fn path(notice: &Notice) -> Option<&'static str> {
         Notice::Trimmed { forced: false } => "trimmed the log",
         Notice::Trimmed { forced: true } => "trimmed the log early for the disk budget",
         Notice::EditAhead(_) => "took an edit from far ahead",
-        Notice::GaveUp(_) => "gave up waiting for a site",
         Notice::Overdue(_) => "reported overdue edits",
-        Notice::Rebased => "rebased settlement",
         Notice::Doubted => "doubted an edit",
         Notice::Audited { mended: false } => "passed an audit",
         Notice::Audited { mended: true } => "mended its layout",
@@ -149,9 +151,7 @@ fn moment(notice: &Notice) -> Option<Ambush> {
         Notice::Checkpointed => Some(Ambush::Checkpoint),
         Notice::Trimmed { .. } => Some(Ambush::Trim),
         Notice::Merged(_) | Notice::FetchedTrailing(_) | Notice::Serving => Some(Ambush::CatchUp),
-        Notice::Arbiter(true) | Notice::Sealed(_) | Notice::Rebased | Notice::Roster(_) => {
-            Some(Ambush::Ruling)
-        }
+        Notice::Arbiter(true) | Notice::Sealed(_) | Notice::Roster(_) => Some(Ambush::Ruling),
         _ => None,
     }
 }

@@ -122,7 +122,7 @@ impl Scenario {
 /// rarer than by default, since they are most of a run's cost.
 fn server_config(dice: &mut Dice, sites: Vec<usize>) -> Config {
     let usual = Config::new(0, sites, 0);
-    // Half of all runs never cut a corner on settlement, so that it is held to the plain order of priority.
+    // Half of all runs give settlement all the time and disk that it could want.
     let hasty = dice.percent(50);
     let segment_bytes = dice.pick(&[300, 1_000, 4_000]);
     let mut tiny_or = |tiny: usize, usual: usize| if dice.percent(40) { dice.index(tiny) + 1 } else { usual };
@@ -150,8 +150,6 @@ fn server_config(dice: &mut Dice, sites: Vec<usize>) -> Config {
             dice.pick(&[300 * MS, SECOND, 2 * SECOND])
         },
         cut_interval_us: dice.pick(&[30 * MS, 250 * MS]),
-        give_up_us: if hasty { dice.pick(&[200 * MS, SECOND, NEVER_US]) } else { NEVER_US },
-        rebase_after_us: dice.pick(&[500 * MS, 2 * SECOND]),
         retire_after_us: dice.pick(&[20 * MS, 300 * MS, SECOND, NEVER_US]),
         // Every clock may be years ahead, and authors must still hear each verdict.
         keep_rejections_us: u64::MAX,

@@ -25,12 +25,10 @@ const PATHS: &[&str] = &[
     "copied past edits from a peer",
     "corrected a keep",
     "filled a gap",
-    "gave up waiting for a site",
     "listed a sealed stream again",
     "merged a peer's patch",
     "passed an audit",
     "read a peer's log for settlement",
-    "rebased settlement",
     "refused a definition while cut off",
     "reported overdue edits",
     "retired writers",
@@ -61,7 +59,6 @@ fn the_fixed_seeds_keep_every_promise_and_reach_every_path() {
         "equals the replay, with nothing overdue",
         "equals the replay, with overdue edits",
         "equals the replay, with edits under the last resort",
-        "equals the replay since a rebase",
     ];
     let exact = kinds.map(|kind| summary.tally.times(Section::Check, kind));
     assert!(exact.iter().sum::<u64>() == SEEDS && !exact.contains(&0), "held to the exact result: {exact:?}");
@@ -111,9 +108,7 @@ fn a_client_that_forks_leaves_every_copy_the_same_and_costs_others_no_edit() {
     let summary = run_many(seeds, &Options::default(), |_, _| {});
     let failures: Vec<_> = summary.violations.iter().take(5).collect();
     assert!(failures.is_empty(), "see `cargo run -p loft-sim -- replay SEED`: {failures:#?}");
-    for path in
-        ["mended its layout", "recorded a fork", "rebased after a fork", "a twin made its edits again"]
-    {
+    for path in ["mended its layout", "recorded a fork", "a twin made its edits again"] {
         assert!(summary.tally.times(Section::Path, path) > 0, "no seed took the path: {path}");
     }
     assert!(summary.tally.times(Section::Check, "a sync after a fork had every side") > 0);

@@ -22,6 +22,10 @@ pub trait Disk: Send + Sync {
     fn sync_names(&self) -> io::Result<()>;
     /// What tells a file from a copy of it.
     fn stamp(&self, name: &str) -> io::Result<Stamp>;
+    /// How much more can be written. A disk with no limit need not say.
+    fn free_bytes(&self) -> io::Result<u64> {
+        Ok(u64::MAX)
+    }
 }
 
 /// An open file.

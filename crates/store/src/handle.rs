@@ -133,6 +133,11 @@ impl Handle {
         Usage { log_bytes: sizes.segments.values().sum(), blob_bytes: sizes.blobs.values().sum() }
     }
 
+    /// How much more the file system would take.
+    pub fn free_bytes(&self) -> Result<u64, Error> {
+        self.0.disk.free_bytes().during("measure", "the free space")
+    }
+
     pub(crate) fn sizes(&self) -> MutexGuard<'_, Sizes> {
         lock(&self.0.state)
     }

@@ -30,7 +30,6 @@ pub struct Ending<'a> {
     pub ledger: &'a Ledger,
     pub verdicts: &'a HashMap<String, Value>,
     pub lines: &'a [Value],
-    pub any_overdue: bool,
 }
 
 type Judged = Result<(), (Rule, String)>;
@@ -156,7 +155,7 @@ impl Ending<'_> {
         Ok(())
     }
 
-    /// A drag and a removal give the result of their order of priority. After a rebase, either order will do.
+    /// A drag and a removal give the result of their order of priority.
     fn judge_unlink(&self, duel: Duel, dragged: usize, report: &mut Report) -> Judged {
         let start = [0.0, GAP as f64];
         let together = start.map(|x| x + TARGET as f64 - start[dragged]);
@@ -168,11 +167,10 @@ impl Ending<'_> {
             (None, Some(_)) => vec![together],
             (Some(removal), Some(drag)) if self.ledger.follows(removal, drag) => vec![together],
             (Some(removal), Some(drag)) if self.ledger.follows(drag, removal) => vec![apart],
-            _ if !self.any_overdue => {
+            _ => {
                 report.count("settled_removals");
                 vec![if removal_is_later { together } else { apart }]
             }
-            _ => vec![together, apart],
         };
         let actual = [0, 1].map(|role| self.number(duel, role, "x").unwrap_or(f64::NAN));
         if allowed.contains(&actual) {

@@ -57,7 +57,6 @@ struct Reader {
 #[derive(Default)]
 pub struct Judge {
     names: Names,
-    any_overdue: bool,
     now_ms: u64,
     report: Report,
     ledger: Ledger,
@@ -89,9 +88,7 @@ impl Judge {
         self.now_ms = at_ms;
         self.report.line += 1;
         match event {
-            Event::Began { prefix, any_overdue } => {
-                (self.names, self.any_overdue) = (Names { prefix }, any_overdue)
-            }
+            Event::Began { prefix } => self.names = Names { prefix },
             Event::Opened { run, site, inherits, only_server } => {
                 self.opened(run, site, inherits, only_server)
             }
@@ -202,14 +199,8 @@ impl Judge {
             self.report.flag(Rule::Lost, format!("the export of run {run} lacks the saved edit {lost:?}"));
         }
         state.judge(&self.ledger, &mut self.outranks, &mut self.report);
-        Ending {
-            state: &state,
-            ledger: &self.ledger,
-            verdicts: &self.verdicts,
-            lines: &lines,
-            any_overdue: self.any_overdue,
-        }
-        .judge(&mut self.report);
+        Ending { state: &state, ledger: &self.ledger, verdicts: &self.verdicts, lines: &lines }
+            .judge(&mut self.report);
         self.final_vector = state.vector;
     }
 

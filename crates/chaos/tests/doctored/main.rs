@@ -89,7 +89,7 @@ fn a_stale_read_after_sync_or_at_a_returned_server() {
 fn a_returned_server_owes_what_was_acknowledged_before_a_clone_could_deliver_it_elsewhere() {
     for (shown, is_stale) in [(0, true), (1, false)] {
         let mut story = Story { names: Names { prefix: "z".into() }, ..Story::default() };
-        story.push("", Event::Began { prefix: "z".into(), any_overdue: false });
+        story.push("", Event::Began { prefix: "z".into() });
         story.open(1, "a", None, None);
         story.save("", 1, Action::Mark);
         let id = story.edit("", 1, Action::Mark);
@@ -106,7 +106,7 @@ fn a_returned_server_owes_what_was_acknowledged_before_a_clone_could_deliver_it_
 fn a_returned_server_does_not_owe_what_its_client_saved_at_another_site() {
     for is_elsewhere in [false, true] {
         let mut story = Story { names: Names { prefix: "z".into() }, ..Story::default() };
-        story.push("", Event::Began { prefix: "z".into(), any_overdue: false });
+        story.push("", Event::Began { prefix: "z".into() });
         story.open(1, "a", None, None);
         let id = story.edit("", 1, Action::Mark);
         story.push(
@@ -156,16 +156,6 @@ fn wrong_verdicts() {
 fn a_removal_that_was_not_settled() {
     assert_breaks(Rule::Unsettled, |story| story.shape("zd1_1")["x"] = 10.into());
     assert_breaks(Rule::Unsettled, |story| story.shape("zd1_0")["y"] = 2.into());
-}
-
-#[test]
-fn an_overdue_removal_may_give_either_order_and_nothing_else() {
-    for (x, broken) in [(10, vec![]), (11, vec![Rule::Unsettled])] {
-        let mut story = story();
-        story.events[0].1 = Event::Began { prefix: "z".into(), any_overdue: true };
-        story.shape("zd1_1")["x"] = x.into();
-        assert_eq!(story.broken(), broken);
-    }
 }
 
 #[test]

@@ -121,7 +121,7 @@ pub fn story() -> Story {
     let mut story = Story { names: Names { prefix: "z".into() }, ..Story::default() };
     let drag = |token| Action::Drag { chain: 0, member: 1, token };
     let play = |duel, role| Action::Duel { duel: Duel(duel), role };
-    story.push("", Event::Began { prefix: "z".into(), any_overdue: false });
+    story.push("", Event::Began { prefix: "z".into() });
     for (run, site) in ["a", "a", "b", "b"].into_iter().enumerate() {
         story.open(run, site, None, None);
     }

@@ -99,6 +99,19 @@ impl Session {
         Ok(())
     }
 
+    pub async fn rebase(&self) -> Result<()> {
+        let (arbiter, before) = self.arbiter().await?;
+        let call = |node: loft_link::Endpoint| node.post("settlement/rebase").timeout(CALL_TIMEOUT);
+        arbiter.call(None, call).await?;
+        ensure!(
+            self.arbiter().await?.1.rebases > before.rebases,
+            "nothing was changed: a rebase is only for when every site is up, and settlement waits for edits that no \
+             server in reach has; see `loft status`"
+        );
+        println!("Settlement has started again from the live layout.");
+        Ok(())
+    }
+
     /// Waits until no change is in hand, and the servers that it added serve.
     pub async fn wait(&mut self) -> Result<()> {
         let begun = self.roster.clone();
@@ -147,21 +160,25 @@ impl Session {
 
     /// Asks the arbiter for a step.
     async fn ask(&mut self, route: &str, request: &Request) -> Result<()> {
+        let call = |node: loft_link::Endpoint| node.post(route).json(request).timeout(CALL_TIMEOUT);
+        let answer = self.arbiter().await?.0.call(None, call).await?;
+        self.take(answer.json().await.context("the change has begun; `loft cluster wait` follows it")?)
+    }
+
+    /// The way to the arbiter, and its status.
+    async fn arbiter(&self) -> Result<(Connector, loft_server::Status)> {
         let deadline = Instant::now() + ELECTION_TIMEOUT;
-        let arbiter = loop {
-            if let Some((arbiter, _)) = arbiter_in(&self.survey().await?) {
-                break arbiter.clone();
+        loop {
+            if let Some((arbiter, status)) = arbiter_in(&self.survey().await?) {
+                let only = ClusterFile { nodes: vec![arbiter.clone()], ..self.file.clone() };
+                return Ok((Connector::new(&only)?, status.clone()));
             }
             ensure!(
                 Instant::now() < deadline,
                 "the cluster has no arbiter, so its nodes cannot be changed now; see `loft status`"
             );
             tokio::time::sleep(POLL_INTERVAL).await;
-        };
-        let only = ClusterFile { nodes: vec![arbiter], ..self.file.clone() };
-        let call = |node: loft_link::Endpoint| node.post(route).json(request).timeout(CALL_TIMEOUT);
-        let answer = Connector::new(&only)?.call(None, call).await?;
-        self.take(answer.json().await.context("the change has begun; `loft cluster wait` follows it")?)
+        }
     }
 
     fn take(&mut self, roster: Roster) -> Result<()> {

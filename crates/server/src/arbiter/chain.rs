@@ -251,6 +251,13 @@ impl Chain {
         }
     }
 
+    /// The committed rulings that follow on from the one numbered `after`, up to `last`, while they are in the log.
+    pub fn rulings(&self, after: u64, last: u64) -> impl Iterator<Item = Arc<Item>> {
+        let skipped = self.committed.front().and_then(|first| (after + 1).checked_sub(first.link.number));
+        let later = self.committed.iter().skip(skipped.map_or(usize::MAX, |it| it as usize));
+        later.take_while(move |it| it.link.number <= last).map(|it| it.item.clone())
+    }
+
     /// Shortens the consensus log, leaving time for peers that are only slow to be sent its entries.
     pub fn compact(&mut self, cx: &Context) {
         let can_go = |ruling: &Committed| {

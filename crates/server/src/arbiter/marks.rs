@@ -3,32 +3,33 @@
 //! A server's *mark* is the time of the newest edit that it was showing a grace period ago. Its copies have
 //! seen that edit, so all that they have made since is later. Any earlier edit that was not held up for
 //! longer than the grace period is among those that the server reports with its mark. Every server keeps
-//! track, so that a new arbiter knows how long a site has been away. Each also passes on the lowest of the
+//! track, so that a new arbiter knows which site is away. Each also passes on the lowest of the
 //! sites' marks, so cuts go on while the arbiter reaches a site only through another.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use loft_wire::Vector;
 
-use crate::Notice;
 use crate::context::Context;
 
-/// A site is behind if its mark is older than this server's was this many grace periods ago.
-const BEHIND_GRACE_PERIODS: u64 = 10;
+/// A site is behind if its mark is older than this server's was this many grace periods ago. A cut would then keep all that
+/// is newer in memory.
+const BEHIND_GRACE_PERIODS: u64 = 30;
+/// How many of a server's marks wait for their edits. They are a silence apart.
+const MAX_AWAITED: usize = 32;
 
 #[derive(Clone, Default)]
 struct Tally {
     /// The server's newest mark whose edits are all visible here.
     mark_us: u64,
-    /// A newer mark, the edits reported with it, and when that was.
-    awaited: Option<(u64, Vector, u64)>,
+    /// Newer marks, each with the edits reported with it and when that was. Those may be slow to be saved, or never be.
+    awaited: VecDeque<(u64, Vector, u64)>,
 }
 
 #[derive(Clone, Copy, Default)]
 struct Site {
     mark_us: u64,
-    behind_since_us: Option<u64>,
-    is_given_up: bool,
+    is_behind: bool,
 }
 
 #[derive(Default)]
@@ -53,13 +54,18 @@ impl Marks {
 
     /// The time that a cut of all that is visible may go up to. `None` while a site must be waited for.
     pub fn bound_us(&self) -> Option<u64> {
-        let counted = self.sites.values().filter(|site| !site.is_given_up);
-        counted.map(|site| site.behind_since_us.is_none().then_some(site.mark_us)).min().flatten()
+        self.sites.values().map(|site| (!site.is_behind).then_some(site.mark_us)).min().flatten()
     }
 
-    pub fn tick(&mut self, cx: &mut Context) {
+    /// The sites that cuts wait for.
+    pub fn behind(&self) -> impl Iterator<Item = usize> {
+        self.sites.iter().filter(|(_, site)| site.is_behind).map(|(&index, _)| index)
+    }
+
+    pub fn tick(&mut self, cx: &Context) {
         let oldest_us = self.remember(cx);
         self.tallies.resize(cx.peers.len(), Default::default());
+        self.sites.retain(|site, _| cx.members.serving_sites.contains(site));
         cx.members.serving_sites.iter().for_each(|&site| _ = self.sites.entry(site).or_default());
         let own_mark_us = self.own_mark_us(cx);
         for (server, [own, least]) in self.tallies.iter_mut().enumerate() {
@@ -74,14 +80,7 @@ impl Marks {
         let hearsay_us = self.tallies.iter().map(|[_, least]| least.mark_us).max().unwrap_or(0);
         for (&index, site) in &mut self.sites {
             site.mark_us = cx.majority_at(index, |server| self.tallies[server][0].mark_us).max(hearsay_us);
-            site.behind_since_us =
-                (site.mark_us < oldest_us).then(|| site.behind_since_us.unwrap_or(cx.now_us()));
-            let was_given_up = site.is_given_up;
-            site.is_given_up =
-                site.behind_since_us.is_some_and(|since_us| cx.since(since_us) >= cx.config.give_up_us);
-            if site.is_given_up && !was_given_up {
-                cx.notice(Notice::GaveUp(index));
-            }
+            site.is_behind = site.mark_us < oldest_us;
         }
     }
 
@@ -101,14 +100,17 @@ impl Marks {
 
 impl Tally {
     fn update(&mut self, cx: &Context, mark_us: u64, accepted: &Vector) {
-        // A report may name batches that were never saved and are gone with their server's disk.
-        self.awaited.take_if(|(_, _, since_us)| cx.since(*since_us) > cx.config.silence_us);
-        if self.awaited.is_none() && mark_us > self.mark_us {
-            self.awaited = Some((mark_us, accepted.clone(), cx.now_us()));
+        let is_due = |(last_us, _, since_us): &(u64, _, u64)| {
+            mark_us > *last_us && cx.since(*since_us) > cx.config.silence_us
+        };
+        if mark_us > self.mark_us && self.awaited.back().is_none_or(is_due) {
+            self.awaited.drain(..self.awaited.len().saturating_sub(MAX_AWAITED - 1));
+            self.awaited.push_back((mark_us, accepted.clone(), cx.now_us()));
         }
-        if let Some((mark_us, ..)) = self.awaited.take_if(|(_, edits, _)| cx.replica.visible().covers(edits))
+        if let Some(index) = self.awaited.iter().rposition(|(_, edits, _)| cx.replica.visible().covers(edits))
         {
-            self.mark_us = mark_us;
+            self.mark_us = self.awaited[index].0;
+            self.awaited.drain(..=index);
         }
     }
 }

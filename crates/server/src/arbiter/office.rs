@@ -26,9 +26,9 @@ use crate::item::{BySource, Cut, Decision, Source};
 use crate::ledger::Rulings;
 use crate::members::Membership;
 use crate::record::{Place, TrailingCheckpoint};
-use crate::register::Change;
+use crate::register::{Change, Register, Write};
 use crate::settlement::Settlement;
-use crate::workers::{Case, Judgement};
+use crate::workers::{Case, Judgement, Loan};
 
 /// The most rulings that may be made and not yet visible.
 const MAX_IN_FLIGHT: usize = 128;
@@ -39,6 +39,21 @@ const MAX_CHANGES: usize = 32;
 /// Rulings are this far apart for each voter, since every voter tells every other of each. One that follows a pause
 /// does not wait.
 const INTERVAL_PER_VOTER_US: u64 = 500;
+
+/// An administrator's order to rebase. The ruling that obeys or declines it removes it.
+const REBASE_KEY: &str = "settlement/rebase";
+
+impl Register {
+    /// A write that has settlement start again from the live layout, if it waits for edits that no server in reach has.
+    pub fn ordering_rebase(&self) -> Write {
+        self.replacing(REBASE_KEY, Some(Default::default()))
+    }
+
+    /// Whether the arbiter has yet to obey or decline such an order.
+    pub fn has_rebase_order(&self) -> bool {
+        self.get(REBASE_KEY).is_some()
+    }
+}
 
 pub(crate) struct Office {
     /// Tells this term's rulings from any other's.
@@ -59,7 +74,7 @@ pub(crate) struct Office {
     /// Nothing can be judged until this ruling is visible.
     awaited_ruling: u64,
     /// The trailing copy that takes over if the rebase in flight commits.
-    rebased: Option<Arc<TrailingCheckpoint>>,
+    rebased: Option<Arc<Loan>>,
     /// The changes to the register that the next ruling will carry.
     changes: Vec<Change>,
     /// Once there is one, nothing more is heard.
@@ -110,8 +125,8 @@ impl Office {
         Some(self.next_hearing_us).filter(|&at_us| at_us > cx.now_us())
     }
 
-    pub fn take_rebased(&mut self, number: u64) -> Option<Arc<TrailingCheckpoint>> {
-        self.rebased.take_if(|checkpoint| checkpoint.place.epoch == number)
+    pub fn take_rebased(&mut self, number: u64) -> Option<Arc<Loan>> {
+        self.rebased.take_if(|loan| loan.checkpoint.place.epoch == number)
     }
 
     pub fn request(&mut self, change: Change) {
@@ -176,7 +191,8 @@ impl Office {
             let mut place = Place { epoch: decision.number, judged: self.heard.clone(), ..Place::default() };
             place.done.clone_from(&self.heard);
             place.done.rulings = decision.number;
-            self.rebased = Some(Arc::new(TrailingCheckpoint { place, trailing }));
+            let checkpoint = TrailingCheckpoint { place, trailing };
+            self.rebased = Some(Arc::new(Loan { checkpoint, volumes: Vec::new() }));
             self.awaited_ruling = decision.number;
         }
         self.in_flight.push_back((decision.number, verdicts));
@@ -191,12 +207,17 @@ impl Office {
             corrections.clear();
         }
         let mut aged = None;
-        if settlement.is_hopeless(cx) && marks.bound_us().is_some() && is_routine(&decision) {
+        if self.rulings.register.has_rebase_order() && is_routine(&decision) {
             if !self.in_flight.is_empty() {
                 self.awaited_ruling = self.rulings.count;
                 return;
             }
-            self.rebase(cx, retention, &mut decision);
+            if settlement.is_hopeless(cx) && marks.bound_us().is_some() {
+                self.rebase(cx, retention, &mut decision);
+            }
+            let register = &self.rulings.register;
+            let id = cx.stream.run.rotate_left(16) ^ register.version();
+            self.changes.push(Change { id, writes: vec![register.replacing(REBASE_KEY, None)] });
         } else if cx.since(self.last_cut_us) >= cx.config.cut_interval_us && !is_cutting(cx, settlement) {
             self.last_cut_us = cx.now_us();
             decision.cut = self.bound_us(cx, marks).map(|bound_us| cut(cx, bound_us, retention));

@@ -150,7 +150,7 @@ fn answers(cx: &Context, server: usize) -> bool {
 }
 
 fn holds(cx: &Context, server: usize, target: &Vector) -> bool {
-    cx.held_by(server).is_some_and(|held| held.covers(target))
+    cx.kept_by(server).is_some_and(|kept| kept.covers(target))
 }
 
 fn majority(

@@ -11,6 +11,8 @@ use crate::item::BySource;
 use crate::ledger::Reach;
 use crate::{Forks, Register, Role, Roster, Stage, Status};
 
+const OUT_OF_ROOM: &str = "the disk has only the room that settlement will need: end its wait, or add space";
+
 impl Server {
     /// Whether it takes copies and their edits now.
     pub fn is_serving(&self) -> bool {
@@ -77,6 +79,7 @@ impl Server {
                 since_us => ledger.latest_us.saturating_sub(since_us),
             },
             settled: ledger.rulings.released.covers(&ledger.reach()) && !ledger.doubts.is_open,
+            awaits: self.awaits(),
             trailing_rulings: self.settlement.place().done.rulings,
             overdue: ledger.rulings.overdue,
             reach_us: Some(self.settlement.reach_us())
@@ -86,6 +89,7 @@ impl Server {
             in_doubt: ledger.doubts.is_open,
             forks: Forks::of(&ledger.rulings.register),
             disk_bytes: self.shelf.disk_bytes(),
+            over_budget: self.shelf.disk_bytes() > cx.config.disk_budget_bytes,
         }
     }
 
@@ -116,5 +120,23 @@ impl Server {
             .or_else(|| self.join.as_ref().map(|join| join.problem(cx)))
             .or_else(|| is(Stage::Joining).then(|| "the server has caught up, and is being added".into()))
             .or_else(|| is_cut_off.then(|| "the server cannot reach a majority of its site".into()))
+            .or_else(|| self.shelf.is_out_of_room().then(|| OUT_OF_ROOM.into()))
+    }
+
+    /// What settlement waits for.
+    fn awaits(&self) -> Option<String> {
+        let cx = &self.cx;
+        let silent = cx.names(cx.config.peers().filter(|&peer| !cx.reaches(peer)));
+        let sites: Vec<&str> =
+            self.marks.behind().map(|site| cx.config.roster.sites[site].as_str()).collect();
+        if !sites.is_empty() {
+            return Some(format!("settlement waits for site {}", sites.join(" and site ")));
+        }
+        self.settlement.is_hopeless(cx).then(|| match silent.is_empty() {
+            true => "settlement waits for past edits that no server has at hand: if the disks that had them are lost \
+                     for good, run `loft cluster rebase`"
+                .into(),
+            false => format!("settlement waits for past edits that no server in reach has: bring back {silent}"),
+        })
     }
 }

@@ -23,6 +23,7 @@ use crate::gaps::Gaps;
 use crate::join::Join;
 use crate::members::Steward;
 use crate::message::{Message, Purpose};
+use crate::refill::Refill;
 use crate::register::{Change, Requests};
 use crate::settlement::Settlement;
 use crate::shelf::Shelf;
@@ -47,6 +48,7 @@ pub struct Server {
     supply: Supply,
     shelf: Shelf,
     settlement: Settlement,
+    refill: Refill,
     audit: Audit,
     /// The version of the record of forks that the feed starts after.
     forks_version: u64,
@@ -95,6 +97,7 @@ impl Server {
             supply: Supply::default(),
             shelf,
             settlement: Settlement::new(progress),
+            refill: Refill::default(),
             audit: Audit::default(),
             forks_version: Forks::version(&cx.replica.ledger().rulings.register),
             chain: Chain::new(consensus),
@@ -223,7 +226,8 @@ impl Server {
                     cx.notice(Notice::GapFilled(count));
                 }
             }
-            Message::Spool { id, spool } => self.settlement.read_there(cx, from, id, spool),
+            Message::Spool { id, purpose: Purpose::Refill, spool } => self.refill.answered(from, id, spool),
+            Message::Spool { id, spool, .. } => self.settlement.read_there(cx, from, id, spool),
             Message::Change(change) => {
                 if let Some(office) = &mut self.office {
                     office.request(change);
@@ -241,7 +245,7 @@ impl Server {
             Message::AskTrailing(wanted) => self.supply.ask_trailing(cx, from, &wanted),
             Message::AskVolume { id, name } => self.supply.ask_volume(cx, from, id, name),
             Message::Volume { id, contents } => self.settlement.volume_came(cx, from, id, contents),
-            Message::Trailing(checkpoint) => self.settlement.fetched(cx, from, checkpoint),
+            Message::Trailing(loan) => self.settlement.fetched(cx, from, loan),
         }
     }
 
@@ -273,13 +277,16 @@ impl Server {
                 if reader.server == cx.config.me {
                     self.settlement.read_here(cx, spool);
                 } else {
-                    cx.send(reader.server, Message::Spool { id: reader.id, spool });
+                    cx.send(reader.server, Message::Spool { id: reader.id, purpose: reader.purpose, spool });
                 }
             }
             Finished::Vetted(copy, edits) => self.copies.vetted(cx, self.clock.time_us(cx), copy, edits),
             Finished::LiveSaved { vector } => self.shelf.saved(cx, vector),
             Finished::TrailingSaved { done } => self.shelf.trailing = done,
             Finished::Blobs(blobs) => self.shelf.blobs = blobs,
+            Finished::Room { free_bytes } => {
+                self.shelf.measured(cx, &self.settlement.place().done, free_bytes)
+            }
             Finished::VolumeRead { peer, id, contents } => self.supply.volume_read(cx, peer, id, contents),
             Finished::VolumeCopied => cx.notice(Notice::CopiedVolume),
             Finished::Snapshot { vector, frames } => self.copies.snapshot_made(cx, vector, frames),
@@ -305,14 +312,18 @@ impl Server {
                 self.office.iter_mut().for_each(|office| office.docket.start_again(cx));
                 self.audit.compared(cx, differed)
             }
-            Finished::Progress(progress) => self.settlement.progressed(progress),
-            Finished::Exported(checkpoint) => self.supply.trailing_made(cx, checkpoint),
+            Finished::Progress(progress) => self.settlement.progressed(cx, progress),
+            Finished::Exported(loan) => self.supply.trailing_made(cx, loan),
         }
     }
 
     fn take_synced(&mut self, synced: &Synced) {
         let (cx, (end, written_bytes)) = (&mut self.cx, synced.end());
         cx.replica.hold(&cx.config, synced);
+        for &(stretch, position) in synced.refills() {
+            cx.replica.refilled(stretch, position);
+            self.refill.written();
+        }
         self.shelf.extend(cx.config.index_step_bytes, end, synced.held(), written_bytes);
         if let Some(ticket) = synced.consensus_ticket() {
             self.chain.persisted(ticket);

@@ -14,6 +14,7 @@ use crate::context::Context;
 use crate::item::{BySource, Item, Source};
 use crate::message::{Message, Standing};
 use crate::record::Record;
+use crate::refill::lacks_past;
 use crate::workers::{Condition, JudgeTask, LiveTask};
 use crate::{Action, Notice, Now};
 
@@ -67,7 +68,7 @@ impl Server {
         if std::mem::take(&mut self.is_answered) || is_tick {
             self.gaps.poll(&mut self.cx);
         }
-        self.settlement.poll(&mut self.cx, &self.shelf, &mut self.supply, self.office.is_some());
+        self.settlement.poll(&mut self.cx, &self.shelf, &mut self.supply);
         self.arbitrate();
         self.drain_chain()?;
         if is_tick {
@@ -155,7 +156,7 @@ impl Server {
                 }
                 Event::Committed { tag, item } if Some(tag) == own_tag => {
                     if let Some(trailing) = self.office.as_mut().and_then(|it| it.take_rebased(item.seq())) {
-                        self.settlement.install(&mut self.cx, trailing);
+                        self.settlement.install(&mut self.cx, None, trailing);
                     }
                     // Batches here will depend on it at once, so it must not reach anyone after they do.
                     self.cx.send_each(|_, _| true, &Message::Push(vec![item]));
@@ -223,7 +224,15 @@ impl Server {
             self.steward.tick(cx, office, whole);
         }
         self.supply.expire(cx);
-        if !self.audit.is_comparing() && self.shelf.wants_checkpoint(cx) {
+        let settled = &self.settlement.place().done;
+        cx.lacks_past = lacks_past(cx, &self.shelf.trailing);
+        if cx.lacks_past {
+            self.log.records.extend(self.refill.tick(cx, &self.chain, settled));
+        } else {
+            cx.kept.clone_from(cx.replica.held());
+        }
+        self.shelf.watch_room(cx, settled);
+        if !self.audit.is_comparing() && self.shelf.wants_checkpoint(cx, settled) {
             cx.work(LiveTask::Checkpoint(
                 Box::new(cx.replica.ledger().clone()),
                 cx.replica.pending().to_vec(),

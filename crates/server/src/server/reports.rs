@@ -33,6 +33,8 @@ impl Server {
             question_us: self.copies.question_us(),
             answer: None,
             stuck: self.settlement.is_stuck(),
+            lacks_past: cx.lacks_past,
+            trailing_rulings: self.settlement.place().done.rulings,
             auditing: self.audit.state(),
             whole,
             awaits_bulk: cx.awaits_bulk(false),
@@ -55,7 +57,7 @@ impl Server {
                 report.answer =
                     saved_by(cx, came_us).map(|saved| (question_us, cx.replica.ledger().compact(&saved)));
             }
-            let wants_stock = peer.stuck && cx.reaches(to);
+            let wants_stock = (peer.stuck || peer.lacks_past) && cx.reaches(to);
             cx.send(to, Message::Report(report));
             if wants_stock {
                 send_stock(cx, to, self.settlement.on_offer());

@@ -31,7 +31,7 @@ impl Server {
         if self.join.is_some() {
             return Err("copy the layout".into());
         }
-        if self.settlement.lacks_past(cx) {
+        if self.settlement.lacks_past(cx, &self.shelf) {
             return Err("copy the stored past".into());
         }
         match &self.files {

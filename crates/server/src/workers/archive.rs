@@ -11,7 +11,6 @@ use super::{Blobs, Failure, Finished, Task};
 use crate::CopyId;
 use crate::copies::vet;
 use crate::item::{BySource, Item};
-use crate::message::Purpose;
 use crate::record::{self, Checkpoint, LIVE_BLOB, Record};
 use crate::spool::Spool;
 use crate::supply::Reader;
@@ -19,9 +18,18 @@ use crate::supply::Reader;
 #[derive(Debug)]
 pub(crate) enum ArchiveTask {
     Read(Read),
+    /// The same, from the one refill at `from`.
+    ReadRefill(Read),
+    MeasureRoom,
     Save(Arc<Checkpoint>),
-    ReadVolume { peer: usize, id: u64, name: String },
-    Trim { first_kept: u64 },
+    ReadVolume {
+        peer: usize,
+        id: u64,
+        name: String,
+    },
+    Trim {
+        first_kept: u64,
+    },
     Vet(CopyId, Vec<Bytes>),
 }
 
@@ -57,7 +65,7 @@ pub(crate) struct Archive {
 impl Archive {
     pub fn run(&self, task: ArchiveTask, results: &mut Vec<Finished>) -> Result<(), Failure> {
         let finished = match task {
-            ArchiveTask::Read(read) if read.reader.purpose == Purpose::Trailing => {
+            ArchiveTask::Read(read) if read.reader.purpose.is_spooled() => {
                 let (reader, mut spool) = (read.reader, Spool::default());
                 self.read(read, |item| {
                     spool.push(item);
@@ -74,6 +82,13 @@ impl Archive {
                 })?;
                 Finished::Read(reader, items)
             }
+            ArchiveTask::ReadRefill(Read { reader, from, after, upto, .. }) => {
+                let Record::Refill(spool) = record::decode(&self.folder.read(from)?)? else {
+                    return Err("the log lacks a refill that was written to it".into());
+                };
+                Finished::Spooled(reader, spool.part(&after, &upto)?)
+            }
+            ArchiveTask::MeasureRoom => Finished::Room { free_bytes: self.folder.free_bytes()? },
             ArchiveTask::Save(checkpoint) => {
                 self.folder.write_blob(LIVE_BLOB, &record::encode(&checkpoint))?;
                 results.push(Finished::Blobs(Blobs::of(&self.folder)));

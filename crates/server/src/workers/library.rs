@@ -14,9 +14,13 @@ const PREFIX: &str = "past-";
 pub(crate) struct Past {
     /// It could take settlement up again for any edit after this time.
     pub from_us: u64,
-    /// The volumes that it lacks, newest first, and how many of them the cut in hand waits for.
+    /// The volumes that it lacks, and how many of them, at the front, a cut or a take-over waits for.
     pub lacking: Vec<String>,
-    pub awaited: usize,
+    pub urgent: usize,
+    /// Whether the cut in hand waits for one.
+    pub is_awaited: bool,
+    /// Whether it keeps volumes only because the trailing copy's checkpoint has them.
+    pub has_stale_volumes: bool,
 }
 
 /// The space that a folder's blobs take.
@@ -45,13 +49,42 @@ pub(super) fn read_volume(folder: &Handle, name: &str) -> Result<Option<Vec<u8>>
 pub(super) struct Shelved {
     folder: Handle,
     names: BTreeSet<String>,
+    /// Those of the trailing copy's checkpoint, oldest first, and of a copy that is being taken over.
+    saved: Vec<String>,
+    incoming: Vec<String>,
+    /// Whether it may have volumes that nothing needs.
+    is_untidy: bool,
+}
+
+fn names_in(trailing: &Trailing) -> impl DoubleEndedIterator<Item = &String> {
+    trailing.volumes().map(|volume| &volume.name)
 }
 
 impl Shelved {
-    pub fn new(folder: Handle) -> Self {
+    pub fn new(folder: Handle, saved: &Trailing) -> Self {
         let names =
             folder.blobs().into_iter().filter_map(|(name, _)| Some(name.strip_prefix(PREFIX)?.into()));
-        Self { names: names.collect(), folder }
+        let saved = names_in(saved).cloned().collect();
+        Self { names: names.collect(), folder, saved, incoming: Vec::new(), is_untidy: true }
+    }
+
+    /// Notes that a checkpoint of this trailing copy is on disk.
+    pub fn saved(&mut self, trailing: &Trailing) {
+        (self.saved, self.is_untidy) = (names_in(trailing).cloned().collect(), true);
+    }
+
+    /// Takes the volumes of a copy that is to be taken over, in place of any other's.
+    pub fn expect(&mut self, names: Vec<String>) {
+        (self.incoming, self.is_untidy) = (names, true);
+    }
+
+    pub fn has_all_expected(&self) -> bool {
+        self.incoming.iter().all(|name| self.names.contains(name))
+    }
+
+    /// The volumes of a trailing copy that it has.
+    pub fn held_of(&self, trailing: &Trailing) -> Vec<String> {
+        names_in(trailing).filter(|&name| self.names.contains(name)).cloned().collect()
     }
 
     fn lacks(&self, volume: &Volume) -> bool {
@@ -65,27 +98,35 @@ impl Shelved {
 
     pub fn past(&self, trailing: &Trailing, is_cut_waiting: bool) -> Past {
         let oldest = trailing.volumes().rev().take_while(|volume| !self.lacks(volume)).last();
-        let lacking = trailing.volumes().rev().filter(|volume| self.lacks(volume));
+        let is_lacking = |name: &&String| !self.names.contains(*name);
+        let incoming = self.incoming.iter().rev().filter(is_lacking);
+        let awaited = if is_cut_waiting { self.lacked_by_cut(trailing) } else { 0 };
         Past {
             from_us: oldest.map_or(trailing.recent_from_us(), |volume| volume.from_us),
-            lacking: lacking.map(|volume| volume.name.clone()).collect(),
-            awaited: if is_cut_waiting { self.lacked_by_cut(trailing) } else { 0 },
+            urgent: incoming.clone().count() + awaited,
+            lacking: incoming.chain(names_in(trailing).rev().filter(is_lacking)).cloned().collect(),
+            is_awaited: awaited > 0,
+            has_stale_volumes: self.saved.first().is_some_and(|it| Some(it) != names_in(trailing).next()),
         }
     }
 
     /// Stores what a peer has sent, if it is a volume that is lacking.
     pub fn offer(&mut self, trailing: &Trailing, contents: Bytes) -> io::Result<bool> {
         let name = Volume::name_of(&contents);
-        let is_wanted = trailing.volumes().any(|volume| volume.name == name && self.lacks(volume));
+        let is_wanted =
+            !self.names.contains(&name) && names_in(trailing).chain(&self.incoming).any(|it| *it == name);
         if is_wanted {
             self.write(&name, contents.into())?;
         }
         Ok(is_wanted)
     }
 
-    /// Removes the volumes that a trailing copy no longer has. Its checkpoint must be on disk.
+    /// Removes the volumes that neither the trailing copy, nor its checkpoint, nor a copy that is being taken over has.
     pub fn weed(&mut self, trailing: &Trailing) -> Result<(), Error> {
-        let kept: BTreeSet<&String> = trailing.volumes().map(|volume| &volume.name).collect();
+        if !std::mem::take(&mut self.is_untidy) {
+            return Ok(());
+        }
+        let kept: BTreeSet<&String> = names_in(trailing).chain(&self.saved).chain(&self.incoming).collect();
         let mut dropped = self.names.extract_if(.., |name| !kept.contains(name));
         dropped.try_for_each(|name| self.folder.remove_blob(&format!("{PREFIX}{name}")))
     }
@@ -97,6 +138,7 @@ impl Library for Shelved {
     }
 
     fn write(&mut self, name: &str, contents: Vec<u8>) -> io::Result<()> {
+        self.is_untidy = true;
         if self.names.insert(name.into()) {
             self.folder.write_blob(&format!("{PREFIX}{name}"), &contents).map_err(io::Error::other)?;
         }

@@ -7,6 +7,7 @@ use loft_store::{Position, Store};
 use loft_wire::Vector;
 
 use super::{Failure, Task};
+use crate::holes::Stretch;
 use crate::record::{self, Record};
 
 /// A change in how far the data folder can be trusted.
@@ -37,6 +38,7 @@ impl LogTask {
             Record::Item(item) => item.size_bytes(),
             Record::Merge(checkpoint) => checkpoint.layout.len(),
             Record::Membership(membership) => membership.size_bytes(),
+            Record::Refill(spool) => spool.size_bytes,
             Record::Consensus(bytes) => bytes.len(),
             Record::ConsensusState(records) => records.iter().map(|bytes| bytes.len()).sum(),
         };
@@ -54,6 +56,7 @@ impl From<LogTask> for Task {
 #[derive(Debug)]
 pub(crate) struct Synced {
     task: LogTask,
+    refills: Vec<(Stretch, Position)>,
     end: Position,
     written_bytes: u64,
 }
@@ -61,6 +64,11 @@ pub(crate) struct Synced {
 impl Synced {
     pub fn held(&self) -> &Vector {
         &self.task.held
+    }
+
+    /// The items that have been put back, and where.
+    pub fn refills(&self) -> &[(Stretch, Position)] {
+        &self.refills
     }
 
     pub fn consensus_ticket(&self) -> Option<u64> {
@@ -84,17 +92,21 @@ pub(crate) struct Log {
     finished_bytes: u64,
     /// The sum of the tasks appended since the last sync, without their records.
     unsynced: Option<LogTask>,
+    refills: Vec<(Stretch, Position)>,
 }
 
 impl Log {
     pub fn new(store: Store, segment_bytes: u64) -> Self {
         let finished_bytes = store.handle().usage().log_bytes - store.end().offset;
-        Self { store, segment_bytes, finished_bytes, unsynced: None }
+        Self { store, segment_bytes, finished_bytes, unsynced: None, refills: Vec::new() }
     }
 
     pub fn append(&mut self, task: LogTask) -> Result<(), Failure> {
         for record in &task.records {
-            self.store.append(&record::encode(record))?;
+            let position = self.store.append(&record::encode(record))?;
+            if let Record::Refill(spool) = record {
+                self.refills.extend(spool.stretches().map(|stretch| (stretch, position)));
+            }
         }
         match task.condition {
             Some(Condition::CaughtUp) => self.store.caught_up()?,
@@ -115,7 +127,7 @@ impl Log {
             self.finished_bytes += self.store.end().offset;
             self.store.roll()?;
         }
-        let end = self.store.end();
-        Ok(Some(Synced { task, end, written_bytes: self.finished_bytes + end.offset }))
+        let (end, refills) = (self.store.end(), std::mem::take(&mut self.refills));
+        Ok(Some(Synced { task, refills, end, written_bytes: self.finished_bytes + end.offset }))
     }
 }

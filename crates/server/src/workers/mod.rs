@@ -23,12 +23,12 @@ pub(crate) use self::judge::{Case, Cloned, Judge, JudgeTask, Judgement};
 pub(crate) use self::library::{Blobs, Past};
 pub(crate) use self::live::{Live, LiveTask};
 pub(crate) use self::log::{Condition, Log, LogTask, Synced};
-pub(crate) use self::trailing::{Need, Progress, Settler, TrailingTask};
+pub(crate) use self::trailing::{Loan, Need, Progress, Settler, TrailingTask};
 use crate::CopyId;
 use crate::arbiter::Tag;
 use crate::copies::Vetted;
 use crate::item::Item;
-use crate::record::{Checkpoint, Patch, Place, TrailingCheckpoint};
+use crate::record::{Checkpoint, Patch, Place};
 use crate::spool::Spool;
 use crate::supply::Reader;
 
@@ -124,6 +124,7 @@ pub(crate) enum Finished {
     LiveSaved { vector: Vector },
     TrailingSaved { done: Vector },
     Blobs(Blobs),
+    Room { free_bytes: u64 },
     VolumeRead { peer: usize, id: u64, contents: Option<Bytes> },
     VolumeCopied,
     Snapshot { vector: Vector, frames: Vec<Bytes> },
@@ -136,7 +137,7 @@ pub(crate) enum Finished {
     Understudy { place: Place, understudy: Box<Understudy>, forked: Vec<(Writer, u64)> },
     Compared { differed: bool },
     Progress(Progress),
-    Exported(Arc<TrailingCheckpoint>),
+    Exported(Arc<Loan>),
 }
 
 /// Why a worker cannot go on. The server stops.

@@ -4,7 +4,8 @@
 //! so its batches are merged by time across their streams, a window at a time, and settled in steps. A
 //! batch's time is at least that of all it depends on, so each step takes in a causally closed set.
 //!
-//! A cut with overdue edits ends only once this server has the volumes of past edits that it goes back through.
+//! A peer's copy takes this one's place only once its volumes of past edits are here too. Until then this one could make
+//! them again, should the peer be lost.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -13,6 +14,7 @@ use bytes::Bytes;
 use loft_layout::{Edit, Layout, Settlement, Trailing};
 use loft_store::Handle;
 use loft_wire::{StreamId, Vector};
+use serde::{Deserialize, Serialize};
 
 use super::library::Shelved;
 use super::{Blobs, Failure, Finished, Past, Task, decode_ruling};
@@ -30,7 +32,8 @@ type KeyWatcher = Box<dyn FnMut(&str, &Layout, u64) + Send>;
 pub(crate) enum TrailingTask {
     /// Rulings or batches that were asked for. Any others are ignored.
     Take(Spool),
-    Install(Arc<TrailingCheckpoint>),
+    /// A copy to take over, and the peer that it is from.
+    Install(Option<usize>, Arc<Loan>),
     /// A volume from a peer.
     Shelve(Bytes),
     Save,
@@ -38,6 +41,20 @@ pub(crate) enum TrailingTask {
     Export,
     /// Makes an understudy, once all of this is settled and no cut is in hand. It gives no `Progress`.
     Understudy(Span),
+}
+
+/// A trailing copy for a peer, with the names of the volumes that go with it.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Loan {
+    pub checkpoint: TrailingCheckpoint,
+    pub volumes: Vec<String>,
+}
+
+impl Loan {
+    /// The last ruling that it has worked through.
+    pub fn rulings(&self) -> u64 {
+        self.checkpoint.place.done.rulings
+    }
 }
 
 impl From<TrailingTask> for Task {
@@ -52,6 +69,10 @@ pub(crate) struct Progress {
     /// What the cut in hand is waiting for. Without one, the next ruling is awaited.
     pub need: Option<Need>,
     pub past: Past,
+    /// The last ruling in a copy that waits for its volumes, or 0.
+    pub incoming_rulings: u64,
+    /// The peer whose copy has just been taken over.
+    pub lender: Option<usize>,
 }
 
 /// There is room for the items in `upto` and not in `after`, and no going on without `starved`'s next.
@@ -60,13 +81,6 @@ pub(crate) struct Need {
     pub starved: Source,
     pub after: Vector,
     pub upto: Vector,
-}
-
-impl Need {
-    /// The part of `upto` that a log with this floor can go on with.
-    pub fn within(&self, floor: &Vector) -> Vector {
-        self.upto.only(|source, _| self.after.at(source) >= floor.at(source))
-    }
 }
 
 /// A cut in hand.
@@ -92,6 +106,7 @@ pub(crate) struct Settler {
     cutting: Option<Cutting>,
     /// The rulings after the one in hand.
     rulings: VecDeque<Arc<Item>>,
+    incoming: Option<(Option<usize>, Arc<Loan>)>,
     is_export_wanted: bool,
     /// What an audit is waiting for.
     audited: Option<Span>,
@@ -103,13 +118,14 @@ pub(crate) struct Settler {
 impl Settler {
     pub fn new(folder: Handle, window_bytes: usize, trailing: Trailing, place: Place) -> Self {
         Self {
-            library: Shelved::new(folder.clone()),
+            library: Shelved::new(folder.clone(), &trailing),
             folder,
             window_bytes,
             trailing,
             place,
             cutting: None,
             rulings: VecDeque::new(),
+            incoming: None,
             is_export_wanted: false,
             audited: None,
             watchers: Vec::new(),
@@ -124,7 +140,8 @@ impl Settler {
     pub fn progress(&self) -> Progress {
         let is_waiting = self.cutting.as_ref().is_some_and(|cutting| cutting.queues.is_empty());
         let past = self.library.past(&self.trailing, is_waiting);
-        Progress { place: self.place.clone(), need: self.need(), past }
+        let incoming_rulings = self.incoming.as_ref().map_or(0, |(_, loan)| loan.rulings());
+        Progress { place: self.place.clone(), need: self.need(), past, incoming_rulings, lender: None }
     }
 
     pub fn when_settled(&mut self, time_us: u64, watcher: Watcher) {
@@ -141,7 +158,7 @@ impl Settler {
     }
 
     pub fn run(&mut self, task: TrailingTask, results: &mut Vec<Finished>) -> Result<(), Failure> {
-        let to_save = match task {
+        match task {
             TrailingTask::Export => {
                 self.is_export_wanted = true;
                 self.export(results);
@@ -155,39 +172,56 @@ impl Settler {
             TrailingTask::Take(spool) => {
                 self.take(spool)?;
                 self.advance(results)?;
-                None
             }
             TrailingTask::Shelve(contents) => {
                 results
                     .extend(self.library.offer(&self.trailing, contents)?.then_some(Finished::VolumeCopied));
                 self.advance(results)?;
-                None
             }
-            TrailingTask::Install(checkpoint) => {
-                // The old copy goes first, so that memory never holds both.
-                self.trailing = Trailing::new();
-                self.trailing = Trailing::load(&checkpoint.trailing)?;
-                (self.place, self.cutting) = (checkpoint.place.clone(), None);
-                self.rulings.clear();
-                self.export(results);
-                Some(checkpoint)
+            TrailingTask::Install(lender, loan) => {
+                self.library.expect(loan.volumes.clone());
+                self.incoming = Some((lender, loan));
             }
-            TrailingTask::Save => self.checkpoint(),
-        };
-        if let Some(checkpoint) = to_save {
-            self.folder.write_blob(TRAILING_BLOB, &record::encode(&checkpoint))?;
-            self.library.weed(&self.trailing)?;
-            results.push(Finished::TrailingSaved { done: checkpoint.place.done.clone() });
+            TrailingTask::Save => self.checkpoint().map_or(Ok(()), |it| self.save(&it, results))?,
         }
+        let lender = self.take_over(results)?;
+        self.library.weed(&self.trailing)?;
         self.make_understudy(results);
-        results.extend([Finished::Blobs(Blobs::of(&self.folder)), Finished::Progress(self.progress())]);
+        let progress = Progress { lender, ..self.progress() };
+        results.extend([Finished::Blobs(Blobs::of(&self.folder)), Finished::Progress(progress)]);
         Ok(())
     }
 
-    fn checkpoint(&self) -> Option<Arc<TrailingCheckpoint>> {
+    /// Goes over to the incoming copy once its volumes are here, unless this one has caught up. Returns whose it was.
+    fn take_over(&mut self, results: &mut Vec<Finished>) -> Result<Option<usize>, Failure> {
+        let is_passed = |loan: &Loan| loan.rulings() <= self.place.done.rulings;
+        let is_decided = |(_, loan): &mut (_, Arc<Loan>)| is_passed(loan) || self.library.has_all_expected();
+        let Some((lender, loan)) = self.incoming.take_if(is_decided) else { return Ok(None) };
+        self.library.expect(Vec::new());
+        if is_passed(&loan) {
+            return Ok(None);
+        }
+        // The old copy goes first, so that memory never holds both.
+        self.trailing = Trailing::new();
+        self.trailing = Trailing::load(&loan.checkpoint.trailing)?;
+        (self.place, self.cutting) = (loan.checkpoint.place.clone(), None);
+        self.rulings.clear();
+        self.export(results);
+        self.save(&loan.checkpoint, results)?;
+        Ok(lender)
+    }
+
+    fn save(&mut self, checkpoint: &TrailingCheckpoint, results: &mut Vec<Finished>) -> Result<(), Failure> {
+        self.folder.write_blob(TRAILING_BLOB, &record::encode(checkpoint))?;
+        self.library.saved(&self.trailing);
+        results.push(Finished::TrailingSaved { done: checkpoint.place.done.clone() });
+        Ok(())
+    }
+
+    fn checkpoint(&self) -> Option<TrailingCheckpoint> {
         let checkpoint =
             || TrailingCheckpoint { place: self.place.clone(), trailing: self.trailing.checkpoint().into() };
-        self.cutting.is_none().then(|| Arc::new(checkpoint()))
+        self.cutting.is_none().then(checkpoint)
     }
 
     fn export(&mut self, results: &mut Vec<Finished>) {
@@ -195,7 +229,8 @@ impl Settler {
             && let Some(checkpoint) = self.checkpoint()
         {
             self.is_export_wanted = false;
-            results.push(Finished::Exported(checkpoint));
+            let volumes = self.library.held_of(&self.trailing);
+            results.push(Finished::Exported(Arc::new(Loan { checkpoint, volumes })));
         }
     }
 

@@ -10,11 +10,17 @@ use crate::copy::{create, define, remove, set};
 /// Three sites of one server, with a copy at the first and the last, and B tied to A.
 pub fn linked(tune: fn(&mut Config)) -> (Cluster, usize, usize) {
     let mut cluster = Cluster::tuned(3, 1, tune);
-    let (west, east) = (cluster.open(0), cluster.open(2));
+    let (west, east) = link(&mut cluster, 0, 2);
+    (cluster, west, east)
+}
+
+/// Opens a copy at each of two servers, and ties B to A.
+pub fn link(cluster: &mut Cluster, west: usize, east: usize) -> (usize, usize) {
+    let (west, east) = (cluster.open(west), cluster.open(east));
     let shapes = vec![create("A", 0), create("B", 0), create("C", 0), define("ab", "B.x = A.x")];
     cluster.save(west, Request::Batch(shapes));
     cluster.assert_agreed(&[west, east]);
-    (cluster, west, east)
+    (west, east)
 }
 
 /// Cuts the east off. It moves A; later the west, which has not seen that, frees B. Both stay busy.
@@ -86,17 +92,6 @@ fn a_keep_is_corrected_after_a_partition_however_the_edits_get_across() {
             it.servers().map(|server| it.status(server)).all(|it| it.trailing_rulings == it.visible.rulings)
         });
     }
-}
-
-#[test]
-fn the_edits_of_a_site_that_was_given_up_on_are_overdue_and_still_take_their_turn() {
-    let (mut cluster, west, east) = linked(|config| config.give_up_us = SECOND);
-    race_a_removal(&mut cluster, west, east);
-    cluster.assert_agreed(&[west, east]);
-    cluster.until("all is settled", |it| it.status(0).settled);
-    assert!(cluster.noticed(0, |it| matches!(it, Notice::GaveUp(2))));
-    assert!(cluster.status(0).overdue > 0);
-    assert_eq!(["A.x", "B.x"].map(|name| cluster.copies[west].get(name)), [Some(7), Some(7)]);
 }
 
 #[test]

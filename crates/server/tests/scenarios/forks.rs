@@ -298,13 +298,13 @@ fn a_checkup_finds_a_damaged_live_layout_while_edits_flow_and_mends_it_only_if_i
 }
 
 #[test]
-fn a_side_that_is_overdue_keeps_its_edits_to_its_own_new_shape() {
-    let (mut cluster, honest, twins) = start(|config| config.give_up_us = SECOND);
+fn a_side_that_was_cut_off_keeps_its_edits_to_its_own_new_shape() {
+    let (mut cluster, honest, twins) = start(|_| {});
     cluster.isolate(&[0]);
     cluster.save(twins[0], create("West", 1));
     cluster.save(twins[0], set("West.y", 2));
     (0..3).for_each(|step| cluster.save(twins[1], set("B.x", step)));
-    cluster.until("the others have settled theirs", |it| it.status(1).settled);
+    cluster.run(5 * SECOND);
     cluster.cut.clear();
     cluster.assert_agreed(&honest);
     assert_eq!(["West.y", "B.x"].map(|it| cluster.copies[honest[1]].get(it)), [Some(2), Some(2)]);

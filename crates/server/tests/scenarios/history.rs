@@ -1,14 +1,13 @@
-//! What keeps history bounded: trimming, merging, rebasing, sealing and retirement.
+//! What keeps history bounded: trimming, merging, sealing and retirement.
 
 use loft_server::{Config, Notice};
 
-use crate::arbiter::{linked, race_a_removal};
 use crate::cluster::{Cluster, SECOND};
 use crate::copy::{create, set};
 
 const BUDGET_BYTES: u64 = 12_000;
 
-fn small_disk(config: &mut Config) {
+pub fn small_disk(config: &mut Config) {
     (config.segment_bytes, config.checkpoint_bytes, config.index_step_bytes) = (1_000, 2_000, 200);
     (config.disk_budget_bytes, config.recent_bytes) = (BUDGET_BYTES, 1_000);
 }
@@ -17,7 +16,7 @@ fn drag(cluster: &mut Cluster, copy: usize, steps: i64) {
     for step in 1..=steps {
         cluster.edit(copy, set("A.x", step));
         cluster.run(SECOND / 10);
-        assert!(cluster.status(0).disk_bytes <= BUDGET_BYTES);
+        assert!(!cluster.status(0).over_budget || cluster.status(0).held != cluster.status(0).visible);
     }
 }
 
@@ -52,36 +51,7 @@ fn a_server_restarts_from_its_checkpoints_and_trimmed_log() {
 }
 
 #[test]
-fn the_disk_budget_wins_over_settlement() {
-    let (mut cluster, west, east) = linked(|config| {
-        small_disk(config);
-        config.disk_budget_bytes = 4_000;
-    });
-    race_a_removal(&mut cluster, west, east);
-    cluster.assert_agreed(&[west, east]);
-    assert!(cluster.noticed(0, |it| matches!(it, Notice::Trimmed { forced: true })));
-    assert!(cluster.status(0).rebases > 0 && cluster.status(0).overdue > 0);
-    assert_eq!(cluster.copies[west].get("A.x"), Some(7));
-}
-
-#[test]
-fn a_rebase_does_not_wait_long_when_every_server_is_present_and_stuck() {
-    let mut cluster = Cluster::tuned(3, 1, |config| {
-        small_disk(config);
-        config.disk_budget_bytes = 4_000;
-    });
-    let (west, east) = (cluster.open(0), cluster.open(1));
-    cluster.save(west, create("A", 0));
-    cluster.assert_agreed(&[west, east]);
-    cluster.isolate(&[0]);
-    drag(&mut cluster, west, 150);
-    cluster.cut.clear();
-    cluster.run(6 * SECOND);
-    assert!(cluster.status(0).rebases > 0 && cluster.status(0).settled);
-}
-
-#[test]
-fn a_batch_that_its_site_cannot_save_does_not_pin_the_log_and_is_not_lost() {
+fn a_batch_that_its_site_cannot_save_is_not_lost() {
     let mut cluster = Cluster::tuned(3, 3, small_disk);
     let (stranded, busy) = (cluster.open(0), cluster.open(3));
     cluster.crash(1);

@@ -15,3 +15,4 @@ mod restart;
 mod restored;
 mod saving;
 mod verdicts;
+mod waiting;

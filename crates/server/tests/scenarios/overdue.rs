@@ -3,11 +3,11 @@
 use loft_server::{Config, Notice};
 use loft_wire::ToServer;
 
-use crate::arbiter::linked;
+use crate::arbiter::{link, linked};
 use crate::cluster::{Cluster, SECOND};
 use crate::copy::{remove, set};
 
-fn small_volumes(config: &mut Config) {
+pub fn small_volumes(config: &mut Config) {
     (config.segment_bytes, config.checkpoint_bytes, config.index_step_bytes) = (1_000, 2_000, 200);
 }
 
@@ -57,13 +57,14 @@ fn the_result_is_the_same_whenever_the_arbiter_dies() {
 
 #[test]
 fn a_server_that_took_over_a_trailing_copy_gets_its_past_too() {
-    let (mut cluster, west, east) = linked(|config| {
+    let mut cluster = Cluster::tuned(1, 3, |config| {
         small_volumes(config);
-        (config.give_up_us, config.keep_for_absent_us) = (SECOND, SECOND);
+        config.keep_for_absent_us = SECOND;
     });
+    let (west, east) = link(&mut cluster, 0, 2);
     cluster.crash(1);
     leave_with_a_write(&mut cluster, west, east);
     cluster.start(1);
-    cluster.until("it has copied some", |it| it.noticed(1, |notice| matches!(notice, Notice::CopiedVolume)));
-    cluster.until("it reaches back to the beginning", |it| it.status(1).reach_us.is_none());
+    cluster.until("it has a copy", |it| it.noticed(1, |notice| matches!(notice, Notice::FetchedTrailing(_))));
+    assert_eq!(cluster.status(1).reach_us, None, "it reaches back to the beginning");
 }

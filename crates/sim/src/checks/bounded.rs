@@ -35,7 +35,7 @@ pub fn excess(
     Some(format!("{size} {name}, over the limit of {}", limit(name)))
 }
 
-/// Says by how much a data folder is over its budget, which holds even while its site is cut off.
+/// Says by how much a data folder is over its budget.
 pub fn over_budget(config: &Config, disk: &SimDisk) -> Option<String> {
     // The budget cannot be met by dropping the checkpoints themselves.
     let limit_bytes = config.disk_budget_bytes.max(disk.size_bytes("blob.")) + slack_bytes(config, disk);

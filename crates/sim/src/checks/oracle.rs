@@ -1,8 +1,8 @@
 //! The promise of settlement: the layout at rest is that of the saved edits, applied one at a time in priority order.
 //!
 //! The replay works out every keep itself with the reference solver, and takes only the verdicts from the cluster.
-//! It starts from nothing, or from what a copy held at the last rebase. Edits that were older than the servers could go
-//! back are replayed under the last resort, which must have its cause.
+//! Edits that were older than the servers could go back are
+//! replayed under the last resort, which must have its cause.
 
 use std::fmt::Write;
 
@@ -12,7 +12,7 @@ use loft_layout::model::{self, Picture};
 use super::convergence::difference;
 use super::{Check, Checked, ensure, forks};
 use crate::Tally;
-use crate::history::{Contents, Edits, History, Ruled};
+use crate::history::{Edits, History, Ruled};
 
 /// More than servers keep with an edit of what it displaced.
 const MOST_NOTED_BYTES: u64 = 1_000;
@@ -20,52 +20,36 @@ const MOST_NOTED_BYTES: u64 = 1_000;
 pub fn settled(history: &History, kept: &Edits, at_rest: &Layout, tally: &mut Tally) -> Checked {
     let rulings: Vec<_> = history.rulings.iter().map(|ruled| ruled.ruling.clone()).collect();
     let counted: u64 = history.rulings.iter().map(|ruled| ruled.decision.overdue).sum();
-    let (found, rebased) = (model::observe(at_rest), history.has_rebased());
-    if forks::rebased_in_a_fork(history).next().is_some() {
-        tally.path("rebased after a fork");
-        forks::others_were_spared(history, &found, &rulings)?;
-    } else {
-        let rebase = history.rulings.iter().rfind(|ruled| ruled.decision.rebase);
-        let start = rebase.map(|it| Contents { edits: it.cut.clone(), rulings: it.decision.number });
-        let start = start.unwrap_or_default();
-        let edits: Vec<_> =
-            kept.difference(&start.edits).map(|edit| history.edits[edit].edit.clone()).collect();
-        let start = history.rebuild(&start);
-        if forks::orders(edits.clone()).nth(1).is_some() {
-            tally.check("equals the replay, where twins' edits had one time");
-        }
-        let mut replays = forks::orders(edits).map(|edits| model::replay_from(&start, &edits, &rulings));
-        let first = replays.next().expect("there is an order");
-        let replayed = if first == found { first } else { replays.find(|it| *it == found).unwrap_or(first) };
-        tally.check(match rulings.iter().any(|ruling| !ruling.belated.is_empty()) {
-            true => "equals the replay, with edits under the last resort",
-            false if rebased => "equals the replay since a rebase",
-            false if counted > 0 => "equals the replay, with overdue edits",
-            false => "equals the replay, with nothing overdue",
-        });
-        equal("the layout at rest", &found, "the replay in priority order", &replayed)?;
+    let found = model::observe(at_rest);
+    let edits: Vec<_> = kept.ones().map(|edit| history.edits[edit].edit.clone()).collect();
+    if forks::orders(edits.clone()).nth(1).is_some() {
+        tally.check("equals the replay, where twins' edits had one time");
     }
+    let mut replays = forks::orders(edits).map(|edits| model::replay(&edits, &rulings));
+    let first = replays.next().expect("there is an order");
+    let replayed = if first == found { first } else { replays.find(|it| *it == found).unwrap_or(first) };
+    tally.check(match rulings.iter().any(|ruling| !ruling.belated.is_empty()) {
+        true => "equals the replay, with edits under the last resort",
+        false if counted > 0 => "equals the replay, with overdue edits",
+        false => "equals the replay, with nothing overdue",
+    });
+    equal("the layout at rest", &found, "the replay in priority order", &replayed)?;
     let missed =
         missed_their_cut(history).intersection(kept).filter(|&edit| !history.is_forged(edit)).count() as u64;
-    ensure!(
-        rebased || missed <= counted,
-        Check::Settlement,
-        "{missed} edits missed their cut; {counted} were counted"
-    );
+    ensure!(missed <= counted, Check::Settlement, "{missed} edits missed their cut; {counted} were counted");
     Ok(())
 }
 
-/// The last resort is only for edits from before a rebase, or from before a past that had filled its budget.
+/// The last resort is only for edits from before a past that had filled its budget.
 pub fn last_resort_had_cause(history: &History) -> Checked {
-    let (mut rebased_us, mut least_bytes) = (0, u64::MAX);
+    let mut least_bytes = u64::MAX;
     for Ruled { decision, ruling, .. } in &history.rulings {
         if let Some(cut) = decision.cut {
-            rebased_us = if decision.rebase { cut.bound_us } else { rebased_us };
             least_bytes = least_bytes.min(cut.retention.map_or(0, |retention| retention.total_bytes));
         }
         for belated in &ruling.belated {
             let all = history.edits.iter().map(|made| made.bytes.len() as u64 + MOST_NOTED_BYTES);
-            let has_cause = belated.at_us <= rebased_us || all.sum::<u64>() > least_bytes;
+            let has_cause = all.sum::<u64>() > least_bytes;
             ensure!(
                 has_cause && belated.last_us <= belated.at_us,
                 Check::Settlement,

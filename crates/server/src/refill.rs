@@ -1,0 +1,70 @@
+//! Putting back into the log what a patch has skipped, so that settlement never depends on fewer disks than saving did.
+//!
+//! A server answers for the rulings and for its own site's batches. It *has its past* when each of those that it has
+//! accepted is in its log, or behind its trailing copy's checkpoint. Until then it has not made up for a lost disk, and
+//! cannot stand in for another server. Other sites' batches are read from them when their cut comes.
+
+use loft_wire::Vector;
+
+use crate::arbiter::Chain;
+use crate::context::Context;
+use crate::holes::Stretch;
+use crate::item::{BySource, Source};
+use crate::message::Purpose;
+use crate::record::Record;
+use crate::request::Request;
+use crate::spool::Spool;
+use crate::supply::ask_for_past;
+
+/// Whether this server would lack its past, with a trailing copy that has come to `done`.
+pub(crate) fn lacks_past(cx: &Context, done: &Vector) -> bool {
+    lacked(cx, done).next().is_some()
+}
+
+/// For each source that this server answers for, the first items after `done` that it lacks.
+fn lacked<'a>(cx: &'a Context, done: &'a Vector) -> impl Iterator<Item = Stretch> + 'a {
+    let is_own = |source| !matches!(source, Source::Stream(stream) if cx.config.is_far(stream.server.into()));
+    let own = cx.replica.floor().entries().filter(move |&(source, _)| is_own(source));
+    own.filter_map(|(source, _)| cx.replica.missing().first_past(source, done.at(source)))
+}
+
+#[derive(Default)]
+pub(crate) struct Refill {
+    request: Request,
+    /// What has come, and is not yet given to the log.
+    came: Option<Spool>,
+    is_writing: bool,
+}
+
+impl Refill {
+    pub fn answered(&mut self, peer: usize, id: u64, spool: Spool) {
+        if self.request.answered(peer, Some(id)) && spool.count() > 0 {
+            self.came = Some(spool);
+        }
+    }
+
+    pub fn written(&mut self) {
+        self.is_writing = false;
+    }
+
+    /// Returns a record for the log, if one is due. The trailing copy has come to `done`.
+    pub fn tick(&mut self, cx: &mut Context, chain: &Chain, done: &Vector) -> Option<Record> {
+        if self.is_writing || self.request.is_open(cx) {
+            return None;
+        }
+        let (mut after, mut upto) = (Vector::default(), Vector::default());
+        for stretch in lacked(cx, done) {
+            after.raise(stretch.source, stretch.after);
+            upto.raise(stretch.source, stretch.last);
+        }
+        // A ruling stays in the consensus log until enough servers have it in their own.
+        let agreed =
+            || Some(chain.rulings(after.rulings, upto.rulings).collect()).filter(|it: &Spool| it.count() > 0);
+        let spool = self.came.take().or_else(agreed);
+        self.is_writing = spool.is_some();
+        if spool.is_none() {
+            ask_for_past(cx, &mut self.request, Purpose::Refill, after, &upto);
+        }
+        spool.map(Record::Refill)
+    }
+}
