@@ -7,7 +7,7 @@ import { box, scenario } from "./harness/scenario";
 const layout = [box("A", 450, 150), box("B", 700, 300)];
 
 scenario(
-  "stranded tabs say so, and their unsaved edits are made again",
+  "stranded tabs say so, and their unsaved edits are saved or listed",
   { layout },
   async ({ ann, bob, cluster }) => {
     const goBack = await cluster.keepState();
@@ -15,10 +15,11 @@ scenario(
     await native.ask({ op: "create", ...box("Lost", 450, 400) }, "saved");
     await ann.sync();
     await bob.sync();
-    await ann.select("Lost");
     for (const tab of [ann, bob]) await tab.setOnline(false);
-    await ann.enter("attr-label", "On a lost shape");
     await ann.move("B", [50, 0]);
+    await ann.select("Lost");
+    await ann.enter("attr-label", "On a lost shape");
+    await ann.move("A", [50, 0]);
     await bob.select("B");
     await bob.enter("attr-label", "From Bob");
     await bob.stored();
@@ -36,18 +37,18 @@ scenario(
     ]);
     assert.match(readFileSync(await file.path(), "utf8"), /"shape":"Lost".*On a lost shape/);
     await ann.the("stranded-reopen").click();
-    await ann.says("left-out", /1 change could not be made again[\s\S]*label = "On a lost shape"/);
+    await ann.says("left-out", /changes may not have been saved[\s\S]*label = "On a lost shape"[\s\S]*"A.x"/);
+    for (const tab of [ann, bob])
+      await tab.has({ "A.x": 450, "B.x": 750, "B.label": "From Bob", "Lost.x": null });
 
-    await bob.the("stranded-reopen").click();
-    await bob.wasTold(/edits are back/);
-    for (const tab of [ann, bob]) await tab.has({ "B.x": 750, "B.label": "From Bob", "Lost.x": null });
-
-    // They are made again only once.
+    // The list outlasts the tab, and the edits take effect only once.
     await bob.select("B");
     await bob.enter("attr-x", "800");
     await bob.sync();
     await ann.page.reload();
     await ann.opened();
+    await ann.says("left-out", /On a lost shape/);
+    await ann.the("left-out-dismiss").click();
     await ann.sync();
     await ann.has({ "B.x": 800 });
   },

@@ -189,6 +189,11 @@ impl Client {
         self.copy.unsaved()
     }
 
+    /// How many of those are [set aside](Event::SetAside).
+    pub fn set_aside(&self) -> usize {
+        self.copy.edits_aside()
+    }
+
     /// Whether an edit that has just been saved may be on another site's disks, and not yet on this one's.
     pub fn went_elsewhere(&self, ticket: u64) -> bool {
         self.copy.went_elsewhere(ticket)
@@ -209,7 +214,7 @@ impl Client {
         loop {
             match self.next().await? {
                 Event::Ready => return Ok(()),
-                Event::Stranded => tracing::warn!("{}", loft_copy::STRANDED),
+                Event::SetAside { edits } => tracing::warn!("{}", loft_copy::set_aside_message(edits)),
                 Event::Disconnected { server, cause, permanent } => {
                     let Node { name, address, .. } = self.node(server);
                     let waited = self.epoch.elapsed();

@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use loft_cluster::ClusterFile;
 use loft_exchange::{ImportOptions, Incoming, Report};
 use loft_layout::{Layout, Reason, Rejection};
@@ -110,6 +110,13 @@ impl Import {
                     unjudged -= 1;
                     imported.rejected.extend(verdict.rejection);
                 }
+                Event::Unconfirmed { .. } => {
+                    bail!("the import is not known to be saved; look before you repeat it")
+                }
+                Event::Stranded => bail!(
+                    "no server in reach has all that the import rests on, so it is not known to be saved"
+                ),
+                Event::NotSaving { cause } => progress(&format!("still saving: {cause}")),
                 _ => {}
             }
         }

@@ -8,6 +8,7 @@ use loft_wire::{LACKS_EDITS, ToCopy, Vector};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use crate::aside::Trial;
 use crate::clock::Clock;
 use crate::connection::Connection;
 use crate::dialer::Dialer;
@@ -45,6 +46,7 @@ pub struct LocalCopy {
     pub(crate) reviewed_us: u64,
     pub(crate) syncs: Syncs,
     pub(crate) parting: Parting,
+    pub(crate) trial: Trial,
     /// The edits that were reported as unconfirmed. So is one that names what they make.
     pub(crate) unconfirmed: BTreeSet<Priority>,
     pub(crate) dialer: Dialer,
@@ -71,7 +73,7 @@ pub struct LocalCopy {
     /// From when the journal may be emptied.
     tidy_us: u64,
     clock: Clock,
-    /// When to report [`Event::Stranded`], unless a server takes the copy first. Once it has been, never.
+    /// When the copy is stranded, unless a server takes it first. Once that has been reported, never.
     pub(crate) stranded_us: Option<u64>,
 }
 
@@ -104,6 +106,7 @@ impl LocalCopy {
             reviewed_us: now_us,
             syncs: Syncs::default(),
             parting: Parting::No,
+            trial: Trial::None,
             unconfirmed: BTreeSet::new(),
             dialer: Dialer::new(config.servers, config.relays, config.far, &mut random),
             connection: None,
@@ -274,8 +277,7 @@ impl LocalCopy {
             if cause == LACKS_EDITS {
                 self.dialer.widen(&mut self.random);
                 if now_us >= *self.stranded_us.get_or_insert(now_us + STRANDED_AFTER_US) {
-                    self.stranded_us = Some(u64::MAX);
-                    self.events.push_back(Event::Stranded);
+                    self.strand();
                 }
             }
             self.fail_over(now_us, cause.into());
@@ -308,9 +310,14 @@ impl LocalCopy {
         self.ready
     }
 
-    /// How many own edits are not yet saved.
+    /// How many own edits are not yet saved, with any that are set aside.
     pub fn unsaved(&self) -> usize {
-        self.outbox.edits().len()
+        self.outbox.edits().len() + self.edits_aside()
+    }
+
+    /// How many edits are [set aside](Event::SetAside).
+    pub fn edits_aside(&self) -> usize {
+        self.outbox.aside().len()
     }
 
     /// Whether an edit that has just been saved may be on another site's disks, and not yet on this one's.

@@ -28,7 +28,11 @@ impl Holdup {
 impl LocalCopy {
     pub(crate) fn watch_holdup(&mut self, now_us: u64) {
         let saved_ticket = self.outbox.saved_ticket();
-        if self.unsaved() == 0 || !self.online || !self.ready || saved_ticket != self.holdup.saved_ticket {
+        if self.outbox.edits().is_empty()
+            || !self.online
+            || !self.ready
+            || saved_ticket != self.holdup.saved_ticket
+        {
             self.holdup = Holdup { saved_ticket, ..Holdup::default() };
             return;
         }

@@ -5,11 +5,12 @@
 //! carry out its [`Action`]s in order and pass its [`Event`]s on.
 //!
 //! Invariants:
-//! - Between calls the layout is solved, and holds everything fed so far plus every unsaved edit.
+//! - Between calls the layout is solved, and holds everything fed so far plus every unsaved edit that is not
+//!   [set aside](Event::SetAside).
 //! - An edit is reported as saved only on evidence that servers have that very edit, and never for its number.
 //! - The layout never goes back: a server must cover all that this copy has seen before it serves it.
-//! - Every run writes under a new writer, so a restored or cloned journal can only cause resends. An edit is made
-//!   again only if a clone of this copy's memory has taken its number.
+//! - Every run writes under a new writer, so a restored or cloned journal can only cause resends. An edit has one
+//!   writer and number for life. One that cannot be saved under them is handed back, and never made again.
 //!
 //! ```
 //! use loft_copy::{Action, Config, LocalCopy};
@@ -19,6 +20,7 @@
 //! assert!(matches!(copy.poll_action(), Some(Action::Connect { .. })));
 //! ```
 
+mod aside;
 mod clock;
 mod config;
 mod connection;
@@ -45,4 +47,4 @@ pub use clock::Clock;
 pub use config::Config;
 pub use copy::LocalCopy;
 pub use dialer::Dialer;
-pub use output::{Action, Applied, Event, Link, Record, STRANDED, Store};
+pub use output::{Action, Applied, Event, Link, Record, STRANDED, Store, set_aside_message};

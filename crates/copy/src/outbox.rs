@@ -30,6 +30,8 @@ pub(crate) struct Unsaved {
     pub(crate) seq: u64,
     pub(crate) bytes: Bytes,
     pub(crate) fate: Fate,
+    /// An earlier run made it.
+    pub(crate) is_restored: bool,
 }
 
 /// What is known of an edit in the queue.
@@ -68,15 +70,15 @@ pub(crate) struct Outbox {
     sent_ticket: u64,
     /// The last edit that the second connection has been sent.
     spare_ticket: u64,
-    /// The last edit of an earlier run.
-    restored_ticket: u64,
-    /// The last edit that may have reached a server, on any connection or in an earlier run.
+    /// The last edit that may have reached a server, on any connection.
     exposed_ticket: u64,
     in_flight_bytes: usize,
     /// The last edit made before the present connection caught up.
     backlog_ticket: Option<u64>,
     /// Unconfirmed edits that have left the queue, each with the last ticket that may name what it makes.
     handed_back: VecDeque<(u64, Bytes)>,
+    /// Restored edits that are [out of the queue](crate::aside).
+    aside: Option<Record>,
     journal: Option<Journal>,
 }
 
@@ -85,9 +87,8 @@ struct Journal {
     stored_ticket: u64,
     /// The last ticket of the change that the driver is making.
     storing: Option<u64>,
-    /// It holds edits that have been made again, and must be rewritten before any is sent.
+    /// It holds edits that have since been given new tickets, and would have them twice if those were appended.
     is_outdated: bool,
-    is_renewing: bool,
     bytes: usize,
 }
 
@@ -96,12 +97,11 @@ impl Outbox {
     pub(crate) fn new(journal: bool, restored: impl IntoIterator<Item = (Edit, Bytes)>) -> Self {
         let mut outbox = Outbox::default();
         for (edit, bytes) in restored {
-            outbox.push(&edit, bytes);
+            outbox.restore(&edit, bytes);
         }
         // A restored journal counts as full, so it is rewritten as soon as any of it proves saved.
         let bytes = if outbox.queue.is_empty() { 0 } else { 2 * outbox.bytes + JOURNAL_SLACK_BYTES };
         let stored_ticket = outbox.last_ticket;
-        (outbox.restored_ticket, outbox.exposed_ticket) = (stored_ticket, stored_ticket);
         outbox.journal = journal.then(|| Journal { stored_ticket, bytes, ..Journal::default() });
         outbox
     }
@@ -109,9 +109,35 @@ impl Outbox {
     pub(crate) fn push(&mut self, edit: &Edit, bytes: Bytes) -> u64 {
         self.last_ticket += 1;
         self.bytes += bytes.len();
-        let (ticket, fate) = (self.last_ticket, Fate::Open);
-        self.queue.push_back(Unsaved { ticket, writer: edit.writer, seq: edit.seq, bytes, fate });
+        let (ticket, writer, seq) = (self.last_ticket, edit.writer, edit.seq);
+        self.queue.push_back(Unsaved { ticket, writer, seq, bytes, fate: Fate::Open, is_restored: false });
         self.last_ticket
+    }
+
+    fn restore(&mut self, edit: &Edit, bytes: Bytes) {
+        self.push(edit, bytes);
+        self.queue.back_mut().expect("it has just been pushed").is_restored = true;
+    }
+
+    /// Empties a queue that has only restored edits, and starts the tickets again.
+    pub(crate) fn set_aside(&mut self, needs: Vector) {
+        let edits = self.queue.drain(..).map(|edit| edit.bytes).collect();
+        let journal = self.journal.take().map(|journal| Journal { stored_ticket: 0, ..journal });
+        *self = Outbox { aside: Some(Record { needs, edits }), journal, ..Outbox::default() };
+    }
+
+    pub(crate) fn aside(&self) -> &[Bytes] {
+        self.aside.as_ref().map_or(&[], |aside| &aside.edits)
+    }
+
+    /// Queues the edits that were set aside, and returns what they rest on.
+    pub(crate) fn take_up_aside(&mut self) -> Vector {
+        let Record { needs, edits } = self.aside.take().expect("edits have been set aside");
+        for bytes in edits {
+            self.restore(&Edit::decode(&bytes).expect("it was decoded when it was restored"), bytes);
+        }
+        self.journal.iter_mut().for_each(|journal| journal.is_outdated = true);
+        needs
     }
 
     pub(crate) fn edits(&self) -> &VecDeque<Unsaved> {
@@ -145,16 +171,11 @@ impl Outbox {
 
     /// The number of a writer's last edit, if this run made that and it is still here.
     pub(crate) fn last_made(&self, writer: Writer) -> Option<u64> {
-        let mut made = self.queue.range(self.index_after(self.restored_ticket)..);
-        made.rfind(|edit| edit.writer == writer).map(|edit| edit.seq)
-    }
-
-    pub(crate) fn is_restored(&self, edit: &Unsaved) -> bool {
-        edit.ticket <= self.restored_ticket
+        self.queue.iter().rfind(|edit| !edit.is_restored && edit.writer == writer).map(|edit| edit.seq)
     }
 
     pub(crate) fn was_exposed(&self, edit: &Unsaved) -> bool {
-        edit.ticket <= self.exposed_ticket
+        edit.is_restored || edit.ticket <= self.exposed_ticket
     }
 
     pub(crate) fn set_fate(&mut self, ticket: u64, fate: Fate) {
@@ -171,16 +192,6 @@ impl Outbox {
     /// The edits that this connection has sent, and that have yet to be delivered.
     pub(crate) fn in_flight(&self) -> impl Iterator<Item = &Unsaved> {
         self.queue.range(..self.index_after(self.sent_ticket)).filter(|edit| edit.is_open())
-    }
-
-    /// Puts an edit that has been made again in its original's place. The connection must end.
-    pub(crate) fn replace(&mut self, ticket: u64, edit: &Edit) -> Bytes {
-        let (index, bytes) = (self.index_after(ticket - 1), Bytes::from(edit.encode()));
-        self.bytes = self.bytes + bytes.len() - self.queue[index].bytes.len();
-        self.queue[index] = Unsaved { ticket, writer: edit.writer, seq: edit.seq, bytes, fate: Fate::Open };
-        self.rewind();
-        self.journal.iter_mut().for_each(|journal| journal.is_outdated = true);
-        self.queue[index].bytes.clone()
     }
 
     /// Takes out the first edit, unless it has yet to be delivered.
@@ -200,7 +211,6 @@ impl Outbox {
     /// The edits to send now.
     pub(crate) fn take_sendable(&mut self, send_unstored: bool) -> Vec<Bytes> {
         let last_ticket = match &self.journal {
-            Some(journal) if journal.is_outdated || journal.is_renewing => 0,
             Some(journal) if !send_unstored => journal.stored_ticket,
             _ => self.last_ticket,
         };
@@ -254,9 +264,11 @@ impl Outbox {
     /// only saved edits is emptied, so that the next run need not ask a server about them.
     pub(crate) fn take_store(&mut self, tidy: bool, needs: impl FnOnce() -> Vector) -> Option<Store> {
         let journal = self.journal.as_ref().filter(|journal| journal.storing.is_none())?;
-        let slack_bytes = if tidy && self.queue.is_empty() { 0 } else { JOURNAL_SLACK_BYTES };
+        let slack_bytes =
+            if tidy && self.queue.is_empty() && self.aside.is_none() { 0 } else { JOURNAL_SLACK_BYTES };
         let handed_back = self.handed_back.iter().map(|(_, bytes)| bytes);
-        let needed_bytes = self.bytes + handed_back.clone().map(Bytes::len).sum::<usize>();
+        let needed_bytes =
+            self.bytes + handed_back.clone().chain(self.aside()).map(Bytes::len).sum::<usize>();
         let rewrite = journal.is_outdated || journal.bytes > 2 * needed_bytes + slack_bytes;
         let first = if rewrite { 0 } else { self.index_after(journal.stored_ticket) };
         let queued = self.queue.range(first..).map(|edit| &edit.bytes);
@@ -265,22 +277,21 @@ impl Outbox {
             return None;
         }
         let kept_bytes = if rewrite { 0 } else { journal.bytes };
-        let overhead_bytes = if edits.is_empty() { 0 } else { RECORD_OVERHEAD_BYTES };
+        let newest = (!edits.is_empty()).then(|| Record { needs: needs(), edits });
+        let records: Vec<Record> = self.aside.iter().filter(|_| rewrite).cloned().chain(newest).collect();
+        let size_bytes = |it: &Record| RECORD_OVERHEAD_BYTES + it.edits.iter().map(Bytes::len).sum::<usize>();
         self.journal = Some(Journal {
             stored_ticket: journal.stored_ticket,
             storing: Some(self.last_ticket),
             is_outdated: false,
-            is_renewing: journal.is_outdated,
-            bytes: kept_bytes + overhead_bytes + edits.iter().map(Bytes::len).sum::<usize>(),
+            bytes: kept_bytes + records.iter().map(size_bytes).sum::<usize>(),
         });
-        let records = if edits.is_empty() { Vec::new() } else { vec![Record { needs: needs(), edits }] };
         Some(if rewrite { Store::Replace(records) } else { Store::Append(records) })
     }
 
     /// The change is durable. Returns the last ticket in the journal, if that has risen.
     pub(crate) fn stored(&mut self) -> Option<u64> {
         let journal = self.journal.as_mut()?;
-        journal.is_renewing = false;
         let ticket = journal.storing.take().filter(|&ticket| ticket > journal.stored_ticket)?;
         journal.stored_ticket = ticket;
         Some(ticket)

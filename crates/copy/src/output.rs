@@ -92,21 +92,23 @@ pub enum Event {
         /// Its number among the writer's edits.
         seq: u64,
     },
-    /// In place of [`Saved`](Self::Saved), mostly for an edit from the journal: its writer has gone on elsewhere, and what it
-    /// makes is not in the layout. Either that was removed since, or a clone took the edit's number. Also for an edit
-    /// that follows one which the journal has lost.
+    /// In place of [`Saved`](Self::Saved), for an edit that may have been saved and cannot be sent: a clone has taken its
+    /// number, or its writer has gone on elsewhere and what it makes is not in the layout, or it follows or names an edit
+    /// that is lost.
     Unconfirmed {
         /// Its ticket.
         ticket: u64,
         /// The edit, which is not sent again. [`Layout::restate`](loft_layout::Layout::restate) makes requests of it.
         edit: Box<Edit>,
     },
-    /// A clone of this copy took the numbers of some own edits, so they are made again under a new writer. They keep
-    /// their tickets and times, and what they make has new identities.
-    Remade {
-        /// Each edit's ticket and new encoding.
-        edits: Vec<(u64, Bytes)>,
+    /// The restored edits rest on something that no server in reach has, so the layout opens without them. They are kept,
+    /// and give up their tickets. It comes before [`Ready`](Self::Ready).
+    SetAside {
+        /// How many.
+        edits: usize,
     },
+    /// Every site has been heard from, and the edits that were set aside have the next tickets. They show after a reload.
+    TakenUp,
     /// A definition has its final verdict.
     Verdict {
         /// The verdict.
@@ -172,4 +174,12 @@ pub enum Event {
 /// What to tell a person after [`Event::Stranded`].
 pub const STRANDED: &str = "no server of this site has all that this copy has seen, so its edits cannot be saved. \
     That ends when the site has caught up. If the cluster was restored from a backup or has lost data, it will not: \
-    export this copy, and start a new client without its folder";
+    export this copy, and start the client again";
+
+/// What to tell a person after [`Event::SetAside`].
+pub fn set_aside_message(edits: usize) -> String {
+    format!(
+        "{edits} unsaved edits rest on changes that no server in reach has. They are kept, out of sight, and are \
+         sent once every site has been heard from."
+    )
+}

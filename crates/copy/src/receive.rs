@@ -116,9 +116,10 @@ impl LocalCopy {
                 let connection = self.connection();
                 connection.phase = Phase::CatchingUp;
                 connection.writers.iter_mut().zip(last_seqs).for_each(|((_, last), seq)| last.seq = seq);
-                let is_used = |&(writer, last): &(Writer, Last)| writer == self.writer && last.seq > 0;
-                if self.last_seq == 0 && self.connection.iter().flat_map(|it| &it.writers).any(is_used) {
-                    // Servers would take this run's edits for duplicates of an earlier run's.
+                let is_used =
+                    |&(writer, last): &(Writer, Last)| writer == self.writer && last.seq > self.last_seq;
+                if self.connection.iter().flat_map(|it| &it.writers).any(is_used) {
+                    // Servers would take this run's edits for duplicates of an earlier run's, or of a twin's.
                     self.become_new_writer(now_us);
                 }
             }
@@ -142,6 +143,7 @@ impl LocalCopy {
                 self.wants_snapshot = true;
                 return Err(Failure::own("the copy was loaded while a fork was being mended"));
             }
+            ToCopy::Synced { .. } if !self.outbox.aside().is_empty() => return Err(self.take_up_aside()),
             ToCopy::Synced { id } if self.syncs.answer(id) => {
                 self.set_cut_off(false);
                 self.report_losses(now_us);
@@ -260,7 +262,7 @@ impl LocalCopy {
         (self.wants_snapshot, self.checked_us) = (false, now_us);
         let result = reload.deferred.into_iter().try_for_each(|message| self.act(now_us, message));
 
-        let (withdrawn, examined) = self.examine_unsaved(now_us);
+        let examined = self.examine_unsaved(now_us);
 
         let open = self.outbox.edits().iter().filter(|edit| edit.is_open());
         let (edits, tickets): (Vec<Edit>, Vec<u64>) = open.map(|edit| (edit.decode(), edit.ticket)).unzip();
@@ -269,7 +271,7 @@ impl LocalCopy {
             for verdict in verdicts {
                 report_verdict(self.own.forget(verdict.id), verdict, &mut self.events);
             }
-            self.own.recover_verdicts(&self.layout, &[withdrawn, edits.clone()].concat(), &mut self.events);
+            self.own.recover_verdicts(&self.layout, &edits, &mut self.events);
         } else {
             self.events.push_back(Event::Ready);
         }
@@ -289,7 +291,7 @@ impl LocalCopy {
     fn holds_only_the_feed(&self) -> bool {
         let live =
             self.connection.as_ref().is_some_and(|it| it.phase == Phase::Live && it.arrears.is_clear());
-        live && self.unsaved() == 0 && self.needs == Vector::default()
+        live && self.outbox.edits().is_empty() && self.needs == Vector::default()
     }
 
     fn set_cut_off(&mut self, cut_off: bool) {

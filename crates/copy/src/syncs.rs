@@ -27,6 +27,11 @@ impl Syncs {
         self.last_id
     }
 
+    /// Every unanswered request now waits for this ticket too.
+    pub(crate) fn put_off(&mut self, last_ticket: u64) {
+        self.waiting = [(self.last_id, last_ticket)].into();
+    }
+
     /// The request to send now, if there is one. It stands for all before it.
     pub(crate) fn take_due(&mut self, saved_ticket: u64) -> Option<u64> {
         let due = self.waiting.partition_point(|&(_, ticket)| ticket <= saved_ticket);

@@ -33,7 +33,6 @@ mod panel;
 pub mod pose;
 pub mod print;
 mod recipes;
-mod rescue;
 mod rules;
 mod scene;
 mod search;

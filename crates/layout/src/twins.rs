@@ -5,7 +5,6 @@
 //! Twins may even give their edits the same time. So an edit that makes something [starts](Op::Start) its parts at a
 //! place that depends on all that its copy has been asked to do, and the two share no identity.
 
-use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 use std::ops::Range;
 
@@ -73,8 +72,25 @@ impl Layout {
         traces.max().unwrap_or(Trace::Outranked)
     }
 
-    /// Whether something here has an identity that an edit would give. An edit's own trace does not say: clones that
-    /// make one edit again may agree on what it makes, and differ in what it names.
+    /// Whether an edit names something that is not here, of an edit that is neither known here nor passes a test.
+    pub fn names_unknown(&self, edit: &Edit, is_known: impl Fn(Priority) -> bool) -> bool {
+        let mut is_unknown = false;
+        edit.clone().rename(|id| {
+            let is_here = self.shapes.find(id).is_some()
+                || self.find_constraint(id).is_some()
+                || self.checks.find(id).is_some();
+            let maker = id.with_part(0);
+            is_unknown |= !is_here
+                && maker != edit.priority()
+                && id.time() > self.last_time(id.writer())
+                && !is_known(maker);
+            id
+        });
+        is_unknown
+    }
+
+    /// Whether something here has an identity that an edit would give. An edit's own trace does not say: a modified
+    /// client's edits may agree on what they make, and differ in what they name.
     pub(crate) fn has_identity_of(&self, edit: &Edit) -> bool {
         let is_taken =
             |(priority, op)| matches!(self.trace_op(priority, op), Trace::Found | Trace::Displaced);
@@ -186,25 +202,6 @@ impl Edit {
     pub fn span(&self) -> Range<Priority> {
         let start = start_of(&self.ops);
         op_priority(self.priority(), start)..op_priority(self.priority(), start + self.ops.len())
-    }
-
-    /// The same edit under another writer and number. `remade` has the old priority of every edit that has been made
-    /// again before it, with its new span, and gains this one's. What a twin made at that time lies outside the span.
-    pub fn remade(
-        mut self,
-        writer: Writer,
-        seq: u64,
-        remade: &mut BTreeMap<Priority, Range<Priority>>,
-    ) -> Self {
-        self.rename(|id| {
-            let moved =
-                |span: &Range<Priority>| Some(span.start.with_part(id.part())).filter(|it| span.contains(it));
-            remade.get(&id.with_part(0)).and_then(moved).unwrap_or(id)
-        });
-        let old = self.priority();
-        (self.writer, self.seq) = (writer, seq);
-        remade.insert(old, self.span());
-        self
     }
 
     /// The same edit with another start, where its parts are clear of a twin's with the same time.

@@ -40,7 +40,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<ExitCode> {
     let cluster = ClusterFile::read(&args.cluster)?;
-    let unsaved = runtime()?.block_on(async {
+    let (unsaved, handed_back) = runtime()?.block_on(async {
         let check_interval = Duration::from_millis(args.check_interval_ms.into());
         let options = Options { dir: args.dir.clone(), check_interval, ..Options::default() };
         let client = Client::open(&cluster, &args.site, options).await?;
@@ -54,6 +54,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         }
         (_, None) => anyhow::bail!("{unsaved} edits are not known to be saved; --dir would have kept them"),
     }
+    anyhow::ensure!(handed_back == 0, "{handed_back} edits were handed back as unconfirmed");
     Ok(ExitCode::SUCCESS)
 }
 

@@ -28,14 +28,16 @@ pub struct Desk {
     pub clock_ahead_us: u64,
     /// Its own edits, by ticket.
     pub own: Vec<usize>,
-    /// How many of those came from its folder.
-    pub restored: usize,
+    /// Those that came from its folder.
+    pub restored: Edits,
     /// What it should be showing: its vector's contents, and its own edits.
     pub holds: Contents,
     /// The syncs that it waits for, each with what had been saved and how many edits it had made when it asked.
     pub syncs: Vec<(u64, Edits, usize)>,
     /// The verdicts that it has reported.
     pub verdicts: Vec<Verdict>,
+    /// The edits from its folder, while they are set aside.
+    aside: Vec<usize>,
     /// Its memory is a clone, or has been cloned.
     pub is_twin: bool,
     saved_tickets: u64,
@@ -93,11 +95,12 @@ impl World<'_> {
             folder,
             storing: None,
             clock_ahead_us: 0,
-            restored: own.len(),
+            restored: own.iter().copied().collect(),
             own,
             holds: Contents::default(),
             syncs: Vec::new(),
             verdicts: Vec::new(),
+            aside: Vec::new(),
             is_twin: false,
             saved_tickets: 0,
             vector: Vector::default(),
@@ -181,6 +184,9 @@ impl World<'_> {
         }
 
         let events: Vec<_> = std::iter::from_fn(|| desk.copy().poll_event()).collect();
+        if events.iter().any(|event| matches!(event, CopyEvent::SetAside { .. })) {
+            desk.aside = std::mem::take(&mut desk.own);
+        }
         let loaded = events.iter().any(is_load);
         let running = desk.copy.as_ref().expect("the copy is running");
         if loaded || (running.is_ready() && *running.vector() != desk.vector) {
@@ -238,11 +244,11 @@ impl World<'_> {
         let desk = &mut self.desks[copy];
         let mut holds = self.history.contents(&desk.vector);
         if is_twin {
-            // Its own edits may be out of sight until they are made again.
+            // Its own edits may be out of sight, or handed back.
             desk.holds.edits.difference_with(&desk.own.iter().copied().collect());
         } else {
             if events.iter().any(is_load) {
-                let saved = desk.own.len() - desk.copy().unsaved();
+                let saved = desk.own.len() + desk.aside.len() - desk.copy().unsaved();
                 convergence::applied_once(copy, &holds.edits, &desk.own[saved..])?;
             }
             holds.edits.extend(desk.own.iter().copied());
@@ -262,7 +268,10 @@ impl World<'_> {
             CopyEvent::Stored { ticket } => {
                 self.history.stored.extend(desk.own[..ticket as usize].iter().copied())
             }
-            CopyEvent::Remade { edits } => self.remade(copy, edits)?,
+            CopyEvent::TakenUp => {
+                self.tally.path("a copy took up the edits that it had set aside");
+                desk.own.append(&mut desk.aside);
+            }
             CopyEvent::Saved { ticket, .. } | CopyEvent::Unconfirmed { ticket, .. } => {
                 let edit = desk.own[ticket as usize - 1];
                 desk.saved_tickets += 1;
@@ -272,7 +281,12 @@ impl World<'_> {
                     "c{copy} had edit {edit} saved out of turn"
                 );
                 if matches!(event, CopyEvent::Unconfirmed { .. }) {
-                    self.tally.path("an edit from a folder was unconfirmed");
+                    let is_restored = desk.restored.contains(edit);
+                    ensure!(is_twin || is_restored, Check::Durability, "c{copy} gave up its own edit {edit}");
+                    self.tally.path(match is_twin {
+                        true => "a twin's edit was handed back",
+                        false => "an edit from a folder was unconfirmed",
+                    });
                 } else if let Some(mark) = self.history.marks.get(&edit) {
                     self.history.marks_saved.insert(mark.clone());
                 }

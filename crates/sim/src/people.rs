@@ -79,7 +79,9 @@ impl World<'_> {
             desk.holds = self.history.contents(desk.copy().vector());
         }
         let mut after = desk.holds.clone();
-        after.edits.extend(desk.own.last().copied().filter(|_| applied.seq > 1));
+        after.edits.extend(
+            desk.own.iter().copied().rfind(|&it| !desk.restored.contains(it)).filter(|_| applied.seq > 1),
+        );
         let index = self.history.made(applied.edit, after)?;
         desk.own.push(index);
         desk.holds.edits.extend((!is_twin).then_some(index));

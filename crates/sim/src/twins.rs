@@ -3,12 +3,9 @@
 //! From then on both **twins** add a mark to each edit: a receipt, or a further attribute on one of their own. Nobody
 //! else touches those, so the layout at rest shows which edits took effect.
 
-use std::collections::BTreeMap;
+use loft_layout::{Layout, Request, Value, attribute_name};
 
-use bytes::Bytes;
-use loft_layout::{Edit, Layout, Request, Value, attribute_name};
-
-use crate::checks::{Check, Checked, ensure};
+use crate::checks::Checked;
 use crate::forker::RECEIPT;
 use crate::people::MAX_COPIES;
 use crate::world::{World, note};
@@ -81,28 +78,5 @@ impl World<'_> {
             None => Request::Create { shape: mark, kind: RECEIPT.into(), values: Vec::new() },
         };
         Request::Batch(vec![mark, request])
-    }
-
-    pub fn remade(&mut self, copy: usize, edits: Vec<(u64, Bytes)>) -> Checked {
-        ensure!(self.is_twin(copy), Check::Durability, "c{copy} made edits again, and has no twin");
-        self.tally.path("a twin made its edits again");
-        self.desks[copy].is_twin = true;
-        let mut previous = BTreeMap::new();
-        for (ticket, bytes) in edits {
-            let (writer, seq, _) = Edit::heading(&bytes).expect("a copy's own edit decodes");
-            self.history.forkers.insert(writer);
-            let old = self.desks[copy].own[ticket as usize - 1];
-            self.history.replaced.extend((!self.history.saved.contains(old)).then_some(old));
-            // It needs what its original did, but for the edits that were displaced.
-            let mut after = self.history.edits[old].after.clone();
-            after.edits.intersect_with(&self.desks[copy].holds.edits);
-            after.edits.extend((seq > 1).then(|| previous[&(writer, seq - 1)]));
-            let new = self.history.index_of(&bytes).or_else(|_| self.history.made(bytes, after))?;
-            previous.insert((writer, seq), new);
-            let mark = self.history.marks.get(&old).cloned();
-            self.history.marks.extend(mark.map(|mark| (new, mark)));
-            self.desks[copy].own[ticket as usize - 1] = new;
-        }
-        Ok(())
     }
 }

@@ -108,7 +108,7 @@ fn a_client_that_forks_leaves_every_copy_the_same_and_costs_others_no_edit() {
     let summary = run_many(seeds, &Options::default(), |_, _| {});
     let failures: Vec<_> = summary.violations.iter().take(5).collect();
     assert!(failures.is_empty(), "see `cargo run -p loft-sim -- replay SEED`: {failures:#?}");
-    for path in ["mended its layout", "recorded a fork", "a twin made its edits again"] {
+    for path in ["mended its layout", "recorded a fork", "a twin's edit was handed back"] {
         assert!(summary.tally.times(Section::Path, path) > 0, "no seed took the path: {path}");
     }
     assert!(summary.tally.times(Section::Check, "a sync after a fork had every side") > 0);

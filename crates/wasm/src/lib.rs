@@ -11,7 +11,7 @@ mod release;
 
 use loft_copy::{Config, LocalCopy};
 use loft_editor::{Editor, Host};
-use loft_layout::{Edit, Layout, Reason, Refusal, Request, Sight, Watch, Writer};
+use loft_layout::{Layout, Reason, Refusal, Request, Sight, Watch, Writer};
 use wasm_bindgen::prelude::*;
 
 pub use crate::journal::Journal;
@@ -132,15 +132,6 @@ impl Session {
     pub fn touch(&mut self, now: f64) {
         let (copy, now_us) = self.copy.at(now);
         copy.postpone_check(now_us + PAUSE_US);
-    }
-
-    /// Makes a journal's edits again, as new ones. Returns the changes that no longer fit, as a JSON list of texts.
-    #[wasm_bindgen(js_name = makeAgain)]
-    pub fn make_again(&mut self, now: f64, journal: Journal) -> Result<String, JsError> {
-        self.copy.at(now);
-        let encoded = journal.into_records().into_iter().flat_map(|record| record.edits);
-        let edits: Vec<Edit> = encoded.map(|edit| Edit::decode(&edit)).collect::<Result<_, _>>()?;
-        Ok(serde_json::to_string(&self.editor.make_again(&mut self.copy, &edits))?)
     }
 
     /// Goes on watching what an earlier tab left in a `watched` event. Text that cannot be read watches nothing.

@@ -135,6 +135,9 @@ impl Session {
                 let lines = restated.map(|it| it.map_or_else(|gone| gone, |it| loft_formats::edit_json(&it)));
                 json!({"type": "unconfirmed", "lines": Vec::from_iter(lines)})
             }
+            Event::SetAside { edits } => {
+                json!({"type": "aside", "text": loft_copy::set_aside_message(edits)})
+            }
             Event::Stranded => json!({"type": "stranded"}),
             Event::Nodes(list) => {
                 json!({"type": "nodes", "list": {"version": list.version, "ways": list.ways_in(&self.site)}})

@@ -90,8 +90,6 @@ export type News = {
   notes: Note[];
   /** The edits that this tab watches, for a later one to `inherit`. */
   watched: string;
-  /** Edits that were set aside have been made again, but for these changes. */
-  rescued: string[];
   /** Stored changes that are not in the layout, and may never have been saved. */
   unconfirmed: string[];
   crash: string;
@@ -109,8 +107,8 @@ export type Requests = {
   inherit(keepsake: string): void;
   /** Answers once the page has a status that counts every edit so far. */
   report(): void;
-  /** Leaves the unsaved edits for the next tab that opens to make again, as new ones. */
-  setAside(): Promise<void>;
+  /** Answers once every edit is saved, or stored in this browser. */
+  kept(): Promise<void>;
   /** This copy, unsaved edits included. */
   layoutFile(): Blob;
   showColleagues(outlines: Outline[]): void;

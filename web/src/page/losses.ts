@@ -11,7 +11,7 @@ const MOST_KEEPSAKES = 4;
 type Stored = { entries: Entry[]; dropped: number };
 
 /** A value in the browser's storage. While that fails, the value lasts as long as the tab. */
-class Kept<Value> {
+export class Kept<Value> {
   private unstored: Value | null = null;
 
   constructor(

@@ -24,6 +24,7 @@ import { listenToPrompts } from "./panels/prompt";
 import { fetchRelease, releaseBar } from "./panels/releases";
 import { toast, toasts } from "./panels/toasts";
 import { toolbar } from "./panels/toolbar";
+import { watchUnconfirmed } from "./panels/unconfirmed";
 import { startPresence } from "./presence";
 import { canvasTheme, watchTheme } from "./theme";
 import { ask, latest, on, send } from "./worker";
@@ -73,7 +74,9 @@ async function open(): Promise<void> {
     nodes: [...neighbours, ...far],
   });
   // The panels are built while the worker connects. They hear none of its news before this task ends.
-  const losses = release ? [] : lossList(`loft/${cluster}/${layout}/${user.number}`);
+  const prefix = `loft/${cluster}/${layout}/${user.number}`;
+  const losses = release ? [] : lossList(prefix);
+  if (!release) watchUnconfirmed(prefix);
   const bottom = h("div", { class: "bottom" }, toasts, release ? releaseBar(release.record) : toolbar());
   cover.before(
     canvas,

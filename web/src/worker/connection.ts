@@ -14,7 +14,7 @@ export type CopyEvent =
   | { type: "lost"; loss: Loss }
   | { type: "noted"; notes: Note[] }
   | { type: "watched"; keepsake: string }
-  | { type: "doubles" | "belated"; text: string }
+  | { type: "doubles" | "belated" | "aside"; text: string }
   | { type: "synced"; id: number }
   | { type: "connected"; server: number }
   | { type: "disconnected"; cause: string; permanent: boolean }
@@ -117,16 +117,10 @@ export class Connection {
   }
 
   /** Waits until own edits are saved, or stored in this browser. */
-  kept(): Promise<void> {
+  async kept(): Promise<void> {
+    if (!this.store || this.storeFailed) throw new Error("this browser cannot store your edits");
     this.flush();
     return new Promise((resolve) => this.onKept.push(resolve));
-  }
-
-  /** Leaves the unsaved edits to the next tab that opens, to make again. */
-  async setAside(): Promise<void> {
-    if (!this.store || this.storeFailed) throw new Error("this browser cannot store your edits");
-    await this.kept();
-    await this.store.setAside();
   }
 
   /** Leaves the work to the next frame, so that a frame solves once however much arrives, unless edits wait for a server. */

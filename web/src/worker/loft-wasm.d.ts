@@ -27,7 +27,6 @@ declare module "loft-wasm" {
     site: string;
     call(now: number, call: string): string;
     touch(now: number): void;
-    makeAgain(now: number, journal: Journal): string;
     writeLayout(pieces: { add(piece: Uint8Array<ArrayBuffer>): void }): void;
     showRelease(snapshot: Uint8Array): void;
     digest(): string;

@@ -14,7 +14,6 @@ import { Placing } from "./gestures/placing";
 import { announce } from "./notices";
 import { tell } from "./page";
 import { requests } from "./requests";
-import { rescue } from "./rescue";
 import { type Context, Stage } from "./stage";
 import { Store } from "./store";
 
@@ -70,7 +69,6 @@ async function start(setup: Start): Promise<void> {
       frames.ready = true;
       frames.redraw();
       tell("ready", null);
-      if (store) void rescue(session, connection, store);
     }
     if (event.type === "changed") frames.recheck();
   };

@@ -18,10 +18,8 @@ export function announce(event: CopyEvent): void {
     tell("notes", event.notes);
   } else if (event.type === "watched") {
     tell("watched", event.keepsake);
-  } else if (event.type === "doubles") {
-    tell("notice", { key: "doubles", tone: "warning", text: event.text });
-  } else if (event.type === "belated") {
-    tell("notice", { key: "belated", tone: "warning", text: event.text });
+  } else if (event.type === "doubles" || event.type === "belated" || event.type === "aside") {
+    tell("notice", { key: event.type, tone: "warning", text: event.text });
   } else if (event.type === "mismatch") {
     const text = "This copy differed from the server’s, and is reloading. Your edits are kept.";
     tell("notice", { key: "mismatch", tone: "warning", text });

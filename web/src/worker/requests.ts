@@ -96,7 +96,7 @@ export function requests({ stage, frames, connection, minimap, memory }: Parts):
     setOnline: (online) => connection.setOnline(online),
     inherit: (keepsake) => stage.session.inherit(keepsake),
     report: () => connection.advance(),
-    setAside: () => connection.setAside(),
+    kept: () => connection.kept(),
     layoutFile() {
       const pieces: Blob[] = [];
       stage.session.writeLayout({ add: (piece) => pieces.push(new Blob([piece])) });

@@ -2,13 +2,14 @@
  * Unsaved edits in IndexedDB, so that they outlive the tab.
  *
  * Tabs share one store. Each holds the entries that it found at its start and those that it has added, and removes
- * an entry only in the transaction that stores whatever of it is still unsaved. Entries that no server
- * will take can be set aside, for the next tab that opens to make again.
+ * an entry only in the transaction that stores whatever of it is still unsaved.
  */
 
 import type { Journal } from "loft-wasm";
 
-const [ENTRIES, ASIDE] = ["unsaved", "aside"];
+const ENTRIES = "unsaved";
+/** Releases up to 0.2.0 moved entries here. They are delivered like any others. */
+const ASIDE = "aside";
 
 function result<T>(request: IDBRequest<T>): Promise<T> {
   return new Promise((resolve, reject) => {
@@ -28,8 +29,6 @@ type Report = (error: unknown) => void;
 
 export class Store {
   private held: IDBValidKey[] = [];
-  /** Once its entries are set aside, this tab must not store them again. */
-  private closed = false;
 
   /** An entry that cannot be read is reported, and left in the store. */
   private constructor(
@@ -50,37 +49,12 @@ export class Store {
 
   /** Reads every unsaved edit into a journal. */
   async restore(journal: Journal): Promise<void> {
-    this.held = await this.read(ENTRIES, journal);
-  }
-
-  /** Sets the entries of all tabs aside, since any one of them would strand the next tab too. */
-  async setAside(): Promise<void> {
-    const transaction = this.change([ENTRIES, ASIDE]);
-    const done = committed(transaction);
-    const entries = transaction.objectStore(ENTRIES);
-    for (const entry of await result(entries.getAll())) transaction.objectStore(ASIDE).add(entry);
-    entries.clear();
-    await done;
-    this.closed = true;
-  }
-
-  /** If anything is set aside, reads it into a journal, and forgets it once `use` is done. Tabs take turns. */
-  async takeAside(journal: Journal, use: () => Promise<void>): Promise<void> {
-    const take = async () => {
-      const keys = this.closed ? [] : await this.read(ASIDE, journal);
-      if (keys.length === 0) return;
-      await use();
-      const transaction = this.change([ASIDE]);
-      for (const key of keys) transaction.objectStore(ASIDE).delete(key);
-      await committed(transaction);
-    };
-    // A page on plain HTTP beyond loopback has no locks.
-    await (navigator.locks?.request(this.database.name, take) ?? take());
+    await this.gather();
+    this.held = await this.read(journal);
   }
 
   /** Adds an entry unless it is empty, and with `replace` removes all the others that this tab holds. */
   async write(entry: Uint8Array, replace: boolean): Promise<void> {
-    if (this.closed) return;
     const transaction = this.change([ENTRIES]);
     const entries = transaction.objectStore(ENTRIES);
     for (const key of replace ? this.held : []) entries.delete(key);
@@ -91,14 +65,23 @@ export class Store {
     if (added) this.held.push(added.result);
   }
 
+  private async gather(): Promise<void> {
+    if ((await result(this.database.transaction(ASIDE).objectStore(ASIDE).count())) === 0) return;
+    const transaction = this.change([ENTRIES, ASIDE]);
+    const [done, aside] = [committed(transaction), transaction.objectStore(ASIDE)];
+    for (const entry of await result(aside.getAll())) transaction.objectStore(ENTRIES).add(entry);
+    aside.clear();
+    await done;
+  }
+
   /** By default a browser calls a transaction complete before it is on disk. */
   private change(names: string[]): IDBTransaction {
     return this.database.transaction(names, "readwrite", { durability: "strict" });
   }
 
   /** Returns the keys of the entries that it could read. */
-  private async read(name: string, journal: Journal): Promise<IDBValidKey[]> {
-    const entries = this.database.transaction(name).objectStore(name);
+  private async read(journal: Journal): Promise<IDBValidKey[]> {
+    const entries = this.database.transaction(ENTRIES).objectStore(ENTRIES);
     const [keys, values] = await Promise.all([result(entries.getAllKeys()), result(entries.getAll())]);
     return keys.filter((_, index) => {
       try {

@@ -131,8 +131,8 @@ scenario("stranded", { layout: plant }, async ({ ann, bob, cluster }) => {
   await bob.page.reload();
   await bob.says("cover", /Still trying/);
   await shot(bob, "opening-slowly");
-  await bob.says("stranded", /./);
-  await shot(bob, "stranded-unopened");
+  await bob.wasTold(/out of sight/);
+  await shot(bob, "set-aside");
   await bob.page.close();
   await ann.setOnline(true);
   await ann.is("stranded");
@@ -143,7 +143,7 @@ scenario("stranded", { layout: plant }, async ({ ann, bob, cluster }) => {
   await ann.page.getByRole("button", { name: "What can I do?" }).click();
   await ann.the("stranded-download").click();
   await ann.the("stranded-reopen").click();
-  await ann.says("left-out", /could not/);
+  await ann.says("left-out", /may not/);
   await shot(ann, "left-out");
 });
 

@@ -1,5 +1,6 @@
 //! Scenarios for one copy. The test plays the servers, and checks the transcript of what the copy does.
 
+mod aside;
 mod clocks;
 mod failover;
 mod journal;

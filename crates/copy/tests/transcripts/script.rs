@@ -334,7 +334,8 @@ fn describe(event: Event) -> String {
         }
         Event::Applied { seq, .. } => format!("applied remote {seq}"),
         Event::Unconfirmed { ticket, .. } => format!("unconfirmed #{ticket}"),
-        Event::Remade { edits } => format!("remade {}", edits.len()),
+        Event::SetAside { edits } => format!("set aside {edits}"),
+        Event::TakenUp => "taken up".into(),
         Event::Reloaded => "reloaded".into(),
         Event::Patched => "patched".into(),
         Event::Synced { id } => format!("synced {id}"),

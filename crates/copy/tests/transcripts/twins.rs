@@ -1,25 +1,27 @@
 //! A clone of the copy's memory makes other edits under the same writer and numbers.
 
-use loft_layout::{Ruling, WrittenBy};
+use loft_layout::Ruling;
 use loft_wire::{Position, ToCopy};
 
 use crate::script::{STREAM, Script, define, set};
 
-fn create(shape: &str) -> String {
+pub fn create(shape: &str) -> String {
     format!(r#"{{"op":"create","shape":"{shape}","kind":"box"}}"#)
 }
 
 /// Answers whatever the copy asks until it has nothing unsaved, and returns what it said of its edits.
-fn serve_until_saved(script: &mut Script) -> Vec<String> {
+pub fn serve_until_saved(script: &mut Script) -> Vec<String> {
     let mut told = Vec::new();
     for _ in 0..20 {
         for line in script.take_transcript() {
             match line.split(' ').next().unwrap() {
                 "dial" => script.serve(),
                 "append" | "rewrite" => script.stored(),
-                "send" if line == "send sync 0" => script.receive([ToCopy::Synced { id: 0 }]),
+                "send" if let Some(id) = line.strip_prefix("send sync ") => {
+                    script.receive([ToCopy::Synced { id: id.parse().unwrap() }])
+                }
                 "send" => script.save_and_feed(),
-                "saved" | "remade" | "unconfirmed" => told.push(line),
+                "saved" | "unconfirmed" => told.push(line),
                 _ => {}
             }
         }
@@ -29,7 +31,7 @@ fn serve_until_saved(script: &mut Script) -> Vec<String> {
 }
 
 #[test]
-fn an_edit_whose_number_the_clone_took_is_made_again_once_a_sync_shows_it_lost() {
+fn an_edit_whose_number_the_clone_took_is_handed_back_once_a_sync_shows_it_lost() {
     let mut script = Script::open(|_| {});
     script.set("A.x", 5);
     let twins = script.saved_by(script.copy.writer(), &set("B.x", 7));
@@ -39,8 +41,8 @@ fn an_edit_whose_number_the_clone_took_is_made_again_once_a_sync_shows_it_lost()
     assert_eq!(script.take_transcript().last().unwrap(), "send sync 0");
     script.set("A.y", 1);
     script.receive([ToCopy::Synced { id: 0 }]);
-    assert_eq!(serve_until_saved(&mut script), ["remade 1", "saved #1", "saved #2"]);
-    assert_eq!(["A.x", "B.x", "A.y"].map(|it| script.mm(it)), [5, 7, 1]);
+    assert_eq!(serve_until_saved(&mut script), ["unconfirmed #1", "saved #2"]);
+    assert_eq!(["A.x", "B.x", "A.y"].map(|it| script.mm(it)), [0, 7, 1]);
 }
 
 #[test]
@@ -53,7 +55,7 @@ fn an_acknowledgement_of_the_clones_edit_is_not_taken_for_ones_own() {
 }
 
 #[test]
-fn offline_edits_survive_however_far_the_clone_has_got_and_whether_or_not_it_is_retired() {
+fn offline_edits_are_handed_back_however_far_the_clone_has_got_and_whether_or_not_it_is_retired() {
     for (twins_edits, is_retired, restarts) in
         (1..6).flat_map(|n| (0..4).map(move |it| (n, it > 1, it % 2 == 1)))
     {
@@ -76,13 +78,8 @@ fn offline_edits_survive_however_far_the_clone_has_got_and_whether_or_not_it_is_
         script.copy.set_online(true);
         script.advance();
         let told = serve_until_saved(&mut script);
-        if restarts && twins_edits > 3 {
-            // Nothing tells this journal from an old copy of the clone's, whose shape has since been deleted.
-            assert_eq!(told, ["unconfirmed #1", "unconfirmed #2", "unconfirmed #3"]);
-            continue;
-        }
-        assert_eq!(told, ["remade 3", "saved #1", "saved #2", "saved #3"]);
-        assert_eq!(["C.x", "A.x", "B.x"].map(|it| script.mm(it)), [5, 6, twins_edits - 1]);
+        assert_eq!(told, ["unconfirmed #1", "unconfirmed #2", "unconfirmed #3"]);
+        assert_eq!((script.saved.shape("C").is_some(), script.mm("B.x")), (false, twins_edits - 1));
     }
 }
 
@@ -119,7 +116,7 @@ fn an_edit_that_names_one_handed_back_is_never_called_saved_wherever_a_run_stops
 }
 
 #[test]
-fn an_edit_that_never_left_is_made_again_though_the_clones_has_its_number_and_time() {
+fn an_edit_that_never_left_is_handed_back_though_the_clones_has_its_number_and_time() {
     let mut script = Script::open(|_| {});
     script.copy.set_online(false);
     script.saved_by(script.copy.writer(), &set("B.x", 7));
@@ -128,12 +125,12 @@ fn an_edit_that_never_left_is_made_again_though_the_clones_has_its_number_and_ti
     script.take_transcript();
     script.copy.set_online(true);
     script.advance();
-    assert_eq!(serve_until_saved(&mut script), ["remade 2", "saved #1", "saved #2"]);
-    assert_eq!(["C.x", "B.x"].map(|it| script.mm(it)), [5, 7]);
+    assert_eq!(serve_until_saved(&mut script), ["unconfirmed #1", "unconfirmed #2"]);
+    assert_eq!((script.saved.shape("C").is_some(), script.mm("B.x")), (false, 7));
 }
 
 #[test]
-fn an_edit_that_was_sent_is_made_again_though_the_clones_last_has_its_number_and_time() {
+fn an_edit_that_was_sent_is_handed_back_though_the_clones_last_has_its_number_and_time() {
     let mut script = Script::open(|_| {});
     script.saved_by(script.copy.writer(), &set("B.x", 7));
     script.edit(&create("C"));
@@ -141,12 +138,12 @@ fn an_edit_that_was_sent_is_made_again_though_the_clones_last_has_its_number_and
     script.copy.set_online(false);
     script.copy.set_online(true);
     script.advance();
-    assert_eq!(serve_until_saved(&mut script), ["remade 1", "saved #1"]);
-    assert_eq!(["C.x", "B.x"].map(|it| script.mm(it)), [0, 7]);
+    assert_eq!(serve_until_saved(&mut script), ["unconfirmed #1"]);
+    assert_eq!((script.saved.shape("C").is_some(), script.mm("B.x")), (false, 7));
 }
 
 #[test]
-fn edits_from_before_the_cloning_are_not_made_twice() {
+fn edits_from_before_the_cloning_are_not_handed_back() {
     let mut script = Script::open(|_| {});
     script.edit(&create("Shared"));
     script.save();
@@ -157,8 +154,8 @@ fn edits_from_before_the_cloning_are_not_made_twice() {
     script.take_transcript();
     script.copy.set_online(true);
     script.advance();
-    assert_eq!(serve_until_saved(&mut script), ["saved #1", "remade 1", "saved #2"]);
-    assert_eq!((script.mm("Shared.x"), script.mm("Shared.y"), script.saved.shapes().count()), (5, 3, 3));
+    assert_eq!(serve_until_saved(&mut script), ["saved #1", "unconfirmed #2"]);
+    assert_eq!((script.mm("Shared.x"), script.mm("Shared.y"), script.saved.shapes().count()), (0, 3, 3));
 }
 
 #[test]
@@ -213,26 +210,33 @@ fn a_copy_that_was_loaded_from_an_unmended_server_reloads_before_a_sync_ends() {
 }
 
 #[test]
-fn folders_that_begin_again_at_different_edits_share_no_new_writer() {
-    let heirs = [0, 1].map(|first| {
-        let mut script = Script::open(|config| config.journal = true);
-        let writer = script.copy.writer();
-        for shape in ["C", "D"] {
-            script.edit(&create(shape));
-            script.stored();
-        }
-        script.restart(2);
-        script.serve();
-        script.set("D.x", 5);
+fn a_later_writers_edits_are_handed_back_from_the_first_that_names_a_displaced_one() {
+    let mut script = Script::open(|config| config.journal = true);
+    let writer = script.copy.writer();
+    script.edit(&create("C"));
+    script.stored();
+    script.restart(2);
+    script.serve();
+    for (attribute, mm) in [("A.x", 1), ("C.x", 2), ("A.y", 3)] {
+        script.set(attribute, mm);
         script.stored();
-        script.wait_ms(10);
-        (0..2).for_each(|mm| _ = script.saved_by(writer, &set("B.x", mm)));
-        script.journal[0].edits.drain(..first);
-        script.take_transcript();
-        script.sent.clear();
-        script.restart(3);
-        assert_eq!(serve_until_saved(&mut script)[0], format!("remade {}", 3 - first));
-        script.saved.attribute("D.x").unwrap().written().writer()
-    });
-    assert_ne!(heirs[0], heirs[1]);
+    }
+    script.wait_ms(10);
+    script.saved_by(writer, &set("B.x", 7));
+    script.take_transcript();
+    script.restart(3);
+    let told = serve_until_saved(&mut script);
+    assert_eq!(told, ["unconfirmed #1", "saved #2", "unconfirmed #3", "unconfirmed #4"]);
+}
+
+#[test]
+fn a_clone_that_finds_its_writer_ahead_draws_another_before_it_edits() {
+    let mut script = Script::open(|_| {});
+    let writer = script.copy.writer();
+    script.set("A.x", 1);
+    script.save_and_feed();
+    script.saved_by(writer, &set("B.x", 7));
+    script.hang_up();
+    script.serve();
+    assert_ne!(script.copy.writer(), writer);
 }

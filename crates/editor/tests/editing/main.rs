@@ -13,7 +13,6 @@ mod losses;
 mod monkey;
 mod piping;
 mod problems;
-mod rescue;
 mod scene;
 mod together;
 mod typing;

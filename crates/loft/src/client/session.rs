@@ -49,6 +49,7 @@ pub struct Session {
     ids: BTreeMap<u64, Option<String>>,
     /// The ids of what unconfirmed edits have made.
     unconfirmed_names: BTreeMap<loft_layout::Id, String>,
+    handed_back: usize,
     synced: u64,
     online: bool,
     /// Whether the loss of the last connection has been mentioned.
@@ -64,6 +65,7 @@ impl Session {
             answers: Answers::new(journal),
             ids: BTreeMap::new(),
             unconfirmed_names: BTreeMap::new(),
+            handed_back: 0,
             synced: 0,
             online: true,
             lost: false,
@@ -71,13 +73,15 @@ impl Session {
         }
     }
 
-    /// Runs until the input ends, and returns how many edits are left unsaved.
+    /// Runs until the input ends, and returns how many edits are left unsaved, and how many were handed back.
     pub async fn run(
         mut self,
         mut input: mpsc::Receiver<Result<String, FormatError>>,
         linger: Duration,
-    ) -> Result<usize> {
-        self.answers.print(event::plain("ready", None).field("unsaved", &self.client.unsaved()))?;
+    ) -> Result<(usize, usize)> {
+        let ready = event::plain("ready", None).field("unsaved", &self.client.unsaved());
+        self.answers
+            .print(ready.optional("set_aside", Some(self.client.set_aside()).filter(|&edits| edits > 0)))?;
         loop {
             self.answers.flush()?;
             tokio::select! {
@@ -97,7 +101,7 @@ impl Session {
         self.answers.flush()?;
         let unsaved = self.client.unsaved();
         self.client.close().await?;
-        Ok(unsaved)
+        Ok((unsaved, self.handed_back))
     }
 
     /// Reports events until `done`, and says whether that came within the limit.
@@ -185,14 +189,9 @@ impl Session {
                 self.ids.remove(&ticket.saturating_sub(REMEMBERED_IDS));
             }
             Event::Unconfirmed { ticket, edit } => {
+                self.handed_back += 1;
                 let restated = self.client.layout().restate(&edit, &mut self.unconfirmed_names);
                 self.answers.print(event::unconfirmed(&restated, id(ticket)))?;
-            }
-            Event::Remade { edits } => {
-                eprintln!(
-                    "loft: a clone of this client used its numbers, so {} edits are made again",
-                    edits.len()
-                )
             }
             Event::Verdict { verdict, .. } => self.answers.print(event::verdict(&verdict))?,
             Event::Lost(loss) => self.answers.print(event::loss(&loss, loss.ticket.and_then(id)))?,

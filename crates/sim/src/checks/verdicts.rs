@@ -87,8 +87,10 @@ pub fn reported(history: &History, verdicts: &Verdicts, copy: usize, desk: &Desk
         let agrees = ruled == Some(&told.rejection.as_ref());
         ensure!(agrees, Check::Verdicts, "c{copy} reported {told:?}, and the rejection ruled was {ruled:?}");
     }
-    for &index in
-        desk.own.iter().skip(desk.restored).filter(|&&it| desk.copy.is_some() && !history.is_forged(it))
+    for &index in desk
+        .own
+        .iter()
+        .filter(|&&it| desk.copy.is_some() && !desk.restored.contains(it) && !history.is_forged(it))
     {
         for id in history.edits[index].edit.definitions() {
             let times =

@@ -1,0 +1,107 @@
+//! A journal's edits rest on something that the servers in reach lack.
+
+use loft_layout::Layout;
+use loft_wire::{ToCopy, Vector};
+
+use crate::script::{Script, set};
+use crate::twins::{create, serve_until_saved};
+
+/// What one site's servers have.
+type Site = (Layout, Vector);
+
+fn site(script: &Script) -> Site {
+    (script.saved.clone(), script.vector.clone())
+}
+
+/// Answers as servers do that lack what a hello needs, until the copy dials with one that they can serve.
+fn wait_until_served(script: &mut Script) -> Vec<String> {
+    let end_us = script.now_us + 60_000_000;
+    while !script.vector.covers(&script.hello.as_ref().unwrap().needs) {
+        script.idle_ms(10);
+        assert!(script.now_us < end_us, "the copy never opens");
+    }
+    script.serve();
+    let is_news =
+        |line: &String| ["set", "ready", "reloaded", "stranded"].iter().any(|it| line.starts_with(it));
+    script.take_transcript().into_iter().filter(is_news).collect()
+}
+
+/// A run that saw a colleague's C, saved its own D, and left `unsaved`. The next run has opened at a site with neither.
+fn opened_elsewhere(unsaved: &[String]) -> (Script, Site) {
+    let mut script = Script::open(|config| config.journal = true);
+    let behind = site(&script);
+    let feed = script.colleague(&create("C"));
+    script.receive([feed]);
+    for edit in unsaved {
+        script.edit(edit);
+        script.stored();
+    }
+    script.sent.truncate(1);
+    script.save();
+    let ahead = site(&script);
+    (script.saved, script.vector) = behind;
+    script.restart(2);
+    assert_eq!(wait_until_served(&mut script), [format!("set aside {}", unsaved.len()), "ready".into()]);
+    (script, ahead)
+}
+
+#[test]
+fn edits_wait_out_of_sight_and_then_take_effect_once_at_their_own_priority() {
+    let (mut script, ahead) = opened_elsewhere(&[create("D"), set("C.x", 5), set("A.x", 6)]);
+    assert_eq!((script.copy.unsaved(), script.mm("A.x")), (3, 0));
+    (script.saved, script.vector) = ahead;
+    script.idle_ms(10);
+    script.colleague(&set("A.x", 7));
+    let wanted = script.copy.sync();
+    script.receive([ToCopy::Synced { id: wanted }]);
+    assert!(!script.take_transcript().iter().any(|line| line.starts_with("synced")));
+    script.stored();
+    script.serve();
+    assert_eq!(serve_until_saved(&mut script), ["saved #1", "saved #2", "saved #3"]);
+    assert_eq!((script.saved.shapes().count(), script.mm("C.x"), script.mm("A.x")), (4, 5, 7));
+}
+
+#[test]
+fn new_edits_are_saved_meanwhile_and_the_journal_keeps_the_old_ones_once() {
+    let (mut script, _) = opened_elsewhere(&[create("D"), set("C.x", 5)]);
+    let kept = |script: &Script| script.journal.iter().map(|record| record.edits.len()).sum::<usize>();
+    for mm in 0..2 {
+        script.set("B.x", mm);
+        script.stored();
+        script.save_and_feed();
+        script.idle_ms(2_000);
+        script.stored();
+        assert!(script.take_transcript().contains(&format!("saved #{}", mm + 1)));
+    }
+    assert!(script.journal[0].edits.len() == 2 && script.copy.unsaved() == 2);
+    script.receive([ToCopy::Synced { id: 1 }]);
+    assert_eq!(kept(&script), 2);
+}
+
+#[test]
+fn once_the_cluster_has_lost_what_they_rest_on_those_that_name_it_are_handed_back() {
+    let (mut script, _) = opened_elsewhere(&[create("D"), set("D.x", 4), set("C.x", 5), set("A.x", 6)]);
+    script.receive([ToCopy::Synced { id: 1 }]);
+    script.stored();
+    assert_eq!(wait_until_served(&mut script), ["reloaded"]);
+    script.save_and_feed();
+    assert_eq!(serve_until_saved(&mut script), ["saved #1", "saved #2", "unconfirmed #3", "unconfirmed #4"]);
+    assert_eq!((script.mm("D.x"), script.mm("A.x")), (4, 0));
+}
+
+#[test]
+fn edits_behind_one_that_another_tab_saved_at_a_cut_off_site_wait_for_it() {
+    let mut script = Script::open(|config| config.journal = true);
+    for mm in 1..=3 {
+        script.set("A.x", mm);
+        script.stored();
+    }
+    let first = script.journal.remove(0).edits;
+    script.restart(2);
+    assert_eq!(wait_until_served(&mut script), ["set aside 2", "ready"]);
+    script.sent = first;
+    script.save_and_feed();
+    script.receive([ToCopy::Synced { id: 1 }]);
+    assert_eq!(serve_until_saved(&mut script), ["saved #1", "saved #2"]);
+    assert_eq!(script.mm("A.x"), 3);
+}
