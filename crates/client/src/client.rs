@@ -154,11 +154,16 @@ impl Client {
     }
 
     /// Waits until this copy's edits are saved, and it has all that any site had saved, with its
-    /// verdicts and corrections. Events meanwhile are dropped.
+    /// verdicts and corrections. Events meanwhile are dropped, and it fails if one hands an edit back.
     pub async fn sync(&mut self) -> Result<()> {
         let wanted = self.request_sync();
-        while !matches!(self.next_unless_refused().await?, Event::Synced { id } if id >= wanted) {}
-        Ok(())
+        loop {
+            match self.next_unless_refused().await? {
+                Event::Synced { id } if id >= wanted => return Ok(()),
+                Event::Unconfirmed { .. } => bail!("an edit of this client is not known to be saved"),
+                _ => {}
+            }
+        }
     }
 
     /// Offline, a client has no connection and goes on taking edits.

@@ -16,6 +16,8 @@ use crate::connection::Failure;
 use crate::copy::joined;
 use crate::{Event, LocalCopy};
 
+const STRANDED_AFTER_US: u64 = 10_000_000;
+
 /// How far edits that were set aside have come, since they went back into the queue.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) enum Trial {
@@ -27,16 +29,24 @@ pub(crate) enum Trial {
 }
 
 impl LocalCopy {
-    /// No server in reach has had what the hello needs, for long enough to act on it.
-    pub(crate) fn strand(&mut self) {
+    /// A node has not had what the hello needs. The copy is stranded once every node has been tried, for long enough.
+    pub(crate) fn find_lacking(&mut self, now_us: u64) {
+        self.dialer.widen(&mut self.random);
+        let rounds = self.dialer.rounds();
+        let (at_us, round) = *self.stranding.get_or_insert((now_us + STRANDED_AFTER_US, rounds));
+        if now_us < at_us || rounds == round {
+            return;
+        }
+        self.stranding = None;
+        self.dialer.forgive();
         if let Trial::Open(needs) = &mut self.trial {
             self.needs = std::mem::take(needs);
-            (self.trial, self.stranded_us) = (Trial::Groundless, None);
+            self.trial = Trial::Groundless;
         } else if !self.ready && !self.outbox.edits().is_empty() {
             let needs = std::mem::take(&mut self.needs);
             self.set_aside(needs);
         } else {
-            self.stranded_us = Some(u64::MAX);
+            self.stranding = Some((u64::MAX, round));
             self.events.push_back(Event::Stranded);
         }
     }
@@ -45,7 +55,6 @@ impl LocalCopy {
     pub(crate) fn set_aside(&mut self, needs: Vector) {
         self.events.push_back(Event::SetAside { edits: self.outbox.edits().len() });
         self.outbox.set_aside(needs);
-        self.stranded_us = None;
         self.syncs.request(0);
     }
 

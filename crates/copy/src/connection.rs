@@ -57,7 +57,8 @@ pub(crate) struct Connection {
     /// When the server last got on with what the copy is waiting for.
     pub(crate) progress_us: u64,
     pub(crate) heard_us: u64,
-    pub(crate) has_answered: bool,
+    /// When it was first heard.
+    pub(crate) answered_us: Option<u64>,
     decoder: Decoder,
     unpacker: Unpacker,
     inbox: Vec<ToCopy>,
@@ -90,7 +91,7 @@ impl Connection {
             failure: None,
             progress_us: now_us,
             heard_us: now_us,
-            has_answered: false,
+            answered_us: None,
             decoder: Decoder::default(),
             unpacker: Unpacker::default(),
             inbox: Vec::new(),
@@ -131,7 +132,7 @@ impl Connection {
 
     /// Queues what a frame completes. Returns the server's time if the frame tells it.
     pub(crate) fn receive(&mut self, now_us: u64, frame: &[u8]) -> Result<Option<u64>, Failure> {
-        (self.heard_us, self.has_answered) = (now_us, true);
+        (self.heard_us, self.answered_us) = (now_us, self.answered_us.or(Some(now_us)));
         self.inbox_bytes += frame.len();
         if self.inbox_bytes > MAX_HELD_BYTES {
             return Err("the server sent too much without letting the copy catch up".into());

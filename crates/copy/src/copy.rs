@@ -22,7 +22,6 @@ use crate::{Action, Applied, Config, Event, Link, Record};
 
 /// A journal is emptied in a pause this long, not between the steps of a drag.
 const TIDY_AFTER_US: u64 = 1_000_000;
-const STRANDED_AFTER_US: u64 = 10_000_000;
 
 /// One full copy of a layout. Every `now_us` is the driver's monotonic clock, from any epoch.
 #[derive(Clone)]
@@ -73,8 +72,8 @@ pub struct LocalCopy {
     /// From when the journal may be emptied.
     tidy_us: u64,
     clock: Clock,
-    /// When the copy is stranded, unless a server takes it first. Once that has been reported, never.
-    pub(crate) stranded_us: Option<u64>,
+    /// The time and the dialer's round after which the copy is stranded, unless a server takes it first.
+    pub(crate) stranding: Option<(u64, u64)>,
 }
 
 impl LocalCopy {
@@ -125,7 +124,7 @@ impl LocalCopy {
             links: 0,
             tidy_us: now_us + TIDY_AFTER_US,
             clock: Clock::default(),
-            stranded_us: None,
+            stranding: None,
             config,
             random,
         })
@@ -275,10 +274,7 @@ impl LocalCopy {
             && self.dialer.expire(now_us, deadline_us)
         {
             if cause == LACKS_EDITS {
-                self.dialer.widen(&mut self.random);
-                if now_us >= *self.stranded_us.get_or_insert(now_us + STRANDED_AFTER_US) {
-                    self.strand();
-                }
+                self.find_lacking(now_us);
             }
             self.fail_over(now_us, cause.into());
             self.advance(now_us);

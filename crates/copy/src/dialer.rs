@@ -46,6 +46,7 @@ pub struct Dialer {
     order: Vec<usize>,
     /// Its length before it was [widened](Self::widen).
     round: usize,
+    rounds: u64,
     current: usize,
     /// When the last connection that had settled ended.
     failing_us: Option<u64>,
@@ -80,6 +81,7 @@ impl Dialer {
             far: (near..nodes).collect(),
             order: Vec::new(),
             round: 0,
+            rounds: 0,
             stalls: 0,
             homecomings: 0,
             failing_us: None,
@@ -200,6 +202,16 @@ impl Dialer {
         self.order.extend(untried);
     }
 
+    /// How many rounds have begun.
+    pub fn rounds(&self) -> u64 {
+        self.rounds
+    }
+
+    /// The timeouts so far were no sign of slow nodes.
+    pub fn forgive(&mut self) {
+        self.timeouts = 0;
+    }
+
     /// The connection has ended: moves on to the next node.
     pub fn fail(&mut self, now_us: u64, random: &mut impl Rng) {
         let had_settled = self.settled_us.take().is_some_and(|since_us| now_us >= since_us + SETTLED_US);
@@ -260,6 +272,7 @@ impl Dialer {
         self.order =
             relays.into_iter().take(RELAYS_PER_ROUND).chain(servers).chain(again).chain(far).collect();
         (self.round, self.current) = (self.order.len(), 0);
+        self.rounds += 1;
     }
 }
 

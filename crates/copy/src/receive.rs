@@ -112,7 +112,7 @@ impl LocalCopy {
     pub(crate) fn act(&mut self, now_us: u64, message: ToCopy) -> Result<(), Failure> {
         match message {
             ToCopy::Welcome { last_seqs, .. } => {
-                self.stranded_us = None;
+                self.stranding = None;
                 let connection = self.connection();
                 connection.phase = Phase::CatchingUp;
                 connection.writers.iter_mut().zip(last_seqs).for_each(|((_, last), seq)| last.seq = seq);

@@ -2,7 +2,7 @@
 //!
 //! Nothing but the hello is sent until the copy has caught up. All that is unsaved is then sent again.
 
-use loft_wire::{Hello, MAX_HELLO_WRITERS, ToServer};
+use loft_wire::{Hello, LACKS_EDITS, MAX_HELLO_WRITERS, ToServer, Vector};
 
 use crate::connection::{Connection, Failure};
 use crate::copy::joined;
@@ -18,15 +18,15 @@ impl LocalCopy {
         // If the second connection is no better, the trouble is likely to be at this end.
         let has_second = self.second.as_ref().is_some_and(|it| it.phase == Phase::Live);
         let connection = self.connection.as_ref()?;
-        let patience =
-            if connection.phase == Phase::Greeting && connection.has_answered && self.dialer.is_far() {
-                // The handshake is over, and other sites may be waiting their turn.
-                self.dialer.earned_patience()
-            } else {
-                self.dialer.patience() << u8::from(has_second)
-            };
+        let patience = self.dialer.patience() << u8::from(has_second);
         let (limits, in_flight_bytes) = ((patience, self.dialer.slowness()), self.outbox.in_flight_bytes());
-        Some(connection.deadline(&self.config, limits, self.wants_snapshot, in_flight_bytes))
+        let deadline = connection.deadline(&self.config, limits, self.wants_snapshot, in_flight_bytes);
+        // A node that has answered needs no allowance for distance or a snapshot, and another may have what it lacks.
+        let answered_us = connection.answered_us.filter(|_| connection.phase == Phase::Greeting);
+        let lacking_us = answered_us
+            .filter(|_| self.needs != Vector::default())
+            .map(|since_us| since_us + self.config.stall_us * self.dialer.earned_patience());
+        Some(lacking_us.map_or(deadline, |at_us| deadline.min((at_us, LACKS_EDITS))))
     }
 
     pub(crate) fn dial(&mut self, now_us: u64, server: usize, is_second: bool) -> Connection {
@@ -99,7 +99,7 @@ impl LocalCopy {
 
     pub(crate) fn disconnect(&mut self, Failure { cause, permanent, .. }: Failure) {
         let Some(connection) = self.connection.take() else { return };
-        self.holdup.note(&cause, connection.has_answered);
+        self.holdup.note(&cause, connection.answered_us.is_some());
         self.close_second();
         self.wants_to_move = false;
         self.outbox.disconnect();

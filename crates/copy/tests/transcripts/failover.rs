@@ -171,12 +171,18 @@ fn a_site_that_answers_and_never_saves_is_left_however_patient_the_copy_has_grow
 }
 
 #[test]
-fn a_copy_tries_every_site_for_what_it_has_seen_before_a_client_gives_up() {
-    let mut script = Script::dialling(at_one_of_three_sites);
+fn a_folder_is_tried_at_every_site_before_its_edits_are_set_aside() {
+    let mut script = Script::open(|config| config.journal = true);
+    script.set("A.x", 1);
+    let mut config = Config { journal: true, ..Config::new("main", "secret", 3, 2) };
+    at_one_of_three_sites(&mut config);
+    script.copy = LocalCopy::new(config, script.journal.clone(), 0).unwrap();
+    script.advance();
     let mut tried = std::collections::BTreeSet::new();
-    while script.now_us < 30_000_000 {
+    while !script.take_transcript().contains(&"set aside 1".into()) {
         tried.insert(script.node);
         script.idle_ms(10);
+        assert!(script.now_us < 30_000_000, "a client would soon give up");
     }
     assert_eq!(tried.len(), 9);
 }
