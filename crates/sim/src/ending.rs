@@ -278,7 +278,7 @@ impl World<'_> {
         }
         durability::nothing_lost(history, &history.contents(&status.visible))?;
         durability::folders_delivered(history)?;
-        forks::all_kept(history, &self.desks, &expected, &mut self.tally)?;
+        forks::all_kept(history, &expected, &mut self.tally)?;
         forks::recorded(history, &status.forks, history.has_mended)?;
         convergence::sound(&expected)?;
         let verdicts = verdicts::final_and_complete(history, &expected, &mut self.tally)?;

@@ -76,8 +76,6 @@ pub struct History {
     /// The marks of twins' edits, and those that a twin has been told are saved.
     pub marks: BTreeMap<usize, String>,
     pub marks_saved: BTreeSet<String>,
-    /// The edits that were made again while no server had saved them.
-    pub replaced: Edits,
     /// The writers of the modified client, and of twins.
     pub forkers: BTreeSet<Writer>,
     /// Whether any server has replaced its live layout.

@@ -7,7 +7,6 @@ use loft_server::Forks;
 
 use super::{Check, Checked, ensure};
 use crate::Tally;
-use crate::copies::Desk;
 use crate::forker::RECEIPT;
 use crate::history::{Edits, History};
 use crate::twins::count_marks;
@@ -40,9 +39,8 @@ pub fn syncs_were_final(history: &History, at_rest: &Layout, tally: &mut Tally) 
     Ok(())
 }
 
-/// Every saved edit took effect. None
-/// took effect twice, unless it turned up after it was made again, or several copies had it and made it again differently.
-pub fn all_kept(history: &History, desks: &[Desk], at_rest: &Layout, tally: &mut Tally) -> Checked {
+/// Every saved edit took effect, and none twice.
+pub fn all_kept(history: &History, at_rest: &Layout, tally: &mut Tally) -> Checked {
     for index in history.saved.ones().filter(|&index| !history.is_forged(index)) {
         let edit = &history.edits[index].edit;
         let has_it = at_rest.last_seq(edit.writer) >= edit.seq;
@@ -50,8 +48,6 @@ pub fn all_kept(history: &History, desks: &[Desk], at_rest: &Layout, tally: &mut
     }
     let saved = history.saved.ones().filter_map(|edit| history.marks.get(&edit));
     let forged = saved.filter(|mark| mark.starts_with('R'));
-    let turned_up: BTreeSet<_> =
-        history.replaced.intersection(&history.saved).filter_map(|edit| history.marks.get(&edit)).collect();
     for mark in forged.chain(&history.marks_saved) {
         tally.check("a saved edit of a fork took effect");
         let count = count_marks(at_rest, mark);
@@ -60,12 +56,10 @@ pub fn all_kept(history: &History, desks: &[Desk], at_rest: &Layout, tally: &mut
             Check::Durability,
             "the saved edit with the mark {mark} is not in the layout at rest"
         );
-        if count > 1 {
-            let made_it = |desk: &&Desk| desk.own.iter().any(|edit| history.marks.get(edit) == Some(mark));
-            let has_cause = desks.iter().filter(made_it).count() > 1 || turned_up.contains(mark);
-            ensure!(has_cause, Check::Order, "the edit with the mark {mark} took effect {count} times");
-            tally.path("a twin's edit took effect twice");
-        }
+    }
+    for mark in history.marks.values() {
+        let count = count_marks(at_rest, mark);
+        ensure!(count <= 1, Check::Order, "the edit with the mark {mark} took effect {count} times");
     }
     Ok(())
 }
