@@ -1,13 +1,19 @@
 //! What only a copy with a person at it needs.
 
-use loft_layout::{Refusal, Request};
+use loft_layout::{Layout, Refusal, Request};
 
 use crate::LocalCopy;
 
 impl LocalCopy {
-    /// Says why the layout would refuse an edit, if it would, and changes nothing.
-    pub fn rehearse(&mut self, request: &Request) -> Result<(), Refusal> {
-        self.layout.rehearse(self.writer, 0, request).map(drop)
+    /// Shows the layout as an edit would leave it, or says why the layout would refuse it. It changes nothing.
+    pub fn foresee(&mut self, request: &Request, look: &mut dyn FnMut(&Layout)) -> Result<(), Refusal> {
+        self.layout.foresee(self.writer, request, look)
+    }
+
+    /// How many more definitions it would take now.
+    pub fn room_for_definitions(&self) -> usize {
+        let most = if self.cut_off || !self.online { self.config.max_pending_cut_off } else { usize::MAX };
+        most.saturating_sub(self.layout.unjudged_count())
     }
 
     /// Takes no digest before `until_us`. One of a large layout would hold up someone who is at work.

@@ -29,8 +29,7 @@ impl LocalCopy {
             );
             return refuse(Reason::Limit, message);
         }
-        let new = if self.cut_off || !self.online { count_definitions(request) } else { 0 };
-        if new > 0 && self.layout.unjudged_count() + new > max_pending_cut_off {
+        if count_definitions(request) > self.room_for_definitions() {
             let message = format!(
                 "at most {max_pending_cut_off} definitions can wait while the arbiter is out of reach"
             );

@@ -130,6 +130,7 @@ enum Op {
         at: Point,
     },
     Duplicate,
+    BeginImport,
     Import {
         text: String,
     },
@@ -240,6 +241,7 @@ impl Editor {
             Op::Delete => json!(self.delete(host)),
             Op::Copy => json!(self.copy(layout)),
             Op::Paste { text, at } => json!(self.paste(host, &text, at)),
+            Op::BeginImport => json!(self.history.importing = Some(layout.sight())),
             Op::Import { text } => json!(self.import(host, &text)),
             Op::Duplicate => json!(self.duplicate(host)),
             Op::Constrain { recipe, gap } => json!(self.constrain(host, recipe, &gap)),

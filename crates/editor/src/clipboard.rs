@@ -57,9 +57,31 @@ impl Editor {
         self.insert(host, "Paste", clip, shift)
     }
 
-    /// Makes the edit that a server has worked out from a file, as one step of the history.
+    /// Makes the edit that a server has worked out from a file, as one step of the history. It has seen no more than
+    /// this editor had when it sent the file, and is not made if a value that it writes has been written since.
     pub(crate) fn import(&mut self, host: &mut impl Host, text: &str) -> bool {
-        loft_formats::parse_edit(text).is_ok_and(|batch| self.commit(host, "Import", &batch))
+        let (Ok(batch), layout) = (loft_formats::parse_edit(text), host.layout()) else { return false };
+        let sight = self.history.importing.take();
+        let writes = items(&batch).iter().flat_map(|item| match item {
+            Request::Set { values } => &values[..],
+            _ => &[],
+        });
+        let changed = writes.filter(|(name, value)| {
+            let (attribute, sight) = (layout.attribute(name), sight.as_ref());
+            attribute
+                .zip(sight)
+                .is_some_and(|(it, sight)| it.value() != *value && !sight.includes(layout, it.written()))
+        });
+        if let Some((name, _)) = { changed }.next() {
+            let message =
+                format!("someone has changed {name} since the file was sent, so nothing was imported");
+            self.trouble.problem = Some(Problem::malformed(message));
+            self.focus.invalidate();
+            return false;
+        }
+        self.end_drag();
+        self.history.enter(sight);
+        self.commit(host, "Import", &batch)
     }
 
     /// Copies the selection to a little below and to the right of itself.

@@ -5,7 +5,7 @@ use loft_layout::{ConstraintView, Field, Layout, Request, ShapeView, Value, attr
 use crate::explain::{Problem, eq_showing, noun};
 use crate::figure::{SYSTEM, number, term};
 use crate::gesture::offset_of;
-use crate::history::definition_of;
+use crate::history::{definition_of, in_deleting_order};
 use crate::length::{is_plainly_a_length, parse_equation, parse_length};
 use crate::recipes::Recipe;
 use crate::selection::Mode;
@@ -122,8 +122,7 @@ impl Editor {
         let going = |shape: ShapeView| self.selection.contains(shape.slot());
         let tied = shapes.iter().flat_map(|shape| shape.constraints()).flat_map(|tie| tie.terms());
         let mounts = mounts_on(host.layout(), tied.map(|term| term.shape()).filter(|&it| !going(it)), going);
-        let deletions = shapes.iter().map(|shape| Request::Delete { shape: shape.name().into() });
-        let requests: Vec<_> = mounts.into_iter().chain(deletions).collect();
+        let requests: Vec<_> = mounts.into_iter().chain(in_deleting_order(shapes)).collect();
         !requests.is_empty() && self.commit(host, "Delete", &Request::Batch(requests))
     }
 

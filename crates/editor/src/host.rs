@@ -19,7 +19,15 @@ pub trait Host {
     fn watch(&self) -> &Watch;
 
     /// Says why an edit would be refused, if it would, and changes nothing.
-    fn rehearse(&mut self, request: &Request) -> Result<(), Refusal>;
+    fn rehearse(&mut self, request: &Request) -> Result<(), Refusal> {
+        self.foresee(request, &mut |_| {})
+    }
+
+    /// The same, and shows the layout as the edit would leave it.
+    fn foresee(&mut self, request: &Request, look: &mut dyn FnMut(&Layout)) -> Result<(), Refusal>;
+
+    /// How many more definitions it would take now.
+    fn room_for_definitions(&self) -> usize;
 }
 
 /// A layout with one writer and no cluster.
@@ -32,6 +40,8 @@ pub struct Solo {
     pub watch: Watch,
     /// Its clock.
     pub now_us: u64,
+    /// What it gives as its [room for definitions](Host::room_for_definitions).
+    pub room_for_definitions: usize,
     writer: Writer,
 }
 
@@ -39,7 +49,14 @@ impl Solo {
     /// An empty layout, and a writer made from `seed`.
     pub fn new(seed: u64) -> Self {
         let (layout, edits, watch, now_us) = Default::default();
-        Self { layout, edits, watch, now_us, writer: Writer::from_random(seed) }
+        Self {
+            layout,
+            edits,
+            watch,
+            now_us,
+            room_for_definitions: usize::MAX,
+            writer: Writer::from_random(seed),
+        }
     }
 }
 
@@ -58,7 +75,11 @@ impl Host for Solo {
         &self.watch
     }
 
-    fn rehearse(&mut self, request: &Request) -> Result<(), Refusal> {
-        self.layout.rehearse(self.writer, 0, request).map(drop)
+    fn foresee(&mut self, request: &Request, look: &mut dyn FnMut(&Layout)) -> Result<(), Refusal> {
+        self.layout.foresee(self.writer, request, look)
+    }
+
+    fn room_for_definitions(&self) -> usize {
+        self.room_for_definitions
     }
 }

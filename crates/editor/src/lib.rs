@@ -129,7 +129,7 @@ impl Editor {
     /// Attempts an edit as one step of the history.
     fn commit(&mut self, host: &mut impl Host, label: &str, request: &Request) -> bool {
         self.end_drag();
-        let done = self.attempt(host, request);
+        let done = self.has_room_for(host, request) && self.attempt(host, request);
         self.history.close(label);
         self.focus.invalidate();
         done

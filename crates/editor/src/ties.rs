@@ -114,18 +114,25 @@ pub fn mounts_on<'a>(
     shapes: impl Iterator<Item = ShapeView<'a>>,
     going: impl Fn(ShapeView) -> bool,
 ) -> Option<Request> {
-    let (mut seen, mut values) = (FxHashSet::default(), Vec::new());
-    for shape in shapes.filter(|shape| seen.insert(shape.slot())) {
-        for (mount, hosts) in shape.mountings(layout) {
-            let is_writable =
-                shape.attribute(mount).is_none_or(|it| it.text() == Some("") && !it.is_locked());
-            let host = hosts.iter().min_by_key(|host| host.id());
-            if let Some(host) = host.filter(|_| is_writable && hosts.iter().all(|&host| going(host))) {
-                values.push((term(shape, mount), Value::Text(host.name().into())));
-            }
-        }
-    }
+    let mut seen = FxHashSet::default();
+    let shapes = shapes.filter(|shape| seen.insert(shape.slot()));
+    let values = Vec::from_iter(shapes.flat_map(|shape| unwritten_mounts(layout, shape, &going)));
     (!values.is_empty()).then_some(Request::Set { values })
+}
+
+/// The same for one shape, as values.
+pub fn unwritten_mounts<'a>(
+    layout: &'a Layout,
+    shape: ShapeView<'a>,
+    going: impl Fn(ShapeView) -> bool,
+) -> Vec<(String, Value)> {
+    let write = |(mount, hosts): (&str, Vec<ShapeView>)| {
+        let is_writable = shape.attribute(mount).is_none_or(|it| it.text() == Some("") && !it.is_locked());
+        let host = hosts.iter().min_by_key(|host| host.id())?;
+        (is_writable && hosts.iter().all(|&host| going(host)))
+            .then(|| (term(shape, mount), Value::Text(host.name().into())))
+    };
+    shape.mountings(layout).into_iter().filter_map(write).collect()
 }
 
 /// Whether the layout has a check with this rule.

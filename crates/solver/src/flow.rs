@@ -47,6 +47,11 @@ impl Solver {
         sources
     }
 
+    /// A number that the attributes of one group share until the constraints change. `None` if none may compute it.
+    pub fn group_of(&self, attr: Attr) -> Option<u32> {
+        self.node_of(attr).map(|node| self.group(node))
+    }
+
     /// A reader of the plan as of the last solve.
     pub fn flow(&self) -> Flow<'_> {
         Flow { solver: self, bodies: FxHashSet::default(), turned: FxHashSet::default() }

@@ -77,8 +77,12 @@ impl Host for Timed {
         self.copy.watch()
     }
 
-    fn rehearse(&mut self, request: &Request) -> Result<(), Refusal> {
-        self.copy.rehearse(request)
+    fn foresee(&mut self, request: &Request, look: &mut dyn FnMut(&Layout)) -> Result<(), Refusal> {
+        self.copy.foresee(request, look)
+    }
+
+    fn room_for_definitions(&self) -> usize {
+        self.copy.room_for_definitions()
     }
 }
 

@@ -200,6 +200,8 @@ export type Calls = {
 
   /** The next `setValue` or `setGap` has seen only what the layout holds now. */
   beginTyping: [None, null];
+  /** The same for the next `import`. */
+  beginImport: [None, null];
   setValue: [{ shape: string; field: string; typed: string }, boolean];
   addAttribute: [{ shape: string; field: string; typed: string }, boolean];
   setSystem: [{ system: string }, boolean];

@@ -125,6 +125,11 @@ impl Problem {
         Self::new(Reason::Malformed, "That did not work", sentence(&message))
     }
 
+    /// A step that was held back, since it would cost what the warning says.
+    pub fn warning(warning: String) -> Self {
+        Self::new(Reason::Limit, "Nothing has changed yet", warning + " Do it again to go ahead.")
+    }
+
     /// An edit that this copy has turned down.
     pub fn refused(layout: &Layout, request: &Request, refusal: &Refusal) -> Self {
         let item = refusal.item.and_then(|item| items(request).get(item)).unwrap_or(request);

@@ -59,6 +59,9 @@ impl Editor {
     /// Starts to move the selection, or to drag one of its handles.
     pub(crate) fn begin_drag(&mut self, host: &mut impl Host, handle: Option<Handle>) -> bool {
         self.end_drag();
+        if !self.make_room(2 * self.selection.len(), None) {
+            return false;
+        }
         let layout = host.layout();
         let planned = match handle {
             None => Translation::plan(layout, &self.selection.shapes(layout), &AXES)
@@ -69,7 +72,7 @@ impl Editor {
         };
         let Some((motion, reach)) = planned else { return false };
         self.focus.show_moving(reach.slots());
-        self.history.expect(layout, &reach);
+        self.history.begin(layout);
         let snapper = Snapper::new(self, layout);
         self.drag = Some(Drag { motion, snapper, made: Point::default() });
         if self.trouble.problem.take().is_some() {

@@ -6,19 +6,21 @@
 
 mod revert;
 mod revived;
+mod room;
 mod step;
 mod take_back;
 mod travel;
+mod trial;
 
 use std::collections::VecDeque;
 
-use loft_layout::{Layout, Reach, Request, Sight, Verdict, Writer};
+use loft_layout::{Layout, Request, ShapeView, Sight, Verdict, Writer};
 
 pub use self::step::{Step, definition_of, shape_request};
 
 const MOST_STEPS: usize = 500;
-/// Older steps are forgotten while the steps hold more values, shapes and constraints than this.
-const MOST_RECORDS: usize = 300_000;
+/// How many values, shapes and constraints the steps may hold before a large one needs [room].
+const MOST_RECORDS: usize = 1_000_000;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Way {
@@ -39,19 +41,29 @@ pub struct History {
     /// What had been seen when the user began to type over a value, and the same once they have entered it.
     typing: Option<Sight>,
     typed: Option<Sight>,
+    /// What had been seen when a file was sent to be imported.
+    pub importing: Option<Sight>,
+    /// What the user has been told a step would cost, which they accept by trying it again.
+    warned: Option<String>,
+}
+
+/// The requests that delete some shapes. The newest go first, since a shape's id passes to a newer one that was given it too.
+pub fn in_deleting_order(mut shapes: Vec<ShapeView>) -> impl Iterator<Item = Request> {
+    shapes.sort_unstable_by_key(|shape| std::cmp::Reverse(shape.id()));
+    shapes.into_iter().map(|shape| Request::Delete { shape: shape.name().into() })
 }
 
 impl History {
     /// Notes what an edit is about to change, for [`record`](Self::record).
     pub fn before(&self, layout: &Layout, request: &Request, own: &[Writer]) -> Step {
-        let mut edit = Step::before(layout, request, self.open.is_none());
+        let mut edit = Step::before(layout, request);
         self.open.iter().for_each(|open| open.mark_interruptions(&mut edit, layout, own));
         edit
     }
 
     /// What had been seen when the open step began. Its later edits are worked out from how things were then.
     pub fn sight(&self) -> Option<&Sight> {
-        self.open.as_ref().map(|step| &step.sight).or(self.typed.as_ref())
+        self.typed.as_ref().or(self.open.as_ref().map(|step| &step.sight))
     }
 
     /// A box shows no news while it is typed in, so what is entered has seen no more than this.
@@ -73,9 +85,9 @@ impl History {
         self.open.get_or_insert_with(|| Step::at(layout)).absorb(before, layout);
     }
 
-    /// Opens a step for a drag, whose reach is known, so that its edits need not work that out again.
-    pub fn expect(&mut self, layout: &Layout, reach: &Reach) {
-        self.open = Some(Step { anchors: Step::anchors_in(reach), ..Step::at(layout) });
+    /// Opens a step for a drag.
+    pub fn begin(&mut self, layout: &Layout) {
+        self.open = Some(Step::at(layout));
     }
 
     /// Takes a rejected definition out of its step, so that its absence is not taken for a colleague's doing.
@@ -100,9 +112,8 @@ impl History {
     /// Opens the last step again, if it has this label.
     pub fn reopen(&mut self, label: &str) {
         let last = self.stacks[Way::Undo as usize].pop_back_if(|step| step.label == label);
-        if let Some(mut last) = last {
-            self.open.iter().for_each(|open| last.sight = open.sight.clone());
-            self.open = Some(last);
+        if let Some(last) = last {
+            self.typed = self.open.replace(last).map(|open| open.sight);
         }
     }
 
@@ -116,11 +127,7 @@ impl History {
         step.label = label.into();
         let stack = &mut self.stacks[way as usize];
         stack.push_back(step);
-        let too_heavy =
-            |stack: &VecDeque<Step>| stack.iter().map(Step::records).sum::<usize>() > MOST_RECORDS;
-        while stack.len() > MOST_STEPS || (stack.len() > 1 && too_heavy(stack)) {
-            stack.pop_front();
-        }
+        stack.drain(..stack.len().saturating_sub(MOST_STEPS));
         true
     }
 }

@@ -9,12 +9,13 @@
 //! | removed a constraint or a check | a colleague removed it too, one of its shapes is gone, or it would pull back something that has moved since |
 //!
 //! Later steps of one's own have been taken back by then, so what differs is a colleague's doing, whoever wrote it last.
+//! This only proposes. A [trial](super::trial) finds what the edit would really move, and has it proposed again without that.
 
-use loft_layout::{AttributeView, Layout, Request, ShapeView, Value, Watch, Writer, WrittenBy};
+use loft_layout::{AttributeView, Field, Id, Layout, Request, ShapeView, Value, Watch, Writer, WrittenBy};
 use rustc_hash::FxHashSet;
 
-use super::Origins;
 use super::step::{Change, Removed, Step};
+use super::{Origins, in_deleting_order};
 
 /// What a colleague has done to something.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -27,21 +28,39 @@ pub enum Deed {
 
 #[derive(Default)]
 pub struct Reversal {
+    /// All but the writes.
     pub requests: Vec<Request>,
+    /// The values that it brings back, each with whether it was a source.
+    pub values: Vec<(String, Value, bool)>,
     /// The ids of what is left as it is, for a colleague's sake.
     pub left: Vec<(String, Deed)>,
     /// The shapes that it brings back.
     pub shapes: Vec<String>,
-    /// Values that should hold afterwards. None, if anything near the step has changed since.
-    pub anchors: Vec<(String, Value)>,
+}
+
+/// What trials have shown must be left as it is.
+#[derive(Default)]
+pub struct Held {
+    pub attributes: FxHashSet<String>,
+    /// The constraints and checks that are refused.
+    pub ties: FxHashSet<String>,
+}
+
+/// A step, and the layout in which it is to be taken back.
+#[derive(Clone, Copy)]
+pub struct Case<'a> {
+    pub step: &'a Step,
+    pub layout: &'a Layout,
+    pub watch: &'a Watch,
+    pub own: &'a [Writer],
+    pub origins: &'a Origins,
 }
 
 struct Planner<'a> {
+    case: Case<'a>,
     step: &'a Step,
     layout: &'a Layout,
-    watch: &'a Watch,
-    own: &'a [Writer],
-    origins: &'a Origins,
+    held: &'a Held,
     reversal: Reversal,
     /// Of the shapes that the step made, those that go and those that must stay.
     doomed: FxHashSet<&'a str>,
@@ -49,38 +68,46 @@ struct Planner<'a> {
     restored: FxHashSet<&'a str>,
     /// The constraints that the step defined and that go.
     undefined: FxHashSet<&'a str>,
+    /// The shapes of the constraints that do not come back.
+    loosened: FxHashSet<&'a str>,
 }
 
-impl Step {
-    pub(super) fn reversal(
-        &self,
-        layout: &Layout,
-        watch: &Watch,
-        own: &[Writer],
-        origins: &Origins,
-    ) -> Reversal {
-        let (reversal, doomed, spared, restored, undefined) = Default::default();
-        let mut planner = Planner {
-            step: self,
-            layout,
-            watch,
-            own,
-            origins,
-            reversal,
-            doomed,
-            spared,
-            restored,
-            undefined,
-        };
+impl Case<'_> {
+    pub fn reversal(self, held: &Held) -> Reversal {
+        let (Self { step, layout, .. }, case) = (self, self);
+        let (reversal, doomed, spared, restored, undefined, loosened) = Default::default();
+        let mut planner =
+            Planner { case, step, layout, held, reversal, doomed, spared, restored, undefined, loosened };
         planner.sort_shapes();
         planner.remove_ties();
         planner.swap_shapes();
-        planner.restore_values();
         planner.restore_constraints();
         planner.restore_checks();
-        planner.add_anchors();
+        planner.restore_values();
         planner.reversal
     }
+
+    /// Whether a constraint is one that a colleague has made since the step.
+    fn is_new_tie(&self, id: Id) -> bool {
+        self.step.is_news(self.layout, self.own, *self.origins.get(&id).unwrap_or(&id))
+    }
+
+    /// Whether a colleague has since chosen the value that an attribute has, or tied it.
+    pub fn is_colleagues(&self, attribute: AttributeView, own_write: Option<Id>) -> bool {
+        let is_chosen = match own_write {
+            // A colleague who changed it and then took that back has not chosen it.
+            Some(write) => self.watch.is_shared(attribute, write) && !is_mount(attribute),
+            None => {
+                attribute.shows_its_write() && self.step.is_news(self.layout, self.own, attribute.written())
+            }
+        };
+        is_chosen || attribute.ties().any(|id| self.is_new_tie(id))
+    }
+}
+
+/// The editor writes these by itself, so two people who delete one shape write the same.
+fn is_mount(attribute: AttributeView) -> bool {
+    Field::MOUNTS.contains(&attribute.field().name())
 }
 
 fn blank_like(value: &Value) -> Value {
@@ -113,7 +140,7 @@ impl Planner<'_> {
     fn is_built_on(&self, shape: ShapeView, made: &Request) -> bool {
         let Request::Create { values, .. } = made else { return false };
         let is_changed = |attribute: AttributeView| {
-            let (now, is_own) = (attribute.value(), self.own.contains(&attribute.written().writer()));
+            let (now, is_own) = (attribute.value(), self.case.own.contains(&attribute.written().writer()));
             match values.iter().find(|(field, _)| field == attribute.field().name()) {
                 Some((_, then)) => *then != now && (attribute.is_source() || !is_own),
                 None => now != blank_like(&now),
@@ -139,7 +166,7 @@ impl Planner<'_> {
             let replaced = step.removed.get(name);
             match self.layout.constraint(name) {
                 Some(it) if self.holds_spared(it.terms().map(|term| term.shape())) => {}
-                Some(it) if it.eq() == *eq && replaced.is_none_or(|old| self.still_fits(old)) => {
+                Some(it) if it.eq() == *eq && replaced.is_none_or(|old| self.still_fits(name, old)) => {
                     self.undefined.insert(name);
                     self.reversal.requests.push(Request::Remove { constraint: name.clone() });
                 }
@@ -162,35 +189,41 @@ impl Planner<'_> {
     }
 
     fn swap_shapes(&mut self) {
-        let doomed = self.step.created.keys().filter(|name| self.doomed.contains(&***name));
-        self.reversal.requests.extend(doomed.map(|name| Request::Delete { shape: name.clone() }));
+        let doomed = self.doomed.iter().filter_map(|name| self.layout.shape(name));
+        self.reversal.requests.extend(in_deleting_order(doomed.collect()));
         for (name, request) in self.step.deleted.iter().filter(|(name, _)| self.restored.contains(&***name)) {
             self.reversal.shapes.push(name.clone());
             self.reversal.requests.push(request.clone());
         }
     }
 
-    /// Whether an attribute follows, or is locked by, a constraint that a colleague has made since the step.
-    fn is_tied_since(&self, name: &str) -> bool {
-        let path = self.layout.attribute(name).into_iter().flat_map(|attribute| attribute.derivation());
-        path.map(|(constraint, _)| constraint.id())
-            .any(|id| self.step.is_news(self.layout, self.own, *self.origins.get(&id).unwrap_or(&id)))
-    }
-
     fn can_restore(&self, name: &str, change: &Change) -> bool {
-        self.layout.get(name) == change.after && (change.before == change.after || !self.is_tied_since(name))
+        let is_colleagues = || {
+            self.layout.attribute(name).is_some_and(|it| {
+                self.case.is_colleagues(it, change.write)
+                    || it.derivation().any(|(tie, _)| self.case.is_new_tie(tie.id()))
+            })
+        };
+        self.layout.get(name) == change.after
+            && !self.held.attributes.contains(name)
+            && (change.before == change.after || !is_colleagues())
     }
 
     fn restore_values(&mut self) {
-        let mut values = Vec::new();
         for (name, change) in self.step.values.iter().filter(|(_, change)| change.before != change.after) {
             let Some(after) =
                 change.after.as_ref().filter(|_| !self.step.created.contains_key(&change.shape))
             else {
                 continue;
             };
-            if self.can_restore(name, change) {
-                values.push((name.clone(), change.before.clone().unwrap_or_else(|| blank_like(after))));
+            let before = change.before.clone().unwrap_or_else(|| blank_like(after));
+            if self.loosened.contains(&*change.shape)
+                && before == blank_like(after)
+                && self.layout.attribute(name).is_some_and(is_mount)
+            {
+                // An empty mount would say that the end is meant to be open.
+            } else if self.can_restore(name, change) {
+                self.reversal.values.push((name.clone(), before, change.was_source));
             } else if self.layout.get(name) != change.before {
                 let deed = match self.layout.attribute(name) {
                     None => Deed::Deleted,
@@ -200,27 +233,36 @@ impl Planner<'_> {
                 self.leave(&change.shape, deed);
             }
         }
-        self.reversal.requests.extend((!values.is_empty()).then_some(Request::Set { values }));
+        for (shape, mounts) in &self.step.mounts {
+            if self.loosened.contains(&**shape) && self.restored.contains(&**shape) {
+                self.reversal.values.extend(mounts.iter().cloned().map(|(name, host)| (name, host, true)));
+            }
+        }
     }
 
     fn restore_constraints(&mut self) {
         for (name, removed) in &self.step.removed {
             let is_replaced = self.step.defined.contains_key(name);
-            if is_replaced && !self.undefined.contains(&**name) {
+            if if is_replaced {
+                !self.undefined.contains(&**name)
+            } else {
+                self.layout.constraint(name).is_some()
+            } {
                 continue;
             }
-            if is_replaced || self.layout.constraint(name).is_none() {
-                if !is_replaced && self.watch.was_removed_by_both(removed.id) {
-                    self.leave(name, Deed::Removed);
-                } else if self.still_fits(removed) {
-                    let spares = !is_replaced && self.is_set_by_colleague(&removed.terms[0]);
-                    self.reversal
-                        .requests
-                        .push(if spares { &removed.as_it_flowed } else { &removed.definition }.clone());
-                } else {
-                    self.leave(name, Deed::Changed);
-                }
+            if !is_replaced && self.case.watch.was_removed_by_both(removed.id) {
+                self.leave(name, Deed::Removed);
+            } else if self.still_fits(name, removed) {
+                let spares = !is_replaced && self.is_set_by_colleague(&removed.terms[0]);
+                self.reversal
+                    .requests
+                    .push(if spares { &removed.as_it_flowed } else { &removed.definition }.clone());
+                continue;
+            } else {
+                self.leave(name, Deed::Changed);
             }
+            self.loosened
+                .extend(removed.terms.iter().filter_map(|it| Some(&*self.step.values.get(it)?.shape)));
         }
     }
 
@@ -229,21 +271,18 @@ impl Planner<'_> {
         let Some(attribute) = self.layout.attribute(name) else { return false };
         let source = attribute.derivation().last().map_or(Some(attribute), |(_, input)| input);
         source.is_some_and(|it| {
-            !self.own.contains(&it.written().writer())
+            !self.case.own.contains(&it.written().writer())
                 && it.written().with_part(0) != it.shape().id().with_part(0)
         })
     }
 
     /// Whether a removed constraint can come back without moving anything that has been moved since.
-    fn still_fits(&self, removed: &Removed) -> bool {
+    fn still_fits(&self, name: &str, removed: &Removed) -> bool {
         let change = |term: &String| self.step.values.get(term);
         let is_restored = |term: &String| change(term).is_some_and(|it| self.restored.contains(&*it.shape));
-        // With three terms it rounds, so it may move one by a little if it has to flow another way now.
-        let is_as_left = |term: &String| {
-            change(term).is_some_and(|it| self.can_restore(term, it))
-                && !(removed.adjustable > 2 && self.is_tied_since(term))
-        };
-        removed.terms.iter().all(|term| is_restored(term) || self.layout.get(term).is_some())
+        let is_as_left = |term: &String| change(term).is_some_and(|it| self.can_restore(term, it));
+        !self.held.ties.contains(name)
+            && removed.terms.iter().all(|term| is_restored(term) || self.layout.get(term).is_some())
             && (removed.terms[..removed.adjustable].iter().all(is_restored)
                 || removed.terms.iter().all(|term| is_restored(term) || is_as_left(term)))
     }
@@ -256,26 +295,15 @@ impl Planner<'_> {
             }
             let is_there =
                 |shape: &String| self.restored.contains(&**shape) || self.layout.shape(shape).is_some();
-            if now.is_none() && self.watch.was_removed_by_both(removed.id) {
+            if now.is_none() && self.case.watch.was_removed_by_both(removed.id) {
                 self.leave(name, Deed::Removed);
             } else if let Some(gone) = removed.shapes.iter().find(|shape| !is_there(shape)) {
                 self.leave(gone, Deed::Deleted);
+            } else if self.held.ties.contains(name) {
+                self.leave(name, Deed::Changed);
             } else {
                 self.reversal.requests.push(removed.request.clone());
             }
-        }
-    }
-
-    fn add_anchors(&mut self) {
-        let Step { values, anchors, created, .. } = self.step;
-        let watched = values.iter().filter(|(_, it)| !created.contains_key(&it.shape));
-        let watched = watched.filter_map(|(name, it)| Some((name, it.before.as_ref()?, it.after.as_ref()?)));
-        let anchors = watched.chain(anchors.iter().map(|(name, [before, after])| (name, before, after)));
-        let is_as_left = |(name, _, after): (&String, _, _)| {
-            self.layout.get(name).as_ref() == Some(after) && !self.is_tied_since(name)
-        };
-        if self.reversal.left.is_empty() && anchors.clone().all(is_as_left) {
-            self.reversal.anchors = anchors.map(|(name, before, _)| (name.clone(), before.clone())).collect();
         }
     }
 }

@@ -1,13 +1,17 @@
 //! Shapes that undo has brought back. Two people who each do that for one shape, unaware of each other, make two.
 //! The later one shows a derived id, so its author can tell, and takes it away again.
+//!
+//! Their constraints compete, and either's may be the ones that are accepted. So that waits for the verdicts, and
+//! hands over whatever only the later shape has.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
-use loft_layout::{Id, Request, ShapeView};
+use loft_layout::{Id, Layout, Request, ShapeView, rename_shapes};
 
+use super::in_deleting_order;
 use crate::{Editor, Host};
 
-const MOST_SHAPES: usize = 20_000;
+const MOST_SHAPES: usize = super::MOST_RECORDS;
 /// So many are looked at in one call.
 const SLICE_SHAPES: usize = 64;
 
@@ -21,11 +25,63 @@ impl Revived {
     }
 }
 
-/// Whether nothing would be lost with `second`.
-fn is_spare(second: ShapeView, first: ShapeView) -> bool {
-    let mut ties = second.constraints().map(|it| it.id()).chain(second.checks().map(|it| it.id()));
-    (second.kind(), second.values()) == (first.kind(), first.values())
-        && ties.all(|id| id.with_part(0) == second.id().with_part(0))
+/// A shape that this editor brought back, and the earlier one that has its id.
+#[derive(Clone, Copy)]
+struct Double<'a> {
+    own: ShapeView<'a>,
+    first: ShapeView<'a>,
+}
+
+impl<'a> Double<'a> {
+    fn of(layout: &'a Layout, own: Id) -> Option<Self> {
+        let own = layout.shape_with(own)?;
+        Some(Self { own, first: layout.shape(own.given_name()).filter(|first| first.id() != own.id())? })
+    }
+
+    fn awaits_verdicts(&self) -> bool {
+        self.own.constraints().chain(self.first.constraints()).any(|it| it.is_pending())
+    }
+
+    /// Whether it holds no work of its own.
+    fn is_spare(&self) -> bool {
+        let Self { own, first } = self;
+        let mut ties = own.constraints().map(|it| it.id()).chain(own.checks().map(|it| it.id()));
+        (own.kind(), own.values()) == (first.kind(), first.values())
+            && ties.all(|id| id.with_part(0) == own.id().with_part(0))
+    }
+
+    /// The constraints and checks that the first shape lacks, as they would be with other ids for their shapes.
+    fn ties_to_hand_over(&self, ids: &BTreeMap<String, String>) -> Vec<(Id, Request)> {
+        let rename = |text: &String| {
+            let renamed = rename_shapes(text, |id| Some(ids.get(id).map_or(id, |it| it).into()));
+            renamed.unwrap_or_else(|| text.clone())
+        };
+        let constraints = self.own.constraints().filter_map(|it| {
+            let Request::Define { constraint, eq, adjust, computes } = it.request_for(None) else {
+                return None;
+            };
+            let (eq, computes) = (rename(&eq), computes.as_ref().map(rename));
+            let adjust = adjust.map(|list| list.iter().map(rename).collect());
+            let is_missing = self.first.constraints().all(|other| rename(&other.eq()) != eq);
+            is_missing.then_some((it.id(), Request::Define { constraint, eq, adjust, computes }))
+        });
+        let checks = self.own.checks().filter_map(|it| {
+            let rule = rename(&it.rule());
+            let is_missing = self.first.checks().all(|other| rename(&other.rule()) != rule);
+            is_missing.then_some((it.id(), Request::Check { check: it.name().into(), rule }))
+        });
+        constraints.chain(checks).collect()
+    }
+}
+
+/// The edit that leaves only the first of each of some doubles, and the ids of a pair that must both stay.
+fn merging(doubles: Vec<Double>) -> (Request, Option<[String; 2]>) {
+    let names = |it: &Double| [it.own.name().into_owned(), it.first.name().into_owned()];
+    let ids = doubles.iter().map(names).map(|[own, first]| (own, first)).collect();
+    let (spare, differing): (Vec<_>, Vec<_>) = doubles.into_iter().partition(Double::is_spare);
+    let ties: BTreeMap<_, _> = spare.iter().flat_map(|it| it.ties_to_hand_over(&ids)).collect();
+    let deletions = in_deleting_order(spare.iter().map(|it| it.own).collect());
+    (Request::Batch(deletions.chain(ties.into_values()).collect()), differing.first().map(names))
 }
 
 impl Editor {
@@ -33,25 +89,23 @@ impl Editor {
     /// Call it regularly.
     pub fn remove_doubles(&mut self, host: &mut impl Host) -> Option<String> {
         let (layout, revived) = (host.layout(), &mut self.history.revived.0);
-        let (mut spare, mut said) = (Vec::new(), None);
-        for _ in 0..revived.len().min(SLICE_SHAPES) {
-            let Some(own) = revived.pop_front().and_then(|id| layout.shape_with(id)) else { continue };
-            let (name, shown) = (own.given_name(), own.name());
-            match layout.shape(name).filter(|first| first.id() != own.id()) {
-                None => revived.push_back(own.id()),
-                Some(first) if is_spare(own, first) => {
-                    spare.push(Request::Delete { shape: shown.into() });
-                    said.get_or_insert(format!("A colleague brought {name} back too. Only theirs is kept."));
-                }
-                Some(_) => {
-                    said =
-                        Some(format!("A colleague brought {name} back too. Yours differs, and is {shown}."))
-                }
+        let slice = revived.len().min(SLICE_SHAPES);
+        revived.rotate_right(slice);
+        let found = revived.iter().take(slice).find_map(|&id| Double::of(layout, id))?;
+        let doubles = || revived.iter().filter_map(|&id| Double::of(layout, id));
+        if doubles().any(|it| it.awaits_verdicts()) {
+            return None;
+        }
+        let found = [found.own.name().into_owned(), found.first.name().into_owned()];
+        let (request, differing) = merging(doubles().collect());
+        revived.retain(|&id| layout.shape_with(id).is_some() && Double::of(layout, id).is_none());
+        let is_merged = !crate::items(&request).is_empty() && host.edit(&request).is_ok();
+        self.layout_changed(host.layout());
+        Some(match differing.or_else(|| (!is_merged).then(|| found.clone())) {
+            Some([shown, name]) => {
+                format!("A colleague brought {name} back too. Yours differs, and is {shown}.")
             }
-        }
-        if !spare.is_empty() && host.edit(&Request::Batch(spare)).is_ok() {
-            self.layout_changed(host.layout());
-        }
-        said
+            None => format!("A colleague brought {} back too. Only theirs is kept.", found[1]),
+        })
     }
 }

@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 
 use loft_layout::{
-    CheckView, ConstraintView, Id, Layout, Reach, Request, ShapeView, Sight, Value, Writer, WrittenBy,
+    CheckView, ConstraintView, Id, Layout, Request, ShapeView, Sight, Value, Writer, WrittenBy,
     attribute_name, attributes_in,
 };
 
+use crate::figure::axis_of;
 use crate::items;
-
-const MOST_ANCHORS: usize = 128;
+use crate::ties::unwritten_mounts;
 
 /// An attribute that a step wrote, or that one of its constraints names.
 pub(super) struct Change {
@@ -17,6 +17,11 @@ pub(super) struct Change {
     /// `None` if the step added the attribute.
     pub before: Option<Value>,
     pub after: Option<Value>,
+    /// Whether it was a source before the step, and after it.
+    pub was_source: bool,
+    pub is_source: bool,
+    /// The step's last write of it. In the notes on one edit, that is not known yet.
+    pub write: Option<Id>,
     /// In the notes on one edit: a colleague has changed it since the step's last edit.
     interrupted: bool,
 }
@@ -44,17 +49,16 @@ pub struct Step {
     pub(super) sight: Sight,
     /// One of its definitions was rejected.
     pub(super) rejected: bool,
-    /// In the notes on one edit: a colleague has moved one of the step's anchors.
-    pub(super) adrift: bool,
     /// Its author has been told that a colleague's work is in its way.
     pub(super) blocked: bool,
     pub(super) values: BTreeMap<String, Change>,
-    /// The values, before and after, of attributes that it did not write, where its ripple had a choice of what to
-    /// move. Writing the old values back may make another choice, and these put that right.
-    pub(super) anchors: BTreeMap<String, [Value; 2]>,
+    /// The other sources that gave way to it, with their values before and after. In the notes on one edit, all that may.
+    pub(super) fallen: BTreeMap<String, [Value; 2]>,
     /// The shapes that it made, as the requests that would make them as it left them.
     pub(super) created: BTreeMap<String, Request>,
     pub(super) deleted: BTreeMap<String, Request>,
+    /// For each of those, the mounts that it lacked, which say what its ends were on.
+    pub(super) mounts: BTreeMap<String, Vec<(String, Value)>>,
     /// The constraints that it defined, with their identities and equations.
     pub(super) defined: BTreeMap<String, (Id, String)>,
     pub(super) removed: BTreeMap<String, Removed>,
@@ -74,18 +78,27 @@ pub fn definition_of(constraint: &ConstraintView) -> Request {
 }
 
 impl Step {
-    /// Notes all that a request is about to change, and for the `first` edit of a step its anchors too.
-    pub(super) fn before(layout: &Layout, request: &Request, first: bool) -> Self {
+    /// Notes all that a request is about to change.
+    pub(super) fn before(layout: &Layout, request: &Request) -> Self {
         let mut step = Self::default();
         for item in items(request) {
             match item {
                 Request::Create { shape, .. } => _ = step.created.insert(shape.clone(), item.clone()),
-                Request::Set { values } => values.iter().for_each(|(name, _)| step.watch(layout, name)),
+                Request::Set { values } => {
+                    for (name, _) in values {
+                        step.watch(layout, name).into_iter().for_each(|it| it.write = Some(Id::default()));
+                    }
+                }
                 Request::Define { constraint, eq, .. } => {
                     step.defined.insert(constraint.clone(), Default::default());
                     for (shape, field) in attributes_in(eq).unwrap_or_default() {
                         let attribute = layout.shape(&shape).and_then(|shape| shape.attribute(&field));
                         step.watch(layout, &attribute.map_or(attribute_name(&shape, &field), |it| it.name()));
+                        // A shorthand such as `right` names a size too.
+                        let position = attribute.map(|it| it.field().name()).filter(|name| *name != field);
+                        if let Some(axis) = position.and_then(axis_of) {
+                            step.watch(layout, &attribute_name(&shape, axis.pick("w", "h")));
+                        }
                     }
                 }
                 Request::Remove { constraint } => {
@@ -94,6 +107,8 @@ impl Step {
                 Request::Delete { shape } => {
                     let Some(shape) = layout.shape(shape) else { continue };
                     step.deleted.insert(shape.name().into(), shape.request());
+                    let mounts = Some(unwritten_mounts(layout, shape, |_| true)).filter(|it| !it.is_empty());
+                    step.mounts.extend(mounts.map(|mounts| (shape.name().into(), mounts)));
                     shape.checks().for_each(|check| step.note_unchecking(check));
                     shape.constraints().for_each(|constraint| step.note_removal(layout, constraint));
                 }
@@ -106,11 +121,11 @@ impl Step {
                 }
             }
         }
-        let moves = |item: &Request| matches!(item, Request::Set { .. } | Request::Define { .. });
-        if first && items(request).iter().any(moves) {
-            let mut reach = layout.reach();
-            step.values.keys().filter_map(|name| layout.attribute(name)).for_each(|it| _ = reach.add(it));
-            step.anchors = Self::anchors_in(&reach);
+        if items(request).iter().any(|item| matches!(item, Request::Set { .. } | Request::Define { .. })) {
+            let followers = step.values.iter().filter(|(_, change)| !change.was_source);
+            let sources = layout.sources_behind(followers.filter_map(|(name, _)| layout.attribute(name)));
+            let sources = sources.into_iter().map(|it| (it.name(), [it.value(), it.value()]));
+            step.fallen = sources.filter(|(name, _)| !step.values.contains_key(name)).collect();
         }
         step
     }
@@ -120,22 +135,26 @@ impl Step {
         Self { sight: layout.sight(), ..Self::default() }
     }
 
-    pub(super) fn anchors_in(reach: &Reach) -> BTreeMap<String, [Value; 2]> {
-        reach.choices().take(MOST_ANCHORS).map(|it| (it.name(), [it.value(), it.value()])).collect()
-    }
-
-    fn watch(&mut self, layout: &Layout, name: &str) {
-        let Some((shape, _)) = attributes_in(name).ok().and_then(|mut named| named.pop()) else { return };
-        if layout.shape(&shape).is_some() {
-            let change = Change { shape, before: layout.get(name), after: None, interrupted: false };
-            self.values.entry(name.into()).or_insert(change);
-        }
+    fn watch(&mut self, layout: &Layout, name: &str) -> Option<&mut Change> {
+        let (shape, _) =
+            attributes_in(name).ok()?.pop().filter(|(shape, _)| layout.shape(shape).is_some())?;
+        let (before, was_source) = (layout.get(name), layout.attribute(name).is_none_or(|it| it.is_source()));
+        let change = Change {
+            shape,
+            before,
+            after: None,
+            was_source,
+            is_source: false,
+            write: None,
+            interrupted: false,
+        };
+        Some(self.values.entry(name.into()).or_insert(change))
     }
 
     fn note_removal(&mut self, layout: &Layout, constraint: ConstraintView) {
         if !self.removed.contains_key(&*constraint.name()) {
             let terms: Vec<String> = constraint.terms().map(|term| term.name()).collect();
-            terms.iter().for_each(|term| self.watch(layout, term));
+            terms.iter().for_each(|term| _ = self.watch(layout, term));
             let as_it_flowed = constraint.request_for(constraint.output());
             let (definition, adjustable) = (definition_of(&constraint), constraint.adjustable());
             self.removed.insert(
@@ -159,7 +178,6 @@ impl Step {
     /// Marks what colleagues have changed since this step's last edit, in the notes on its next. Taking the step back
     /// then returns to what they left.
     pub(super) fn mark_interruptions(&self, edit: &mut Self, layout: &Layout, own: &[Writer]) {
-        edit.adrift = self.anchors.iter().any(|(name, [_, after])| layout.get(name).as_ref() != Some(after));
         for (name, change) in &mut edit.values {
             if self.values.get(name).is_some_and(|last| last.after != change.before)
                 && let Some(attribute) = layout.attribute(name)
@@ -175,12 +193,18 @@ impl Step {
 
     /// Takes in the notes on an edit that has now been made.
     pub(super) fn absorb(&mut self, edit: Self, layout: &Layout) {
-        if edit.adrift {
-            self.anchors.clear();
+        if edit.values.values().any(|change| change.interrupted) {
+            self.fallen.clear();
         }
+        self.mounts.extend(edit.mounts);
         self.absorb_removals(edit.deleted, edit.removed, edit.unchecked);
         for (name, mut change) in edit.values {
-            let after = layout.get(&name);
+            // A deleted shape's id passes to any other that was given it too.
+            let is_gone = self.deleted.contains_key(&change.shape)
+                && !(self.created.contains_key(&change.shape) || edit.created.contains_key(&change.shape));
+            let attribute = layout.attribute(&name).filter(|_| !is_gone);
+            let (after, write) =
+                (attribute.map(|it| it.value()), change.write.and(attribute).map(|it| it.written()));
             if change.interrupted {
                 self.values.remove(&name);
             }
@@ -188,17 +212,19 @@ impl Step {
             {
                 *made = shape.request();
             }
-            if let Some([before, _]) = self.anchors.remove(&name) {
-                change.before = Some(before);
+            if let Some([before, _]) = self.fallen.remove(&name) {
+                (change.before, change.was_source) = (Some(before), true);
             }
-            self.values.entry(name).or_insert(change).after = after;
+            let change = self.values.entry(name).or_insert(change);
+            (change.after, change.write) = (after, write.or(change.write));
+            change.is_source = attribute.is_some_and(|it| it.is_source());
         }
-        for (name, values) in edit.anchors {
-            if !self.values.contains_key(&name) {
-                self.anchors.entry(name).or_insert(values);
+        for (name, values) in edit.fallen {
+            if !self.values.contains_key(&name) && layout.attribute(&name).is_some_and(|it| !it.is_source()) {
+                self.fallen.entry(name).or_insert(values);
             }
         }
-        self.anchors.retain(|name, [_, after]| layout.get(name).map(|now| *after = now).is_some());
+        self.fallen.retain(|name, [_, after]| layout.get(name).map(|now| *after = now).is_some());
         let created =
             edit.created.into_keys().filter_map(|name| Some((layout.shape(&name)?.request(), name)));
         self.created.extend(created.map(|(request, name)| (name, request)));
@@ -221,20 +247,19 @@ impl Step {
         self.unchecked.extend(unchecked.into_iter().filter(|(name, _)| self.checked.remove(name).is_none()));
     }
 
-    /// Adds anchors, given their values from before the step.
-    pub(super) fn add_anchors(&mut self, layout: &Layout, anchors: &[(String, Value)]) {
-        for (name, before) in anchors.iter().filter(|(name, _)| !self.values.contains_key(name)) {
-            self.anchors.extend(layout.get(name).map(|after| (name.clone(), [before.clone(), after])));
-        }
-    }
-
     pub(super) fn is_empty(&self) -> bool {
-        self.records() == self.values.values().filter(|change| change.before == change.after).count()
+        let is_same = |it: &&Change| it.before == it.after && it.was_source == it.is_source;
+        self.records() == self.values.values().filter(is_same).count()
     }
 
     pub(super) fn records(&self) -> usize {
         let (shapes, constraints) =
             (self.created.len() + self.deleted.len(), self.defined.len() + self.removed.len());
-        self.values.len() + shapes + constraints + self.checked.len() + self.unchecked.len()
+        self.values.len()
+            + self.fallen.len()
+            + shapes
+            + constraints
+            + self.checked.len()
+            + self.unchecked.len()
     }
 }

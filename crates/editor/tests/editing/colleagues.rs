@@ -1,12 +1,12 @@
 //! Undo never destroys a colleague's work.
 
-use loft_layout::{Cause, Layout, Loss, Value, attribute_name};
+use loft_layout::{AttributeView, Cause, Id, Layout, Loss, Value, attribute_name};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value as Json, json};
 
-use crate::desk::{Desk, RUN};
+use crate::desk::{Desk, RUN, seeds};
 
 fn pair(equations: &[&str]) -> (Desk, Desk) {
     let ana = Desk::boxes(&[(0, 0), (300, 0), (600, 0)], equations);
@@ -171,6 +171,7 @@ fn two_undos_of_one_deletion_leave_one_shape() {
     ana.exchange(&mut ben);
     assert_eq!([ana.run("undo"), ben.run("undo")], [Json::Null, Json::Null]);
     ana.exchange(&mut ben);
+    ana.judge_for(&mut ben);
     let said = [&mut ana, &mut ben].map(|desk| desk.editor.remove_doubles(&mut desk.host));
     assert_eq!(said, [None, Some("A colleague brought T back too. Only theirs is kept.".into())]);
     ana.exchange(&mut ben);
@@ -226,6 +227,8 @@ fn checks_are_undone_and_redone_and_come_back_with_their_shape() {
 struct Work {
     by: usize,
     shape: String,
+    /// If two people bring one shape back, the later one comes to show another id.
+    identity: Id,
     what: What,
     /// The other has replaced it by a gesture, which they may redo. If undo brings it back, that is their edit.
     replaced: bool,
@@ -238,9 +241,16 @@ enum What {
 }
 
 impl Work {
+    /// Its attribute on the shape that it was done to, and on the one that has that id now.
+    fn attributes<'a>(&self, layout: &'a Layout) -> Vec<AttributeView<'a>> {
+        let What::Value(name, _) = &self.what else { return Vec::new() };
+        let shapes = [layout.shape_with(self.identity), layout.shape(&self.shape)];
+        shapes.into_iter().filter_map(|it| it?.attribute(name.rsplit('.').next()?)).collect()
+    }
+
     fn shows(&self, layout: &Layout) -> bool {
         match &self.what {
-            What::Value(name, value) => layout.get(name).as_ref() == Some(value),
+            What::Value(_, value) => self.attributes(layout).iter().any(|it| it.value() == *value),
             What::Tie(name) => layout.constraint(name).is_some() || layout.check(name).is_some(),
         }
     }
@@ -253,8 +263,8 @@ impl Work {
 
     /// A value that follows a constraint is no longer anybody's choice.
     fn stands(&self, layout: &Layout) -> bool {
-        let is_source = |name| layout.attribute(name).is_some_and(|it| it.is_source());
-        self.shows(layout) && !matches!(&self.what, What::Value(name, _) if !is_source(name))
+        let What::Value(_, value) = &self.what else { return self.shows(layout) };
+        self.attributes(layout).iter().any(|it| it.is_source() && it.value() == *value)
     }
 }
 
@@ -292,6 +302,7 @@ impl Yard {
         let field = *["x", "x", "y", "w", "label", "note"].choose(random).unwrap();
         let (name, tie) = (attribute_name(shape, field), format!("t{serial}"));
         let [x, other_x] = [shape, other].map(|it| attribute_name(it, "x"));
+        let identity = desk.host.layout.shape(shape).unwrap().id();
         let what = match random.random_range(0..12) {
             0..4 => {
                 let typed =
@@ -325,7 +336,13 @@ impl Yard {
                 None
             }
         };
-        self.works.extend(what.map(|what| Work { by, shape: shape.clone(), what, replaced: false }));
+        self.works.extend(what.map(|what| Work {
+            by,
+            shape: shape.clone(),
+            identity,
+            what,
+            replaced: false,
+        }));
     }
 
     /// Returns how often an undo wiped something and both were told.
@@ -373,7 +390,11 @@ impl Yard {
                 let losses = self.desks.each_mut().map(Desk::losses);
                 for work in wiped.iter().filter(|work| !work.shows(&self.whole)) {
                     let is_about = |loss: &Loss| match &work.what {
-                        What::Value(name, _) => loss.attributes().iter().any(|(lost, _)| lost == name),
+                        What::Value(name, _) => {
+                            let is_field = |(field, _): &(String, _)| name.rsplit('.').next() == Some(field);
+                            loss.attributes().iter().any(|(lost, _)| lost == name)
+                                || (loss.identity == work.identity && loss.values.iter().any(is_field))
+                        }
                         What::Tie(_) => loss.constraints.iter().any(|text| text.contains(&work.shape)),
                     };
                     let hears =
@@ -392,17 +413,18 @@ impl Yard {
     }
 }
 
+pub fn play(seed: u64) -> usize {
+    let (ana, ben) = pair(&["B.x = A.right + 200"]);
+    Yard { whole: ana.host.layout.clone(), desks: [ana, ben], works: Vec::new() }.play(seed)
+}
+
 #[test]
 fn no_undo_removes_the_others_work_without_both_being_told() {
-    let seeds = std::env::var("LOFT_SEEDS").map_or(2_500, |seeds| seeds.parse().unwrap());
-    let play = |seed| {
-        let (ana, ben) = pair(&["B.x = A.right + 200"]);
-        Yard { whole: ana.host.layout.clone(), desks: [ana, ben], works: Vec::new() }.play(seed)
-    };
     let once_failed = [
         3001, 3776, 5121, 5270, 7298, 7329, 9381, 10056, 12377, 15323, 15463, 15779, 16004, 19878, 19948,
-        37988, 44842, 48678,
+        37988, 44842, 48678, 13653, 25013, 25664, 27220, 27670, 28568, 39516, 39837, 40422, 53090, 54158,
+        57014, 57483, 59120, 59197,
     ];
-    let told: usize = (0..seeds).chain(once_failed).map(play).sum();
+    let told: usize = seeds(2_500).chain(once_failed).map(play).sum();
     assert!(told >= 20, "only {told} undos wiped anything");
 }

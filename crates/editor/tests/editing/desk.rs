@@ -79,6 +79,13 @@ impl Desk {
         [self, other].into_iter().for_each(|desk| desk.rule(&ruling));
     }
 
+    /// The same, before the two have each other's edits.
+    pub fn judge_for_absent(&mut self, other: &mut Self) {
+        let ruling = self.ruling();
+        self.exchange(other);
+        [self, other].into_iter().for_each(|desk| desk.rule(&ruling));
+    }
+
     fn ruling(&mut self) -> Ruling {
         Ruling { verdicts: self.host.layout.judge(&[]).unwrap(), ..Ruling::default() }
     }
@@ -183,3 +190,10 @@ pub const RUN: [&str; 11] = [
     r#"{"constraint":"c6","eq":"L.cx = V.cx + L.dx","adjust":["L.x"]}"#,
     r#"{"constraint":"c7","eq":"L.cy = V.cy + L.dy","adjust":["L.y"]}"#,
 ];
+
+/// So many seeds from 0, unless `LOFT_SEEDS` and `LOFT_FIRST_SEED` say otherwise.
+pub fn seeds(count: u64) -> std::ops::Range<u64> {
+    let number = |name, default| std::env::var(name).map_or(default, |text| text.parse().unwrap());
+    let first = number("LOFT_FIRST_SEED", 0);
+    first..first + number("LOFT_SEEDS", count)
+}

@@ -1,12 +1,12 @@
 //! Undo and redo, alone and beside a colleague's work.
 
-use loft_layout::Layout;
+use loft_layout::{Field, Layout, Value, attribute_name};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value as Json, json};
 
-use crate::desk::{Desk, RUN};
+use crate::desk::{Desk, RUN, seeds};
 
 #[test]
 fn a_drag_is_one_step_and_so_is_a_held_arrow_key() {
@@ -108,17 +108,44 @@ fn a_redone_deletion_leaves_the_pipe_where_the_first_did() {
     }
 }
 
-/// Every shape's standard values and every equation. An attribute that was added cannot be taken away.
-fn look(layout: &Layout) -> Vec<String> {
-    let standard = |shape: &loft_layout::ShapeView| loft_layout::Field::standard(shape.kind()).len();
-    let shapes = layout.shapes().map(|it| format!("{} {:?}", it.name(), &it.values()[..standard(&it)]));
-    let mut lines: Vec<_> = shapes.chain(layout.constraints().map(|constraint| constraint.eq())).collect();
+/// The lines of an export, in any order. An attribute that was added cannot be taken away, so empty ones are left out.
+fn export(layout: &Layout) -> Vec<String> {
+    let shapes = layout.shapes().map(|shape| {
+        let (mut values, standard) = (shape.values(), Field::standard(shape.kind()).len());
+        let mut further = values.split_off(standard);
+        further.retain(|(_, value)| ![Value::Number(0), Value::Text(String::new())].contains(value));
+        further.sort_by(|a, b| a.0.cmp(&b.0));
+        format!("{} {} {values:?} {further:?}", shape.name(), shape.kind())
+    });
+    let constraints = layout.constraints().filter_map(loft_formats::constraint_line);
+    let mut lines: Vec<_> =
+        shapes.chain(constraints).chain(layout.checks().map(loft_formats::check_line)).collect();
     lines.sort();
     lines
 }
 
-#[test]
-fn alone_any_gestures_undo_and_redo_exactly() {
+/// An equation with shorthands, ratios, formulas, texts or an error.
+fn equation(random: &mut ChaCha8Rng, names: &[String]) -> String {
+    let mut term =
+        |fields: &[&str]| attribute_name(names.choose(random).unwrap(), fields.choose(random).unwrap());
+    let [a, b, c] = [(); 3].map(|()| term(&["x", "x", "w", "w", "right", "cx", "left", "x1", "x2"]));
+    let (size, [label, part]) = (term(&["w", "h", "extra"]), [(); 2].map(|()| term(&["label", "part"])));
+    let equations = [
+        format!("{a} = {b} + 500"),
+        format!("{a} = {b} / 3"),
+        format!("{a} - {b} = 500"),
+        format!("{a} = ({b} + {c}) / 2"),
+        format!("3 * {a} = 7 * {b} - {c}"),
+        format!("{size} := max({a}, {b}) / 3"),
+        format!("{size} := {a} / ({b} - {b})"),
+        format!("{label} = {part}"),
+        format!("{label} := \"at \" & {a}"),
+        format!("{a} >= {b}"),
+    ];
+    equations.choose(random).unwrap().clone()
+}
+
+fn gesture(desk: &mut Desk, random: &mut ChaCha8Rng) {
     let recipes = [
         "right-of",
         "above",
@@ -130,43 +157,65 @@ fn alone_any_gestures_undo_and_redo_exactly() {
         "attach-pipe",
         "distribute-down",
     ];
-    // Seed 2290 once redid a step through a choice that its undo had not seen.
-    for seed in (0..300).chain([2290]) {
-        let (mut random, mut desk) = (ChaCha8Rng::seed_from_u64(seed), Desk::new(&RUN));
-        let mut looks = vec![look(&desk.host.layout)];
-        for _ in 0..25 {
-            let names: Vec<String> = desk.host.layout.shapes().map(|shape| shape.name().into()).collect();
-            let count = random.random_range(1..=3);
-            let picked: Vec<&str> = names.choose_multiple(&mut random, count).map(String::as_str).collect();
-            let [at, to] = [(); 2].map(|()| [(); 2].map(|()| f64::from(random.random_range(-30..90)) * 10.0));
-            desk.select(&picked);
-            let edits = desk.host.edits.len();
-            match random.random_range(0..10) {
-                0 if picked.len() == 1 => desk.drag_handle(json!(["high", "high"]), at, true),
-                0..3 if !picked.is_empty() => desk.drag(&picked, at),
-                3 => drop(desk.run("delete")),
-                4 => drop(desk.run("duplicate")),
-                5 => drop(desk.call("place", json!({"kind": "valve", "from": at, "to": at}))),
-                6 => drop(desk.call("drawPipe", json!({"points": [at, to]}))),
-                _ => drop(desk.constrain(&picked, recipes.choose(&mut random).unwrap())),
-            }
-            if desk.host.edits.len() > edits && looks.last() != Some(&look(&desk.host.layout)) {
-                looks.push(look(&desk.host.layout));
-            }
-        }
-        for (op, expected) in
-            [("undo", looks.iter().rev().collect::<Vec<_>>()), ("redo", looks.iter().collect())]
-        {
-            for (step, look_then) in expected.into_iter().enumerate().skip(1) {
-                assert_eq!(desk.run(op), Json::Null, "seed {seed}, {op} {step}");
-                let now = look(&desk.host.layout);
-                let differences = now.iter().zip(look_then).filter(|(now, then)| now != then);
-                assert!(
-                    now == *look_then,
-                    "seed {seed}, {op} {step}: {:#?}",
-                    differences.collect::<Vec<_>>()
-                );
-            }
+    let names: Vec<String> = desk.host.layout.shapes().map(|shape| shape.name().into()).collect();
+    let ties: Vec<String> = desk.host.layout.constraints().map(|it| it.name().into()).collect();
+    let count = random.random_range(1..=3);
+    let picked: Vec<&str> = names.choose_multiple(random, count).map(String::as_str).collect();
+    let [at, to] = [(); 2].map(|()| [(); 2].map(|()| f64::from(random.random_range(-30..90)) * 10.0));
+    let (tie, typed) = (ties.choose(random), format!("{}", at[0] + 0.001));
+    desk.select(&picked);
+    match random.random_range(0..20) {
+        _ if picked.is_empty() => drop(desk.call("place", json!({"kind": "box", "from": at, "to": to}))),
+        0 if picked.len() == 1 => desk.drag_handle(json!(["high", "high"]), at, true),
+        0..3 => desk.drag(&picked, at),
+        3 => drop(desk.run("delete")),
+        4 => drop(desk.run("duplicate")),
+        5 => drop(desk.call("place", json!({"kind": "valve", "from": at, "to": at}))),
+        6 => drop(desk.call("drawPipe", json!({"points": [at, to]}))),
+        7..10 => drop(desk.constrain(&picked, recipes.choose(random).unwrap())),
+        10..14 => drop(desk.define(&equation(random, &names))),
+        14..17 => drop(desk.set(picked[0], ["x", "w", "w", "label", "part"].choose(random).unwrap(), &typed)),
+        17 if tie.is_some() => drop(desk.call("remove", json!({"constraint": tie}))),
+        18 if tie.is_some() => drop(desk.call("setGap", json!({"constraint": tie, "typed": typed}))),
+        _ => {
+            let (before, handle) =
+                (export(&desk.host.layout), (picked.len() == 1).then_some(["high", "high"]));
+            desk.call("beginDrag", json!({"handle": handle}));
+            [at, to]
+                .into_iter()
+                .for_each(|delta| drop(desk.call("dragTo", json!({"delta": delta, "snap": false}))));
+            desk.run("cancelDrag");
+            assert_same(&export(&desk.host.layout), &before, "Esc");
         }
     }
+}
+
+fn assert_same(now: &[String], then: &[String], what: &str) {
+    let only = |one: &[String], other: &[String]| {
+        Vec::from_iter(one.iter().filter(|it| !other.contains(it)).cloned())
+    };
+    assert!(now == then, "{what}: {:?} instead of {:?}", only(now, then), only(then, now));
+}
+
+pub fn alone(seed: u64) {
+    let (mut random, mut desk) = (ChaCha8Rng::seed_from_u64(seed), Desk::new(&RUN));
+    let mut exports = vec![export(&desk.host.layout)];
+    for _ in 0..30 {
+        gesture(&mut desk, &mut random);
+        exports.push(export(&desk.host.layout));
+    }
+    exports.dedup();
+    for op in ["undo", "redo", "undo", "redo"] {
+        exports.reverse();
+        for (step, then) in exports.iter().enumerate().skip(1) {
+            let what = format!("seed {seed}, {op} {step}");
+            assert_eq!(desk.run(op), Json::Null, "{what}");
+            assert_same(&export(&desk.host.layout), then, &what);
+        }
+    }
+}
+
+#[test]
+fn alone_any_gestures_undo_and_redo_exactly() {
+    seeds(600).for_each(alone);
 }

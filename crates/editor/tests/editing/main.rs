@@ -14,5 +14,6 @@ mod monkey;
 mod piping;
 mod problems;
 mod scene;
+mod sparing;
 mod together;
 mod typing;

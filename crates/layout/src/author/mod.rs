@@ -65,14 +65,24 @@ impl Layout {
         request: &Request,
         stakes: Stakes,
     ) -> Result<(Authored, Stakes), Refusal> {
-        let (authored, stakes) = self.draft(stamp, request, stakes, true)?;
+        let (authored, stakes) = self.draft(stamp, request, stakes, None)?;
         self.count_edit(&authored.edit);
         Ok((authored, stakes))
     }
 
     /// Works out the writer's next edit as [`author`](Self::author) does, and leaves the layout as it was.
     pub fn rehearse(&mut self, writer: Writer, now_us: u64, request: &Request) -> Result<Authored, Refusal> {
-        Ok(self.draft((writer, now_us, None), request, Stakes::default(), false)?.0)
+        Ok(self.draft((writer, now_us, None), request, Stakes::default(), Some(&mut |_| {}))?.0)
+    }
+
+    /// Lets `look` see the layout as the writer's next edit would leave it, solved, and leaves the layout as it was.
+    pub fn foresee(
+        &mut self,
+        writer: Writer,
+        request: &Request,
+        look: &mut dyn FnMut(&Layout),
+    ) -> Result<(), Refusal> {
+        self.draft((writer, 0, None), request, Stakes::default(), Some(look)).map(drop)
     }
 
     fn draft(
@@ -80,8 +90,9 @@ impl Layout {
         (writer, now_us, start): (Writer, u64, Option<u32>),
         request: &Request,
         stakes: Stakes,
-        keep: bool,
+        rehearsal: Option<&mut dyn FnMut(&Layout)>,
     ) -> Result<(Authored, Stakes), Refusal> {
+        let keep = rehearsal.is_none();
         let (seq, time) = (self.last_seq(writer) + 1, now_us.max(self.latest_time + 1));
         if time > LATEST_TIME {
             return Err(Refusal::new(
@@ -99,6 +110,10 @@ impl Layout {
         let outcome = outcome.and_then(|()| draft.layout.check_growth(bytes_before));
         let outcome = outcome.and_then(|()| if keep { draft.note_heard(writer) } else { Ok(()) });
         let outcome = outcome.and_then(|()| draft.note_seen());
+        if let Some(look) = rehearsal.filter(|_| outcome.is_ok()) {
+            draft.solve();
+            look(draft.layout);
+        }
         if outcome.is_err() || !keep {
             draft.roll_back();
         }
@@ -233,7 +248,7 @@ impl Draft<'_> {
 
     /// Names the colleagues' edits that this one displaces knowingly.
     fn note_seen(&mut self) -> Result<(), Refusal> {
-        if self.stakes.writes.is_empty() && self.stakes.others.is_empty() {
+        if self.stakes.is_empty() {
             return Ok(());
         }
         self.solve();

@@ -40,8 +40,7 @@ impl Watch {
             };
             if fate != Fate::Fallen || is_lost() {
                 let name = layout.shape_with(write.shape).map(|shape| shape.name().into());
-                let claim =
-                    Claim { write, name, ticket: 0, sure: fate != Fate::Fallen, follows, rests: false };
+                let claim = Claim { sure: fate != Fate::Fallen, follows, ..Claim::new(write, name, 0) };
                 self.claims.entry(priority).or_insert(claim);
             }
         }

@@ -1,20 +1,29 @@
 //! Finding out whose work was lost to an edit whose author had not seen it.
 //!
-//! - An edit names, with [`Op::Saw`](crate::Op::Saw), each edit of another writer whose standing write it displaced.
+//! - An edit names, with [`Op::Saw`](crate::Op::Saw), each edit whose standing write it displaced, but for its own
+//!   writer's write of the same attribute.
 //!   The name says whether its author saw the value change, or only saw it come to follow a constraint.
 //! - An own write is a *claim* while it is a source. One that falls to an edit which does not name it is overridden.
 //!   Once it follows a constraint, it can be overridden only by a write of that same attribute, or a deletion.
 //!   One that was moved by way of a constraint *rests*, and is a claim again if its value comes back.
+//!   One that a colleague writes again unchanged, as undo may, stays a claim.
+//!   An own keep that brings back an own value is a claim too, and edits name a keep as they do a write.
 //! - An edit that arrives after an own one was made cannot have been seen by it. If it is outranked, or its shape is
 //!   deleted, the own edit overwrote it. So it did if it tied that write to something that had been moved unseen.
 //! - Nobody writes what they know to be locked, so a write that arrives for what an own constraint locks is overwritten too.
 //!
 //! Nothing here is part of the layout's state, and every table has a bound.
 
+mod behind;
+mod comebacks;
 mod keepsake;
 mod notes;
+mod others_edits;
+mod own_edits;
 mod review;
+mod seen;
 mod stakes;
+mod surprises;
 mod watch;
 
 pub use self::notes::{Note, Noted};

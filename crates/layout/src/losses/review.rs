@@ -2,20 +2,21 @@
 
 use std::collections::BTreeMap;
 
+use loft_solver::Attr;
+
+use super::behind::Behind;
 use super::stakes::Stake;
+use super::surprises::CROSSING_US;
 use super::{Cause, Loss, Watch};
 use crate::{Id, Layout, Priority, Writer, WrittenBy};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Key {
     pub shape: Id,
-    cause: Cause,
-    colleague: Option<Writer>,
-    ticket: Option<u64>,
+    pub cause: Cause,
+    pub colleague: Option<Writer>,
+    pub ticket: Option<u64>,
 }
-
-/// How far from a write a share of the blame for it is looked for. This is on the path of merging.
-const MOST_STEPS: usize = 256;
 
 pub(super) type Found = BTreeMap<Key, Loss>;
 
@@ -30,10 +31,20 @@ impl Layout {
         }
     }
 
-    /// Whether a write's attribute follows a constraint to the value that was written, whoever wrote it last.
+    /// An attribute's latest write with the value that was written, unless that is its shape's first.
+    pub(super) fn latest_write(&self, attr: Attr) -> Option<Stake> {
+        let (raw, priority) = self.solver.written(attr);
+        let (shape, field) = (self.shapes.id(self.solver.owner(attr)), self.place(attr).1);
+        let is_work = priority.with_part(0) != shape.with_part(0) && !self.is_unwritten(attr);
+        is_work.then(|| Stake { shape, field: field.clone(), priority, value: self.typed(attr, raw).shown() })
+    }
+
+    /// Whether a write's value shows only by way of a constraint, or of a later write of that same value.
     pub(super) fn is_followed_to(&self, write: &Stake) -> bool {
+        let is_indirect =
+            |attr| !self.solver.is_source(attr) || self.solver.written(attr).1 != write.priority;
         self.attr_of(write.shape, &write.field)
-            .is_some_and(|attr| !self.solver.is_source(attr) && self.shown(attr) == write.value)
+            .is_some_and(|attr| is_indirect(attr) && self.shown(attr) == write.value)
     }
 
     /// The latest write of the attribute, if that shows another value.
@@ -46,17 +57,29 @@ impl Layout {
 impl Watch {
     /// Finds the colleagues' writes that own edits outrank. Call it after each solve, before the next own edit.
     pub fn check_late(&mut self, layout: &mut Layout) {
+        self.check_suspects(layout);
         let mut late = std::mem::take(&mut self.late);
-        for write in late.drain(..) {
+        let displacers: Vec<_> = late.iter().map(|write| layout.displacer(write)).collect();
+        let mut own_edits = self.own_edits_behind(layout);
+        let owns: Vec<_> = late
+            .iter()
+            .zip(displacers)
+            .map(|(write, it)| self.own_part_in(&mut own_edits, write, it?))
+            .collect();
+        drop(own_edits);
+        for (write, own) in late.drain(..).zip(owns) {
+            let latest = layout.attr_of(write.shape, &write.field).map(|attr| layout.solver.written(attr).1);
+            if let Some(own) =
+                latest.filter(|it| self.claims.get(it).is_some_and(|it| it.write.is_like(&write)))
+            {
+                self.shared.insert(own, ());
+            }
             if self.deleted.entries.contains_key(&write.shape) {
                 self.note_overwritten(layout, write, None);
-            } else if let Some(own) =
-                layout.displacer(&write).and_then(|it| self.own_part_in(layout, &write, it))
-            {
+            } else if let Some(own) = own {
                 let ticket = self.claims.get(&own).map(|claim| claim.ticket);
                 self.note_overwritten(layout, write, ticket);
-            } else if write.priority.time() <= self.defined_time
-                && self.is_rewritten(layout, &write)
+            } else if (write.priority.time() <= self.tied_time || self.is_rewritten(layout, &write))
                 && layout.is_followed_to(&write)
             {
                 // Its value shows only for as long as a constraint gives it that.
@@ -67,32 +90,47 @@ impl Watch {
         self.late = late;
     }
 
-    /// Whether a later own edit has written the same attribute.
+    /// Whether a later own edit has written the same attribute. With the same value, that counts only before an own tie.
     fn is_rewritten(&self, layout: &Layout, write: &Stake) -> bool {
-        let latest = layout.attr_of(write.shape, &write.field).map(|attr| layout.solver.written(attr).1);
-        latest.is_some_and(|latest| latest > write.priority && self.writers.contains(&latest.writer()))
+        let latest = layout.attr_of(write.shape, &write.field).and_then(|attr| layout.latest_write(attr));
+        latest.is_some_and(|latest| {
+            latest.priority > write.priority
+                && self.writers.contains(&latest.priority.writer())
+                && (latest.value != write.value || write.priority.time() <= self.tied_time)
+        })
     }
 
     /// A write's displacer if that is an own edit, or else a later own edit on the way to it: a constraint that joins the
     /// two, or a write that leaves an equation no other term to move.
-    fn own_part_in(&self, layout: &Layout, write: &Stake, displacer: Priority) -> Option<Priority> {
-        let is_own = |it: &Priority| self.writers.contains(&it.writer());
-        if is_own(&displacer) {
+    fn own_part_in(
+        &self,
+        own_edits: &mut Behind<impl Fn(Priority) -> bool>,
+        write: &Stake,
+        displacer: Priority,
+    ) -> Option<Priority> {
+        if self.writers.contains(&displacer.writer()) {
             return Some(displacer);
         }
-        let attr =
-            layout.attr_of(write.shape, &write.field).filter(|_| displacer.time() <= self.latest_time)?;
-        let attribute = Some(layout.attribute_view(attr)).filter(|it| it.written() == write.priority)?;
-        let mut edits = attribute.derivation().take(MOST_STEPS).flat_map(|(constraint, _)| {
-            let sources = constraint.terms().take(constraint.adjustable()).filter(|term| term.is_source());
-            sources.map(|term| term.written()).chain([constraint.id()])
-        });
-        edits.find(|edit| is_own(edit) && edit.time() >= displacer.time())
+        if displacer.time() > self.latest_time {
+            return None;
+        }
+        // A write that falls to its own edit has surprised its author, who may have missed an earlier own edit.
+        let unseen_us = if displacer.with_part(0) == write.priority.with_part(0) { CROSSING_US } else { 0 };
+        own_edits.newest(write).filter(|edit| edit.time() + unseen_us >= displacer.time())
+    }
+
+    pub(super) fn own_edits_behind<'a>(
+        &'a self,
+        layout: &'a Layout,
+    ) -> Behind<'a, impl Fn(Priority) -> bool> {
+        Behind::new(layout, |edit| self.writers.contains(&edit.writer()))
     }
 
     /// Looks at every claim, and returns what has been lost since this was last called. Solve first.
     pub fn take_losses(&mut self, layout: &mut Layout) -> Vec<Loss> {
+        self.look_into_snapshot(layout);
         self.check_late(layout);
+        (self.rippled, self.suspects) = (0, Vec::new());
         let mut fallen = Vec::new();
         for (&priority, claim) in &mut self.claims {
             if claim.still_shows(layout) {
@@ -113,6 +151,21 @@ impl Watch {
         }
         self.graves = Default::default();
         losses
+    }
+
+    /// Notes the colleagues' writes that came inside a snapshot and are older than an own edit.
+    fn look_into_snapshot(&mut self, layout: &Layout) {
+        let Some(sight) = self.before_snapshot.take().filter(|_| !self.writers.is_empty()) else { return };
+        for (_, attr) in layout.shapes().flat_map(|shape| layout.shapes.attrs(shape.slot())) {
+            let (written, priority) = layout.solver.written(attr);
+            if written != layout.solver.value(attr)
+                && priority.time() <= self.latest_time
+                && !self.writers.contains(&priority.writer())
+                && !sight.includes(layout, priority)
+            {
+                self.late.extend(layout.latest_write(attr));
+            }
+        }
     }
 
     /// Ends those of some claims that have fallen. One that a definition holds waits for its verdict.
@@ -139,9 +192,13 @@ impl Watch {
                 let other = other.filter(|it| {
                     if !is_own(it) {
                         // The writer of an inherited claim may still be at work.
-                        return it.writer() != priority.writer();
+                        return it.writer() != priority.writer()
+                            || (claim.is_lent
+                                && !claim.follows
+                                && layout.rewriter(&claim.write) == Some(priority));
                     }
-                    !claim.follows && (*it == priority || it.with_part(0) != priority.with_part(0))
+                    !claim.follows
+                        && (claim.showed || *it == priority || it.with_part(0) != priority.with_part(0))
                 });
                 if other.is_some_and(|other| layout.is_unjudged(other)) {
                     continue;
@@ -151,6 +208,12 @@ impl Watch {
             let lost = is_lost.then(|| claim.clone());
             self.give_up(layout, &priority);
             if let Some(claim) = lost.filter(|claim| !self.is_noted(&claim.write)) {
+                let is_same = |it: &&Stake| it.is_like(&claim.write);
+                if let Some(theirs) = self.tied.iter().find(is_same).filter(|_| !claim.is_lent).cloned() {
+                    // The own write only repeated a colleague's value.
+                    self.note_overwritten(layout, theirs, Some(claim.ticket));
+                    continue;
+                }
                 let key = Key { shape, cause: Cause::Overridden, colleague, ticket: Some(claim.ticket) };
                 let loss = self.note_value(key, claim.write);
                 loss.shape = claim.name.map(Into::into);
@@ -172,7 +235,12 @@ impl Watch {
     /// Notes a colleague's write that an own edit has displaced unseen, unless its value still shows.
     pub(super) fn note_overwritten(&mut self, layout: &Layout, write: Stake, ticket: Option<u64>) {
         let Stake { shape, priority, .. } = write;
-        if layout.attr_of(shape, &write.field).is_none_or(|attr| layout.shown(attr) != write.value) {
+        if layout.attr_of(shape, &write.field).is_none_or(|attr| layout.shown(attr) != write.value)
+            && !self
+                .claims
+                .get(&priority)
+                .is_some_and(|claim| claim.is_lent && claim.write.value == write.value)
+        {
             let ticket = ticket.or_else(|| self.deleted.entries.get(&shape)?.ticket);
             let key = Key { shape, cause: Cause::Overwrote, colleague: Some(priority.writer()), ticket };
             self.note_value(key, write).shape = layout.shape_with(shape).map(|shape| shape.name().into());
@@ -190,7 +258,7 @@ impl Watch {
     }
 
     /// Of the steps of a drag, only the last is worth telling.
-    fn note_value(&mut self, key: Key, write: Stake) -> &mut Loss {
+    pub(super) fn note_value(&mut self, key: Key, write: Stake) -> &mut Loss {
         let field = write.field.name();
         let same = Key { ticket: None, ..key }..=Key { ticket: Some(u64::MAX), ..key };
         let spent = |_: &Key, loss: &mut Loss| {

@@ -33,6 +33,13 @@ pub(crate) struct Stake {
     pub value: Value,
 }
 
+impl Stake {
+    /// Whether two writes give one attribute the same value.
+    pub fn is_like(&self, other: &Self) -> bool {
+        (self.shape, &self.field, &self.value) == (other.shape, &other.field, &other.value)
+    }
+}
+
 /// What has become of a write.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Fate {
@@ -57,9 +64,15 @@ pub(crate) struct Stakes {
     /// The shapes deleted, if they are wanted.
     pub remains: Option<Vec<(Id, Remains)>>,
     pub writes: Vec<Stake>,
-    /// The checks that go with deleted shapes, and the writes that are replaced but had ceased to show.
+    /// The keeps that showed another value than their attribute's latest write.
+    pub keeps: Vec<Stake>,
+    /// The writes that are replaced but had ceased to show.
+    pub faded: Vec<Stake>,
+    /// The author's own writes that had been moved, and that the edit may bring back.
+    pub resting: Vec<Stake>,
+    /// The checks that go with deleted shapes.
     pub others: Vec<Priority>,
-    visited: FxHashSet<Attr>,
+    pub visited: FxHashSet<Attr>,
 }
 
 impl Stakes {
@@ -91,44 +104,59 @@ impl Stakes {
         }
     }
 
-    /// Whoever can name a shape has seen the edit that made it, so its first values are never at stake.
     pub fn add_write(&mut self, layout: &Layout, edit: Priority, attr: Attr) {
-        let (written, priority) = layout.solver.written(attr);
-        let shape = layout.shapes.id(layout.solver.owner(attr));
-        if ![edit, shape.with_part(0)].contains(&priority.with_part(0)) && !layout.is_unwritten(attr) {
-            if layout.solver.is_source(attr) || layout.solver.value(attr) == written {
-                let field = layout.place(attr).1.clone();
-                self.writes.push(Stake { shape, field, priority, value: layout.shown(attr) });
-            } else {
-                self.others.push(priority);
-            }
+        let Some(write) = layout.write_at_stake(edit, attr) else { return };
+        self.keeps.extend(layout.keep_at_stake(attr).filter(|keep| keep.value == layout.shown(attr)));
+        if layout.solver.is_source(attr) || layout.solver.value(attr) == layout.solver.written(attr).0 {
+            self.writes.push(Stake { value: layout.shown(attr), ..write });
+        } else {
+            self.faded.push(write);
         }
     }
 
-    /// Leaves only the writes that have been displaced. Solve first.
+    /// Whether the edit can have nothing to name.
+    pub fn is_empty(&self) -> bool {
+        self.writes.is_empty() && self.faded.is_empty() && self.resting.is_empty() && self.others.is_empty()
+    }
+
+    /// Leaves only the writes that have been displaced, or have come back. Solve first.
     pub fn settle(&mut self, layout: &Layout) {
         self.writes.retain(|stake| layout.fate(stake) != Fate::Source);
+        self.resting.retain(|stake| layout.fate(stake) != Fate::Fallen);
+        self.keeps.retain(|stake| layout.fate(stake) != Fate::Source);
     }
 
     /// The ops by which an edit names those that it knowingly displaced.
     pub fn names(&self, layout: &Layout, edit: Priority) -> Vec<Op> {
-        let writes = self.writes.iter().map(|stake| (stake.priority, layout.fate(stake) == Fate::Follows));
-        let seen = writes.chain(self.others.iter().map(|&other| (other, false)));
-        let seen = seen.map(|(other, only_tied)| (other.with_part(0), only_tied)).filter(|&(other, _)| {
+        let is_seen = |other: Priority| {
             other.writer() != edit.writer()
                 && self.sight.as_ref().is_none_or(|sight| sight.includes(layout, other))
+        };
+        let writes = self.writes.iter().chain(&self.keeps).filter_map(|stake| {
+            let only_tied = layout.fate(stake) == Fate::Follows;
+            let moves_own =
+                || stake.priority.writer() == edit.writer() && layout.rewriter(stake) == Some(stake.priority);
+            (is_seen(stake.priority) || moves_own()).then_some((stake.priority, only_tied))
         });
-        let mut seen: Vec<_> = seen.collect();
+        let others = self.others.iter().copied().chain(self.faded.iter().map(|it| it.priority));
+        let returned = self.resting.iter().map(|it| (it.priority, true));
+        let seen = writes.chain(returned).chain(others.filter(|&it| is_seen(it)).map(|other| (other, false)));
+        let mut seen =
+            Vec::from_iter(seen.map(|(other, only_tied)| ((other.time(), tag(other)), only_tied, other)));
         seen.sort_unstable();
-        seen.dedup_by_key(|&mut (other, _)| other);
-        seen.into_iter().map(|(other, only_tied)| saw(edit, other, only_tied)).collect()
+        seen.dedup_by_key(|&mut (name, ..)| name);
+        seen.into_iter().map(|(_, only_tied, other)| saw(edit, other, only_tied)).collect()
     }
 }
 
-/// The op by which an edit names an earlier one. `only_tied` if it left that one's values as they were, but as followers.
+/// The op by which an edit names an earlier write. `only_tied` if it left that one's value as it was, but as a follower.
 pub(super) fn saw(edit: Priority, other: Priority, only_tied: bool) -> Op {
-    let tag = (other.writer_number() as u8) << 1 | u8::from(only_tied);
-    Op::Saw { age_us: edit.time().saturating_sub(other.time()), tag }
+    Op::Saw { age_us: edit.time().saturating_sub(other.time()), tag: tag(other) | u8::from(only_tied) }
+}
+
+/// Seven bits of the writer.
+fn tag(write: Priority) -> u8 {
+    (write.writer_number() as u8) << 1
 }
 
 impl Layout {
@@ -138,10 +166,19 @@ impl Layout {
         Sight { times: Arc::new(times) }
     }
 
+    /// Whoever can name a shape has seen the edit that made it, so its first values are never at stake.
+    fn write_at_stake(&self, edit: Priority, attr: Attr) -> Option<Stake> {
+        self.latest_write(attr).filter(|write| write.priority.with_part(0) != edit)
+    }
+
     /// Solve first.
     pub(super) fn fate(&self, write: &Stake) -> Fate {
-        let shows =
-            |&attr: &Attr| self.solver.written(attr).1 == write.priority && self.shown(attr) == write.value;
+        let is_kept =
+            |attr| self.solver.keep(attr).is_some() && self.slot_versions.get(&attr) == Some(&write.priority);
+        let shows = |&attr: &Attr| {
+            (self.solver.written(attr).1 == write.priority || is_kept(attr))
+                && self.shown(attr) == write.value
+        };
         match self.attr_of(write.shape, &write.field).filter(shows) {
             Some(attr) if self.solver.is_source(attr) => Fate::Source,
             Some(_) => Fate::Follows,

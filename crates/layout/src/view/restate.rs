@@ -18,7 +18,9 @@ impl ConstraintView<'_> {
     /// The request that would define it as it is, with one of its adjustable terms as the follower, or else its own.
     pub fn request_for(&self, follower: Option<AttributeView>) -> Request {
         let follower = follower.map(|it| it.name()).or_else(|| self.terms().next().map(|it| it.name()));
-        let computes = follower.filter(|_| self.adjustable() > 1);
+        // Without `adjust`, it is `computes` that chooses which class of attribute may be adjusted.
+        let template = self.layout.forms.template(self.layout.solver.equation(self.con).0);
+        let computes = follower.filter(|_| self.adjustable() > 1 || template.computes.is_some());
         Request::Define { constraint: self.name().into(), eq: self.eq(), adjust: self.adjust(), computes }
     }
 }

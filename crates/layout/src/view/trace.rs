@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use loft_solver::{Attr, Con, Flow, Naming};
 
 use super::{AttributeView, ConstraintView};
-use crate::{Layout, Request, Value, Writer, attributes_in};
+use crate::{Id, Layout, Request, Value, Writer, attributes_in};
 
 /// A set of small numbers.
 #[derive(Default)]
@@ -36,8 +36,6 @@ pub struct Reach<'a> {
     constraints: Bits,
     shapes: Bits,
     slots: Vec<u32>,
-    /// The constraints crossed at which something else could have given way.
-    forks: Vec<Con>,
 }
 
 impl<'a> Reach<'a> {
@@ -88,13 +86,6 @@ impl<'a> Reach<'a> {
         &self.slots
     }
 
-    /// The attributes between which the plan chooses on the way. With other priorities, others of them would move.
-    pub fn choices(&self) -> impl Iterator<Item = AttributeView<'a>> + '_ {
-        let layout = self.layout;
-        let adjustable = move |&con| layout.solver.terms(con).take(layout.solver.adjustable(con));
-        self.forks.iter().flat_map(adjustable).map(move |attr| AttributeView { layout, attr })
-    }
-
     fn note(&mut self, attr: Attr) -> bool {
         let shape = self.layout.solver.owner(attr);
         if self.shapes.insert(shape as usize) {
@@ -116,7 +107,6 @@ impl<'a> Reach<'a> {
         if let Some(other) = self.partner(con, changed) {
             return (!solver.is_locked(other) || self.flow.output(con) == other).then_some(other);
         }
-        self.forks.extend((count > 1).then_some(con));
         let output = self.flow.output(con);
         if output != changed {
             return Some(output);
@@ -129,8 +119,51 @@ impl<'a> Reach<'a> {
 impl Layout {
     /// An empty reach, to add writes to.
     pub fn reach(&self) -> Reach<'_> {
-        let (attributes, constraints, shapes, slots, forks) = Default::default();
-        Reach { layout: self, flow: self.solver.flow(), attributes, constraints, shapes, slots, forks }
+        let (attributes, constraints, shapes, slots) = Default::default();
+        Reach { layout: self, flow: self.solver.flow(), attributes, constraints, shapes, slots }
+    }
+
+    /// The sources of which some give way if these attributes are written or computed.
+    pub fn sources_behind<'a>(
+        &'a self,
+        attributes: impl Iterator<Item = AttributeView<'a>>,
+    ) -> Vec<AttributeView<'a>> {
+        let mut visited = Default::default();
+        let sources = attributes.flat_map(|it| self.solver.sources_behind(it.attr, &mut visited));
+        sources.map(|attr| self.attribute_view(attr)).collect()
+    }
+
+    /// These attributes, and all that could follow from them whichever way the plan went.
+    pub fn all_after<'a>(&'a self, from: impl Iterator<Item = AttributeView<'a>>) -> Vec<AttributeView<'a>> {
+        self.flood(from, |con, _| self.solver.adjustable(con))
+    }
+
+    /// These attributes, and all that they could follow from.
+    pub fn all_before<'a>(&'a self, from: impl Iterator<Item = AttributeView<'a>>) -> Vec<AttributeView<'a>> {
+        let adjusts =
+            |con, attr| self.solver.terms(con).take(self.solver.adjustable(con)).any(|it| it == attr);
+        self.flood(from, |con, attr| if adjusts(con, attr) { usize::MAX } else { 0 })
+    }
+
+    /// `leads_to` says how many of a constraint's leading terms are reached from one of its terms.
+    fn flood<'a>(
+        &'a self,
+        from: impl Iterator<Item = AttributeView<'a>>,
+        leads_to: impl Fn(Con, Attr) -> usize,
+    ) -> Vec<AttributeView<'a>> {
+        let (mut attributes, mut constraints, mut done) = (Bits::default(), Bits::default(), 0);
+        let mut found = Vec::from_iter(from.filter(|it| attributes.insert(it.attr.index())));
+        while let Some(&AttributeView { attr, .. }) = found.get(done) {
+            for con in self.solver.constraints_at(attr) {
+                let count = leads_to(con, attr);
+                if count > 0 && constraints.insert(con.0 as usize) {
+                    let terms = self.solver.terms(con).take(count).filter(|it| attributes.insert(it.index()));
+                    found.extend(terms.map(|attr| self.attribute_view(attr)));
+                }
+            }
+            done += 1;
+        }
+        found
     }
 
     /// All the active constraints that keep a definition out, of which a rejection names only some.
@@ -157,6 +190,18 @@ impl Layout {
 }
 
 impl<'a> AttributeView<'a> {
+    /// The identities of the active constraints that may adjust it.
+    pub fn ties(&self) -> impl Iterator<Item = Id> + use<'a> {
+        let (solver, attr) = (&self.layout.solver, self.attr);
+        let adjusts = move |&con: &Con| solver.terms(con).take(solver.adjustable(con)).any(|it| it == attr);
+        solver.constraints_at(attr).filter(adjusts).map(|con| solver.priority(con))
+    }
+
+    /// Whether it has the value of its latest write, as a source or by way of a constraint.
+    pub fn shows_its_write(&self) -> bool {
+        self.layout.solver.written(self.attr).0 == self.layout.solver.value(self.attr)
+    }
+
     /// The way back to its source: the constraint that computes it and the input followed there, then the one
     /// that computes that input, and so on. It ends at a source, or at a lock, which has no input.
     ///

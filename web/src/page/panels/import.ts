@@ -44,6 +44,7 @@ function withMargin([left, top]: Point, [right, bottom]: Point): Rect {
 async function importFile(file: File, options: Record<string, string>): Promise<Answer> {
   // The server fits the file to its own layout, which should have this tab's edits by then.
   const sync = String(await isSynced());
+  await call("beginImport", {});
   const limits = { return_up_to: MOST_PARTS_UNDONE, timeout_ms: LONGEST_WAIT_MS };
   const query = new URLSearchParams({ name: file.name, sync, ...options, ...limits });
   const answer = await requestJson<Answer>(`import?${query}`, { method: "POST", body: file });

@@ -1,0 +1,198 @@
+//! Trying a reversal out before it is made. It is one edit, and is made only if a trial shows that it does as it should.
+//!
+//! - Which attributes are sources decides all else, rounding included. So if all is as the step left it, the edit makes
+//!   the same ones sources again, with the same values.
+//! - Otherwise it brings back what values it can.
+//! - Either way it moves no other source, and nothing that a colleague has since chosen or tied.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use loft_layout::{AttributeView, Layout, Refusal, Request, Value, WrittenBy};
+
+use super::Step;
+use super::revert::{Case, Deed, Held, Reversal};
+use crate::{Editor, Host};
+
+/// Undoing gives up when this many of its parts have been refused.
+const MOST_REFUSALS: usize = 32;
+/// A write may make another source give way, which is then written too, at most so many times.
+const MOST_ROUNDS: usize = 8;
+
+/// What an attribute must show afterwards.
+struct Aim {
+    value: Value,
+    /// It must be a source.
+    is_source: bool,
+    /// It is written if it would not be as it must otherwise, or in any case.
+    may_write: bool,
+    is_written: bool,
+}
+
+type Aims = BTreeMap<String, Aim>;
+
+enum Outcome {
+    Works(Request),
+    /// The attributes that miss their aims, and those that they could follow from.
+    Misses(Vec<String>, Vec<String>),
+}
+
+impl Case<'_> {
+    /// The aims for all to be exactly as before, unless anything has changed since.
+    fn exact_aims(&self, reversal: &Reversal) -> Option<Aims> {
+        let (Step { values, fallen, created, deleted, .. }, mut aims) = (self.step, Aims::new());
+        reversal.left.is_empty().then_some(())?;
+        for (name, change) in values {
+            if created.contains_key(&change.shape) && !deleted.contains_key(&change.shape) {
+                continue;
+            }
+            (self.layout.get(name) == change.after).then_some(())?;
+            let (Some(value), is_source) = (change.before.clone(), change.was_source) else { continue };
+            aims.insert(name.clone(), Aim { value, is_source, may_write: is_source, is_written: false });
+        }
+        for (name, [before, after]) in fallen {
+            let attribute = self.layout.attribute(name)?;
+            let is_as_left = attribute.value() == *after && !self.is_colleagues(attribute, None);
+            (is_as_left && (!attribute.is_source() || self.is_own(attribute))).then_some(())?;
+            aims.insert(name.clone(), Aim::written(before, true));
+        }
+        for (name, value, _) in reversal.values.iter().filter(|(.., was_source)| *was_source) {
+            aims.insert(name.clone(), Aim::written(value, true));
+        }
+        self.guard(&mut aims, |_| false, true);
+        Some(aims)
+    }
+
+    fn loose_aims(&self, reversal: &Reversal) -> Aims {
+        let (mut aims, mut tied) = (Aims::new(), self.layout.reach());
+        for (name, value, was_source) in &reversal.values {
+            aims.insert(name.clone(), Aim { is_written: *was_source, ..Aim::written(value, false) });
+            self.layout.attribute(name).into_iter().for_each(|it| _ = tied.add_tied(it));
+        }
+        // Undoing a later step may have left another end of the same rigid group as its source.
+        self.guard(&mut aims, |it| tied.contains(it) && self.is_own(it), false);
+        aims
+    }
+
+    fn is_own(&self, source: AttributeView) -> bool {
+        self.own.contains(&source.kept().unwrap_or(source.written()).writer())
+    }
+
+    /// Adds what must stay as it is.
+    fn guard(&self, aims: &mut Aims, may_move: impl Fn(AttributeView) -> bool, is_exact: bool) {
+        let touched = self.step.values.keys().chain(self.step.fallen.keys());
+        for attribute in self.layout.all_after(touched.filter_map(|name| self.layout.attribute(name))) {
+            let is_source = attribute.is_source();
+            if ((is_source && !may_move(attribute)) || self.is_colleagues(attribute, None))
+                && !self.step.deleted.contains_key(&*attribute.shape().name())
+            {
+                let (value, may_write) = (attribute.value(), is_source);
+                let aim = Aim { value, is_source: is_source && is_exact, may_write, is_written: false };
+                aims.entry(attribute.name()).or_insert(aim);
+            }
+        }
+    }
+}
+
+impl Aim {
+    fn written(value: &Value, is_source: bool) -> Self {
+        Self { value: value.clone(), is_source, may_write: true, is_written: true }
+    }
+
+    fn is_met_by(&self, attribute: AttributeView) -> bool {
+        attribute.value() == self.value && (attribute.is_source() || !self.is_source)
+    }
+}
+
+/// Finds the writes with which some requests meet their aims.
+fn try_out(host: &mut impl Host, requests: &[Request], mut aims: Aims) -> Result<Outcome, Refusal> {
+    for round in 1.. {
+        let written = aims.iter().filter(|(_, aim)| aim.is_written);
+        let values = Vec::from_iter(written.map(|(name, aim)| (name.clone(), aim.value.clone())));
+        let set = (!values.is_empty()).then_some(Request::Set { values });
+        let request = Request::Batch(requests.iter().cloned().chain(set).collect());
+        let (mut more, mut outcome) = (BTreeSet::new(), None);
+        host.foresee(&request, &mut |layout: &Layout| {
+            let missed =
+                aims.iter().filter_map(|(name, aim)| layout.attribute(name).filter(|&it| !aim.is_met_by(it)));
+            let missed = Vec::from_iter(missed);
+            let next_in_line = layout.sources_behind(missed.iter().copied().filter(|_| round > 2));
+            let is_open = |name: &String| aims.get(name).is_some_and(|it| it.may_write && !it.is_written);
+            let unlocked = missed.iter().chain(&next_in_line).filter(|it| !it.is_locked());
+            more.extend(unlocked.map(|it| it.name()).filter(is_open));
+            if !missed.is_empty() && (more.is_empty() || round == MOST_ROUNDS) {
+                let names = |all: &[AttributeView]| all.iter().map(|it| it.name()).collect();
+                outcome =
+                    Some(Outcome::Misses(names(&missed), names(&layout.all_before(missed.iter().copied()))));
+            }
+        })?;
+        if outcome.is_some() || more.is_empty() {
+            return Ok(outcome.unwrap_or(Outcome::Works(request)));
+        }
+        aims.iter_mut().for_each(|(name, aim)| aim.is_written |= more.contains(name));
+    }
+    unreachable!("the last round has an outcome")
+}
+
+impl Editor {
+    fn case<'a>(&'a self, host: &'a impl Host, step: &'a Step) -> Case<'a> {
+        Case {
+            step,
+            layout: host.layout(),
+            watch: host.watch(),
+            own: &self.writers,
+            origins: &self.history.origins,
+        }
+    }
+
+    /// The edit that takes back as much of a step as can be, which may be empty, and what it leaves out.
+    pub(super) fn reverse(&self, host: &mut impl Host, step: &Step) -> Result<(Request, Reversal), Refusal> {
+        let (mut held, mut may_be_exact) = (Held::default(), true);
+        loop {
+            let case = self.case(host, step);
+            let mut reversal = case.reversal(&held);
+            let exact = std::mem::take(&mut may_be_exact).then(|| case.exact_aims(&reversal)).flatten();
+            let is_exact = exact.is_some();
+            let aims = exact.unwrap_or_else(|| case.loose_aims(&reversal));
+            let restored = || reversal.values.iter().map(|(name, ..)| name);
+            let blamed: Vec<&String> = match try_out(host, &reversal.requests, aims) {
+                Ok(Outcome::Works(request)) => return Ok((request, reversal)),
+                _ if is_exact => continue,
+                Ok(Outcome::Misses(missed, before)) => {
+                    // As little as can be to blame: the values that miss, or those behind a miss, or the ties behind it.
+                    let [missed, before] = [missed, before].map(BTreeSet::from_iter);
+                    let suspects: [Vec<_>; 3] = [
+                        restored().filter(|name| missed.contains(*name)).collect(),
+                        restored().filter(|name| before.contains(*name)).collect(),
+                        step.values.keys().filter(|name| before.contains(*name)).collect(),
+                    ];
+                    let is_new =
+                        |names: &Vec<&String>| names.iter().any(|name| !held.attributes.contains(*name));
+                    let Some(blamed) = suspects.into_iter().find(is_new) else {
+                        let shapes = missed.iter().filter_map(|name| host.layout().attribute(name));
+                        reversal.left.extend(shapes.map(|it| (it.shape().name().into(), Deed::Changed)));
+                        return Ok((Request::Batch(Vec::new()), reversal));
+                    };
+                    blamed
+                }
+                Err(refusal) => match refusal.item.map(|item| reversal.requests.get(item)) {
+                    Some(Some(
+                        Request::Define { constraint: name, .. } | Request::Check { check: name, .. },
+                    )) if held.ties.len() < MOST_REFUSALS && held.ties.insert(name.clone()) => {
+                        continue;
+                    }
+                    // All that it writes is locked.
+                    Some(None) if refusal.reason == loft_layout::Reason::Locked => {
+                        let written = reversal.values.iter().filter(|(.., was_source)| *was_source);
+                        let written = Vec::from_iter(written.map(|(name, ..)| name));
+                        if written.iter().all(|name| held.attributes.contains(*name)) {
+                            return Err(refusal);
+                        }
+                        written
+                    }
+                    _ => return Err(refusal),
+                },
+            };
+            held.attributes.extend(blamed.into_iter().cloned());
+        }
+    }
+}

@@ -1,0 +1,238 @@
+//! Passing colleagues' edits to a layout, and noting on the way what may turn out to be a loss.
+
+use super::Cause;
+use super::seen::{Seen, only_ties};
+use super::stakes::{Fate, Stake, saw};
+use super::watch::{Grave, Watch, restructures};
+use crate::{Edit, Id, Layout, Op, Priority, Request, WrittenBy};
+
+/// So many of the newest claims are looked at after each change to the constraints. The others wait for a review.
+const MOST_FRESH: usize = 256;
+
+impl Watch {
+    /// Applies an edit from the feed, as [`Layout::apply`] does.
+    pub fn apply(&mut self, layout: &mut Layout, edit: &Edit) -> bool {
+        let is_idle = self.writers.is_empty() && self.claims.is_empty();
+        if is_idle || edit.ops.is_empty() || self.writers.contains(&edit.writer) {
+            return layout.apply(edit);
+        }
+        let is_plain = |op: &Op| matches!(op, Op::Write { .. });
+        let named = if edit.ops.iter().all(is_plain) { Vec::new() } else { self.look_into(layout, edit) };
+        if !edit.ops.iter().all(is_plain) {
+            self.clear_suspects(edit);
+        }
+        let stakes = self.stakes_in(layout, edit);
+        if edit.time <= self.tied_time && !self.tied.is_empty() {
+            // This edit was made before those edits, and may move what they tied.
+            layout.solve();
+            if self.late.is_empty() {
+                // Until the late writes are judged, one of these may have moved only for a moment.
+                self.tied.retain(|write| layout.is_followed_to(write));
+            }
+            self.late.extend(self.tied.iter().filter(|write| layout.is_followed_to(write)).cloned());
+        }
+        if !layout.apply(edit) {
+            return false;
+        }
+        stakes.into_iter().for_each(|stakes| self.suspect(edit, stakes));
+        if edit.time <= self.latest_time || !self.deleted.entries.is_empty() || self.defined_time > 0 {
+            for (priority, op) in edit.parts() {
+                match op {
+                    Op::Write { shape, field, value } => {
+                        self.note_write(layout, shape.resolve(edit.priority()), field, value, priority)
+                    }
+                    Op::Remove { keep: Some(keep), .. } if edit.time <= self.latest_time => {
+                        let (shape, field) = (keep.shape.resolve(edit.priority()), keep.field.clone());
+                        self.note_keep(layout, Stake { shape, field, priority, value: keep.value.clone() })
+                    }
+                    _ => {}
+                }
+            }
+        }
+        if !named.is_empty() {
+            layout.solve();
+            let (tied, given_up): (_, Vec<_>) = named.into_iter().partition(|&claim| only_ties(edit, claim));
+            // Its author expected these to keep their values.
+            self.review(layout, tied);
+            given_up.iter().for_each(|priority| self.release(layout, priority));
+        }
+        self.notice_returns(edit);
+        if restructures(edit) {
+            self.notice_sources(layout);
+        }
+        true
+    }
+
+    pub(super) fn note_write(
+        &mut self,
+        layout: &Layout,
+        shape: Id,
+        field: &crate::Field,
+        value: &crate::Value,
+        priority: Priority,
+    ) {
+        let is_late = priority.time() <= self.latest_time && shape.with_part(0) != priority.with_part(0);
+        let is_locked = || layout.attr_of(shape, field).is_some_and(|attr| layout.solver.is_locked(attr));
+        if is_late || self.deleted.entries.contains_key(&shape) || (self.defined_time > 0 && is_locked()) {
+            self.late.push(Stake { shape, field: field.clone(), priority, value: value.clone() });
+        }
+    }
+
+    /// A late removal may keep a colleague's write where it was, unless an own keep outranks it.
+    fn note_keep(&mut self, layout: &Layout, keep: Stake) {
+        let Some(write) = layout.attr_of(keep.shape, &keep.field).and_then(|attr| layout.latest_write(attr))
+        else {
+            return;
+        };
+        if self.writers.contains(&write.priority.writer()) {
+            // It may bring back a value that an own edit has replaced, or hold one that only a constraint still gave.
+            let tied = || self.tied.iter().find(|it| it.is_like(&keep)).map(|it| it.priority);
+            self.late
+                .extend(self.former.behind(&keep).or_else(tied).map(|priority| Stake { priority, ..keep }));
+        } else if write.value == keep.value {
+            self.late.push(write);
+        }
+    }
+
+    /// Deals with all but the writes of a colleague's edit, before it is applied. Returns the claims that it names or frees.
+    fn look_into(&mut self, layout: &mut Layout, edit: &Edit) -> Vec<Priority> {
+        let (here, mut named) = (edit.priority(), Vec::new());
+        if !layout.is_new(edit) {
+            return named;
+        }
+        let (mut seen, mut deletes_too) = (None, false);
+        for op in &edit.ops {
+            match op {
+                Op::Saw { age_us, .. } => {
+                    let time = edit.time.saturating_sub(*age_us);
+                    let then = self.claims.range(Priority::new(time, 0, 0)..).map(|(&claim, _)| claim);
+                    let then = then.take_while(|claim| claim.time() == time);
+                    named.extend(
+                        then.filter(|&claim| [false, true].map(|it| saw(here, claim, it)).contains(op)),
+                    );
+                }
+                Op::Delete { shape } => {
+                    let id = shape.resolve(here);
+                    if self.deleted.entries.remove(&id).is_some() {
+                        self.found.retain(|key, _| key.shape != id);
+                        deletes_too = true;
+                    } else if let Some(shape) = layout.shapes.find(id) {
+                        named.extend(self.before_deletion(
+                            layout,
+                            shape,
+                            seen.get_or_insert_with(|| Seen::by(edit)),
+                        ));
+                    }
+                }
+                _ => {}
+            }
+        }
+        for op in &edit.ops {
+            if let Op::Remove { constraint, .. } | Op::Uncheck { check: constraint } = op
+                && let Some(both) = self.removed.entries.get_mut(&constraint.resolve(here))
+            {
+                *both = !deletes_too;
+            }
+        }
+        if !self.deleted.entries.is_empty() {
+            self.note_ties_to_deleted(layout, edit);
+        }
+        if !named.is_empty() {
+            // Those that have fallen to an earlier edit are not this one's to give up.
+            layout.solve();
+            if named.iter().any(|claim| self.claims.get(claim).is_some_and(|claim| !claim.rests)) {
+                self.check_late(layout);
+            }
+            self.review(layout, named.clone());
+        }
+        self.notice_freed(layout, edit);
+        named
+    }
+
+    /// Returns the claims on other shapes that it frees from own constraints.
+    fn before_deletion(&mut self, layout: &mut Layout, shape: u32, seen: &Seen) -> Vec<Priority> {
+        let (id, by, mut ties) =
+            (layout.shapes.id(shape), seen.edit.writer(), seen.other_ties(layout, shape));
+        ties.retain(|(tie, _)| self.writers.contains(&tie.writer()));
+        let terms = ties
+            .iter()
+            .filter_map(|(tie, _)| layout.find_constraint(*tie))
+            .flat_map(|con| layout.solver.terms(con));
+        let freed = terms
+            .filter(|&attr| layout.solver.owner(attr) != shape)
+            .map(|attr| layout.solver.written(attr).1);
+        let freed = freed.filter(|write| self.claims.get(write).is_some_and(|claim| claim.follows)).collect();
+        let is_claimed = |(_, attr)| self.claims.contains_key(&layout.solver.written(attr).1);
+        if !ties.is_empty() || layout.shapes.attrs(shape).any(is_claimed) {
+            layout.solve();
+            let grave = Grave { remains: layout.remains(shape), by: Some(by), ticket: None };
+            self.graves.insert(id, grave);
+            ties.into_iter().for_each(|(_, eq)| self.note_tie(Cause::Overridden, id, by, eq));
+        }
+        freed
+    }
+
+    /// A claim that followed a constraint may be a source again by now, and so be at stake in an edit's definitions.
+    fn notice_freed(&mut self, layout: &mut Layout, edit: &Edit) {
+        let mut following = Vec::new();
+        for op in &edit.ops {
+            let Op::Define { shapes, .. } = op else { continue };
+            let shapes = shapes.iter().filter_map(|shape| layout.shapes.find(shape.resolve(edit.priority())));
+            let writes =
+                shapes.flat_map(|it| layout.shapes.attrs(it)).map(|(_, it)| layout.solver.written(it).1);
+            following
+                .extend(writes.filter(|write| self.claims.get(write).is_some_and(|claim| claim.follows)));
+        }
+        if !following.is_empty() {
+            layout.solve();
+            self.review(layout, following);
+        }
+    }
+
+    /// A change to the constraints may free a claim anywhere, since it may keep out an own definition that is pending.
+    fn notice_sources(&mut self, layout: &mut Layout) {
+        for claim in self.claims.values_mut().rev().take(MOST_FRESH).filter(|claim| claim.follows) {
+            layout.solve();
+            if layout.fate(&claim.write) == Fate::Source {
+                (claim.follows, claim.rests) = (false, false);
+            }
+        }
+    }
+
+    /// A colleague's definitions and checks that name a shape which an own edit deleted.
+    fn note_ties_to_deleted(&mut self, layout: &Layout, edit: &Edit) {
+        let mut ties = Vec::new();
+        for op in &edit.ops {
+            if let Op::Define { name, shapes, .. } | Op::Check { name, shapes, .. } = op {
+                let shapes = shapes.iter().map(|shape| shape.resolve(edit.priority()));
+                ties.extend(
+                    shapes.filter(|id| self.deleted.entries.contains_key(id)).map(|id| (id, &**name)),
+                );
+            }
+        }
+        if ties.is_empty() {
+            return;
+        }
+        let mut names = self.deleted.entries.iter().map(|(&id, it)| (id, it.remains.name.clone())).collect();
+        for request in layout.restate(edit, &mut names).into_iter().flatten() {
+            let Some((constraint, eq)) = tie_in(&request) else { continue };
+            for &(shape, _) in ties.iter().filter(|(_, name)| name == constraint) {
+                if let Some(Grave { remains, .. }) = self.deleted.entries.get_mut(&shape) {
+                    remains.remake.retain(|other| tie_in(other).is_none_or(|(other, _)| other != constraint));
+                    remains.remake.push(request.clone());
+                }
+                self.note_tie(Cause::Overwrote, shape, edit.writer, eq.clone());
+            }
+        }
+    }
+}
+
+/// The id and text of the constraint or check that a request makes.
+fn tie_in(request: &Request) -> Option<(&String, &String)> {
+    match request {
+        Request::Define { constraint: name, eq: text, .. } | Request::Check { check: name, rule: text } => {
+            Some((name, text))
+        }
+        _ => None,
+    }
+}

@@ -1,0 +1,150 @@
+//! Making own edits through a watch, and noting what they put at stake.
+
+use super::seen::Seen;
+use super::stakes::{Fate, Stake};
+use super::watch::{Claim, Grave, MOST_TIED, Watch, restructures};
+use super::{Cause, Sight, Stakes};
+use crate::{Authored, Edit, Layout, Op, Refusal, Request, Writer, WrittenBy};
+
+/// The oldest claims are given up beyond this many.
+const MOST_CLAIMS: usize = 100_000;
+
+impl Watch {
+    /// Makes an own edit, as [`Layout::author`] does. A later step of a gesture is worked out from how things were
+    /// when it began, so it gives the `sight` of that moment.
+    pub fn author(
+        &mut self,
+        layout: &mut Layout,
+        (writer, ticket, now_us): (Writer, u64, u64),
+        request: &Request,
+        sight: Option<&Sight>,
+    ) -> Result<Authored, Refusal> {
+        let mut stakes = Stakes::with_remains(sight.cloned());
+        stakes.resting = self.resting(writer);
+        let start = self.lineage.start(layout, writer, now_us, request);
+        let (authored, stakes) = layout.author_staking((writer, now_us, start), request, stakes)?;
+        self.note_own(layout, &authored.edit, ticket, stakes, false);
+        Ok(authored)
+    }
+
+    /// Puts an unsaved own edit on top of a layout that was loaded, and may hold more than its author had seen.
+    pub fn reapply(&mut self, layout: &mut Layout, edit: &Edit, ticket: u64) {
+        if !layout.is_new(edit) {
+            return;
+        }
+        self.note_writer(edit.writer);
+        layout.solve();
+        let (here, mut stakes) = (edit.priority(), Stakes::with_remains(None));
+        let (mut unseen, seen) = (Vec::new(), Seen::by(edit));
+        for op in &edit.ops {
+            let find = |shape: &crate::Ref| layout.shapes.find(shape.resolve(here));
+            match op {
+                Op::Write { shape, field, .. } => {
+                    let attr = layout.attr_of(shape.resolve(here), field);
+                    attr.into_iter().for_each(|attr| stakes.add(layout, here, attr));
+                }
+                Op::Define { shapes, .. } => {
+                    shapes.iter().filter_map(find).for_each(|shape| stakes.add_shape(layout, here, shape));
+                }
+                Op::Delete { shape: id } => match find(id) {
+                    Some(shape) => {
+                        stakes.add_deleted(layout, here, shape);
+                        let ties = seen.other_ties(layout, shape).into_iter();
+                        let ties = ties.filter(|(tie, _)| !self.writers.contains(&tie.writer()));
+                        unseen.extend(ties.map(|(tie, eq)| (id.resolve(here), tie, eq)));
+                    }
+                    None => self.claims.retain(|_, claim| claim.write.shape != id.resolve(here)),
+                },
+                _ => {}
+            }
+        }
+        layout.apply(edit);
+        layout.solve();
+        stakes.settle(layout);
+        self.note_own(layout, edit, ticket, stakes, true);
+        for (shape, tie, eq) in unseen {
+            self.note_tie(Cause::Overwrote, shape, tie.writer(), eq);
+        }
+    }
+
+    fn note_writer(&mut self, writer: Writer) {
+        if !self.writers.contains(&writer) {
+            self.writers.push(writer);
+        }
+    }
+
+    /// Takes in an own edit that is applied and solved. Only `again` may its writes have fallen already.
+    fn note_own(&mut self, layout: &Layout, edit: &Edit, ticket: u64, stakes: Stakes, again: bool) {
+        let here = edit.priority();
+        self.note_writer(edit.writer);
+        self.latest_time = self.latest_time.max(edit.time);
+        for (shape, remains) in stakes.remains.into_iter().flatten() {
+            self.deleted.insert(shape, Grave { remains, by: Some(edit.writer), ticket: Some(ticket) });
+        }
+        let (seen, defines) = (Seen::by(edit), edit.definitions().next().is_some());
+        self.defined_time = self.defined_time.max(if defines { edit.time } else { 0 });
+        self.tied_time = self.tied_time.max(self.defined_time);
+        self.restructured_time = self.restructured_time.max(restructures(edit).then_some(edit.time));
+        for write in stakes.writes {
+            let other = write.priority;
+            self.release(layout, &other);
+            if self.writers.contains(&other.writer()) {
+                // An own write may only have repeated a colleague's value, which this edit now ties.
+                if layout.is_followed_to(&write) && self.tied.iter().any(|it| it.is_like(&write)) {
+                    self.tied_time = self.tied_time.max(edit.time);
+                }
+            } else if layout.is_followed_to(&write) {
+                self.tied_time = self.tied_time.max(edit.time);
+                self.tied.push_back(write);
+            } else if !seen.includes(other) {
+                self.note_overwritten(layout, write, Some(ticket));
+            }
+        }
+        stakes.keeps.iter().chain(&stakes.resting).for_each(|it| self.release(layout, &it.priority));
+        for write in stakes.faded.into_iter().filter(|it| !self.writers.contains(&it.priority.writer())) {
+            self.former.note(&write);
+            let latest = layout.attr_of(write.shape, &write.field).and_then(|attr| layout.latest_write(attr));
+            if latest.is_some_and(|it| it.priority != write.priority && it.is_like(&write)) {
+                // This edit puts a colleague's value back.
+                self.tied.push_back(write);
+            }
+        }
+        self.tied.drain(..self.tied.len().saturating_sub(MOST_TIED));
+        for (priority, op) in edit.parts() {
+            match op {
+                Op::Write { shape, field, value } if shape.resolve(here).with_part(0) != here => {
+                    let shape = shape.resolve(here);
+                    let write = Stake { shape, field: field.clone(), priority, value: value.clone() };
+                    let fate = layout.fate(&write);
+                    if again || fate != Fate::Fallen {
+                        let name = layout.shape_with(shape).map(|shape| shape.name().into());
+                        let name =
+                            name.or_else(|| self.graves.get(&shape).map(|it| (*it.remains.name).into()));
+                        let (follows, showed) = (fate == Fate::Follows, fate != Fate::Fallen);
+                        self.former.note(&write);
+                        self.claims
+                            .insert(priority, Claim { follows, showed, ..Claim::new(write, name, ticket) });
+                    }
+                }
+                Op::Remove { constraint, .. } | Op::Uncheck { check: constraint } if !again => {
+                    self.removed.insert(constraint.resolve(here), false)
+                }
+                _ => {}
+            }
+        }
+        for op in &edit.ops {
+            // What a removal frees is a source again.
+            if let Op::Remove { keep: Some(keep), .. } = op
+                && let Some(attr) = layout.attr_of(keep.shape.resolve(here), &keep.field)
+            {
+                if let Some(claim) = self.claims.get_mut(&layout.solver.written(attr).1) {
+                    claim.still_shows(layout);
+                }
+                self.claim_keep(layout, attr, ticket);
+            }
+        }
+        while self.claims.len() > MOST_CLAIMS {
+            self.claims.pop_first();
+        }
+    }
+}

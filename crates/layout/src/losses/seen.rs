@@ -1,0 +1,57 @@
+//! What an edit says that its author had seen.
+
+use rustc_hash::FxHashSet;
+
+use super::stakes::saw;
+use crate::{Edit, Id, Layout, Op, Priority, WrittenBy};
+
+/// Whether an edit says that it left a write's value as it was.
+pub(super) fn only_ties(edit: &Edit, write: Priority) -> bool {
+    let mut names = edit.ops.iter().rev().take_while(|op| matches!(op, Op::Saw { .. }));
+    names.any(|op| *op == saw(edit.priority(), write, true))
+}
+
+/// What an edit shows its author to have seen.
+pub(super) struct Seen {
+    pub edit: Priority,
+    names: FxHashSet<(u64, u8)>,
+    removed: FxHashSet<Id>,
+}
+
+impl Seen {
+    pub fn by(edit: &Edit) -> Self {
+        let mut seen = Self { edit: edit.priority(), names: Default::default(), removed: Default::default() };
+        for op in &edit.ops {
+            match op {
+                Op::Saw { age_us, tag } => _ = seen.names.insert((*age_us, *tag)),
+                Op::Remove { constraint: id, .. } | Op::Uncheck { check: id } => {
+                    seen.removed.insert(id.resolve(seen.edit));
+                }
+                _ => {}
+            }
+        }
+        seen
+    }
+
+    pub fn includes(&self, other: Priority) -> bool {
+        other.writer() == self.edit.writer()
+            || self.removed.contains(&other)
+            || self.names(other, false)
+            || self.names(other, true)
+    }
+
+    pub fn names(&self, other: Priority, only_tied: bool) -> bool {
+        matches!(saw(self.edit, other, only_tied), Op::Saw { age_us, tag } if self.names.contains(&(age_us, tag)))
+    }
+
+    /// The constraints and checks that deleting a shape would take with it unseen, each with its text.
+    pub fn other_ties(&self, layout: &Layout, shape: u32) -> Vec<(Id, String)> {
+        let constraints =
+            layout.constraints_on(shape).into_iter().map(|con| (layout.solver.priority(con), con));
+        let constraints = constraints.filter(|&(id, _)| !self.includes(id));
+        let checks = layout.shape_at(shape).into_iter().flat_map(|shape| shape.checks());
+        let checks =
+            checks.filter(|check| !self.includes(check.id())).map(|check| (check.id(), check.rule()));
+        constraints.map(|(id, con)| (id, layout.equation_of(con))).chain(checks).collect()
+    }
+}
