@@ -462,6 +462,8 @@ paths:
           in: query
           description: The most to list of each kind of difference. The counts cover all.
           schema: { type: integer, minimum: 0, maximum: 1000000, default: 1000 }
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/sync"
       responses:
         "200":
           description: The differences.
@@ -480,7 +482,7 @@ paths:
           in: query
           description: The most changes, besides any others of the last one's microsecond.
           schema: { type: integer, minimum: 1, maximum: 10000, default: 100 }
-        - { name: before_us, in: query, description: The last `time_us` of the page before., schema: { type: integer } }
+        - { name: before_us, in: query, description: "The least `from_us` or `time_us` of the page before.", schema: { type: integer } }
         - { name: before_date_us, in: query, description: "Only changes before this date, in microseconds since 1970.", schema: { type: integer } }
         - { name: fold, in: query, description: List each drag once., schema: { type: boolean, default: false } }
         - $ref: "#/components/parameters/sync"
@@ -792,6 +794,7 @@ components:
               shape: { type: string }
               kind: { type: string }
               how: { enum: [removed, added, changed, moved], description: "`moved`: as a whole, with no other difference." }
+              remade: { const: true, description: "It was deleted, and made again with the same id, kind and texts." }
               dx: { type: number }
               dy: { type: number }
               distance: { type: number, description: "How far its corner, or the further end of a pipe, moved." }
@@ -854,6 +857,7 @@ components:
               kind: { type: string }
               values: { type: object, additionalProperties: { type: [number, string, "null"] } }
               edits: { type: integer, description: How many frames of a drag it stands for. }
+              from_us: { type: integer, description: The `time_us` of a drag's first frame. }
               overridden:
                 type: array
                 description: The edits by other writers that replaced its values.

@@ -29,3 +29,19 @@ tests:
         exp_alerts:
           - exp_labels: { severity: page }
             exp_annotations: { summary: "No server is the arbiter, so verdicts, releases and changes to users wait." }
+  - name: a quiet site is cut off, a server lacks a release, and two have long been silent
+    interval: 1m
+    input_series:
+      - { series: 'loft_unsettled_seconds{instance="a1"}', values: 0+60x20 }
+      - { series: 'loft_unsettled_seconds{instance="c1"}', values: 0x20 }
+      - { series: 'loft_caught_up{instance="a1"}', values: 0x20 }
+      - { series: 'up{job="loft",instance="b1"}', values: 0x20 }
+      - { series: 'up{job="loft",instance="b2"}', values: 0x20 }
+    promql_expr_test:
+      - expr: group by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - { labels: '{alertname="LoftNodeDown"}', value: 1 }
+          - { labels: '{alertname="LoftNodesLongGone"}', value: 1 }
+          - { labels: '{alertname="LoftNotCaughtUp"}', value: 1 }
+          - { labels: '{alertname="LoftSettlementStalled"}', value: 1 }

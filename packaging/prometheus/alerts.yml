@@ -12,6 +12,14 @@ groups:
         annotations:
           summary: "No server at site {{ $labels.site }} takes edits. Its users' edits stay unsaved."
 
+      - alert: LoftNodesLongGone
+        # The rule above forgets a site that has been silent for long, since its servers' labels are gone.
+        expr: count(up{job="loft"} == 0 unless on (instance) last_over_time(loft_node_info[6h])) >= 2
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "Several nodes have not answered for six hours. `loft status` says whether every site saves."
+
       - alert: LoftNodeDown
         expr: up{job="loft"} == 0 or loft_serving == 0
         for: 5m
@@ -34,11 +42,11 @@ groups:
           summary: "No server is the arbiter, so verdicts, releases and changes to users wait."
 
       - alert: LoftSettlementStalled
-        expr: min(loft_unsettled_seconds) > 300
+        expr: max(loft_unsettled_seconds) > 300 or max(min_over_time(loft_settlement_waits[5m])) == 1
         for: 5m
         labels: { severity: page }
         annotations:
-          summary: "Settlement is minutes behind: a site is cut off. After an hour settlement goes on without it."
+          summary: "Settlement is minutes behind, and syncs, exports and releases wait with it. `loft status` says for what."
 
       - alert: LoftSlowDisk
         expr: histogram_quantile(0.99, rate(loft_work_seconds_bucket{lane="log"}[5m])) > 0.1
@@ -48,10 +56,17 @@ groups:
           summary: "{{ $labels.instance }} takes over 100 ms to sync its log, which delays saving."
 
       - alert: LoftDiskTrouble
-        expr: increase(loft_incidents_total{kind=~"disk_failed|forced_trim|rebased"}[1h]) > 0
+        expr: increase(loft_incidents_total{kind=~"disk_failed|rebased"}[1h]) > 0
         labels: { severity: ticket }
         annotations:
-          summary: "{{ $labels.instance }} reports {{ $labels.kind }}: its disk failed, or its budget is too small."
+          summary: "{{ $labels.instance }} reports {{ $labels.kind }}: its disk failed, or past edits were given up on."
+
+      - alert: LoftOverBudget
+        expr: loft_over_budget == 1
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} is past its disk budget, as when settlement waits. See that its disk has room."
 
       - alert: LoftClientForked
         expr: sum(increase(loft_incidents_total{kind=~"forked|mended"}[1h])) > 0

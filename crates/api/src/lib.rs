@@ -20,5 +20,5 @@ pub use files::Download;
 pub use host::{Host, Link, Moment, Visit};
 pub use live::Live;
 pub use problem::{Json, Problem};
-pub use reads::ProblemListing;
+pub use reads::{ProblemListing, catch_up};
 pub use routes::router;

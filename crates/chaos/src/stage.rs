@@ -85,7 +85,9 @@ impl Stage {
         let status = insist(self.patience, || Ok(process.try_wait()?.ok_or_else(|| what.clone())));
         _ = process.kill();
         process.wait()?;
-        let outcome = if status?.success() {
+        // A backup that says what it lacks is judged by the rest.
+        let status = status?;
+        let outcome = if status.success() || words[0] == "backup" && status.code() == Some(3) {
             Ok(fs::read_to_string(&output)?)
         } else {
             Err(fs::read_to_string(&errors)?)

@@ -58,6 +58,11 @@ impl Replacement {
         Ok(file)
     }
 
+    /// The same, under another name in that folder.
+    pub fn commit_as(self, path: &Path) -> io::Result<File> {
+        Self { path: path.into(), ..self }.commit()
+    }
+
     /// Removes those that a crash left in a folder, which nobody else may be writing in.
     pub fn remove_abandoned(folder: &Path) -> io::Result<()> {
         for entry in fs::read_dir(folder)? {

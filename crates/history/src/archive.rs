@@ -7,12 +7,12 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::{Arc, MutexGuard};
 
-use loft_layout::Layout;
+use loft_layout::{Layout, Verdicts};
 use loft_server::Source;
 use loft_wire::{StreamId, Vector};
 
 use crate::rows::Rows;
-use crate::segment::{self, Segment};
+use crate::segment::{self, Detail, Segment};
 use crate::{Coverage, History};
 
 /// The history of one layout, as files. Upkeep waits for as long as this is held.
@@ -25,7 +25,7 @@ pub struct Archive<'a> {
 
 enum Part {
     Stored(Arc<Segment>),
-    /// A segment that had later edits too, without those.
+    /// A segment that had later edits too, without those, or one that is in no file.
     Trimmed(Vec<u8>),
 }
 
@@ -49,15 +49,12 @@ impl Archive<'_> {
 }
 
 impl History {
-    /// All that it remembers of the edits in a layout, which has at least the items that were `visible`.
-    pub fn archive(&self, layout: &Layout, visible: &Vector) -> io::Result<Archive<'_>> {
+    /// All that it remembers of the edits in a layout, which has at least the items that were `visible`, and the
+    /// verdicts that the layout is about to be given.
+    pub fn archive(&self, layout: &Layout, visible: &Vector, verdicts: &Verdicts) -> io::Result<Archive<'_>> {
         let _upkeep = self.upkeep.lock().expect("a panic ends the process");
-        let mut state = self.lock();
-        if !state.recent.coverage.is_empty() {
-            state.flush()?;
-        }
-        let segments = state.segments.clone();
-        drop(state);
+        self.flush()?;
+        let segments = self.lock().segments.clone();
         let last_us: BTreeMap<_, _> =
             layout.last_edits().map(|(writer, _, time)| (writer.get(), time)).collect();
         let (visible, mut held, mut parts) = (Coverage::of(visible), Coverage::default(), Vec::new());
@@ -74,6 +71,11 @@ impl History {
                 }
                 Err(error) => self.lock().discard_if_damaged(number, error)?,
             }
+        }
+        if !verdicts.rejected.is_empty() {
+            let mut rows = Rows::default();
+            rows.add_verdicts(verdicts);
+            parts.push(Part::Trimmed(segment::pack(&mut rows, Detail::Whole)?));
         }
         Ok(Archive { _upkeep, parts, missing: visible.without(&held).count() })
     }

@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use loft_layout::Layout;
 use loft_server::Item;
-use loft_store::Annex;
+use loft_store::{Annex, is_bad_sector};
 use loft_wire::Vector;
 use serde::{Deserialize, Serialize};
 
@@ -134,6 +134,13 @@ impl History {
         for shape in layout.shapes() {
             rows.push(Key::name(shape.given_name()), shape.id(), &Fact::Named(shape.given_name().into()));
         }
+        for constraint in layout.constraints() {
+            let shapes = constraint.terms().map(|term| term.shape().id());
+            rows.add_rule(constraint.id(), &constraint.name(), shapes, false, true);
+        }
+        for check in layout.checks() {
+            rows.add_rule(check.id(), &check.name(), check.shapes().map(|shape| shape.id()), true, true);
+        }
         self.adopt(&segment::pack(&mut rows, Detail::Remains)?)
     }
 
@@ -141,6 +148,12 @@ impl History {
     pub fn sync(&self) -> io::Result<()> {
         let mut state = self.lock();
         state.journal.sync().or_else(|_| state.flush())
+    }
+
+    /// Puts all that has been recorded into segments.
+    pub fn flush(&self) -> io::Result<()> {
+        let mut state = self.lock();
+        if state.recent.coverage.is_empty() { Ok(()) } else { state.flush() }
     }
 
     /// The items of a vector, with its sealed streams listed, that it neither has nor has forgotten on purpose.
@@ -230,7 +243,9 @@ impl State {
     /// Takes the error of reading a segment. One that may pass, such as a lack of descriptors, is given back.
     pub fn discard_if_damaged(&mut self, number: u64, error: io::Error) -> io::Result<()> {
         use io::ErrorKind::{InvalidData, InvalidInput, NotFound, UnexpectedEof};
-        if !matches!(error.kind(), InvalidData | InvalidInput | NotFound | UnexpectedEof) {
+        if !matches!(error.kind(), InvalidData | InvalidInput | NotFound | UnexpectedEof)
+            && !is_bad_sector(&error)
+        {
             return Err(error);
         }
         tracing::warn!("{} is damaged, so peers will be asked for it: {error}", self.path(number).display());

@@ -10,10 +10,13 @@ use std::io::{self, Read};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 
+use loft_store::is_bad_sector;
+
 use crate::rows::Rows;
 use crate::{encode, invalid};
 
-const VERSION: u32 = 1;
+/// Format 2 has another kind of row, also in the segments beside it.
+const VERSION: u32 = 2;
 const MAGIC: &[u8] = b"loft history journal";
 /// The size of the file's header, and of each record's.
 const HEADER_BYTES: usize = 8;
@@ -32,9 +35,12 @@ impl Journal {
         let mut file =
             OpenOptions::new().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)?;
         let (mut bytes, mut rows) = (Vec::new(), Rows::default());
-        file.read_to_end(&mut bytes)?;
+        // What was read before a bad sector stands.
+        file.read_to_end(&mut bytes)
+            .or_else(|error| if is_bad_sector(&error) { Ok(0) } else { Err(error) })?;
         match bytes.first_chunk().and_then(version_in) {
             Some(VERSION) => {}
+            Some(1) => file.write_all_at(&file_header(VERSION), 0)?,
             Some(found) => {
                 let path = path.display();
                 return Err(invalid(format!(
@@ -108,10 +114,10 @@ mod tests {
     #[test]
     fn a_journal_of_another_format_is_refused_and_left_untouched() {
         let (file, bytes) =
-            (tempfile::NamedTempFile::new().unwrap(), [&file_header(2)[..], b"rows"].concat());
+            (tempfile::NamedTempFile::new().unwrap(), [&file_header(3)[..], b"rows"].concat());
         std::fs::write(&file, &bytes).unwrap();
         let error = Journal::open(file.path()).err().unwrap().to_string();
-        assert!(error.ends_with("has format 2, and this program reads format 1"), "{error}");
+        assert!(error.ends_with("has format 3, and this program reads format 2"), "{error}");
         assert_eq!(std::fs::read(&file).unwrap(), bytes);
     }
 }

@@ -6,11 +6,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
-use loft_layout::{Field, Id, Priority, Value};
+use loft_layout::{Field, Id, Priority, Value, identity_in};
 
 use crate::History;
 use crate::history::State;
-use crate::rows::{Fact, Key, Row};
+use crate::rows::{Fact, Key, Row, Rule, take_in};
 use crate::segment::Detail;
 
 /// The most changes in one answer.
@@ -51,6 +51,8 @@ pub struct Answer {
 pub struct Change {
     /// When, and by which writer.
     pub at: Priority,
+    /// The time of a drag's first frame, or else that of `at`. Earlier changes are those before it.
+    pub from_us: u64,
     /// To which shape.
     pub shape: Id,
     /// What it did.
@@ -92,7 +94,12 @@ impl History {
         let mut state = self.lock();
         let mut named = state.find_all(vec![Key::name(&question.name)])?;
         named.retain(|row| matches!(&row.fact, Fact::Named(name) if **name == question.name));
-        let shapes: BTreeSet<Id> = named.iter().map(|row| row.at).chain(question.shape).collect();
+        let mut shapes: BTreeSet<Id> = named.iter().map(|row| row.at).chain(question.shape).collect();
+        if let Some(twin) = identity_in(&question.name).filter(|_| shapes.is_empty()) {
+            let rows = state.find_all(vec![Key::Structure(twin)])?;
+            let is_shape = rows.iter().any(|row| matches!(row.fact, Fact::Created { .. } | Fact::Deleted));
+            shapes.extend(is_shape.then_some(twin));
+        }
         let mut changes = state.structure(&shapes)?;
         let deletions = changes.iter().filter(|change| change.event == Event::Deleted);
         let deletions = deletions.map(|change| (change.shape, change.at)).collect();
@@ -107,7 +114,8 @@ impl History {
         changes.extend(writes.into_changes(&deletions, question.fold));
         changes.sort_by_key(|change| std::cmp::Reverse(change.at));
 
-        let last_us = changes.get(limit - 1).map_or(0, |change| change.at.time());
+        let last_us =
+            changes.get(..limit).and_then(|page| page.iter().map(|it| it.from_us).min()).unwrap_or(0);
         let kept = changes.partition_point(|it| it.at.time() >= last_us && Some(it.at.time()) > cut_us);
         let has_more = cut_us.is_some() || kept < changes.len();
         changes.truncate(kept);
@@ -162,48 +170,66 @@ impl State {
     /// Every change to some shapes that is not a write.
     fn structure(&mut self, shapes: &BTreeSet<Id>) -> io::Result<Vec<Change>> {
         let rows = self.find_all(shapes.iter().copied().map(Key::Structure).collect())?;
-        let defined = rows.iter().filter(|row| matches!(row.fact, Fact::Defined(_) | Fact::Checked(_)));
-        let fates = self.find_all(defined.map(|row| Key::Structure(row.at)).collect())?;
+        let rules: Vec<_> = rows.iter().filter_map(|row| Some((row.key, row.at, row.fact.rule()?))).collect();
+        let related = rules.iter().flat_map(|(_, id, rule)| rule.others.iter().chain([id]));
+        let related = self.find_all(related.chain(shapes).copied().map(Key::Structure).collect())?;
+        // One deletion can end several.
         let mut events = BTreeMap::new();
+        for (key, id, rule) in rules {
+            let Key::Structure(shape) = key else { continue };
+            events.extend(life_of(id, rule, shape, &related).map(|(at, event)| ((at, shape, id), event)));
+        }
         for Row { key, at, fact } in rows {
             let Key::Structure(shape) = key else { continue };
-            let own = Key::Structure(at);
-            let own_fates = fates[fates.partition_point(|fate| fate.key < own)..]
-                .iter()
-                .take_while(|fate| fate.key == own);
+            let subject = if let Fact::Removed(constraint) = fact { constraint } else { shape };
             let event = match fact {
                 Fact::Created { kind, values } => {
                     let values = Field::standard(&kind).iter().cloned().zip(values).collect();
                     Event::Created { kind: kind.into(), values }
                 }
-                Fact::Defined(name) => {
-                    let mut rejected = None;
-                    for fate in own_fates {
-                        if let Fact::Rejected(message) = &fate.fact {
-                            rejected = Some(message.clone());
-                        } else {
-                            events.insert(
-                                (fate.at, shape),
-                                Event::Removed { constraint: Some(name.to_string()) },
-                            );
-                        }
-                    }
-                    Event::Defined { constraint: name.into(), rejected }
-                }
-                Fact::Checked(name) => {
-                    events.extend(
-                        own_fates.map(|it| ((it.at, shape), Event::Unchecked { check: name.to_string() })),
-                    );
-                    Event::Checked { check: name.into() }
-                }
                 Fact::Removed(_) => Event::Removed { constraint: None },
                 Fact::Deleted => Event::Deleted,
-                Fact::Named(_) | Fact::Wrote(_) | Fact::Rejected(_) | Fact::Unchecked => continue,
+                _ => continue,
             };
-            events.entry((at, shape)).or_insert(event);
+            events.entry((at, shape, subject)).or_insert(event);
         }
-        Ok(events.into_iter().map(|((at, shape), event)| Change { at, shape, event }).collect())
+        let change = |((at, shape, _), event): ((Priority, Id, Id), Event)| Change {
+            at,
+            from_us: at.time(),
+            shape,
+            event,
+        };
+        Ok(events.into_iter().rev().map(change).collect())
     }
+}
+
+/// The definition and the ends of a shape's constraint or check. `rows` has those of all that it names, in order.
+fn life_of(id: Id, rule: Rule, shape: Id, rows: &[Row]) -> impl Iterator<Item = (Priority, Event)> {
+    let under = |id| {
+        let key = Key::Structure(id);
+        rows[rows.partition_point(|row| row.key < key)..].iter().take_while(move |row| row.key == key)
+    };
+    let deletion = |&shape: &Id| under(shape).find(|row| row.fact == Fact::Deleted).map(|row| row.at);
+    let (mut rejected, mut ends) = (None, Vec::new());
+    for row in under(id) {
+        match &row.fact {
+            Fact::Rejected(message) => rejected = Some(message.clone()),
+            Fact::Removed(_) | Fact::Unchecked => ends.push(row.at),
+            _ => {}
+        }
+    }
+    // It also goes with the first of its shapes to be deleted.
+    let is_first =
+        |at: &Priority| rejected.is_none() && ends.iter().chain(&deletion(&shape)).all(|end| at < end);
+    ends.extend(rule.others.iter().filter_map(deletion).min().filter(is_first));
+    let name = String::from(rule.name);
+    let (start, end) = match rule.is_check {
+        true => (Event::Checked { check: name.clone() }, Event::Unchecked { check: name }),
+        false => {
+            (Event::Defined { constraint: name.clone(), rejected }, Event::Removed { constraint: Some(name) })
+        }
+    };
+    ends.into_iter().map(move |at| (at, end.clone())).chain((!rule.is_old).then_some((id, start)))
 }
 
 /// The newest `count` writes from before a time, and the first write of each attribute from then on.
@@ -248,20 +274,30 @@ impl Writes {
             let (Key::Writes(shape), Fact::Wrote(values)) = (row.key, &row.fact) else { continue };
             let deletion = deletions.get(&shape).copied().filter(|&deletion| deletion < row.at);
             let fields = values.iter().map(|(field, _)| field.clone());
-            let standing = fields.filter(|it| !self.next.contains_key(&(row.key, it.clone()))).collect();
+            let standing: Vec<_> =
+                fields.filter(|it| !self.next.contains_key(&(row.key, it.clone()))).collect();
             let overriding = |(field, _): &(Field, Value)| {
                 let next = self.next.insert((row.key, field.clone()), row.at);
                 let by = deletion.or(next).filter(|by| by.writer_number() != row.at.writer_number())?;
                 Some(Override { field: field.clone(), by })
             };
-            let overridden = values.iter().filter_map(overriding).collect();
-            match changes.last_mut().map(|change| &mut change.event) {
-                Some(Event::Set { edits, .. }) if fold && later.is_some_and(|it| row.leads_to(&it)) => {
-                    *edits += 1
+            let overridden: Vec<_> = values.iter().filter_map(overriding).collect();
+            match changes.last_mut() {
+                Some(Change {
+                    from_us,
+                    event: Event::Set { values: last, edits, overridden: all, standing: still },
+                    ..
+                }) if fold && later.is_some_and(|it| row.leads_to(&it)) => {
+                    all.extend(
+                        overridden.into_iter().filter(|it| last.iter().all(|(field, _)| *field != it.field)),
+                    );
+                    still.extend(standing);
+                    take_in(last, values);
+                    (*from_us, *edits) = (row.at.time(), *edits + 1);
                 }
                 _ => {
                     let event = Event::Set { values: values.clone(), edits: 1, overridden, standing };
-                    changes.push(Change { at: row.at, shape, event });
+                    changes.push(Change { at: row.at, from_us: row.at.time(), shape, event });
                 }
             }
             later = Some(row);

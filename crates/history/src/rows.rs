@@ -1,16 +1,16 @@
 //! What is remembered of an edit: a row for each shape or constraint that it touches.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
-use loft_layout::{Edit, Field, Id, Op, Priority, Ruling, Value};
+use loft_layout::{Edit, Field, Id, Op, Priority, Ruling, Value, Verdicts};
 use loft_server::Item;
 use serde::{Deserialize, Serialize};
 
 use crate::{Coverage, encode, invalid};
 
-/// Writes by one writer to the same attributes, at most this far apart, are frames of one drag.
-const FRAME_GAP_US: u64 = 1_000_000;
+/// Writes of numbers to a shape by one writer, at most this far apart, are frames of one drag.
+const FRAME_GAP_US: u64 = 600_000;
 
 /// What rows are looked up by. The rare kinds sort together, so all of a shape's are cheap to read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -39,14 +39,39 @@ pub(crate) enum Fact {
         values: Box<[Value]>,
     },
     Wrote(Vec<(Field, Value)>),
-    /// The constraint made at the row's priority, which has this id, names the shape.
+    /// What format 1 has in place of a constraint's `Rule`.
     Defined(Box<str>),
     Removed(Id),
     Rejected(String),
     Deleted,
-    /// The check made at the row's priority, which has this id, names the shape.
+    /// The same for a check.
     Checked(Box<str>),
     Unchecked,
+    Rule(Rule),
+}
+
+/// The constraint or check made at the row's priority, which names the shape.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Rule {
+    pub name: Box<str>,
+    pub is_check: bool,
+    /// The other shapes that it names, and goes with.
+    pub others: Box<[Id]>,
+    /// Whether its definition is past the retention, so that only its end is listed.
+    pub is_old: bool,
+}
+
+impl Fact {
+    pub fn rule(&self) -> Option<Rule> {
+        let bare =
+            |name: &str, is_check| Rule { name: name.into(), is_check, others: [].into(), is_old: false };
+        match self {
+            Fact::Rule(rule) => Some(rule.clone()),
+            Fact::Defined(name) => Some(bare(name, false)),
+            Fact::Checked(name) => Some(bare(name, true)),
+            _ => None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -63,8 +88,14 @@ impl Row {
         self.key == next.key
             && self.at.writer_number() == next.at.writer_number()
             && next.at.time().abs_diff(self.at.time()) <= FRAME_GAP_US
-            && these.iter().map(|(field, _)| field).eq(those.iter().map(|(field, _)| field))
+            && these.iter().chain(those).all(|(_, value)| matches!(value, Value::Number(_)))
     }
+}
+
+/// Adds to a drag's last values those that only an earlier frame wrote.
+pub(crate) fn take_in(last: &mut Vec<(Field, Value)>, earlier: &[(Field, Value)]) {
+    let all: BTreeMap<_, _> = earlier.iter().cloned().chain(last.drain(..)).collect();
+    last.extend(all);
 }
 
 /// Rows in any order, packed so that an import's million take little memory.
@@ -112,8 +143,30 @@ impl Rows {
         self.newest_us = self.newest_us.max(newest_us);
     }
 
-    pub fn retain(&mut self, keep: impl Fn(Priority) -> bool) {
-        self.index.retain(|(_, at, _)| keep(*at));
+    pub fn retain(&mut self, keep: impl Fn(&Row) -> bool) {
+        let mut index = std::mem::take(&mut self.index);
+        index.retain(|at| self.row(at).is_ok_and(|row| keep(&row)));
+        self.index = index;
+    }
+
+    /// Files a constraint or check under each of its shapes.
+    pub fn add_rule(
+        &mut self,
+        at: Priority,
+        name: &str,
+        shapes: impl Iterator<Item = Id>,
+        is_check: bool,
+        is_old: bool,
+    ) {
+        let shapes = BTreeSet::from_iter(shapes);
+        for &shape in &shapes {
+            let others = shapes.iter().copied().filter(|&other| other != shape).collect();
+            self.push(
+                Key::Structure(shape),
+                at,
+                &Fact::Rule(Rule { name: name.into(), is_check, others, is_old }),
+            );
+        }
     }
 
     /// The rows under some keys, which are in order.
@@ -123,8 +176,11 @@ impl Rows {
 
     /// Every row once, by key and then by priority.
     pub fn sorted(&mut self) -> impl Iterator<Item = io::Result<Row>> {
-        self.index.sort_unstable();
-        self.index.dedup_by_key(|(key, at, _)| (*key, *at));
+        let mut index = std::mem::take(&mut self.index);
+        index.sort_unstable();
+        // The two sides of a fork can have one priority.
+        index.dedup_by(|a, b| (a.0, a.1) == (b.0, b.1) && self.row(a).ok() == self.row(b).ok());
+        self.index = index;
         self.index.iter().map(|at| self.row(at))
     }
 
@@ -147,18 +203,18 @@ impl Rows {
             Item::Ruling(decision) if decision.ruling.is_empty() => {}
             Item::Ruling(decision) => {
                 let ruling: Ruling = postcard::from_bytes(&decision.ruling).map_err(invalid)?;
-                for rejection in ruling.verdicts.rejected {
-                    self.newest_us = self.newest_us.max(rejection.id.time());
-                    self.push(
-                        Key::Structure(rejection.id),
-                        rejection.id,
-                        &Fact::Rejected(rejection.message()),
-                    );
-                }
+                self.add_verdicts(&ruling.verdicts);
             }
         }
         self.coverage.join(&Coverage::item(item.source(), item.seq()));
         Ok(())
+    }
+
+    pub fn add_verdicts(&mut self, verdicts: &Verdicts) {
+        for rejection in &verdicts.rejected {
+            self.newest_us = self.newest_us.max(rejection.id.time());
+            self.push(Key::Structure(rejection.id), rejection.id, &Fact::Rejected(rejection.message()));
+        }
     }
 
     fn add_edit(&mut self, edit: &Edit) {
@@ -177,11 +233,9 @@ impl Rows {
                     let created = Fact::Created { kind: kind.clone(), values: values.clone() };
                     self.push(Key::Structure(at), at, &created);
                 }
-                Op::Define { name, shapes, .. } => {
-                    let defined = Fact::Defined(name.clone());
-                    shapes
-                        .iter()
-                        .for_each(|shape| self.push(Key::Structure(shape.resolve(here)), at, &defined));
+                Op::Define { name, shapes, .. } | Op::Check { name, shapes, .. } => {
+                    let shapes = shapes.iter().map(|shape| shape.resolve(here));
+                    self.add_rule(at, name, shapes, matches!(op, Op::Check { .. }), false);
                 }
                 Op::Remove { constraint, keep } => {
                     // The shape that it frees lists it even when the definition is no longer remembered.
@@ -189,12 +243,6 @@ impl Rows {
                     for subject in keep.iter().map(|keep| keep.shape.resolve(here)).chain([constraint]) {
                         self.push(Key::Structure(subject), at, &Fact::Removed(constraint));
                     }
-                }
-                Op::Check { name, shapes, .. } => {
-                    let checked = Fact::Checked(name.clone());
-                    shapes
-                        .iter()
-                        .for_each(|shape| self.push(Key::Structure(shape.resolve(here)), at, &checked));
                 }
                 Op::Uncheck { check } => self.push(Key::Structure(check.resolve(here)), at, &Fact::Unchecked),
                 Op::Delete { shape } => self.push(Key::Structure(shape.resolve(here)), at, &Fact::Deleted),

@@ -27,7 +27,7 @@ pub(crate) enum Detail {
     Whole,
     /// Of each drag, only the last frame.
     Thinned,
-    /// Only the names of shapes, so that one deleted later can still be found.
+    /// Only the names of shapes, constraints and checks, so that their later ends can be listed.
     Remains,
 }
 

@@ -7,9 +7,11 @@ use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
+use loft_layout::Id;
+
 use crate::History;
 use crate::history::{DAY_US, State};
-use crate::rows::{Fact, Key, Row, Rows};
+use crate::rows::{Fact, Key, Row, Rows, Rule, take_in};
 use crate::segment::{self, Detail, Segment};
 
 /// Thinning stops when the whole segments take less than this part of the budget.
@@ -84,26 +86,41 @@ impl History {
 struct Rewrite {
     rows: Rows,
     taken: Vec<u64>,
-    /// The shapes whose deletion is being forgotten.
-    gone: BTreeSet<Key>,
+    /// The shapes, constraints and checks whose end is being forgotten.
+    gone: BTreeSet<Id>,
 }
 
 impl Rewrite {
     fn take(&mut self, number: u64, segment: &Segment, detail: Detail) -> io::Result<()> {
         let mut last: Option<Row> = None;
-        segment.each(|row| {
-            if detail == Detail::Remains && row.fact == Fact::Deleted {
-                self.gone.insert(row.key);
+        segment.each(|mut row| {
+            if detail == Detail::Remains {
+                return self.keep_remains(row);
             }
-            if detail != Detail::Remains || matches!(row.key, Key::Name(_)) {
-                last.take().filter(|last| !last.leads_to(&row)).into_iter().for_each(|it| self.keep(&it));
-                last = Some(row);
+            let frame = last.take_if(|last| last.leads_to(&row)).map(|last| last.fact);
+            if let (Some(Fact::Wrote(earlier)), Fact::Wrote(values)) = (frame, &mut row.fact) {
+                take_in(values, &earlier);
             }
+            last.replace(row).into_iter().for_each(|it| self.keep(&it));
         })?;
         last.into_iter().for_each(|last| self.keep(&last));
         self.rows.cover(&segment.footer.coverage, segment.footer.newest_us);
         self.taken.push(number);
         Ok(())
+    }
+
+    fn keep_remains(&mut self, row: Row) {
+        match (row.key, &row.fact) {
+            (Key::Name(_), _) => self.keep(&row),
+            (_, &Fact::Removed(id))
+            | (Key::Structure(id), Fact::Deleted | Fact::Rejected(_) | Fact::Unchecked) => {
+                self.gone.insert(id);
+            }
+            (_, fact) => {
+                let old = fact.rule().map(|rule| Fact::Rule(Rule { is_old: true, ..rule }));
+                old.into_iter().for_each(|fact| self.rows.push(row.key, row.at, &fact));
+            }
+        }
     }
 
     fn keep(&mut self, row: &Row) {
@@ -114,7 +131,11 @@ impl Rewrite {
         if detail == Detail::Remains {
             // A gap that nobody could fill is forgotten with the edits around it.
             self.rows.coverage = self.rows.coverage.with_all_before();
-            self.rows.retain(|at| !self.gone.contains(&Key::Structure(at)));
+            self.rows.retain(|Row { key, at, fact }| {
+                let own = if let Key::Structure(shape) = key { Some(shape) } else { None };
+                let others = if let Fact::Rule(rule) = fact { &*rule.others } else { &[] };
+                !own.into_iter().chain(others).chain([at]).any(|id| self.gone.contains(id))
+            });
         }
         segment::pack(&mut self.rows, detail)
     }

@@ -239,13 +239,93 @@ fn a_segment_of_nothing_but_rulings_is_kept_as_long_as_any() {
     let (_folder, history) = recorded(&[], ROOMY);
     for _ in 0..3 {
         history.record(&past.items).unwrap();
-        history.archive(&past.layout, &past.vector).unwrap();
+        history.archive(&past.layout, &past.vector, &Default::default()).unwrap();
         history.tidy(today_us).unwrap();
         past.rule();
     }
     let answer = history.ask(&about("A")).unwrap();
     assert_eq!(answer.forgotten_us, None);
     assert_eq!(lines(answer)[0], "2 rejected: d would close a cycle with c");
+}
+
+/// A has the constraints c and d and the checks k and l, with B and with C. The layout is from before them.
+fn with_rules() -> (Past, Layout) {
+    let check = |check: &str, rule: &str| Request::Check { check: check.into(), rule: rule.into() };
+    let mut past = Past::default();
+    past.edit(1, SECOND, Request::Batch(["A", "B", "C"].map(create).into()));
+    let rules = [
+        define("c", "A.x = B.x"),
+        check("k", "A.w <= B.w"),
+        define("d", "A.y = C.y"),
+        check("l", "A.h <= C.h"),
+    ];
+    let before = past.layout.clone();
+    past.edit(1, 2 * SECOND, Request::Batch(rules.into()));
+    (past, before)
+}
+
+#[test]
+fn a_rule_that_goes_with_another_shape_is_listed_as_removed_by_whoever_deleted_that() {
+    let (mut past, mut laptop) = with_rules();
+    let unseen = Request::Delete { shape: "B".into() };
+    let unseen = laptop.author(Writer::from_random(2), 3 * SECOND, &unseen).unwrap().edit;
+    past.save(&unseen);
+    past.edit(3, 4 * SECOND, Request::Delete { shape: "A".into() });
+    past.edit(4, 5 * SECOND, Request::Delete { shape: "C".into() });
+    let listed = lines(recorded(&past.items, ROOMY).1.ask(&about("A")).unwrap());
+    assert_eq!(listed[..5], ["3 deleted", "3 removed d", "2 unchecked k", "2 removed c", "1 checked l"]);
+}
+
+#[test]
+fn the_end_of_a_rule_is_listed_though_its_definition_is_forgotten_or_was_never_known() {
+    let year_us = Limits::within(0).retention_us;
+    for is_restored in [false, true] {
+        let (mut past, _) = with_rules();
+        let (_folder, history) = recorded(if is_restored { &[] } else { &past.items }, ROOMY);
+        if is_restored {
+            history.begin_at(&past.layout, &past.vector).unwrap();
+        }
+        [0, 2 * year_us].into_iter().for_each(|now_us| history.tidy(now_us).unwrap());
+        assert!(history.ask(&about("C")).unwrap().changes.is_empty());
+        past.edit(2, 2 * year_us, Request::Remove { constraint: "d".into() });
+        past.edit(3, 2 * year_us + 1, Request::Delete { shape: "A".into() });
+        history.record(&past.items).unwrap();
+        assert_eq!(lines(history.ask(&about("C")).unwrap()), ["3 unchecked l", "2 removed d"]);
+    }
+}
+
+#[test]
+fn a_deleted_shape_is_found_by_the_suffixed_id_that_it_showed() {
+    let twin = Layout::new().author(Writer::from_random(2), 2 * SECOND, &create("X")).unwrap().edit;
+    let mut past = Past::default();
+    past.edit(1, SECOND, create("X"));
+    past.save(&twin);
+    let name = past.layout.shapes().map(|it| it.name().to_string()).find(|it| it != "X").unwrap();
+    past.edit(3, 3 * SECOND, Request::Delete { shape: name.clone() });
+    assert_eq!(lines(recorded(&past.items, ROOMY).1.ask(&about(&name)).unwrap()), ["3 deleted", "2 created"]);
+}
+
+#[test]
+fn a_drag_is_one_change_on_one_page_whichever_axes_move_and_typing_is_never_folded() {
+    let mut past = Past::default();
+    past.edit(1, SECOND, create("A"));
+    for (frame, axis) in ["A.x", "A.y", "A.x", "A.x"].into_iter().enumerate() {
+        past.edit(1, 2 * SECOND + 30_000 * frame as u64, set(axis, frame as u64));
+    }
+    past.edit(1, 2 * SECOND + 790_000, set("A.x", 9));
+    for (step, part) in ["HP-44", "HP-4"].into_iter().enumerate() {
+        let values = vec![("A.part".into(), Value::Text(part.into()))];
+        past.edit(1, 4 * SECOND + step as u64, Request::Set { values });
+    }
+    let (_folder, history) = recorded(&past.items, ROOMY);
+    let (mut question, mut sizes) = (Question { fold: true, limit: 1, ..about("A") }, Vec::new());
+    while let [change] = &history.ask(&question).unwrap().changes[..] {
+        if let Event::Set { values, edits, .. } = &change.event {
+            sizes.push((*edits, values.len()));
+        }
+        question.before_us = change.from_us;
+    }
+    assert_eq!(sizes, [(1, 1), (1, 1), (1, 1), (4, 2)]);
 }
 
 #[test]
@@ -255,7 +335,7 @@ fn an_archive_has_exactly_its_layouts_edits_and_a_restored_one_can_be_copied_who
     let expected = lines(recorded(&past.items, ROOMY).1.ask(&about("S3")).unwrap());
     past.edit(1, 9_000 * SECOND, set("S3.x", 1));
     let (_folder, history) = recorded(&past.items, 1 << 20);
-    let archive = history.archive(&layout, &visible).unwrap();
+    let archive = history.archive(&layout, &visible, &Default::default()).unwrap();
     assert!(archive.sizes().len() > 1 && archive.missing == 0);
 
     let [(_one, restored), (_other, wiped)] = [(); 2].map(|()| recorded(&[], ROOMY));

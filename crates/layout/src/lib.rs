@@ -70,6 +70,7 @@ pub use loft_solver::{Changes, MAX_LENGTH, MAX_TEXT_BYTES, Mover, Priority, form
 pub use losses::{Cause, Loss, Note, Noted, Sight, Watch};
 pub use patch::Base;
 pub use problems::{Problem, ProblemKind};
+pub use registry::identity_in;
 pub use request::{Reason, Refusal, Request};
 pub use ruling::{
     Belated, Correction, MAX_NAMED, REJECTIONS_KEPT_US, Rejection, Ruling, Standing, Verdict, Verdicts,

@@ -21,6 +21,12 @@ pub(crate) fn derived(name: &str, suffix: &str) -> String {
     format!("{}~{suffix}", &name[..name.floor_char_boundary(MAX_NAME_BYTES - 1 - suffix.len())])
 }
 
+/// The identity that an id's `~` suffix spells out.
+pub fn identity_in(name: &str) -> Option<Id> {
+    let mut fields = name.rsplit_once('~')?.1.split('.').map(|it| u64::from_str_radix(it, 16).ok());
+    Some(Id::new(fields.next()??, fields.next()??, fields.next()??.try_into().ok()?))
+}
+
 /// See [`Identities`] for `HASH_ALL`.
 #[derive(Clone, Default)]
 pub(crate) struct Registry<const HASH_ALL: bool> {
@@ -78,11 +84,10 @@ impl<const HASH_ALL: bool> Registry<HASH_ALL> {
 
     /// The one that shows `name`.
     pub fn named(&self, name: &str, id_of: impl Fn(u32) -> Id) -> Option<u32> {
-        self.names.find(name).min_by_key(|&slot| id_of(slot)).or_else(|| {
-            let mut fields = name.rsplit_once('~')?.1.split('.').map(|it| u64::from_str_radix(it, 16).ok());
-            let id = Id::new(fields.next()??, fields.next()??, fields.next()??.try_into().ok()?);
-            self.find(id, &id_of).filter(|&slot| self.name(slot, &id_of) == name)
-        })
+        self.names
+            .find(name)
+            .min_by_key(|&slot| id_of(slot))
+            .or_else(|| self.find(identity_in(name)?, &id_of).filter(|&slot| self.name(slot, &id_of) == name))
     }
 
     /// Every live slot, in no set order.

@@ -1,17 +1,23 @@
-//! `loft backup` and `loft restore`. A file takes a backup's name only once it is whole, checked and on disk.
+//! `loft backup` and `loft restore`. A file takes a backup's name only once it is checked and on disk, and never
+//! from a backup that has something which it lacks.
 
 use std::io::{Seek, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use loft_cluster::ClusterFile;
 use loft_durable::Replacement;
 use loft_node::Restore;
 use loft_release::backup::{Backup, Manifest};
+use tokio::time::timeout;
 
 use crate::remote::Target;
-use crate::terminal::{print, printable, to_the_second};
+use crate::terminal::{exit_status, print, printable, to_the_second};
+
+/// A server first solves the layout and reads its history. After that, it sends without a pause.
+const STALL: Duration = Duration::from_secs(300);
 
 /// Back up a running cluster's layout, history, releases and users to one file, or check such a file
 #[derive(clap::Args)]
@@ -26,7 +32,7 @@ enum Action {
     Create {
         #[command(flatten)]
         target: Target,
-        /// The file to write. An earlier backup there is replaced once the new one is safe
+        /// The file to write. If an earlier backup there has something that the new one lacks, the new one is FILE.1
         file: PathBuf,
     },
     /// Check that a backup is whole and that its layout comes to its digest, with no cluster
@@ -54,27 +60,53 @@ pub struct RestoreArgs {
 
 #[tokio::main]
 pub async fn run(args: Args) -> Result<ExitCode> {
-    let backup = match args.action {
+    let (backup, is_in_place) = match args.action {
         Action::Create { target, file } => {
             create(target, &file).await.with_context(|| format!("cannot back up to {}", file.display()))?
         }
-        Action::Verify { file } => Backup::open(&file).and_then(|backup| backup.layout().map(|_| backup))?,
+        Action::Verify { file } => {
+            (Backup::open(&file).and_then(|backup| backup.layout().map(|_| backup))?, true)
+        }
     };
     print(describe(&backup.manifest))?;
-    Ok(if backup.manifest.lost_releases().next().is_none() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    Ok(exit_status(is_in_place && backup.manifest.is_whole()))
 }
 
-async fn create(target: Target, path: &Path) -> Result<Backup> {
+/// Returns the backup, and whether it has the name that was asked for.
+async fn create(target: Target, path: &Path) -> Result<(Backup, bool)> {
     ensure!(!path.exists() || Backup::is_one(path)?, "that file exists, and is not a backup");
     let replacement = Replacement::private(path)?;
     let mut answer = target.open().await?.call(|node| node.get("backup")).await?;
-    while let Some(chunk) = answer.chunk().await.context("the server stopped sending it")? {
+    let stopped = "the server stopped sending it";
+    while let Some(chunk) = timeout(STALL, answer.chunk()).await.context(stopped)?.context(stopped)? {
         replacement.file().write_all(&chunk)?;
     }
     replacement.file().rewind()?;
-    let backup = Backup::check(replacement.file().try_clone()?).context("the server's answer is unusable")?;
-    replacement.commit()?;
-    Ok(backup)
+    let backup = Backup::check(replacement.file().try_clone()?).and_then(|it| it.layout().map(|_| it));
+    let backup = backup.context("the server's answer is unusable")?;
+    let mut place = path.to_owned();
+    for number in 1.. {
+        let Some(reason) = reason_to_keep(&place, &backup.manifest)? else { break };
+        eprintln!("loft: {} stays as it is: {}", place.display(), printable(&reason));
+        place = path.with_added_extension(number.to_string());
+    }
+    replacement.commit_as(&place)?;
+    if place != path {
+        eprintln!("loft: the new backup is {}", place.display());
+    }
+    Ok((backup, place == path))
+}
+
+/// Why a file must not be replaced by a new backup, if it must not.
+fn reason_to_keep(path: &Path, new: &Manifest) -> Result<Option<String>> {
+    if !path.exists() {
+        return Ok(None);
+    }
+    Ok(match Backup::open(path) {
+        Ok(old) => old.advantage_over(new),
+        Err(_) if new.is_whole() && Backup::is_one(path)? => None,
+        Err(error) => Some(error.root_cause().to_string()),
+    })
 }
 
 pub fn restore(RestoreArgs { backup, cluster, name, dir }: RestoreArgs) -> Result<ExitCode> {
@@ -106,7 +138,7 @@ pub fn describe(manifest: &Manifest) -> String {
     }
     if !manifest.has_every_site {
         lines.push(
-            "WARNING   a site was out of reach, so the latest edits, releases and users may be missing"
+            "WARNING   a site was out of reach or settlement was behind, so the latest edits, releases and users may be missing"
                 .into(),
         );
     }

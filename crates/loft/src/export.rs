@@ -106,7 +106,7 @@ impl Output {
         } else if shapes == 0 && self.region.is_some() {
             eprintln!("loft: no shape reaches into the region");
         }
-        Ok(ExitCode::SUCCESS)
+        Ok(crate::terminal::exit_status(left_out.is_empty()))
     }
 }
 

@@ -6,7 +6,7 @@ use anyhow::Result;
 use serde_json::Value;
 
 use crate::remote::{Target, each, text};
-use crate::terminal::{print, printable, table, to_the_second};
+use crate::terminal::{exit_status, print, printable, table, to_the_second};
 
 /// List who changed a shape and when, the newest first, with the edits that were overridden
 #[derive(clap::Args)]
@@ -24,9 +24,12 @@ pub struct Args {
     /// List each drag once, and not frame by frame
     #[arg(long)]
     fold: bool,
-    /// First wait for all that any site has saved
+    /// Fail if some site does not answer, and do not list what this one has
     #[arg(long)]
     sync: bool,
+    /// List what this site has now, without waiting for other sites
+    #[arg(long, conflicts_with = "sync")]
+    no_sync: bool,
     /// Print JSON
     #[arg(long)]
     json: bool,
@@ -45,12 +48,16 @@ fn parse_time(text: &str) -> Result<(&'static str, u128), &'static str> {
 }
 
 #[tokio::main]
-pub async fn run(Args { target, shape, limit, before, fold, sync, json }: Args) -> Result<ExitCode> {
+pub async fn run(Args { target, shape, limit, before, fold, sync, no_sync, json }: Args) -> Result<ExitCode> {
+    let remote = target.open().await?;
+    let sync = sync || !no_sync && remote.can_sync().await;
     let mut query = vec![("shape", shape), ("limit", limit.to_string())];
     query.extend([("fold", fold.to_string()), ("sync", sync.to_string())]);
     query.extend(before.map(|(parameter, time_us)| (parameter, time_us.to_string())));
-    let answer = target.open().await?.call(|node| node.get("history").query(&query)).await?.text().await?;
-    print(if json { answer } else { describe(&serde_json::from_str(&answer)?) })
+    let answer = remote.call(|node| node.get("history").query(&query)).await?.text().await?;
+    let history: Value = serde_json::from_str(&answer)?;
+    print(if json { answer } else { describe(&history) })?;
+    Ok(exit_status(history["missing_batches"] == 0 && (sync || no_sync)))
 }
 
 fn describe(history: &Value) -> String {
@@ -68,9 +75,12 @@ fn describe(history: &Value) -> String {
             when(it)
         ));
     }
-    if let (Some(last), Some(true)) = (changes.last(), history["more"].as_bool()) {
+    let start_us = |change: &Value| change["from_us"].as_u64().or(change["time_us"].as_u64());
+    if let (Some(last), Some(true)) =
+        (changes.iter().min_by_key(|it| start_us(it)), history["more"].as_bool())
+    {
         // After a wrong clock, dates are not quite in the order of the edits.
-        let (date, time_us) = (text(&last["time"]), last["time_us"].as_u64().unwrap_or_default());
+        let (date, time_us) = (text(&last["time"]), start_us(last).unwrap_or_default());
         let before = if date == loft_release::utc(time_us) { date } else { format!("@{time_us}") };
         notes.push(format!("there are earlier changes: add --before {before}"));
     }

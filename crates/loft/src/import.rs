@@ -57,7 +57,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     eprintln!("reading {}", args.file.display());
     let Args { scale, at, again, encoding, overwrite, .. } = args;
     let read = || Import::read_with(&args.file, ImportOptions { scale, at, again, encoding, overwrite });
-    let (mut import, mut is_shown) = (read()?, false);
+    let (mut import, mut is_shown, mut written) = (read()?, false, ExitCode::SUCCESS);
     let imported = if let Some(cluster) = cluster {
         let (site, runtime) = (args.site.as_deref().unwrap_or(cluster.sites()[0]), crate::client::runtime()?);
         if args.dry_run || import.is_list() && !args.yes && stdin().is_terminal() {
@@ -79,7 +79,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
             return show_preview(&import.preview(&layout)?);
         }
         let imported = import.apply(&mut layout)?;
-        output.write(&layout)?;
+        written = output.write(&layout)?;
         imported
     };
     if !is_shown {
@@ -89,7 +89,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         eprintln!("loft: {}", rejection.message());
     }
     print(&imported)?;
-    Ok(status(imported.rejected.is_empty() && imported.report.clashed == 0))
+    Ok(if imported.rejected.is_empty() && imported.report.clashed == 0 { written } else { ExitCode::FAILURE })
 }
 
 fn status(is_whole: bool) -> ExitCode {

@@ -15,7 +15,7 @@ use serde_json::json;
 
 use crate::export::Output;
 use crate::remote::{Remote, Target};
-use crate::terminal::{print, printable, table, to_the_second};
+use crate::terminal::{exit_status, print, printable, table, to_the_second};
 
 /// Name a settled state for fabrication, and list, export, compare, verify or delete such releases
 #[derive(clap::Args)]
@@ -193,5 +193,6 @@ async fn list(remote: &Remote, json: bool) -> Result<ExitCode> {
         _ if json => text,
         0 if complete => "no releases yet; `loft release create` makes one".into(),
         _ => table(["name", "made (UTC)", "by", "shapes", "digest", "note"], releases.into_iter().map(row)),
-    })
+    })?;
+    Ok(exit_status(complete))
 }

@@ -3,13 +3,15 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::Result;
-use loft_cluster::ClusterFile;
+use anyhow::{Result, anyhow};
+use loft_cluster::{ClusterFile, Role};
 use loft_link::reqwest::{RequestBuilder, Response};
 use loft_link::{Connector, Endpoint};
+use loft_node::NodeStatus;
 use serde_json::Value;
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+const SYNC_PATIENCE_MS: &str = "15000";
 
 /// Whom to ask.
 #[derive(clap::Args)]
@@ -17,7 +19,7 @@ pub struct Target {
     /// The cluster's cluster.json
     #[arg(long, value_name = "FILE", default_value = "cluster.json")]
     cluster: PathBuf,
-    /// The site to ask [default: the first that answers]
+    /// The site to ask [default: the first that is well]
     #[arg(long, value_name = "NAME")]
     site: Option<String>,
 }
@@ -28,12 +30,32 @@ pub struct Remote {
 }
 
 impl Target {
-    /// A long request cannot tell a frozen server from a busy one, so a short one first finds whom to ask first.
+    /// A long request cannot tell a frozen server from a busy one, so short ones first find whom to ask first: a
+    /// server that serves, has caught up and has an arbiter, or else the nearest to that.
     pub async fn open(self) -> Result<Remote> {
         let (mut cluster, site) = (ClusterFile::read(&self.cluster)?, self.site);
-        let probe = |node: Endpoint| node.get("nodes").timeout(PROBE_TIMEOUT);
-        let answer: Value = Connector::new(&cluster)?.call(site.as_deref(), probe).await?.json().await?;
-        cluster.nodes.sort_by_key(|node| answer["node"] != *node.name);
+        let nodes =
+            site.as_deref().map_or(Ok(Vec::from_iter(&cluster.nodes)), |site| cluster.nodes_at(site))?;
+        let (mut best, mut failure) = (None, anyhow!("the cluster file lists no server"));
+        for node in nodes.into_iter().filter(|node| node.role == Role::Server) {
+            let only = Connector::new(&ClusterFile { nodes: vec![node.clone()], ..cluster.clone() })?;
+            let probe = only.call(None, |node| node.get("status").timeout(PROBE_TIMEOUT));
+            let status: NodeStatus = match probe.await {
+                Ok(answer) => answer.json().await?,
+                Err(error) => {
+                    failure = error;
+                    continue;
+                }
+            };
+            let fitness = status.server.map(|it| (it.serving, it.arbiter.is_some(), it.unfinished.is_none()));
+            best.take_if(|(best, _)| fitness > *best);
+            best.get_or_insert((fitness, node.name.clone()));
+            if fitness == Some((true, true, true)) {
+                break;
+            }
+        }
+        let (_, first) = best.ok_or(failure)?;
+        cluster.nodes.sort_by_key(|node| node.name != first);
         Ok(Remote { connector: Connector::new(&cluster)?, site })
     }
 }
@@ -41,6 +63,15 @@ impl Target {
 impl Remote {
     pub fn cluster(&self) -> &ClusterFile {
         self.connector.cluster()
+    }
+
+    /// Whether the server soon has all that any site has saved. If not, it says so.
+    pub async fn can_sync(&self) -> bool {
+        let query = [("limit", "1"), ("sync", "true"), ("timeout_ms", SYNC_PATIENCE_MS)];
+        let outcome = self.call(|node| node.get("shapes").query(&query)).await;
+        outcome
+            .inspect_err(|error| eprintln!("loft: edits saved at other sites may be missing: {error:#}"))
+            .is_ok()
     }
 
     pub async fn call(&self, request: impl Fn(Endpoint) -> RequestBuilder) -> Result<Response> {

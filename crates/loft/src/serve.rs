@@ -10,7 +10,7 @@ use loft_cluster::ClusterFile;
 use loft_node::Ending;
 
 /// The exit status of a node that is no longer in its cluster, which a service manager should not start again.
-const REMOVED: u8 = 78;
+pub const REMOVED: u8 = 78;
 
 /// Run one node of a cluster
 #[derive(clap::Args)]

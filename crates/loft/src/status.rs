@@ -6,17 +6,23 @@ mod show;
 use std::io::{Write, stdout};
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::Result;
 use loft_cluster::ClusterFile;
 use loft_node::StatusClient;
+use loft_wire::{Claims, Role};
 
-use self::health::Survey;
-pub use self::health::problem;
+pub use self::health::unready;
+use self::health::{Depth, Survey};
+
+/// While every node serves, anything else must last this many more surveys to count.
+const SECOND_LOOKS: usize = 3;
+const LOOK_INTERVAL: Duration = Duration::from_secs(1);
 
 const EXIT_STATUSES: &str = "Exit status:
   0  Every node serves and has caught up, there is an arbiter, no digests differ, and no client has forked for an hour
-  3  Something needs attention, but every site saves edits
+  3  Something needs attention or could not be checked, but every site saves edits
   4  A site cannot be seen to save edits, or two digests differ";
 
 /// Show each node's health, lag and digest
@@ -36,18 +42,29 @@ pub struct Args {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> Result<ExitCode> {
-    let survey = async |cluster: &ClusterFile| {
+    let ask = async |cluster: &ClusterFile| {
         let client = StatusClient::new(cluster)?;
         anyhow::Ok(if args.no_digests { client.all().await } else { client.all_with_digests().await })
     };
     let mut cluster = ClusterFile::read(&args.cluster)?;
-    let mut answers = survey(&cluster).await?;
+    let mut answers = ask(&cluster).await?;
     if answers.iter().flatten().any(|status| status.roster > cluster.version()) {
         eprintln!("loft: the nodes have changed; `loft cluster wait` brings the cluster file up to date");
         cluster = cluster.following(&StatusClient::new(&cluster)?.roster().await?);
-        answers = survey(&cluster).await?;
+        answers = ask(&cluster).await?;
     }
-    let survey = Survey { cluster: &cluster, answers };
+    let depth = match Claims::read(&cluster.secret) {
+        _ if args.no_digests => Depth::Nothing,
+        Some((claims, _)) if claims.role != Role::Administrator => Depth::Digests,
+        _ => Depth::LiveLayouts,
+    };
+    let mut survey = Survey { depth, cluster: &cluster, answers };
+    for _ in 0..SECOND_LOOKS {
+        if survey.may_pass() {
+            tokio::time::sleep(LOOK_INTERVAL).await;
+            survey.answers = ask(&cluster).await?;
+        }
+    }
     writeln!(stdout(), "{}", if args.json { show::json(&survey).to_string() } else { show::table(&survey) })?;
     Ok(ExitCode::from(survey.health() as u8))
 }

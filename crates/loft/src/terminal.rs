@@ -7,6 +7,13 @@ use std::process::ExitCode;
 use anyhow::Result;
 use comfy_table::{Table, presets};
 
+/// The exit status of a command that did its job, but left something out or could not check it.
+pub const INCOMPLETE: u8 = 3;
+
+pub fn exit_status(is_whole: bool) -> ExitCode {
+    if is_whole { ExitCode::SUCCESS } else { INCOMPLETE.into() }
+}
+
 /// Prints a command's whole answer. It is no failure if the reader has had enough.
 pub fn print(answer: impl Display) -> Result<ExitCode> {
     match writeln!(stdout(), "{}", answer.to_string().trim_end()) {

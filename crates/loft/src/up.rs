@@ -11,17 +11,17 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use loft_client::Import;
 use loft_cluster::ClusterFile;
 use loft_node::{StatusClient, once_released};
-use loft_server::{MAX_SITE_SERVERS, MAX_SITES};
+use loft_server::{MAX_SITE_SERVERS, MAX_SITES, Roster};
 use loft_store::Folder;
 use loft_workload::demo;
 use tokio::signal::unix::{SignalKind, signal};
 
 use self::children::Children;
-use crate::status::problem;
+use crate::status::unready;
 
 const CLUSTER_FILE: &str = "cluster.json";
 const SAMPLE_FILE: &str = "sample.jsonl";
@@ -101,25 +101,21 @@ async fn keep_up(
         Err(error) if error.kind() != ErrorKind::NotFound => return Err(error.into()),
         _ => {}
     }
-    let servers = cluster.servers().count();
-    let relays = match cluster.nodes.len() - servers {
-        0 => String::new(),
-        relays => format!(" and {relays} relays"),
-    };
-    say(format_args!("starting {servers} servers{relays}; the sites are {}", cluster.sites().join(", ")));
-    for node in &mut cluster.nodes {
-        children.start(node, dir)?;
+    while let Some(roster) = start(&mut cluster, dir, children).await? {
+        say("the cluster has changed its nodes since the last run");
+        std::mem::take(children).stop().await?;
+        cluster = plan::follow(args, dir, &roster)?;
     }
     tokio::select! {
         opened = open(args, dir, &cluster, import) => opened?,
-        exit = children.next_exit() => bail!(exit?),
+        exit = children.next_exit() => bail!(exit?.0),
     }
     cluster.write(&cluster_file)?;
     writeln!(std::io::stdout(), "ready {} {}", cluster_file.display(), cluster.url)?;
 
     let report_exits = async {
         loop {
-            say(children.next_exit().await?);
+            say(children.next_exit().await?.0);
         }
     };
     let colleagues = async {
@@ -135,6 +131,45 @@ async fn keep_up(
         failed = report_exits => failed,
         never = colleagues => never,
     }
+}
+
+/// Starts the nodes, and waits until they serve. Gives the cluster's roster instead, if that has other nodes.
+async fn start(cluster: &mut ClusterFile, dir: &Path, children: &mut Children) -> Result<Option<Roster>> {
+    let servers = cluster.servers().count();
+    let relays = match cluster.nodes.len() - servers {
+        0 => String::new(),
+        relays => format!(" and {relays} relays"),
+    };
+    say(format_args!("starting {servers} servers{relays}; the sites are {}", cluster.sites().join(", ")));
+    for node in &mut cluster.nodes {
+        children.start(node, dir)?;
+    }
+    let other_roster = async {
+        loop {
+            if let Some(roster) = roster_with_other_nodes(cluster).await {
+                return roster;
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    };
+    // The others know who has taken the place of a node that was removed.
+    let failure = async {
+        loop {
+            let (exit, is_removed) = children.next_exit().await?;
+            ensure!(is_removed && !children.is_empty(), exit);
+            say(exit);
+        }
+    };
+    tokio::select! {
+        roster = other_roster => Ok(Some(roster)),
+        serving = wait_until_serving(cluster) => Ok(serving.map(|_| roster_with_other_nodes(cluster))?.await),
+        failed = failure => failed,
+    }
+}
+
+async fn roster_with_other_nodes(cluster: &ClusterFile) -> Option<Roster> {
+    let roster = StatusClient::new(cluster).ok()?.roster().await.ok()?;
+    (cluster.following(&roster).nodes != cluster.nodes).then_some(roster)
 }
 
 /// Waits for the nodes, then gives a cluster that has never taken an edit its first layout.
@@ -163,7 +198,7 @@ async fn wait_until_serving(cluster: &ClusterFile) -> Result<bool> {
     loop {
         let answers = client.all().await;
         let mut problems =
-            cluster.nodes.iter().zip(&answers).filter_map(|(node, it)| Some((node, problem(it)?)));
+            cluster.nodes.iter().zip(&answers).filter_map(|(node, it)| Some((node, unready(it)?)));
         let Some((node, first)) = problems.next() else {
             return Ok(answers.iter().flatten().flat_map(|status| &status.server).any(|it| it.latest_us > 0));
         };

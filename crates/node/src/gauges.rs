@@ -54,6 +54,12 @@ fn of_server(server: &loft_server::Status) -> Vec<MetricFamily> {
             "Whether it holds the layout, the register, the releases, the history and the stored past.",
             server.unfinished.is_none(),
         ),
+        gauge(
+            "loft_settlement_waits",
+            "Whether settlement waits for a site or a server.",
+            server.awaits.is_some(),
+        ),
+        gauge("loft_over_budget", "Whether the data folder is past its disk budget.", server.over_budget),
         gauge("loft_peers", "Servers that this one is in touch with.", server.reachable.len() as f64),
         gauge(
             "loft_lag_batches",

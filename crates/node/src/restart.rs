@@ -3,6 +3,7 @@
 
 use std::ffi::OsString;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -12,10 +13,12 @@ use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use loft_access::{Role, User};
+use loft_cluster::ClusterFile;
 use tokio::process::Command;
 use tokio::time::timeout;
 
 use crate::process::{Ending, Node};
+use crate::{NodeStatus, StatusClient};
 
 const TRIAL_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -24,7 +27,7 @@ pub fn program() -> OsString {
     std::env::args_os().next().unwrap_or_default()
 }
 
-/// `GET` says whether a restart would be taken, and `POST` restarts.
+/// `GET` says whether a restart would be taken, and `POST` restarts, or answers 423 while the server cannot be spared.
 pub(crate) fn routes() -> Router<Arc<Node>> {
     Router::new().route("/layouts/{layout}/restart", get(may_restart).post(restart))
 }
@@ -37,9 +40,74 @@ async fn may_restart(user: User) -> Result<(), Response> {
 async fn restart(State(node): State<Arc<Node>>, user: User) -> Result<(), Response> {
     let name = user.name.clone();
     may_restart(user).await?;
+    let leaving = Leaving::announce();
+    if !node.is_relay()
+        && let Some(awaited) = needed_first(&node).await
+    {
+        return Err((StatusCode::LOCKED, awaited).into_response());
+    }
+    std::mem::forget(leaving);
     tracing::info!("{name} asked for a restart");
     node.end(Ending::Restart);
     Ok(())
+}
+
+/// Shows in the status that this node may be about to go. Each shows it before it looks at the others, so no two both
+/// count on the other.
+struct Leaving;
+
+static LEAVING: AtomicUsize = AtomicUsize::new(0);
+
+impl Leaving {
+    fn announce() -> Self {
+        LEAVING.fetch_add(1, Ordering::SeqCst);
+        Self
+    }
+}
+
+impl Drop for Leaving {
+    fn drop(&mut self) {
+        LEAVING.fetch_sub(1, Ordering::SeqCst);
+    }
+}
+
+pub(crate) fn is_leaving() -> bool {
+    LEAVING.load(Ordering::SeqCst) > 0
+}
+
+impl NodeStatus {
+    /// Whether it serves and votes, and is not about to restart.
+    pub fn is_back(&self) -> bool {
+        let votes = self.server.as_ref().is_none_or(|it| it.voting && it.arbiter.is_some());
+        self.problem.is_none() && votes && !self.is_restarting
+    }
+}
+
+/// A server that must be back before its site can save, and the cluster can rule, without this one.
+async fn needed_first(node: &Node) -> Option<String> {
+    let file = &node.listing().file;
+    let servers = ClusterFile { nodes: file.servers().cloned().collect(), ..file.clone() };
+    let answers = match StatusClient::new(&servers) {
+        Ok(client) => client.all().await,
+        Err(error) => return Some(format!("its peers' answers: {error:#}")),
+    };
+    let lacking = |is_in: &dyn Fn(&str) -> bool| {
+        let group = servers.nodes.iter().zip(&answers).filter(|(peer, _)| is_in(&peer.site));
+        let away: Vec<_> = (group.clone())
+            .filter(|(peer, answer)| {
+                peer.name != node.name() && !answer.as_ref().is_ok_and(NodeStatus::is_back)
+            })
+            .collect();
+        let (peer, answer) = away.first().filter(|_| 2 * (away.len() + 1) >= group.count())?;
+        let problem =
+            answer.as_ref().map_or_else(|error| Some(format!("{error:#}")), |it| it.problem.clone());
+        Some(format!(
+            "{}: {}",
+            peer.name,
+            problem.as_deref().unwrap_or("it is restarting, or does not vote yet")
+        ))
+    };
+    lacking(&|site| site == node.own().site).or_else(|| lacking(&|_| true))
 }
 
 async fn try_program() -> Result<()> {

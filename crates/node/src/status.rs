@@ -27,6 +27,9 @@ pub struct NodeStatus {
     pub run: u32,
     /// The version of the roster that it knows.
     pub roster: u64,
+    /// Whether it has been asked to restart, and has not refused.
+    #[serde(default)]
+    pub is_restarting: bool,
     /// How long it has run.
     pub uptime_s: u64,
     /// Its resident memory.
@@ -108,6 +111,7 @@ async fn of(node: &Node) -> NodeStatus {
         version: env!("CARGO_PKG_VERSION").into(),
         pid: std::process::id(),
         run: node.run,
+        is_restarting: crate::restart::is_leaving(),
         roster: node.listing().roster.version,
         uptime_s: node.started.elapsed().as_secs(),
         memory_bytes: memory_stats::memory_stats().map_or(0, |memory| memory.physical_mem as u64),

@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use crate::{AREA, Digest, Release};
 
 const MAGIC: &[u8; 12] = b"LOFT BACKUP\n";
-const VERSION: u32 = 2;
+const VERSION: u32 = 3;
 const PREFIX_BYTES: usize = MAGIC.len() + 8;
 const HASH_BYTES: u64 = 32;
 const MAX_MANIFEST_BYTES: u64 = 32 << 20;
@@ -44,9 +44,9 @@ pub struct Manifest {
     pub shapes: usize,
     /// How many constraints.
     pub constraints: usize,
-    /// Whether it has every edit, release and user that any site had when it was asked for.
+    /// Whether it is settled, and has every edit, release and user that any site had when it was asked for.
     pub has_every_site: bool,
-    /// The register's records of users and releases.
+    /// The register's records of users and releases, and of the backup that its cluster was restored from.
     pub register: Vec<(String, Bytes)>,
     /// The size of the layout's checkpoint.
     pub layout_bytes: u64,
@@ -59,6 +59,11 @@ pub struct Manifest {
 }
 
 impl Manifest {
+    /// Whether nothing was left out.
+    pub fn is_whole(&self) -> bool {
+        self.has_every_site && self.history_missing == 0 && self.lost_releases().next().is_none()
+    }
+
     /// The releases whose snapshots no server could give.
     pub fn lost_releases(&self) -> impl Iterator<Item = Release> {
         self.releases().filter(|release| self.files.iter().all(|(state, _)| *state != release.contents.state))
@@ -173,6 +178,30 @@ impl Backup {
         let is_sound = read_at(&file, size_bytes - HASH_BYTES, HASH_BYTES)? == checksum.as_bytes();
         ensure!(is_sound, "it is damaged: its checksum is wrong");
         Ok(Self { manifest, checksum: Digest(checksum.into()), file, body_start })
+    }
+
+    /// What a cluster that is restored from it knows it by.
+    pub fn id(&self) -> u64 {
+        u64::from_le_bytes(*self.checksum.0.first_chunk().expect("32 bytes"))
+    }
+
+    /// What it may have that a later backup lacks, if anything.
+    pub fn advantage_over(&self, later: &Manifest) -> Option<String> {
+        let own = &self.manifest;
+        let is_origin = |(_, value): &(String, Bytes)| **value == self.id().to_le_bytes();
+        let has_file =
+            |release: &Release| own.files.iter().any(|(state, _)| *state == release.contents.state);
+        if later.cluster != own.cluster && !later.register.iter().any(is_origin) {
+            Some("it is of another cluster".into())
+        } else if let Some(release) = later.lost_releases().find(has_file) {
+            Some(format!("it has the snapshot of release {}", release.name))
+        } else if later.history_missing > own.history_missing {
+            Some("it has history that the server lacks".into())
+        } else if !later.has_every_site && (own.has_every_site || own.server != later.server) {
+            Some("it may have edits that the server has not heard of".into())
+        } else {
+            None
+        }
     }
 
     /// Loads and solves the layout, and checks that it comes to the recorded digest.

@@ -1,5 +1,5 @@
 //! What differs between two layouts. Shapes and constraints are matched by the ids that they show, but a
-//! shape that only took over the id of a deleted one is not taken for it.
+//! shape that took over the id of a deleted one is taken for it only if it is of the same kind and has the same texts.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -64,9 +64,13 @@ pub fn compare(from: &Layout, to: &Layout, limit: usize) -> String {
         .finish()
 }
 
-/// The same shape in another layout, or one just like it, as undoing a deletion makes.
+/// The same shape in another layout, or one like it in all but numbers, as when a deletion is undone.
 fn counterpart<'a>(shape: ShapeView, other: &'a Layout) -> Option<ShapeView<'a>> {
-    let is_same = |it: &ShapeView| it.id() == shape.id() || differing(shape, *it).is_empty();
+    let is_text = |value: &Option<Value>| matches!(value, Some(Value::Text(_)));
+    let is_same = |it: &ShapeView| {
+        it.id() == shape.id()
+            || !differing(shape, *it).iter().any(|(_, from, to)| is_text(from) || is_text(to))
+    };
     other.shape(&shape.name()).filter(|it| it.kind() == shape.kind() && is_same(it))
 }
 
@@ -107,6 +111,7 @@ impl<'a> Shapes<'a> {
             .field("kind", shape.kind())
             .field("how", self.how.word());
         let (Some(old), Some(new)) = (self.from, self.to) else { return object.finish() };
+        object = object.optional("remade", (old.id() != new.id()).then_some(true));
         if let (How::Moved, Some(&(dx, dy))) = (self.how, shifts(old, new).first()) {
             object = object.raw("dx", &format_mm(dx)).raw("dy", &format_mm(dy));
         }

@@ -104,15 +104,25 @@ fn a_comparison_says_what_moved_and_by_how_much() {
 }
 
 #[test]
-fn a_shape_that_takes_the_id_of_a_deleted_one_is_another_shape_unless_it_is_just_like_it() {
-    for (again, expected) in [(r#""tank","x":500"#, 1), (r#""pump""#, 1), (r#""tank""#, 0)] {
+fn a_shape_that_takes_the_id_of_a_deleted_one_is_another_shape_unless_it_has_its_kind_and_texts() {
+    let cases = [
+        (r#""tank","x":500,"part":"new""#, 1, 0),
+        (r#""pump""#, 1, 0),
+        (r#""tank""#, 0, 0),
+        (r#""tank","x":500"#, 0, 1),
+    ];
+    for (again, expected, moved) in cases {
         let edits = format!(
             "{{\"op\":\"delete\",\"shape\":\"T1\"}}\n{{\"op\":\"create\",\"shape\":\"T1\",\"kind\":{again}}}"
         );
         let found: Value = serde_json::from_str(&compare(&sample(), &edited(sample(), &edits), 10)).unwrap();
         assert_eq!(
             found["shape_counts"],
-            json!({"removed": expected, "added": expected, "changed": 0, "moved": 0})
+            json!({"removed": expected, "added": expected, "changed": 0, "moved": moved})
+        );
+        assert_eq!(
+            (&found["furthest"], found["shapes"][0]["remade"] == true),
+            (&json!(500 * moved), moved > 0)
         );
     }
 }
@@ -183,6 +193,28 @@ fn a_backup_reads_back() {
 }
 
 #[test]
+fn a_backup_says_what_it_has_that_a_later_one_lacks() {
+    let mut old = opened(&backup_of(&sample())).unwrap();
+    let contents = Contents { state: Digest([1; 32]), ..Contents::of(&sample()) };
+    let record = json!({"name": "r", "note": "", "user": "", "time": "", "sites": []});
+    let mut record: serde_json::Map<_, _> = serde_json::from_value(record).unwrap();
+    record.extend(serde_json::from_value::<serde_json::Map<_, _>>(json!(contents)).unwrap());
+    old.manifest.register.push((loft_release::key_of("r"), serde_json::to_vec(&record).unwrap().into()));
+    let advantage = |change: &dyn Fn(&mut Manifest)| {
+        let mut later = old.manifest.clone();
+        change(&mut later);
+        old.advantage_over(&later).unwrap_or_default()
+    };
+    assert_eq!(advantage(&|it| it.server = "south-1".into()), "");
+    assert_eq!(advantage(&|it| it.files.clear()), "it has the snapshot of release r");
+    assert!(advantage(&|it| it.history_missing = 1).contains("history"));
+    assert!(advantage(&|it| it.has_every_site = false).contains("edits"));
+    assert!(advantage(&|it| it.cluster = "new".into()).contains("another cluster"));
+    let origin = ("members/origin".to_owned(), old.id().to_le_bytes().to_vec().into());
+    assert_eq!(advantage(&|it| (it.cluster, it.register) = ("new".into(), vec![origin.clone()])), "");
+}
+
+#[test]
 fn every_flipped_byte_and_every_early_end_of_a_backup_is_refused_with_the_cause() {
     let whole = backup_of(&sample());
     for at in 1..whole.len() {
@@ -199,7 +231,7 @@ fn every_flipped_byte_and_every_early_end_of_a_backup_is_refused_with_the_cause(
 
 #[test]
 fn a_backup_in_a_later_format_says_so() {
-    let head = [&b"LOFT BACKUP\n"[..], &3u32.to_le_bytes(), &0u32.to_le_bytes()].concat();
+    let head = [&b"LOFT BACKUP\n"[..], &4u32.to_le_bytes(), &0u32.to_le_bytes()].concat();
     let problem = opened(&[&head[..], blake3::hash(&head).as_bytes()].concat()).err().unwrap();
-    assert_eq!(problem, "it has backup format 3, and this program reads formats up to 2");
+    assert_eq!(problem, "it has backup format 4, and this program reads formats up to 3");
 }

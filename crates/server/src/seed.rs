@@ -23,7 +23,6 @@ use crate::peers::Peer;
 use crate::record::{self, Checkpoint, LIVE_BLOB, Place, TRAILING_BLOB, TrailingCheckpoint};
 use crate::register::{Change, Register, Write};
 
-const ORIGIN_KEY: &str = "members/origin";
 const UNSEEDED: u64 = 0;
 /// It makes an empty trailing copy as useless as one from before a rebase.
 const EPOCH: u64 = 1;
@@ -36,6 +35,9 @@ pub struct Seed {
 }
 
 impl Seed {
+    /// Where the register has its id.
+    pub const KEY: &str = "members/origin";
+
     /// The layout must have no pending definition. Seeds with the same `id` must be the same.
     pub fn new(
         id: u64,
@@ -46,7 +48,7 @@ impl Seed {
         if layout.unjudged_count() > 0 {
             return Err("the layout has definitions with no verdict".into());
         }
-        let records = records.chain([(ORIGIN_KEY.into(), id.to_le_bytes().to_vec().into())]);
+        let records = records.chain([(Self::KEY.into(), id.to_le_bytes().to_vec().into())]);
         let writes = records.map(|(key, value)| Write { key, expected: None, value: Some(value) }).collect();
         let mut register = Register::default();
         register.apply(&Change { id, writes });
@@ -84,7 +86,7 @@ impl Seed {
 
 impl Context {
     pub fn origin(&self) -> Option<u64> {
-        let stored = self.replica.ledger().rulings.register.get(ORIGIN_KEY);
+        let stored = self.replica.ledger().rulings.register.get(Seed::KEY);
         let id = stored.and_then(|stored| stored.value.first_chunk()).map(|id| u64::from_le_bytes(*id));
         let has_nothing = self.standing == Standing::Blank && *self.replica.accepted() == Vector::default();
         id.or((!has_nothing).then_some(UNSEEDED))

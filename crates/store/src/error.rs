@@ -72,8 +72,14 @@ fn is_full(cause: &io::Error) -> bool {
     matches!(cause.kind(), StorageFull | QuotaExceeded | FileTooLarge)
 }
 
+/// Whether the error of a read is that of a bad sector, or of a file system's own checksum.
+pub fn is_bad_sector(cause: &io::Error) -> bool {
+    const EIO: i32 = 5;
+    cause.raw_os_error() == Some(EIO)
+}
+
 /// Names the action and file of an I/O error. The store opens only files that should exist, so a missing one
-/// is damage.
+/// is damage, as is one that cannot be read back.
 pub(crate) trait During<T> {
     fn during(self, action: &'static str, file: &str) -> Result<T, Error>;
 }
@@ -82,7 +88,20 @@ impl<T> During<T> for io::Result<T> {
     fn during(self, action: &'static str, file: &str) -> Result<T, Error> {
         self.map_err(|cause| match cause.kind() {
             io::ErrorKind::NotFound => Error::damaged(file, "it is missing"),
+            _ if action == "read" && is_bad_sector(&cause) => Error::damaged(file, cause.to_string()),
             _ => Error::Io { action, file: file.into(), cause },
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_bad_sector_is_damage_and_a_failed_write_is_not() {
+        let failed =
+            |action| Err::<(), _>(io::Error::from_raw_os_error(5)).during(action, "log").unwrap_err();
+        assert!(matches!([failed("read"), failed("write")], [Error::Damaged { .. }, Error::Io { .. }]));
     }
 }

@@ -33,7 +33,7 @@ mod store;
 
 pub use annex::Annex;
 pub use disk::{Disk, DiskFile, Stamp};
-pub use error::Error;
+pub use error::{Error, is_bad_sector};
 pub use folder::Folder;
 pub use handle::{Handle, Records, Usage};
 pub use manifest::{Condition, Identity};

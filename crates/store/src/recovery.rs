@@ -59,7 +59,11 @@ pub(crate) fn open(disk: &dyn Disk, identity: &Identity) -> Result<Recovered, Er
     if !is_used(&names)? {
         return format(disk, identity, Condition::Empty);
     }
-    match check(disk, identity) {
+    // A read that fails only once is no damage.
+    match check(disk, identity).or_else(|error| match error {
+        Error::Damaged { .. } => check(disk, identity),
+        error => Err(error),
+    }) {
         Ok(mut recovered) => {
             let fingerprint = fingerprint(disk)?;
             if recovered.manifest.fingerprint != fingerprint {

@@ -11,7 +11,7 @@ use loft_node::{NodeStatus, StatusClient};
 use loft_roster::{Request, Roster, Stage};
 
 use crate::init::start_command;
-use crate::status::problem;
+use crate::status::unready;
 
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -128,9 +128,9 @@ impl Session {
                 continue;
             }
             let is_added = |node: &Node| added.iter().any(|&server| begun.seats[server].name == node.name);
-            let unready = survey.iter().filter(|(node, _)| is_added(node));
-            let mut unready = unready.filter_map(|(node, answer)| Some((node, problem(answer)?)));
-            let awaited = match (self.roster.is_changing(), arbiter_in(&survey), unready.next()) {
+            let newcomers = survey.iter().filter(|(node, _)| is_added(node));
+            let mut late = newcomers.filter_map(|(node, answer)| Some((node, unready(answer)?)));
+            let awaited = match (self.roster.is_changing(), arbiter_in(&survey), late.next()) {
                 (true, None, _) => "waiting for an arbiter".into(),
                 (true, Some((_, arbiter)), _) => arbiter.awaited.clone().unwrap_or(progress.0.clone()),
                 (false, _, Some((node, problem))) => format!("waiting for {}: {problem}", node.name),

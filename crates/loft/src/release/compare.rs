@@ -7,7 +7,7 @@ use serde_json::Value;
 
 use super::parse_name;
 use crate::remote::{Target, each, text};
-use crate::terminal::{print, table};
+use crate::terminal::{exit_status, print, table};
 
 /// Say what moved, by how much, and what else differs between two releases
 #[derive(clap::Args)]
@@ -17,7 +17,7 @@ pub struct Args {
     /// The earlier release
     #[arg(value_parser = parse_name)]
     from: String,
-    /// The later one [default: the layout as it is now]
+    /// The later one [default: the layout with all that any site has saved]
     #[arg(value_parser = parse_name)]
     to: Option<String>,
     /// List at most this many of each kind of difference. The counts cover all
@@ -30,9 +30,12 @@ pub struct Args {
 
 pub async fn run(Args { target, from, to, limit, json }: Args) -> Result<ExitCode> {
     let (remote, path) = (target.open().await?, format!("releases/{from}/compare"));
-    let query = [("limit", Some(limit.to_string())), ("to", to)];
+    let is_whole = to.is_some() || remote.can_sync().await;
+    let sync = (is_whole && to.is_none()).then(|| true.to_string());
+    let query = [("limit", Some(limit.to_string())), ("to", to), ("sync", sync)];
     let answer = remote.call(|node| node.get(&path).query(&query)).await?.text().await?;
-    print(if json { answer } else { describe(&serde_json::from_str(&answer)?) })
+    print(if json { answer } else { describe(&serde_json::from_str(&answer)?) })?;
+    Ok(exit_status(is_whole))
 }
 
 fn describe(differences: &Value) -> String {
@@ -50,7 +53,10 @@ fn describe(differences: &Value) -> String {
             counts.join(", "),
             if total > listed.len() as u64 { &cut } else { "" }
         ));
-        let rows = listed.iter().map(|it| [text(&it[what]), text(&it["how"]), detail(it)]);
+        let how = |it: &Value| {
+            text(&it["how"]) + if it["remade"] == true { ", deleted and made again" } else { "" }
+        };
+        let rows = listed.iter().map(|it| [text(&it[what]), how(it), detail(it)]);
         parts.extend((!listed.is_empty()).then(|| table([what, "is", "how (mm)"], rows)));
     }
     summary.push(format!("the furthest move is {} mm", differences["furthest"]));

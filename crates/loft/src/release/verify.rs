@@ -56,15 +56,28 @@ fn open(path: &Path) -> Result<BufReader<File>> {
     Ok(BufReader::new(File::open(path).with_context(|| format!("cannot read {}", path.display()))?))
 }
 
-/// The number of the first line that differs in more than carriage returns, which copying may add or drop.
+/// The number of the first line that differs in more than its ending, which copying may change.
 fn first_difference(expected: &[u8], found: impl BufRead) -> io::Result<Option<usize>> {
-    let mut found = found.bytes().filter(|byte| !matches!(byte, Ok(b'\r')));
-    let mut line = 1;
-    for &byte in expected.iter().filter(|&&byte| byte != b'\r') {
-        if found.next().transpose()? != Some(byte) {
-            return Ok(Some(line));
+    let bare = |mut line: Vec<u8>| {
+        while line.pop_if(|byte| *byte == b'\r').is_some() {}
+        line
+    };
+    let (mut expected, mut found) = (BufRead::split(expected, b'\n'), found.split(b'\n'));
+    for number in 1.. {
+        match [expected.next().transpose()?.map(bare), found.next().transpose()?.map(bare)] {
+            [None, None] => break,
+            [one, other] if one != other => return Ok(Some(number)),
+            _ => {}
         }
-        line += usize::from(byte == b'\n');
     }
-    Ok(found.next().transpose()?.map(|_| line))
+    Ok(None)
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn only_a_carriage_return_at_the_end_of_a_line_is_passed_over() {
+        let difference = |found: &str| super::first_difference(b"w\r\n1200\n", found.as_bytes()).unwrap();
+        assert_eq!(["w\n1200\r\n", "w\n12\r00\n", "w\n1200\n\n"].map(difference), [None, Some(2), Some(3)]);
+    }
 }

@@ -14,7 +14,7 @@ const NEARLY_FULL_BYTES: u64 = MAX_LAYOUT_BYTES as u64 / 4 * 3;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Health {
     Healthy = 0,
-    Degraded = 3,
+    Degraded = crate::terminal::INCOMPLETE as isize,
     Failing = 4,
 }
 
@@ -28,14 +28,24 @@ pub enum Digests {
     Different,
 }
 
+/// How much a survey was to compare.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Depth {
+    Nothing,
+    Digests,
+    /// Only an administrator can.
+    LiveLayouts,
+}
+
 /// Every node's answer, in the order of the cluster file.
 pub struct Survey<'a> {
+    pub depth: Depth,
     pub cluster: &'a ClusterFile,
     pub answers: Vec<Result<NodeStatus>>,
 }
 
-/// What keeps a node from doing all its work, if anything does.
-pub fn problem(answer: &Result<NodeStatus>) -> Option<String> {
+/// What a node that has been started has yet to do, if anything.
+pub fn unready(answer: &Result<NodeStatus>) -> Option<String> {
     match answer {
         Err(error) => Some(format!("{error:#}")),
         Ok(NodeStatus { problem: Some(problem), .. }) => Some(problem.clone()),
@@ -48,17 +58,6 @@ pub fn problem(answer: &Result<NodeStatus>) -> Option<String> {
         Ok(NodeStatus { server: Some(server), .. }) if server.in_doubt => {
             Some("saving edits, but auditing its layout for a fork: syncs wait".into())
         }
-        Ok(NodeStatus { layout_bytes: Some(bytes), .. }) if *bytes >= NEARLY_FULL_BYTES => Some(format!(
-            "the layout has {} of its {} MiB, past which edits that add to it are refused",
-            bytes >> 20,
-            MAX_LAYOUT_BYTES >> 20
-        )),
-        Ok(NodeStatus { live_layout: Some(Checkup::Mended), .. }) => {
-            Some("its live layout was damaged, and is mended: check this machine's memory".into())
-        }
-        Ok(NodeStatus { live_layout: Some(Checkup::Different), .. }) => {
-            Some("its live layout differs from its settled one, and no majority says which is right".into())
-        }
         Ok(_) => None,
     }
 }
@@ -70,6 +69,61 @@ pub fn is_serving(answer: &Result<NodeStatus>) -> bool {
 impl Survey<'_> {
     pub fn nodes(&self) -> impl Iterator<Item = (&Node, &Result<NodeStatus>)> {
         self.cluster.nodes.iter().zip(&self.answers)
+    }
+
+    /// What keeps a node from doing all its work, if anything does.
+    pub fn problem(&self, node: &Node, answer: &Result<NodeStatus>) -> Option<String> {
+        if let Some(unready) = unready(answer) {
+            return Some(unready);
+        }
+        let status = answer.as_ref().ok()?;
+        let server = status.server.as_ref()?;
+        let unreached = self.unreached_by(node, server);
+        Some(match (status.live_layout, status.layout_bytes.unwrap_or_default()) {
+            (Some(Checkup::Mended), _) => {
+                "its live layout was damaged, and is mended: check this machine's memory".into()
+            }
+            (Some(Checkup::Different), _) => {
+                "its live layout differs from its settled one, and no majority says which is right".into()
+            }
+            _ if !unreached.is_empty() => format!("saving edits, but cut off from {}", unreached.join(", ")),
+            _ if server.awaits.is_some() => format!("saving edits, but {}", server.awaits.as_ref()?),
+            _ if server.over_budget => "saving edits, but its data folder is past its disk budget".into(),
+            (_, bytes @ NEARLY_FULL_BYTES..) => format!(
+                "the layout has {} of its {} MiB, past which edits that add to it are refused",
+                bytes >> 20,
+                MAX_LAYOUT_BYTES >> 20
+            ),
+            _ if self.depth < Depth::Digests => return None,
+            _ if !self.is_compared(status) => "its digest could not be compared with another server's".into(),
+            (None, _) if self.depth == Depth::LiveLayouts => "its live layout could not be checked".into(),
+            _ => return None,
+        })
+    }
+
+    /// The servers that are up, and that this one is not in touch with.
+    fn unreached_by(&self, node: &Node, server: &Status) -> Vec<&str> {
+        let roster = self.cluster.roster();
+        let is_unreached = |name: &&str| {
+            *name != node.name && roster.index_of(name).is_some_and(|seat| !server.reachable.contains(&seat))
+        };
+        let up = self.nodes().filter(|(_, answer)| answer.as_ref().is_ok_and(|it| it.server.is_some()));
+        up.map(|(other, _)| other.name.as_str()).filter(is_unreached).collect()
+    }
+
+    fn is_compared(&self, status: &NodeStatus) -> bool {
+        let Some(own) = &status.settled_digest else { return false };
+        let taken = self.answers.iter().flatten().flat_map(|status| &status.settled_digest);
+        let alike = taken.filter(|it| it.ruling == own.ruling || it.digest == own.digest);
+        alike.count() >= self.cluster.servers().count().min(2)
+    }
+
+    /// Whether all that is amiss may be a moment's delay. What only one survey can see must not be asked away.
+    pub fn may_pass(&self) -> bool {
+        let is_lasting = |status: &NodeStatus| status.live_layout.is_some_and(|it| it != Checkup::Equal);
+        self.health() == Health::Degraded
+            && self.answers.iter().all(is_serving)
+            && !self.answers.iter().flatten().any(is_lasting)
     }
 
     /// A server serves only while a majority of its site can save.
@@ -123,7 +177,7 @@ impl Survey<'_> {
     pub fn health(&self) -> Health {
         if self.digests() == Digests::Different || !self.sites_not_saving().is_empty() {
             Health::Failing
-        } else if self.answers.iter().any(|answer| problem(answer).is_some())
+        } else if self.nodes().any(|(node, answer)| self.problem(node, answer).is_some())
             || !self.forks().is_empty()
             || !self.lost_releases().is_empty()
         {

@@ -8,7 +8,7 @@ use loft_cluster::{ClusterFile, Node};
 use loft_node::NodeStatus;
 use serde_json::{Value, json};
 
-use super::health::{Digests, Health, Survey, is_serving, problem};
+use super::health::{Digests, Health, Survey, is_serving};
 
 const COLUMNS: [&str; 12] = [
     "node", "arbiter", "peers", "copies", "lag", "settled", "overdue", "reach", "memory", "disk", "digest",
@@ -39,7 +39,7 @@ pub fn table(survey: &Survey) -> String {
 }
 
 fn summary(survey: &Survey) -> Vec<String> {
-    let well = survey.answers.iter().filter(|answer| problem(answer).is_none()).count();
+    let well = survey.nodes().filter(|(node, answer)| survey.problem(node, answer).is_none()).count();
     let mut sentences = vec![format!("{well} of {} nodes are well.", survey.answers.len())];
     sentences
         .extend(survey.sites_not_saving().iter().map(|site| format!("No server at {site} takes edits.")));
@@ -85,7 +85,7 @@ fn node_json(survey: &Survey, node: &Node, answer: &Result<NodeStatus>) -> Value
         "role": node.role,
         "address": node.address,
         "serving": is_serving(answer),
-        "problem": problem(answer),
+        "problem": survey.problem(node, answer),
         "arbiter": status.and_then(|status| arbiter(survey.cluster, status)),
         "upstream": status.and_then(|status| survey.upstream(node, status)).map(|(server, _)| &server.name),
         "lag_batches": status.and_then(|status| survey.lag_batches(node, status)),
@@ -131,7 +131,8 @@ fn row(survey: &Survey, node: &Node, answer: &Result<NodeStatus>) -> [String; CO
         status
             .and_then(|status| status.settled_digest.as_ref())
             .map(|it| format!("{:.8}@{}", it.digest, it.ruling)),
-        problem(answer)
+        survey
+            .problem(node, answer)
             .or(upstream.map(|(server, _)| format!("relaying {}", server.name)))
             .or(Some("serving".into())),
     ];

@@ -39,8 +39,8 @@ impl Children {
         Ok(())
     }
 
-    /// Waits for the next node to end, and says how it did.
-    pub async fn next_exit(&mut self) -> Result<String> {
+    /// Waits for the next node to end, and says how it did, and whether that is because the cluster has removed it.
+    pub async fn next_exit(&mut self) -> Result<(String, bool)> {
         if self.0.is_empty() {
             return std::future::pending().await;
         }
@@ -50,7 +50,12 @@ impl Children {
         let output = fs::read_to_string(&log).unwrap_or_default();
         let last_words = output.lines().last().filter(|_| status.code().is_some_and(|code| code != 0));
         let last_words = last_words.map(|line| format!(": {line}")).unwrap_or_default();
-        Ok(format!("node {name} stopped ({status}; its log is {}){last_words}", log.display()))
+        let exit = format!("node {name} stopped ({status}; its log is {}){last_words}", log.display());
+        Ok((exit, status.code() == Some(crate::serve::REMOVED.into())))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
     }
 
     /// Kills every node and waits for it. A server has nothing to finish first: all that it has promised is on disk.

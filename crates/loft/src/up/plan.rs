@@ -10,6 +10,7 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use loft_cluster::{ClusterFile, Node, Role};
 use loft_node::{Restore, once_released};
+use loft_roster::Roster;
 use loft_store::Folder;
 
 use super::Args;
@@ -86,6 +87,13 @@ pub fn prepare(args: &Args, dir: &Path) -> Result<ClusterFile> {
         }
     }
     Ok(cluster)
+}
+
+/// The same, with the nodes of a newer roster.
+pub fn follow(args: &Args, dir: &Path, roster: &Roster) -> Result<ClusterFile> {
+    let nodes_file = dir.join(NODES_FILE);
+    ClusterFile::read(&nodes_file)?.following(roster).write(&nodes_file)?;
+    prepare(args, dir)
 }
 
 fn lay_out(args: &Args, dir: &Path) -> Result<ClusterFile> {

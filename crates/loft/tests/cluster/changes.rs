@@ -10,7 +10,7 @@ use loft_cluster::ClusterFile;
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::harness::{Cluster, Copy, PATIENCE, Process, assert_converged, eventually, failure_of, loft};
+use crate::harness::{Api, Cluster, Copy, PATIENCE, Process, assert_converged, eventually, failure_of, loft};
 
 const REMOVED: i32 = 78;
 
@@ -243,6 +243,26 @@ fn a_change_that_cannot_be_made_is_refused_or_can_be_cancelled() {
 
     ["a-2", "a-3"].into_iter().for_each(|name| cluster.kill(name));
     refuses(&mut administrator, "cluster replace a-2=", "no arbiter");
+}
+
+#[test]
+fn up_follows_a_change_that_no_command_waited_for() {
+    let mut cluster = Cluster::start(&["--sites", "1"]);
+    let mut administrator = Administrator::of(&cluster.path());
+    administrator.run("cluster replace a-3= --no-wait");
+    eventually("a-3 has stopped", || cluster.log("a-3").contains("taken out of its cluster"));
+    drop(std::mem::take(&mut administrator.started));
+    assert!(cluster.stop(Signal::TERM));
+    cluster.reopen(&[]);
+    assert_eq!(administrator.names(), "a-1 a-2 a-4");
+}
+
+#[test]
+fn a_server_that_its_site_needs_does_not_restart_whoever_asks() {
+    let mut cluster = Cluster::start(&["--sites", "1"]);
+    cluster.kill("a-2");
+    let (status, said) = Api::at(&cluster, "a-1").text("restart", Some(String::new()));
+    assert!(status == 423 && said.starts_with("a-2: no answer"), "{status} {said}");
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Long work, on threads that give way to the path of an edit.
 
 use std::io::{self, BufWriter, Write};
+use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
@@ -9,12 +10,13 @@ use axum::http::header::{CONTENT_DISPOSITION, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use tokio::runtime::Handle;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{Semaphore, mpsc, oneshot};
 
 const NICENESS: i32 = 10;
 const CHUNK_BYTES: usize = 256 << 10;
 /// A download that takes nothing for this long is ended, so that it does not hold a layout for ever.
 const STALL: Duration = Duration::from_secs(30);
+const DISK_PATIENCE: Duration = Duration::from_secs(20);
 
 /// Starts a thread of low priority.
 pub fn spawn(name: &str, work: impl FnOnce() + Send + 'static) {
@@ -32,6 +34,21 @@ pub fn spawn(name: &str, work: impl FnOnce() + Send + 'static) {
 /// Does blocking work that should not wait for idle processors.
 pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     tokio::task::spawn_blocking(work).await.expect("a panic ends the process")
+}
+
+/// Does blocking work that a sound disk soon finishes. On one that hangs it fails, and the work keeps its turn, so
+/// that threads do not pile up.
+pub async fn on_disk<T: Send + 'static>(
+    turns: &Arc<Semaphore>,
+    work: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> io::Result<T> {
+    let done = async {
+        let turn = turns.clone().acquire_owned().await;
+        blocking(move || (work(), turn).0).await
+    };
+    let hung =
+        |_| io::Error::new(io::ErrorKind::TimedOut, format!("no answer from the disk in {DISK_PATIENCE:?}"));
+    tokio::time::timeout(DISK_PATIENCE, done).await.map_err(hung)?
 }
 
 /// Does work at low priority.
@@ -74,5 +91,23 @@ impl Write for Chunks {
 
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn work_on_a_hung_disk_fails_and_holds_up_no_second_thread() {
+        let (turns, (_release, hang)) = (Arc::new(Semaphore::new(1)), std::sync::mpsc::channel::<()>());
+        let first = on_disk(&turns, move || Ok(hang.recv()));
+        let second = on_disk(&turns, || -> io::Result<()> { unreachable!() });
+        let hasten = async {
+            tokio::time::pause();
+            tokio::time::advance(2 * DISK_PATIENCE).await;
+        };
+        let (first, second, ()) = tokio::join!(biased; first, second, hasten);
+        assert_eq!([first.unwrap_err().kind(), second.unwrap_err().kind()], [io::ErrorKind::TimedOut; 2]);
     }
 }

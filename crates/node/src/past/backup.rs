@@ -1,7 +1,8 @@
 //! Backing up a running cluster, and making a new cluster's data folders from a backup.
 //!
-//! A backup holds one server's live layout, so on a quiet cluster it has the digest that every copy has. Definitions
-//! that have no verdict yet are given the one that an arbiter would give there.
+//! A backup holds the settled layout, so on a quiet cluster it has the digest that every copy has. While settlement
+//! waits, it holds one server's live layout and says so. Definitions that have no verdict yet are then given the one that
+//! an arbiter would give there.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -21,16 +22,20 @@ use loft_history::{History, Limits};
 use loft_layout::{Layout, Ruling};
 use loft_release::backup::{Backup, Manifest, Writer};
 use loft_release::{AREA, Digest, Vault, utc};
-use loft_server::{Calendar, Seed, Server};
+use loft_server::{Calendar, Lane, Seed, Server};
 use loft_store::{Folder, Store};
+use loft_wire::Vector;
+use tokio::sync::oneshot;
 use tokio::time::timeout;
 
-use super::{aside, inspect, mending, releases};
+use super::{aside, disk_problem, inspect, inspect_until, mending, releases};
+use crate::inbox::Input;
 use crate::members::identity;
 use crate::process::Node;
 
 /// A backup matters most when a site is lost, so it does not wait long for one.
 const SYNC_PATIENCE: Duration = Duration::from_secs(15);
+const SETTLING_PATIENCE: Duration = Duration::from_secs(60);
 
 pub(super) fn routes() -> Router<Arc<Node>> {
     Router::new().route("/layouts/{layout}/backup", get(backup))
@@ -40,11 +45,21 @@ async fn backup(call: Call, State(node): State<Arc<Node>>) -> Result<Response, P
     call.user.require(Role::Administrator)?;
     call.finish_query()?;
     let (live, stores) = (crate::live::of(&node), node.past.stores()?);
-    let has_every_site = timeout(SYNC_PATIENCE, live.sync()).await.ok().transpose()?.is_some();
+    // Another server may have a disk that answers.
+    let (here, there) = (node.clone(), stores.clone());
+    let flush = move || here.past.shown.empty_into(&there.history).and_then(|()| there.history.flush());
+    node.past.with_history(flush).await.map_err(disk_problem)?;
+    let is_synced = timeout(SYNC_PATIENCE, live.sync()).await.ok().transpose()?.is_some();
     let turn = releases::layout_turn(&node).await;
-    let (visible, _) = inspect(&node, Server::extent).await?;
+    let extent = inspect(&node, Server::extent).await?;
+    let patience = if is_synced { SETTLING_PATIENCE } else { Duration::ZERO };
+    let settled = timeout(patience, settled_layout(&node, extent.clone())).await.ok().transpose()?;
+    let (has_every_site, visible) = (is_synced && settled.is_some(), extent.0);
     // Read after the layout, the register names every user who has edited that.
-    let mut layout = live.with_copy(std::mem::take).await?;
+    let mut layout = match settled {
+        Some(layout) => layout,
+        None => live.with_copy(std::mem::take).await?,
+    };
     let (register, is_current) = releases::freshest(&node).await?;
     let time = utc(inspect(&node, Server::date_us).await?);
 
@@ -57,7 +72,7 @@ async fn backup(call: Call, State(node): State<Arc<Node>>) -> Result<Response, P
         }
     }
     let records =
-        register.under(Directory::PREFIX).chain(register.under(AREA)).chain(register.under(Calendar::KEY));
+        [Directory::PREFIX, AREA, Calendar::KEY, Seed::KEY].into_iter().flat_map(|it| register.under(it));
     // Tokens are signed for one cluster, and would only look valid in another.
     let records = records.filter(|(key, _)| !key.starts_with(Directory::TOKENS));
     let register = records.map(|(key, stored)| (key.into(), stored.value.clone())).collect();
@@ -66,8 +81,9 @@ async fn backup(call: Call, State(node): State<Arc<Node>>) -> Result<Response, P
     Ok(aside::download(&format!("{name}.loftbackup"), "application/octet-stream", move |output| {
         let _turn = turn;
         node.past.shown.empty_into(&stores.history)?;
-        let history = stores.history.archive(&layout, &visible)?;
+        layout.solve();
         let verdicts = layout.judge(&[]).expect("no verdict is in flight");
+        let history = stores.history.archive(&layout, &visible, &verdicts)?;
         layout.apply_ruling(&Ruling { verdicts, ..Ruling::default() });
         layout.solve();
         let checkpoint = layout.checkpoint();
@@ -95,6 +111,17 @@ async fn backup(call: Call, State(node): State<Arc<Node>>) -> Result<Response, P
     }))
 }
 
+/// A clone of the trailing copy, once that has settled every edit of an extent.
+async fn settled_layout(node: &Node, extent: (Vector, u64)) -> Result<Layout, Problem> {
+    inspect_until(node, move |server| server.has_cut(&extent)).await?;
+    let rulings = inspect(node, |server| server.extent().0.rulings).await?;
+    inspect_until(node, move |server| server.status().trailing_rulings >= rulings).await?;
+    let (reply, answer) = oneshot::channel();
+    let clone = move |layout: &Layout, _| _ = reply.send(layout.clone());
+    node.send(Input::Visit(Lane::Trailing, Box::new(move |worker, _| worker.when_settled(0, clone))));
+    answer.await.map_err(|_| Problem::unavailable("the server is busy"))
+}
+
 /// A backup that has been checked and loaded, to make data folders from.
 pub struct Restore {
     backup: Backup,
@@ -107,11 +134,11 @@ impl Restore {
     pub fn read(path: &Path) -> Result<Self> {
         let backup = Backup::open(path)?;
         let layout = backup.layout()?;
-        let id = u64::from_le_bytes(*backup.checksum.0.first_chunk().expect("32 bytes"));
         // Each of the history's files stands for a batch, and what it lacked is still lacking.
         let Manifest { history, history_missing, register, .. } = &backup.manifest;
         let batches = (history.len() as u64).saturating_add(*history_missing).clamp(1, u32::MAX.into());
-        let seed = Seed::new(id, batches, &layout, register.iter().cloned()).map_err(anyhow::Error::msg)?;
+        let seed =
+            Seed::new(backup.id(), batches, &layout, register.iter().cloned()).map_err(anyhow::Error::msg)?;
         Ok(Self { backup, layout, seed })
     }
 

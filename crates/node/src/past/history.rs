@@ -13,7 +13,7 @@ use loft_layout::{AttributeView, Field, Id, Layout, MAX_NAME_BYTES, Priority, Va
 use loft_release::utc;
 use loft_server::{Calendar, Server};
 
-use super::{aside, disk_problem, inspect, unknown};
+use super::{disk_problem, inspect, unknown};
 use crate::process::Node;
 
 const DEFAULT_CHANGES: u64 = 100;
@@ -56,10 +56,7 @@ async fn history(mut call: Call, State(node): State<Arc<Node>>) -> Result<Json, 
     let limit = call.take_number("limit", 1..=MAX_CHANGES as u64)?.unwrap_or(DEFAULT_CHANGES) as usize;
     let fold = call.take_flag("fold")?;
     let live = crate::live::of(&node);
-    if call.take_flag("sync")? {
-        call.in_time("every site", live.sync()).await?;
-    }
-    call.finish_query()?;
+    loft_api::catch_up(&live, &mut call).await?;
 
     let looked_for = name.clone();
     let (shape, followers) = live.read(move |layout| followers(layout, &looked_for)).await?.unzip();
@@ -68,8 +65,7 @@ async fn history(mut call: Call, State(node): State<Arc<Node>>) -> Result<Json, 
     let before_us = before_date_us.map_or(before_us, |date_us| before_us.min(calendar.time_us(date_us)));
     let question = Question { name: name.clone(), shape, before_us, limit, fold };
     let (here, stores) = (node.clone(), node.past.stores()?);
-    let _turn = node.past.history_turn.acquire().await;
-    let asked = aside::blocking(move || {
+    let asked = node.past.with_history(move || {
         // What cannot be written shows as a gap.
         _ = here.past.shown.empty_into(&stores.history);
         stores.history.ask(&question).map(|answer| (answer, stores.history.missing(&visible).count()))
@@ -98,7 +94,7 @@ fn describe(
         format!("[{}]", items.into_iter().map(ObjectWriter::finish).collect::<Vec<_>>().join(","))
     };
     let meant = shape.or(answer.changes.iter().map(|change| change.shape).max());
-    let change = |Change { at, shape: changed, event }: &Change| {
+    let change = |Change { at, from_us, shape: changed, event }: &Change| {
         let object = stamper.stamp(*at).optional("other_shape", (Some(*changed) != meant).then_some(true));
         let named = |values: &[(Field, Value)]| {
             let add =
@@ -120,6 +116,7 @@ fn describe(
                 let pulled = pulled
                     .map(|it| stamper.stamp(it.at).field("attribute", &it.name).field("through", &it.source));
                 let object = object.field("did", "set").raw("values", &named(values)).field("edits", edits);
+                let object = object.optional("from_us", (*edits > 1).then_some(from_us));
                 object.raw("overridden", &list(direct.chain(pulled).collect()))
             }
             Event::Defined { constraint, rejected } => object

@@ -24,15 +24,14 @@ use loft_roster::Stage;
 use loft_server::{Register, RegisterError, Server, Write};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::inspect;
 use super::peers::{self, Peer};
 use super::releases::problems_in;
 use super::witness::{Finding, point_write};
+use super::{POLL_INTERVAL, inspect, inspect_until};
 use crate::process::Node;
 
 const SETTLING_PATIENCE: Duration = Duration::from_secs(20);
 const FINDING_PATIENCE: Duration = Duration::from_secs(90);
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// One change of servers has three rosters, and other releases can get in the way too.
 const ATTEMPTS: usize = 16;
 /// A refusal lists so many problems, and its message has the first few.
@@ -146,16 +145,8 @@ async fn settle(node: &Arc<Node>) -> Result<(), Problem> {
     let deadline = Instant::now() + SETTLING_PATIENCE;
     let settled = async {
         crate::live::of(node).sync().await?;
-        let extent = Arc::new(inspect(node, Server::extent).await?);
-        while !inspect(node, {
-            let extent = extent.clone();
-            move |server| server.has_cut(&extent)
-        })
-        .await?
-        {
-            sleep(POLL_INTERVAL).await;
-        }
-        Ok(())
+        let extent = inspect(node, Server::extent).await?;
+        inspect_until(node, move |server| server.has_cut(&extent)).await
     };
     if let Ok(outcome) = timeout_at(deadline, settled).await {
         return outcome;

@@ -239,8 +239,7 @@ pub(super) async fn release_file(
     stores: &Arc<Stores>,
     state: Digest,
 ) -> Result<(Bytes, bool), Silent> {
-    let there = stores.clone();
-    let cause = match aside::blocking(move || there.vault.read(state)).await {
+    let cause = match node.past.with_vault(stores, move |vault| vault.read(state)).await {
         Ok(file) => return Ok((file.into(), true)),
         Err(cause) => cause,
     };
@@ -254,8 +253,8 @@ pub(super) async fn release_file(
                 continue;
             }
         };
-        let (copy, stores) = (file.clone(), stores.clone());
-        match aside::blocking(move || stores.vault.write(state, &copy)).await {
+        let copy = file.clone();
+        match node.past.with_vault(stores, move |vault| vault.write(state, &copy)).await {
             Ok(()) => {
                 tracing::info!("copied the release snapshot {state:.12} from {} ({cause})", peer.name);
                 return Ok((file, true));

@@ -16,6 +16,7 @@ mod witness;
 use std::io;
 use std::path::Path;
 use std::sync::{Arc, RwLock};
+use std::time::Duration;
 
 use axum::Router;
 use axum::http::StatusCode;
@@ -37,6 +38,9 @@ const HISTORY_SHARE: u64 = 4;
 const LAYOUT_TURNS: usize = 2;
 /// How many releases one server may be making.
 const MAKING_TURNS: usize = 32;
+/// How many releases' files may be read or written at once.
+const VAULT_TURNS: usize = 4;
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) struct Past {
     stores: RwLock<Option<Arc<Stores>>>,
@@ -44,7 +48,8 @@ pub(crate) struct Past {
     pub points: witness::Points,
     layout_turns: Arc<Semaphore>,
     making_turns: Semaphore,
-    history_turn: Semaphore,
+    history_turn: Arc<Semaphore>,
+    vault_turns: Arc<Semaphore>,
     /// Only a task that holds the stores writes here, so none is about an earlier server's.
     findings: watch::Sender<Findings>,
 }
@@ -62,7 +67,8 @@ impl Default for Past {
             points: witness::Points::default(),
             layout_turns: Semaphore::new(LAYOUT_TURNS).into(),
             making_turns: Semaphore::new(MAKING_TURNS),
-            history_turn: Semaphore::new(1),
+            history_turn: Semaphore::new(1).into(),
+            vault_turns: Semaphore::new(VAULT_TURNS).into(),
             findings: watch::Sender::default(),
         }
     }
@@ -108,6 +114,22 @@ impl Past {
         self.shown.empty_into(&stores.history).and_then(|()| stores.history.sync())
     }
 
+    async fn with_history<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        aside::on_disk(&self.history_turn, work).await
+    }
+
+    async fn with_vault<T: Send + 'static>(
+        &self,
+        stores: &Arc<Stores>,
+        work: impl FnOnce(&Vault) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let stores = stores.clone();
+        aside::on_disk(&self.vault_turns, move || work(&stores.vault)).await
+    }
+
     fn stores(&self) -> Result<Arc<Stores>, Problem> {
         let stores = self.stores.read().expect("a panic ends the process").clone();
         stores.ok_or_else(|| Problem::unavailable("the server is reading its data folder"))
@@ -133,6 +155,16 @@ async fn inspect<T: Send + 'static>(
     let (reply, answer) = oneshot::channel();
     node.send(Input::Inspect(Box::new(|server| _ = reply.send(server.register().map(|_| read(server))))));
     answer.await.ok().flatten().ok_or_else(|| Problem::unavailable("the server is catching up"))
+}
+
+async fn inspect_until(
+    node: &Node,
+    is_so: impl Fn(&Server) -> bool + Clone + Send + 'static,
+) -> Result<(), Problem> {
+    while !inspect(node, is_so.clone()).await? {
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    Ok(())
 }
 
 /// Another server's disk may do better.

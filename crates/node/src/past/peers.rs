@@ -21,7 +21,7 @@ use loft_roster::Stage;
 use tokio::time::timeout;
 
 use super::witness::Finding;
-use super::{aside, disk_problem, unknown};
+use super::{disk_problem, unknown};
 use crate::listing::Listing;
 use crate::process::Node;
 
@@ -135,8 +135,9 @@ async fn release_file(
     Path((_, state)): Path<(String, Digest)>,
 ) -> Result<Vec<u8>, Problem> {
     let stores = node.past.stores()?;
-    aside::blocking(move || stores.vault.read(state)).await.map_err(|error| match error.kind() {
+    node.past.with_vault(&stores, move |vault| vault.read(state)).await.map_err(|error| match error.kind() {
         ErrorKind::NotFound | ErrorKind::InvalidData => unknown(error.to_string()),
+        _ if loft_store::is_bad_sector(&error) => unknown(error.to_string()),
         _ => disk_problem(error),
     })
 }
@@ -146,10 +147,10 @@ async fn offers(
     State(node): Asked,
     Json(missing): Json<Coverage>,
 ) -> Result<Json<Vec<Offer>>, Problem> {
-    let stores = node.past.stores()?;
+    let (here, stores) = (node.clone(), node.past.stores()?);
     let offers =
-        move || node.past.shown.empty_into(&stores.history).and_then(|()| stores.history.offers(&missing));
-    aside::blocking(offers).await.map(Json).map_err(disk_problem)
+        move || here.past.shown.empty_into(&stores.history).and_then(|()| stores.history.offers(&missing));
+    node.past.with_history(offers).await.map(Json).map_err(disk_problem)
 }
 
 async fn segment(
@@ -158,5 +159,5 @@ async fn segment(
     Path((_, number)): Path<(String, u64)>,
 ) -> Result<Vec<u8>, Problem> {
     let stores = node.past.stores()?;
-    aside::blocking(move || stores.history.read_segment(number)).await.map_err(disk_problem)
+    node.past.with_history(move || stores.history.read_segment(number)).await.map_err(disk_problem)
 }

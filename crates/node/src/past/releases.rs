@@ -212,7 +212,7 @@ async fn export(mut call: Call, State(node): Asked, Path((_, name)): Named) -> R
 async fn compare(mut call: Call, State(node): Asked, Path((_, name)): Named) -> Result<Response, Problem> {
     let to = call.take_text("to")?;
     let limit = call.take_number("limit", 0..=MAX_DIFFERENCES)?.unwrap_or(DEFAULT_DIFFERENCES) as usize;
-    call.finish_query()?;
+    loft_api::catch_up(&crate::live::of(&node), &mut call).await?;
     let from = find(&node, &name).await?.contents.state;
     let turn = layout_turn(&node).await;
     let from = Snapshot::of(&node, from).await?;

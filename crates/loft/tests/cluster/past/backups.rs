@@ -5,7 +5,7 @@ use std::process::Command;
 
 use serde_json::json;
 
-use super::{beside, command, copy_for, json_of, offline, output_of, run, wipe};
+use super::{beside, command, copy_for, json_of, offline, output_of, run, run_incomplete, wipe};
 use crate::harness::{Api, Cluster, assert_converged, eventually, failure_of, free_address};
 
 #[test]
@@ -92,15 +92,24 @@ fn the_last_site_left_can_be_backed_up_with_definitions_that_have_no_verdict() {
     let mut old = Cluster::start(&["--servers", "1"]);
     let mut copy = old.copy("c");
     ["A", "B"].into_iter().for_each(|shape| copy.save_box(shape, 0));
+    let whole = run(&old, "backup create last");
     ["a-1", "b-1"].into_iter().for_each(|name| old.kill(name));
+    let mut rival = old.copy("c");
+    rival.ask(json!({"op": "offline"}), "offline");
     copy.save(json!({"op": "define", "constraint": "c1", "eq": "B.x = A.x + 50"}));
-    let said = run(&old, "backup create last");
+    let clash = rival.edit(json!({"op": "define", "constraint": "c2", "eq": "B.x = A.x + 60"}));
+    rival.ask(json!({"op": "online"}), "online");
+    rival.wait_until_saved(&clash);
+    assert!(run_incomplete(&old, "history A").contains("defined c1"));
+    let said = run_incomplete(&old, "backup create last");
     assert!(said.contains("a site was out of reach"), "{said}");
+    assert_eq!(output_of(offline(&old, "backup verify last")), whole);
 
-    let new = Cluster::start(&["--servers", "1", "--restore", beside(&old, "last").to_str().unwrap()]);
+    let new = Cluster::start(&["--servers", "1", "--restore", beside(&old, "last.1").to_str().unwrap()]);
     assert!(said.contains(assert_converged(&mut [new.copy("a")]).as_str().unwrap()));
     assert_eq!(Api::at(&new, "b-1").get("constraints/c1")["pending"], false);
     assert_eq!(new.copy("b").get("B.x"), 50);
+    assert!(run(&new, "history A").contains("rejected: c2"));
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::fs;
 
 use serde_json::json;
 
-use super::{json_of, run};
+use super::{beside, json_of, run};
 use crate::harness::{Cluster, Copy, eventually};
 
 /// Makes an edit that is large enough to be checkpointed at once.
@@ -14,10 +14,6 @@ fn cause_checkpoint(copy: &mut Copy) {
     let mut edits = Vec::from_iter((0..500).map(create));
     edits.push(json!({"op": "define", "constraint": "c", "eq": "S1.x = S0.x"}));
     copy.save(json!({"op": "batch", "edits": edits}));
-}
-
-fn await_checkpoint(cluster: &Cluster, name: &str) {
-    eventually("there is a checkpoint", || cluster.folder(name).join("blob.live").exists());
 }
 
 fn remove_files(cluster: &Cluster, name: &str, prefix: &str) {
@@ -30,7 +26,7 @@ fn remove_files(cluster: &Cluster, name: &str, prefix: &str) {
 fn the_history_has_all_that_a_checkpoint_has() {
     let mut cluster = Cluster::start(&["--sites", "1", "--servers", "1"]);
     cause_checkpoint(&mut cluster.copy("a"));
-    await_checkpoint(&cluster, "a-1");
+    eventually("there is a checkpoint", || cluster.folder("a-1").join("blob.live").exists());
     cluster.kill("a-1");
     cluster.restart("a-1");
     cluster.wait_until_healthy();
@@ -40,16 +36,14 @@ fn the_history_has_all_that_a_checkpoint_has() {
 
 #[test]
 fn what_a_silent_server_may_have_is_waited_for_and_a_lost_release_is_named() {
-    let mut cluster = Cluster::start(&["--sites", "1"]);
+    // No log of a restored cluster can make its files again.
+    let old = Cluster::start(&["--sites", "1", "--servers", "1"]);
+    old.copy("a").save_box("S2", 0);
+    run(&old, "release create r");
+    run(&old, "backup create whole");
+    let mut cluster = Cluster::start(&["--sites", "1", "--restore", beside(&old, "whole").to_str().unwrap()]);
     let names = ["a-1", "a-2", "a-3"];
-    run(&cluster, "release create r");
-    cause_checkpoint(&mut cluster.copy("a"));
-    names.into_iter().for_each(|name| await_checkpoint(&cluster, name));
     for (prefix, lack) in [("release.", "1 releases"), ("history.", "the history")] {
-        eventually("a-3 has the release", || {
-            let mut files = cluster.folder("a-3").read_dir().unwrap();
-            files.any(|file| file.unwrap().file_name().to_string_lossy().starts_with("release."))
-        });
         names.into_iter().for_each(|name| cluster.kill(name));
         for name in ["a-1", "a-2"] {
             remove_files(&cluster, name, prefix);

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use serde_json::{Value, json};
 
-use super::{command, json_of, run, wipe};
+use super::{command, json_of, run, run_incomplete, wipe};
 use crate::harness::{Api, Cluster, eventually, failure_of};
 
 fn files(cluster: &Cluster, node: &str, prefix: &str) -> Vec<PathBuf> {
@@ -93,5 +93,5 @@ fn a_gap_that_no_peer_can_fill_is_reported() {
     files(&cluster, "a-1", "history.").into_iter().try_for_each(std::fs::remove_file).unwrap();
     cluster.restart("a-1");
     cluster.wait_until_healthy();
-    assert!(run(&cluster, "history A").contains("INCOMPLETE: this server lacks"));
+    assert!(run_incomplete(&cluster, "history A").contains("INCOMPLETE: this server lacks"));
 }

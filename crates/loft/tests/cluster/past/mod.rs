@@ -42,6 +42,14 @@ fn run(cluster: &Cluster, words: &str) -> String {
     output_of(command(cluster, words))
 }
 
+/// Runs a command that must say by its exit status that it left something out.
+#[track_caller]
+fn run_incomplete(cluster: &Cluster, words: &str) -> String {
+    let output = command(cluster, words).output().unwrap();
+    assert_eq!(output.status.code(), Some(3), "{output:?}");
+    String::from_utf8(output.stdout).unwrap()
+}
+
 #[track_caller]
 fn json_of(cluster: &Cluster, words: &str) -> Value {
     serde_json::from_str(&run(cluster, &format!("{words} --json"))).unwrap()
