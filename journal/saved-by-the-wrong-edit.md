@@ -20,5 +20,5 @@ last draft's number and time.
 
 **Cost.** A repeated draft is decoded once more. There is a new refusal, 409 `displaced`.
 
-**Tests.** `crates/api/tests/saving.rs`, against a scripted server; `only_an_edits_own_contents_prove_it_saved`;
+**Tests.** `crates/api/tests/api/saving.rs`, against a scripted server; `only_an_edits_own_contents_prove_it_saved`;
 `a_definition_that_has_not_arrived_is_not_accepted`.

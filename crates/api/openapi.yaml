@@ -284,6 +284,7 @@ paths:
     post:
       operationId: importFile
       summary: Import a layout file, a draw.io drawing or a CSV part list as one edit. For editors
+      description: After a 502, 503, 504 or a lost connection, repeat the same request at any node. It takes effect once.
       parameters:
         - { name: name, in: query, description: "The file's name, whose extension may tell its kind.", schema: { type: string } }
         - { name: scale, in: query, description: "For a drawing, millimetres to a pixel.", schema: { type: number, default: 1 } }
@@ -344,6 +345,8 @@ paths:
     get:
       operationId: listReleases
       summary: Every release, the newest first
+      parameters:
+        - $ref: "#/components/parameters/timeout"
       responses:
         "200":
           description: The releases.
@@ -363,6 +366,8 @@ paths:
         Needs the editor role, and a majority of the servers at every site. It takes a few seconds. It is refused with 409
         `problems` while a problem is not in `accept`, or `error_value` if one of those is an error value. It is refused
         with 409 `exists` if the name is taken, as it is after a lost answer.
+      parameters:
+        - $ref: "#/components/parameters/timeout"
       requestBody:
         required: true
         content:
@@ -389,6 +394,7 @@ paths:
       summary: One release's record
       parameters:
         - $ref: "#/components/parameters/release"
+        - $ref: "#/components/parameters/timeout"
       responses:
         "200":
           description: The release.
@@ -402,6 +408,7 @@ paths:
       description: Needs the administrator role. The name stays taken, and reading it then answers 410. It can be repeated.
       parameters:
         - $ref: "#/components/parameters/release"
+        - $ref: "#/components/parameters/timeout"
       responses:
         "200":
           description: What is left of it.
@@ -434,6 +441,7 @@ paths:
       summary: A release in Loft's own compact form, for a copy to load
       parameters:
         - $ref: "#/components/parameters/release"
+        - $ref: "#/components/parameters/timeout"
       responses:
         "200":
           description: The snapshot.
@@ -447,6 +455,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/release"
         - $ref: "#/components/parameters/problemLimit"
+        - $ref: "#/components/parameters/timeout"
       responses:
         "200": { $ref: "#/components/responses/Problems" }
         default: { $ref: "#/components/responses/Refused" }
@@ -464,6 +473,7 @@ paths:
           schema: { type: integer, minimum: 0, maximum: 1000000, default: 1000 }
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/sync"
+        - $ref: "#/components/parameters/timeout"
       responses:
         "200":
           description: The differences.
@@ -485,6 +495,7 @@ paths:
         - { name: before_us, in: query, description: "The least `from_us` or `time_us` of the page before.", schema: { type: integer } }
         - { name: before_date_us, in: query, description: "Only changes before this date, in microseconds since 1970.", schema: { type: integer } }
         - { name: fold, in: query, description: List each drag once., schema: { type: boolean, default: false } }
+        - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/sync"
         - $ref: "#/components/parameters/timeout"
       responses:
@@ -501,6 +512,7 @@ paths:
       summary: The user whose edits a writer makes
       parameters:
         - { name: writer, in: path, required: true, schema: { type: string, pattern: "^[0-9a-f]{1,12}$" } }
+        - $ref: "#/components/parameters/timeout"
       responses:
         "200":
           description: The user's name.
@@ -514,6 +526,8 @@ paths:
       operationId: getBackup
       summary: A backup of the layout, the releases and the users
       description: Needs the administrator role. Check the file with `loft backup verify`.
+      parameters:
+        - $ref: "#/components/parameters/timeout"
       responses:
         "200":
           description: The backup.
@@ -546,7 +560,7 @@ components:
     timeout:
       name: timeout_ms
       in: query
-      description: Answer 504 after this long.
+      description: Answer 504 after this long. Releases and backups have no default.
       schema: { type: integer, minimum: 1, maximum: 60000, default: 10000 }
     from:
       name: from

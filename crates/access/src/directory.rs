@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use loft_wire::{Author, Role};
+use loft_wire::{Author, Claims, Role};
 use serde::{Deserialize, Serialize};
 
 use crate::Provider;
@@ -48,6 +48,14 @@ pub struct Directory {
 /// A token's id, as people see it.
 pub(crate) fn id_text(id: u64) -> String {
     format!("{id:016x}")
+}
+
+fn user_key(author: &Author) -> String {
+    format!("{USERS}{}", author.0)
+}
+
+fn token_key(id: &u64) -> String {
+    format!("{TOKENS}{}", id_text(*id))
 }
 
 /// One row of `loft user list`.
@@ -106,14 +114,18 @@ impl Directory {
         Ok(directory)
     }
 
+    /// The keys that decide what a token allows.
+    pub fn keys_of(claims: &Claims) -> [String; 2] {
+        [user_key(&claims.author), token_key(&claims.id)]
+    }
+
     /// The keys to set, or with `None` to remove, to turn an earlier directory into this one.
     pub fn changes_since(&self, old: &Self) -> Vec<(String, Option<Vec<u8>>)> {
         let accounts = self.accounts.iter().filter(|(author, new)| old.accounts.get(author) != Some(new));
         let tokens = self.tokens.iter().filter(|(id, new)| old.tokens.get(id) != Some(new));
         let dropped = old.tokens.keys().filter(|id| !self.tokens.contains_key(id));
-        let token_key = |id: &u64| format!("{TOKENS}{}", id_text(*id));
         accounts
-            .map(|(author, account)| (format!("{USERS}{}", author.0), Some(encode(account))))
+            .map(|(author, account)| (user_key(author), Some(encode(account))))
             .chain(tokens.map(|(id, issued)| (token_key(id), Some(encode(issued)))))
             .chain(dropped.map(|id| (token_key(id), None)))
             .chain(

@@ -31,6 +31,8 @@ struct Inner {
     has_certificates: bool,
     /// With the version of the register that it is from.
     directory: watch::Sender<(u64, Arc<Directory>)>,
+    /// Why the node cannot learn of changes to the directory, if it cannot.
+    outage: watch::Sender<Option<String>>,
     quotas: Mutex<HashMap<Author, Arc<Quota>>>,
     started: Instant,
     /// The date at that moment. It is this machine's only until the node has learnt the cluster's.
@@ -47,6 +49,7 @@ impl Gate {
             signing_key: blake3::derive_key("loft 2027-01-05 tokens", material.as_bytes()),
             has_certificates: cluster.authority().is_some(),
             directory: watch::Sender::default(),
+            outage: watch::Sender::default(),
             quotas: Mutex::default(),
             started: Instant::now(),
             started_us: SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_micros() as u64).into(),
@@ -93,8 +96,26 @@ impl Gate {
         });
     }
 
+    /// Takes why the node has stopped following the register, or that it follows it again. Meanwhile any token may
+    /// have been revoked, so none works.
+    pub fn set_outage(&self, outage: Option<String>) {
+        self.0.outage.send_replace(outage);
+    }
+
     /// The user that a token, or the cluster's secret, stands for.
     pub fn admit(&self, secret: &str, layout: &str) -> Result<User, Denied> {
+        self.confirm(&self.recognise(secret, layout)?)
+    }
+
+    /// An admitted user, as things stand now.
+    pub fn confirm(&self, user: &User) -> Result<User, Denied> {
+        let Some(claims) = user.claims else { return Ok(user.clone()) };
+        let user = self.judge(claims)?;
+        self.0.outage.borrow().clone().map_or(Ok(user), |outage| Err(Denied::Unavailable(outage)))
+    }
+
+    /// The same as [`admit`](Self::admit), by what the node last knew.
+    pub(crate) fn recognise(&self, secret: &str, layout: &str) -> Result<User, Denied> {
         let user = match Claims::read(secret) {
             Some((claims, _))
                 if blake3::hash(self.sign(&claims).as_bytes()) == blake3::hash(secret.as_bytes()) =>
@@ -145,9 +166,9 @@ impl Gate {
     /// Waits until an admitted user's token expires or is revoked, or the user's role falls.
     pub async fn ended(&self, user: &User) -> Denied {
         let Some(claims) = user.claims else { return std::future::pending().await };
-        let mut directory = self.0.directory.subscribe();
+        let (mut directory, mut outage) = (self.0.directory.subscribe(), self.0.outage.subscribe());
         loop {
-            match self.judge(claims) {
+            match self.confirm(user) {
                 Ok(now) if now.role >= user.role => {}
                 Ok(User { name, role, .. }) => {
                     return Denied::Unavailable(format!("{name} now has the {role} role"));
@@ -155,7 +176,11 @@ impl Gate {
                 Err(denied) => return denied,
             }
             let wait_s = claims.expires_s.saturating_sub(self.now_s()).min(EXPIRY_CHECK_INTERVAL_S);
-            _ = tokio::time::timeout(Duration::from_secs(wait_s), directory.changed()).await;
+            tokio::select! {
+                () = tokio::time::sleep(Duration::from_secs(wait_s)) => {}
+                _ = directory.changed() => {}
+                _ = outage.changed() => {}
+            }
         }
     }
 

@@ -21,4 +21,4 @@ pub use link::Identity;
 pub use loft_wire::{Author, Role};
 pub use provider::{Begin, Begun, Finish, Provider};
 pub use quota::Pass;
-pub use user::User;
+pub use user::{Diagnosis, User};

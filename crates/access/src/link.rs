@@ -27,6 +27,8 @@ pub(crate) enum Name {
     Unusable,
     /// The provider does not say whether it is this person's.
     Stated(String),
+    /// It does not say so, but the person signs in with it.
+    Implied(String),
     Vouched(String),
 }
 
@@ -39,23 +41,29 @@ pub struct Identity {
 
 impl Name {
     /// Some providers never say whether an address is verified. One that is also the name that the person signs in
-    /// with is unique there, and is not the person's to choose.
+    /// with is unique there, and at most of them is not the person's to choose.
     pub fn of_address(email: Option<&str>, is_verified: Option<bool>, username: Option<&str>) -> Self {
         match (email, is_verified, username) {
             (Some(email), Some(true), _) => Self::Vouched(email.into()),
-            (Some(_), Some(false), _) => Self::Unusable,
-            (Some(email), None, Some(username)) if email.to_lowercase() == username.to_lowercase() => {
-                Self::Vouched(email.into())
+            (_, Some(false), _) => Self::Unusable,
+            (Some(email), None, Some(username)) if differ_only_in_case(email, username) => {
+                Self::Implied(email.into())
             }
             _ => email.or(username).map_or(Self::Unusable, |name| Self::Stated(name.into())),
         }
     }
 }
 
+/// Lower case alone would take the Kelvin sign for a K, and so one mailbox for another.
+fn differ_only_in_case(one: &str, other: &str) -> bool {
+    one.to_lowercase() == other.to_lowercase() && one.to_uppercase() == other.to_uppercase()
+}
+
 impl Directory {
     /// The name of the user who is linked to somebody.
     pub fn linked(&self, identity: &Identity) -> Option<String> {
-        let account = self.accounts.values().find(|it| it.subject.as_ref() == Some(&identity.subject))?;
+        let subject = Some(&identity.subject).filter(|it| !it.sub.is_empty())?;
+        let account = self.accounts.values().find(|it| it.subject.as_ref() == Some(subject))?;
         Some(account.name.clone())
     }
 
@@ -67,7 +75,7 @@ impl Directory {
         let Subject { issuer, sub } = &identity.subject;
         let remedy =
             format!("if that is you, an administrator can run `loft user link` with the name and {sub:?}");
-        let (Name::Stated(name) | Name::Vouched(name)) = &identity.name else {
+        let (Name::Stated(name) | Name::Implied(name) | Name::Vouched(name)) = &identity.name else {
             bail!(
                 "the provider gave no verified email address or user name; an administrator can run `loft user link` with your name and {sub:?}"
             );
@@ -76,7 +84,14 @@ impl Directory {
             (Some((_, account)), _) => {
                 let is_taken = account.subject.as_ref().is_some_and(|other| other.issuer == *issuer);
                 ensure!(!is_taken, "the user {name} is another account at the provider; {remedy}");
-                let is_vouched = matches!(identity.name, Name::Vouched(_));
+                ensure!(
+                    differ_only_in_case(name, &account.name),
+                    "{name} only looks like a user's name; {remedy}"
+                );
+                let is_vouched = match identity.name {
+                    Name::Implied(_) => account.role < Some(Role::Administrator),
+                    _ => matches!(identity.name, Name::Vouched(_)),
+                };
                 ensure!(is_vouched, "the provider does not say that {name} is verified; {remedy}");
             }
             (None, Some(role)) => self.add(name, role)?,
@@ -86,7 +101,8 @@ impl Directory {
         Ok(name.clone())
     }
 
-    /// Links a user to a `sub` at the present provider. Whoever signed in as that user before is signed out.
+    /// Links a user to a `sub` at the present provider. Whoever signed in as that user before is signed out, and so
+    /// is the user whom that `sub` was linked to.
     pub(crate) fn link(&mut self, name: &str, sub: &str) -> Result<()> {
         let issuer = self.provider.as_ref().context("this cluster has no provider")?.issuer.clone();
         let (author, subject) = (self.present(name)?.0, Subject { issuer, sub: sub.into() });
@@ -101,8 +117,14 @@ impl Directory {
             (1..=MAX_SUBJECT_BYTES).contains(&subject.sub.len()),
             "a subject has 1 to {MAX_SUBJECT_BYTES} bytes"
         );
-        for account in self.accounts.values_mut() {
-            account.subject.take_if(|other| *other == subject);
+        let earlier = self
+            .accounts
+            .iter()
+            .find(|(other, it)| **other != author && it.subject.as_ref() == Some(&subject));
+        if let Some((&earlier, _)) = earlier {
+            self.revoke_all(earlier);
+            // It stays linked, to nobody, or the next person with its address would get it.
+            self.account(earlier).subject = Some(Subject { sub: String::new(), ..subject.clone() });
         }
         self.account(author).subject = Some(subject);
         Ok(())
@@ -162,12 +184,34 @@ mod tests {
             (None, None, false),
             (Some(false), Some(KARI), false),
         ] {
-            let outcome = with_kari().enrol(&person("1", KARI, is_verified, username), Some(Role::Viewer));
+            let (mut directory, person) = (with_kari(), person("1", KARI, is_verified, username));
+            assert!(directory.enrol(&person, Some(Role::Viewer)).is_err(), "it claimed an administrator");
+            directory.apply(&Change::SetRole { user: KARI.into(), role: Role::Editor }, 0, 0).unwrap();
+            let outcome = directory.enrol(&person, Some(Role::Viewer));
             assert_eq!(outcome.is_ok(), is_let_in, "{is_verified:?} {username:?}");
         }
         let newcomer = person("3", "ola@yard.example", None, None);
         assert!(with_kari().enrol(&newcomer, None).is_err());
         assert_eq!(with_kari().enrol(&newcomer, Some(Role::Viewer)).unwrap(), "ola@yard.example");
+    }
+
+    #[test]
+    fn an_address_that_only_looks_like_a_users_claims_nothing() {
+        let kelvin = person("1", "\u{212a}ari@yard.example", Some(true), None);
+        assert!(with_kari().enrol(&kelvin, Some(Role::Viewer)).is_err());
+        assert!(with_kari().enrol(&person("1", "KARI@yard.example", Some(true), None), None).is_ok());
+    }
+
+    #[test]
+    fn a_user_whose_link_moves_to_another_is_signed_out_and_cannot_be_claimed() {
+        let mut directory = with_kari();
+        directory.enrol(&person("1", KARI, Some(true), None), None).unwrap();
+        directory.apply(&Change::AddUser { user: "jon".into(), role: Role::Viewer }, 0, 0).unwrap();
+        directory.apply(&Change::Link { user: "jon".into(), subject: "1".into() }, 0, 0).unwrap();
+        assert_eq!(directory.accounts[&Author(1)].generation, 1);
+        for sub in ["2", ""] {
+            assert!(directory.enrol(&person(sub, KARI, Some(true), None), None).is_err());
+        }
     }
 
     #[test]

@@ -120,7 +120,9 @@ impl Provider {
         {
             let info: CoreUserInfoClaims = request.request_async::<_, _, CoreGenderClaim>(&http).await?;
             let (username, email) = (info.preferred_username().or(claims.preferred_username()), info.email());
-            name = self.name_in(username, email.or(claims.email()), email.and(info.email_verified()));
+            // A denial counts even if it does not repeat the address.
+            let is_verified = info.email_verified().filter(|&is_verified| !is_verified || email.is_some());
+            name = self.name_in(username, email.or(claims.email()), is_verified);
         }
         Ok(Identity {
             subject: Subject { issuer: self.issuer.clone(), sub: claims.subject().to_string() },

@@ -38,6 +38,10 @@ impl User {
     }
 }
 
+/// An extension for the routes that say what is wrong with a node. Tokens open them even while it is out of order.
+#[derive(Clone, Copy)]
+pub struct Diagnosis;
+
 impl<S: Sync> FromRequestParts<S> for User {
     type Rejection = Denied;
 
@@ -48,7 +52,8 @@ impl<S: Sync> FromRequestParts<S> for User {
             return Err(Denied::SignIn("sign in: send a token as `Authorization: Bearer TOKEN`"));
         };
         let layout = parts.uri.path().strip_prefix("/layouts/").and_then(|rest| rest.split('/').next());
-        let user = gate.admit(secret.trim(), layout.unwrap_or(gate.layout()))?;
+        let admit = if parts.extensions.get::<Diagnosis>().is_some() { Gate::recognise } else { Gate::admit };
+        let user = admit(gate, secret.trim(), layout.unwrap_or(gate.layout()))?;
         if user.claims.is_some() {
             gate.quota(&user).request(&user)?;
         } else if let Some(caller) = parts.extensions.get::<Caller>() {

@@ -1,45 +1,22 @@
 //! What all routes share: who is asking, the query, the body, and the limits on each.
-//!
-//! Every request ends by its deadline, and a user has a bounded number under way.
 
-use std::collections::HashMap;
 use std::fmt::Display;
 use std::ops::RangeInclusive;
-use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::FromRequestParts;
-use axum::http::StatusCode;
 use axum::http::request::Parts;
-use loft_access::{Author, User};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use loft_access::{Gate, User};
 use tokio::time::{Instant, timeout_at};
 
-use crate::Problem;
 use crate::problem::Json;
+use crate::{Place, Problem};
 
-const MAX_REQUESTS_PER_USER: usize = 32;
 const DEFAULT_TIMEOUT_MS: u64 = 10_000;
 const MAX_TIMEOUT_MS: u64 = 60_000;
 
 pub type Answer = Result<Json, Problem>;
-
-/// Each user's places for requests. There are no more entries than users.
-#[derive(Clone, Default)]
-pub struct Places(Arc<Mutex<HashMap<Author, Arc<Semaphore>>>>);
-
-impl Places {
-    fn take(&self, user: &User) -> Result<OwnedSemaphorePermit, Problem> {
-        let mut places = self.0.lock().expect("nothing panics under this lock");
-        let own = places.entry(user.author).or_insert_with(|| Semaphore::new(MAX_REQUESTS_PER_USER).into());
-        own.clone().try_acquire_owned().map_err(|_| {
-            let message =
-                format!("{} has {MAX_REQUESTS_PER_USER} requests under way here already", user.name);
-            Problem::new(StatusCode::TOO_MANY_REQUESTS, "busy", message)
-        })
-    }
-}
 
 /// A signed-in request.
 pub struct Call {
@@ -48,7 +25,6 @@ pub struct Call {
     /// The parameters that have not been taken yet.
     query: Vec<(String, String)>,
     deadline: Instant,
-    _place: OwnedSemaphorePermit,
 }
 
 impl<S: Sync> FromRequestParts<S> for Call {
@@ -56,11 +32,15 @@ impl<S: Sync> FromRequestParts<S> for Call {
 
     async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Problem> {
         let user = User::from_request_parts(parts, state).await?;
-        let _place = parts.extensions.get::<Places>().expect("the router adds them").take(&user)?;
         let query = form_urlencoded::parse(parts.uri.query().unwrap_or_default().as_bytes());
-        let mut call = Self { user, query: query.into_owned().collect(), deadline: Instant::now(), _place };
+        let mut call = Self { user, query: query.into_owned().collect(), deadline: Instant::now() };
         let timeout_ms = call.take_number("timeout_ms", 1..=MAX_TIMEOUT_MS)?;
         call.deadline += Duration::from_millis(timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS));
+        let added = "the router adds it";
+        let (users, gate): (_, &Gate) =
+            (parts.extensions.get().expect(added), parts.extensions.get().expect(added));
+        let stated = timeout_ms.map(|_| call.deadline);
+        Place::current().expect(added).take(users, gate.clone(), call.user.clone(), stated)?;
         Ok(call)
     }
 }
@@ -116,9 +96,7 @@ impl Call {
         awaited: &str,
         work: impl Future<Output = Result<T, Problem>>,
     ) -> Result<T, Problem> {
-        let late = |_| {
-            Problem::new(StatusCode::GATEWAY_TIMEOUT, "timeout", format!("timed out waiting for {awaited}"))
-        };
+        let late = |_| Problem::late(format!("timed out waiting for {awaited}"));
         timeout_at(self.deadline, work).await.map_err(late)?
     }
 

@@ -14,7 +14,7 @@ use crate::problem::Json;
 use crate::reads::catch_up;
 use crate::{Live, Problem};
 
-/// A longer edit could hold up verdicts for longer than cloning the layout does, so it is worked out on a clone.
+/// A longer edit could hold up other requests for longer than cloning the layout does, so it is worked out on a clone.
 const SHORT_EDIT_BYTES: usize = 16 << 10;
 const MAX_EDIT_BYTES: usize = 256 << 10;
 const MAX_DRAFT_BYTES: usize = 4 << 20;

@@ -20,6 +20,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::sync::Semaphore;
 use tokio_util::io::ReaderStream;
 
+use crate::attempts::Import;
 use crate::call::{Answer, Call};
 use crate::problem::Json;
 use crate::reads::catch_up;
@@ -63,8 +64,8 @@ impl Download {
         write().map_err(no_room)
     }
 
-    /// The answer, as a file whose name starts with `stem`. `held` is dropped once it has been sent.
-    pub fn send(self, stem: &str, held: impl Send + 'static) -> Response {
+    /// The answer, as a file whose name starts with `stem`.
+    pub fn send(self, stem: &str) -> Response {
         let headers = [
             (CONTENT_TYPE, self.format.media_type().to_owned()),
             (CONTENT_LENGTH, self.size_bytes.to_string()),
@@ -73,7 +74,7 @@ impl Download {
             (HeaderName::from_static("loft-left-out"), self.exported.left_out.len().to_string()),
         ];
         let chunks = ReaderStream::with_capacity(tokio::fs::File::from_std(self.file), 256 << 10);
-        (headers, Body::from_stream(chunks.inspect(move |_| _ = &held))).into_response()
+        (headers, Body::from_stream(chunks)).into_response()
     }
 }
 
@@ -81,7 +82,7 @@ pub async fn export(State(live): State<Live>, mut call: Call) -> Result<Response
     let (format, region) = (take(&mut call, "format")?.unwrap_or(Format::Jsonl), take(&mut call, "region")?);
     catch_up(&live, &mut call).await?;
     let writing = live.with_copy(move |layout| Download::of(layout, format, region));
-    Ok(call.in_time("the file to be written", writing).await??.send("layout", call))
+    Ok(call.in_time("the file to be written", writing).await??.send("layout"))
 }
 
 pub async fn import(State(live): State<Live>, mut call: Call, headers: HeaderMap, body: Body) -> Answer {
@@ -94,7 +95,10 @@ pub async fn import(State(live): State<Live>, mut call: Call, headers: HeaderMap
     let (is_preview, expected) = (call.take_flag("preview")?, call.take_text("expect")?);
     let most_returned = call.take_number("return_up_to", 0..=MOST_PARTS_RETURNED)?.unwrap_or(0);
     catch_up(&live, &mut call).await?;
-    let (file, size_bytes) = call.in_time("the request's body", receive(&headers, body)).await?;
+    let mut request = blake3::Hasher::new();
+    request.update(format!("{:?}", (call.user.author, &name, options)).as_bytes());
+    let (file, size_bytes) =
+        call.in_time("the request's body", receive(&headers, body, &mut request)).await?;
 
     let drafting = async {
         let turn = IMPORT_TURN.acquire().await;
@@ -103,7 +107,7 @@ pub async fn import(State(live): State<Live>, mut call: Call, headers: HeaderMap
         let (incoming, turn) = tokio::task::spawn_blocking(read).await.map_err(failed)?;
         Ok((live.draft_import(call.user.author, incoming?).await?, turn))
     };
-    let ((mut plan, draft), _turn) =
+    let ((mut plan, draft, seen), _turn) =
         call.in_time("the file to be converted. Nothing has changed", drafting).await?;
     plan.report.moved = draft.as_ref().map_or(0, |draft| draft.moved);
     let outdated = |error: FormatError| Problem::new(StatusCode::CONFLICT, "changed", error.to_string());
@@ -122,15 +126,29 @@ pub async fn import(State(live): State<Live>, mut call: Call, headers: HeaderMap
         return Ok(Json(answer("planned").raw("batch", &edit_json(&plan.request))));
     }
     let answer = answer("imported");
+    // Values that are written twice are no different.
+    let adds = plan.report.shapes + plan.report.constraints + plan.report.checks > 0;
+    let import = adds.then(|| Import { request: request.finalize(), seen, again });
     tokio::task::spawn_blocking(move || drop(plan));
-    call.in_time("the import to be saved. It may yet be", live.save(&draft)).await?;
+    let draft = match &import {
+        Some(import) => import.claim(&live, &call, draft).await?,
+        None => draft,
+    };
+    call.in_time("the import to be saved. It may yet be: repeat the request", live.save(&draft)).await?;
     let verdicts = call.in_time("verdicts. The import is saved", live.verdicts(&draft)).await?;
     let rejected: Vec<String> =
         verdicts.iter().filter_map(|it| Some(it.rejection.as_ref()?.message())).collect();
+    if let Some(import) = import {
+        import.close(&live, &call).await?;
+    }
     Ok(Json(answer.field("rejected", &rejected)))
 }
 
-async fn receive(headers: &HeaderMap, body: Body) -> Result<(std::fs::File, u64), Problem> {
+async fn receive(
+    headers: &HeaderMap,
+    body: Body,
+    hasher: &mut blake3::Hasher,
+) -> Result<(std::fs::File, u64), Problem> {
     let too_large = || Problem::too_large("the file", MAX_UPLOAD_BYTES);
     let stated = headers.get(CONTENT_LENGTH).and_then(|length| length.to_str().ok()?.parse().ok());
     if stated.is_some_and(|bytes: usize| bytes > MAX_UPLOAD_BYTES) {
@@ -144,6 +162,7 @@ async fn receive(headers: &HeaderMap, body: Body) -> Result<(std::fs::File, u64)
         if size_bytes > MAX_UPLOAD_BYTES {
             return Err(too_large());
         }
+        hasher.update(&chunk);
         file.write_all(&chunk).await.map_err(no_room)?;
     }
     file.flush().await.map_err(no_room)?;

@@ -1,6 +1,8 @@
 //! What the API needs from the server that it runs in.
 
+use bytes::Bytes;
 use futures_util::future::BoxFuture;
+use loft_access::User;
 use loft_layout::{Layout, Writer};
 use loft_wire::{ToCopy, ToServer, Vector};
 
@@ -25,7 +27,18 @@ pub trait Host: Send + Sync {
     /// The server welcomes it once it has `needs`.
     fn connect(&self, writer: Option<Writer>, needs: Vector)
     -> BoxFuture<'_, Result<Box<dyn Link>, Problem>>;
+
+    /// Replaces one record of the register for an editor. `update` is called again after a conflict.
+    fn update_record<'a>(
+        &'a self,
+        user: &'a User,
+        key: &'a str,
+        update: Update<'a>,
+    ) -> BoxFuture<'a, Result<(), Problem>>;
 }
+
+/// Works out a record from the latest one, for [`Host::update_record`].
+pub type Update<'a> = &'a mut (dyn FnMut(Option<&[u8]>) -> Bytes + Send);
 
 /// Work for [`Host::visit`].
 pub type Visit = Box<dyn FnOnce(Result<(&mut Layout, Moment), Problem>) + Send>;

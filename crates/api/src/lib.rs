@@ -3,12 +3,14 @@
 //! A server already keeps a solved layout, on a thread that no edit waits for. [`Live`] reads that one, and
 //! hands edits to the server as a copy would. So the API holds no layout, thread or connection between requests.
 
+mod attempts;
 mod call;
 mod draft;
 mod edits;
 mod files;
 mod host;
 mod live;
+mod oversight;
 mod problem;
 mod reads;
 mod routes;
@@ -17,8 +19,9 @@ mod writers;
 pub use call::Call;
 pub use draft::Draft;
 pub use files::Download;
-pub use host::{Host, Link, Moment, Visit};
+pub use host::{Host, Link, Moment, Update, Visit};
 pub use live::Live;
+pub use oversight::{MAX_REQUESTS_PER_USER, Place, stream_until};
 pub use problem::{Json, Problem};
 pub use reads::{ProblemListing, catch_up};
 pub use routes::router;

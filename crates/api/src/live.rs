@@ -9,13 +9,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::http::StatusCode;
+use loft_access::User;
 use loft_exchange::{Incoming, Plan};
-use loft_layout::{Layout, Op, Rejection, Request, Standing, Verdict};
+use loft_layout::{Layout, Op, Refusal, Rejection, Request, Standing, Verdict, Writer};
 use loft_wire::{Author, ErrorKind, Evidence, FeedItem, Proof, Sent, ToCopy, ToServer, Unpacker, Vector};
 use tokio::sync::{Mutex, oneshot};
 
 use crate::writers::{Writers, new_writer};
-use crate::{Draft, Host, Link, Moment, Problem};
+use crate::{Draft, Host, Link, Moment, Problem, Update};
 
 /// How often the layout is looked at while something is awaited in it.
 const LOOK_INTERVAL: Duration = Duration::from_millis(10);
@@ -75,20 +76,33 @@ impl Live {
         .await?
     }
 
-    /// Fits a file to a clone of the layout, and works out its edit there, if it makes one.
-    pub async fn draft_import(
+    /// Fits a file to a clone of the layout, and works out its edit there, if it makes one. Also gives the author's
+    /// writers that had edits in that layout.
+    pub(crate) async fn draft_import(
         &self,
         author: Author,
         file: Incoming,
-    ) -> Result<(Plan, Option<Draft>), Problem> {
+    ) -> Result<(Plan, Option<Draft>, BTreeSet<Writer>), Problem> {
         self.visit_clone(move |layout, Moment { visible, time_us }| {
             let plan = file.plan(layout)?;
+            let writers = layout.last_edits().map(|(writer, ..)| writer);
+            let seen = writers.filter(|writer| Author::of_writer(writer.get()) == Some(author)).collect();
             let writer = new_writer(author, layout);
             let authored = (!plan.is_empty()).then(|| layout.author(writer, time_us, &plan.request));
-            let authored = authored.transpose().map_err(|refusal| plan.explain(&refusal))?;
-            Ok((plan, authored.map(|authored| Draft::new(authored, visible))))
+            let explain = |refusal| Refusal { message: plan.explain(&refusal).to_string(), ..refusal };
+            let authored = authored.transpose().map_err(explain)?;
+            Ok((plan, authored.map(|authored| Draft::new(authored, visible)), seen))
         })
         .await?
+    }
+
+    pub(crate) async fn update_record(
+        &self,
+        user: &User,
+        key: &str,
+        update: Update<'_>,
+    ) -> Result<(), Problem> {
+        self.host.update_record(user, key, &mut |stored| update(stored)).await
     }
 
     /// Returns once the edit is saved. After a failure it may be saved or not, and can be sent again.

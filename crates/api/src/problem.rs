@@ -40,6 +40,11 @@ impl Problem {
         Self::new(StatusCode::PAYLOAD_TOO_LARGE, Reason::Limit.as_str(), message)
     }
 
+    /// The request's time has run out.
+    pub fn late(message: impl AsRef<str>) -> Self {
+        Self::new(StatusCode::GATEWAY_TIMEOUT, "timeout", message)
+    }
+
     /// This server cannot do it now. Another may.
     pub fn unavailable(message: impl AsRef<str>) -> Self {
         Self::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", message)

@@ -1,12 +1,13 @@
 //! The routes. `openapi.yaml` describes them.
 
 use axum::http::header::CONTENT_TYPE;
+use axum::middleware::from_fn;
 use axum::routing::{get, post};
 use axum::{Extension, Router};
 use loft_cluster::ClusterFile;
 
-use crate::call::Places;
 use crate::draft::Seal;
+use crate::oversight::{Users, oversee};
 use crate::{Live, edits, files, reads};
 
 /// It names no address or layout, so it is the same for every cluster, and no secret.
@@ -32,5 +33,5 @@ pub fn router(live: Live, cluster: &ClusterFile, others: Router) -> Router {
         .route("/layouts/{layout}/import", post(files::import))
         .with_state(live)
         .merge(others)
-        .layer((Extension(Places::default()), Extension(Seal::of(cluster))))
+        .layer((Extension(Users::default()), Extension(Seal::of(cluster)), from_fn(oversee)))
 }

@@ -16,6 +16,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
+use tokio_io_timeout::TimeoutWriter;
 use tokio_util::either::Either;
 
 use crate::places::{Place, Places};
@@ -26,6 +27,8 @@ use crate::tls::Acceptor;
 const MAX_HEADER_BYTES: usize = 32 << 10;
 /// For the TLS handshake, and again for each request's headers.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(5);
+/// A caller that takes nothing for this long is hung up on, which frees all that waits to be sent to it.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Connections from one address that have not signed in.
 const MAX_STRANGERS: usize = 512;
@@ -123,6 +126,8 @@ async fn converse(
         }
         None => Either::Left(stream),
     };
+    let mut stream = TimeoutWriter::new(stream);
+    stream.set_timeout(Some(WRITE_TIMEOUT));
     let router = TowerToHyperService::new(router);
     let service = service_fn(move |mut request: Request<_>| {
         request.extensions_mut().insert(caller.clone());
@@ -133,7 +138,37 @@ async fn converse(
         .header_read_timeout(HEADER_TIMEOUT)
         .max_header_size(MAX_HEADER_BYTES)
         .max_buf_size(MAX_HEADER_BYTES)
-        .serve_connection(TokioIo::new(stream), service);
+        .serve_connection(TokioIo::new(Box::pin(stream)), service);
     _ = connection.with_upgrades().await;
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::body::{Body, Bytes};
+    use axum::routing::get;
+    use futures_util::stream;
+    use tokio::sync::mpsc;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn an_answer_that_is_not_read_is_dropped() {
+        let (sender, mut sent) = mpsc::unbounded_channel();
+        let sender = Arc::new(Mutex::new(Some(sender)));
+        let endless = move || async move {
+            let sender = sender.lock().unwrap().take().unwrap();
+            Body::from_stream(stream::repeat_with(move || {
+                sender.send(()).map(|()| Bytes::from(vec![0; 1 << 20]))
+            }))
+        };
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut caller = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        caller.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
+        tokio::spawn(serve(listener, Router::new().route("/", get(endless)), Acceptor(None), 1));
+        sent.recv().await.unwrap();
+        tokio::time::pause();
+        let dropped = async { while sent.recv().await.is_some() {} };
+        timeout(1_000 * WRITE_TIMEOUT, dropped).await.expect("the answer is kept for ever");
+    }
 }

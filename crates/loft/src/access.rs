@@ -6,12 +6,16 @@ use anyhow::Result;
 use loft_access::{Change, Listing, NewToken};
 use loft_link::Connector;
 
+use crate::remote::Remote;
+
 pub const ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub async fn change(link: &Connector, change: &Change) -> Result<Option<NewToken>> {
-    Ok(link.call(None, |node| node.post("access").json(change).timeout(ANSWER_TIMEOUT)).await?.json().await?)
+    let link = Remote::open(link.cluster().clone(), None).await?;
+    Ok(link.call(|node| node.post("access").json(change).timeout(ANSWER_TIMEOUT)).await?.json().await?)
 }
 
 pub async fn listing(link: &Connector) -> Result<Listing> {
-    Ok(link.call(None, |node| node.get("access").timeout(ANSWER_TIMEOUT)).await?.json().await?)
+    let link = Remote::open(link.cluster().clone(), None).await?;
+    Ok(link.call(|node| node.get("access").timeout(ANSWER_TIMEOUT)).await?.json().await?)
 }

@@ -30,10 +30,15 @@ pub struct Remote {
 }
 
 impl Target {
+    pub async fn open(self) -> Result<Remote> {
+        Remote::open(ClusterFile::read(&self.cluster)?, self.site).await
+    }
+}
+
+impl Remote {
     /// A long request cannot tell a frozen server from a busy one, so short ones first find whom to ask first: a
     /// server that serves, has caught up and has an arbiter, or else the nearest to that.
-    pub async fn open(self) -> Result<Remote> {
-        let (mut cluster, site) = (ClusterFile::read(&self.cluster)?, self.site);
+    pub async fn open(mut cluster: ClusterFile, site: Option<String>) -> Result<Remote> {
         let nodes =
             site.as_deref().map_or(Ok(Vec::from_iter(&cluster.nodes)), |site| cluster.nodes_at(site))?;
         let (mut best, mut failure) = (None, anyhow!("the cluster file lists no server"));
@@ -58,9 +63,7 @@ impl Target {
         cluster.nodes.sort_by_key(|node| node.name != first);
         Ok(Remote { connector: Connector::new(&cluster)?, site })
     }
-}
 
-impl Remote {
     pub fn cluster(&self) -> &ClusterFile {
         self.connector.cluster()
     }

@@ -42,6 +42,12 @@ impl From<RegisterError> for Problem {
     }
 }
 
+impl From<Denied> for Problem {
+    fn from(denied: Denied) -> Self {
+        Problem::Denied(denied)
+    }
+}
+
 impl IntoResponse for Problem {
     fn into_response(self) -> Response {
         let (status, text) = match self {
@@ -84,8 +90,8 @@ async fn cancel(State(node): State<Arc<Node>>, user: User) -> Result<Json<Roster
 
 /// Answers once the arbiter has obeyed or declined.
 async fn rebase(State(node): State<Arc<Node>>, user: User) -> Result<(), Problem> {
-    user.require(Role::Administrator).map_err(Problem::Denied)?;
-    node.register.update(|register| Ok::<_, Problem>(vec![register.ordering_rebase()])).await?;
+    node.update_as(&user, Role::Administrator, |register| Ok::<_, Problem>(vec![register.ordering_rebase()]))
+        .await?;
     tracing::warn!("{} ordered a rebase", user.name);
     _ = node.register.watch().wait_for(|it| it.as_ref().is_some_and(|it| !it.has_rebase_order())).await;
     Ok(())
@@ -96,9 +102,8 @@ async fn step(
     user: &User,
     next_after: impl Fn(&Roster) -> anyhow::Result<Roster>,
 ) -> Result<Json<Roster>, Problem> {
-    user.require(Role::Administrator).map_err(Problem::Denied)?;
     let mut written = None;
-    let update = node.register.update(|register| {
+    let update = node.update_as(user, Role::Administrator, |register| {
         let current = register.roster().unwrap_or_else(|| node.cluster.roster());
         let next = written.insert(next_after(&current).map_err(Problem::Refused)?);
         Ok::<_, Problem>(vec![register.replacing_roster(next)])

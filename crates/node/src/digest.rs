@@ -56,7 +56,7 @@ pub(crate) async fn checkup(node: &Node, may_mend: bool) -> Option<Checkup> {
     timeout(2 * PATIENCE, outcome).await.ok()?
 }
 
-async fn inspect<T: Send + 'static>(
+pub(crate) async fn inspect<T: Send + 'static>(
     node: &Node,
     read: impl FnOnce(&mut Server) -> T + Send + 'static,
 ) -> Option<T> {

@@ -4,9 +4,11 @@ use std::sync::Arc;
 
 use axum::extract::{Path, RawQuery, State, WebSocketUpgrade};
 use axum::http::StatusCode;
+use axum::middleware::{from_fn, from_fn_with_state};
 use axum::response::Response;
 use axum::routing::get;
 use axum::{Extension, Router};
+use loft_access::Diagnosis;
 use loft_api::Problem;
 pub use loft_link::Caller;
 
@@ -20,12 +22,13 @@ pub fn router(node: &Arc<Node>, presence: &Arc<Presence>) -> Router {
     let router = Router::new()
         .route(&peers::peer_path("{layout}"), get(peer))
         .merge(access::routes())
-        .merge(changes::routes())
+        .merge(changes::routes().route_layer(from_fn(access::read_first)))
         .with_state(node.clone())
         .merge(loft_api::router(live::of(node), &node.cluster, past::start(node)))
         .merge(common_routes(node, presence))
         .merge(relay::door::router(node, presence))
-        .fallback(unknown);
+        .fallback(unknown)
+        .layer(from_fn_with_state(node.clone(), relay::passed::keep_up));
     access::guard(node, router)
 }
 
@@ -33,7 +36,7 @@ pub fn router(node: &Arc<Node>, presence: &Arc<Presence>) -> Router {
 pub fn common_routes(node: &Arc<Node>, presence: &Arc<Presence>) -> Router {
     Router::new()
         .route(&loft_wire::copy_path("{layout}"), get(copy))
-        .merge(status::routes())
+        .merge(status::routes().layer(Extension(Diagnosis)))
         .merge(changes::common_routes())
         .route("/layouts/{layout}/nodes", get(access::nodes))
         .merge(loft_assets::router(&node.cluster))

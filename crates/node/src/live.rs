@@ -6,9 +6,10 @@ use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
-use loft_api::{Host, Link, Live, Moment, Problem, Visit};
+use loft_access::{Denied, Role, User};
+use loft_api::{Host, Link, Live, Moment, Problem, Update, Visit};
 use loft_layout::Writer;
-use loft_server::{CopyId, Lane, Status};
+use loft_server::{CopyId, Lane, Register, RegisterError, Status};
 use loft_wire::{Decoder, Hello, ToCopy, ToServer, Vector};
 use tokio::sync::{Semaphore, oneshot};
 
@@ -26,6 +27,20 @@ pub(crate) fn of(node: &Arc<Node>) -> Live {
 
 struct Server(Arc<Node>);
 
+struct Unrecorded(Denied);
+
+impl From<Denied> for Unrecorded {
+    fn from(denied: Denied) -> Self {
+        Self(denied)
+    }
+}
+
+impl From<RegisterError> for Unrecorded {
+    fn from(error: RegisterError) -> Self {
+        Self(Denied::Unavailable(error.to_string()))
+    }
+}
+
 fn moment(status: Status) -> Result<Moment, Problem> {
     match status.problem {
         None => Ok(Moment { visible: status.visible, time_us: status.time_us }),
@@ -34,6 +49,21 @@ fn moment(status: Status) -> Result<Moment, Problem> {
 }
 
 impl Host for Server {
+    fn update_record<'a>(
+        &'a self,
+        user: &'a User,
+        key: &'a str,
+        update: Update<'a>,
+    ) -> BoxFuture<'a, Result<(), Problem>> {
+        Box::pin(async move {
+            let decide = |register: &Register| {
+                let value = update(register.get(key).map(|stored| &stored.value[..]));
+                Ok::<_, Unrecorded>(vec![register.replacing(key, Some(value))])
+            };
+            self.0.update_as(user, Role::Editor, decide).await.map(drop).map_err(|it| it.0.into())
+        })
+    }
+
     fn visit(&self, visit: Visit) {
         if let Some(outage) = self.0.outage() {
             return visit(Err(Problem::unavailable(outage)));

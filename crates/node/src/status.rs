@@ -94,7 +94,7 @@ pub(crate) async fn of_server(node: &Node) -> Result<loft_server::Status, String
 }
 
 /// The relay's account of itself, if this node is one.
-async fn of_relay(node: &Node) -> Option<loft_relay::Status> {
+pub(crate) async fn of_relay(node: &Node) -> Option<loft_relay::Status> {
     let (reply, answer) = node.is_relay().then(oneshot::channel)?;
     node.send(Input::Relay(RelayInput::Status(reply)));
     answer.await.ok()

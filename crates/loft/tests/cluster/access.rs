@@ -1,5 +1,6 @@
 //! Users, roles and tokens, at servers and at relays.
 
+use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use loft_cluster::ClusterFile;
@@ -9,7 +10,7 @@ use loft_wire::{
 };
 use serde_json::json;
 
-use crate::door::{answers, dial, http};
+use crate::door::{answers, dial, http, status_from};
 use crate::harness::{Cluster, Copy, eventually, failure_of, loft};
 
 const WITH_RELAY: [&str; 6] = ["--sites", "1", "--servers", "1", "--relays", "1"];
@@ -35,7 +36,7 @@ pub fn add(cluster: &Cluster, name: &str, role: &str) -> (PathBuf, String) {
     (path, token)
 }
 
-fn get(address: &str, path: &str, token: &str) -> String {
+pub fn get(address: &str, path: &str, token: &str) -> String {
     http(address, &format!("/layouts/main/{path}"), &[&format!("Authorization: Bearer {token}")])
 }
 
@@ -257,4 +258,29 @@ fn the_list_of_nodes_takes_the_secret_and_holds_only_addresses() {
             json!({"cluster": cluster.file.cluster, "node": node.name, "nodes": nodes, "user": null})
         );
     }
+}
+
+#[test]
+fn an_administrator_who_is_removed_while_a_server_is_cut_off_changes_nothing_at_the_heal() {
+    let cluster = Cluster::start(&["--servers", "1", "--allow-faults"]);
+    let ((_, mal), _) = (add(&cluster, "mal", "administrator"), add(&cluster, "boss", "administrator"));
+    let cut_off = &cluster.node("a-1").address;
+    cluster.cut(&[("a", "b"), ("b", "a"), ("a", "c"), ("c", "a")]);
+    let status = |address| crate::relays::status_at(&cluster, address).server.unwrap();
+    eventually("the first server is cut off", || status(cut_off).reachable.is_empty());
+    eventually("the others have an arbiter", || {
+        get(&cluster.node("b-1").address, "access", &cluster.file.secret).contains(" 200 ")
+    });
+    run(&cluster.path(), &["user", "remove", "mal"]);
+
+    let mut request = crate::door::connect(cut_off);
+    let change = json!({"op": "create_token", "user": "boss", "lifetime_s": 1000}).to_string();
+    let head = format!("Authorization: Bearer {mal}\r\nContent-Type: application/json\r\nContent-Length");
+    write!(request, "POST /layouts/main/access HTTP/1.1\r\n{head}: {}\r\n\r\n{change}", change.len())
+        .unwrap();
+    cluster.cut(&[]);
+    let status = status_from(request);
+    assert!([401, 503].contains(&status), "{status}");
+    eventually("the server has heard", || get(cut_off, "nodes", &mal).contains(" 401 "));
+    assert_eq!(run(&cluster.path(), &["token", "list"]).matches("boss").count(), 1);
 }

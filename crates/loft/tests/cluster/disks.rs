@@ -139,6 +139,7 @@ fn a_full_disk_stops_acknowledgements_and_says_so_until_there_is_room() {
     let mut cluster = Cluster::start(&ONE_SITE);
     let mut copy = cluster.copy("a");
     copy.save_box("Before", 1);
+    let (_, token) = crate::access::add(&cluster, "vi", "viewer");
     // Every majority now includes the server whose disk fills.
     cluster.kill("a-3");
     let pid = Pid::from_raw(cluster.pid("a-1") as i32);
@@ -149,6 +150,10 @@ fn a_full_disk_stops_acknowledgements_and_says_so_until_there_is_room() {
         cluster.status_of("a-1")["problem"]
             .as_str()
             .is_some_and(|problem| problem.contains("the disk is full"))
+    });
+    let opens = |path| crate::access::get(&cluster.node("a-1").address, path, &token).contains(" 200 ");
+    eventually("a token, which may have been revoked, only shows what is wrong", || {
+        !opens("nodes") && opens("status")
     });
     copy.ask(json!({"op": "sync", "timeout_ms": 500}), "timeout");
     assert!(!copy.has_heard(|event: &Value| event["id"] == waiting && event["event"] == "saved"));

@@ -16,10 +16,17 @@ const ONE_SERVER: [&str; 4] = ["--sites", "1", "--servers", "1"];
 
 pub type Socket = WebSocket<TcpStream>;
 
-fn connect(address: &str) -> TcpStream {
+pub fn connect(address: &str) -> TcpStream {
     let stream = TcpStream::connect(address).unwrap();
     stream.set_read_timeout(Some(PATIENCE)).unwrap();
     stream
+}
+
+/// The status of the answer to what has been written.
+pub fn status_from(mut stream: TcpStream) -> u16 {
+    let mut start = [0; 12];
+    stream.read_exact(&mut start).unwrap();
+    str::from_utf8(&start[9..]).unwrap().parse().unwrap()
 }
 
 /// The whole answer to a `GET`.

@@ -63,7 +63,7 @@ fn a_cluster_and_a_file_take_the_same_imports_and_give_the_same_exports() {
     assert_eq!((status, &answer["report"]["shapes"]), (200, &2.into()), "{text}");
     assert_eq!(cluster.copy("a").sync().get("E_2.y1"), 1030);
     let (status, text) = api.text("import", Some("\n{\"shape\":\"V\",\"kind\":\"box\"}".into()));
-    assert!(status == 400 && text.contains("line 2: there is a shape V already"), "{text}");
+    assert!(status == 409 && text.contains("line 2: there is a shape V already"), "{text}");
 }
 
 #[test]

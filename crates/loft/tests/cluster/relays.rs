@@ -1,5 +1,6 @@
 //! Copies, people and requests behind real relays.
 
+use std::io::Write;
 use std::net::TcpListener;
 
 use loft_client::{ClusterFile, Presence};
@@ -10,13 +11,17 @@ use loft_wire::{Hello, Vector, copy_path};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::door::dial;
+use crate::door::{connect, dial, http, status_from};
 use crate::harness::{Cluster, Copy, Process, assert_converged, eventually, loft, signal};
 
+fn status_of(cluster: &Cluster, name: &str) -> NodeStatus {
+    status_at(cluster, &cluster.node(name).address)
+}
+
 #[tokio::main(flavor = "current_thread")]
-async fn status_of(cluster: &Cluster, name: &str) -> NodeStatus {
+pub async fn status_at(cluster: &Cluster, address: &str) -> NodeStatus {
     let connector = Connector::new(&cluster.file).unwrap();
-    connector.at(&cluster.node(name).address).get("status").send().await.unwrap().json().await.unwrap()
+    connector.at(address).get("status").send().await.unwrap().json().await.unwrap()
 }
 
 fn copies_at(cluster: &Cluster, relay: &str) -> usize {
@@ -198,4 +203,27 @@ fn a_relay_from_loft_init_serves_users_over_tls() {
         connector.at(&file.nodes[0].address).get("shapes/A").send().await.unwrap().text().await.unwrap()
     });
     assert!(values.contains(r#""x":7"#), "{values}");
+}
+
+#[test]
+fn a_request_waits_for_a_server_that_is_behind_its_relay_and_not_for_one_that_hangs() {
+    let cluster = Cluster::start(&["--sites", "1", "--servers", "1", "--relays", "1"]);
+    let (server, relay) = (&cluster.node("a-1").address, &cluster.node("a-r1").address);
+    let sign_in = format!("Authorization: Bearer {}", cluster.file.secret);
+    let read = |address, rulings: u64| {
+        let shown = format!("Loft-Shown: {}", json!({"rulings": rulings, "streams": []}));
+        http(address, "/layouts/main/shapes", &[&sign_in, &shown])
+    };
+    eventually("the server says what it has shown", || read(server, 0).contains("loft-shown"));
+    assert!(read(server, 1 << 40).contains("the relay's server is behind it"));
+    eventually("the relay goes by what it has shown itself", || read(relay, 1 << 40).contains(" 200 "));
+
+    signal(cluster.pid("a-1"), Signal::STOP);
+    let statuses = ["shapes?timeout_ms=100", "releases"].map(|path| {
+        let mut request = connect(relay);
+        write!(request, "GET /layouts/main/{path} HTTP/1.1\r\n{sign_in}\r\n\r\n").unwrap();
+        status_from(request)
+    });
+    signal(cluster.pid("a-1"), Signal::CONT);
+    assert!(statuses.iter().all(|status| (502..=504).contains(status)), "{statuses:?}");
 }

@@ -1,4 +1,4 @@
-//! The bodies of the routes that a stranger may call. hyper's time limit ends with a request's headers.
+//! The bodies of the routes that have no limits of their own. hyper's time limit ends with a request's headers.
 
 use std::time::Duration;
 

@@ -7,9 +7,10 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use loft_access::{Change, Denied, Directory, Listing, NewToken, Role, User};
-use loft_server::{RegisterError, Write};
+use loft_server::{Register, RegisterError, Write};
 
 use super::directory_in;
+use super::rights::keeping;
 use crate::process::Node;
 
 /// Why a request came to nothing, in words for its caller.
@@ -46,7 +47,7 @@ impl From<RegisterError> for Failure {
 
 pub async fn list(State(node): State<Arc<Node>>, user: User) -> Result<Json<Listing>, Failure> {
     user.require(Role::Administrator)?;
-    Ok(Json(directory_in(&*node.register.read()?)?.list(node.gate.now_s())))
+    Ok(Json(directory_in(&*node.latest_register().await?)?.list(node.gate.now_s())))
 }
 
 pub async fn change(
@@ -58,27 +59,41 @@ pub async fn change(
     if let Change::SetProvider { provider: Some(provider) } = &change {
         provider.check().await?;
     }
-    let claims =
-        update(&node, |directory| directory.apply(&change, node.gate.now_s(), rand::random())).await?;
+    let mut claims = None;
+    let update = node.update_as(&user, Role::Administrator, |register| {
+        let (made, writes) = writes_for(register, |it| it.apply(&change, node.gate.now_s(), rand::random()))?;
+        claims = made;
+        // A token is not made for a user who is being removed.
+        let guards = claims.iter().flat_map(Directory::keys_of).map(|key| keeping(register, key));
+        Ok::<_, Failure>(guards.chain(writes).collect())
+    });
+    update.await?;
+    super::teach(&node.gate, &*node.register.read()?);
     tracing::info!("{} {change}", user.name);
     Ok(Json(claims.map(|claims| node.gate.issue(&claims))))
 }
 
-/// Changes the latest directory. When it returns, this node's gate has the change.
+fn writes_for<T>(
+    register: &Register,
+    change: impl FnOnce(&mut Directory) -> anyhow::Result<T>,
+) -> anyhow::Result<(T, Vec<Write>)> {
+    let old = directory_in(register)?;
+    let mut new = old.clone();
+    let outcome = change(&mut new)?;
+    let write = |(key, value): (String, Option<Vec<u8>>)| register.replacing(key, value.map(Into::into));
+    Ok((outcome, new.changes_since(&old).into_iter().map(write).collect()))
+}
+
+/// Changes the latest directory in a way that needs no role. When it returns, this node's gate has the change.
 pub async fn update<T>(
     node: &Node,
     mut change: impl FnMut(&mut Directory) -> anyhow::Result<T>,
 ) -> Result<T, Failure> {
     let mut outcome = None;
     let update = node.register.update(|register| {
-        let old = directory_in(register)?;
-        let mut new = old.clone();
-        outcome = Some(change(&mut new)?);
-        let write = |(key, value): (String, Option<Vec<u8>>)| {
-            let expected = register.get(&key).map(|stored| stored.version);
-            Write { key, expected, value: value.map(Into::into) }
-        };
-        Ok::<_, Failure>(new.changes_since(&old).into_iter().map(write).collect())
+        let (made, writes) = writes_for(register, &mut change)?;
+        outcome = Some(made);
+        Ok::<_, Failure>(writes)
     });
     update.await?;
     super::teach(&node.gate, &*node.register.read()?);

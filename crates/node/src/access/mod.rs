@@ -5,6 +5,7 @@ mod changes;
 mod forks;
 mod origin;
 mod pacing;
+mod rights;
 mod sign_in;
 
 use std::sync::Arc;
@@ -19,6 +20,7 @@ use loft_wire::Claims;
 use serde_json::{Value, json};
 use tokio::sync::watch;
 
+pub use self::body::read_first;
 pub use self::forks::{Bar, NamedFork, recent_forks};
 pub use self::pacing::pass_on;
 use crate::process::Node;
@@ -36,6 +38,7 @@ pub fn routes() -> Router<Arc<Node>> {
 /// Checks every request's origin and puts the gate on it, and keeps the gate up with the register.
 pub fn guard(node: &Arc<Node>, router: Router) -> Router {
     tokio::spawn(follow(node.gate.clone(), node.register.watch()));
+    tokio::spawn(follow_outages(node.gate.clone(), node.outage.subscribe()));
     router
         .layer(Extension(node.gate.clone()))
         .layer(origin::sharing())
@@ -59,6 +62,13 @@ async fn follow(gate: Gate, mut register: watch::Receiver<Option<Arc<Register>>>
     while register.changed().await.is_ok() {
         let Some(register) = register.borrow_and_update().clone() else { continue };
         teach(&gate, &register);
+    }
+}
+
+async fn follow_outages(gate: Gate, mut outage: watch::Receiver<Option<String>>) {
+    outage.mark_changed();
+    while outage.changed().await.is_ok() {
+        gate.set_outage(outage.borrow_and_update().clone());
     }
 }
 

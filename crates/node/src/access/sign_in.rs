@@ -54,7 +54,14 @@ pub async fn finish(
             // A refusal needs no arbiter.
             let tried = Directory::clone(&node.gate.directory()).enrol(&identity, provider.new_users);
             tried.map_err(|error| Denied::Forbidden(error.to_string()))?;
-            update(&node, |directory| directory.enrol(&identity, provider.new_users)).await?
+            let enrol = |directory: &mut Directory| {
+                anyhow::ensure!(
+                    directory.provider.as_ref() == Some(&provider),
+                    "the provider has been changed"
+                );
+                directory.enrol(&identity, provider.new_users)
+            };
+            update(&node, enrol).await?
         }
     };
     let claims =

@@ -1,4 +1,4 @@
-//! Long work, on threads that give way to the path of an edit.
+//! Long work, on threads that give way to the path of an edit. It keeps its request's place until it ends.
 
 use std::io::{self, BufWriter, Write};
 use std::sync::Arc;
@@ -9,6 +9,7 @@ use axum::body::Body;
 use axum::http::header::{CONTENT_DISPOSITION, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
+use loft_api::Place;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
@@ -20,9 +21,9 @@ const DISK_PATIENCE: Duration = Duration::from_secs(20);
 
 /// Starts a thread of low priority.
 pub fn spawn(name: &str, work: impl FnOnce() + Send + 'static) {
-    let runtime = Handle::current();
+    let (runtime, place) = (Handle::current(), Place::current());
     let started = thread::Builder::new().name(name.into()).spawn(move || {
-        let _context = runtime.enter();
+        let (_context, _place) = (runtime.enter(), place);
         // Only Linux gives each thread a priority of its own.
         #[cfg(target_os = "linux")]
         let _ = rustix::process::nice(NICENESS);
@@ -33,6 +34,11 @@ pub fn spawn(name: &str, work: impl FnOnce() + Send + 'static) {
 
 /// Does blocking work that should not wait for idle processors.
 pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    let place = Place::current();
+    let work = move || {
+        let _place = place;
+        work()
+    };
     tokio::task::spawn_blocking(work).await.expect("a panic ends the process")
 }
 

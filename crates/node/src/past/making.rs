@@ -16,6 +16,7 @@ use std::time::Duration;
 use axum::http::StatusCode;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use loft_access::{Role, User};
 use loft_api::Problem;
 use loft_formats::with_problems;
 use loft_layout::ProblemKind;
@@ -43,7 +44,7 @@ pub(super) async fn make(
     name: String,
     note: String,
     accept: &BTreeSet<String>,
-    user: String,
+    user: &User,
 ) -> Result<Release, Problem> {
     let _turn = node.past.making_turns.try_acquire().map_err(|_| {
         Problem::new(
@@ -73,7 +74,7 @@ pub(super) async fn make(
         let release = Release {
             name: name.clone(),
             note: note.clone(),
-            user: user.clone(),
+            user: user.name.clone(),
             time,
             sites,
             contents,
@@ -86,9 +87,9 @@ pub(super) async fn make(
         }
         let record = serde_json::to_vec(&release).expect("a record is plain data");
         let naming = Write { key: key_of(&name), expected: None, value: Some(record.into()) };
-        match node.register.write(vec![naming, register.keeping_roster()]).await {
+        match node.write_as(user, Role::Editor, vec![naming, register.keeping_roster()]).await? {
             Ok(_) => {
-                tracing::info!("{user} released {name}, with the digest {}", release.contents.digest);
+                tracing::info!("{} released {name}, with the digest {}", user.name, release.contents.digest);
                 return Ok(release);
             }
             Err(RegisterError::Conflict) => {}

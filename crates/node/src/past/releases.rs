@@ -16,7 +16,7 @@ use loft_api::{Call, Download, Problem, ProblemListing};
 use loft_exchange::{Area, Format};
 use loft_layout::Layout;
 use loft_release::{AREA, Deletion, Digest, Release, Vault, check_name, check_note, key_of, utc};
-use loft_server::{Register, RegisterError};
+use loft_server::{Register, RegisterError, Write};
 use serde::Deserialize;
 use serde_json::json;
 use tokio::sync::OwnedSemaphorePermit;
@@ -158,7 +158,7 @@ async fn create(call: Call, State(node): Asked, body: Body) -> Result<Json<Relea
             Problem::malformed(format!("the body must be {{\"name\", \"note\", \"accept\"}}: {error}"))
         })?;
     check_name(&name).and(check_note(&note)).map_err(|error| Problem::malformed(error.to_string()))?;
-    make(&node, name, note, &accept, call.user.name.clone()).await.map(Json)
+    make(&node, name, note, &accept, &call.user).await.map(Json)
 }
 
 async fn record(call: Call, State(node): Asked, Path((_, name)): Named) -> Result<Json<Release>, Problem> {
@@ -179,7 +179,9 @@ async fn delete(call: Call, State(node): Asked, Path((_, name)): Named) -> Resul
         let deletion =
             Deletion { name, digest: contents.digest, deleted_by: call.user.name.clone(), deleted_at };
         let record = serde_json::to_vec(&deletion).expect("a record is plain data");
-        match node.register.put(&key_of(&deletion.name), Some(version), record.into()).await {
+        let write =
+            Write { key: key_of(&deletion.name), expected: Some(version), value: Some(record.into()) };
+        match node.write_as(&call.user, Role::Administrator, vec![write]).await? {
             Ok(_) => tracing::info!("{} deleted release {}", deletion.deleted_by, deletion.name),
             // Somebody else has just deleted it.
             Err(RegisterError::Conflict) => {}
@@ -206,7 +208,7 @@ async fn export(mut call: Call, State(node): Asked, Path((_, name)): Named) -> R
         let _turn = turn;
         Download::of(&snapshot.load()?, format, region)
     });
-    Ok(written.await?.send(&release.name, call))
+    Ok(written.await?.send(&release.name))
 }
 
 async fn compare(mut call: Call, State(node): Asked, Path((_, name)): Named) -> Result<Response, Problem> {

@@ -1,70 +1,131 @@
 //! Passing the HTTP requests that a relay cannot answer to its server.
 //!
-//! A request keeps its caller's own credentials, so it can do no more than it could at the server. It is sent
-//! once, and both bodies are streamed.
+//! - A request keeps its caller's own credentials, so it can do no more than it could at the server.
+//! - It is sent once, and both bodies are streamed. It holds a place here until its answer has been sent.
+//! - It is answered from a state that has all that the relay has shown or answered before.
+//! - It ends if that server falls silent, and at the `timeout_ms` that it states.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
-use axum::body::Body;
-use axum::extract::{Request, State};
+use axum::extract::{Query, Request, State};
 use axum::http::header::{AUTHORIZATION, CONNECTION, TE, TRANSFER_ENCODING, UPGRADE};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Router};
-use loft_api::Problem;
-use loft_link::reqwest;
-use tokio::sync::Semaphore;
+use futures_util::StreamExt;
+use futures_util::future::OptionFuture;
+use loft_access::{Author, Denied};
+use loft_api::{MAX_REQUESTS_PER_USER, Problem, stream_until};
+use loft_link::{Places, reqwest};
+use loft_wire::Vector;
+use serde::Deserialize;
+use tokio::time::sleep;
 
 use super::Upstream;
+use super::passed::{SHOWN, from_header, to_header};
 use crate::http::Caller;
 use crate::process::Node;
 
-/// Requests under way for callers who have not signed in. The server counts them against the relay's address.
-const MAX_STRANGERS: usize = 64;
+/// Requests under way for each user, and for all who have not signed in. The server has its own, lower limit.
+const MAX_UNDER_WAY: usize = 2 * MAX_REQUESTS_PER_USER;
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The server's own refusal at the deadline says more, and comes first.
+const GRACE: Duration = Duration::from_millis(500);
+/// By then the relay's own feed has what an answer showed, unless that is lost for good.
+const ANSWERS_REMEMBERED: Duration = Duration::from_secs(60);
 
 #[derive(Clone)]
 struct Forwarder {
     node: Arc<Node>,
     upstream: Upstream,
-    strangers: Arc<Semaphore>,
+    places: Places<Option<Author>>,
+    /// All that servers had when they answered, and when one last did.
+    answered: Arc<Mutex<Option<(Vector, Instant)>>>,
+}
+
+#[derive(Deserialize)]
+struct Limit {
+    timeout_ms: u64,
 }
 
 pub fn router(node: &Arc<Node>, upstream: Upstream) -> Router {
-    let strangers = Arc::new(Semaphore::new(MAX_STRANGERS));
-    Router::new().fallback(forward).with_state(Forwarder { node: node.clone(), upstream, strangers })
+    let (node, places, answered) = (node.clone(), Places::new(MAX_UNDER_WAY), Arc::default());
+    Router::new().fallback(forward).with_state(Forwarder { node, upstream, places, answered })
+}
+
+pub fn no_answer() -> Problem {
+    let problem = "the relay's server did not answer, and may have acted on the request";
+    Problem::new(StatusCode::BAD_GATEWAY, "unavailable", problem)
 }
 
 async fn forward(
-    State(Forwarder { node, upstream, strangers }): State<Forwarder>,
+    State(forwarder): State<Forwarder>,
     Extension(caller): Extension<Caller>,
     request: Request,
-) -> Response {
-    let unavailable = |problem: &str| Problem::unavailable(problem).into_response();
-    let Some(address) = upstream.borrow().clone() else {
-        return unavailable("the relay has no server yet");
-    };
-    let (parts, body) = request.into_parts();
-    let token = parts.headers.get(AUTHORIZATION).and_then(|it| it.to_str().ok()?.strip_prefix("Bearer "));
-    let is_signed_in = token.is_some_and(|token| node.gate.admit(token, &node.cluster.layout).is_ok());
-    let Ok(_place) = strangers.try_acquire_many(u32::from(!is_signed_in)) else {
-        return unavailable("too many requests that are not signed in");
-    };
-    if is_signed_in {
+) -> Result<Response, Problem> {
+    let Forwarder { node, upstream, places, .. } = &forwarder;
+    let address =
+        upstream.borrow().clone().ok_or_else(|| Problem::unavailable("the relay has no server yet"))?;
+    let token = request.headers().get(AUTHORIZATION).and_then(|it| it.to_str().ok()?.split_once(' '));
+    let user = token.and_then(|(_, token)| node.gate.admit(token.trim(), &node.cluster.layout).ok());
+    if user.as_ref().is_some_and(|user| user.claims.is_none()) {
         caller.has_signed_in();
     }
-    let path = parts.uri.path_and_query().map_or("/", |it| it.as_str());
-    let body = reqwest::Body::wrap_stream(body.into_data_stream());
-    let request =
-        node.connector.bare_request(parts.method, &address, path).headers(end_to_end(parts.headers));
-    match request.body(body).send().await {
-        Ok(answer) => {
-            let (status, headers) = (answer.status(), end_to_end(answer.headers().clone()));
-            (status, headers, Body::from_stream(answer.bytes_stream())).into_response()
+    let place = places.take(user.as_ref().map(|user| user.author)).ok_or_else(|| match user {
+        Some(user) => Denied::TooMany(format!("{} has too many requests under way here", user.name)),
+        None => Denied::Unavailable("too many requests that are not signed in".into()),
+    })?;
+    let limit = Query::<Limit>::try_from_uri(request.uri()).ok();
+    let late = OptionFuture::from(limit.map(|it| sleep(Duration::from_millis(it.timeout_ms) + GRACE)));
+    let answer = tokio::select! {
+        answer = forwarder.send(&address, request) => answer?,
+        _ = silence(node.clone(), address.clone()) => return Err(no_answer()),
+        Some(()) = late => return Err(Problem::late("the relay's server did not answer in time, and may have acted on the request")),
+    };
+    let (status, headers) = (answer.status(), end_to_end(answer.headers().clone()));
+    let pieces = answer.bytes_stream().inspect(move |_| _ = &place);
+    Ok((status, headers, stream_until(pieces, silence(node.clone(), address))).into_response())
+}
+
+impl Forwarder {
+    async fn send(&self, address: &str, request: Request) -> Result<reqwest::Response, Problem> {
+        let answered = || self.answered.lock().expect("a panic ends the process");
+        let recent = answered().clone().filter(|(_, when)| when.elapsed() < ANSWERS_REMEMBERED);
+        let mut shown = crate::status::of_relay(&self.node).await.map(|it| it.visible).unwrap_or_default();
+        recent.iter().for_each(|(vector, _)| shown.join(vector));
+        let (mut head, body) = request.into_parts();
+        head.headers.insert(SHOWN, to_header(&shown));
+        let path = head.uri.path_and_query().map_or("/", |it| it.as_str());
+        let request =
+            self.node.connector.bare_request(head.method, address, path).headers(end_to_end(head.headers));
+        let sent = request.body(reqwest::Body::wrap_stream(body.into_data_stream())).send().await;
+        let mut answer = sent.map_err(|error| match error.is_connect() {
+            true => Problem::unavailable("the relay cannot reach its server"),
+            false => no_answer(),
+        })?;
+        if let Some(mut vector) = answer.headers_mut().remove(SHOWN).and_then(from_header) {
+            let mut answered = answered();
+            // The server had all that it was told of, but perhaps not what another has answered since.
+            let later = answered.iter().filter(|(_, when)| recent.as_ref().is_none_or(|it| it.1 != *when));
+            later.filter(|(_, when)| when.elapsed() < ANSWERS_REMEMBERED).for_each(|(it, _)| vector.join(it));
+            *answered = Some((vector, Instant::now()));
         }
-        Err(error) if error.is_connect() => unavailable("the relay cannot reach its server"),
-        Err(_) => {
-            let problem = "the relay's server did not answer, and may have acted on the request";
-            Problem::new(StatusCode::BAD_GATEWAY, "unavailable", problem).into_response()
+        Ok(answer)
+    }
+}
+
+/// Waits until a server no longer answers at all. A long request alone cannot tell a frozen one from a busy one.
+async fn silence(node: Arc<Node>, address: String) -> reqwest::Error {
+    loop {
+        sleep(PROBE_INTERVAL).await;
+        let probe = node.connector.at(&address).get("nodes").timeout(PROBE_TIMEOUT).send();
+        // In a task, since nothing polls this future while the caller is slow to read.
+        if let Ok(Err(error)) = tokio::spawn(probe).await
+            && error.is_timeout()
+        {
+            return error;
         }
     }
 }

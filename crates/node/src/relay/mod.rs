@@ -12,6 +12,7 @@
 pub mod door;
 mod engine;
 mod forward;
+pub mod passed;
 pub mod side;
 mod uplink;
 

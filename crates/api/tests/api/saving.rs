@@ -1,51 +1,19 @@
 //! What the API makes of a server's words about a draft.
 
 use std::collections::VecDeque;
-use std::sync::{Arc, Mutex};
 
 use axum::response::IntoResponse;
 use futures_util::FutureExt;
-use futures_util::future::BoxFuture;
-use loft_api::{Draft, Host, Link, Live, Moment, Problem, Visit};
-use loft_layout::{Edit, Layout, Ruling, Writer};
-use loft_wire::{Author, FeedItem, Last, Position, StreamId, ToCopy, ToServer, Vector, print};
+use loft_api::{Draft, Live};
+use loft_layout::{Edit, Ruling};
+use loft_wire::{Author, FeedItem, Position, StreamId, ToCopy, print};
 
-/// A server that says its lines, and then closes the connection.
-#[derive(Clone, Default)]
-struct Scripted(Arc<Mutex<Script>>);
-
-#[derive(Default)]
-struct Script {
-    layout: Layout,
-    lines: VecDeque<ToCopy>,
-    sent: Vec<Edit>,
-}
-
-impl Host for Scripted {
-    fn visit(&self, visit: Visit) {
-        visit(Ok((&mut self.0.lock().unwrap().layout, Moment { visible: Vector::default(), time_us: 1 })));
-    }
-
-    fn connect(&self, _: Option<Writer>, _: Vector) -> BoxFuture<'_, Result<Box<dyn Link>, Problem>> {
-        Box::pin(async { Ok(Box::new(self.clone()) as Box<dyn Link>) })
-    }
-}
-
-impl Link for Scripted {
-    fn send(&mut self, message: ToServer) {
-        let ToServer::Edits(edits) = message else { panic!("{message:?}") };
-        self.0.lock().unwrap().sent.push(Edit::decode(&edits[0]).unwrap());
-    }
-
-    fn next(&mut self) -> BoxFuture<'_, Option<ToCopy>> {
-        Box::pin(async { self.0.lock().unwrap().lines.pop_front() })
-    }
-}
+use crate::server::{Scripted, reached};
 
 impl Scripted {
     /// The status that saving the draft ends with.
     async fn answer(&self, draft: &Draft, lines: impl Into<VecDeque<ToCopy>>) -> u16 {
-        self.0.lock().unwrap().lines = lines.into();
+        self.script().lines = lines.into();
         Live::new(self.clone()).save(draft).await.into_response().status().as_u16()
     }
 
@@ -53,12 +21,8 @@ impl Scripted {
     async fn draft(&self, live: &Live, edit: &str) -> (Draft, Edit) {
         let draft = live.draft(Author(1), loft_formats::parse_edit(edit).unwrap()).await.unwrap();
         assert_eq!(self.answer(&draft, [ToCopy::CaughtUp]).await, 503);
-        (draft, self.0.lock().unwrap().sent.pop().unwrap())
+        (draft, self.script().sent.pop().unwrap())
     }
-}
-
-fn reached(edit: &Edit) -> ToCopy {
-    ToCopy::Reached { writer: edit.writer.get(), last: Last::of(edit.seq, edit.time, &edit.encode()) }
 }
 
 /// Each way in which a server tells that an edit is saved.
@@ -76,7 +40,7 @@ async fn second_draft() -> (Scripted, Edit, Draft, Edit) {
     let server = Scripted::default();
     let live = Live::new(server.clone());
     let (_, first) = server.draft(&live, r#"{"op":"create","shape":"A","kind":"box"}"#).await;
-    server.0.lock().unwrap().layout.apply(&first);
+    server.script().layout.apply(&first);
     let (draft, second) = server.draft(&live, r#"{"op":"define","constraint":"c","eq":"A.x = 5"}"#).await;
     assert_eq!((second.writer, second.seq), (first.writer, 2));
     (server, first, draft, second)
@@ -105,7 +69,7 @@ async fn another_edit_with_its_number_does_not_save_a_draft() {
 #[tokio::test]
 async fn a_definition_has_no_verdict_until_it_has_arrived_and_been_judged() {
     let (server, _, draft, second) = second_draft().await;
-    let (live, layout) = (Live::new(server.clone()), || server.0.lock().unwrap());
+    let (live, layout) = (Live::new(server.clone()), || server.script());
     assert!(live.verdicts(&draft).now_or_never().is_none());
     layout().layout.apply(&second);
     assert!(live.verdicts(&draft).now_or_never().is_none());

@@ -1,0 +1,54 @@
+//! An import that is repeated, at a server that cannot see what became of the first try.
+
+use axum::Router;
+use loft_wire::ToCopy;
+
+use crate::server::{SECRET, Scripted, outcome};
+
+const FILE: &str = r#"{"shape":"V1","kind":"valve"}"#;
+const DRAWING: &str = r#"<mxGraphModel><root>
+    <mxCell id="V" vertex="1"><mxGeometry width="100" height="60"/></mxCell></root></mxGraphModel>"#;
+
+async fn import(server: &Scripted, saves: bool, query: &str, file: &'static str) -> String {
+    {
+        let mut script = server.script();
+        (script.saves, script.lines) = (saves, [ToCopy::CaughtUp].into());
+        script.time_us += 1_000;
+    }
+    outcome(server.routes(Router::new()).ask(SECRET, &format!("POST import?{query}"), file).await).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_second_try_sends_the_very_edit_of_the_first() {
+    let first = Scripted::default();
+    let second = first.peer();
+    second.script().time_us = 77;
+    assert_eq!(import(&first, false, "", FILE).await, "503 unavailable");
+    assert_eq!(import(&second, true, "", FILE).await, "200 imported");
+    assert_eq!(first.script().sent, second.script().sent);
+    assert_eq!(import(&second, true, "", FILE).await, "409 duplicate");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_second_try_that_would_differ_sends_nothing() {
+    let first = Scripted::default();
+    let second = first.peer();
+    assert_eq!(import(&first, false, "", DRAWING).await, "503 unavailable");
+    assert_eq!(import(&second, true, "", r#"{"shape":"V","kind":"box"}"#).await, "200 imported");
+    assert_eq!(import(&second, true, "timeout_ms=300", DRAWING).await, "504 timeout");
+    assert_eq!(second.script().sent.len(), 1);
+    assert_eq!(import(&second, true, "name=regardless", DRAWING).await, "200 imported");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_drawing_is_added_again_once_for_each_answer() {
+    let server = Scripted::default();
+    for _ in 0..2 {
+        assert_eq!(import(&server, true, "again=true", DRAWING).await, "200 imported");
+    }
+    assert_eq!(import(&server, false, "again=true", DRAWING).await, "503 unavailable");
+    let saved_after_all = server.script().sent.pop().unwrap();
+    server.script().layout.apply(&saved_after_all);
+    assert_eq!(import(&server, true, "again=true", DRAWING).await, "409 duplicate");
+    assert_eq!(server.script().layout.shapes().count(), 3);
+}

@@ -1,0 +1,122 @@
+//! A scripted server, and the API's routes in front of it.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use axum::body::Body;
+use axum::http::Request;
+use axum::response::Response;
+use axum::{Extension, Router};
+use bytes::Bytes;
+use futures_util::future::BoxFuture;
+use loft_access::{Gate, User};
+use loft_api::{Host, Link, Live, Moment, Problem, Update, Visit};
+use loft_cluster::ClusterFile;
+use loft_layout::{Edit, Layout, Writer};
+use loft_wire::{Last, ToCopy, ToServer, Vector};
+use serde_json::{Value, json};
+use tower::ServiceExt;
+
+pub const SECRET: &str = "secret";
+
+/// A server that says its lines, and then closes the connection.
+#[derive(Clone, Default)]
+pub struct Scripted {
+    script: Arc<Mutex<Script>>,
+    record: Arc<Mutex<Option<Bytes>>>,
+}
+
+#[derive(Default)]
+pub struct Script {
+    pub layout: Layout,
+    pub lines: VecDeque<ToCopy>,
+    pub sent: Vec<Edit>,
+    /// Whether it applies and acknowledges what it is sent.
+    pub saves: bool,
+    pub time_us: u64,
+}
+
+pub fn reached(edit: &Edit) -> ToCopy {
+    ToCopy::Reached { writer: edit.writer.get(), last: Last::of(edit.seq, edit.time, &edit.encode()) }
+}
+
+impl Scripted {
+    pub fn script(&self) -> MutexGuard<'_, Script> {
+        self.script.lock().unwrap()
+    }
+
+    /// Another server with the same register.
+    pub fn peer(&self) -> Self {
+        Self { record: self.record.clone(), ..Self::default() }
+    }
+
+    pub fn routes(&self, others: Router) -> Routes {
+        let cluster = json!({"cluster": "test", "layout": "main", "secret": SECRET, "nodes": []});
+        let cluster: ClusterFile = serde_json::from_value(cluster).unwrap();
+        let gate = Gate::new(&cluster);
+        let router = loft_api::router(Live::new(self.clone()), &cluster, others);
+        Routes { router: router.layer(Extension(gate.clone())), gate }
+    }
+}
+
+#[derive(Clone)]
+pub struct Routes {
+    router: Router,
+    pub gate: Gate,
+}
+
+impl Routes {
+    /// `line` is a method, and a path under the layout's.
+    pub async fn ask(&self, token: &str, line: &str, body: impl Into<Body>) -> Response {
+        let (method, path) = line.split_once(' ').unwrap();
+        let request = Request::builder().method(method).uri(format!("/layouts/main/{path}"));
+        let request = request.header("Authorization", format!("Bearer {token}")).body(body.into()).unwrap();
+        self.router.clone().oneshot(request).await.unwrap()
+    }
+}
+
+/// An answer's status, and its reason or else its event.
+pub async fn outcome(response: Response) -> String {
+    let (status, body) = (response.status(), axum::body::to_bytes(response.into_body(), usize::MAX).await);
+    let body: Value = serde_json::from_slice(&body.unwrap()).unwrap();
+    format!("{} {}", status.as_u16(), body["reason"].as_str().or(body["event"].as_str()).unwrap())
+}
+
+impl Host for Scripted {
+    fn visit(&self, visit: Visit) {
+        let Script { layout, time_us, .. } = &mut *self.script();
+        layout.solve();
+        visit(Ok((layout, Moment { visible: Vector::default(), time_us: *time_us })));
+    }
+
+    fn connect(&self, _: Option<Writer>, _: Vector) -> BoxFuture<'_, Result<Box<dyn Link>, Problem>> {
+        Box::pin(async { Ok(Box::new(self.clone()) as Box<dyn Link>) })
+    }
+
+    fn update_record<'a>(
+        &'a self,
+        _: &'a User,
+        _: &'a str,
+        update: Update<'a>,
+    ) -> BoxFuture<'a, Result<(), Problem>> {
+        let mut record = self.record.lock().unwrap();
+        *record = Some(update(record.as_deref()));
+        Box::pin(async { Ok(()) })
+    }
+}
+
+impl Link for Scripted {
+    fn send(&mut self, message: ToServer) {
+        let ToServer::Edits(edits) = message else { panic!("{message:?}") };
+        let (edit, mut script) = (Edit::decode(&edits[0]).unwrap(), self.script());
+        if script.saves {
+            script.layout.apply(&edit);
+            script.lines.push_back(reached(&edit));
+        }
+        script.sent.push(edit);
+    }
+
+    fn next(&mut self) -> BoxFuture<'_, Option<ToCopy>> {
+        Box::pin(async { self.script().lines.pop_front() })
+    }
+}
