@@ -59,7 +59,7 @@ impl Import {
 
     /// What it would do to a layout. Nothing changes.
     pub fn preview(self, layout: &Layout) -> Result<Report> {
-        Ok(self.file.plan(layout).with_context(|| cannot_import(&self.path))?.report)
+        Ok(self.apply(&mut layout.clone())?.report)
     }
 
     /// Makes the edit on a layout that belongs to no cluster.

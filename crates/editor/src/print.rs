@@ -114,8 +114,12 @@ impl<'a> Print<'a> {
     pub fn depth(&self) -> impl Ord + use<> {
         let Figure { symbol, colour, .. } = self.figure;
         let girth: i64 = self.figure.bounds().size().0.iter().sum();
-        let (tier, girth) = if self.encloses() { (Symbol::Box, girth) } else { (symbol, 0) };
-        (tier, Reverse(girth), symbol, colour)
+        (self.tier(), Reverse(if self.encloses() { girth } else { 0 }), symbol, colour)
+    }
+
+    /// The coarsest part of its depth.
+    pub fn tier(&self) -> impl Ord + use<> {
+        if self.encloses() { Symbol::Box } else { self.figure.symbol }
     }
 
     /// Its whole label.
@@ -305,5 +309,6 @@ fn fitted_place(print: &Print, chars: usize, lines: usize) -> Place {
             (y + height / 2.0 + font * 0.8 + growth(font), font, f64::MAX)
         }
     };
-    ([x, y], font, room)
+    // A shape with no width or height has nothing to fit its label to.
+    if font > 0.0 { ([x, y], font, room) } else { ([x, y], USUAL_FONT_MM, f64::MAX) }
 }

@@ -11,7 +11,7 @@ use loft_layout::{Layout, Refusal, Request, Value, Writer, parse_mm};
 
 use crate::drawio::{self, Drawing};
 use crate::parts::PartList;
-use crate::{Area, Encoding, Report};
+use crate::{Area, Encoding, Report, text};
 
 /// What the user of an import has chosen.
 #[derive(Clone, Copy, Debug, Default)]
@@ -115,7 +115,7 @@ impl Incoming {
         let mut report = Report::default();
         let content = match (first, extension.as_deref()) {
             (_, Some("jsonl")) | (Some('{'), _) | (None, None) => {
-                Content::Layout(loft_formats::read_layout(input)?)
+                Content::Layout(loft_formats::read_layout(BufReader::new(text::by_its_mark(input)))?)
             }
             (None, _) => return Err(FormatError::new("the file is empty")),
             (_, Some("csv" | "tsv")) if first != Some('<') => {

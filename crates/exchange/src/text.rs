@@ -62,6 +62,11 @@ impl Encoding {
     }
 }
 
+/// UTF-8 as it is, and UTF-16 as UTF-8 if it has a byte order mark.
+pub fn by_its_mark(input: impl Read) -> impl Read {
+    encoding_rs_io::DecodeReaderBytesBuilder::new().utf8_passthru(true).build(input)
+}
+
 /// The start of a text, in at most so many bytes.
 pub fn cut(text: &str, bytes: usize) -> &str {
     &text[..text.floor_char_boundary(bytes)]

@@ -5,8 +5,9 @@
 use std::borrow::Cow;
 
 use loft_formats::FormatError;
+use quick_xml::Reader;
+use quick_xml::escape::{EscapeError, unescape};
 use quick_xml::events::{BytesStart, Event};
-use quick_xml::{Reader, XmlVersion};
 
 use super::cell::{Cell, Geometry, Point, Role, Style, number};
 use super::wrapping::{Inflater, NO_DIAGRAM, svg_content};
@@ -196,6 +197,14 @@ impl Document {
     }
 }
 
+/// An attribute's value. The library's own way stops at 10 MB, and a whole drawing can be in one.
+fn text_of(value: Cow<str>) -> Result<Cow<str>, EscapeError> {
+    if !value.contains(['&', '\t', '\n', '\r']) {
+        return Ok(value);
+    }
+    Ok(unescape(&value.replace("\r\n", " ").replace(['\t', '\n', '\r'], " "))?.into_owned().into())
+}
+
 /// The attributes that can be read, and what is wrong with any other.
 fn attributes<'a>(tag: &'a BytesStart) -> (Attributes<'a>, Option<String>) {
     let (mut found, mut damage) = (Vec::new(), None);
@@ -203,7 +212,7 @@ fn attributes<'a>(tag: &'a BytesStart) -> (Attributes<'a>, Option<String>) {
         if index == MAX_ATTRIBUTES {
             return (found, Some(format!("it has over {MAX_ATTRIBUTES} attributes")));
         }
-        match attribute.map(|it| (it.key.0, it.normalized_value(XmlVersion::Implicit1_0))) {
+        match attribute.map(|it| (it.key.0, text_of(it.value))) {
             Ok((name, Ok(value))) => found.push((name, value)),
             Ok((name, Err(_))) => damage = Some(format!("its {name:.40} has a bad &")),
             Err(_) => damage = Some("its attributes are not well formed".into()),

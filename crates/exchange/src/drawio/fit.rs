@@ -2,6 +2,9 @@
 //!
 //! Nothing that the layout has is changed or named, so an import cannot clash with anyone's edit.
 
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+
 use loft_editor::print::prints;
 use loft_formats::{FormatError, read_layout};
 use loft_layout::{
@@ -17,6 +20,7 @@ use crate::{Area, ImportOptions, Report};
 
 /// The attribute that names the page that a shape came from, with a hash of the page's content.
 const ORIGIN: &str = "imported_from";
+const DIFFERS: &str = "shapes that differ from the layout's, on a page that is left out since all its ids are there (add it again to get them)";
 /// Bounds on the work of checking the constraints that a page carries.
 const MOST_TRIALS: usize = 100;
 const MOST_TRIED_EDITS: usize = 2_000_000;
@@ -55,13 +59,19 @@ pub fn fit(
     for page in pages {
         let Some(bounds) = page.pieces.iter().map(Piece::area).reduce(Area::union) else { continue };
         // A page of Loft's own comes back exactly as it left, so it is known by its ids, and keeps its place.
-        let origin = page.constraints.is_none().then(|| origin(&page));
+        let origin = (!page.is_export).then(|| origin(&page));
         let is_there =
             |piece: &Piece| layout.shape(&piece.id).is_some_and(|shape| shape.kind() == piece.kind);
         if !options.again
             && origin.as_ref().map_or_else(|| page.pieces.iter().all(is_there), |it| origins.contains(&**it))
         {
-            report.note("pages left out, since the layout has them already", &page.name);
+            let is_revised =
+                |piece: &&Piece| origin.is_none() && !is_made(layout, &create(piece, &piece.id, [0; 2]));
+            let mut revised = page.pieces.iter().filter(is_revised).peekable();
+            if revised.peek().is_none() {
+                report.note("pages left out, since the layout has them already", &page.name);
+            }
+            revised.for_each(|piece| report.note(DIFFERS, &piece.id));
             continue;
         }
         let mut shift = options.at.map_or([0; 2], |at| at.0);
@@ -79,6 +89,9 @@ pub fn fit(
         let bounds = shifted(bounds, shift);
         if bounds.min.iter().chain(&bounds.max).any(|at| at.abs() > MAX_LENGTH) {
             return Err(FormatError::new(format!("page {} would lie beyond ±1,000,000,000 mm", page.name)));
+        }
+        if !may_move && options.at.is_none() && shapes.iter().any(|area| bounds.meets(*area)) {
+            report.note("pages of Loft's own that keep their place, over shapes of the layout", &page.name);
         }
         added.push(bounds);
         extent = Some(extent.map_or(bounds, |extent| extent.union(bounds)));
@@ -107,7 +120,7 @@ fn requests(
         if let Some(origin) = &origin {
             piece.set(ORIGIN, Value::Text(origin.clone()));
         }
-        edits.push(create(piece, name.clone(), shift));
+        edits.push(create(&piece, &name, shift));
         names.push(name);
     }
     let mut checks = Vec::new();
@@ -126,7 +139,14 @@ fn requests(
                 *check = check_names.fresh(check, |name| layout.check(name).is_some());
             }
         }
-        let is_new = |tie: &&Tie| !is_own[tie.follower()];
+        let tied = carried.as_deref().map(tied_shapes).unwrap_or_default();
+        let is_untied =
+            |[pipe, shape]: &[usize; 2]| !tied.contains(&[names[*pipe].clone(), names[*shape].clone()]);
+        let connected: FxHashSet<[usize; 2]> = page.connections.into_iter().filter(is_untied).collect();
+        let is_new = |tie: &&Tie| {
+            matches!(tie, Tie::Equal((pipe, _), (shape, _), _) if connected.contains(&[*pipe, *shape]))
+                || !is_own[tie.follower()]
+        };
         let added = page.ties.iter().filter(is_new).map(|tie| define(tie, &names));
         let essential = carried.as_ref().map(|carried| names.len() + carried.len());
         edits.extend(carried.into_iter().flatten().chain(added).map(&mut named));
@@ -169,15 +189,43 @@ fn origin(page: &Sketch) -> String {
     format!("{} #{}", page.name, &hasher.finalize().to_hex()[..12])
 }
 
-fn create(Piece { kind, ends: [from, to], values, .. }: Piece, shape: String, shift: [i64; 2]) -> Request {
+fn create(Piece { kind, ends: [from, to], values, .. }: &Piece, shape: &str, shift: [i64; 2]) -> Request {
     let [[x1, y1], [x2, y2]] = [from, to].map(|end| [end[0] + shift[0], end[1] + shift[1]]);
-    let numbers = match &*kind {
+    let numbers = match &**kind {
         "pipe" => [("x1", x1), ("y1", y1), ("x2", x2), ("y2", y2)],
         _ => [("x", x1), ("y", y1), ("w", x2 - x1), ("h", y2 - y1)],
     };
     let numbers =
         numbers.map(|(name, number)| (name.to_owned(), Value::Number(number.clamp(-MAX_LENGTH, MAX_LENGTH))));
-    Request::Create { shape, kind, values: numbers.into_iter().chain(values).collect() }
+    let values = numbers.into_iter().chain(values.iter().cloned()).collect();
+    Request::Create { shape: shape.into(), kind: kind.clone(), values }
+}
+
+/// Whether a layout has every value that a request would give a shape.
+fn is_made(layout: &Layout, request: &Request) -> bool {
+    let Request::Create { shape, values, .. } = request else { return true };
+    let (shape, last) =
+        (layout.shape(shape), FxHashMap::from_iter(values.iter().map(|(name, it)| (name, it))));
+    last.into_iter().all(|(name, value)| shape.and_then(|shape| shape.value(name)).as_ref() == Some(value))
+}
+
+/// The shapes of each constraint that names two, both ways round.
+fn tied_shapes(constraints: &[Request]) -> FxHashSet<[String; 2]> {
+    let mut pairs = FxHashSet::default();
+    for request in constraints {
+        let Request::Define { eq, .. } = request else { continue };
+        let named = RefCell::new(Vec::new());
+        rename_shapes(eq, |shape| {
+            named.borrow_mut().push(shape.to_owned());
+            Some(shape.to_owned())
+        });
+        if let [one, other] =
+            &named.into_inner().into_iter().collect::<BTreeSet<_>>().into_iter().collect::<Vec<_>>()[..]
+        {
+            pairs.extend([[one.clone(), other.clone()], [other.clone(), one.clone()]]);
+        }
+    }
+    pairs
 }
 
 fn define(tie: &Tie, names: &[String]) -> Request {
@@ -229,12 +277,14 @@ fn carried(lines: &str, renamed: &FxHashMap<String, String>) -> Option<Vec<Reque
 fn all_hold(edits: &mut Vec<Request>, essential: usize) -> bool {
     for _ in 0..(MOST_TRIED_EDITS / edits.len()).clamp(1, MOST_TRIALS) {
         let trial = Request::Batch(std::mem::take(edits));
-        let outcome = Layout::new().author(Writer::from_random(1), 0, &trial);
+        let mut layout = Layout::new();
+        let outcome = layout.author(Writer::from_random(1), 0, &trial);
         if let Request::Batch(tried) = trial {
             *edits = tried;
         }
         match outcome.map_err(|refusal| refusal.item) {
-            Ok(authored) => return authored.moved == 0,
+            // A constraint on an error value counts as not holding, though it may move nothing.
+            Ok(authored) => return authored.moved == 0 || edits.iter().all(|edit| is_made(&layout, edit)),
             Err(Some(item)) if item >= essential => _ = edits.remove(item),
             Err(_) => return false,
         }

@@ -28,6 +28,8 @@ struct Open {
     manner: Manner,
     /// For a numbered list, the number of its next item.
     next_item: u32,
+    /// Its `type`, such as `a` or `I`.
+    numbering: char,
 }
 
 /// The text, and whether any was left out for being struck out.
@@ -48,12 +50,19 @@ pub fn from_html(html: &str) -> (String, bool) {
                 let mut text = gap(&name).to_owned();
                 let list = open.iter_mut().rfind(|it| matches!(&*it.name, "ol" | "ul"));
                 if let Some(list) = list.filter(|list| name == "li" && list.name == "ol") {
-                    text += &format!("{}. ", list.next_item);
-                    list.next_item = list.next_item.saturating_add(1);
+                    let item =
+                        attribute(tag, "value").and_then(|it| it.parse().ok()).unwrap_or(list.next_item);
+                    text += &format!("{}. ", numbered(item, list.numbering));
+                    list.next_item = item.saturating_add(1);
                 }
                 if !is_one_of(VOIDS, &name) && open.len() < MAX_DEPTH {
                     let next_item = attribute(tag, "start").and_then(|it| it.parse().ok()).unwrap_or(1);
-                    open.push(Open { manner: around.max(manner_of(&name, tag)), name, next_item });
+                    let numbering = tag
+                        .attributes
+                        .get(&b"type"[..])
+                        .and_then(|it| it.first())
+                        .map_or('1', |&it| it.into());
+                    open.push(Open { manner: around.max(manner_of(&name, tag)), name, next_item, numbering });
                 }
                 (Manner::Plain, text)
             }
@@ -74,6 +83,17 @@ pub fn from_html(html: &str) -> (String, bool) {
     let text = joined(&runs);
     let lines = text.lines().map(|line| line.split_whitespace().collect::<Vec<_>>().join(" "));
     (lines.filter(|line| !line.is_empty()).collect::<Vec<_>>().join("\n"), was_struck)
+}
+
+/// An item's number as a list of some `type` shows it.
+fn numbered(item: u32, numbering: char) -> String {
+    const UNITS: [&str; 10] = ["", "i", "ii", "iii", "iv", "v", "vi", "vii", "viii", "ix"];
+    let text = match (numbering.to_ascii_lowercase(), item as usize) {
+        ('a', item @ 1..=26) => char::from(b'a' + item as u8 - 1).into(),
+        ('i', item @ 1..40) => "x".repeat(item / 10) + UNITS[item % 10],
+        _ => item.to_string(),
+    };
+    if numbering.is_uppercase() { text.to_uppercase() } else { text }
 }
 
 fn attribute(tag: &StartTag<()>, name: &str) -> Option<String> {

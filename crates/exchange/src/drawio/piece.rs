@@ -6,7 +6,8 @@ use loft_layout::{Field, MAX_NAME_BYTES, MAX_TEXT_BYTES, Value};
 use crate::Area;
 use crate::text::cut;
 
-const MOST_VALUES: usize = 240;
+/// More than a layout takes for one shape, so that it is the one to refuse them.
+const MOST_VALUES: usize = 300;
 
 pub struct Piece {
     /// The id that it would like.
@@ -28,20 +29,22 @@ impl Piece {
         self.values.iter().find(|(known, _)| known == name).map(|(_, value)| value)
     }
 
-    /// The first value for a name stays. Returns whether a shape can have this one.
+    /// The first value for a name stays. Returns whether the piece now has this one.
     pub fn set(&mut self, name: &str, value: Value) -> bool {
         let is_text = matches!(value, Value::Text(_));
         let field = Field::named(name, is_text);
         let is_size = matches!(field, Field::W | Field::H) && self.kind != "pipe";
         let fits = field.can_be_added() && !is_size && (value == Value::Error || field.is_text() == is_text);
-        if fits && self.values.len() < MOST_VALUES && self.value(name).is_none() {
-            let value = if let Value::Text(text) = &value {
-                Value::Text(cut(text, MAX_TEXT_BYTES).into())
-            } else {
-                value
-            };
-            self.values.push((name.into(), value));
+        let value = if let Value::Text(text) = &value {
+            Value::Text(cut(text, MAX_TEXT_BYTES).into())
+        } else {
+            value
+        };
+        if let Some(known) = self.value(name) {
+            return *known == value;
         }
+        let fits = fits && self.values.len() < MOST_VALUES;
+        self.values.extend(fits.then(|| (name.into(), value)));
         fits
     }
 
@@ -84,7 +87,10 @@ pub fn restore(piece: &mut Piece, data: &str) -> Result<(), FormatError> {
                 std::mem::swap(&mut from[axis], &mut to[axis]);
             }
             (_, Value::Error) if failed_texts.contains(&name) => {
-                _ = piece.set(&name, Value::Text(String::new()))
+                // The empty text gives the attribute its type, as in a layout file.
+                if piece.set(&name, Value::Text(String::new())) {
+                    piece.values.push((name, value));
+                }
             }
             _ => _ = piece.set(&name, value),
         }

@@ -4,9 +4,10 @@
 
 use std::ops::Range;
 
+use loft_editor::length::read_length;
 use loft_editor::print::{FONT, LABEL_AT, LABEL_SHIFTS};
 use loft_formats::FormatError;
-use loft_layout::{MAX_LENGTH, MAX_NAME_BYTES, MAX_TEXT_BYTES, Value, parse_mm};
+use loft_layout::{MAX_LENGTH, MAX_NAME_BYTES, MAX_TEXT_BYTES, Value};
 
 use super::body::{Body, minus, plus};
 use super::cell::{Cell, Point, Role};
@@ -21,11 +22,13 @@ use super::ties::{Tie, ties};
 use crate::Report;
 use crate::export::drawio::{CONSTRAINTS, DATA};
 use crate::export::sheet::{NO_SYSTEM, PIPE_WIDTH};
+use crate::export::xml::escaped;
 use crate::text::cut;
 
 /// What the shapes of a file may come to. A layer's name, or an edge's part, is repeated on many of them.
 const MAX_SHAPES: usize = 500_000;
 const MAX_SHAPES_BYTES: usize = 128 << 20;
+const STENCILS: [&str; 3] = ["valve", "pump", "exchanger"];
 const USUAL_FONT: f64 = 12.0;
 /// The least bore, in draw.io's units. It is about that of a line of three.
 const LEAST_BORE: f64 = 5.0;
@@ -34,7 +37,11 @@ pub struct Sketch {
     pub name: String,
     pub pieces: Vec<Piece>,
     pub ties: Vec<Tie>,
-    /// For a page that Loft exported, its constraints, as lines of a layout file.
+    /// Each pipe that is connected to a shape, with that shape.
+    pub connections: Vec<[usize; 2]>,
+    /// Whether Loft exported the page.
+    pub is_export: bool,
+    /// For such a page, or one with cells pasted from it, Loft's constraints, as lines of a layout file.
     pub constraints: Option<String>,
 }
 
@@ -63,6 +70,17 @@ impl Sketcher<'_> {
             if was_struck {
                 self.report.note("labels whose struck-out text is left out", name(&page, cell));
             }
+            let is_hidden = cell.style.is("noLabel", "1") && !label.is_empty();
+            if is_hidden {
+                self.report.note("labels that are hidden, and so left out", name(&page, cell));
+            }
+            let label = if is_hidden { String::new() } else { label };
+            if it.parent.is_none() && cell.role != Role::Holder && !cell.parent.is_empty() {
+                self.report.note(
+                    "elements whose group or layer is missing, which may be misplaced",
+                    name(&page, cell),
+                );
+            }
             match &it.place {
                 Place::Holder => {}
                 Place::Body(body) => pieces.push(self.vertex(&page, cell, label, body)),
@@ -70,8 +88,14 @@ impl Sketcher<'_> {
             }
             for (index, piece) in pieces[first..].iter_mut().enumerate() {
                 self.carry_data(cell, piece, index == 0);
-                piece.set_text("system", system);
-                if let Place::Body(body) = &it.place {
+                if piece.is_own {
+                    self.note_revisions(&page, cell, piece, system);
+                } else {
+                    piece.set_text("system", system);
+                }
+                if let Place::Body(body) = &it.place
+                    && (!piece.is_own || kind_of(&cell.style) == Some(&piece.kind))
+                {
                     orient(piece, body, &cell.style, |text| self.report.note(text, name(&page, cell)));
                 }
                 self.count(piece)?;
@@ -82,13 +106,29 @@ impl Sketcher<'_> {
             ranges.push(first..pieces.len());
         }
         mark_enclosures(&mut pieces);
-        let is_own = page.cells.iter().any(|cell| cell.role == Role::Holder && cell.datum(DATA).is_some());
-        let constraints: Option<String> =
-            is_own.then(|| page.cells.iter().filter_map(|cell| cell.datum(CONSTRAINTS)).collect());
+        let is_export = page.cells.iter().any(|cell| cell.role == Role::Holder && cell.datum(DATA).is_some());
+        let constraints: String = page.cells.iter().filter_map(|cell| cell.datum(CONSTRAINTS)).collect();
+        let constraints = (is_export || !constraints.is_empty()).then_some(constraints);
+        let ends = placed.iter().zip(&ranges).filter(|(it, _)| matches!(it.place, Place::Run(_)));
+        let ends = ends.flat_map(|(it, run)| it.terminals.into_iter().zip([run.start, run.end - 1]));
+        let connections =
+            ends.filter_map(|(terminal, pipe)| Some([pipe, ranges[terminal?].clone().next()?])).collect();
         // A page of Loft's own has its constraints, and needs these ties only if it has been edited.
-        let report = if constraints.is_some() { &mut Report::default() } else { &mut *self.report };
+        let report = if is_export { &mut Report::default() } else { &mut *self.report };
         let ties = ties(&page, &placed, &ranges, &mut pieces, self.unit, report);
-        Ok(Sketch { name: page.name, pieces, ties, constraints })
+        Ok(Sketch { name: page.name, pieces, ties, connections, is_export, constraints })
+    }
+
+    /// Reports what was changed in draw.io about a shape of Loft's own, where its data decides.
+    fn note_revisions(&mut self, page: &Page, cell: &Cell, piece: &Piece, layer: &str) {
+        if !layer.is_empty() && escaped(layer) != escaped(piece.text("system")) {
+            self.report
+                .note("shapes that were moved to another layer, and keep their system", name(page, cell));
+        }
+        let stencil = |kind: &str| STENCILS.into_iter().find(|&it| it == kind);
+        if piece.kind != "pipe" && kind_of(&cell.style).and_then(stencil) != stencil(&piece.kind) {
+            self.report.note("shapes that were given another stencil, and keep their kind", name(page, cell));
+        }
     }
 
     fn count(&mut self, piece: &Piece) -> Result<(), FormatError> {
@@ -183,8 +223,7 @@ impl Sketcher<'_> {
         let (labelled, label_place) = along(points, at);
         let drawn =
             self.length((style.number("strokeWidth").unwrap_or(1.0) / PIPE_WIDTH).max(LEAST_BORE).round());
-        let bore =
-            cell.datum("bore").and_then(|bore| parse_mm(&bore.replace(',', ".")).ok()).unwrap_or(drawn);
+        let bore = cell.datum("bore").and_then(read_bore).unwrap_or(drawn);
         for (index, pair) in points.windows(2).enumerate() {
             let id = cut(&cell.id, MAX_NAME_BYTES);
             let id =
@@ -207,7 +246,13 @@ impl Sketcher<'_> {
             style.is("curved", "1") && points.len() > 2 || style.is("edgeStyle", "isometricEdgeStyle");
         let has_arrow =
             !style.is("endArrow", "none") || style.get("startArrow").is_some_and(|it| it != "none");
+        let is_own = cell.datum(DATA).is_some();
+        let has_waypoints = cell.geometry.as_ref().is_some_and(|it| !it.waypoints.is_empty());
+        let is_guessed = style.is("edgeStyle", "entityRelationEdgeStyle")
+            || style.is("edgeStyle", "orthogonalEdgeStyle") && !has_waypoints && points.len() > 2;
         let notes = [
+            (is_guessed, "edges whose bends Loft chose, and which draw.io may route otherwise"),
+            (style.is("dashed", "1") && !is_own, "dashed lines, which became pipes like any other"),
             (is_broken(0) || is_broken(1), "edges connected to something that is missing or damaged"),
             (is_curved, "curved or isometric edges, which became straight pipes"),
             (has_arrow, "arrowheads, which pipes do not have"),
@@ -220,21 +265,31 @@ impl Sketcher<'_> {
 
     /// Data becomes attributes. Of a run's pipes, only the first gets more than a part and a system.
     fn carry_data(&mut self, cell: &Cell, piece: &mut Piece, is_first: bool) {
-        for (name, text) in &cell.data {
+        // Loft's own goes first, so that data which says otherwise is reported.
+        let (own, rest): (Vec<_>, Vec<_>) = cell.data.iter().partition(|(name, _)| name == DATA);
+        for (name, text) in own.into_iter().chain(rest) {
             let fits = match &**name {
                 "part" | "system" => piece.set(name, Value::Text(cut(text, MAX_TEXT_BYTES).into())),
                 _ if !is_first => true,
                 DATA => restore(piece, text).is_ok(),
                 "placeholders" | CONSTRAINTS => true,
-                "bore" if piece.kind == "pipe" => parse_mm(&text.replace(',', ".")).is_ok(),
+                "bore" if piece.kind == "pipe" => {
+                    text.is_empty()
+                        || read_bore(text).is_some_and(|bore| piece.set(name, Value::Number(bore)))
+                }
                 _ => text.is_empty() || piece.set(name, Value::Text(text.clone())),
             };
             if !fits || text.len() > MAX_TEXT_BYTES && name != DATA && name != CONSTRAINTS {
                 self.report.note(
-                    "data that a shape cannot hold in full",
+                    "data that a shape cannot hold in full, or has another value for",
                     format_args!("{name:.40} of {:.40}", cell.id),
                 );
             }
         }
     }
+}
+
+/// Not one that could be read in two ways, or that no pipe can have.
+fn read_bore(text: &str) -> Option<i64> {
+    read_length(text, '.').ok().filter(|&bore| bore > 0)
 }

@@ -36,6 +36,9 @@ pub fn orient(piece: &mut Piece, body: &Body, style: &Style, mut note: impl FnMu
     }
     let drawn = valve_type(style);
     if drawn != VALVE_TYPES[pose.variant] {
+        if !piece.is_own && !["", &drawn].contains(&piece.text(VALVE_TYPE)) {
+            note("valves whose `valve_type` data gives way to the type that is drawn");
+        }
         piece.replace_text(VALVE_TYPE, &drawn);
     }
     if !VALVE_TYPES.contains(&&*drawn) {

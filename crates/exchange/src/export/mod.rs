@@ -11,7 +11,7 @@ pub(crate) mod parts;
 pub(crate) mod sheet;
 mod svg;
 mod symbols;
-mod xml;
+pub(crate) mod xml;
 
 use std::io::{self, BufWriter, Write};
 use std::path::Path;

@@ -1,6 +1,5 @@
 //! A list of parts and pipe lengths: CSV with a byte order mark and CRLF, which every spreadsheet opens as UTF-8.
 
-use std::borrow::Cow;
 use std::io::{self, Write};
 
 use loft_editor::print::Print;
@@ -9,7 +8,7 @@ use loft_layout::{Value, format_mm};
 use super::sheet::Sheet;
 use crate::Area;
 use crate::parts::merge::as_text;
-use crate::parts::stamp::{MARKED, Mark, STAMP, Stamp};
+use crate::parts::stamp::{MARKED, Mark, NUL, STAMP, Stamp};
 
 const COLUMNS: [&str; 12] = [
     "id",
@@ -45,10 +44,10 @@ pub fn write(sheet: &Sheet, output: &mut impl Write) -> io::Result<()> {
 fn row(print: &Print) -> [String; 12] {
     let shape = print.shape;
     let cell = |field: &str| match shape.value(field) {
-        Some(Value::Text(text)) => guarded(&text).into_owned(),
+        Some(Value::Text(text)) => guarded(&text),
         other => as_text(other.as_ref()),
     };
-    let [id, kind] = [&shape.name(), shape.kind()].map(|text| guarded(text).into_owned());
+    let [id, kind] = [&shape.name(), shape.kind()].map(|text| guarded(text));
     let [length, x, y, width, height] = match print.symbol() {
         "pipe" if print.is_broken() => [ERROR.into(), cell("x1"), cell("y1"), String::new(), String::new()],
         "pipe" => [format_mm(length(print)), cell("x1"), cell("y1"), String::new(), String::new()],
@@ -80,18 +79,30 @@ fn length(pipe: &Print) -> i64 {
     (((squared * 4).isqrt() + 1) / 2) as i64
 }
 
-/// Whether a spreadsheet would run the text as a formula, or it looks as if it had been guarded against that.
-fn needs_guard(text: &str) -> bool {
-    let text = text.trim_start_matches('\'');
-    text.starts_with(['\t', '\r']) || text.trim_start().starts_with(['=', '+', '-', '@'])
+/// The parts of a text, each with whether it is the first. A spreadsheet that expects another separator makes a cell of each.
+fn pieces(text: &str) -> impl Iterator<Item = (&str, bool)> {
+    text.split_inclusive([';', '\t', '\n', '\r']).enumerate().map(|(index, piece)| (piece, index == 0))
+}
+
+/// Whether a spreadsheet would run the piece as a formula, or it looks as if it had been guarded against that.
+fn needs_guard(piece: &str, is_first: bool) -> bool {
+    let bare = piece.trim_start_matches(|char: char| char.is_whitespace() || "'\"".contains(char));
+    is_first && piece.trim_start_matches('\'').starts_with(['\t', '\r'])
+        || bare.starts_with(['=', '+', '-', '@'])
 }
 
 /// An apostrophe in front keeps a cell as text.
-fn guarded(text: &str) -> Cow<'_, str> {
-    if needs_guard(text) { format!("'{text}").into() } else { text.into() }
+fn guarded(text: &str) -> String {
+    let text = text.replace('\0', NUL);
+    pieces(&text)
+        .flat_map(|(piece, is_first)| [if needs_guard(piece, is_first) { "'" } else { "" }, piece])
+        .collect()
 }
 
-/// Undoes [`guarded`].
-pub fn unguarded(cell: &str) -> &str {
-    cell.strip_prefix('\'').filter(|text| needs_guard(text)).unwrap_or(cell)
+/// Takes the apostrophes of [`guarded`] off.
+pub fn unguarded(cell: &str) -> String {
+    let bare = |(piece, is_first)| {
+        str::strip_prefix(piece, '\'').filter(|it| needs_guard(it, is_first)).unwrap_or(piece)
+    };
+    pieces(cell).map(bare).collect()
 }

@@ -70,13 +70,19 @@ impl<'a> Sheet<'a> {
         self.layout.constraints().filter_map(line).chain(checks)
     }
 
+    /// One for each system.
     pub fn layers(&self) -> Vec<Layer<'_>> {
+        self.layers_by(|_| ())
+    }
+
+    /// One for each system in each band, the lowest first.
+    pub fn layers_by<Band: Ord>(&self, band: impl Fn(&Print<'a>) -> Band) -> Vec<Layer<'_>> {
         let mut systems = BTreeMap::<_, Vec<&Print>>::new();
         for print in &self.prints {
             let system = print.system();
-            systems.entry((system != HULL, system)).or_default().push(print);
+            systems.entry((band(print), system != HULL, system)).or_default().push(print);
         }
-        let layers = systems.into_iter().map(|((_, system), mut prints)| {
+        let layers = systems.into_iter().map(|((.., system), mut prints)| {
             prints.sort_by_key(|print| print.depth());
             Layer { system, ink: Colour::named(&format!("system-{}", prints[0].colour())), prints }
         });

@@ -19,17 +19,26 @@ pub fn write(sheet: &Sheet, output: &mut impl Write) -> io::Result<()> {
         Mm(weight)
     )?;
     writeln!(output, r#"<rect x="{x}" y="{y}" width="{width}" height="{height}" fill="white"/>"#)?;
-    for (number, layer) in sheet.layers().iter().enumerate() {
-        let (name, ink) = (escaped(layer.name()), layer.ink);
+    let mut numbers = 0..;
+    let mut open_layer = |layer: &Layer, output: &mut dyn Write| {
+        let (number, name, ink) = (numbers.next().unwrap_or(0), escaped(layer.name()), layer.ink);
         writeln!(
             output,
             r#"<g id="layer-{number}" inkscape:groupmode="layer" inkscape:label="{name}" stroke="{ink}" fill="none">"#
-        )?;
-        for print in layer.prints.iter().filter(|print| print.symbol() != "text") {
+        )
+    };
+    // As on the screen, every valve lies on every pipe whatever their systems, and labels on all.
+    for layer in sheet.layers_by(Print::tier).iter().filter(|layer| layer.prints[0].symbol() != "text") {
+        open_layer(layer, output)?;
+        for print in &layer.prints {
             write!(output, r#"<g data-shape="{}">"#, escaped(&print.shape.name()))?;
             symbol(print, layer, weight, output)?;
             writeln!(output, "</g>")?;
         }
+        writeln!(output, "</g>")?;
+    }
+    for layer in sheet.layers().iter().filter(|layer| layer.prints.iter().any(|it| !it.label().is_empty())) {
+        open_layer(layer, output)?;
         writeln!(output, r#"<g stroke="none" fill="{text_ink}">"#)?;
         for print in &layer.prints {
             for line in print.label() {

@@ -2,10 +2,9 @@
 
 use encoding_rs::WINDOWS_1252;
 
-/// What Excel saves for a formula that failed: in English, then its commonest in German, French, Dutch, the Nordic
-/// languages, Italian, Spanish and Polish.
-const FORMULA_ERRORS: &str = "#N/A #REF! #VALUE! #NAME? #DIV/0! #NUM! #NULL! #SPILL! #CALC! #ERROR! \
-    #NV #BEZUG! #WERT! #VALEUR! #NOM? #N/B #VERW! #WAARDE! #I/T #VERDI! #SAKNAS! #PUUTTUU! #N/D #N/D!";
+/// What Excel saves for a lookup that failed, in English, German, Dutch, the Nordic languages and those of the south.
+/// Its other errors end in a mark.
+const FORMULA_ERRORS: &str = "#N/A #NV #N/B #I/T #N/D";
 /// The months as spreadsheets shorten them in those languages.
 const MONTHS: [&str; 12] = [
     "jan january janv gen ene sty tammi",
@@ -40,7 +39,10 @@ const DAY_NUMBERS: std::ops::Range<u32> = 10_000..73_051;
 /// A column that is too narrow is saved as `####`, and LibreOffice has errors such as `Err:502`.
 pub fn is_formula_error(cell: &str) -> bool {
     let is_overflow = cell.len() > 2 && cell.bytes().all(|byte| byte == b'#');
+    let is_shouted =
+        cell.contains(char::is_uppercase) && !cell.contains(|it: char| it.is_lowercase() || it == ' ');
     is_overflow
+        || cell.starts_with('#') && cell.ends_with(['!', '?']) && is_shouted
         || cell.starts_with('#') && FORMULA_ERRORS.split(' ').any(|error| error == cell)
         || cell.strip_prefix("Err:").is_some_and(|code| code.parse::<u16>().is_ok())
 }
@@ -58,7 +60,47 @@ pub fn is_ditto(cell: &str) -> bool {
 pub fn is_mangled(old: &str, cell: &str) -> bool {
     let is_among = |words: &str, text: &str| words.split(' ').any(|word| word == text);
     let is_truth = TRUTHS.iter().any(|words| is_among(words, cell) && is_among(words, &old.to_uppercase()));
-    is_truth || is_renumbered(old, cell) || is_dated(old, cell)
+    is_truth || is_renumbered(old, cell) || is_dated(old, cell) || is_timed(old, cell)
+}
+
+/// Whether `cell` is the bore `old` with its decimal mark dropped, or taken for a day and a month.
+pub fn is_mangled_bore(old: &str, cell: &str) -> bool {
+    old.split_once('.').is_some_and(|(whole, fraction)| {
+        cell == [whole, fraction].concat() || whole.len() <= 2 && fraction.len() <= 2 && is_day_number(cell)
+    })
+}
+
+/// Whether `cell` could be what a spreadsheet makes of a value that is known only by a test of its text.
+pub fn may_be_mangled(cell: &str, was: impl Fn(&str) -> bool) -> bool {
+    if is_date(cell) || is_day_number(cell) || cell.contains(':') && date_parts(cell).is_some() {
+        return true;
+    }
+    let mut forms = vec![cell.to_lowercase(), format!("+{cell}"), cell.replace(',', ".")];
+    for zeros in (1..=KEPT_DIGITS).map(|count| "0".repeat(count)) {
+        forms.extend([format!("{zeros}{cell}"), format!("{}{zeros}", forms[2]), format!("{cell}.{zeros}")]);
+    }
+    let marked = cell.char_indices().skip(1).take(KEPT_DIGITS).map(|(at, _)| cell.split_at(at));
+    forms.extend(
+        marked.flat_map(|(whole, fraction)| [".", ",", "E"].map(|mark| [whole, mark, fraction].concat())),
+    );
+    forms.iter().any(|form| was(form) && (is_mangled(form, cell) || is_mangled_bore(form, cell)))
+}
+
+/// Whether it is a date as spreadsheets write them, with a month's name or a year.
+pub fn is_date(cell: &str) -> bool {
+    date_parts(cell).is_some_and(|(numbers, is_named)| is_named || numbers.len() == 3 && cell.len() >= 8)
+}
+
+fn is_day_number(cell: &str) -> bool {
+    cell.len() == 5 && cell.parse().is_ok_and(|day| DAY_NUMBERS.contains(&day))
+}
+
+/// `10 A` becomes `10:00 AM`, and `5P` becomes `17:00`.
+fn is_timed(old: &str, cell: &str) -> bool {
+    let hour = old.trim_end_matches(['m', 'M']).strip_suffix(['a', 'A', 'p', 'P']);
+    hour.is_some_and(|hour| hour.trim().parse::<u8>().is_ok())
+        && cell.contains(":00")
+        && date_parts(cell).is_some()
 }
 
 /// Whether `cell` is `old` with its accents lost, by saving or opening it in the wrong encoding.
@@ -143,9 +185,7 @@ fn is_dated(old: &str, cell: &str) -> bool {
     let Some((mut now, is_named)) = date_parts(cell) else {
         let is_number = !old.contains('/') && !worths(old).is_empty();
         let is_date = |was: Vec<u32>| !is_number && was.iter().any(|part| (1..=12).contains(part));
-        return was.is_some_and(is_date)
-            && cell.len() == 5
-            && cell.parse().is_ok_and(|day| DAY_NUMBERS.contains(&day));
+        return was.is_some_and(is_date) && is_day_number(cell);
     };
     // People write part numbers in capitals, and spreadsheets do not write months so.
     if is_named && now.len() == 2 && cell.contains(['-', '.']) && cell.contains(char::is_lowercase) {
@@ -158,10 +198,11 @@ fn is_dated(old: &str, cell: &str) -> bool {
         found.map(|index| now.remove(index)).is_some()
     });
     // All that a spreadsheet adds is this year, the first of the month, and zeros in a time.
-    let is_added = |&part: &u32| part <= 1 || (20..100).contains(&part) || (1900..2100).contains(&part);
-    let has_year = cell.contains('/')
-        || cell.contains(':')
-        || cell.split(|it: char| !it.is_ascii_digit()).any(|run| run.len() == 4);
+    let has_long_year = cell.split(|it: char| !it.is_ascii_digit()).any(|run| run.len() == 4);
+    let is_added = |&part: &u32| {
+        part <= 1 || !has_long_year && (20..100).contains(&part) || (1900..2100).contains(&part)
+    };
+    let has_year = cell.contains('/') || cell.contains(':') || has_long_year;
     // Only a date with a year is put in another order.
     let is_shuffled = now.is_empty() && !is_named && !has_year && cell.len() == old.len();
     is_full

@@ -6,31 +6,49 @@
 use std::collections::hash_map::Entry;
 
 use loft_formats::FormatError;
-use loft_layout::{AttributeView, Layout, Request, ShapeView, Value, attribute_name, format_mm};
-use rustc_hash::{FxHashMap, FxHashSet};
+use loft_layout::{Layout, Request, ShapeView, Value, attribute_name, format_mm};
+use rustc_hash::FxHashMap;
 
-use super::mangled::{is_ditto, is_formula_error, is_garbled, is_mangled};
-use super::stamp::Mark;
-use super::{Cell, PartList, Row};
+use super::mangled::{is_ditto, is_formula_error, is_garbled, is_mangled, is_mangled_bore, may_be_mangled};
+use super::stamp::{MARKED, Mark, Stamp};
+use super::{Cell, PartList, Row, trial};
 use crate::report::shown;
 use crate::{Change, Report};
 
 const KEPT: &str = "newer values kept, since their cells are as they were exported";
 const CLASH: &str = "left as they are, since both the list and the layout have changed them since the export";
-const TIED: &str = "left as they are, since they are tied to other cells of the list that say otherwise";
+const FOREIGN: &str =
+    "rows left out, since their as_exported cell is another shape's (if you mean the id, empty that cell)";
 
 /// A cell that its user means.
-struct Claim<'a> {
-    shape: ShapeView<'a>,
+pub(super) struct Claim<'a> {
+    pub shape: ShapeView<'a>,
     row: &'a Row,
     cell: &'a Cell,
     old: Option<Value>,
 }
 
 impl Claim<'_> {
-    fn holds(&self) -> bool {
-        let (old, new) = (as_text(self.old.as_ref()), as_text(Some(&self.cell.value)));
-        old.trim() == new || old.trim().replace("\r\n", "\n") == new
+    pub fn field(&self) -> &'static str {
+        self.cell.field
+    }
+
+    pub fn key(&self) -> (u32, &'static str) {
+        (self.shape.slot(), self.cell.field)
+    }
+
+    pub fn holds(&self) -> bool {
+        self.is_met_by(self.old.as_ref())
+    }
+
+    pub fn is_met_by(&self, value: Option<&Value>) -> bool {
+        let (value, new) = (as_text(value), as_text(Some(&self.cell.value)));
+        value.trim() == new || value.trim().replace("\r\n", "\n") == new
+    }
+
+    pub fn request(&self) -> Request {
+        let attribute = attribute_name(&self.shape.name(), self.cell.field);
+        Request::Set { values: vec![(attribute, self.cell.value.clone())] }
     }
 
     fn change(&self) -> Change {
@@ -39,7 +57,7 @@ impl Claim<'_> {
         Change { attribute, line: self.row.line, from, to }
     }
 
-    fn note(&self, text: &'static str, report: &mut Report) {
+    pub fn note(&self, text: &'static str, report: &mut Report) {
         let name = attribute_name(&self.shape.name(), self.cell.field);
         report.note(text, format_args!("{name} on line {}", self.row.line));
     }
@@ -58,14 +76,13 @@ impl Claim<'_> {
                 "left as they are, since their cells hold a formula's error, such as #N/A"
             }
             (_, Value::Text(new)) if is_ditto(new) => "left as they are, since their cells hold a ditto mark",
-            (_, Value::Text(new)) if is_mangled(old.trim(), new) => MANGLED,
+            (_, Value::Text(new)) if self.cell.field == "bore" || is_mangled(old.trim(), new) => MANGLED,
             (_, Value::Text(new)) if is_garbled(old.trim(), new) => {
                 "left as they are, since the spreadsheet has lost their accents (save the list as CSV UTF-8)"
             }
             (None, Value::Number(_)) => "left out, since only a pipe has a bore",
             (_, Value::Number(..=0)) => "left as they are, since a bore must be more than 0",
-            // Where the decimal mark is a comma, 60.325 is read as sixty thousand.
-            (Some(Value::Number(old)), Value::Number(new)) if old % 10 != 0 && old * 1000 == *new => MANGLED,
+            (Some(Value::Number(_)), new) if is_mangled_bore(&old, &as_text(Some(new))) => MANGLED,
             _ => return None,
         })
     }
@@ -83,6 +100,17 @@ pub fn as_text(value: Option<&Value>) -> String {
     }
 }
 
+impl Row {
+    /// Whether its stamp fits nothing under this id, as when a spreadsheet has turned the id 1.10 into 1.1.
+    fn is_of_another(&self, shape: ShapeView) -> bool {
+        let fits = |stamp: Stamp, field| {
+            stamp.mark(field) == Mark::of(&self.id, &as_text(shape.value(field).as_ref()))
+        };
+        !self.cells.iter().any(|cell| cell.is_untouched)
+            && self.stamp.is_some_and(|stamp| !MARKED.iter().any(|field| fits(stamp, field)))
+    }
+}
+
 impl PartList {
     /// A `set` for each value that changes, and its line.
     pub fn fit(
@@ -92,7 +120,7 @@ impl PartList {
     ) -> Result<(Vec<Request>, Vec<usize>), FormatError> {
         let (mut claims, mut given, mut knows_some) = (Vec::new(), FxHashMap::default(), false);
         let find = |id: &str| layout.shape(id).or_else(|| layout.shape(id.trim()));
-        for row @ Row { line, id, cells, swallowed } in &self.rows {
+        for row @ Row { line, id, cells, swallowed, .. } in &self.rows {
             if let Some(other) = swallowed.iter().find(|other| find(other).is_some()) {
                 let cause = format!("a cell opens a quote (\") that takes in the row of {}", shown(other));
                 return Err(FormatError::new(cause).on_line(*line));
@@ -102,10 +130,14 @@ impl PartList {
                 continue;
             };
             knows_some = true;
+            if row.is_of_another(shape) {
+                report.note(FOREIGN, format_args!("{id:.60} on line {line}"));
+                continue;
+            }
             for cell in cells {
                 let claim = Claim { shape, row, cell, old: shape.value(cell.field) };
-                let is_newer =
-                    cell.exported.is_some_and(|it| it != Mark::of(id, &as_text(claim.old.as_ref())));
+                let was_exported = |text: &str| cell.exported == Some(Mark::of(id, text));
+                let is_newer = cell.exported.is_some() && !was_exported(&as_text(claim.old.as_ref()));
                 if cell.is_untouched {
                     if is_newer {
                         claim.note(KEPT, report);
@@ -128,6 +160,8 @@ impl PartList {
                 } else if is_newer && !self.overwrite {
                     claim.note(CLASH, report);
                     report.clashes.push(claim.change());
+                } else if is_newer && may_be_mangled(&as_text(Some(&cell.value)), was_exported) {
+                    claim.note(MANGLED, report);
                 } else {
                     claims.push(claim);
                 }
@@ -138,51 +172,13 @@ impl PartList {
             return Err(FormatError::new(cause).on_line(*line));
         }
 
-        let (mut edits, mut lines, at_odds) = (Vec::new(), Vec::new(), at_odds(&claims));
+        trial::sift(layout, &mut claims, report);
+        claims.retain(|claim| !claim.holds());
+        let (edits, lines): (Vec<_>, _) =
+            claims.iter().map(|claim| (claim.request(), claim.row.line)).unzip();
+        report.changes = claims.iter().map(Claim::change).collect();
         report.clashed = report.clashes.len();
-        for (index, claim) in claims.iter().enumerate().filter(|(_, claim)| !claim.holds()) {
-            if at_odds.contains(&index) {
-                claim.note(TIED, report);
-                continue;
-            }
-            let change = claim.change();
-            edits.push(Request::Set { values: vec![(change.attribute.clone(), claim.cell.value.clone())] });
-            lines.push(change.line);
-            report.changes.push(change);
-        }
         report.updated = Some(edits.len());
         Ok((edits, lines))
     }
-}
-
-/// The claims on attributes that follow each other, and that cannot all hold.
-fn at_odds<'a>(claims: &[Claim<'a>]) -> FxHashSet<usize> {
-    let key = |attribute: &AttributeView<'a>| (attribute.shape().slot(), attribute.field().name());
-    let claimed: FxHashMap<_, _> =
-        claims.iter().enumerate().map(|(index, it)| ((it.shape.slot(), it.cell.field), index)).collect();
-    // Tied texts are equal, and tied bores change together.
-    let effect = |&index: &usize| match (&claims[index].old, &claims[index].cell.value) {
-        (Some(Value::Number(old)), Value::Number(new)) => Value::Number(new - old),
-        (_, new) => new.clone(),
-    };
-    let (mut seen, mut found) = (FxHashSet::default(), FxHashSet::default());
-    for start in claims.iter().filter(|it| !it.holds()).filter_map(|it| it.shape.attribute(it.cell.field)) {
-        let (mut waiting, mut group) = (vec![start], Vec::new());
-        while let Some(attribute) = waiting.pop() {
-            if !seen.insert(key(&attribute)) {
-                continue;
-            }
-            group.extend(claimed.get(&key(&attribute)));
-            for tie in attribute.shape().constraints().filter(|tie| tie.output().is_some()) {
-                let tied = || tie.terms().take(tie.adjustable());
-                if tied().any(|it| key(&it) == key(&attribute)) {
-                    waiting.extend(tied());
-                }
-            }
-        }
-        if group.windows(2).any(|pair| effect(&pair[0]) != effect(&pair[1])) {
-            found.extend(group);
-        }
-    }
-    found
 }

@@ -9,6 +9,8 @@ use std::fmt;
 pub const STAMP: &str = "as_exported";
 /// What has a mark, in order. The last stands for all the columns that an import cannot change.
 pub const MARKED: [&str; 5] = ["system", "label", "part", "bore", "rest"];
+/// What a list has in place of a NUL, which is a sign of a wrong encoding.
+pub const NUL: &str = "␀";
 /// It keeps a spreadsheet from taking the cell for a number.
 const PREFIX: char = 'L';
 
@@ -18,7 +20,8 @@ pub struct Mark(u32);
 impl Mark {
     /// Spaces at the ends, and the form of line breaks, do not count: spreadsheets change them.
     pub fn of(id: &str, cell: &str) -> Mark {
-        let text = [id.trim(), "\0", cell.trim()].concat().replace("\r\n", "\n").replace('\r', "\n");
+        let [id, cell] = [id, cell].map(|text| text.trim().replace('\0', NUL));
+        let text = [&*id, "\0", &cell].concat().replace("\r\n", "\n").replace('\r', "\n");
         Mark(u32::from_le_bytes(*blake3::hash(text.as_bytes()).as_bytes().first_chunk().expect("32 bytes")))
     }
 }

@@ -21,7 +21,7 @@ const SEPARATORS: [u8; 4] = [b',', b';', b'\t', b'|'];
 const ID: &[&str] = &["id", "shape", "shapeid", "tag", "tagno", "tagnumber", "item", "itemid"];
 const FIELDS: [(&str, &[&str]); 4] = [
     ("label", &["label", "description", "name"]),
-    ("part", &["partnumber", "partno", "partnr", "partnum", "partcode", "partid", "part", "pn"]),
+    ("part", &["partnumber", "partno", "partnr", "partnum", "partcode", "partid", "part"]),
     ("system", &["system"]),
     ("bore", &["bore", "boremm"]),
 ];
@@ -58,15 +58,28 @@ fn plain(heading: &str) -> String {
     let is_idle = |char: char| char.is_alphanumeric() || char.is_whitespace() || "_-.,:/*()[]".contains(char);
     match &*letters {
         "part" if heading.contains(['#', '№']) => "partno".into(),
+        "pn" if heading.contains('/') => "partno".into(),
         // Inches and feet are written with quotes.
         "bore" if !heading.chars().all(is_idle) => heading,
         _ => letters,
     }
 }
 
-/// Whether a heading is that of a bore in some other unit.
-pub fn is_foreign_bore(heading: &str) -> bool {
-    plain(heading).strip_prefix("bore").is_some_and(|unit| !matches!(unit, "" | "mm"))
+/// Why a column that looks like one of Loft's is not read.
+fn doubt(heading: &str) -> Option<&'static str> {
+    match &*plain(heading) {
+        "pn" => {
+            Some("columns that were not read, since PN may be a pressure rating (head part numbers `part`)")
+        }
+        plain if plain.strip_prefix("bore").is_some_and(|unit| !matches!(unit, "" | "mm")) => {
+            Some("columns that were not read, since a bore must be in millimetres")
+        }
+        _ => None,
+    }
+}
+
+pub fn why_unread(heading: &str) -> &'static str {
+    doubt(heading).unwrap_or("columns that were not read")
 }
 
 /// The columns with the best heading that the row has.
@@ -76,9 +89,9 @@ fn columns(row: &StringRecord, headings: &[&str]) -> Vec<usize> {
     (0..cells.len()).filter(|&column| best.is_some_and(|best| cells[column] == *best)).collect()
 }
 
-fn is_headings(row: &StringRecord) -> bool {
+pub fn is_headings(row: &StringRecord) -> bool {
     let has_field = || FIELDS.iter().any(|(_, headings)| !columns(row, headings).is_empty());
-    !columns(row, ID).is_empty() && (has_field() || row.iter().any(is_foreign_bore))
+    !columns(row, ID).is_empty() && (has_field() || row.iter().any(|cell| doubt(cell).is_some()))
 }
 
 impl<'a> Table<'a> {
@@ -144,11 +157,39 @@ impl<'a> Table<'a> {
         headings.map(|(_, heading)| heading.trim()).filter(move |it| !it.is_empty() && !is_exported(it))
     }
 
+    /// Refuses a row that a stray separator may have shifted. Even an empty cell past the headings is a sign of that.
+    pub fn check_width(&self, row: &StringRecord) -> Result<(), String> {
+        let filled =
+            |row: &StringRecord| Vec::from_iter(row).iter().rposition(|cell| !cell.trim().is_empty());
+        let (Some(last), Some(last_heading)) = (filled(row), filled(&self.headings)) else { return Ok(()) };
+        if row.len() <= self.headings.len() && last <= last_heading {
+            return Ok(());
+        }
+        Err(format!(
+            "the row has {} cells under {} headings: a cell that holds {:?} needs quotes round it, and each column a heading",
+            row.len(),
+            last_heading + 1,
+            char::from(self.separator)
+        ))
+    }
+
     /// What stands in the column of ids on each of the last row's lines after its first, where it has several cells.
-    pub fn further_ids(&self) -> Vec<String> {
+    pub fn further_ids(&self, row: &StringRecord) -> Result<Vec<String>, String> {
         let separator = char::from(self.separator);
+        // Two ditto marks, one under the other, are sound quotes round the rest of one row and the start of the next.
+        let is_between_dittos = |cell: &str| {
+            let cell = cell.trim_matches(' ');
+            cell.starts_with([separator, '\n', '\r'])
+                && cell.ends_with(separator)
+                && cell.contains(['\n', '\r'])
+        };
+        if row.iter().any(is_between_dittos) {
+            return Err(
+                "a ditto mark (\") is read as a quote, and takes in the next row: type the value out".into(),
+            );
+        }
         let lines = self.raw.split(['\n', '\r']).skip(1).filter(|line| line.contains(separator));
-        lines.take(64).filter_map(|line| line.split(separator).nth(self.id)).map(Into::into).collect()
+        Ok(lines.take(64).filter_map(|line| line.split(separator).nth(self.id)).map(Into::into).collect())
     }
 
     /// Reads a row, and returns the line that it starts on.
@@ -167,17 +208,9 @@ impl<'a> Table<'a> {
             let quoted = format!("\"{}\"", cell.replace('"', "\"\""));
             cell.contains(['\n', '\r']) && !raw.contains(&quoted)
         };
-        // Two ditto marks, one under the other, are sound quotes round the rest of one row and the start of the next.
-        let ends = [char::from(self.separator), '\n', '\r'];
-        let is_between_dittos = |cell: &str| {
-            let cell = cell.trim_matches(' ');
-            cell.starts_with(ends) && cell.ends_with(ends[0]) && cell.contains(['\n', '\r'])
-        };
         self.raw = raw;
         let cause = if row.iter().filter(|cell| cell.contains(['\n', '\r'])).take(64).any(swallowed) {
             "a cell opens a quote (\") and does not close it"
-        } else if row.iter().any(is_between_dittos) {
-            "a ditto mark (\") is read as a quote, and takes in the next row: type the value out"
         } else if self.reader.get_ref().limit() == 0 {
             "the row is longer than the limit of 1 MiB"
         } else {

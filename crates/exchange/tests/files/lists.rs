@@ -49,6 +49,11 @@ fn a_list_that_cannot_be_trusted_changes_nothing_and_says_why() {
         ("id,label\nV1,\"2 inch\nTag,x\n", "line 2: a cell opens a quote"),
         ("id,label\nV1,\"2 inch\nTag,\"x\"\n", "line 2: a cell opens a quote"),
         ("id,bore\nRør 1,60,3\n", "line 2: the row has 3 cells under 2 headings"),
+        ("id,label,part\nV1,Valve, gate,\n", "line 2: the row has 4 cells under 3 headings"),
+        ("id,label,part,\nV1,Valve, gate,KW-7\n", "line 2: the row has 4 cells under 3 headings"),
+        ("id,label,part\nV1,A,B\n\nid,part,label\nTag,C,D\n", "line 4: a second table starts here"),
+        ("id\tbore\nRør 1\t1.200\n", "line 2: the bore 1.200 could have"),
+        ("id;bore\nRør 1;1,200\nP2;60.3\n", "line 2: the bore 1,200 could have"),
         ("id,bore\nRør 1,\"1,2.5\"\n", "line 2: the bore 1,2.5 is not a length"),
         ("id;bore\nRør 1;1.200\n", "line 2: the bore 1.200 could have a decimal point"),
         ("id,bore\nRør 1,\"1,200\"\n", "line 2: the bore 1,200 could have"),
@@ -169,7 +174,7 @@ fn what_a_spreadsheet_makes_of_a_value_does_not_replace_it() {
         10-12>10月12日|>12-Oct|1:50>01:50:00|1:50>1:50 AM|4711.10>4711.1|4711.10>4711,1|5.0>5|00420>420|420>420.0|+49>49|\
         1234567890123456789>1234567890123450000|1234567890123456>1234567890123450|>1234567890123450000|\
         1234567890123456789>1234567890123456800|0.123456789012>0.123456789|12E3>12000|12E3>1.20E+04|1234567>1,234,567|\
-        1.250>1250|(123)>-123|10%>0.1|10%>10.00%|1 1/2>1.5|true>TRUE|A>#####|A>Err:502|A>\"|A>〃|główny>g?ówny|Kühler>KÃ¼hler";
+        1.250>1250|(123)>-123|10%>0.1|10%>10.00%|1 1/2>1.5|true>TRUE|A>#####|A>#NAVN?|A>#¡REF!|10 A>10:00 AM|5P>17:00|A>Err:502|A>\"|A>〃|główny>g?ówny|Kühler>KÃ¼hler";
     for (old, cell) in pairs.split('|').filter_map(|pair| pair.split_once('>')) {
         assert_eq!(after(old, cell), (old.into(), true), "{cell}");
     }
@@ -195,9 +200,115 @@ fn nor_does_a_truth_in_another_language_or_any_ditto_mark() {
 fn what_a_person_makes_of_a_value_does() {
     let pairs = "10-12>10-13|10-12>12-10|10-12>10-12-3|10-12-5>10-12-6|3/4>1/2|420>00420|4711.1>4711.10|4711.10>4711.11|\
         1234567890123456789>1234567890123456788|123456789012345>123456789012346|123456789>123456780|A>DEC-10|A>46672|\
-        4711.10>46672|1:50>1:100|A>2027-01-05|A>1234567890123450|1.2.3>1.2.4|1-2-3>3-2-1|Kühler>Kuehler|A>Why?|10>100";
+        4711.10>46672|1:50>1:100|A>2027-01-05|A>1234567890123450|1.2.3>1.2.4|1-2-3>3-2-1|Kühler>Kuehler|A>Why?|A>#2?|4711-10>4711-10-20|10>100";
     for (old, cell) in pairs.split('|').filter_map(|pair| pair.split_once('>')) {
         assert_eq!(after(old, cell), (cell.into(), false), "{old}");
     }
     assert_eq!(after("A", "=\"00420\""), ("00420".into(), false));
+}
+
+fn pipes(eq: &str, bores: &[f64]) -> Layout {
+    let pipe = |(index, bore)| format!("{{\"shape\":\"P{index}\",\"kind\":\"pipe\",\"bore\":{bore}}}\n");
+    let pipes: String = bores.iter().enumerate().map(pipe).collect();
+    open("pipes.jsonl", format!(r#"{pipes}{{"constraint":"tie","eq":"{eq}"}}"#)).0
+}
+
+#[test]
+fn tied_bores_are_written_only_if_the_solved_layout_has_them_all() {
+    let (half, sum) = ("P1.bore = P0.bore / 2", "P2.bore = P0.bore + P1.bore");
+    let cases: [(&str, &str, [f64; 3], &str); 7] = [
+        (half, "100 60", [80.0, 40.0, 120.0], "left as they are, since they are tied"),
+        (half, "100 50", [100.0, 50.0, 120.0], ""),
+        (half, "100", [100.0, 50.0, 120.0], "other bores that follow"),
+        (sum, "90 50 130", [80.0, 40.0, 120.0], "left as they are, since they are tied"),
+        (sum, "90 50 140", [90.0, 50.0, 140.0], ""),
+        ("P1.bore = P0.bore - 40", "25", [80.0, 40.0, 120.0], "left as they are, since a bore that follows"),
+        (
+            "P1.bore := P0.bore - 40",
+            "25 40 7",
+            [80.0, 40.0, 7.0],
+            "left as they are, since a bore that follows",
+        ),
+    ];
+    for (eq, cells, bores, said) in cases {
+        let mut layout = pipes(eq, &[80.0, 40.0, 120.0]);
+        let rows: String =
+            cells.split(' ').enumerate().map(|(row, cell)| format!("P{row},{cell}\n")).collect();
+        let report = import(&mut layout, "parts.csv", format!("id,bore\n{rows}")).unwrap();
+        assert_eq!(["P0", "P1", "P2"].map(|it| numbers(&layout, it, ["bore"])[0]), bores, "{eq}: {cells}");
+        assert_eq!(note(&report, said).is_empty(), said.is_empty(), "{eq}: {cells}: {report:?}");
+    }
+}
+
+#[test]
+fn what_a_spreadsheet_makes_of_a_bore_does_not_replace_it() {
+    for (old, cell) in
+        [(21.3, "46467"), (21.3, "21. Mrz"), (21.3, "21.03.2027"), (114.3, "1143"), (60.325, "60325")]
+    {
+        let mut layout = pipes("P0.x1 = P0.x2", &[old]);
+        let report = import(&mut layout, "parts.csv", format!("id;bore\nP0;{cell}\n")).unwrap();
+        assert!(numbers(&layout, "P0", ["bore"]) == [old] && report.notes.len() == 1, "{cell}");
+    }
+}
+
+#[test]
+fn overwriting_writes_no_cell_that_only_a_spreadsheet_has_changed() {
+    let valves = |part: &str| {
+        let valve = |id, part| format!("{{\"shape\":\"{id}\",\"kind\":\"valve\",\"part\":\"{part}\"}}\n");
+        open("valves.jsonl", valve("1.1", part) + &valve("1.10", "KW-10")).0
+    };
+    let cases = [
+        ("00420", "420", "new"),
+        ("4711.10", "4711.1", "new"),
+        ("10-12", "46672", "new"),
+        ("420", "421", "421"),
+    ];
+    for (old, cell, after) in cases {
+        let saved =
+            export(&valves(old), Format::Csv, None).replace(&format!(",{old},"), &format!(",{cell},"));
+        let (mut layout, options) =
+            (valves("new"), ImportOptions { overwrite: true, ..ImportOptions::default() });
+        let saved = saved.replace("\n1.10,", "\n1.1,");
+        let report = import_with(&mut layout, "parts.csv", saved.as_bytes(), options).unwrap();
+        assert_eq!(text(&layout, "'1.1'.part"), after, "{old}");
+        assert!(note(&report, "rows left out").ends_with("1.1 on line 3"));
+    }
+}
+
+#[test]
+fn pn_may_be_a_pressure_rating() {
+    let mut layout = plant();
+    let report = import(&mut layout, "parts.csv", "Tag;DN;PN\nV1;50;16\n").unwrap();
+    assert!(
+        report.updated == Some(0) && note(&report, "columns that were not read, since PN").ends_with("PN")
+    );
+    assert_eq!(import(&mut layout, "parts.csv", "Tag;P/N\nV1;16\n").unwrap().updated, Some(1));
+}
+
+#[test]
+fn any_label_comes_back_from_an_export_and_is_no_formula_however_that_is_split() {
+    let pieces = ["", "=1", "-", "'", "\"", ";", ",", "\t", "\n", "\r\n", " ", "\0", "V2"];
+    let triples =
+        pieces.iter().flat_map(|a| pieces.iter().flat_map(move |b| pieces.map(|c| [a, b, c].concat())));
+    for label in triples {
+        let first = serde_json::json!({"shape": "V1", "kind": "valve", "label": label});
+        let (mut layout, _) = open("a.jsonl", format!("{first}\n{}", r#"{"shape":"V2","kind":"valve"}"#));
+        let file = export(&layout, Format::Csv, None);
+        let report =
+            import(&mut layout, "parts.csv", &file).unwrap_or_else(|error| panic!("{label:?}: {error}"));
+        assert!(report.updated == Some(0) && report.notes.is_empty(), "{label:?}: {report:?}");
+        for separator in *b",;\t" {
+            let mut reader =
+                csv::ReaderBuilder::new().flexible(true).delimiter(separator).from_reader(file.as_bytes());
+            let is_formula = |cell: &str| cell.trim_start().starts_with(['=', '-']);
+            assert!(!reader.records().any(|row| row.unwrap().iter().any(is_formula)), "{label:?}");
+        }
+    }
+}
+
+#[test]
+fn a_new_label_may_have_a_line_that_starts_with_an_id() {
+    let mut layout = plant();
+    let file = export(&layout, Format::Csv, None).replace(",Old,", ",\"Open after\nTag, V2\",");
+    assert_eq!(import(&mut layout, "parts.csv", file).unwrap().updated, Some(1));
 }

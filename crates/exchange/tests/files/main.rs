@@ -5,6 +5,7 @@ mod drawings;
 mod dxf;
 mod exports;
 mod lists;
+mod revisions;
 mod round_trips;
 mod routes;
 mod symbols;

@@ -1,0 +1,73 @@
+//! Trying a list's changes on a copy of the layout, since only the solved result shows whether tied cells agree.
+
+use loft_layout::{AttributeView, Layout, Request, Value, Writer, attribute_name};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::merge::{Claim, as_text};
+use crate::Report;
+
+const TIED: &str = "left as they are, since they are tied to other cells of the list that say otherwise";
+const RUINOUS: &str = "left as they are, since a bore that follows them would not be more than 0";
+
+/// Leaves out every change that is to blame for a cell that would not hold, or for a bore that no pipe can have.
+/// Reports the other bores that the rest would change.
+pub fn sift<'a>(layout: &'a Layout, claims: &mut Vec<Claim<'a>>, report: &mut Report) {
+    let is_tied = |claim: &Claim| claim.shape.constraints().next().is_some();
+    while claims.iter().any(|claim| !claim.holds() && is_tied(claim)) {
+        let mut tried = layout.clone();
+        let sets = claims.iter().filter(|claim| !claim.holds()).map(Claim::request).collect();
+        // The import itself is then refused, with its line.
+        if tried.author(Writer::from_random(1), 0, &Request::Batch(sets)).is_err() {
+            return;
+        }
+        let after = |claim: &Claim| tried.shape(&claim.shape.name())?.value(claim.field());
+        let broken = claims.iter().filter(|claim| !claim.is_met_by(after(claim).as_ref()));
+        let broken = broken.filter_map(|claim| claim.shape.attribute(claim.field()));
+        let mut blamed = upstream(broken.filter(|it| !it.is_locked()), TIED);
+
+        let pairs = layout.shapes().zip(tried.shapes());
+        let bores =
+            pairs.filter_map(|(shape, tried)| Some((shape, shape.value("bore")?, tried.value("bore")?)));
+        let changed: Vec<_> = bores.filter(|(_, before, after)| before != after).collect();
+        let ruined = changed.iter().filter(|(.., after)| matches!(after, Value::Number(..=0) | Value::Error));
+        blamed.extend(upstream(ruined.filter_map(|(shape, ..)| shape.attribute("bore")), RUINOUS));
+
+        let count = claims.len();
+        claims.retain(|claim| {
+            let cause = blamed.get(&claim.key()).filter(|_| !claim.holds());
+            cause.inspect(|cause| claim.note(cause, report)).is_none()
+        });
+        if claims.len() == count {
+            let claimed: FxHashSet<_> = claims.iter().map(Claim::key).collect();
+            for (shape, before, after) in
+                changed.iter().filter(|it| !claimed.contains(&(it.0.slot(), "bore")))
+            {
+                let [before, after] = [before, after].map(|value| as_text(Some(value)));
+                let name = attribute_name(&shape.name(), "bore");
+                report
+                    .note("other bores that follow the changes", format_args!("{name} {before} -> {after}"));
+            }
+            return;
+        }
+    }
+}
+
+/// These attributes, and all that any of them could follow, each with `cause`.
+fn upstream<'a>(
+    attributes: impl Iterator<Item = AttributeView<'a>>,
+    cause: &'static str,
+) -> FxHashMap<(u32, &'a str), &'static str> {
+    let key = |attribute: &AttributeView<'a>| (attribute.shape().slot(), attribute.field().name());
+    let (mut waiting, mut found) = (Vec::from_iter(attributes), FxHashMap::default());
+    while let Some(attribute) = waiting.pop() {
+        if found.insert(key(&attribute), cause).is_some() {
+            continue;
+        }
+        for tie in attribute.shape().constraints().filter(|tie| tie.output().is_some()) {
+            if tie.terms().take(tie.adjustable()).any(|it| key(&it) == key(&attribute)) {
+                waiting.extend(tie.terms());
+            }
+        }
+    }
+    found
+}

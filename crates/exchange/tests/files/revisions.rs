@@ -1,0 +1,201 @@
+//! What Loft exports comes back as it was, and whatever a drawing says that Loft does not take is reported.
+
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use serde_json::json;
+
+use super::*;
+
+const SHIP: &str = r#"{"shape":"V1","kind":"valve","w":100,"h":80,"label":"Inlet","system":"sea"}
+    {"shape":"T1","kind":"tank","x":900,"w":200,"h":80,"system":"fresh"}
+    {"shape":"P1","kind":"pipe","x1":100,"y1":40,"x2":800,"y2":40,"bore":50,"system":"sea"}
+    {"constraint":"c1","eq":"P1.x1 = V1.right"}
+    {"constraint":"lock","eq":"V1.x := 0"}
+    {"check":"clear","rule":"T1.x >= V1.right + 600"}"#;
+
+#[track_caller]
+fn revised(from: &str, to: &str) -> String {
+    let file = export(&open("ship.jsonl", SHIP).0, Format::Drawio, None);
+    assert!(file.contains(from), "{file}");
+    file.replacen(from, to, 1)
+}
+
+/// The lines of a layout file in any order, without which attribute each constraint computes.
+fn content(layout: &Layout) -> std::collections::BTreeSet<String> {
+    let line = |line: &str| {
+        let mut object: serde_json::Map<_, _> = serde_json::from_str(line).unwrap();
+        object.remove("computes");
+        json!(object).to_string()
+    };
+    export(layout, Format::Jsonl, None).lines().map(line).collect()
+}
+
+fn random_layout(seed: u64) -> Layout {
+    let (mut random, mut layout) = (rand_chacha::ChaCha8Rng::seed_from_u64(seed), Layout::new());
+    let texts = ["", "sea", "=1", "a\nb", "<b>&", " x ", "\u{1}", "Background", "0042", "é;-1"];
+    let equations = [
+        "@.x = #.right + 50",
+        "@.cy = #.cy",
+        "@.w = #.w / 3",
+        "@.h := 0",
+        "@.ratio := #.w / #.h",
+        "@.label := \"1:\" & #.w / #.h",
+        "@.note := #.part & #.w / #.h",
+        "@.part = #.part",
+        "@.x1 = #.right",
+        "@.y2 = #.cy",
+        "@.bore = #.bore * 2",
+    ];
+    let mut edit = |writer, edit: serde_json::Value| {
+        let request = loft_formats::parse_edit(&edit.to_string()).unwrap();
+        // Each writer's shapes are made apart, so that their ids can be the same.
+        let mut own = if edit["op"] == "create" { Layout::new() } else { layout.clone() };
+        if let Ok(authored) = own.author(Writer::from_random(writer), layout.latest_time() + 1, &request) {
+            layout.apply(&authored.edit);
+            layout.solve();
+        }
+    };
+    for writer in 1..8 {
+        let kind =
+            *["box", "valve", "pump", "tank", "text", "pipe", "pipe", "bracket"].choose(&mut random).unwrap();
+        let mut shape =
+            json!({"op": "create", "shape": format!("S{}", random.random_range(0..6)), "kind": kind});
+        let fields: &[&str] = if kind == "pipe" { &["x1", "y2", "bore"] } else { &["x", "y", "w", "h"] };
+        fields
+            .iter()
+            .for_each(|&it| shape[it] = json!(*[0.0, 30.0, 60.325, -7.0].choose(&mut random).unwrap()));
+        ["label", "part", "system"].into_iter().for_each(|it| shape[it] = json!(texts.choose(&mut random)));
+        edit(writer, shape);
+    }
+    for number in 0..12 {
+        let [one, other] = [(); 2].map(|()| format!("S{}", random.random_range(0..6)));
+        let eq = equations.choose(&mut random).unwrap().replace('@', &one).replace('#', &other);
+        edit(9, json!({"op": "define", "constraint": format!("c{number}"), "eq": eq}));
+    }
+    layout
+}
+
+#[test]
+fn any_export_imports_as_the_layout_that_it_came_from() {
+    for seed in 0..1000 {
+        let mut layout = random_layout(seed);
+        for (format, name) in [(Format::Jsonl, "a.jsonl"), (Format::Drawio, "a.drawio")] {
+            let mut again = Layout::new();
+            let report = import(&mut again, name, export(&layout, format, None)).unwrap();
+            assert_eq!(
+                (content(&again), report.notes),
+                (content(&layout), Vec::new()),
+                "seed {seed}, {name}"
+            );
+        }
+        let list = export(&layout, Format::Csv, None);
+        let report = import(&mut layout, "a.csv", list).unwrap();
+        assert_eq!((report.updated, report.notes), (Some(0), Vec::new()), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_shape_with_all_the_attributes_that_it_can_have_keeps_them() {
+    let mut pump = json!({"shape": "E1", "kind": "pump", "w": 90, "h": 60});
+    (0..249).for_each(|number| pump[format!("item_{number}")] = json!(number));
+    let (layout, _) = open("a.jsonl", pump.to_string());
+    assert_eq!(content(&open("a.drawio", export(&layout, Format::Drawio, None)).0), content(&layout));
+}
+
+#[test]
+fn a_layout_file_may_be_utf_16() {
+    let file: Vec<u8> = format!("\u{feff}{SHIP}").encode_utf16().flat_map(u16::to_le_bytes).collect();
+    assert_eq!(content(&open("a.jsonl", file).0), content(&open("a.jsonl", SHIP).0));
+}
+
+#[test]
+fn a_revised_export_is_not_taken_for_the_layouts_own() {
+    let (mut layout, _) = open("ship.jsonl", SHIP);
+    let report = import(&mut layout, "a.drawio", revised("Inlet", "Outlet")).unwrap();
+    assert!(report.notes.len() == 1 && note(&report, "shapes that differ").ends_with(": V1"), "{report:?}");
+    let report = import(&mut layout, "a.drawio", revised("Inlet", "Inlet")).unwrap();
+    assert!(report.notes.len() == 1 && !note(&report, "pages left out").is_empty(), "{report:?}");
+
+    let (mut other, _) = open("a.jsonl", r#"{"shape":"Z","kind":"tank","w":500,"h":500}"#);
+    let report = import(&mut other, "a.drawio", revised("Inlet", "Inlet")).unwrap();
+    assert!(!note(&report, "pages of Loft's own that keep their place").is_empty());
+}
+
+#[test]
+fn an_end_that_is_connected_in_draw_io_is_tied_and_pasted_cells_keep_their_constraints() {
+    let (mut layout, _) = open("a.drawio", revised(r#" source="V1""#, r#" source="V1" target="T1""#));
+    shift(&mut layout, "T1", [100, 0]);
+    assert_eq!(numbers(&layout, "P1", ["x2"]), [1000.0]);
+    let (layout, _) = open("a.drawio", revised(r#" loft="">"#, ">"));
+    assert!(layout.constraint("lock").is_some() && layout.check("clear").is_some());
+}
+
+#[test]
+fn other_changes_to_an_export_are_reported() {
+    for (from, to, said) in [
+        (r#"<object id="P1""#, r#"<object id="P1" bore="80""#, "data that a shape cannot hold"),
+        (r#"<object id="P1""#, r#"<object id="P1" system="bilge""#, "data that a shape cannot hold"),
+        (r#"value="fresh""#, r#"value="sea""#, "shapes that were moved to another layer"),
+        ("pid2valves.valve", "pid.pumps.pump", "shapes that were given another stencil"),
+    ] {
+        let (_, report) = open("a.drawio", revised(from, to));
+        assert!(report.notes.len() == 1 && !note(&report, said).is_empty(), "{to}: {report:?}");
+    }
+}
+
+#[test]
+fn what_a_drawing_shows_otherwise_is_reported() {
+    let with_data = |data: &str, cell: String| {
+        format!(r#"<object id="o" {data}>{}</object>"#, cell.replace(r#"id="o" "#, ""))
+    };
+    let line = |style: &str| loose_edge("o", [0, 0, 90, 70], &format!(r#"style="endArrow=none;{style}""#));
+    let valve = vertex("o", [0, 0, 60, 60], r#"style="shape=mxgraph.pid.valves.gate_valve""#);
+    for (cell, said) in [
+        (with_data(r#"bore="1,200""#, line("")), "data that"),
+        (with_data(r#"bore="-50""#, line("")), "data that"),
+        (with_data(r#"valve_type="ball""#, valve), "valves whose"),
+        (line("dashed=1"), "dashed lines"),
+        (line("edgeStyle=entityRelationEdgeStyle"), "edges whose bends"),
+        (line("edgeStyle=orthogonalEdgeStyle"), "edges whose bends"),
+        (vertex("o", [0, 0, 60, 60], r#"parent="lost""#), "elements whose group"),
+        (vertex("o", [0, 0, 60, 60], r#"style="noLabel=1" value="old""#), "labels that are hidden"),
+    ] {
+        let (_, report) = draw(std::slice::from_ref(&cell));
+        assert!(!note(&report, said).is_empty(), "{cell}: {report:?}");
+    }
+}
+
+#[test]
+fn a_list_in_a_label_keeps_its_own_numbering() {
+    for (list, item, label) in [
+        ("", "value='7'", "7. A\n8. B"),
+        ("type='a'", "", "a. A\nb. B"),
+        ("type='I' start='9'", "", "IX. A\nX. B"),
+    ] {
+        let html = format!("&lt;ol {list}>&lt;li {item}>A&lt;/li>&lt;li>B&lt;/li>&lt;/ol>");
+        let (layout, _) = draw(&[vertex("n", [0, 0, 60, 60], &format!(r#"style="html=1" value="{html}""#))]);
+        assert_eq!(text(&layout, "n.label"), label);
+    }
+}
+
+#[test]
+fn a_drawing_in_an_svg_may_be_large() {
+    let scan = vertex("scan", [0, 0, 60, 60], &format!(r#"style="image={}""#, "A".repeat(11_000_000)));
+    let content = model(&scan).replace('<', "&lt;").replace('"', "&quot;");
+    assert_eq!(open("a.drawio.svg", format!(r#"<svg content="{content}"/>"#)).1.shapes, 1);
+}
+
+#[test]
+fn a_picture_has_what_the_screen_shows() {
+    let lines = r#"{"shape":"V","kind":"valve","w":90,"h":60,"system":"ballast","label":"V-1"}
+        {"shape":"P","kind":"pipe","y1":30,"x2":900,"y2":30,"bore":50,"system":"sea"}
+        {"shape":"N","kind":"text","label":"Do not weld"}"#;
+    let (layout, _) = open("a.jsonl", lines);
+    let svg = export(&layout, Format::Svg, None);
+    assert!(
+        [r#"<g data-shape="P""#, r#"<g data-shape="V""#, "Do not weld"]
+            .map(|it| svg.find(it).unwrap())
+            .is_sorted()
+    );
+    assert!(!svg.contains(r#"font-size="0""#) && export(&layout, Format::Dxf, None).contains("Do not weld"));
+}
