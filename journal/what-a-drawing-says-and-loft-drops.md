@@ -9,7 +9,7 @@ lettered list and a route of Loft's own choosing all passed with no note.
 **Cause.** Loft's pages were matched by ids alone, and its own data won over whatever else a cell said. `Piece::set` said that a value fitted even when it kept another.
 
 **Fix.** `set` says whether the piece has the value afterwards, which reports every contrary datum at once. A connection is tied if no carried constraint names both shapes.
-Cells carry their constraints wherever they are pasted. The rest are notes.
+Cells carry their constraints wherever they are pasted. An end that is connected to an invisible box is also tied to the pipe that it touches there. The rest are notes, among them one for runs that are drawn on top of each other.
 
 **Why a revised export is not added beside the old.** Nothing in the file says which side changed, so an untouched export of a layout that has moved on would be added a second time, whole.
 

@@ -106,8 +106,14 @@ pub fn ties(
         for (end, piece) in [run.start, run.end - 1].into_iter().enumerate() {
             let point = tier.pieces[piece].ends[end];
             let attached = it.terminals[end].and_then(|terminal| piece_of(terminal, point));
-            let mut holders =
-                attached.map_or_else(|| touchable.at(Spot { piece, end }, run, tier.pieces), |it| vec![it]);
+            let touched = || touchable.at(Spot { piece, end }, run, tier.pieces);
+            let mut holders = attached.map_or_else(touched, |it| vec![it]);
+            // People connect a branch to an invisible box, which stands for a place on another pipe.
+            let is_unseen =
+                |it: &usize| tier.pieces[*it].kind == "text" && tier.pieces[*it].text("label").is_empty();
+            if attached.filter(is_unseen).is_some() && !tier.pieces[piece].is_own {
+                holders.extend(touched());
+            }
             holders.retain(|&holder| !tier.is_rider[holder]);
             if holders.is_empty() {
                 report.note("pipe ends that touch nothing, and stay free", name(page, &page.cells[it.cell]));
@@ -121,11 +127,32 @@ pub fn ties(
             tier.tie(Spot { piece, end: 1 }, Spot { piece, end: 0 }, axis);
         }
     }
+    for it in overlaid(runs().map(|(it, run)| (it, &tier.pieces[run.clone()]))) {
+        report.note(
+            "edges that run on top of another, and may come apart from it",
+            name(page, &page.cells[it.cell]),
+        );
+    }
     // Whatever of an edge in a group is still free, such as its bends, moves with the group.
     for (run, group) in runs().filter_map(|(it, run)| Some((run, group_of(it)?))) {
         run.clone().for_each(|piece| (0..2).for_each(|end| tier.hold(Spot { piece, end }, group)));
     }
     tier.ties
+}
+
+/// The edges with a level or upright pipe that shares a stretch with another's.
+fn overlaid<'a, 'b>(runs: impl Iterator<Item = (&'a Placed, &'b [Piece])>) -> Vec<&'a Placed> {
+    let mut stretches = Vec::new();
+    for (it, area) in runs.flat_map(|(it, pipes)| pipes.iter().map(move |pipe| (it, pipe.area()))) {
+        let along = (0..2).find(|&axis| area.size()[axis] > 0 && area.size()[1 - axis] == 0);
+        stretches
+            .extend(along.map(|axis| ((axis, area.min[1 - axis]), [area.min[axis], area.max[axis]], it)));
+    }
+    stretches.sort_by_key(|&(line, span, _)| (line, span));
+    let overlaid = stretches.array_windows().filter(|[(line, span, it), (next_line, next_span, next)]| {
+        line == next_line && next_span[0] < span[1] && it.cell != next.cell
+    });
+    overlaid.map(|[_, (.., next)]| *next).collect()
 }
 
 impl Tier<'_> {

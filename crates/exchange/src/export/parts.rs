@@ -47,7 +47,7 @@ fn row(print: &Print) -> [String; 12] {
         Some(Value::Text(text)) => guarded(&text),
         other => as_text(other.as_ref()),
     };
-    let [id, kind] = [&shape.name(), shape.kind()].map(|text| guarded(text));
+    let [id, kind] = [&shape.name(), shape.kind()].map(guarded);
     let [length, x, y, width, height] = match print.symbol() {
         "pipe" if print.is_broken() => [ERROR.into(), cell("x1"), cell("y1"), String::new(), String::new()],
         "pipe" => [format_mm(length(print)), cell("x1"), cell("y1"), String::new(), String::new()],

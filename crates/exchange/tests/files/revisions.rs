@@ -199,3 +199,20 @@ fn a_picture_has_what_the_screen_shows() {
     );
     assert!(!svg.contains(r#"font-size="0""#) && export(&layout, Format::Dxf, None).contains("Do not weld"));
 }
+
+#[test]
+fn a_branch_stays_on_a_riser_that_it_meets_at_an_invisible_box_and_an_overlay_is_reported() {
+    let (mut layout, report) = draw(&[
+        vertex("tank", [80, 200, 40, 40], ""),
+        vertex("top", [80, -40, 40, 40], ""),
+        vertex("pump", [0, 80, 40, 40], ""),
+        vertex("unseen", [100, 90, 20, 20], r#"style="strokeColor=none;fillColor=none""#),
+        edge("riser", r#"source="tank" target="top""#, &[]),
+        edge("branch", r#"source="pump" target="unseen""#, &[]),
+        loose_edge("one", [300, 0, 400, 0], ""),
+        loose_edge("other", [350, 0, 450, 0], ""),
+    ]);
+    shift(&mut layout, "tank", [80, 0]);
+    assert_eq!(run(&layout, "branch"), [[40, 100], [180, 100]]);
+    assert!(note(&report, "edges that run on top").contains("(1): other"));
+}
