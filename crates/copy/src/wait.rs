@@ -43,7 +43,9 @@ impl Wait {
     /// When to give up on the node, and what it will then have failed to do. `patience` multiplies both limits.
     pub fn deadline(&self, silence_us: u64, stall_us: u64, patience: u64) -> (u64, &'static str) {
         let silence_us = silence_us + (self.unsaved_bytes >> 20) as u64 * SILENCE_US_PER_MIB;
-        let silence = (self.heard_us + silence_us * patience, "the server has gone silent");
+        // Only a whole frame is heard, and on a slow link that alone can take long.
+        let waits = if self.phase == Phase::CatchingUp { patience.max(self.slowness) } else { patience };
+        let silence = (self.heard_us + silence_us * waits, "the server has gone silent");
         let (limit_us, cause) = match self.phase {
             Phase::Greeting => (stall_us * patience, LACKS_EDITS),
             Phase::CatchingUp => (CATCH_UP_US, "the server is not sending the layout"),

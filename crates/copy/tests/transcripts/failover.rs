@@ -186,3 +186,18 @@ fn a_folder_is_tried_at_every_site_before_its_edits_are_set_aside() {
     }
     assert_eq!(tried.len(), 9);
 }
+
+#[test]
+fn a_copy_that_is_catching_up_comes_to_wait_for_a_frame_that_takes_twenty_seconds() {
+    let mut script = Script::open(|_| {});
+    let mut silent_ms = 0;
+    while silent_ms < 20_000 {
+        script.wait_ms(10);
+        silent_ms += 10;
+        if script.take_transcript().iter().any(|line| line.starts_with("dial")) {
+            script.receive([script.welcome()]);
+            silent_ms = 0;
+        }
+        assert!(script.now_us < 100_000_000, "the copy never waits long enough");
+    }
+}
