@@ -13,7 +13,11 @@ writer has gone further now draws a new one, so a restored machine that connects
 tab keeps the list until it is dismissed.
 
 **Tests.** `crates/copy/tests/transcripts/twins.rs`, whose expectations changed from "remade" to "unconfirmed". The simulator fails a seed for any mark that is there twice, and for
-an edit that a copy with no twin hands back, unless it came from a folder.
+an edit that a copy with no twin hands back, unless it came from a folder or names one that did.
+
+That last check at once failed 5 of 3,000 plain seeds. A copy took an edit that it had never sent for a sign of a twin, and handed it back although a copy of its folder had delivered it.
+The print of the writer's last edit already tells the two apart, so that sign is gone. Two more showed a new, saved edit being handed back for naming something of an
+edit that was, though that thing was in the layout. Only edits that were already queued can rest on one.
 
 **Cost.** A clone's offline work comes back as a list, where it used to be saved for it.
 

@@ -1,6 +1,6 @@
 //! The copy's interface, and the order in which it does its work.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use loft_layout::{DecodeError, Edit, Layout, Priority, Refusal, Request, Sight, Watch, Writer};
@@ -46,8 +46,9 @@ pub struct LocalCopy {
     pub(crate) syncs: Syncs,
     pub(crate) parting: Parting,
     pub(crate) trial: Trial,
-    /// The edits that were reported as unconfirmed. So is one that names what they make.
-    pub(crate) unconfirmed: BTreeSet<Priority>,
+    /// The edits that were reported as unconfirmed, each with the last ticket by then. So is one up to that which names
+    /// what they make. A later one can name only what the layout has.
+    pub(crate) unconfirmed: BTreeMap<Priority, u64>,
     pub(crate) dialer: Dialer,
     pub(crate) connection: Option<Connection>,
     /// There is one only beside a first that is live.
@@ -106,7 +107,7 @@ impl LocalCopy {
             syncs: Syncs::default(),
             parting: Parting::No,
             trial: Trial::None,
-            unconfirmed: BTreeSet::new(),
+            unconfirmed: BTreeMap::new(),
             dialer: Dialer::new(config.servers, config.relays, config.far, &mut random),
             connection: None,
             second: None,

@@ -70,8 +70,6 @@ pub(crate) struct Outbox {
     sent_ticket: u64,
     /// The last edit that the second connection has been sent.
     spare_ticket: u64,
-    /// The last edit that may have reached a server, on any connection.
-    exposed_ticket: u64,
     in_flight_bytes: usize,
     /// The last edit made before the present connection caught up.
     backlog_ticket: Option<u64>,
@@ -174,10 +172,6 @@ impl Outbox {
         self.queue.iter().rfind(|edit| !edit.is_restored && edit.writer == writer).map(|edit| edit.seq)
     }
 
-    pub(crate) fn was_exposed(&self, edit: &Unsaved) -> bool {
-        edit.is_restored || edit.ticket <= self.exposed_ticket
-    }
-
     pub(crate) fn set_fate(&mut self, ticket: u64, fate: Fate) {
         let index = self.index_after(ticket - 1);
         self.queue[index].fate = fate;
@@ -224,7 +218,6 @@ impl Outbox {
             self.in_flight_bytes += edit.bytes.len();
             edits.extend(edit.is_open().then(|| edit.bytes.clone()));
         }
-        self.exposed_ticket = self.exposed_ticket.max(self.sent_ticket);
         edits
     }
 

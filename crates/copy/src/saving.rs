@@ -19,7 +19,7 @@ impl Unsaved {
         Sent { seq: self.seq, time_us, bytes: &self.bytes }
     }
 
-    fn is_saved_by(&self, evidence: Evidence) -> bool {
+    pub(crate) fn is_saved_by(&self, evidence: Evidence) -> bool {
         self.sent().weigh(evidence) == Proof::Saved
     }
 }
@@ -59,10 +59,7 @@ impl LocalCopy {
     pub(crate) fn reach(&mut self, now_us: u64, writer: Writer, last: Last) -> Result<(), Failure> {
         let covered: Vec<_> = self.outbox.open_up_to(writer, last.seq).collect();
         let Some(own) = covered.last() else { return Ok(()) };
-        if !own.is_saved_by(Evidence::Reached(last))
-            || !self.outbox.was_exposed(own)
-            || covered.iter().any(|it| it.fate != Fate::Open)
-        {
+        if !own.is_saved_by(Evidence::Reached(last)) || covered.iter().any(|it| it.fate != Fate::Open) {
             return self.reload_to_examine("the server has other edits of this client's writer");
         }
         let tickets: Vec<u64> = covered.iter().map(|edit| edit.ticket).collect();
@@ -81,11 +78,13 @@ impl LocalCopy {
             && let Some(edit) = self.outbox.take_finished()
         {
             self.connection.iter_mut().for_each(|connection| connection.progress_us = now_us);
-            let is_unconfirmed = |named| self.unconfirmed.contains(&named);
+            let is_unconfirmed =
+                |named| self.unconfirmed.get(&named).is_some_and(|&last| edit.ticket <= last);
             if edit.fate == Fate::Unconfirmed
                 || !self.unconfirmed.is_empty() && edit.decode().names_any(is_unconfirmed)
             {
-                self.unconfirmed.insert(edit.decode().priority());
+                self.unconfirmed.insert(edit.decode().priority(), self.outbox.last_ticket());
+                edit.decode().definitions().for_each(|id| _ = self.own.forget(id));
                 self.events
                     .push_back(Event::Unconfirmed { ticket: edit.ticket, edit: Box::new(edit.decode()) });
                 continue;

@@ -5,7 +5,7 @@
 //!
 //! | evidence | they are |
 //! |---|---|
-//! | a sign of a twin: an edit that the layout lacks or the feed has displaced, or a last edit that does not fit or never left | unconfirmed, from after the last that the layout shows, with all later ones of that writer |
+//! | a sign of a twin: an edit that the layout lacks or the feed has displaced, or a last edit that does not fit | unconfirmed, from after the last that the layout shows, with all later ones of that writer |
 //! | none, and the layout shows the edit or a later one, or would not change by it | saved |
 //! | none, and what it makes is gone | unconfirmed, with those after it |
 //!
@@ -16,7 +16,7 @@
 use std::collections::BTreeSet;
 
 use loft_layout::{Edit, Priority, Trace, Writer};
-use loft_wire::Last;
+use loft_wire::{Evidence, Last};
 
 use crate::LocalCopy;
 use crate::connection::Failure;
@@ -89,12 +89,10 @@ impl LocalCopy {
         let traces: Vec<Trace> = covered.iter().map(|edit| self.layout.trace(&edit.decode())).collect();
         let has_twin = newest.as_last().clashes_with(last)
             || self.outbox.last_made(writer).is_some_and(|seq| seq < last.seq)
-            // With a journal, another run may have delivered what this one never sent.
-            || !self.config.journal && !self.outbox.was_exposed(newest)
             || covered.iter().any(|edit| edit.fate == Fate::Displaced)
             || traces.iter().any(|&trace| trace >= Trace::Lacking);
         let found = traces.iter().rposition(|&trace| trace == Trace::Found).map_or(0, |index| index + 1);
-        let is_last = newest.seq == last.seq && self.outbox.was_exposed(newest);
+        let is_last = newest.is_saved_by(Evidence::Reached(last));
         let confirmed = if is_last && !has_twin { covered.len() } else { found };
         // A journal has saved edits too. After a fork, only a mended layout shows that one would change nothing.
         let may_be_old = |edit: &Unsaved| !has_twin || self.parting == Parting::Settled && edit.is_restored;
@@ -136,7 +134,6 @@ impl LocalCopy {
                 self.outbox.set_fate(ticket, Fate::Unconfirmed);
                 writers.insert(edit.writer);
                 given_up.insert(edit.priority());
-                edit.definitions().for_each(|id| _ = self.own.forget(id));
             } else {
                 queued.insert(edit.priority());
             }

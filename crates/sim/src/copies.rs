@@ -36,6 +36,8 @@ pub struct Desk {
     pub syncs: Vec<(u64, Edits, usize)>,
     /// The verdicts that it has reported.
     pub verdicts: Vec<Verdict>,
+    /// The edits that it has handed back, each with how many it had by then.
+    pub handed_back: Vec<(usize, usize)>,
     /// The edits from its folder, while they are set aside.
     aside: Vec<usize>,
     /// Its memory is a clone, or has been cloned.
@@ -100,6 +102,7 @@ impl World<'_> {
             holds: Contents::default(),
             syncs: Vec::new(),
             verdicts: Vec::new(),
+            handed_back: Vec::new(),
             aside: Vec::new(),
             is_twin: false,
             saved_tickets: 0,
@@ -281,8 +284,15 @@ impl World<'_> {
                     "c{copy} had edit {edit} saved out of turn"
                 );
                 if matches!(event, CopyEvent::Unconfirmed { .. }) {
-                    let is_restored = desk.restored.contains(edit);
-                    ensure!(is_twin || is_restored, Check::Durability, "c{copy} gave up its own edit {edit}");
+                    let made = |index: usize| &self.history.edits[index].edit;
+                    let rests_on = |&(earlier, tickets): &(usize, usize)| {
+                        ticket as usize <= tickets
+                            && made(edit).names_any(|it| it == made(earlier).priority())
+                    };
+                    let has_cause =
+                        is_twin || desk.restored.contains(edit) || desk.handed_back.iter().any(rests_on);
+                    ensure!(has_cause, Check::Durability, "c{copy} gave up its own edit {edit}");
+                    desk.handed_back.push((edit, desk.own.len()));
                     self.tally.path(match is_twin {
                         true => "a twin's edit was handed back",
                         false => "an edit from a folder was unconfirmed",

@@ -240,3 +240,19 @@ fn a_clone_that_finds_its_writer_ahead_draws_another_before_it_edits() {
     script.serve();
     assert_ne!(script.copy.writer(), writer);
 }
+
+#[test]
+fn edits_that_never_left_are_saved_if_a_copy_of_the_folder_has_delivered_them() {
+    let mut script = Script::open(|config| config.journal = true);
+    script.copy.set_online(false);
+    for edit in [create("C"), r#"{"op":"delete","shape":"C"}"#.into()] {
+        script.edit(&edit);
+        script.stored();
+    }
+    script.sent = script.journal.iter().flat_map(|record| record.edits.clone()).collect();
+    script.save();
+    script.take_transcript();
+    script.copy.set_online(true);
+    script.advance();
+    assert_eq!(serve_until_saved(&mut script), ["saved #1", "saved #2"]);
+}

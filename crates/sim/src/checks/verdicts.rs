@@ -95,7 +95,13 @@ pub fn reported(history: &History, verdicts: &Verdicts, copy: usize, desk: &Desk
         for id in history.edits[index].edit.definitions() {
             let times =
                 desk.verdicts.iter().filter(|told| told.id == id && !is_overturned(history, told)).count();
-            ensure!(times == 1, Check::Verdicts, "c{copy} reported {times} verdicts on its own edit {index}");
+            // An edit that was handed back is owed no verdict.
+            let is_owed = desk.handed_back.iter().all(|it| it.0 != index);
+            ensure!(
+                times == 1 || times == 0 && !is_owed,
+                Check::Verdicts,
+                "c{copy} reported {times} verdicts on its own edit {index}"
+            );
         }
     }
     Ok(())
