@@ -1,13 +1,17 @@
 //! Importing a file. It is one edit, so every copy shows all of the file or none of it.
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use loft_cluster::ClusterFile;
 use loft_exchange::{ImportOptions, Incoming, Report};
-use loft_layout::{Layout, Reason, Rejection};
+use loft_layout::{Cause, Layout, Reason, Rejection, Request, Value};
 
 use crate::{Client, Event, Options, heavy};
+
+/// How long a part list waits to hear from every site, before and after it is written.
+const SITES_WAIT: Duration = Duration::from_secs(15);
 
 /// A file that has been read and found well formed.
 pub struct Import {
@@ -23,6 +27,10 @@ pub struct Imported {
     pub report: Report,
     /// Constraints that clashed with someone's concurrent edit.
     pub rejected: Vec<Rejection>,
+    /// Colleagues' values that it replaced, though they were saved while it ran. Each is an attribute, with that value.
+    pub overwritten: Vec<(String, Value)>,
+    /// Whether some site did not answer, so that a part list may have replaced values that were saved there.
+    pub is_unchecked: bool,
 }
 
 impl std::fmt::Display for Imported {
@@ -31,7 +39,35 @@ impl std::fmt::Display for Imported {
         if !self.rejected.is_empty() {
             write!(formatter, "; {} were rejected", self.rejected.len())?;
         }
+        for (attribute, value) in &self.overwritten {
+            let lost =
+                loft_formats::edit_json(&Request::Set { values: vec![(attribute.clone(), value.clone())] });
+            write!(formatter, "\n- replaced what a colleague saved meanwhile; to put it back: {lost}")?;
+        }
         self.report.notes.iter().try_for_each(|note| write!(formatter, "\n- {note}"))
+    }
+}
+
+impl Imported {
+    fn hear(&mut self, event: &Event) {
+        if let Event::Lost(loss) = event
+            && loss.cause == Cause::Overwrote
+        {
+            self.overwritten.extend(loss.attributes());
+        }
+    }
+
+    /// Gives every site some time to bring what it has saved.
+    async fn hear_every_site(&mut self, client: &mut Client) -> Result<()> {
+        let (wanted, deadline) = (client.request_sync(), tokio::time::Instant::now() + SITES_WAIT);
+        self.is_unchecked = loop {
+            match tokio::time::timeout_at(deadline, client.next_unless_refused()).await.ok().transpose()? {
+                None => break true,
+                Some(Event::Synced { id }) if id >= wanted => break false,
+                Some(event) => self.hear(&event),
+            }
+        };
+        Ok(())
     }
 }
 
@@ -62,10 +98,26 @@ impl Import {
         Ok(self.apply(&mut layout.clone())?.report)
     }
 
+    /// What it would do to a cluster's layout, as far as `site` can hear from the others.
+    pub async fn preview_at(self, cluster: &ClusterFile, site: &str) -> Result<Imported> {
+        let (client, imported) = self.open(cluster, site).await?;
+        Ok(Imported { report: self.preview(client.layout())?, ..imported })
+    }
+
+    /// Only a part list changes what others may have written.
+    async fn open(&self, cluster: &ClusterFile, site: &str) -> Result<(Client, Imported)> {
+        let (mut client, mut imported) =
+            (Client::open(cluster, site, Options::default()).await?, Imported::default());
+        if self.is_list() {
+            imported.hear_every_site(&mut client).await?;
+        }
+        Ok((client, imported))
+    }
+
     /// Makes the edit on a layout that belongs to no cluster.
     pub fn apply(self, layout: &mut Layout) -> Result<Imported> {
         let report = self.file.plan(layout).and_then(|plan| plan.apply(layout));
-        Ok(Imported { report: report.with_context(|| cannot_import(&self.path))?, rejected: Vec::new() })
+        Ok(Imported { report: report.with_context(|| cannot_import(&self.path))?, ..Imported::default() })
     }
 
     /// Makes the edit at `site`, and waits until it is saved and each constraint has its verdict.
@@ -77,11 +129,11 @@ impl Import {
         mut progress: impl FnMut(&str),
     ) -> Result<Imported> {
         progress("opening the layout");
-        let mut client = Client::open(cluster, site, Options::default()).await?;
+        let ((mut client, mut imported), is_list) = (self.open(cluster, site).await?, self.is_list());
         let plan =
             heavy(|| self.file.plan(client.layout())).await.with_context(|| cannot_import(&self.path))?;
         plan.report.expect(self.expected.as_deref()).with_context(|| cannot_import(&self.path))?;
-        let mut imported = Imported { report: plan.report.clone(), rejected: Vec::new() };
+        imported.report = plan.report.clone();
         if plan.is_empty() {
             return Ok(imported);
         }
@@ -117,8 +169,12 @@ impl Import {
                     "no server in reach has all that the import rests on, so it is not known to be saved"
                 ),
                 Event::NotSaving { cause } => progress(&format!("still saving: {cause}")),
-                _ => {}
+                event => imported.hear(&event),
             }
+        }
+        if is_list {
+            progress("saved; looking for what colleagues wrote meanwhile");
+            imported.hear_every_site(&mut client).await?;
         }
         Ok(imported)
     }

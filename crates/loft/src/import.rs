@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Result, ensure};
-use loft_client::{Client, ClusterFile, Import, Options};
+use loft_client::{ClusterFile, Import, Imported};
 use loft_exchange::{Change, Encoding, ImportOptions, Point, Report, Scale};
 
 use crate::export::{Output, layout_from};
@@ -61,22 +61,24 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let imported = if let Some(cluster) = cluster {
         let (site, runtime) = (args.site.as_deref().unwrap_or(cluster.sites()[0]), crate::client::runtime()?);
         if args.dry_run || import.is_list() && !args.yes && stdin().is_terminal() {
-            let opening =
-                async { import.preview(Client::open(&cluster, site, Options::default()).await?.layout()) };
-            let preview = runtime.block_on(opening)?;
+            let Imported { report: preview, is_unchecked, .. } =
+                runtime.block_on(import.preview_at(&cluster, site))?;
+            written = checked(is_unchecked);
             if args.dry_run || preview.changes.is_empty() {
-                return show_preview(&preview);
+                return show_preview(&preview, written);
             }
             confirm(&preview)?;
             (import, is_shown) = (read()?.expecting(&preview), true);
         }
-        runtime.block_on(import.send(&cluster, site, |stage| eprintln!("{stage}")))?
+        let imported = runtime.block_on(import.send(&cluster, site, |stage| eprintln!("{stage}")))?;
+        written = checked(imported.is_unchecked);
+        imported
     } else {
         let output = Output { output: args.output, format: None, region: None };
         output.format()?;
         let mut layout = layout_from(args.into.as_slice())?;
         if args.dry_run {
-            return show_preview(&import.preview(&layout)?);
+            return show_preview(&import.preview(&layout)?, written);
         }
         let imported = import.apply(&mut layout)?;
         written = output.write(&layout)?;
@@ -89,11 +91,16 @@ pub fn run(args: Args) -> Result<ExitCode> {
         eprintln!("loft: {}", rejection.message());
     }
     print(&imported)?;
-    Ok(if imported.rejected.is_empty() && imported.report.clashed == 0 { written } else { ExitCode::FAILURE })
+    let has_clashed =
+        !imported.rejected.is_empty() || !imported.overwritten.is_empty() || imported.report.clashed > 0;
+    Ok(if has_clashed { ExitCode::FAILURE } else { written })
 }
 
-fn status(is_whole: bool) -> ExitCode {
-    if is_whole { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+fn checked(is_unchecked: bool) -> ExitCode {
+    if is_unchecked {
+        eprintln!("loft: not every site has answered, so the list was not held against what was saved there");
+    }
+    crate::terminal::exit_status(!is_unchecked)
 }
 
 /// A part list's changes and clashes.
@@ -124,9 +131,9 @@ fn counted(preview: &Report) -> String {
     }
 }
 
-fn show_preview(preview: &Report) -> Result<ExitCode> {
+fn show_preview(preview: &Report, status: ExitCode) -> Result<ExitCode> {
     print(format!("{}would {}; nothing has changed", described(preview), counted(preview)))?;
-    Ok(status(preview.clashed == 0))
+    Ok(if preview.clashed == 0 { status } else { ExitCode::FAILURE })
 }
 
 fn confirm(preview: &Report) -> Result<()> {

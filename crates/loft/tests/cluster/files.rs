@@ -123,3 +123,21 @@ fn an_imported_shape_is_not_taken_for_a_deleted_one_that_had_its_id() {
         serde_json::json!({"removed": 1, "added": 2, "changed": 0, "moved": 0})
     );
 }
+
+#[test]
+fn a_part_list_names_a_value_that_a_colleague_saved_while_it_ran() {
+    let (cluster, folder) =
+        (Cluster::start(&["--sites", "1", "--servers", "1"]), tempfile::tempdir().unwrap());
+    let (mut colleague, list) = (cluster.copy("a"), folder.path().join("parts.csv"));
+    colleague.save_box("V", 0);
+    std::fs::write(&list, "id;part\nV;K-1\n").unwrap();
+    let meanwhile = |stage: &str| {
+        if stage.starts_with("solving") {
+            colleague.save(serde_json::json!({"op": "set", "values": {"V.part": "K-9"}}));
+        }
+    };
+    let file = loft_client::ClusterFile::read(&cluster.path()).unwrap();
+    let sending = loft_client::Import::read(&list).unwrap().send(&file, "a", meanwhile);
+    let imported = tokio::runtime::Runtime::new().unwrap().block_on(sending).unwrap();
+    assert!(imported.to_string().contains(r#"{"op":"set","values":{"V.part":"K-9"}}"#), "{imported}");
+}
