@@ -68,6 +68,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is past its disk budget, as when settlement waits. See that its disk has room."
 
+      - alert: LoftCertificateExpiring
+        expr: loft_certificate_expiring == 1
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} has a certificate that expires within 14 days. Nothing can connect after that."
+
       - alert: LoftClientForked
         expr: sum(increase(loft_incidents_total{kind=~"forked|mended"}[1h])) > 0
         labels: { severity: ticket }

@@ -196,6 +196,14 @@ impl Gate {
         }
     }
 
+    /// Turns a number that a user has chosen into one that no other user can choose. It is the same at every node.
+    pub fn own_number(&self, user: &User, chosen: u32) -> u32 {
+        let hash =
+            blake3::keyed_hash(&self.0.signing_key, format!("number {} {chosen}", user.author.0).as_bytes());
+        user.claims
+            .map_or(chosen, |_| u32::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer")))
+    }
+
     /// Signs a new token.
     pub fn issue(&self, claims: &Claims) -> NewToken {
         NewToken { token: self.sign(claims), id: id_text(claims.id), expires_s: claims.expires_s }

@@ -30,7 +30,7 @@ pub struct Seen {
 
 /// One person, present until this is dropped. A dead server is left for another of the site.
 pub struct Presence {
-    /// What others follow this person by.
+    /// What others follow this person by, with the cluster's secret. Nodes scramble a named user's.
     pub id: PersonId,
     /// What to show others.
     pub pose: watch::Sender<Pose>,

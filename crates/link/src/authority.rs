@@ -6,13 +6,14 @@ use anyhow::{Context, Result, ensure};
 use loft_cluster::write_private;
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose, PublicKeyData,
+    KeyUsagePurpose, NameConstraints, PublicKeyData,
 };
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use time::{Duration, OffsetDateTime};
 
-use crate::tls::parse;
+use crate::scope::{hosts_in, scope_in, widen};
+use crate::tls::{name_in, parse};
 
 const FOLDER: &str = "certificates";
 /// No node can have these names, since a node's has no dot.
@@ -21,7 +22,7 @@ const PUBLIC_FILE: &str = "authority.crt";
 const AUTHORITY_LIFE: Duration = Duration::days(20 * 365);
 /// The longest that Apple's systems accept.
 const NODE_LIFE: Duration = Duration::days(824);
-/// For machines whose clocks are behind.
+/// For browsers whose clocks are behind.
 const BACKDATING: Duration = Duration::days(1);
 
 /// Where a node's certificate and key are kept, beside the cluster file.
@@ -39,6 +40,7 @@ pub struct Authority {
     pub certificate: String,
     issuer: Issuer<'static, KeyPair>,
     cluster_file: PathBuf,
+    is_new: bool,
 }
 
 impl Authority {
@@ -48,14 +50,17 @@ impl Authority {
         ensure!(!key_path.exists(), "{} exists already, and is another authority's key", key_path.display());
         let folder = cluster_file.with_file_name(FOLDER);
         std::fs::create_dir_all(&folder).with_context(|| format!("cannot create {}", folder.display()))?;
-        let mut params = params(&format!("Loft cluster {cluster_id}"), Vec::new(), AUTHORITY_LIFE)?;
-        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-        params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+        let params = authority_params(&format!("Loft cluster {cluster_id}"))?;
         let key = KeyPair::generate()?;
         let certificate = params.self_signed(&key)?.pem();
         write_private(&key_path, &key.serialize_pem())?;
-        std::fs::write(in_folder(cluster_file, PUBLIC_FILE), &certificate)?;
-        Ok(Self { certificate, issuer: Issuer::new(params, key), cluster_file: cluster_file.into() })
+        _ = std::fs::remove_file(in_folder(cluster_file, PUBLIC_FILE));
+        Ok(Self {
+            certificate,
+            issuer: Issuer::new(params, key),
+            cluster_file: cluster_file.into(),
+            is_new: true,
+        })
     }
 
     /// Finds the key of the authority with this certificate, beside the cluster file.
@@ -71,11 +76,16 @@ impl Authority {
             key_path.display()
         );
         let issuer = Issuer::from_ca_cert_der(&der, key)?;
-        Ok(Self { certificate: certificate.into(), issuer, cluster_file: cluster_file.into() })
+        Ok(Self { certificate: certificate.into(), issuer, cluster_file: cluster_file.into(), is_new: false })
     }
 
     /// Writes a new key and certificate for a node that is reached at `hosts`, and returns the file's path.
-    pub fn issue(&self, node: &str, hosts: Vec<String>) -> Result<PathBuf> {
+    /// It keeps the hosts of a certificate that is there already.
+    pub fn issue(&self, node: &str, mut hosts: Vec<String>) -> Result<PathBuf> {
+        let path = certificate_path(&self.cluster_file, node);
+        let mut earlier = hosts_at(&path);
+        earlier.retain(|host| !hosts.contains(host));
+        hosts.extend(earlier);
         let mut params = params(node, hosts, NODE_LIFE)?;
         params.is_ca = IsCa::ExplicitNoCa;
         params.use_authority_key_identifier_extension = true;
@@ -83,10 +93,49 @@ impl Authority {
         params.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
         let key = KeyPair::generate()?;
-        let path = certificate_path(&self.cluster_file, node);
         write_private(&path, &(params.signed_by(&key, &self.issuer)?.pem() + &key.serialize_pem()))?;
+        self.publish()?;
         Ok(path)
     }
+
+    /// Writes the certificate for browsers. It has the same name and key, and holds only for the cluster's hosts.
+    fn publish(&self) -> Result<()> {
+        let path = in_folder(&self.cluster_file, PUBLIC_FILE);
+        let published = CertificateDer::from_pem_file(&path).ok();
+        let mut scope = published.and_then(|it| scope_in(&it).ok()).unwrap_or_default();
+        let files = std::fs::read_dir(self.cluster_file.with_file_name(FOLDER))?.flatten();
+        let mut hosts: Vec<String> = files.flat_map(|file| hosts_at(&file.path())).collect();
+        hosts.sort();
+        if !widen(&mut scope, &hosts) {
+            return Ok(());
+        }
+        let mut params =
+            authority_params(&name_in(&CertificateDer::from_pem_slice(self.certificate.as_bytes())?)?)?;
+        params.name_constraints =
+            Some(NameConstraints { permitted_subtrees: scope, excluded_subtrees: Vec::new() });
+        // Firefox refuses a second certificate with one issuer and number.
+        params.serial_number = Some((OffsetDateTime::now_utc().unix_timestamp_nanos() as u64).into());
+        std::fs::write(&path, params.self_signed(self.issuer.key())?.pem())?;
+        if !self.is_new {
+            tracing::warn!(
+                "the hosts in {} have changed: give it to browsers and scripts again",
+                path.display()
+            );
+        }
+        Ok(())
+    }
+}
+
+/// The hosts of the certificate in a file, if it has one.
+fn hosts_at(path: &Path) -> Vec<String> {
+    CertificateDer::from_pem_file(path).ok().and_then(|it| hosts_in(&it).ok()).unwrap_or_default()
+}
+
+fn authority_params(name: &str) -> Result<CertificateParams> {
+    let mut params = params(name, Vec::new(), AUTHORITY_LIFE)?;
+    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+    Ok(params)
 }
 
 fn params(name: &str, hosts: Vec<String>, life: Duration) -> Result<CertificateParams> {

@@ -5,11 +5,13 @@
 
 mod authority;
 mod connector;
+mod early;
 mod listener;
 mod outside;
 mod places;
 mod prompt;
 mod quic;
+mod scope;
 mod sparing;
 mod tcp;
 mod tls;

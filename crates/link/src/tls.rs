@@ -15,12 +15,16 @@ use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::WebPkiClientVerifier;
+use rustls::server::danger::ClientCertVerifier;
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
+use rustls::version::TLS13;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio::net::TcpStream;
 use tokio_rustls::LazyConfigAcceptor;
 use tokio_rustls::server::TlsStream;
 use x509_parser::prelude::{FromDer, X509Certificate};
+
+use crate::early::NeverEarly;
 
 const HTTP: &[u8] = b"http/1.1";
 const CLIENT: &[u8] = b"loft-client";
@@ -70,9 +74,21 @@ impl Certificate {
         let (der, host) = (self.0.end_entity_cert()?, ServerName::try_from(host_of(&node.address))?);
         let name = name_in(der)?;
         ensure!(name == node.name, "it is the certificate of {name}");
-        let verifier = WebPkiServerVerifier::builder_with_provider(roots, provider()).build()?;
-        Ok(verifier.verify_server_cert(der, &[], &host, &[], UnixTime::now()).map(drop)?)
+        Ok(server_verifier(roots)?.verify_server_cert(der, &[], &host, &[], UnixTime::now()).map(drop)?)
     }
+
+    /// When it stops being valid, in seconds since 1970.
+    pub fn expires_s(&self) -> Result<u64> {
+        Ok(parse(self.0.end_entity_cert()?)?.validity().not_after.timestamp().try_into()?)
+    }
+}
+
+fn server_verifier(roots: Arc<RootCertStore>) -> Result<Arc<dyn ServerCertVerifier>> {
+    Ok(Arc::new(NeverEarly(WebPkiServerVerifier::builder_with_provider(roots, provider()).build()?)))
+}
+
+fn node_verifier(roots: Arc<RootCertStore>) -> Result<Arc<dyn ClientCertVerifier>> {
+    Ok(Arc::new(NeverEarly(WebPkiClientVerifier::builder_with_provider(roots, provider()).build()?)))
 }
 
 pub(crate) fn provider() -> Arc<CryptoProvider> {
@@ -98,10 +114,11 @@ fn roots(authority: &str) -> Result<Arc<RootCertStore>> {
 
 /// Without an authority, it trusts nobody.
 pub(crate) fn client_config(authority: Option<&str>, own: Option<&Certificate>) -> Result<ClientConfig> {
-    let roots = authority.map_or_else(|| Ok(Arc::new(RootCertStore::empty())), roots)?;
-    let builder = ClientConfig::builder_with_provider(provider())
-        .with_safe_default_protocol_versions()?
-        .with_root_certificates(roots);
+    let builder = ClientConfig::builder_with_provider(provider()).with_protocol_versions(&[&TLS13])?;
+    let builder = match authority {
+        Some(it) => builder.dangerous().with_custom_certificate_verifier(server_verifier(roots(it)?)?),
+        None => builder.with_root_certificates(RootCertStore::empty()),
+    };
     let (mut config, kind) = match own {
         Some(own) => (builder.with_client_cert_resolver(own.resolver()), NODE),
         None => (builder.with_no_client_auth(), CLIENT),
@@ -148,14 +165,14 @@ impl Acceptor {
         })?;
         let config = |verifier, shown: &Certificate| {
             let mut config = ServerConfig::builder_with_provider(provider())
-                .with_safe_default_protocol_versions()?
+                .with_protocol_versions(&[&TLS13])?
                 .with_client_cert_verifier(verifier)
                 .with_cert_resolver(shown.resolver());
             config.alpn_protocols = vec![HTTP.into()];
             anyhow::Ok(Arc::new(config))
         };
         Ok(Self(Some(Arc::new(Configs {
-            nodes: config(WebPkiClientVerifier::builder_with_provider(roots, provider()).build()?, own)?,
+            nodes: config(node_verifier(roots)?, own)?,
             clients: config(WebPkiClientVerifier::no_client_auth(), own)?,
             browsers: config(WebPkiClientVerifier::no_client_auth(), browsers)?,
         }))))
@@ -175,5 +192,88 @@ impl Configs {
         let stream = start.into_stream(config.clone()).await?;
         let name = stream.get_ref().1.peer_certificates().and_then(<[_]>::first).map(name_in).transpose()?;
         Ok((stream, name))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use rustls::version::TLS12;
+    use rustls::{ClientConnection, ServerConnection};
+
+    use super::*;
+    use crate::Authority;
+    use crate::scope::hosts_in;
+
+    fn issue(authority: &Authority, node: &str, host: &str) -> Certificate {
+        let path = authority.issue(node, vec![host.into()]).unwrap();
+        Certificate::read(&path, &path).unwrap()
+    }
+
+    fn is_trusted(authority: &str, certificate: &Certificate, host: &str, now: UnixTime) -> bool {
+        let (der, roots) = (certificate.0.end_entity_cert().unwrap(), roots(authority).unwrap());
+        let (verifier, host) = (server_verifier(roots.clone()).unwrap(), ServerName::try_from(host).unwrap());
+        let as_server = verifier.verify_server_cert(der, &[], &host, &[], now).is_ok();
+        assert_eq!(node_verifier(roots).unwrap().verify_client_cert(der, &[], now).is_ok(), as_server);
+        as_server
+    }
+
+    #[test]
+    fn a_clock_that_is_behind_refuses_only_what_a_right_one_would() {
+        let folder = tempfile::tempdir().unwrap();
+        let [own, other] =
+            ["own", "other"].map(|it| Authority::create(&folder.path().join(it).join("c"), "1").unwrap());
+        let (certificate, at) =
+            (issue(&own, "a-1", "host"), |it| UnixTime::since_unix_epoch(Duration::from_secs(it)));
+        assert!(is_trusted(&own.certificate, &certificate, "host", at(0)));
+        assert!(!is_trusted(&other.certificate, &certificate, "host", at(0)));
+        assert!(!is_trusted(
+            &own.certificate,
+            &certificate,
+            "host",
+            at(certificate.expires_s().unwrap() + 1)
+        ));
+    }
+
+    #[test]
+    fn browsers_trust_the_key_only_for_the_clusters_hosts_and_a_renewal_keeps_those() {
+        let folder = tempfile::tempdir().unwrap();
+        let authority = Authority::create(&folder.path().join("cluster.json"), "1").unwrap();
+        issue(&authority, "a-1", "yard.co.uk");
+        issue(&authority, "a-2", "203.0.113.7");
+        let renewed = issue(&authority, "a-1", "one.yard.example");
+        assert_eq!(
+            hosts_in(renewed.0.end_entity_cert().unwrap()).unwrap(),
+            ["one.yard.example", "yard.co.uk"]
+        );
+        let trusted = std::fs::read_to_string(folder.path().join("certificates/authority.crt")).unwrap();
+        let hosts =
+            [("two.yard.example", true), ("203.0.113.7", true), ("10.1.2.3", true), ("yard.co.uk", true)];
+        let others = ["bank.example", "bank.co.uk", "203.0.113.8"].map(|host| (host, false));
+        for (number, (host, is_covered)) in hosts.into_iter().chain(others).enumerate() {
+            let later = issue(&authority, &format!("b-{number}"), host);
+            assert_eq!(is_trusted(&trusted, &later, host, UnixTime::now()), is_covered, "{host}");
+        }
+    }
+
+    #[test]
+    fn a_node_takes_no_older_version_than_1_3() {
+        let folder = tempfile::tempdir().unwrap();
+        let authority = Authority::create(&folder.path().join("cluster.json"), "1").unwrap();
+        let node = serde_json::json!({"name": "a-1", "site": "a", "role": "server", "address": "host:1"});
+        let (node, own) = (serde_json::from_value(node).unwrap(), issue(&authority, "a-1", "host"));
+        let configs = Acceptor::tls(&authority.certificate, &node, &own, &own).unwrap().0.unwrap();
+        for (version, is_taken) in [(&TLS12, false), (&TLS13, true)] {
+            let config =
+                ClientConfig::builder_with_provider(provider()).with_protocol_versions(&[version]).unwrap();
+            let config = config.with_root_certificates(RootCertStore::empty()).with_no_client_auth();
+            let mut client = ClientConnection::new(config.into(), "host".try_into().unwrap()).unwrap();
+            let (mut server, mut hello) =
+                (ServerConnection::new(configs.browsers.clone()).unwrap(), Vec::new());
+            client.write_tls(&mut hello).unwrap();
+            server.read_tls(&mut &hello[..]).unwrap();
+            assert_eq!(server.process_new_packets().is_ok(), is_taken);
+        }
     }
 }

@@ -17,6 +17,11 @@ pub fn page(node: &Node, status: &NodeStatus) -> Response {
         gauge_with(labels.into_iter().fold(info, |info, (name, value)| info.const_label(name, value)), 1.0),
         gauge("loft_serving", "Whether the node takes copies and their edits.", status.problem.is_none()),
         gauge("loft_uptime_seconds", "How long the process has run.", status.uptime_s as f64),
+        gauge(
+            "loft_certificate_expiring",
+            "Whether its certificate has under 14 days left.",
+            status.certificate_days.is_some(),
+        ),
         gauge("process_resident_memory_bytes", "Resident memory.", status.memory_bytes as f64),
     ];
     let feed = status.server.as_ref().map(|server| (server.copies, server.latest_us));

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use loft_access::Denied;
 use loft_cluster::{ClusterFile, Node as Member, Role};
 use loft_roster::Roster;
 use loft_wire::{ListedNode, NodeList};
@@ -24,6 +25,17 @@ impl Listing {
     pub fn addresses(&self) -> impl Iterator<Item = &str> {
         let past = self.roster.seats.iter().map(|seat| &seat.address).chain(&self.roster.former_relays);
         self.file.nodes.iter().map(|node| &node.address).chain(past).map(String::as_str)
+    }
+
+    /// The seat of a server that has not been retired.
+    pub fn seat_of(&self, name: &str) -> Result<usize, Denied> {
+        let seat = self.roster.index_of(name).filter(|&seat| !self.roster.is_retired(seat));
+        seat.ok_or_else(|| Denied::Forbidden(format!("{name} is not one of the cluster's servers")))
+    }
+
+    /// Until the nodes first change, each goes by its own file, and a relay may be missing from this one's.
+    pub fn admits_relay(&self, name: &str) -> bool {
+        self.roster.version == 0 || self.roster.relays.iter().any(|relay| relay.name == name)
     }
 
     /// The server in a seat, retired or not.

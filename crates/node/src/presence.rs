@@ -162,7 +162,7 @@ impl Presence {
         let connection = match hello.guest {
             Guest::Server(name) => {
                 gate.admit_node(caller, &hello.secret, layout, &name)?;
-                let seat = self.node.listing().roster.index_of(&name).context("there is no such server")?;
+                let seat = self.node.listing().seat_of(&name)?;
                 self.hub().admit_server(seat)
             }
             Guest::Person { id, visit, name, writer, tint } => {
@@ -174,6 +174,7 @@ impl Presence {
                     }
                     None => name,
                 };
+                let id = gate.own_number(&pass.user, id);
                 let card = Card { id, visit, name, writer, tint, site: cluster.nodes[*me].site.clone() };
                 self.hub().admit_person(card).map_err(Error::msg)?
             }

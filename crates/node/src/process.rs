@@ -84,6 +84,7 @@ pub(crate) struct Node {
     pub origins: Vec<Url>,
     /// Reaches other nodes, as this node.
     pub connector: Connector,
+    pub certificate_expires_s: Option<u64>,
     /// A server's UDP port, if the cluster has certificates.
     pub quic: Option<Quic>,
     pub started: Instant,
@@ -156,7 +157,8 @@ async fn serve(options: Options) -> Result<Ending> {
 
     let address = &cluster.nodes[me].address;
     let listen = listen.map_or_else(|| loopback_for(address), Ok)?;
-    let (acceptor, connector) = certificates.load(&cluster, &cluster.nodes[me], listen)?;
+    let (acceptor, connector, certificate_expires_s) =
+        certificates.load(&cluster, &cluster.nodes[me], listen)?;
     let listener =
         once_released(listen, || bind(listen)).with_context(|| format!("cannot listen on {listen}"))?;
     let bind_udp = || {
@@ -174,6 +176,7 @@ async fn serve(options: Options) -> Result<Ending> {
         gate: Gate::new(&cluster),
         origins,
         connector,
+        certificate_expires_s,
         quic,
         listing: watch::Sender::new(Listing::of(cluster.clone())),
         run: rand::random(),

@@ -34,6 +34,9 @@ pub struct NodeStatus {
     pub uptime_s: u64,
     /// Its resident memory.
     pub memory_bytes: u64,
+    /// The days until its certificate expires, if they are under 14.
+    #[serde(default)]
+    pub certificate_days: Option<u64>,
     /// Why it does not take edits, or `None` if it does.
     pub problem: Option<String>,
     /// The server's own account. There is none while its data folder is being read, or cannot be written.
@@ -115,6 +118,9 @@ async fn of(node: &Node) -> NodeStatus {
         roster: node.listing().roster.version,
         uptime_s: node.started.elapsed().as_secs(),
         memory_bytes: memory_stats::memory_stats().map_or(0, |memory| memory.physical_mem as u64),
+        certificate_days: node
+            .certificate_expires_s
+            .and_then(|it| crate::tls::days_left(it, node.gate.now_s())),
         problem,
         forks: server.iter().flat_map(|server| recent_forks(node, server)).collect(),
         layout_bytes: server.as_ref().map(|_| crate::size::layout_bytes()),

@@ -77,6 +77,11 @@ impl Survey<'_> {
             return Some(unready);
         }
         let status = answer.as_ref().ok()?;
+        if let Some(days) = status.certificate_days {
+            return Some(format!(
+                "its certificate expires in {days} days: renew it with `loft certificates`"
+            ));
+        }
         let server = status.server.as_ref()?;
         let unreached = self.unreached_by(node, server);
         Some(match (status.live_layout, status.layout_bytes.unwrap_or_default()) {

@@ -210,8 +210,20 @@ fn new_nodes_are_given_certificates_and_a_restart_drops_new() {
     administrator.run("cluster add-relay a=");
     copy.save_box("A", 1);
     administrator.run("cluster restart");
+    let old = ClusterFile::read(&administrator.file).unwrap();
+    let address = old.nodes.iter().find(|node| node.name == "a-r1").unwrap().address.clone();
+    let through_relay = Api { address, file: old.clone() };
+    eventually("the relay does not lend its certificate", || {
+        through_relay.text("peer/points/1", None).0 == 403
+    });
     assert!(administrator.run("cluster remove-relay a-r1").contains("a-r1 is removed"));
     assert_removed(administrator.started.get_mut("a-r1").unwrap());
+    assert!(administrator.run("cluster add-relay a=").contains("a-r2"));
+    let (old_file, log) = (dir.path().join("old.json"), dir.path().join("old.log"));
+    old.write(&old_file).unwrap();
+    let mut returned = Administrator::of(&old_file).command("serve --name a-r1");
+    assert_removed(&mut Process::start(returned.stderr(std::fs::File::create(&log).unwrap())));
+    assert!(!std::fs::read_to_string(log).unwrap().contains("relaying"));
     copy.save_box("B", 2);
     assert_converged(&mut [copy, Copy::open(&administrator.file, "a")]);
 }

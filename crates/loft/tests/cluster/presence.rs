@@ -67,10 +67,6 @@ fn greet(file: &ClusterFile, secret: &str, name: &str) -> WebSocket<TcpStream> {
 }
 
 fn greet_at(address: &str, file: &ClusterFile, secret: &str, name: &str) -> WebSocket<TcpStream> {
-    let stream = TcpStream::connect(address).unwrap();
-    stream.set_read_timeout(Some(PATIENCE)).unwrap();
-    let url = format!("ws://{address}{}", presence_path(&file.layout));
-    let mut socket = tungstenite::client(url, stream).unwrap().0;
     let guest = Guest::Person {
         id: rand::random(),
         visit: 1,
@@ -78,6 +74,14 @@ fn greet_at(address: &str, file: &ClusterFile, secret: &str, name: &str) -> WebS
         writer: 1,
         tint: Default::default(),
     };
+    greet_as(address, file, secret, guest)
+}
+
+fn greet_as(address: &str, file: &ClusterFile, secret: &str, guest: Guest) -> WebSocket<TcpStream> {
+    let stream = TcpStream::connect(address).unwrap();
+    stream.set_read_timeout(Some(PATIENCE)).unwrap();
+    let url = format!("ws://{address}{}", presence_path(&file.layout));
+    let mut socket = tungstenite::client(url, stream).unwrap().0;
     socket.send(encode(&Hello { version: VERSION, secret: secret.into(), guest }).into()).unwrap();
     socket
 }
@@ -125,4 +129,20 @@ fn a_full_relay_refuses_one_more_person_and_its_server_does_not() {
         listed += next_news(&mut bo).joined.len();
         listed == MAX_LOCAL_PEOPLE
     });
+}
+
+#[test]
+fn nobody_can_take_a_colleagues_place() {
+    let cluster = Cluster::start(&["--sites", "1", "--servers", "1"]);
+    let [kari, vi] = ["kari", "vi"].map(|name| crate::access::add(&cluster, name, "viewer").1);
+    let join = |token: &str, id, visit| {
+        let (name, writer) = (String::new(), loft_wire::Author::of_secret(token).writer(1));
+        let guest = Guest::Person { id, visit, name, writer, tint: Default::default() };
+        let mut socket = greet_as(&cluster.file.nodes[0].address, &cluster.file, token, guest);
+        (next_news(&mut socket), socket)
+    };
+    let mut held = vec![join(&kari, 7, 1).1];
+    let shown = join(&vi, 1, 1).0.joined.first().map_or(7, |card| card.id);
+    held.extend([7, shown].map(|id| join(&vi, id, u32::MAX).1));
+    assert_eq!(join(&kari, 7, u32::MAX - 1).0.refused, None);
 }

@@ -107,7 +107,7 @@ pub(super) fn routes() -> Router<Arc<Node>> {
         .route("/layouts/{layout}/peer/history/{number}", get(segment))
 }
 
-/// Shows that the caller is a node of this cluster.
+/// Shows that the caller is a server of this cluster.
 struct FromNode;
 
 impl FromRequestParts<Arc<Node>> for FromNode {
@@ -119,6 +119,8 @@ impl FromRequestParts<Arc<Node>> for FromNode {
             parts.headers.get(AUTHORIZATION).and_then(|it| it.to_str().ok()?.strip_prefix("Bearer "));
         let name = caller.node.as_deref().unwrap_or("a node");
         node.gate.admit_node(caller, secret.unwrap_or_default(), &node.cluster.layout, name)?;
+        // A relay shows its own certificate for whoever calls it.
+        caller.node.iter().try_for_each(|name| node.listing().seat_of(name).map(drop))?;
         Ok(Self)
     }
 }

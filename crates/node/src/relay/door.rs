@@ -1,7 +1,7 @@
-//! A server's end of a relay's connections. A relay is known by its credentials alone, so adding one changes
-//! nothing on any server.
+//! A server's end of a relay's connections. A relay needs its credentials, and to be on the roster.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::extract::ws::{Message, WebSocket};
 use axum::extract::{Path, State, WebSocketUpgrade};
@@ -20,6 +20,11 @@ use crate::presence::Presence;
 use crate::process::Node;
 use crate::socket::{self, Refusal};
 
+/// What a relay is told once it has been removed. It then ends.
+pub const REMOVED: &str = "the relay has been removed from the cluster";
+/// Time for a removed relay to learn of the new roster, and tell its copies where to go.
+const NOTICE: Duration = Duration::from_secs(2);
+
 /// What a connection is for.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum Service {
@@ -35,11 +40,18 @@ pub struct RelayHello {
     secret: String,
     name: String,
     service: Service,
+    /// The version of the roster that lists it.
+    roster: u64,
 }
 
 impl RelayHello {
     pub fn encode(node: &Node, service: Service) -> Bytes {
-        socket::encode_hello(&Self { secret: node.cluster.secret.clone(), name: node.name().into(), service })
+        socket::encode_hello(&Self {
+            secret: node.cluster.secret.clone(),
+            name: node.name().into(),
+            service,
+            roster: node.listing().roster.version,
+        })
     }
 }
 
@@ -60,11 +72,19 @@ async fn upgrade(
                 Ok(greeted) => greeted,
                 Err(refusal) => return socket::turn_away(&caller, socket, refusal).await,
             };
+        let (mut listing, relay) = (node.listing.subscribe(), name.clone());
+        let removed = Box::pin(async move {
+            _ = listing.wait_for(|listing| !listing.admits_relay(&relay)).await;
+            tokio::time::sleep(NOTICE).await;
+        });
         if let Some(hello) = hello {
-            return copies::converse(&node, &caller, Guest::Relay(name), hello, socket).await;
+            return tokio::select! {
+                () = copies::converse(&node, &caller, Guest::Relay(name), hello, socket) => {}
+                () = removed => {}
+            };
         }
         let (sink, source) = socket.split();
-        let source = source.map_ok(Message::into_data).err_into();
+        let source = source.take_until(removed).map_ok(Message::into_data).err_into();
         let Err(error) = match service {
             Service::Presence => presence.serve_relay(sink, source).await,
             Service::Register | Service::Feed => side::serve_register(&node, sink, source).await,
@@ -85,5 +105,12 @@ async fn greet(
         Service::Feed => Some(Hello::decode(&socket::first_frame(socket).await?)?),
         Service::Register | Service::Presence => None,
     };
-    node.outage().map_or(Ok((relay, hello)), |outage| Err(Refusal(ErrorKind::Unavailable, outage)))
+    node.outage().map_or(Ok(()), |outage| Err(Refusal(ErrorKind::Unavailable, outage)))?;
+    match node.listing() {
+        listing if listing.admits_relay(&relay.name) => Ok((relay, hello)),
+        listing if listing.roster.version < relay.roster => {
+            Err(Refusal(ErrorKind::Unavailable, "the server has not heard of the relay yet".into()))
+        }
+        _ => Err(Refusal(ErrorKind::Secret, REMOVED.into())),
+    }
 }

@@ -17,7 +17,7 @@ use crate::engine::INPUTS_PER_POLL;
 use crate::inbox::Input;
 use crate::listing::Listing;
 use crate::metrics::ACTIVITY;
-use crate::process::Node;
+use crate::process::{Ending, Node};
 
 /// What only a relay's engine is sent.
 pub enum RelayInput {
@@ -148,6 +148,7 @@ impl Engine {
                 self.chosen.send_if_modified(|it| it.replace(address.clone()).as_ref() != Some(address));
                 self.has_server = true;
             }
+            Notice::Left(_, cause) if cause == super::door::REMOVED => self.node.end(Ending::Removed),
             Notice::Left(server, cause) if std::mem::take(&mut self.has_server) => {
                 tracing::warn!("left {}: {cause}", self.servers[server].name)
             }

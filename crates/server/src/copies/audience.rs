@@ -282,7 +282,10 @@ impl Audience {
                 if session.is_live() {
                     session.pay(host);
                 } else if let Some(have) = session.welcome(host)
-                    && let Some(feed) = self.feed.since(&have)
+                    && let Some(feed) = match session.is_relay {
+                        true => self.feed.since(&have),
+                        false => self.feed.since_sparingly(host.now_us(), &have),
+                    }
                     && !(session.is_second && feed.iter().map(Bytes::len).sum::<usize>() > MAX_SECOND_BYTES)
                 {
                     session.catch_up(host, &[], &feed);

@@ -16,6 +16,10 @@ use crate::item::{BySource, ENTRY_BYTES, Source};
 const ITEM_BYTES: usize = 96;
 /// A chunk, and a message, holds items that take about this much memory when they are not packed.
 const CHUNK_BYTES: usize = 1 << 20;
+/// A copy that comes from another node of the site splits a chunk or two.
+const FREELY_REPACKED_BYTES: usize = 5 * CHUNK_BYTES / 2;
+/// A few hundredths of what the thread could do.
+const REPACKED_BYTES_PER_US: usize = 8;
 
 pub(crate) fn feed_item_bytes(item: &FeedItem) -> usize {
     ITEM_BYTES
@@ -43,9 +47,16 @@ struct Chunk {
     frames: Vec<Bytes>,
     /// What is visible at its end.
     end: Vector,
+    /// What its items take in memory.
+    unpacked_bytes: usize,
 }
 
 impl Chunk {
+    /// Whether a copy has some of its items and lacks others. `start` is what is visible before it.
+    fn is_split_by(&self, start: &Vector, have: &Vector) -> bool {
+        !start.covers_both(have, &self.end) && !have.covers(&self.end)
+    }
+
     fn size_bytes(&self) -> usize {
         self.frames.iter().map(|frame| ITEM_BYTES + frame.len()).sum()
     }
@@ -73,6 +84,7 @@ pub(crate) struct Feed {
     /// How many of those have been sent.
     sent: usize,
     packer: Packer,
+    next_repacking_us: u64,
     /// The rulings that retire writers, each with what was visible before it.
     retirements: VecDeque<(u64, Vector)>,
 }
@@ -130,7 +142,7 @@ impl Feed {
         // A frame is made with room to spare, which the limit would not count.
         let packed = frames(&mut Packer::default(), open.iter());
         let frames = packed.iter().map(|frame| Bytes::copy_from_slice(frame)).collect();
-        let chunk = Chunk { frames, end: self.end.clone() };
+        let chunk = Chunk { frames, end: self.end.clone(), unpacked_bytes: self.open_bytes };
         (self.open_bytes, self.sent) = (0, 0);
         self.chunk_bytes += chunk.size_bytes();
         self.chunks.push_back(chunk);
@@ -141,6 +153,21 @@ impl Feed {
             self.base = chunk.end;
         }
         self.retirements.retain(|(number, _)| *number > self.base.rulings);
+    }
+
+    /// The same as [`since`](Self::since) for a vector of a caller's choosing. Chunks that it splits must be packed
+    /// again, on the thread that saves edits, so much of that is done only now and then.
+    pub fn since_sparingly(&mut self, now_us: u64, have: &Vector) -> Option<Vec<Bytes>> {
+        let starts = [&self.base].into_iter().chain(self.chunks.iter().map(|chunk| &chunk.end));
+        let split = self.chunks.iter().zip(starts).filter(|(chunk, start)| chunk.is_split_by(start, have));
+        let size_bytes: usize = split.map(|(chunk, _)| chunk.unpacked_bytes).sum();
+        if size_bytes > FREELY_REPACKED_BYTES {
+            if now_us < self.next_repacking_us {
+                return None;
+            }
+            self.next_repacking_us = now_us + (size_bytes / REPACKED_BYTES_PER_US) as u64;
+        }
+        self.since(have)
     }
 
     /// The frames that bring a copy with `have` (in full) up to date, if the feed can do that. The next
@@ -158,10 +185,10 @@ impl Feed {
         };
         let (mut lacking, mut start) = (Vec::new(), &self.base);
         for chunk in &self.chunks {
-            if start.covers_both(have, &chunk.end) {
-                lacking.extend_from_slice(&chunk.frames);
-            } else if !have.covers(&chunk.end) {
+            if chunk.is_split_by(start, have) {
                 lacking.extend(repack(&chunk.items()));
+            } else if start.covers_both(have, &chunk.end) {
+                lacking.extend_from_slice(&chunk.frames);
             }
             start = &chunk.end;
         }
@@ -181,4 +208,32 @@ fn frames<'a>(packer: &mut Packer, items: impl Iterator<Item = &'a FeedItem>) ->
         frames.extend(loft_wire::encode(&ToCopy::Packed(packer.pack(message))));
     }
     frames
+}
+
+#[cfg(test)]
+mod tests {
+    use loft_wire::StreamId;
+
+    use super::*;
+
+    #[test]
+    fn a_vector_that_splits_every_chunk_is_served_only_now_and_then() {
+        let (mut feed, stream) = (Feed::default(), StreamId { server: 0, run: 1 });
+        for seq in 1..=8 {
+            feed.push(FeedItem::Ruling { number: seq, ruling: Bytes::new(), sealed: Vec::new() }, false);
+            feed.push(FeedItem::Batch { stream, seq, edits: vec![vec![0; CHUNK_BYTES].into()] }, false);
+            feed.take_unsent(false);
+            feed.shrink(24 << 20);
+        }
+        let with_rulings = |rulings| {
+            let mut vector = Vector::default();
+            vector.rulings = rulings;
+            vector
+        };
+        for (now_us, rulings, is_served) in
+            [(0, 8, true), (50_000, 8, false), (50_000, 1, true), (2_000_000, 8, true)]
+        {
+            assert_eq!(feed.since_sparingly(now_us, &with_rulings(rulings)).is_some(), is_served, "{now_us}");
+        }
+    }
 }

@@ -7,7 +7,7 @@ use serde_json::Value;
 use super::{Cluster, PATIENCE};
 
 pub struct Api {
-    address: String,
+    pub address: String,
     /// Requests carry its secret.
     pub file: ClusterFile,
 }
