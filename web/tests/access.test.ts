@@ -320,3 +320,25 @@ scenario("a double click on Remove removes one user", { layout }, async ({ ann, 
   await ann.says("users-note", /Added Per/);
   await becomes(() => ann.the("user-row").locator("td:first-child").allInnerTexts(), ["Kari", "Ola", "Per"]);
 });
+
+scenario(
+  "a link to a release opens that release after signing in",
+  { layout },
+  async ({ ann, bob, cluster }) => {
+    const page = pageAt(cluster, 0);
+    await loft(cluster, "user", "add", "Kari@yard.example", "--role", "editor");
+    await useProvider(cluster, [page], false);
+    await loft(cluster, "release", "create", "rev-A");
+    await bob.move("A", [50, 0]);
+    await bob.sync();
+    await ann.choose("sign-out");
+    await ann.the("provider").waitFor();
+    await ann.page.goto(`${page}?release=rev-A#shape=A`);
+    await ann.the("provider").click();
+    await logIn(ann.page, "kari");
+    await ann.says("release-bar", /rev-A/);
+    await ann.opened();
+    await ann.has({ "A.x": 450 });
+    await ann.page.close();
+  },
+);

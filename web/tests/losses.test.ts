@@ -189,3 +189,18 @@ scenario("saved work is still watched after a reload", { layout }, async ({ ann,
   await ann.sync();
   await counts(ann, 0);
 });
+
+scenario("a second conflict on a shape leaves the first one listed", { layout }, async ({ ann, bob }) => {
+  for (const round of [1, 2]) {
+    await ann.select("A");
+    await ann.the("attr-label").click();
+    await ann.page.locator("input:focus").pressSequentially(`Ann ${round}`);
+    await ann.selection();
+    await relabel(bob, "A", `Bob ${round}`);
+    await ann.has({ "A.label": `Bob ${round}` });
+    await ann.press("Enter");
+    await counts(bob, round);
+  }
+  await bob.the("losses-open").click();
+  await bob.says("loss", /“Bob 2”[\s\S]*“Bob 1”/);
+});

@@ -226,3 +226,24 @@ scenario(
     await ann.says("differences", /^1 shape moved/i);
   },
 );
+
+scenario(
+  "a gap box shows what is stored while its neighbour has the focus",
+  {
+    layout: [
+      box("A", 450, 150),
+      box("B", 600, 150),
+      box("C", 780, 150),
+      tie("c1", "B.x = A.right + 70"),
+      tie("c2", "C.x = B.right + 100"),
+    ],
+  },
+  async ({ ann }) => {
+    await ann.select("B");
+    const gaps = ann.the("constraint-gap");
+    await becomes(() => gaps.count(), 2);
+    await gaps.first().fill("50");
+    await gaps.last().click();
+    await becomes(() => gaps.first().inputValue(), "50");
+  },
+);

@@ -42,3 +42,21 @@ scenario("the top bar says when the browser cannot store edits", { layout }, asy
   await ann.setOnline(true);
   await bob.has({ "A.x": 500 });
 });
+
+scenario(
+  "a tab says so while a closed tab's edit waits in the browser",
+  { layout },
+  async ({ ann, bob, openTab }) => {
+    const other = await openTab(0);
+    await other.setOnline(false);
+    await other.move("A", [50, 0]);
+    await other.stored();
+    await other.page.close();
+    await ann.says("status", /\d+ unsaved edits? from another tab/);
+    await ann.the("status").click();
+    await ann.the("send-left").click();
+    await bob.has({ "A.x": 500 });
+    await ann.opened();
+    await ann.says("status", /^Saved/);
+  },
+);

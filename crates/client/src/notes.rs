@@ -35,9 +35,9 @@ impl Notes {
     pub(crate) fn hear(&mut self, event: &mut Event) {
         match event {
             Event::Saved { ticket, .. } => self.noted.saved(*ticket),
-            Event::Lost(loss) if loss.shape.is_none() => {
+            Event::Lost(loss) if loss.deleted && loss.remake.is_empty() => {
                 if let Some(note) = self.earlier.get(&loss.identity) {
-                    (loss.shape, loss.remake) = (Some(note.shape.clone()), note.remake.clone());
+                    loss.recognise(note);
                 }
             }
             _ => {}

@@ -109,7 +109,9 @@ enum Op {
         system: String,
     },
     // Commands.
-    BeginTyping,
+    BeginTyping {
+        shape: Option<String>,
+    },
     SetValue {
         shape: String,
         field: String,
@@ -158,6 +160,7 @@ enum Op {
     },
     TakeBack {
         text: String,
+        identity: String,
     },
     Undo,
     Redo,
@@ -232,7 +235,7 @@ impl Editor {
             Op::Route { points } => json!(self.route(layout, &points)),
             Op::DrawPipe { points, system } => json!(self.draw_pipe(host, &points, &system)),
 
-            Op::BeginTyping => json!(self.history.begin_typing(layout)),
+            Op::BeginTyping { shape } => json!(self.history.begin_typing(layout, shape)),
             Op::SetValue { shape, field, typed } => json!(self.set_value(host, &shape, &field, &typed)),
             Op::AddAttribute { shape, field, typed } => {
                 json!(self.add_attribute(host, &shape, &field, &typed))
@@ -253,7 +256,7 @@ impl Editor {
             }
             Op::Watch => json!(self.watch(host)),
             Op::Fix { index } => json!(self.fix(host, index)),
-            Op::TakeBack { text } => json!(self.take_back(host, &text)),
+            Op::TakeBack { text, identity } => json!(self.take_back(host, &text, &identity)),
             Op::Undo => json!(self.travel(host, Way::Undo)),
             Op::Redo => json!(self.travel(host, Way::Redo)),
         }

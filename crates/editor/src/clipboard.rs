@@ -20,8 +20,11 @@ impl Editor {
         let mut constraints = BTreeMap::new();
         for constraint in shapes.iter().flat_map(|shape| shape.constraints()) {
             let inside = constraint.terms().all(|term| self.selection.contains(term.shape().slot()));
-            let positions = constraint.terms().filter(|term| axis_of(term.field().name()).is_some()).count();
-            if inside && positions != 1 && constraint.output().is_some() {
+            let mut positions =
+                constraint.terms().enumerate().filter(|(_, it)| axis_of(it.field().name()).is_some());
+            let pins = positions.next().is_some_and(|(at, _)| at < constraint.adjustable())
+                && positions.next().is_none();
+            if inside && !pins && constraint.output().is_some() {
                 constraints.entry(constraint.id()).or_insert_with(|| definition_of(&constraint));
             }
         }
@@ -111,7 +114,7 @@ impl Editor {
                 Request::Define { eq, adjust, computes, .. } => {
                     let rename = |text: &String| rename_shapes(text, |shape| renamed.get(shape).cloned());
                     let Some(eq) = rename(eq) else { continue };
-                    let eq = shift_equation(&eq, shift.0).unwrap_or(eq);
+                    let eq = shifted(eq, shift);
                     let adjust = adjust.as_ref().map(|list| list.iter().filter_map(rename).collect());
                     let (constraint, computes) =
                         (self.names.fresh(layout, "c"), computes.as_ref().and_then(rename));
@@ -121,10 +124,7 @@ impl Editor {
                     let Some(rule) = rename_shapes(rule, |shape| renamed.get(shape).cloned()) else {
                         continue;
                     };
-                    // A limit on one position, such as a bulkhead, is where it is for the copy too.
-                    let named = attributes_in(&rule).unwrap_or_default();
-                    let is_limit = named.iter().filter(|(_, field)| axis_of(field).is_some()).count() == 1;
-                    let rule = shift_equation(&rule, shift.0).filter(|_| !is_limit).unwrap_or(rule);
+                    let rule = shifted(rule, shift);
                     requests.push(Request::Check { check: self.names.fresh(layout, "k"), rule });
                 }
                 _ => {}
@@ -149,6 +149,14 @@ impl Editor {
         self.select_named(host.layout(), &names);
         pasted
     }
+}
+
+/// An equation or a rule for a copy that is so far away. One that reads a single position, such as the limit of a
+/// bulkhead, says the same for the copy.
+fn shifted(text: String, shift: Point) -> String {
+    let named = attributes_in(&text).unwrap_or_default();
+    let is_single = named.iter().filter(|(_, field)| axis_of(field).is_some()).count() == 1;
+    shift_equation(&text, shift.0).filter(|_| !is_single).unwrap_or(text)
 }
 
 /// The bounds of the shapes in a clip.

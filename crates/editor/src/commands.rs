@@ -4,7 +4,7 @@ use loft_layout::{ConstraintView, Field, Layout, Request, ShapeView, Value, attr
 
 use crate::explain::{Problem, eq_showing, noun};
 use crate::figure::{SYSTEM, number, term};
-use crate::gesture::offset_of;
+use crate::gesture::{checks_on_end, offset_of};
 use crate::history::{definition_of, in_deleting_order};
 use crate::length::{is_plainly_a_length, parse_equation, parse_length};
 use crate::recipes::Recipe;
@@ -69,7 +69,7 @@ impl Editor {
         match clash {
             Some(message) => self.commit_parsed(host, "", Err(message)),
             None => {
-                self.history.end_typing();
+                self.history.begin_typing(host.layout(), None);
                 self.set_value(host, shape, field, typed)
             }
         }
@@ -77,6 +77,18 @@ impl Editor {
 
     /// Sets an attribute from what was typed. A new one holds text, unless a length was plainly meant.
     pub(crate) fn set_value(&mut self, host: &mut impl Host, shape: &str, field: &str, typed: &str) -> bool {
+        // The shape's id may have passed to another meanwhile.
+        let shape = &match self.history.typing_on.take().filter(|(name, _)| name == shape) {
+            Some((_, id)) => match host.layout().shape_with(id) {
+                Some(shape) => shape.name().into_owned(),
+                None => {
+                    self.history.end_typing();
+                    let message = format!("a colleague deleted {shape} while you were typing “{typed}”");
+                    return self.commit_parsed(host, "", Err(message));
+                }
+            },
+            None => shape.to_owned(),
+        };
         let attribute = host.layout().shape(shape).and_then(|shape| shape.attribute(field));
         let (name, length) = (attribute_name(shape, field), parse_length(typed));
         let is_text = attribute
@@ -86,9 +98,7 @@ impl Editor {
         let offset = attribute.filter(|it| it.is_locked()).and_then(offset_of);
         let write = match (length, offset) {
             _ if is_text => Ok((name, Value::Text(typed.into()))),
-            (Ok(..0), _)
-                if attribute.is_some_and(|it| matches!(it.field(), Field::W | Field::H | Field::Bore)) =>
-            {
+            (Ok(..0), _) if ["w", "h", "bore"].contains(&field) => {
                 Err(format!("a {} cannot be less than zero", noun(field)))
             }
             (Ok(wanted), Some(offset)) => offset.write(wanted - number(offset.attribute.shape(), field)),
@@ -96,7 +106,15 @@ impl Editor {
         };
         let label = attribute.filter(|it| field == "label" && !it.is_locked());
         let room = label.map(|label| room_for(label.shape(), typed)).unwrap_or_default();
-        let request = write.map(|write| Request::Set { values: [vec![write], room].concat() });
+        // An empty mount says that the end is meant to be open.
+        let end = Field::MOUNTS[..2].iter().position(|mount| *mount == field && typed.is_empty());
+        let retired = end.zip(attribute).map(|(end, it)| checks_on_end(host.layout(), it.shape(), end == 1));
+        let retired = retired.into_iter().flatten().map(|it| Request::Uncheck { check: it.name().into() });
+        let retired = Vec::from_iter(retired);
+        let request = write.map(|write| {
+            let set = Request::Set { values: [vec![write], room].concat() };
+            if retired.is_empty() { set } else { Request::Batch([vec![set], retired].concat()) }
+        });
         let sight = self.history.end_typing();
         self.history.enter(sight.filter(|_| request.is_ok()));
         self.commit_parsed(host, &format!("Change {field}"), request)

@@ -43,7 +43,10 @@ pub(crate) fn parse_equation(typed: &str) -> Result<String, String> {
 pub(crate) fn is_plainly_a_length(typed: &str) -> bool {
     let typed = typed.trim();
     let reads_back = |length| format_mm(length) == typed.replace(',', ".").replace('−', "-");
-    parse_length(typed).is_ok_and(|length| typed.ends_with("mm") || reads_back(length))
+    match read_length(typed, '.') {
+        Ok(length) => typed.ends_with("mm") || reads_back(length),
+        Err(unread) => unread == Unread::Ambiguous && typed.ends_with("mm"),
+    }
 }
 
 fn advice(typed: &str, unread: Unread) -> String {

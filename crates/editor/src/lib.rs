@@ -32,6 +32,7 @@ mod names;
 mod panel;
 pub mod pose;
 pub mod print;
+mod quarrel;
 mod recipes;
 mod rules;
 mod scene;
@@ -61,6 +62,7 @@ pub struct Editor {
     listed: panel::Listed,
     trouble: explain::Trouble,
     survey: explain::Survey,
+    quarrel: quarrel::Quarrel,
 }
 
 impl Editor {
@@ -79,6 +81,7 @@ impl Editor {
             listed: panel::Listed::default(),
             trouble: explain::Trouble::default(),
             survey: explain::Survey::default(),
+            quarrel: quarrel::Quarrel::default(),
         }
     }
 

@@ -31,6 +31,8 @@ pub struct Panel<'a> {
 #[derive(Serialize)]
 #[serde(rename_all = "camelCase")]
 struct Shape<'a> {
+    /// It stays the same when the shape's id changes.
+    identity: String,
     name: String,
     kind: String,
     symbol: Symbol,
@@ -118,6 +120,7 @@ impl<'a> Shape<'a> {
     fn of(layout: &Layout, shape: ShapeView, Listed(constraints, count): &'a Listed) -> Self {
         let (figure, (checks, check_count)) = (Figure::of(layout, shape), Watched::on(shape));
         Self {
+            identity: format!("{:?}", shape.id()),
             name: shape.name().into(),
             kind: shape.kind().into(),
             symbol: figure.symbol,

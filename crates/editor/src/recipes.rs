@@ -1,9 +1,9 @@
 //! One-click constraints. The shape that was picked first stays where it is, and the others follow.
 
-use loft_layout::{Layout, Reason, Request, ShapeView, format_mm};
+use loft_layout::{Field, Layout, Reason, Request, ShapeView, format_mm};
 use serde::{Deserialize, Serialize};
 
-use crate::figure::{Figure, Symbol, axis_of, number, term};
+use crate::figure::{Figure, Symbol, axis_of, end_field, number, term};
 use crate::geometry::{AXES, Axis, MM, Side};
 use crate::gesture::attachment;
 use crate::ties::{Tie, ride, trial_of};
@@ -43,7 +43,7 @@ type Placed<'a> = (ShapeView<'a>, Figure);
 #[derive(Serialize)]
 pub struct Preview {
     equations: Vec<String>,
-    /// About how many shapes would move.
+    /// How many shapes would move.
     moving: usize,
     /// The reason for which they would be refused.
     refused: Option<&'static str>,
@@ -125,7 +125,14 @@ fn beside(shapes: &[Placed], axis: Axis, side: Side, gap: Option<i64>) -> Vec<Ti
 }
 
 fn align(shapes: &[Placed], axis: Axis, side: Side) -> Vec<Tie> {
-    let tie = |shape| Tie::equal(side_term(shape, axis, side), &side_term(&shapes[0], axis, side), 0);
+    let place = |placed @ (shape, figure): &Placed| {
+        if side == Side::Middle && figure.symbol == Symbol::Pipe && figure.from[axis] != figure.to[axis] {
+            let [start, end] = [false, true].map(|last| term(*shape, end_field(axis, last)));
+            return format!("({start} + {end}) / 2");
+        }
+        side_term(placed, axis, side)
+    };
+    let tie = |shape| Tie::equal(place(shape), &place(&shapes[0]), 0);
     shapes.iter().skip(1).map(tie).collect()
 }
 
@@ -171,7 +178,7 @@ fn lock(layout: &Layout, shapes: &[Placed]) -> Vec<Tie> {
     let eq = |it: loft_layout::AttributeView| {
         format!("{} := {}", it.name(), format_mm(number(it.shape(), it.field().name())))
     };
-    free.map(|position| Tie { eq: eq(position), holds: true, ..Tie::default() }).collect()
+    free.map(|position| Tie { eq: eq(position), ..Tie::default() }).collect()
 }
 
 /// Removes the constraints that hold one attribute of these shapes and name no other.
@@ -204,6 +211,7 @@ impl Editor {
         let applies = |recipe: &Recipe| match recipe {
             Recipe::Lock => positions().any(|position| !position.is_locked()),
             Recipe::Unlock => shapes.iter().any(|shape| shape.0.attributes().any(|it| it.has_lock())),
+            Recipe::SameSize => !same_size(&shapes).is_empty(),
             _ => !recipe.ties(layout, &shapes[..shapes.len().min(3)], None).is_empty(),
         };
         Recipe::ALL.into_iter().filter(applies).collect()
@@ -223,21 +231,27 @@ impl Editor {
     /// Says what some constraints would move, and marks it, or else why they would be refused.
     pub(crate) fn preview(&mut self, host: &mut impl Host, ties: Vec<Tie>) -> Preview {
         let request = trial_of(&ties);
-        let refused = host.rehearse(&request).err().filter(|_| !ties.is_empty()).map(|it| match it.reason {
+        let layout = host.layout();
+        let named = ties.iter().flat_map(|tie| loft_layout::attributes_in(&tie.eq).unwrap_or_default());
+        let shapes = named.filter_map(|(shape, _)| layout.shape(&shape));
+        let near = layout.all_after(shapes.flat_map(|shape| shape.attributes()));
+        let near = Vec::from_iter(near.iter().map(|it| (it.shape().slot(), it.field().clone(), it.value())));
+        let mut moving = Vec::new();
+        let outcome = host.foresee(&request, &mut |layout| {
+            let now = |slot, field: &Field| layout.shape_at(slot)?.value(field.name());
+            moving.extend(
+                near.iter()
+                    .filter(|(slot, field, then)| now(*slot, field).as_ref() != Some(then))
+                    .map(|it| it.0),
+            );
+        });
+        let refused = outcome.err().filter(|_| !ties.is_empty()).map(|it| match it.reason {
             Reason::Malformed if it.rule.is_some() => "inequality",
             reason => reason.as_str(),
         });
-        let layout = host.layout();
-        let mut reach = layout.reach();
-        for tie in ties.iter().filter(|tie| refused.is_none() && !tie.is_satisfied(layout)) {
-            let named = loft_layout::attributes_in(&tie.eq).unwrap_or_default();
-            let named = named.iter().filter_map(|(shape, field)| layout.shape(shape)?.attribute(field));
-            let candidates = if tie.adjust.is_some() || tie.eq.contains(":=") { 1 } else { usize::MAX };
-            if let Some(follower) = named.take(candidates).find(|attribute| !attribute.is_locked()) {
-                reach.add(follower);
-            }
-        }
-        self.focus.show_moving(reach.slots());
+        moving.sort_unstable();
+        moving.dedup();
+        self.focus.show_moving(&moving);
         Preview {
             equations: ties.into_iter().filter(|tie| !tie.is_check).map(|tie| tie.eq).collect(),
             moving: self.focus.moving(),

@@ -110,6 +110,11 @@ pub fn watching(eq: &str) -> Option<String> {
     Some(format!("abs({} - ({}{JOINT_SLACK}", eq[..sign].trim_end_matches([':', ' ']), eq[sign + 1..].trim()))
 }
 
+/// Whether a rule is the check beside a joint.
+pub fn watches_a_joint(rule: &str) -> bool {
+    rule.starts_with("abs(") && rule.ends_with(JOINT_SLACK)
+}
+
 /// The ids in a text, in order of first appearance.
 fn shapes_in(text: &str) -> Vec<String> {
     let mut shapes = Vec::new();
@@ -140,7 +145,7 @@ impl Rule {
 pub fn in_words(text: &str, broken: bool) -> Option<String> {
     let (words, axis) = match Rule::of(text) {
         Some((rule, axis)) => (if broken { RULES[rule as usize].3 } else { RULES[rule as usize].2 }, axis),
-        None if text.starts_with("abs(") && text.ends_with(JOINT_SLACK) => {
+        None if watches_a_joint(text) => {
             (if broken { "{A} has come away from {B}" } else { "{A} stays joined to {B}" }, Axis::X)
         }
         None => return None,

@@ -21,14 +21,12 @@ pub struct Tie {
     pub offset: Option<(String, i64)>,
     /// The mounts that say what it puts an end or a fitting on, each with that shape's id.
     pub mounts: Vec<(String, String)>,
-    /// Its two sides and their gap, if it is just that. Otherwise it may be taken to move its follower.
-    pub sides: Option<(String, String, i64)>,
-    /// It is known to hold already.
-    pub holds: bool,
     /// It is only watched.
     pub is_check: bool,
     /// A check that says the same, and stands if the constraint is refused or rejected.
     pub watch: Option<String>,
+    /// The ids of the checks that it takes the place of.
+    pub retires: Vec<String>,
 }
 
 impl Tie {
@@ -40,11 +38,11 @@ impl Tie {
                 format!("{follower} = {leader} {} {}", if gap < 0 { '-' } else { '+' }, format_mm(gap.abs()))
             }
         };
-        Self { eq, sides: Some((follower, leader.into(), gap)), ..Self::default() }
+        Self { eq, ..Self::default() }
     }
 
     pub fn check(rule: String) -> Self {
-        Self { eq: rule, holds: true, is_check: true, ..Self::default() }
+        Self { eq: rule, is_check: true, ..Self::default() }
     }
 
     /// The same tie of piping, with a check beside it.
@@ -67,17 +65,6 @@ impl Tie {
     pub fn one_way(self, adjust: String) -> Self {
         Self { adjust: Some(adjust), ..self }
     }
-
-    /// Whether defining it would leave everything where it is.
-    pub fn is_satisfied(&self, layout: &Layout) -> bool {
-        self.holds
-            || self.sides.as_ref().is_some_and(|(left, right, gap)| {
-                match (layout.get(left), layout.get(right)) {
-                    (Some(Value::Number(left)), Some(Value::Number(right))) => left == right + gap,
-                    (left, right) => left == right,
-                }
-            })
-    }
 }
 
 /// Makes a box keep its place relative to a shape on one axis. Dragging it then changes its offset, and never
@@ -95,7 +82,7 @@ pub fn ride(rider: &str, figure: &Figure, owner: ShapeView, owner_figure: &Figur
             .map(|field| attribute_name(rider, field));
     let distance = (figure.bounds().centre() - owner_figure.bounds().centre())[axis];
     let eq = format!("{middle} = {anchor} + {offset}");
-    Tie { eq, adjust: Some(position), offset: Some((offset, distance)), holds: true, ..Tie::default() }
+    Tie { eq, adjust: Some(position), offset: Some((offset, distance)), ..Tie::default() }
 }
 
 /// The check that a pipe's ends agree on an axis, unless a constraint sees to that.
@@ -148,7 +135,8 @@ fn batch_of(ties: &[Tie], mut name: impl FnMut(&'static str) -> String) -> Reque
     let values: Vec<_> =
         offsets.map(|(name, distance)| (name, Value::Number(distance))).chain(mounts).collect();
     let mut requests: Vec<_> = (!values.is_empty()).then_some(Request::Set { values }).into_iter().collect();
-    for Tie { eq, adjust, is_check, watch, .. } in ties.iter().cloned() {
+    for Tie { eq, adjust, is_check, watch, retires, .. } in ties.iter().cloned() {
+        requests.extend(retires.into_iter().map(|check| Request::Uncheck { check }));
         let rule = if is_check {
             Some(eq)
         } else {
@@ -198,7 +186,8 @@ impl Editor {
                 break Some(Problem::refused(host.layout(), &request, &refusal));
             };
             only_watched.extend(rules::in_words(&rule, false));
-            *tie = Tie { mounts: std::mem::take(&mut tie.mounts), ..Tie::check(rule) };
+            let Tie { mounts, retires, .. } = std::mem::take(tie);
+            *tie = Tie { mounts, retires, ..Tie::check(rule) };
         };
         self.focus.invalidate();
         self.trouble.remark = only_watched.first().filter(|_| self.trouble.problem.is_none()).map(|rule| {

@@ -2,7 +2,7 @@
 //!
 //! An `id` is the JSON text of the request's own `id`, which is repeated untouched.
 
-use loft_layout::{Cause, Layout, Loss, Problem, Reason, Refusal, Request, Value, Verdict};
+use loft_layout::{Cause, Layout, Loss, Problem, Reason, Refit, Refusal, Request, Value, Verdict};
 
 use crate::{FormatError, ObjectWriter};
 
@@ -56,7 +56,7 @@ pub fn unconfirmed(restated: &[Result<Request, String>], id: Option<&str>) -> Ob
 }
 
 /// Work that fell to an edit whose author had not seen it. `id` is that of the own edit.
-pub fn loss(loss: &Loss, id: Option<&str>) -> ObjectWriter {
+pub fn loss(layout: &Layout, loss: &Loss, id: Option<&str>) -> ObjectWriter {
     let name = match loss.cause {
         Cause::Overridden => "overridden",
         Cause::Overwrote => "overwrote",
@@ -70,7 +70,11 @@ pub fn loss(loss: &Loss, id: Option<&str>) -> ObjectWriter {
         .field("constraints", &loss.constraints)
         .field("writer", &loss.colleague.map(|writer| format!("{:x}", writer.get())))
         .field("sure", &loss.sure);
-    event.raw("restore", &loss.request().map_or("null".into(), |request| crate::edit_json(&request)))
+    let Some(Refit { requests, later, .. }) = loss.request().map(|request| layout.refit(&request)) else {
+        return event.raw("restore", "null");
+    };
+    let event = event.raw("restore", &crate::edit_json(&Request::Batch(requests)));
+    if later.is_empty() { event } else { event.raw("later", &crate::edit_json(&Request::Batch(later))) }
 }
 
 /// The values of some attributes, each once, with `null` for those that the layout lacks.

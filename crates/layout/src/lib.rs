@@ -67,7 +67,7 @@ pub use equation::{
 pub use equation::{NormalForm, adds_constant, plain_equation};
 pub use field::Field;
 pub use loft_solver::{Changes, MAX_LENGTH, MAX_TEXT_BYTES, Mover, Priority, format_mm, recovers_from_panic};
-pub use losses::{Cause, Loss, Note, Noted, Sight, Watch};
+pub use losses::{Cause, Loss, Note, Noted, Refit, Sight, Watch, free_id};
 pub use patch::Base;
 pub use problems::{Problem, ProblemKind};
 pub use registry::identity_in;

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use loft_copy::Record;
-use loft_layout::{Edit, Priority};
+use loft_layout::{Edit, Layout, Priority, WrittenBy};
 use wasm_bindgen::prelude::*;
 
 const VERSION: u8 = 2;
@@ -64,6 +64,15 @@ impl Journal {
         Ok(())
     }
 
+    /// How many of its edits a layout lacks.
+    pub(crate) fn lacking_in(&self, layout: &Layout) -> usize {
+        let sight = layout.sight();
+        self.edits
+            .keys()
+            .filter(|&&edit| !sight.includes(layout, edit) || layout.last_seq(edit.writer()) == 0)
+            .count()
+    }
+
     pub(crate) fn into_records(self) -> Vec<Record> {
         self.edits.into_values().collect()
     }
@@ -71,7 +80,7 @@ impl Journal {
 
 #[cfg(test)]
 mod tests {
-    use loft_layout::{Layout, Request, Writer};
+    use loft_layout::{Request, Writer};
 
     use super::*;
 
@@ -95,6 +104,7 @@ mod tests {
         let mut journal = Journal::new();
         journal.read(&encode(&records[1..])).unwrap();
         journal.read(&encode(&records[..2])).unwrap();
+        assert_eq!([journal.lacking_in(&layout), journal.lacking_in(&Layout::new())], [0, 3]);
         let entry = encode(&records);
         for index in 0..entry.len() {
             let mut damaged = entry.clone();

@@ -143,7 +143,13 @@ impl Session {
         if let Err(error) = self.copy.copy.inherit(keepsake) {
             log_error(&format!("an earlier tab's edits cannot be watched: {error}"));
         }
+        self.editor.inherit(&self.copy);
         self.bequest.hurry();
+    }
+
+    /// How many of a journal's edits this copy lacks.
+    pub fn lacks(&self, journal: Journal) -> usize {
+        journal.lacking_in(self.copy.layout())
     }
 
     /// The hash of this copy's whole state, in hexadecimal.

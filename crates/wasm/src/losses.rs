@@ -1,7 +1,7 @@
 //! Losses for the page, and what a later tab needs to go on watching, and to bring back a shape that is deleted meanwhile.
 
 use loft_copy::LocalCopy;
-use loft_layout::{Loss, Note, Noted, Request};
+use loft_layout::{Layout, Loss, Note, Noted, Request};
 use serde_json::{Value as Json, json};
 
 /// Longer than the pauses in a drag.
@@ -12,8 +12,11 @@ fn parsed(text: &str) -> Json {
     serde_json::from_str(text).expect("the formats write JSON")
 }
 
-pub fn describe(loss: &Loss) -> Json {
-    let mut described = parsed(&loft_formats::event::loss(loss, None).finish());
+pub fn describe(layout: &Layout, loss: &Loss) -> Json {
+    let mut described = parsed(&loft_formats::event::loss(layout, loss, None).finish());
+    // It is fitted to the layout when it is taken back.
+    described["restore"] = loss.request().map(|request| parsed(&loft_formats::edit_json(&request))).into();
+    described.as_object_mut().map(|fields| fields.remove("later"));
     described["identity"] = format!("{:?}", loss.identity).into();
     json!({"type": "lost", "loss": described})
 }
@@ -21,10 +24,13 @@ pub fn describe(loss: &Loss) -> Json {
 /// When the page was last given a keepsake of the claims, for a later tab.
 #[derive(Default)]
 pub struct Bequest {
-    /// The number of claims and the newest one's ticket, when last looked at.
+    /// The number of claims and the time of the latest own edit, when last looked at.
     claims: (usize, u64),
     changed_us: u64,
     due_us: Option<u64>,
+    pub is_cut_off: bool,
+    /// When the copy last had every site's edits coming in, in the time of edits.
+    in_touch_us: u64,
 }
 
 impl Bequest {
@@ -35,14 +41,18 @@ impl Bequest {
     /// A keepsake, when the claims have changed, but not at each step of a drag. It is renewed, since it says how long they were watched.
     pub fn news(&mut self, copy: &LocalCopy, now_us: u64) -> Option<Json> {
         let watch = copy.watch();
-        let claims = (watch.claims(), watch.latest_claims().next().map_or(0, |(ticket, _)| ticket));
+        let claims = (watch.claims(), watch.latest_time());
+        if copy.is_live() && !self.is_cut_off {
+            // An edit is dated after all that its author had, so it may be ahead of the clock.
+            self.in_touch_us = copy.server_time(now_us).max(claims.1);
+        }
         if std::mem::replace(&mut self.claims, claims) != claims {
             let was_still = now_us >= std::mem::replace(&mut self.changed_us, now_us) + STILL_US;
             self.due_us = Some(if was_still { now_us } else { now_us + STILL_US });
         }
         self.due_us.take_if(|due_us| *due_us <= now_us)?;
         self.due_us = (claims.0 > 0).then_some(now_us + RENEW_US);
-        Some(json!({"type": "watched", "keepsake": watch.keepsake(copy.server_time(now_us))}))
+        Some(json!({"type": "watched", "keepsake": watch.keepsake(self.in_touch_us)}))
     }
 }
 

@@ -67,10 +67,15 @@ impl Session {
     pub fn advance(&mut self, now: f64) -> String {
         let (copy, now_us) = self.copy.at(now);
         copy.handle_timer(now_us);
-        let mut events = Vec::new();
+        let (mut events, mut lost) = (Vec::new(), Vec::new());
         while let Some(event) = self.copy.copy.poll_event() {
-            events.extend(self.translate(event));
+            match event {
+                Event::Lost(loss) => lost.push(*loss),
+                event => events.extend(self.translate(event)),
+            }
         }
+        let lost = self.editor.sift(&self.copy, now_us, lost);
+        events.extend(lost.iter().map(|loss| losses::describe(self.copy.layout(), loss)));
         let seen = postcard::to_stdvec(self.copy.copy.vector()).expect("a vector takes any bytes");
         if seen != self.seen {
             self.seen = seen;
@@ -112,13 +117,15 @@ impl Session {
         Some(match event {
             Event::Ready | Event::Reloaded | Event::Patched => {
                 self.editor.layout_reloaded(layout);
+                if event == Event::Ready && self.copy.copy.unsaved() > 0 {
+                    self.editor.inherit(&self.copy);
+                }
                 json!({"type": if event == Event::Ready { "ready" } else { "changed" }})
             }
             Event::Verdict { verdict, own: true } => {
                 self.editor.hear(layout, &verdict);
                 return None;
             }
-            Event::Lost(loss) => losses::describe(&loss),
             Event::Saved { ticket, .. } => {
                 self.noted.saved(ticket);
                 return None;
@@ -142,7 +149,10 @@ impl Session {
             Event::Nodes(list) => {
                 json!({"type": "nodes", "list": {"version": list.version, "ways": list.ways_in(&self.site)}})
             }
-            Event::CutOff(cut_off) => json!({"type": "cutOff", "cutOff": cut_off}),
+            Event::CutOff(cut_off) => {
+                self.bequest.is_cut_off = cut_off;
+                json!({"type": "cutOff", "cutOff": cut_off})
+            }
             _ => return None,
         })
     }

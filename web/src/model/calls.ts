@@ -85,6 +85,8 @@ export type Check = { name: string; rule: string; title: string | null; broken: 
 export type Wrong = { name: string; title: string; detail: string | null; shapes: string[] };
 
 export type Shape = {
+  /** It stays the same when the shape's id changes. */
+  identity: string;
   name: string;
   kind: string;
   symbol: Kind;
@@ -122,15 +124,19 @@ export type Why = {
   steps: Constraint[];
   skipped: number;
   path: string[];
-  source: {
-    attribute: string;
-    shape: string;
-    value: string;
-    how: "created" | "set" | "kept" | "locked";
-    writer: string;
-    own: boolean;
-    timeMs: number;
-  };
+  source: Source;
+  /** The offset at which it rides on that, if it does. */
+  offset: Source | null;
+};
+
+export type Source = {
+  attribute: string;
+  shape: string;
+  value: string;
+  how: "created" | "set" | "kept" | "locked";
+  writer: string;
+  own: boolean;
+  timeMs: number;
 };
 
 export type Link = {
@@ -199,7 +205,7 @@ export type Calls = {
   drawPipe: [{ points: Point[]; system: string }, boolean];
 
   /** The next `setValue` or `setGap` has seen only what the layout holds now. */
-  beginTyping: [None, null];
+  beginTyping: [{ shape?: string }, null];
   /** The same for the next `import`. */
   beginImport: [None, null];
   setValue: [{ shape: string; field: string; typed: string }, boolean];
@@ -218,7 +224,7 @@ export type Calls = {
   watch: [None, boolean];
   fix: [{ index: number }, boolean];
   /** Makes a loss's `restore`, and answers why any parts of it were refused. */
-  takeBack: [{ text: string }, string[]];
+  takeBack: [{ text: string; identity: string }, string[]];
   /** These two answer what there is to say, if anything. */
   undo: [None, string | null];
   redo: [None, string | null];

@@ -23,8 +23,14 @@ export type Note = { identity: string; shape: string; remake: Batch };
 
 export type Entry = Loss & { key: string; timeMs: number };
 
+/** What stands in an equation for a shape that was deleted before this tab opened. */
+const UNNAMED = "'(deleted)'";
+/** Losses on one shape that follow each other so closely are parts of one conflict. */
+const CONFLICT_MS = 2000;
+
+const quoted = (id: string) => (/^[A-Za-z_]\w*$/.test(id) ? id : `'${id.replaceAll("'", "''")}'`);
+
 export function attributeName(shape: string, field: string): string {
-  const quoted = (id: string) => (/^[A-Za-z_]\w*$/.test(id) ? id : `'${id.replaceAll("'", "''")}'`);
   return `${quoted(shape)}.${quoted(field)}`;
 }
 
@@ -45,25 +51,36 @@ function withValues<Kind extends Loss>(loss: Kind, lost: Loss["lost"]): Kind {
 
 /** Fills in a shape that was deleted before this tab opened. */
 export function recognised(loss: Loss, note: Note | undefined): Loss {
-  if (loss.shape !== null || !note) return loss;
-  const lost = Object.entries(loss.lost).map(([field, value]) => [attributeName(note.shape, field), value]);
-  return withValues({ ...loss, shape: note.shape, restore: note.remake }, Object.fromEntries(lost));
+  if (!loss.deleted || loss.restore || !note) return loss;
+  const lost = Object.entries(loss.lost).map(([name, value]) => [
+    attributeName(note.shape, fieldOf(loss, name)),
+    value,
+  ]);
+  const constraints = loss.constraints.map((text) => text.replaceAll(UNNAMED, () => quoted(note.shape)));
+  return withValues(
+    { ...loss, shape: note.shape, constraints, restore: note.remake },
+    Object.fromEntries(lost),
+  );
+}
+
+/** Whether a loss only adds to an entry, or has the next steps of the drag that it lists. */
+function continues(entry: Entry, loss: Loss, timeMs: number): boolean {
+  const isDrag = (value: Value) => typeof value === "number" && timeMs - entry.timeMs < CONFLICT_MS;
+  return Object.entries(loss.lost).every(
+    ([name, value]) => !(name in entry.lost) || entry.lost[name] === value || isDrag(value),
+  );
 }
 
 /**
- * Adds a loss to entries that are in order of time. All that two people lose to each other on one shape is one entry
- * each way. While both drag it, each attribute is listed only for whoever lost it last.
+ * Adds a loss to entries that are in order of time. What two people lose to each other on one shape is one entry each
+ * way, unless that would drop a value from an earlier conflict.
  */
 export function addLoss(entries: Map<string, Entry>, loss: Loss, timeMs: number): void {
-  const keyFor = (event: string) => [event, loss.identity, loss.writer, loss.deleted].join();
-  const key = keyFor(loss.event);
-  const opposite = entries.get(keyFor(loss.event === "overridden" ? "overwrote" : "overridden"));
-  if (opposite && !opposite.deleted) {
-    const isStale = ([name, value]: [string, Value]) => name in loss.lost && typeof value === "number";
-    const rest = Object.entries(opposite.lost).filter((it) => !isStale(it));
-    if (rest.length > 0) entries.set(opposite.key, withValues(opposite, Object.fromEntries(rest)));
-    else entries.delete(opposite.key);
-  }
+  const keyFor = (count: number) =>
+    [loss.event, loss.identity, loss.writer, loss.deleted, ...(count > 0 ? [count] : [])].join();
+  let count = 0;
+  while (!continues(entries.get(keyFor(count)) ?? { ...loss, key: "", timeMs }, loss, timeMs)) count++;
+  const key = keyFor(count);
   const earlier = entries.get(key);
   const constraints = [...new Set([...(earlier?.constraints ?? []), ...loss.constraints])];
   entries.delete(key);

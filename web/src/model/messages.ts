@@ -43,6 +43,8 @@ export type Start = {
 export type Status = {
   state: "opening" | "saved" | "saving" | "offline" | "cut-off" | "refused" | "stranded";
   unsaved: number;
+  /** How many more wait in this browser, from tabs that are offline or closed. */
+  elsewhere: number;
   /** Whether the user has chosen to be offline. */
   paused: boolean;
   /** Whether some edits are neither saved nor stored in this browser yet. */
@@ -73,7 +75,7 @@ export type News = {
   origins: string[];
   panel: Panel;
   /** Comes in place of the panel during a drag, if nothing else in it has changed. */
-  values: Pick<Shape, "name" | "attributes">;
+  values: Pick<Shape, "identity" | "name" | "attributes">;
   /** How many problems there are, and whether all of the layout has been looked through. */
   tally: { count: number; complete: boolean };
   /** The first of them, while the list is open. */

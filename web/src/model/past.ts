@@ -15,7 +15,8 @@ export type Release = {
   digest: string;
   shapes: number;
   constraints: number;
-  /** The problems that it was made with. */
+  /** How many problems it was made with, and the first of them. */
+  problems?: number;
   accepted?: { name: string; message: string }[];
 };
 

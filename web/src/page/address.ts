@@ -10,7 +10,7 @@ import type { Node } from "../model/messages";
 export const layout = decodeURIComponent(location.pathname.split("/").at(-2) ?? "");
 
 /** With `?release=NAME` the tab shows that release, and has no connection and no way to edit. */
-export const releaseName = new URLSearchParams(location.search).get("release");
+export const releaseName = () => new URLSearchParams(location.search).get("release");
 
 function fragment(): URLSearchParams {
   return new URLSearchParams(location.hash.slice(1));
@@ -54,5 +54,5 @@ export function releaseLink(name: string | null): string {
 export function linkThrough(node: Node, secret: string): string {
   const rest = fragment();
   rest.set("secret", secret);
-  return `${location.protocol}//${node.address}${location.pathname}#${rest}`;
+  return `${location.protocol}//${node.address}${location.pathname}${location.search}#${rest}`;
 }

@@ -91,7 +91,7 @@ export function listenToKeys(): void {
       isTyping(event.target) ||
       onButton ||
       event.altKey ||
-      document.querySelector("dialog[open], :popover-open")
+      document.querySelector("dialog[open], :popover-open:not(#losses)")
     )
       return;
     const command = namesOf(event).flatMap((name) => runnable.filter(({ keys }) => keys.includes(name)))[0];

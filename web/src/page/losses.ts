@@ -1,9 +1,10 @@
 /** The list of losses, which the browser keeps for each user and layout, and all their tabs share. */
 
 import { addLoss, type Entry, type Loss, type Note, recognised } from "../model/losses";
+import { SharedValue } from "./shared-value";
 
 /** Past these, the oldest entries are only counted, and the oldest notes are dropped. */
-const MOST_ENTRIES = 2000;
+const MOST_ENTRIES = 20_000;
 const MOST_NOTES = 1000;
 /** The edits of so many tabs are kept for the next one to watch. */
 const MOST_KEEPSAKES = 4;
@@ -18,10 +19,6 @@ export class Kept<Value> {
     readonly key: string,
     private readonly empty: Value,
   ) {}
-
-  get isStored(): boolean {
-    return this.unstored === null;
-  }
 
   read(): Value {
     try {
@@ -43,42 +40,47 @@ export class Kept<Value> {
 
 export class Losses {
   onChange = () => {};
-  private readonly list: Kept<Stored>;
+  private readonly list: SharedValue<Stored>;
   private readonly notes: Kept<Note[]>;
   private readonly keepsakes: Kept<string[]>;
   /** The keepsakes that this tab's next one takes the place of. */
   private covered: string[] = [];
 
   constructor(scope: string) {
-    this.list = new Kept<Stored>(`${scope}/losses/1`, { entries: [], dropped: 0 });
+    // Earlier releases kept the list in `localStorage`.
+    const earlier = new Kept<Stored>(`${scope}/losses/1`, { entries: [], dropped: 0 });
+    this.list = new SharedValue(earlier.key, earlier.read());
     this.notes = new Kept<Note[]>(`${scope}/shapes/1`, []);
     this.keepsakes = new Kept<string[]>(`${scope}/watched/1`, []);
-    addEventListener("storage", ({ key }) => key === this.list.key && this.onChange());
+    this.list.onChange = () => this.onChange();
   }
 
   /** The entries, the oldest first. */
   read(): Stored & { isStored: boolean } {
-    return { ...this.list.read(), isStored: this.list.isStored };
+    return { ...this.list.value, isStored: this.list.isStored };
   }
 
   /** Returns the losses as they are listed. */
   add(losses: Loss[]): Loss[] {
-    const notes = losses.some(({ shape }) => shape === null) ? this.notes.read() : [];
+    const notes = losses.some(({ restore }) => !restore) ? this.notes.read() : [];
     const byIdentity = new Map(notes.map((note) => [note.identity, note]));
     const known = losses.map((loss) => recognised(loss, byIdentity.get(loss.identity)));
-    const { entries, dropped } = this.list.read();
-    const byKey = new Map(entries.map((entry) => [entry.key, entry]));
-    for (const loss of known) addLoss(byKey, loss, Date.now());
-    this.write([...byKey.values()].slice(-MOST_ENTRIES), dropped + Math.max(0, byKey.size - MOST_ENTRIES));
+    void this.list.change(({ entries, dropped }) => {
+      const byKey = new Map(entries.map((entry) => [entry.key, entry]));
+      for (const loss of known) addLoss(byKey, loss, Date.now());
+      const kept = [...byKey.values()].slice(-MOST_ENTRIES);
+      return { entries: kept, dropped: dropped + byKey.size - kept.length };
+    });
     return known;
   }
 
   /** Removes some entries. One that has changed since it was shown stays. */
   dismiss(shown: Entry[]): void {
     const times = new Map(shown.map(({ key, timeMs }) => [key, timeMs]));
-    const { entries, dropped } = this.list.read();
-    const rest = entries.filter(({ key, timeMs }) => times.get(key) !== timeMs);
-    this.write(rest, rest.length > 0 ? dropped : 0);
+    void this.list.change(({ entries, dropped }) => {
+      const rest = entries.filter(({ key, timeMs }) => times.get(key) !== timeMs);
+      return { entries: rest, dropped: rest.length > 0 ? dropped : 0 };
+    });
   }
 
   note(notes: Note[]): void {
@@ -97,10 +99,5 @@ export class Losses {
     const others = this.keepsakes.read().filter((it) => !this.covered.includes(it));
     this.keepsakes.write([...others, keepsake].slice(-MOST_KEEPSAKES));
     this.covered = [keepsake];
-  }
-
-  private write(entries: Entry[], dropped: number): void {
-    this.list.write({ entries, dropped });
-    this.onChange();
   }
 }

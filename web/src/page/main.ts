@@ -12,6 +12,7 @@ import { listenToPaste } from "./clipboard";
 import { listenToKeys } from "./commands";
 import { h } from "./dom";
 import { guardAgainstEviction } from "./eviction";
+import { mentionLeftBehind } from "./left-behind";
 import { cover, hideCover, showFailure } from "./panels/cover";
 import { emptyState } from "./panels/empty";
 import { header } from "./panels/header";
@@ -46,8 +47,10 @@ async function open(): Promise<void> {
   const { cluster, node, nodes, user } = welcome;
   const [secret, readOnly] = [user.token ?? ownSecret(), !canEdit()];
   document.body.classList.toggle("view-only", readOnly);
-  document.body.classList.toggle("release", releaseName !== null);
-  const release = releaseName === null ? null : await fetchRelease(releaseName);
+  const shown = releaseName();
+  document.title = [shown, layout, "Loft"].filter(Boolean).join(" · ");
+  document.body.classList.toggle("release", shown !== null);
+  const release = shown === null ? null : await fetchRelease(shown);
   if (release === undefined) return;
 
   // This node is reached the way that the page was, which may be through a proxy or a tunnel.
@@ -77,6 +80,7 @@ async function open(): Promise<void> {
   const prefix = `loft/${cluster}/${layout}/${user.number}`;
   const losses = release ? [] : lossList(prefix);
   if (!release) watchUnconfirmed(prefix);
+  if (!release) void mentionLeftBehind(prefix);
   const bottom = h("div", { class: "bottom" }, toasts, release ? releaseBar(release.record) : toolbar());
   cover.before(
     canvas,
@@ -106,7 +110,9 @@ async function open(): Promise<void> {
       secret,
     );
   addEventListener("hashchange", () => followAddress(true));
-  addEventListener("beforeunload", (event) => latest.status?.volatile && event.preventDefault());
+  addEventListener("beforeunload", (event) => {
+    if (latest.status?.volatile || document.querySelector("input[data-edited]")) event.preventDefault();
+  });
   let timer = 0;
   on("camera", (camera) => {
     clearTimeout(timer);
@@ -117,7 +123,7 @@ async function open(): Promise<void> {
   canvas.focus();
 }
 
-document.title = [releaseName, layout, "Loft"].filter(Boolean).join(" · ");
+document.title = `${layout} · Loft`;
 document.body.append(cover);
 on("crash", showFailure);
 open().catch((error) => showFailure(String(error)));

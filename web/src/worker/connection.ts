@@ -42,6 +42,8 @@ export class Connection {
   onEvent = (_event: CopyEvent) => {};
   /** Whether a gesture is making an edit in every frame. */
   isStreaming = () => false;
+  /** How many edits of other tabs wait in this browser. */
+  elsewhere = 0;
 
   private readonly nodes: Nodes;
   private readonly sockets = new Map<number, Socket>();
@@ -68,6 +70,7 @@ export class Connection {
     private readonly store: Store | null,
   ) {
     this.nodes = new Nodes(start.nodes);
+    if (store) store.onLost = () => (this.storeFailed = true);
   }
 
   /** Merges what has arrived, and does what the copy asks. */
@@ -225,6 +228,7 @@ export class Connection {
       status.paused,
       status.volatile,
       status.canStore,
+      status.elsewhere,
       status.node,
       status.cause,
       streaming || status.unsaved,
@@ -247,7 +251,19 @@ export class Connection {
     const canStore = this.start.readOnly || (this.store !== null && !this.storeFailed);
     const volatile = unsaved > 0 && (this.storing || !canStore);
     const { name: node = null, origin = null } = this.server === null ? {} : this.nodes.known[this.server];
-    const { paused, cause } = this;
-    return { state, unsaved, paused, volatile, canStore, node, origin, cause, shapes, constraints };
+    const { paused, cause, elsewhere } = this;
+    return {
+      state,
+      unsaved,
+      elsewhere,
+      paused,
+      volatile,
+      canStore,
+      node,
+      origin,
+      cause,
+      shapes,
+      constraints,
+    };
   }
 }

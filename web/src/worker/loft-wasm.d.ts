@@ -29,6 +29,7 @@ declare module "loft-wasm" {
     touch(now: number): void;
     writeLayout(pieces: { add(piece: Uint8Array<ArrayBuffer>): void }): void;
     showRelease(snapshot: Uint8Array): void;
+    lacks(journal: Journal): number;
     digest(): string;
     get(attribute: string): string;
     counts(): Uint32Array;

@@ -7,6 +7,7 @@ import { Minimap } from "./draw/minimap";
 import { Raster, SURFACES } from "./draw/raster";
 import { Picture } from "./draw/shapes";
 import { View } from "./draw/view";
+import { watchElsewhere } from "./elsewhere";
 import { Frames } from "./frames";
 import { Idle } from "./gestures/idle";
 import { Piping } from "./gestures/piping";
@@ -69,6 +70,7 @@ async function start(setup: Start): Promise<void> {
       frames.ready = true;
       frames.redraw();
       tell("ready", null);
+      if (store) void watchElsewhere(session, store, (edits) => (connection.elsewhere = edits));
     }
     if (event.type === "changed") frames.recheck();
   };

@@ -19,7 +19,7 @@ export function publish<Name extends keyof News>(news: Name, value: News[Name]):
 }
 
 /** Tells the page a shape's values without the rest of the panel, whose next state is then news whatever it is. */
-export function tellValues({ name, attributes }: Shape): void {
+export function tellValues({ identity, name, attributes }: Shape): void {
   last.delete("panel");
-  tell("values", { name, attributes });
+  tell("values", { identity, name, attributes });
 }

@@ -6,28 +6,17 @@
  */
 
 import type { Journal } from "loft-wasm";
+import { committed, result } from "../model/database";
 
 const ENTRIES = "unsaved";
 /** Releases up to 0.2.0 moved entries here. They are delivered like any others. */
 const ASIDE = "aside";
 
-function result<T>(request: IDBRequest<T>): Promise<T> {
-  return new Promise((resolve, reject) => {
-    request.onsuccess = () => resolve(request.result);
-    request.onerror = () => reject(request.error);
-  });
-}
-
-function committed(transaction: IDBTransaction): Promise<unknown> {
-  return new Promise((resolve, reject) => {
-    transaction.oncomplete = resolve;
-    transaction.onabort = () => reject(transaction.error);
-  });
-}
-
 type Report = (error: unknown) => void;
 
 export class Store {
+  /** Called if the browser's storage is cleared or closed under this tab. */
+  onLost = () => {};
   private held: IDBValidKey[] = [];
 
   /** An entry that cannot be read is reported, and left in the store. */
@@ -36,7 +25,11 @@ export class Store {
     private readonly report: Report,
   ) {
     // An open connection would keep a later release's tab from starting.
-    database.onversionchange = () => database.close();
+    database.onversionchange = () => {
+      database.close();
+      this.onLost();
+    };
+    database.onclose = () => this.onLost();
   }
 
   static async open(name: string, report: Report): Promise<Store> {
@@ -51,6 +44,13 @@ export class Store {
   async restore(journal: Journal): Promise<void> {
     await this.gather();
     this.held = await this.read(journal);
+  }
+
+  /** The entries that other tabs have added since this one started. */
+  async foreign(): Promise<Uint8Array[]> {
+    const entries = this.database.transaction(ENTRIES).objectStore(ENTRIES);
+    const [keys, held] = [await result(entries.getAllKeys()), new Set(this.held)];
+    return Promise.all(keys.filter((key) => !held.has(key)).map((key) => result(entries.get(key))));
   }
 
   /** Adds an entry unless it is empty, and with `replace` removes all the others that this tab holds. */

@@ -50,8 +50,6 @@ pub fn describe(constraint: &ConstraintView) -> Described {
     let named = form.as_ref().map_or_else(|| attributes_in(&eq).unwrap_or_default(), |it| it.named.clone());
     let (family, title) = title(constraint, form.as_ref(), &named);
     let output = constraint.output();
-    let inputs = || constraint.terms().filter(|term| Some(*term) != output);
-    let elsewhere = inputs().find(|term| output.is_some_and(|it| it.shape().slot() != term.shape().slot()));
     let gap = match &form {
         _ if constraint.terms().any(|term| term.field().is_text()) => None,
         Some(form) => {
@@ -66,12 +64,7 @@ pub fn describe(constraint: &ConstraintView) -> Described {
         title,
         family,
         computes: output.map(|output| output.name()),
-        from: inputs()
-            .take(constraint.adjustable() - 1)
-            .next()
-            .or(elsewhere)
-            .or(inputs().next())
-            .map(|it| it.name()),
+        from: constraint.main_input().map(|it| it.name()),
         follower: output.map(|output| output.shape().name().into()),
         one_way: constraint.adjustable() == 1,
         pending: constraint.is_pending(),

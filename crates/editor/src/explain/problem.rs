@@ -13,6 +13,7 @@ use crate::ties::{Tie, is_watched};
 use crate::{Editor, Host, count, items, rules};
 
 const MOST_FIXES: usize = 3;
+const MOST_LISTED: usize = 20;
 /// The most constraints whose shapes are marked.
 const MOST_MARKED: usize = 300;
 /// The most own definitions that are remembered while they are pending, so that a rejection can offer a fix.
@@ -38,6 +39,9 @@ pub struct Problem {
     fixes: Vec<Fix>,
     /// The rule of a check that can be had in its place.
     check: Option<String>,
+    /// For a rejection, it and those that it has taken the place of, each as its equation or else its id.
+    #[serde(skip)]
+    rejected: Vec<String>,
 }
 
 /// A constraint to remove, after which the edit is tried again.
@@ -112,6 +116,7 @@ impl Problem {
             bounds: None,
             fixes,
             check: None,
+            rejected: Vec::new(),
         }
     }
 
@@ -314,6 +319,14 @@ impl Editor {
             _ => "Your constraint was rejected: a shape is gone",
         }
         .into();
+        problem.rejected = self.trouble.problem.take().map(|it| it.rejected).unwrap_or_default();
+        if !problem.rejected.is_empty() {
+            let listed = &problem.rejected[..problem.rejected.len().min(MOST_LISTED)];
+            let more = if listed.len() < problem.rejected.len() { "; …" } else { "" };
+            let others = count(problem.rejected.len(), "other constraint");
+            problem.message += &format!(" {others} of yours went too: {}{more}", listed.join("; "));
+        }
+        problem.rejected.push(problem.eq.clone().unwrap_or_else(|| verdict.constraint.clone()));
         self.trouble.problem = Some(problem);
     }
 

@@ -4,6 +4,7 @@ use loft_layout::{AttributeView, Layout, Priority, Writer, WrittenBy};
 use serde::Serialize;
 
 use super::describe::{Described, describe};
+use crate::gesture::offset_of;
 use crate::panel::shown;
 
 /// A long path is given by so many steps at each end.
@@ -16,6 +17,8 @@ pub struct Why {
     steps: Vec<Described>,
     skipped: usize,
     source: Source,
+    /// The offset at which it rides on that, if it does.
+    offset: Option<Source>,
     /// The ids of the constraints on the path, as many as can be drawn.
     path: Vec<String>,
 }
@@ -43,18 +46,35 @@ enum How {
     Locked,
 }
 
+impl Source {
+    /// `lock` is the constraint that holds it, if one does.
+    fn of(source: AttributeView, lock: Option<Priority>, own: &[Writer]) -> Self {
+        let (how, at) = match (lock, source.kept()) {
+            (Some(lock), _) => (How::Locked, lock),
+            (_, Some(removal)) => (How::Kept, removal),
+            _ if source.written().with_part(0) == source.shape().id().with_part(0) => {
+                (How::Created, source.written())
+            }
+            _ => (How::Set, source.written()),
+        };
+        Self {
+            attribute: source.name(),
+            shape: source.shape().name().into(),
+            value: shown(&source.value()),
+            how,
+            writer: format!("{:x}", at.writer().get()),
+            own: own.contains(&at.writer()),
+            time_ms: at.time() / 1000,
+        }
+    }
+}
+
 pub fn why(layout: &Layout, name: &str, own: &[Writer]) -> Option<Why> {
     let attribute = layout.attribute(name)?;
     let path: Vec<_> = attribute.derivation().collect();
     let source: AttributeView = path.iter().rev().find_map(|(_, input)| *input).unwrap_or(attribute);
-    let (how, at): (How, Priority) = match (path.last(), source.kept()) {
-        (Some((lock, None)), _) => (How::Locked, lock.id()),
-        (_, Some(removal)) => (How::Kept, removal),
-        _ if source.written().with_part(0) == source.shape().id().with_part(0) => {
-            (How::Created, source.written())
-        }
-        _ => (How::Set, source.written()),
-    };
+    let lock = path.last().filter(|(_, input)| input.is_none()).map(|(lock, _)| lock.id());
+    let offset = offset_of(attribute).map(|it| it.attribute).filter(|it| it.is_source() && *it != source);
     // Saying that one step is left out takes as much room as the step.
     let skipped = Some(path.len().saturating_sub(2 * STEPS_AT_EACH_END)).filter(|&it| it > 1).unwrap_or(0);
     let is_listed = |index: usize| !(STEPS_AT_EACH_END..STEPS_AT_EACH_END + skipped).contains(&index);
@@ -67,14 +87,7 @@ pub fn why(layout: &Layout, name: &str, own: &[Writer]) -> Option<Why> {
             .collect(),
         skipped,
         path: path.iter().take(MOST_NAMES).map(|step| step.0.name().into()).collect(),
-        source: Source {
-            attribute: source.name(),
-            shape: source.shape().name().into(),
-            value: shown(&source.value()),
-            how,
-            writer: format!("{:x}", at.writer().get()),
-            own: own.contains(&at.writer()),
-            time_ms: at.time() / 1000,
-        },
+        source: Source::of(source, lock, own),
+        offset: offset.map(|offset| Source::of(offset, None, own)),
     })
 }

@@ -1,5 +1,6 @@
 //! Gestures, as edits. A drag makes an edit at every step, so colleagues see it, and is one step of the history.
 
+mod joined;
 mod leg;
 mod offset;
 mod place;
@@ -12,6 +13,7 @@ mod translate;
 use loft_layout::Request;
 use serde::Serialize;
 
+pub use self::joined::checks_on_end;
 pub use self::offset::offset_of;
 pub use self::ports::{Port, attachment};
 pub use self::resize::Handle;
@@ -70,8 +72,13 @@ impl Editor {
                 .map(|shape| Resize::plan(layout, shape, handle))
                 .map(|(resize, reach)| (Motion::Resize(resize), reach)),
         };
-        let Some((motion, reach)) = planned else { return false };
+        let Some((mut motion, reach)) = planned else { return false };
         self.focus.show_moving(reach.slots());
+        drop(reach);
+        if let Motion::Translate(translation) = &mut motion {
+            translation.leave_out_carried(host);
+        }
+        let layout = host.layout();
         self.history.begin(layout);
         let snapper = Snapper::new(self, layout);
         self.drag = Some(Drag { motion, snapper, made: Point::default() });

@@ -2,6 +2,7 @@
 
 use loft_layout::{Layout, ShapeView, attribute_name};
 
+use super::joined::{checks_on_end, run_behind};
 use crate::Editor;
 use crate::figure::{Figure, SYSTEM, Symbol, end_field, text};
 use crate::geometry::{AXES, Axis, Point, Rect, Side};
@@ -190,6 +191,7 @@ pub fn attachment(layout: &Layout, pipe: ShapeView, shape: ShapeView) -> Vec<Tie
     let ends = [(line.from, line.to, false), (line.to, line.from, true)].into_iter();
     let choices =
         ends.flat_map(|end| ports_of(&shape.name(), &figure, end.0).into_iter().map(move |it| (end, it)));
+    let choices = choices.filter(|(_, port)| port.suits(&line));
     let Some(((at, other, last), port)) = choices.min_by_key(|((at, ..), port)| port.at.distance(*at)) else {
         return Vec::new();
     };
@@ -202,7 +204,23 @@ impl Port {
     pub fn hold(&self, layout: &Layout, pipe: ShapeView, last: bool) -> Vec<Tie> {
         let (name, line) = (pipe.name(), Figure::of(layout, pipe));
         let joints = self.joints(&name, last).into_iter().map(Tie::watched);
-        joints.chain(self.checks(layout, &name, line.to - line.from, last)).collect()
+        let further = run_behind(layout, pipe, last).into_iter().skip(1).filter(|_| self.outwards != 0);
+        let clear = further.map(|it| Tie::check(Rule::Clear.text(Axis::X, &[&it.name(), &self.owner])));
+        let mut ties =
+            Vec::from_iter(joints.chain(self.checks(layout, &name, line.to - line.from, last)).chain(clear));
+        let mut old = if is_loose(pipe, AXES.map(|axis| end_field(axis, last))) {
+            checks_on_end(layout, pipe, last)
+        } else {
+            Vec::new()
+        };
+        old.retain(|check| ties.iter().all(|tie| *tie.watch.as_ref().unwrap_or(&tie.eq) != check.rule()));
+        ties[0].retires = old.iter().map(|check| check.name().into()).collect();
+        ties
+    }
+
+    /// Whether a pipe could leave it. A level pipe cannot leave the top of a tank.
+    pub fn suits(&self, line: &Figure) -> bool {
+        !self.is_side() || line.heading().is_none_or(|axis| self.heading == Some(axis))
     }
 }
 

@@ -9,7 +9,7 @@ use super::snap::Held;
 use crate::Editor;
 use crate::figure::{Figure, Symbol, end_field, number, term};
 use crate::geometry::{AXES, Axis, Point, Rect, Side};
-use crate::ties::Tie;
+use crate::ties::{Tie, square_check};
 
 /// A handle's place on each axis. `Low` is at `x` or `y`, or a pipe's start.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -152,6 +152,8 @@ impl Editor {
         let pipe = layout.shape_with(pipe)?;
         let (line, at) = (Figure::of(layout, pipe), resize.at + delta);
         let port = self.port_near(layout, at, |shape| !self.focus.follows(shape.slot()))?;
+        let is_square = line.heading().is_some_and(|axis| square_check(pipe, axis.other()).is_none());
+        (!is_square || port.suits(&line)).then_some(())?;
         Some(port.own_for(layout, &pipe.name(), at, if last { line.from } else { line.to }))
     }
 }

@@ -3,10 +3,11 @@
 //! One write is enough for all that is tied together. A shape that rides on another is moved through its offset,
 //! unless what it rides on is selected too: then it moves, or stays, with that.
 
-use loft_layout::{Layout, Reach, ShapeView, Value};
+use loft_layout::{Layout, Reach, Request, ShapeView, Value};
 
 use super::offset::{ANYWHERE, Offset, Room, offset_of};
 use super::snap::Held;
+use crate::Host;
 use crate::figure::{Figure, axis_of};
 use crate::geometry::{AXES, Axis, MM, Point, Rect, SIDES};
 
@@ -17,6 +18,8 @@ struct Lever {
     start: i64,
     /// How far the shape moves when the attribute grows by a millimetre.
     response: i64,
+    /// If it is an offset, the position that it decides.
+    rider: Option<String>,
 }
 
 pub struct Translation {
@@ -46,7 +49,13 @@ impl Translation {
                 if shapes.len() == 1 || tied.add_tied(position) {
                     reach.add(position);
                     if let Value::Number(start) = position.value() {
-                        plan.levers.push(Lever { name: position.name(), axis, start, response: MM });
+                        plan.levers.push(Lever {
+                            name: position.name(),
+                            axis,
+                            start,
+                            response: MM,
+                            rider: None,
+                        });
                     }
                 }
             } else if let Some(offset) = offset_of(position) {
@@ -63,7 +72,13 @@ impl Translation {
         riders.iter().for_each(|&(position, ..)| reach.add_dependants(position));
         for (position, axis, Offset { attribute, start, response, room }) in riders {
             if reach.add(position) {
-                plan.levers.push(Lever { name: attribute.name(), axis, start, response });
+                plan.levers.push(Lever {
+                    name: attribute.name(),
+                    axis,
+                    start,
+                    response,
+                    rider: Some(position.name()),
+                });
                 let [least, most] = plan.room[axis as usize];
                 plan.room[axis as usize] = [least.max(room[0]), most.min(room[1])];
             }
@@ -72,6 +87,26 @@ impl Translation {
             plan.left[axis as usize].get_or_insert_with(|| position.shape().name().into());
         }
         Some((plan, reach))
+    }
+
+    /// Drops the offsets of riders that the other writes carry along. Where an equation has a choice of what to move,
+    /// only a trial shows which those are.
+    pub fn leave_out_carried(&mut self, host: &mut impl Host) {
+        let (riders, others): (Vec<_>, Vec<_>) = self.levers.iter().partition(|it| it.rider.is_some());
+        if riders.is_empty() || others.is_empty() {
+            return;
+        }
+        let values = others.iter().map(|it| (it.name.clone(), Value::Number(it.start + MM))).collect();
+        let place = |layout: &Layout, lever: &Lever| match layout.get(lever.rider.as_ref()?)? {
+            Value::Number(number) => Some(number),
+            _ => None,
+        };
+        let places = |layout: &Layout| Vec::from_iter(self.levers.iter().map(|it| place(layout, it)));
+        let (before, mut after) = (places(host.layout()), Vec::new());
+        if host.foresee(&Request::Set { values }, &mut |layout| after = places(layout)).is_ok() {
+            let mut moves = before.into_iter().zip(after).map(|(before, after)| Some(after? - before?));
+            self.levers.retain(|_| moves.next().flatten() != Some(MM));
+        }
     }
 
     /// What to say if the rest of the selection has gone so far without some of it.

@@ -41,6 +41,8 @@ pub struct History {
     /// What had been seen when the user began to type over a value, and the same once they have entered it.
     typing: Option<Sight>,
     typed: Option<Sight>,
+    /// The shape that is being typed on, with the id that it showed at first.
+    pub typing_on: Option<(String, loft_layout::Id)>,
     /// What had been seen when a file was sent to be imported.
     pub importing: Option<Sight>,
     /// What the user has been told a step would cost, which they accept by trying it again.
@@ -67,7 +69,9 @@ impl History {
     }
 
     /// A box shows no news while it is typed in, so what is entered has seen no more than this.
-    pub fn begin_typing(&mut self, layout: &Layout) {
+    pub fn begin_typing(&mut self, layout: &Layout, shape: Option<String>) {
+        self.typing_on =
+            shape.and_then(|name| Some((layout.shape(&name)?.id(), name))).map(|(id, name)| (name, id));
         self.typing = Some(layout.sight());
     }
 

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use loft_layout::{Id, Layout, Request, ShapeView, rename_shapes};
+use loft_layout::{Id, Layout, Request, ShapeView};
 
 use super::in_deleting_order;
 use crate::{Editor, Host};
@@ -52,25 +52,23 @@ impl<'a> Double<'a> {
 
     /// The constraints and checks that the first shape lacks, as they would be with other ids for their shapes.
     fn ties_to_hand_over(&self, ids: &BTreeMap<String, String>) -> Vec<(Id, Request)> {
-        let rename = |text: &String| {
-            let renamed = rename_shapes(text, |id| Some(ids.get(id).map_or(id, |it| it).into()));
-            renamed.unwrap_or_else(|| text.clone())
+        let ties = |shape: ShapeView| {
+            let constraints = shape.constraints().map(|it| (it.id(), it.request_for(None)));
+            let ties = constraints.chain(shape.checks().map(|it| (it.id(), it.request())));
+            Vec::from_iter(
+                ties.map(|(id, tie)| (id, tie.with_shapes(|id| ids.get(id).map_or(id, |it| it).into()))),
+            )
         };
-        let constraints = self.own.constraints().filter_map(|it| {
-            let Request::Define { constraint, eq, adjust, computes } = it.request_for(None) else {
-                return None;
-            };
-            let (eq, computes) = (rename(&eq), computes.as_ref().map(rename));
-            let adjust = adjust.map(|list| list.iter().map(rename).collect());
-            let is_missing = self.first.constraints().all(|other| rename(&other.eq()) != eq);
-            is_missing.then_some((it.id(), Request::Define { constraint, eq, adjust, computes }))
-        });
-        let checks = self.own.checks().filter_map(|it| {
-            let rule = rename(&it.rule());
-            let is_missing = self.first.checks().all(|other| rename(&other.rule()) != rule);
-            is_missing.then_some((it.id(), Request::Check { check: it.name().into(), rule }))
-        });
-        constraints.chain(checks).collect()
+        let (mut own, first) = (ties(self.own), ties(self.first));
+        own.retain(|(_, tie)| first.iter().all(|(_, other)| text_of(other) != text_of(tie)));
+        own
+    }
+}
+
+fn text_of(tie: &Request) -> Option<&str> {
+    match tie {
+        Request::Define { eq: text, .. } | Request::Check { rule: text, .. } => Some(text),
+        _ => None,
     }
 }
 
@@ -85,6 +83,16 @@ fn merging(doubles: Vec<Double>) -> (Request, Option<[String; 2]>) {
 }
 
 impl Editor {
+    /// Takes over what earlier copies of the same person left undone: shapes that they may have brought back, and
+    /// definitions that have no verdict yet.
+    pub fn inherit(&mut self, host: &impl Host) {
+        let own = Vec::from_iter(host.layout().shapes().filter(|shape| host.watch().is_own(shape.id())));
+        self.history.revived.add(own.iter().filter(|it| it.name() != it.given_name()).map(ShapeView::id));
+        let pending =
+            host.layout().constraints().filter(|it| host.watch().is_own(it.id()) && it.is_pending());
+        self.trouble.await_verdicts(&Request::Batch(pending.map(|it| it.request_for(None)).collect()));
+    }
+
     /// Removes shapes that this editor and a colleague both brought back, and returns what there is to say.
     /// Call it regularly.
     pub fn remove_doubles(&mut self, host: &mut impl Host) -> Option<String> {

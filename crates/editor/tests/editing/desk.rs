@@ -67,6 +67,12 @@ impl Desk {
         self.losses().into_iter().map(words).collect()
     }
 
+    /// Returns why parts of it could not be taken back.
+    pub fn take_back(&mut self, loss: &Loss) -> Json {
+        let text = loft_formats::edit_json(&loss.request().unwrap());
+        self.call("takeBack", json!({"text": text, "identity": format!("{:?}", loss.identity)}))
+    }
+
     /// Gives every pending definition its verdict.
     pub fn judge(&mut self) {
         let ruling = self.ruling();

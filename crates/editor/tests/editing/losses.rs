@@ -14,8 +14,7 @@ fn pair(equations: &[&str]) -> (Desk, Desk) {
 }
 
 fn take_back(desk: &mut Desk, loss: &loft_layout::Loss) {
-    let text = loft_formats::edit_json(&loss.request().unwrap());
-    assert_eq!(desk.call("takeBack", json!({"text": text})), json!([]));
+    assert_eq!(desk.take_back(loss), json!([]));
 }
 
 #[test]

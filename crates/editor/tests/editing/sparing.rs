@@ -162,6 +162,8 @@ fn a_shape_is_deleted_together_with_its_double() {
     let before = names(&ana);
     assert!(delete(&mut ana, &[&before[3], &before[4]]));
     assert_eq!((names(&ana).len(), ana.run("undo"), names(&ana)), (3, Json::Null, before));
+    assert!(delete(&mut ana, &["TW"]));
+    assert_eq!((ana.run("undo"), names(&ana).len()), (Json::Null, 5));
 }
 
 #[test]

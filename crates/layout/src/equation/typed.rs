@@ -34,8 +34,8 @@ fn commas_of_calls(tokens: &[Token]) -> Vec<usize> {
 /// The equation without its `mm`s, and with each number that has commas as `respell` gives it. Any other mistake
 /// is left in it, for its definition to report.
 ///
-/// The comma of `min(50,5)` can only part two arguments. That of `min(A.x, 50,5)` could be a decimal one, so it
-/// is refused.
+/// The comma of `min(50,5)` parts two arguments. Those of `min(A.x, 50,5)` and `min(A.x * 1,5)` could be decimal
+/// ones, so they are refused.
 pub fn plain_equation(
     typed: &str,
     respell: impl Fn(&str) -> Result<String, String>,
@@ -53,9 +53,9 @@ pub fn plain_equation(
             && is_comma(comma)
             && is_number(next)
             && next.span.start == last.span.end + 1
-            && commas[at] != 1
+            && !(commas[at] == 1 && first > 0 && matches!(tokens[first - 1].kind, Kind::Symbol("(")))
         {
-            if commas[at] > 1 {
+            if commas[at] > 0 {
                 let [last, next] = [last, next].map(|token| &typed[token.span.clone()]);
                 return Err(format!(
                     "“{last:.40},{next:.40}” could be one number or two. Type {last:.40}.{next:.40} for one, or put a space after the comma for two"

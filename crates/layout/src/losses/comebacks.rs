@@ -70,7 +70,7 @@ impl Watch {
     /// Claims an own keep that has brought back an own value. Solve first.
     pub(super) fn claim_keep(&mut self, layout: &Layout, attr: Attr, ticket: u64) {
         let Some(write) = layout.keep_at_stake(attr) else { return };
-        if self.writers.contains(&write.priority.writer()) && self.former.behind(&write).is_some() {
+        if self.is_own(write.priority) && self.former.behind(&write).is_some() {
             let name = layout.shape_with(write.shape).map(|shape| shape.name().into());
             let mut claim = Claim::new(write, name, ticket);
             if claim.still_shows(layout) {

@@ -20,6 +20,7 @@ mod keepsake;
 mod notes;
 mod others_edits;
 mod own_edits;
+mod refit;
 mod review;
 mod seen;
 mod stakes;
@@ -27,10 +28,14 @@ mod surprises;
 mod watch;
 
 pub use self::notes::{Note, Noted};
+pub use self::refit::{Refit, free_id};
 pub use self::stakes::Sight;
 pub(crate) use self::stakes::Stakes;
 pub use self::watch::Watch;
 use crate::{Id, Request, Value, Writer, attribute_name};
+
+/// What stands in an equation for a shape that was deleted before this copy opened.
+const UNNAMED: &str = "(deleted)";
 
 /// Whose work was lost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -73,7 +78,7 @@ impl Loss {
         self.values.iter().map(|(field, value)| (name(field), value.clone())).collect()
     }
 
-    /// The edit that brings the lost work back, if enough is known.
+    /// The edit that brings the lost work back, if enough is known. It has to be [fitted](crate::Layout::refit) to the layout.
     pub fn request(&self) -> Option<Request> {
         let set = (!self.values.is_empty()).then(|| Request::Set { values: self.attributes() });
         let edits = || Request::Batch(self.remake.iter().cloned().chain(set).collect());

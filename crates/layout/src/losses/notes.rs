@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::Watch;
-use crate::{Id, Layout, Request};
+use super::{Loss, UNNAMED, Watch};
+use crate::{Id, Layout, Request, rename_shapes};
 
 /// Of the shapes that one stretch of unsaved edits changes, so many are noted.
 const MOST_NOTED: usize = 1_000;
@@ -43,8 +43,13 @@ impl Noted {
 
     /// The shapes that unsaved edits have newly changed.
     pub fn news(&mut self, watch: &Watch, layout: &Layout) -> Vec<Note> {
-        let (mut notes, after) = (Vec::new(), self.saved.max(self.noted));
-        for (ticket, identity) in watch.latest_claims().take_while(|&(ticket, _)| ticket > after) {
+        let after = self.saved.max(self.noted);
+        let is_new = |&(ticket, _): &(u64, Id)| ticket > after;
+        let tied = watch.named.iter().rev().copied().take_while(is_new);
+        // One that has a new constraint or check is noted again.
+        tied.clone().for_each(|(_, identity)| _ = self.shapes.remove(&identity));
+        let mut notes = Vec::new();
+        for (ticket, identity) in watch.latest_claims().take_while(is_new).chain(tied) {
             self.noted = self.noted.max(ticket);
             if let Some(shape) = layout.shape_with(identity)
                 && self.shapes.len() < MOST_NOTED
@@ -54,5 +59,16 @@ impl Noted {
             }
         }
         notes
+    }
+}
+
+impl Loss {
+    /// Fills in a shape that was deleted before this copy opened.
+    pub fn recognise(&mut self, note: &Note) {
+        let rename = |id: &str| Some(if id == UNNAMED { note.shape.clone() } else { id.into() });
+        for text in &mut self.constraints {
+            *text = rename_shapes(text, rename).unwrap_or_else(|| text.clone());
+        }
+        (self.shape, self.remake) = (Some(note.shape.clone()), note.remake.clone());
     }
 }

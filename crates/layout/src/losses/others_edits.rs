@@ -12,8 +12,8 @@ const MOST_FRESH: usize = 256;
 impl Watch {
     /// Applies an edit from the feed, as [`Layout::apply`] does.
     pub fn apply(&mut self, layout: &mut Layout, edit: &Edit) -> bool {
-        let is_idle = self.writers.is_empty() && self.claims.is_empty();
-        if is_idle || edit.ops.is_empty() || self.writers.contains(&edit.writer) {
+        let is_idle = !self.has_edited() && self.claims.is_empty();
+        if is_idle || edit.ops.is_empty() || self.is_own(edit.priority()) {
             return layout.apply(edit);
         }
         let is_plain = |op: &Op| matches!(op, Op::Write { .. });
@@ -84,7 +84,7 @@ impl Watch {
         else {
             return;
         };
-        if self.writers.contains(&write.priority.writer()) {
+        if self.is_own(write.priority) {
             // It may bring back a value that an own edit has replaced, or hold one that only a constraint still gave.
             let tied = || self.tied.iter().find(|it| it.is_like(&keep)).map(|it| it.priority);
             self.late
@@ -94,37 +94,34 @@ impl Watch {
         }
     }
 
+    /// The claims that an edit says it has displaced.
+    pub(super) fn named_by(&self, edit: &Edit) -> Vec<Priority> {
+        let (here, mut named) = (edit.priority(), Vec::new());
+        for op in &edit.ops {
+            let Op::Saw { age_us, .. } = op else { continue };
+            let time = edit.time.saturating_sub(*age_us);
+            let then = self.claims.range(Priority::new(time, 0, 0)..).map(|(&claim, _)| claim);
+            let then = then.take_while(|claim| claim.time() == time);
+            named.extend(then.filter(|&claim| [false, true].map(|it| saw(here, claim, it)).contains(op)));
+        }
+        named
+    }
+
     /// Deals with all but the writes of a colleague's edit, before it is applied. Returns the claims that it names or frees.
     fn look_into(&mut self, layout: &mut Layout, edit: &Edit) -> Vec<Priority> {
-        let (here, mut named) = (edit.priority(), Vec::new());
         if !layout.is_new(edit) {
-            return named;
+            return Vec::new();
         }
+        let (here, mut named) = (edit.priority(), self.named_by(edit));
         let (mut seen, mut deletes_too) = (None, false);
         for op in &edit.ops {
-            match op {
-                Op::Saw { age_us, .. } => {
-                    let time = edit.time.saturating_sub(*age_us);
-                    let then = self.claims.range(Priority::new(time, 0, 0)..).map(|(&claim, _)| claim);
-                    let then = then.take_while(|claim| claim.time() == time);
-                    named.extend(
-                        then.filter(|&claim| [false, true].map(|it| saw(here, claim, it)).contains(op)),
-                    );
-                }
-                Op::Delete { shape } => {
-                    let id = shape.resolve(here);
-                    if self.deleted.entries.remove(&id).is_some() {
-                        self.found.retain(|key, _| key.shape != id);
-                        deletes_too = true;
-                    } else if let Some(shape) = layout.shapes.find(id) {
-                        named.extend(self.before_deletion(
-                            layout,
-                            shape,
-                            seen.get_or_insert_with(|| Seen::by(edit)),
-                        ));
-                    }
-                }
-                _ => {}
+            let Op::Delete { shape } = op else { continue };
+            let id = shape.resolve(here);
+            if self.deleted.entries.remove(&id).is_some() {
+                self.found.retain(|key, _| key.shape != id);
+                deletes_too = true;
+            } else if let Some(shape) = layout.shapes.find(id) {
+                named.extend(self.before_deletion(layout, shape, seen.get_or_insert_with(|| Seen::by(edit))));
             }
         }
         for op in &edit.ops {
@@ -153,7 +150,7 @@ impl Watch {
     fn before_deletion(&mut self, layout: &mut Layout, shape: u32, seen: &Seen) -> Vec<Priority> {
         let (id, by, mut ties) =
             (layout.shapes.id(shape), seen.edit.writer(), seen.other_ties(layout, shape));
-        ties.retain(|(tie, _)| self.writers.contains(&tie.writer()));
+        ties.retain(|(tie, _)| self.is_own(*tie));
         let terms = ties
             .iter()
             .filter_map(|(tie, _)| layout.find_constraint(*tie))
@@ -167,7 +164,7 @@ impl Watch {
             layout.solve();
             let grave = Grave { remains: layout.remains(shape), by: Some(by), ticket: None };
             self.graves.insert(id, grave);
-            ties.into_iter().for_each(|(_, eq)| self.note_tie(Cause::Overridden, id, by, eq));
+            ties.into_iter().for_each(|(_, eq)| self.note_tie(Cause::Overridden, id, Some(by), eq));
         }
         freed
     }
@@ -221,14 +218,14 @@ impl Watch {
                     remains.remake.retain(|other| tie_in(other).is_none_or(|(other, _)| other != constraint));
                     remains.remake.push(request.clone());
                 }
-                self.note_tie(Cause::Overwrote, shape, edit.writer, eq.clone());
+                self.note_tie(Cause::Overwrote, shape, Some(edit.writer), eq.clone());
             }
         }
     }
 }
 
 /// The id and text of the constraint or check that a request makes.
-fn tie_in(request: &Request) -> Option<(&String, &String)> {
+pub(super) fn tie_in(request: &Request) -> Option<(&String, &String)> {
     match request {
         Request::Define { constraint: name, eq: text, .. } | Request::Check { check: name, rule: text } => {
             Some((name, text))

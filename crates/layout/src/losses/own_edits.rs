@@ -1,9 +1,12 @@
 //! Making own edits through a watch, and noting what they put at stake.
 
-use super::seen::Seen;
+use std::collections::BTreeMap;
+
+use super::others_edits::tie_in;
+use super::seen::{Seen, only_ties};
 use super::stakes::{Fate, Stake};
-use super::watch::{Claim, Grave, MOST_TIED, Watch, restructures};
-use super::{Cause, Sight, Stakes};
+use super::watch::{Claim, Grave, MOST_TIED, Stray, Watch, restructures};
+use super::{Cause, Sight, Stakes, UNNAMED};
 use crate::{Authored, Edit, Layout, Op, Refusal, Request, Writer, WrittenBy};
 
 /// The oldest claims are given up beyond this many.
@@ -50,20 +53,55 @@ impl Watch {
                     Some(shape) => {
                         stakes.add_deleted(layout, here, shape);
                         let ties = seen.other_ties(layout, shape).into_iter();
-                        let ties = ties.filter(|(tie, _)| !self.writers.contains(&tie.writer()));
+                        let ties = ties.filter(|(tie, _)| !self.is_own(*tie));
                         unseen.extend(ties.map(|(tie, eq)| (id.resolve(here), tie, eq)));
                     }
-                    None => self.claims.retain(|_, claim| claim.write.shape != id.resolve(here)),
+                    None => {
+                        self.claims.retain(|_, claim| claim.write.shape != id.resolve(here));
+                        self.strays.retain(|stray| stray.shape != id.resolve(here));
+                    }
                 },
+                Op::Remove { constraint: id, .. } | Op::Uncheck { check: id } => {
+                    self.strays.retain(|stray| stray.id != id.resolve(here))
+                }
                 _ => {}
             }
         }
+        self.note_strays(layout, edit);
         layout.apply(edit);
         layout.solve();
         stakes.settle(layout);
         self.note_own(layout, edit, ticket, stakes, true);
+        // What it moved knowingly may have fallen to the snapshot already.
+        let moved = self.named_by(edit).into_iter().filter(|&claim| !only_ties(edit, claim));
+        moved.collect::<Vec<_>>().iter().for_each(|claim| self.release(layout, claim));
         for (shape, tie, eq) in unseen {
-            self.note_tie(Cause::Overwrote, shape, tie.writer(), eq);
+            self.note_tie(Cause::Overwrote, shape, Some(tie.writer()), eq);
+        }
+    }
+
+    /// Notes an edit's definitions and checks that name a shape which is gone. Call it before the edit is applied.
+    fn note_strays(&mut self, layout: &Layout, edit: &Edit) {
+        let (here, mut strays) = (edit.priority(), BTreeMap::new());
+        for (id, op) in edit.parts() {
+            let (Op::Define { name, shapes, .. } | Op::Check { name, shapes, .. }) = op else { continue };
+            let gone = shapes.iter().map(|it| it.resolve(here));
+            let gone = Vec::from_iter(
+                gone.filter(|&it| it.with_part(0) != here && layout.shapes.find(it).is_none()),
+            );
+            strays.extend((!gone.is_empty()).then_some((&**name, (id, gone))));
+        }
+        if strays.is_empty() {
+            return;
+        }
+        let mut names = strays.values().flat_map(|(_, gone)| gone).map(|&it| (it, UNNAMED.into())).collect();
+        for request in layout.restate(edit, &mut names).into_iter().flatten() {
+            let Some(((id, gone), text)) =
+                tie_in(&request).and_then(|(name, text)| Some((strays.get(&**name)?, text)))
+            else {
+                continue;
+            };
+            self.strays.extend(gone.iter().map(|&shape| Stray { id: *id, shape, text: text.clone() }));
         }
     }
 
@@ -88,7 +126,7 @@ impl Watch {
         for write in stakes.writes {
             let other = write.priority;
             self.release(layout, &other);
-            if self.writers.contains(&other.writer()) {
+            if self.is_own(other) {
                 // An own write may only have repeated a colleague's value, which this edit now ties.
                 if layout.is_followed_to(&write) && self.tied.iter().any(|it| it.is_like(&write)) {
                     self.tied_time = self.tied_time.max(edit.time);
@@ -101,7 +139,7 @@ impl Watch {
             }
         }
         stakes.keeps.iter().chain(&stakes.resting).for_each(|it| self.release(layout, &it.priority));
-        for write in stakes.faded.into_iter().filter(|it| !self.writers.contains(&it.priority.writer())) {
+        for write in Vec::from_iter(stakes.faded.into_iter().filter(|it| !self.is_own(it.priority))) {
             self.former.note(&write);
             let latest = layout.attr_of(write.shape, &write.field).and_then(|attr| layout.latest_write(attr));
             if latest.is_some_and(|it| it.priority != write.priority && it.is_like(&write)) {
@@ -125,6 +163,10 @@ impl Watch {
                         self.claims
                             .insert(priority, Claim { follows, showed, ..Claim::new(write, name, ticket) });
                     }
+                }
+                Op::Define { shapes, .. } | Op::Check { shapes, .. } => {
+                    self.named.extend(shapes.iter().map(|shape| (ticket, shape.resolve(here))));
+                    self.named.drain(..self.named.len().saturating_sub(MOST_TIED));
                 }
                 Op::Remove { constraint, .. } | Op::Uncheck { check: constraint } if !again => {
                     self.removed.insert(constraint.resolve(here), false)

@@ -7,6 +7,7 @@ use loft_solver::Attr;
 use super::behind::Behind;
 use super::stakes::Stake;
 use super::surprises::CROSSING_US;
+use super::watch::Stray;
 use super::{Cause, Loss, Watch};
 use crate::{Id, Layout, Priority, Writer, WrittenBy};
 
@@ -95,7 +96,7 @@ impl Watch {
         let latest = layout.attr_of(write.shape, &write.field).and_then(|attr| layout.latest_write(attr));
         latest.is_some_and(|latest| {
             latest.priority > write.priority
-                && self.writers.contains(&latest.priority.writer())
+                && self.is_own(latest.priority)
                 && (latest.value != write.value || write.priority.time() <= self.tied_time)
         })
     }
@@ -108,7 +109,7 @@ impl Watch {
         write: &Stake,
         displacer: Priority,
     ) -> Option<Priority> {
-        if self.writers.contains(&displacer.writer()) {
+        if self.is_own(displacer) {
             return Some(displacer);
         }
         if displacer.time() > self.latest_time {
@@ -123,12 +124,15 @@ impl Watch {
         &'a self,
         layout: &'a Layout,
     ) -> Behind<'a, impl Fn(Priority) -> bool> {
-        Behind::new(layout, |edit| self.writers.contains(&edit.writer()))
+        Behind::new(layout, |edit| self.is_own(edit))
     }
 
     /// Looks at every claim, and returns what has been lost since this was last called. Solve first.
     pub fn take_losses(&mut self, layout: &mut Layout) -> Vec<Loss> {
         self.look_into_snapshot(layout);
+        for Stray { shape, text, .. } in std::mem::take(&mut self.strays) {
+            self.note_tie(Cause::Overridden, shape, None, text);
+        }
         self.check_late(layout);
         (self.rippled, self.suspects) = (0, Vec::new());
         let mut fallen = Vec::new();
@@ -143,7 +147,9 @@ impl Watch {
         let mut losses = Vec::new();
         for (key, mut loss) in std::mem::take(&mut self.found) {
             let grave = self.deleted.entries.get(&key.shape).or_else(|| self.graves.get(&key.shape));
-            loss.deleted = layout.shapes.find(key.shape).is_none();
+            let shape = layout.shape_with(key.shape);
+            // Its id may have changed since the work was done.
+            (loss.deleted, loss.shape) = (shape.is_none(), shape.map(|it| it.name().into()).or(loss.shape));
             if let Some(grave) = grave.filter(|_| loss.deleted) {
                 (loss.shape, loss.remake) = (Some(grave.remains.name.clone()), grave.remains.remake.clone());
             }
@@ -155,12 +161,12 @@ impl Watch {
 
     /// Notes the colleagues' writes that came inside a snapshot and are older than an own edit.
     fn look_into_snapshot(&mut self, layout: &Layout) {
-        let Some(sight) = self.before_snapshot.take().filter(|_| !self.writers.is_empty()) else { return };
+        let Some(sight) = self.before_snapshot.take().filter(|_| self.has_edited()) else { return };
         for (_, attr) in layout.shapes().flat_map(|shape| layout.shapes.attrs(shape.slot())) {
             let (written, priority) = layout.solver.written(attr);
             if written != layout.solver.value(attr)
                 && priority.time() <= self.latest_time
-                && !self.writers.contains(&priority.writer())
+                && !self.is_own(priority)
                 && !sight.includes(layout, priority)
             {
                 self.late.extend(layout.latest_write(attr));
@@ -176,35 +182,38 @@ impl Watch {
                 continue;
             }
             let shape = claim.write.shape;
-            let (is_lost, colleague) = if claim.rests {
-                (false, None)
-            } else if layout.shapes.find(shape).is_none() {
-                let by = self.graves.get(&shape).and_then(|it| it.by);
-                (!self.deleted.entries.contains_key(&shape) && by != Some(priority.writer()), by)
-            } else {
-                let other = if claim.follows {
-                    layout.rewriter(&claim.write)
+            let (claim, latest) = (&self.claims[&priority], layout.rewriter(&self.claims[&priority].write));
+            // Edits that are put on top of a snapshot have not seen each other's values.
+            let (is_lost, colleague) =
+                if claim.rests || latest.is_some_and(|it| it > priority && self.is_own(it)) {
+                    (false, None)
+                } else if layout.shapes.find(shape).is_none() {
+                    let by = self.graves.get(&shape).and_then(|it| it.by);
+                    (!self.deleted.entries.contains_key(&shape) && by != Some(priority.writer()), by)
                 } else {
-                    layout.displacer(&claim.write)
-                };
-                // An own edit gives up the claims that it displaces. One that holds this now came by a colleague's tie.
-                let is_own = |it: &Priority| self.writers.contains(&it.writer());
-                let other = other.filter(|it| {
-                    if !is_own(it) {
-                        // The writer of an inherited claim may still be at work.
-                        return it.writer() != priority.writer()
-                            || (claim.is_lent
-                                && !claim.follows
-                                && layout.rewriter(&claim.write) == Some(priority));
+                    let other = if claim.follows {
+                        layout.rewriter(&claim.write)
+                    } else {
+                        layout.displacer(&claim.write)
+                    };
+                    // An own edit gives up the claims that it displaces. One that holds this now came by a colleague's tie.
+                    let is_own = |it: &Priority| self.is_own(*it);
+                    let other = other.filter(|it| {
+                        if !is_own(it) {
+                            // The writer of an inherited claim may still be at work.
+                            return it.writer() != priority.writer()
+                                || (claim.is_lent
+                                    && !claim.follows
+                                    && layout.rewriter(&claim.write) == Some(priority));
+                        }
+                        !claim.follows
+                            && (claim.showed || *it == priority || it.with_part(0) != priority.with_part(0))
+                    });
+                    if other.is_some_and(|other| layout.is_unjudged(other)) {
+                        continue;
                     }
-                    !claim.follows
-                        && (claim.showed || *it == priority || it.with_part(0) != priority.with_part(0))
-                });
-                if other.is_some_and(|other| layout.is_unjudged(other)) {
-                    continue;
-                }
-                (other.is_some(), other.filter(|it| !is_own(it)).map(WrittenBy::writer))
-            };
+                    (other.is_some(), other.filter(|it| !is_own(it)).map(WrittenBy::writer))
+                };
             let lost = is_lost.then(|| claim.clone());
             self.give_up(layout, &priority);
             if let Some(claim) = lost.filter(|claim| !self.is_noted(&claim.write)) {
@@ -248,10 +257,9 @@ impl Watch {
     }
 
     /// Notes a constraint that went with a deleted shape.
-    pub(super) fn note_tie(&mut self, cause: Cause, shape: Id, colleague: Writer, eq: String) {
+    pub(super) fn note_tie(&mut self, cause: Cause, shape: Id, colleague: Option<Writer>, eq: String) {
         let ticket = self.deleted.entries.get(&shape).and_then(|grave| grave.ticket);
-        let constraints =
-            &mut self.loss(Key { shape, cause, colleague: Some(colleague), ticket }).constraints;
+        let constraints = &mut self.loss(Key { shape, cause, colleague, ticket }).constraints;
         if !constraints.contains(&eq) {
             constraints.push(eq);
         }

@@ -71,7 +71,7 @@ impl Watch {
         let (seen, since_us) = (Seen::by(edit), edit.time.saturating_sub(CROSSING_US));
         let (restructures, is_late) = (restructures(edit), edit.time <= self.latest_time);
         for write in stakes.writes {
-            if self.writers.contains(&write.priority.writer()) {
+            if self.is_own(write.priority) {
                 continue;
             }
             if seen.names(write.priority, false) {

@@ -42,6 +42,14 @@ pub(super) struct Grave {
     pub ticket: Option<u64>,
 }
 
+/// A definition or a check that names a deleted shape.
+#[derive(Clone)]
+pub(super) struct Stray {
+    pub id: Id,
+    pub shape: Id,
+    pub text: String,
+}
+
 /// A map that forgets its oldest entries.
 #[derive(Clone)]
 pub(super) struct Latest<K, V> {
@@ -56,6 +64,10 @@ impl<K, V> Default for Latest<K, V> {
 }
 
 impl<K: Copy + Eq + Hash, V> Latest<K, V> {
+    pub fn newest(&self) -> impl Iterator<Item = (K, &V)> {
+        self.order.iter().rev().filter_map(|key| Some((*key, self.entries.get(key)?)))
+    }
+
     pub fn insert(&mut self, key: K, value: V) {
         self.order.extend(self.entries.insert(key, value).is_none().then_some(key));
         if self.order.len() > MOST_DELETIONS {
@@ -68,6 +80,8 @@ impl<K: Copy + Eq + Hash, V> Latest<K, V> {
 #[derive(Clone, Default)]
 pub struct Watch {
     pub(super) writers: Vec<Writer>,
+    /// The writers of the same person's earlier copies, each with the time up to which its edits are known.
+    pub(super) forebears: BTreeMap<Writer, u64>,
     /// The time of the latest own edit.
     pub(super) latest_time: u64,
     /// The time of the latest own definition, or 0.
@@ -93,6 +107,10 @@ pub struct Watch {
     pub(super) suspects: Vec<Suspect>,
     /// The values changed by the solves that finding suspects has taken since the last review.
     pub(super) rippled: usize,
+    /// The shapes that the newest own definitions and checks name, with their tickets.
+    pub(super) named: VecDeque<(u64, Id)>,
+    /// Own definitions and checks that were put on a layout which lacks one of their shapes, since the last review.
+    pub(super) strays: Vec<Stray>,
     pub(super) found: Found,
     /// The own writes whose values a colleague has written too.
     pub(super) shared: Latest<Priority, ()>,
@@ -102,14 +120,24 @@ pub struct Watch {
 }
 
 impl Watch {
+    /// Whether something was made by this copy, or by an earlier one that it has [inherited](Self::inherit) from.
+    pub fn is_own(&self, edit: Priority) -> bool {
+        self.writers.contains(&edit.writer())
+            || self.forebears.get(&edit.writer()).is_some_and(|&until_us| edit.time() <= until_us)
+    }
+
+    pub(super) fn has_edited(&self) -> bool {
+        !(self.writers.is_empty() && self.forebears.is_empty())
+    }
+
     /// Merges a patch, as [`Layout::merge`] does. Take the losses next.
     pub fn merge(&mut self, layout: &mut Layout, patch: &[u8]) -> Result<(), DecodeError> {
         let mut writes = Vec::new();
         self.lose_track(layout);
         self.before_snapshot = None;
-        let is_idle = self.writers.is_empty();
+        let is_idle = !self.has_edited();
         layout.merge_noting(patch, &mut |shape, field, value, priority| {
-            if !is_idle && !self.writers.contains(&priority.writer()) {
+            if !is_idle && !self.is_own(priority) {
                 writes.push((shape, field.clone(), value.clone(), priority));
             }
         })?;
@@ -138,8 +166,7 @@ impl Watch {
     /// Whether a colleague has written the value that an own write gave an attribute, while that value stood.
     pub fn is_shared(&self, attribute: AttributeView, own: Priority) -> bool {
         self.shared.entries.contains_key(&own)
-            || (!self.writers.contains(&attribute.written().writer())
-                && self.claims.get(&own).is_some_and(|claim| !claim.rests))
+            || (!self.is_own(attribute.written()) && self.claims.get(&own).is_some_and(|claim| !claim.rests))
     }
 
     /// Whether a colleague removed a constraint or a check at the same time as an own edit did.
@@ -152,8 +179,13 @@ impl Watch {
         self.claims.len()
     }
 
-    /// The ticket and shape of each, the newest first.
-    pub fn latest_claims(&self) -> impl Iterator<Item = (u64, Id)> {
+    /// The time of the latest own edit.
+    pub fn latest_time(&self) -> u64 {
+        self.latest_time
+    }
+
+    /// The ticket and shape of each claim, the newest first.
+    pub(super) fn latest_claims(&self) -> impl Iterator<Item = (u64, Id)> {
         self.claims.values().rev().map(|claim| (claim.ticket, claim.write.shape))
     }
 
@@ -177,7 +209,7 @@ impl Watch {
         let Some(mut claim) = self.claims.remove(priority) else { return };
         let Some(attr) = layout.attr_of(claim.write.shape, &claim.write.field) else { return };
         let latest = layout.solver.written(attr).1;
-        let is_own = |it: &Stake| self.writers.contains(&it.priority.writer());
+        let is_own = |it: &Stake| self.is_own(it.priority);
         let keep = layout.keep_at_stake(attr).filter(|it| is_own(it) && it.is_like(&claim.write));
         if latest == *priority {
             (claim.follows, claim.rests) = (true, true);
@@ -190,10 +222,7 @@ impl Watch {
             // A colleague has moved it, and then put it back.
             (claim.write.priority, claim.is_lent, claim.follows, claim.rests) = (latest, true, false, false);
             claim.still_shows(layout);
-        } else if layout.shown(attr) == claim.write.value
-            && !claim.rests
-            && !self.writers.contains(&latest.writer())
-        {
+        } else if layout.shown(attr) == claim.write.value && !claim.rests && !self.is_own(latest) {
             self.shared.insert(*priority, ());
             (claim.write.priority, claim.is_lent) = (latest, true);
             claim.still_shows(layout);

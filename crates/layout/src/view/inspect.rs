@@ -134,6 +134,24 @@ impl<'a> ConstraintView<'a> {
         self.layout.forms.template(self.layout.solver.equation(self.con).0).fill(self.names(), gap)
     }
 
+    /// The input that it mainly computes its output from: an adjustable one, or else one that matters now, as the larger
+    /// in a `max` does, and then one on another shape.
+    pub fn main_input(&self) -> Option<AttributeView<'a>> {
+        const NUDGE: i64 = 1_000;
+        let (output, adjustable) = (self.output(), self.adjustable());
+        let has_choice = adjustable == 1 && self.terms().nth(2).is_some();
+        let is_idle = |input: AttributeView| {
+            !input.field().is_text()
+                && [NUDGE, -NUDGE].into_iter().all(|by| self.response(input, by) == Some(0))
+        };
+        let remoteness = |&(index, input): &(usize, AttributeView)| {
+            let is_beside = output.is_some_and(|it| it.shape().slot() == input.shape().slot());
+            (index >= adjustable, has_choice && is_idle(input), is_beside)
+        };
+        let inputs = self.terms().enumerate().filter(|&(_, input)| Some(input) != output);
+        inputs.min_by_key(remoteness).map(|(_, input)| input)
+    }
+
     /// How far its numeric output would move if one of its other terms alone moved by `distance`.
     pub fn response(&self, term: AttributeView, distance: i64) -> Option<i64> {
         let solver = &self.layout.solver;

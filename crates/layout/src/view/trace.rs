@@ -204,20 +204,16 @@ impl<'a> AttributeView<'a> {
 
     /// The way back to its source: the constraint that computes it and the input followed there, then the one
     /// that computes that input, and so on. It ends at a source, or at a lock, which has no input.
-    ///
-    /// Of several inputs it follows an adjustable one, or else one on another shape.
     pub fn derivation(&self) -> impl Iterator<Item = (ConstraintView<'a>, Option<Self>)> + use<'a> {
         let (layout, solver) = (self.layout, &self.layout.solver);
         let (mut flow, mut next) = (solver.flow(), Some(self.attr));
         std::iter::from_fn(move || {
             let attr = next.take().filter(|&attr| !solver.is_source(attr))?;
             let con = solver.constraints_at(attr).find(|&con| flow.output(con) == attr)?;
-            let inputs = solver.terms(con).enumerate().filter(|&(_, input)| input != attr);
-            let remoteness = |&(index, input): &(usize, Attr)| {
-                (index >= layout.solver.adjustable(con), solver.owner(input) == solver.owner(attr))
-            };
-            next = inputs.min_by_key(remoteness).map(|(_, input)| input);
-            Some((layout.view_of(con, &mut flow), next.map(|attr| Self { layout, attr })))
+            let constraint = layout.view_of(con, &mut flow);
+            let input = constraint.main_input();
+            next = input.map(|it| it.attr);
+            Some((constraint, input))
         })
     }
 }

@@ -25,8 +25,12 @@ export function userBadge(): HTMLElement {
 export function userMenu(): (MenuItem | false)[] {
   return [
     me.role === "administrator" && { label: "Users…", icon: "user", testid: "menu-users", run: showUsers },
-    latest.status?.state === "refused"
-      ? { label: "Sign in again…", icon: "user", testid: "menu-sign-in", run: showSignedOut }
-      : { label: "Sign out", icon: "sign-out", testid: "menu-sign-out", run: signOut },
+    latest.status?.state === "refused" && {
+      label: "Sign in again…",
+      icon: "user",
+      testid: "menu-sign-in",
+      run: showSignedOut,
+    },
+    { label: "Sign out", icon: "sign-out", testid: "menu-sign-out", run: signOut },
   ];
 }

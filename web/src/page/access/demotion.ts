@@ -3,7 +3,7 @@
 import { count } from "../../model/words";
 import { h } from "../dom";
 import { button, openSheet } from "../panels/dialog";
-import { keepEdits } from "../unsaved";
+import { hasDraft, keepEdits } from "../unsaved";
 import { latest } from "../worker";
 import { me, ROLES } from "./session";
 
@@ -18,7 +18,7 @@ export async function followDemotion(cause: string): Promise<void> {
   await keepEdits();
   const { unsaved = 0, volatile = false } = latest.status ?? {};
   const reload = () => location.reload();
-  if (unsaved === 0) {
+  if (unsaved === 0 && !hasDraft()) {
     reload();
     return;
   }
@@ -30,7 +30,8 @@ export async function followDemotion(cause: string): Promise<void> {
   openSheet(
     "You can now only view this layout",
     { testid: "demoted" },
-    h("p", {}, `You have ${count(unsaved, "unsaved edit")}, kept ${fate}.`),
+    unsaved > 0 && h("p", {}, `You have ${count(unsaved, "unsaved edit")}, kept ${fate}.`),
+    hasDraft() && h("p", {}, "What you were typing in the inspector has not been added."),
     h("footer", {}, button("Go on as a viewer", reload, { class: "primary", testid: "go-on" })),
   ).addEventListener("close", () => volatile || reload());
 }

@@ -18,7 +18,10 @@ export async function providerName(): Promise<string | null> {
 
 export async function goToProvider(): Promise<void> {
   const { url, state, verifier } = await postJson<Begun>("sign-in/begin", { redirect });
-  sessionStorage.setItem(KEY, JSON.stringify({ state, verifier, hash: location.hash }));
+  sessionStorage.setItem(
+    KEY,
+    JSON.stringify({ state, verifier, search: location.search, hash: location.hash }),
+  );
   await keepEdits();
   location.assign(url);
 }
@@ -27,9 +30,9 @@ export async function goToProvider(): Promise<void> {
 export async function returnFromProvider(): Promise<void> {
   const query = new URLSearchParams(location.search);
   if (!query.has("state")) return;
-  const { state, verifier, hash = "" } = JSON.parse(sessionStorage.getItem(KEY) ?? "{}");
+  const { state, verifier, search = "", hash = "" } = JSON.parse(sessionStorage.getItem(KEY) ?? "{}");
   sessionStorage.removeItem(KEY);
-  history.replaceState(null, "", redirect + hash);
+  history.replaceState(null, "", redirect + search + hash);
   if (query.get("state") !== state) throw new Error("this tab did not begin that sign-in");
   const code = query.get("code");
   if (!code) throw new Error(`the provider refused: ${query.get("error_description") ?? query.get("error")}`);

@@ -25,7 +25,7 @@ export type Welcome = { cluster: string; node: string; nodes: Node[]; user: User
 export const me: User = { name: "", number: 0, role: "viewer", token: null, expires_s: null };
 
 export function canEdit(): boolean {
-  return me.role !== "viewer" && releaseName === null;
+  return me.role !== "viewer" && releaseName() === null;
 }
 
 /** Signs out every tab of this browser, whether or not the cluster can be told to end the token. */

@@ -101,7 +101,7 @@ export async function signIn(): Promise<Welcome | null> {
 function fateOfWork(): string {
   const { cause = "", unsaved = 0, canStore = true } = latest.status ?? {};
   const where = canStore ? "in this browser" : "only in this tab, and closing it loses them";
-  const kept = `You have ${count(unsaved, "unsaved edit")}, kept ${where}. Sign in again as ${me.name} to save your work.`;
+  const kept = `You have ${count(unsaved, "unsaved edit")}, kept ${where}. Sign in again as ${me.name} to save your work. If the cluster has been restored from a backup, it cannot take it: download this copy first.`;
   const draft =
     hasDraft() && "What you were typing in the inspector has not been added, and signing in clears it.";
   // A viewer's tab does not count the edits that wait in the browser from when its user was an editor.

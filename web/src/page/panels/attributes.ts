@@ -30,7 +30,9 @@ const MARKS: Record<Attribute["state"], [Icon, string]> = {
   locked: ["lock", "Locked or computed. Why?"],
 };
 
-function row(shape: string, attribute: Attribute, explain: (attribute: string) => void) {
+/** `shape` gives its shape's present id. */
+function row(shape: () => string, attribute: Attribute, explain: (attribute: string) => void) {
+  let fullName = attribute.name;
   const name = Object.hasOwn(NAMES, attribute.field) ? NAMES[attribute.field] : attribute.field;
   const options = {
     testid: `attr-${attribute.field}`,
@@ -38,10 +40,10 @@ function row(shape: string, attribute: Attribute, explain: (attribute: string) =
   };
   const { input, show } = field(
     options,
-    (typed) => call("setValue", { shape, field: attribute.field, typed }),
-    beginTyping,
+    (typed) => call("setValue", { shape: shape(), field: attribute.field, typed }),
+    () => beginTyping(shape()),
   );
-  const mark = iconButton("source", "", () => explain(attribute.name), { testid: `why-${attribute.field}` });
+  const mark = iconButton("source", "", () => explain(fullName), { testid: `why-${attribute.field}` });
   const wide = attribute.text || name.length > 2;
   const element = h(
     "div",
@@ -51,7 +53,8 @@ function row(shape: string, attribute: Attribute, explain: (attribute: string) =
   );
   return {
     element,
-    show({ value, state, error }: Attribute): void {
+    show({ name, value, state, error }: Attribute): void {
+      fullName = name;
       show(value);
       if (input.ariaInvalid !== String(error)) input.ariaInvalid = String(error);
       if (element.dataset.state === state) return;
@@ -62,7 +65,7 @@ function row(shape: string, attribute: Attribute, explain: (attribute: string) =
   };
 }
 
-function adder(shape: string): HTMLElement {
+function adder(shape: () => string): HTMLElement {
   const name = h("input", {
     placeholder: "Name",
     testid: "attr-new-name",
@@ -87,7 +90,7 @@ function adder(shape: string): HTMLElement {
   };
   const submit = async (event: Event) => {
     event.preventDefault();
-    if (await call("addAttribute", { shape, field: name.value.trim(), typed: value.value })) close();
+    if (await call("addAttribute", { shape: shape(), field: name.value.trim(), typed: value.value })) close();
   };
   const form = h(
     "form",
@@ -118,22 +121,26 @@ export function attributesSection(): HTMLElement {
     why.element,
   );
   const rows = new Map<string, ReturnType<typeof row>>();
-  let shown: string | null = null;
+  let shown: { identity: string; name: string } | null = null;
 
   /** Rows are kept while their shape is shown, so that a colleague's change cannot cut typing off. */
-  function show({ name, attributes }: News["values"]): void {
-    if (name !== shown) {
+  function show({ identity, name, attributes }: News["values"]): void {
+    const shape = shown?.identity === identity ? shown : { identity, name };
+    if (shape !== shown) {
       rows.clear();
-      fill(grid, adder(name));
+      fill(
+        grid,
+        adder(() => shape.name),
+      );
       why.toggle(null);
     }
-    shown = name;
+    [shown, shape.name] = [shape, name];
     let next = grid.lastElementChild;
     for (const attribute of attributes.toReversed()) {
       if (attribute.field === "system" && attribute.text) continue;
-      const existing = rows.get(attribute.name) ?? row(name, attribute, why.toggle);
-      if (!rows.has(attribute.name)) next?.before(existing.element);
-      rows.set(attribute.name, existing);
+      const existing = rows.get(attribute.field) ?? row(() => shape.name, attribute, why.toggle);
+      if (!rows.has(attribute.field)) next?.before(existing.element);
+      rows.set(attribute.field, existing);
       existing.show(attribute);
       next = existing.element;
     }

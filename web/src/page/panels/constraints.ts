@@ -5,7 +5,7 @@ import { count } from "../../model/words";
 import { canEdit } from "../access/session";
 import { h, whenChanged } from "../dom";
 import { type Icon, icon, iconButton } from "../icons";
-import { call, on } from "../worker";
+import { call, latest, on } from "../worker";
 import { beginTyping, field } from "./field";
 
 const ICONS: Record<Family, Icon> = {
@@ -33,7 +33,7 @@ function flow({ computes, from, oneWay, eq }: Constraint): string {
   return from ? `${from} → ${computes}${oneWay ? " · one-way" : ""}` : eq;
 }
 
-function row(constraint: Constraint): HTMLElement {
+function row(constraint: Constraint, gaps: Map<string, (gap: string) => void>): HTMLElement {
   const { name, title, family, pending, broken, computes, gap, eq } = constraint;
   const gapField = field(
     { testid: "constraint-gap", "aria-label": "Gap in millimetres" },
@@ -41,6 +41,7 @@ function row(constraint: Constraint): HTMLElement {
     beginTyping,
   );
   gapField.show(gap ?? "");
+  gaps.set(name, gapField.show);
   const remove = () => call("pointAt", { constraints: [] }).then(() => call("remove", { constraint: name }));
   return h(
     "li",
@@ -65,17 +66,28 @@ function row(constraint: Constraint): HTMLElement {
 
 export function constraintsSection(): HTMLElement {
   const section = h("section", { hidden: true });
-  const show = whenChanged(section, ([constraints, total]: [Constraint[], number]) => [
-    h("h3", {}, "Constraints", h("span", {}, total.toLocaleString("en"))),
-    h("ul", { class: "constraints" }, ...constraints.map(row)),
-    total > constraints.length &&
-      h("p", { class: "note" }, `and ${count(total - constraints.length, "newer one")}`),
-  ]);
-  on("panel", ({ shape }) => {
+  const gaps = new Map<string, (gap: string) => void>();
+  const show = whenChanged(section, ([constraints, total]: [Constraint[], number]) => {
+    gaps.clear();
+    return [
+      h("h3", {}, "Constraints", h("span", {}, total.toLocaleString("en"))),
+      h("ul", { class: "constraints" }, ...constraints.map((it) => row(it, gaps))),
+      total > constraints.length &&
+        h("p", { class: "note" }, `and ${count(total - constraints.length, "newer one")}`),
+    ];
+  });
+  /** While a box has the focus the rows stay, and only their gaps follow the news. */
+  function update(): void {
+    const [shape, focus] = [latest.panel?.shape, document.activeElement];
     section.hidden = !shape?.constraintCount;
-    const typing =
-      document.activeElement instanceof HTMLInputElement && section.contains(document.activeElement);
-    if (shape && !typing) show([shape.constraints, shape.constraintCount]);
+    if (!shape) return;
+    const isTyping = focus instanceof HTMLInputElement && section.contains(focus);
+    if (!isTyping) show([shape.constraints, shape.constraintCount]);
+    for (const { name, gap } of shape.constraints) gaps.get(name)?.(gap ?? "");
+  }
+  on("panel", update);
+  section.addEventListener("focusout", ({ relatedTarget }) => {
+    if (!section.contains(relatedTarget as Node | null)) setTimeout(update);
   });
   return section;
 }

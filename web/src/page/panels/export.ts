@@ -68,7 +68,7 @@ export function showExport(path = "export", name = layout): void {
     const query = new URLSearchParams({ format: format.value, timeout_ms: LONGEST_WAIT_MS });
     if (new FormData(form).get("scope") !== "all") query.set("region", corners.map((it) => it.value).join());
     say("Writing the file…", "note busy");
-    if (waits && !(await isSynced())) {
+    if (waits && latest.status?.state !== "refused" && !(await isSynced())) {
       [waits, go.textContent] = [false, "Export anyway"];
       throw new Error("not every site has answered, so the file may lack recent edits, yours among them");
     }

@@ -6,7 +6,7 @@ import { h, type Options } from "../dom";
 import { call } from "../worker";
 
 /** Tells the editor that a box has stopped showing news, so that what is entered is not taken to have seen it. */
-export const beginTyping = () => call("beginTyping", {});
+export const beginTyping = (shape?: string) => call("beginTyping", { shape });
 
 /** Enter or leaving it commits what was typed, and Escape takes it back. News never overwrites typing, from `begin` on. */
 export function field(options: Options, commit: (typed: string) => unknown, begin?: () => unknown) {
@@ -17,6 +17,7 @@ export function field(options: Options, commit: (typed: string) => unknown, begi
     input.value = value;
     if (edited && typed !== value) commit(typed);
     edited = false;
+    delete input.dataset.edited;
   };
   const keydown = (event: KeyboardEvent) => {
     if (event.key === "Escape") edited = false;
@@ -26,6 +27,7 @@ export function field(options: Options, commit: (typed: string) => unknown, begi
     input: () => {
       if (!edited) begin?.();
       edited = true;
+      input.dataset.edited = "";
     },
     focus: () => input.select(),
     blur: finish,

@@ -42,6 +42,12 @@ function withMargin([left, top]: Point, [right, bottom]: Point): Rect {
 }
 
 async function importFile(file: File, options: Record<string, string>): Promise<Answer> {
+  await file
+    .slice(0, 1)
+    .arrayBuffer()
+    .catch(() => {
+      throw new Error("the file has changed or gone since you chose it, so choose it again");
+    });
   // The server fits the file to its own layout, which should have this tab's edits by then.
   const sync = String(await isSynced());
   await call("beginImport", {});

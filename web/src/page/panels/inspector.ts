@@ -54,7 +54,7 @@ export function inspector(): HTMLElement {
     canEdit() && recipesSection(),
     constraintsSection(),
     checksSection(),
-    releaseName === null && historySection(),
+    releaseName() === null && historySection(),
   ];
   const equation = equationBox();
   const element = h(

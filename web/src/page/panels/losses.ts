@@ -52,7 +52,10 @@ export function lossList(scope: string): HTMLElement[] {
   let timer = 0;
 
   async function takeBack(entry: Entry): Promise<void> {
-    const [refusal] = await call("takeBack", { text: JSON.stringify(entry.restore) });
+    const [refusal] = await call("takeBack", {
+      text: JSON.stringify(entry.restore),
+      identity: entry.identity,
+    });
     if (refusal)
       toast({ key: "take-back", tone: "warning", text: `Not all of it could be brought back: ${refusal}.` });
     else losses.dismiss([entry]);

@@ -23,7 +23,10 @@ function groups(): (MenuItem | false)[][] {
         label: "Export…",
         icon: "export",
         testid: "menu-export",
-        run: () => (releaseName === null ? showExport() : exportRelease(releaseName)),
+        run: () => {
+          const release = releaseName();
+          return release === null ? showExport() : exportRelease(release);
+        },
       },
     ],
 

@@ -19,7 +19,7 @@ export function listenToPrompts(): void {
         : call("setGap", { constraint: prompt.constraint, typed }),
     );
     show(prompt.value);
-    void beginTyping();
+    void beginTyping(isLabel ? prompt.shape : undefined);
     // Half of its greatest width, so that it stays on the page as it grows.
     const margin = isLabel ? 215 : 60;
     input.style.left = `${Math.min(Math.max(prompt.at[0], margin), innerWidth - margin)}px`;

@@ -12,6 +12,7 @@ import { showComparison } from "./comparison";
 import { showCover } from "./cover";
 import { button, openSheet } from "./dialog";
 import { isSynced, showExport } from "./export";
+import { toast } from "./toasts";
 
 const MOST_ACCEPTED = 200;
 
@@ -20,7 +21,8 @@ export function exportRelease(name: string): void {
 }
 
 function row(release: Release, close: () => void): HTMLElement {
-  const { name, note, user, time, digest, shapes, accepted = [] } = release;
+  const { name, note, user, time, digest, shapes, accepted = [], problems = accepted.length } = release;
+  const listed = accepted.slice(0, MOST_ACCEPTED);
   const then = (show: () => void) => () => {
     close();
     show();
@@ -35,14 +37,14 @@ function row(release: Release, close: () => void): HTMLElement {
       h("b", {}, name),
       note && h("p", {}, note),
       h("p", { class: "note" }, `${count(shapes, "shape")}, released by ${user} ${when(Date.parse(time))}`),
-      accepted.length > 0 &&
+      problems > 0 &&
         h(
           "details",
           { testid: "release-accepted" },
-          h("summary", {}, `Released with ${count(accepted.length, "accepted problem")}`),
-          ...accepted
-            .slice(0, MOST_ACCEPTED)
-            .map(({ name, message }) => h("p", { class: "note" }, `${name}: ${message}`)),
+          h("summary", {}, `Released with ${count(problems, "accepted problem")}`),
+          ...listed.map(({ name, message }) => h("p", { class: "note" }, `${name}: ${message}`)),
+          problems > listed.length &&
+            h("p", { class: "note" }, `and ${count(problems - listed.length, "other")}`),
         ),
       h("code", { testid: "release-digest", title: "Its digest" }, digest),
     ),
@@ -76,20 +78,20 @@ function form(made: () => Promise<void>, close: () => void): HTMLElement {
   const say = (text: string, tone = "note") => {
     progress.className = tone;
     fill(progress, text);
+    // A release goes on when its dialog is closed.
+    if (tone === "error" && !progress.closest("dialog")?.open)
+      toast({ key: "release", tone: "warning", text });
   };
   const submit = async (event: Event) => {
     event.preventDefault();
     make.disabled = true;
+    const asked = { name: name.value.trim(), note: note.value.trim(), accept: accepting.accepted() };
     try {
       say("Waiting for every site to compute the same digest…", "note busy");
       // The release must have this tab's own edits, and the server can only know of those that are saved.
       if (!(await isSynced()))
         throw new Error("nothing was released: this tab is offline, or a site does not answer");
-      const release = await postJson<Release>("releases", {
-        name: name.value.trim(),
-        note: note.value.trim(),
-        accept: accepting.accepted(),
-      });
+      const release = await postJson<Release>("releases", asked);
       element.reset();
       await made();
       say(`Released ${release.name}. It will never change.`);

@@ -6,6 +6,7 @@ import { secret } from "../access/secret";
 import { canEdit } from "../access/session";
 import { linkThrough } from "../address";
 import { h, whenChanged } from "../dom";
+import { keepEdits } from "../unsaved";
 import { latest, on, send } from "../worker";
 import { button as action } from "./dialog";
 import { downloadCopy, showStranded } from "./stranded";
@@ -25,7 +26,7 @@ const UNSAVED_STATES: Status["state"][] = ["offline", "refused", "stranded"];
 const NOT_KEPT =
   "This browser cannot store your unsaved edits, so closing or reloading the tab would lose them.";
 
-function explanation({ state, paused, cause, canStore }: Status): string {
+function explanation({ state, paused, cause, canStore, elsewhere }: Status): string {
   const kept = canStore ? "Your unsaved edits are kept in this browser." : NOT_KEPT;
   const meanwhile = canStore
     ? "You can go on editing. Your edits are kept in this browser, and are sent when you are back."
@@ -39,6 +40,9 @@ function explanation({ state, paused, cause, canStore }: Status): string {
     return "Your edits are being saved at this site. Other sites get them when the link is back. Until then, new constraints stay pending.";
   }
   if (!canEdit()) return "Colleagues’ edits show here as they are saved.";
+  if (elsewhere > 0) {
+    return `Another tab left ${count(elsewhere, "unsaved edit")} in this browser. Reload this tab to send that work.`;
+  }
   return state === "saving"
     ? "Your latest edits are on their way. They are saved once most of this site’s servers have them on disk."
     : "All your edits are saved: most of this site’s servers have them on disk.";
@@ -95,11 +99,15 @@ export function status(here: Node, nodes: Node[]): HTMLElement[] {
   const closing = { popovertarget: "status-menu" };
   const save = action("Download this copy", downloadCopy, { ...closing, testid: "download-copy" });
   const advice = action("What can I do?", showStranded, { ...closing, class: "primary" });
+  const reload = action("Reload", () => keepEdits().then(() => location.reload()), {
+    class: "primary",
+    testid: "send-left",
+  });
   const menu = h(
     "div",
     { id: "status-menu", class: "card menu", popover: true },
     details,
-    h("footer", {}, advice, toggle, save),
+    h("footer", {}, advice, reload, toggle, save),
   );
 
   const [showLabel, showToggle] = [label, toggle].map((it) => whenChanged(it, (text: string) => [text]));
@@ -110,11 +118,14 @@ export function status(here: Node, nodes: Node[]): HTMLElement[] {
     advice.hidden = state !== "stranded";
     if (button.dataset.state !== state) button.dataset.state = state;
     button.dataset.unsaved = String(unsaved);
-    button.toggleAttribute("data-at-risk", waiting && !status.canStore);
     const edits = status.canStore
       ? count(unsaved, "unsaved edit")
       : `${count(unsaved, "edit")} only in this tab`;
-    showLabel(LABELS[state] + (waiting ? ` · ${edits}` : ""));
+    const isLeft = status.elsewhere > 0 && state === "saved";
+    button.toggleAttribute("data-at-risk", isLeft || (waiting && !status.canStore));
+    reload.hidden = !isLeft;
+    if (isLeft) showLabel(`${count(status.elsewhere, "unsaved edit")} from another tab`);
+    else showLabel(LABELS[state] + (waiting ? ` · ${edits}` : ""));
     showToggle(status.paused ? "Go online" : "Work offline");
     showDetails([explanation(status), status.node, status.shapes, status.constraints]);
   });

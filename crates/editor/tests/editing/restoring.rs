@@ -1,0 +1,274 @@
+//! Notices of lost work are true, also for a later copy, and taking a loss back harms nothing else.
+
+use loft_editor::{Editor, Host, Solo};
+use loft_layout::{Layout, Loss, Noted, Request};
+use serde_json::{Value as Json, json};
+
+use crate::desk::Desk;
+
+fn pair(equations: &[&str]) -> (Desk, Desk) {
+    let ana = Desk::boxes(&[(0, 0), (300, 0), (600, 0)], equations);
+    let mut ben = ana.colleague();
+    ben.host.now_us = 1_000;
+    (ana, ben)
+}
+
+fn edit(desk: &mut Desk, edit: Json) {
+    desk.host.edit(&loft_formats::parse_edit(&edit.to_string()).unwrap()).unwrap();
+}
+
+/// Gives a desk another's edits, which that one keeps.
+fn receive(desk: &mut Desk, from: &Desk) {
+    from.host.edits.iter().for_each(|edit| _ = desk.host.watch.apply(&mut desk.host.layout, edit));
+    desk.host.layout.solve();
+}
+
+/// A later copy of somebody, which has loaded a layout.
+fn reopened(layout: &Layout) -> Desk {
+    let mut desk = Desk { host: Solo::new(9), editor: Editor::new(9) };
+    desk.host.layout = Layout::load(&layout.snapshot()).unwrap();
+    desk
+}
+
+/// The same, with an earlier copy's unsaved edits on top.
+fn reopened_with(unsaved: &Desk, layout: &Layout) -> Desk {
+    let mut desk = reopened(layout);
+    for (edit, ticket) in unsaved.host.edits.iter().zip(1..) {
+        desk.host.watch.reapply(&mut desk.host.layout, edit, ticket);
+    }
+    desk
+}
+
+/// The same, with the keepsake of an earlier copy that was in touch until some time.
+fn heir_of(earlier: &Desk, until_us: u64, layout: &Layout) -> Desk {
+    let mut desk = reopened(layout);
+    desk.host.watch.inherit(&desk.host.layout, &earlier.host.watch.keepsake(until_us)).unwrap();
+    desk
+}
+
+/// A loss's event, as a native client prints it.
+fn event(desk: &Desk, loss: &Loss) -> Json {
+    serde_json::from_str(&loft_formats::event::loss(&desk.host.layout, loss, None).finish()).unwrap()
+}
+
+/// Ben has a valve N1, and Ana an earlier pump N1 that he has not seen.
+fn namesakes() -> (Desk, Desk) {
+    let (mut ana, mut ben) = pair(&[]);
+    edit(&mut ana, json!({"op": "create", "shape": "N1", "kind": "pump", "label": "Pump"}));
+    edit(&mut ben, json!({"op": "create", "shape": "N1", "kind": "valve"}));
+    (ana, ben)
+}
+
+fn labels(desk: &Desk) -> Vec<String> {
+    desk.host
+        .layout
+        .shapes()
+        .skip(3)
+        .map(|it| it.attribute("label").unwrap().text().unwrap().into())
+        .collect()
+}
+
+#[test]
+fn a_loss_is_restored_to_its_own_shape_whatever_its_id_is_by_then() {
+    for is_renamed_first in [true, false] {
+        let (ana, mut ben) = namesakes();
+        let mut cat = reopened(&ben.host.layout);
+        cat.host.now_us = 2_000;
+        assert!(ben.set("N1", "label", "Valve") && cat.set("N1", "label", "Spare"));
+        receive(&mut ben, &cat);
+        if is_renamed_first {
+            receive(&mut ben, &ana);
+            let losses = ben.losses();
+            let restore = event(&ben, &losses[0])["restore"].take();
+            edit(&mut ben, restore);
+        } else {
+            let losses = ben.losses();
+            receive(&mut ben, &ana);
+            assert_eq!(ben.take_back(&losses[0]), json!([]));
+        }
+        assert_eq!(labels(&ben), ["Pump", "Valve"]);
+    }
+}
+
+#[test]
+fn what_is_typed_goes_to_the_shape_that_it_was_typed_on() {
+    let (mut ana, mut ben) = namesakes();
+    ben.call("beginTyping", json!({"shape": "N1"}));
+    ana.exchange(&mut ben);
+    assert!(ben.set("N1", "label", "Valve"));
+    assert_eq!(labels(&ben), ["Pump", "Valve"]);
+}
+
+#[test]
+fn a_deleted_shape_comes_back_beside_another_that_has_taken_its_id() {
+    let (mut ana, mut ben) = pair(&["B.x = A.right + 200"]);
+    assert!(ana.set("A", "label", "Inlet"));
+    edit(&mut ben, json!({"op": "delete", "shape": "A"}));
+    edit(
+        &mut ben,
+        json!({"op": "create", "shape": "A", "kind": "box", "y": 900, "w": 100, "h": 60, "label": "Other"}),
+    );
+    ana.exchange(&mut ben);
+    let losses = ana.losses();
+    assert_eq!(ana.take_back(&losses[0]), json!([]));
+    assert_eq!([ana.text("A.label"), ana.text("A_2.label")], ["Other", "Inlet"]);
+    assert_eq!(ana.equations(), ["B.x = A_2.right + 200"]);
+}
+
+#[test]
+fn a_shape_that_was_deleted_with_its_neighbour_can_be_restored_alone() {
+    let (mut ana, mut ben) = pair(&["B.x = A.right + 200"]);
+    assert!(ana.set("A", "label", "Inlet") && ana.set("B", "label", "Outlet"));
+    ben.select(&["A", "B"]);
+    ben.run("delete");
+    ana.exchange(&mut ben);
+    let mut events = Vec::from_iter(ana.losses().iter().rev().map(|loss| event(&ana, loss)));
+    events.iter_mut().for_each(|event| edit(&mut ana, event["restore"].take()));
+    edit(&mut ana, events[0]["later"].take());
+    assert_eq!([ana.text("A.label"), ana.text("B.label")], ["Inlet", "Outlet"]);
+    assert_eq!(ana.equations().len(), 1);
+}
+
+#[test]
+fn a_restored_constraint_adjusts_what_it_did() {
+    let (mut ana, mut ben) = pair(&[]);
+    edit(
+        &mut ana,
+        json!({"op": "define", "constraint": "c", "eq": "B.x = A.right + 200", "computes": "A.w"}),
+    );
+    ana.exchange(&mut ben);
+    assert!(ana.set("A", "label", "Ballast"));
+    edit(&mut ben, json!({"op": "delete", "shape": "A"}));
+    ana.exchange(&mut ben);
+    let losses = ana.losses();
+    assert!(ana.take_back(&losses[0]) == json!([]) && ana.set("B", "x", "1200"));
+    assert_eq!(ana.mm(["A.x", "A.w"]), [0.0, 1000.0]);
+}
+
+#[test]
+fn a_restore_that_a_lock_holds_back_in_part_says_so() {
+    let (mut ana, mut ben) = pair(&[]);
+    ana.drag(&["A"], [50.0, 40.0]);
+    assert!(ben.set("A", "y", "7") && ben.define("A.x := 0"));
+    ana.exchange(&mut ben);
+    ana.judge();
+    let losses = ana.losses();
+    assert_eq!(ana.take_back(&losses[0]), json!(["A.x is held by a constraint"]));
+}
+
+#[test]
+fn a_later_copy_does_not_report_what_its_own_user_replaced() {
+    for again in ["A", "B"] {
+        let (mut ana, mut ben) = pair(&["B.x = A.right + 200"]);
+        assert!(ana.set("A", "x", "100") && ben.set("A", "x", "200"));
+        ana.host.now_us = 2_000;
+        assert!(ana.set(again, "x", "333"));
+        assert_eq!(reopened_with(&ana, &ben.host.layout).told(), ["Overwrote A.x"], "{again}");
+    }
+}
+
+#[test]
+fn a_later_copy_hears_of_unsaved_ties_to_a_deleted_shape() {
+    let (mut ana, mut ben) = pair(&[]);
+    let requests = [
+        Request::Check { check: "k".into(), rule: "B.x >= A.right + 600".into() },
+        Request::Define { constraint: "c".into(), eq: "B.y = A.y".into(), adjust: None, computes: None },
+    ];
+    for (request, ticket) in requests.iter().zip(1..) {
+        let stamp = (loft_layout::Writer::from_random(1), ticket, 0);
+        ana.host.edits.push(ana.host.watch.author(&mut ana.host.layout, stamp, request, None).unwrap().edit);
+    }
+    let notes = Noted::default().news(&ana.host.watch, &ana.host.layout);
+    edit(&mut ben, json!({"op": "delete", "shape": "A"}));
+    let mut later = reopened_with(&ana, &ben.host.layout);
+    let [mut loss] = <[Loss; 1]>::try_from(later.losses()).unwrap();
+    loss.recognise(notes.iter().find(|note| note.shape == "A").unwrap());
+    assert_eq!(loss.constraints, ["B.x >= A.right + 600", "B.y = A.y"]);
+    assert_eq!(later.take_back(&loss), json!([]));
+    assert_eq!((later.host.layout.check_count(), later.equations().len()), (1, 1));
+}
+
+#[test]
+fn both_hear_of_work_that_was_saved_apart_though_both_have_reopened() {
+    let (mut ana, mut ben) = pair(&[]);
+    ana.host.now_us = 500;
+    assert!(
+        ana.set("A", "label", "Ana’s") && ana.set("B", "label", "Ana’s") && ben.set("A", "label", "Ben’s")
+    );
+    edit(&mut ben, json!({"op": "delete", "shape": "B"}));
+    let mut ben = heir_of(&ben, 100, &ben.host.layout);
+    receive(&mut ben, &ana);
+    assert_eq!(ben.told(), ["Overwrote A.label", "Overwrote B.label (deleted)"]);
+    assert_eq!(
+        heir_of(&ana, 100, &ben.host.layout).told(),
+        ["Overridden A.label", "Overridden B.label (deleted)"]
+    );
+}
+
+#[test]
+fn saved_ties_are_still_watched_after_a_reload() {
+    let (mut ana, mut ben) = pair(&[]);
+    assert!(ben.define("B.y = A.y"));
+    let mut ben = heir_of(&ben, 2_000, &ben.host.layout);
+    edit(&mut ana, json!({"op": "delete", "shape": "B"}));
+    receive(&mut ben, &ana);
+    assert_eq!(ben.told(), ["Overridden B.y = A.y (deleted)"]);
+}
+
+#[test]
+fn a_later_copy_removes_the_double_that_an_earlier_one_left() {
+    let (mut ana, mut ben) = pair(&[]);
+    for desk in [&mut ana, &mut ben] {
+        desk.select(&["A"]);
+        ["delete", "undo"].into_iter().for_each(|op| drop(desk.run(op)));
+    }
+    let mut later = reopened_with(&ben, &ana.host.layout);
+    later.editor.inherit(&later.host);
+    assert!(later.editor.remove_doubles(&mut later.host).is_some());
+    assert_eq!(later.host.layout.shape_count(), 3);
+}
+
+#[test]
+fn every_rejection_of_a_return_is_named() {
+    let (mut ana, mut ben) = pair(&[]);
+    for field in ["x", "y", "w"] {
+        assert!(
+            ana.define(&format!("A.{field} = B.{field}"))
+                && ben.define(&format!("B.{field} = A.{field} + 1"))
+        );
+    }
+    ana.exchange(&mut ben);
+    ben.judge();
+    let problem = ben.problem();
+    assert_eq!(problem["eq"], "B.w = A.w + 1");
+    let message = problem["message"].as_str().unwrap();
+    assert!(
+        message.ends_with("2 other constraints of yours went too: B.x = A.x + 1; B.y = A.y + 1"),
+        "{message}"
+    );
+}
+
+#[test]
+fn of_two_who_drag_one_chain_only_the_one_who_ends_first_has_lost() {
+    let (mut ana, mut ben) = pair(&["B.x = A.right + 200"]);
+    let mut told = [Vec::new(), Vec::new()];
+    for (desk, shape) in [(&mut ana, "A"), (&mut ben, "B")] {
+        desk.select(&[shape]);
+        desk.run("beginDrag");
+    }
+    for step in 1..20 {
+        for (who, told) in told.iter_mut().enumerate() {
+            let desk = if who == 0 { &mut ana } else { &mut ben };
+            let op = if step < 6 - who { "dragTo" } else { "drop" };
+            desk.call(op, json!({"delta": [step * (2 + who), 0], "snap": false}));
+            let losses = desk.losses();
+            let losses = desk.editor.sift(&desk.host, step as u64 * 100_000, losses);
+            told.extend(losses.iter().map(|it| format!("{:?} {:?}", it.cause, it.attributes())));
+            ana.exchange(&mut ben);
+        }
+    }
+    assert_eq!(
+        told,
+        [[r#"Overwrote [("B.x", Number(312000))]"#], [r#"Overridden [("B.x", Number(312000))]"#]]
+    );
+}

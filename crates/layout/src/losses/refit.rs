@@ -1,0 +1,101 @@
+//! Fitting the edit that brings lost work back to a layout that has moved on since.
+
+use crate::field::Class;
+use crate::{Layout, Request, ShapeView, Value, attributes_in, rename_shapes, split_attribute};
+
+/// What can be made now of a [loss's edit](super::Loss::request).
+#[derive(Default)]
+pub struct Refit {
+    /// The parts that can, without those that are there already.
+    pub requests: Vec<Request>,
+    /// The definitions and checks that name another shape which is gone.
+    pub later: Vec<Request>,
+    /// The shape's old id and its new one, if another shape has taken the old.
+    pub renamed: Option<[String; 2]>,
+}
+
+impl Request {
+    /// The same creation, write, definition or check, with other ids for its shapes.
+    pub fn with_shapes(&self, rename: impl Fn(&str) -> String) -> Self {
+        let text = |text: &String| rename_shapes(text, |id| Some(rename(id))).unwrap_or_else(|| text.clone());
+        let mut request = self.clone();
+        match &mut request {
+            Self::Create { shape, .. } => *shape = rename(shape),
+            Self::Set { values } => values.iter_mut().for_each(|(name, _)| *name = text(name)),
+            Self::Define { eq, adjust, computes, .. } => {
+                adjust.iter_mut().flatten().chain(computes).chain([eq]).for_each(|it| *it = text(it))
+            }
+            Self::Check { rule, .. } => *rule = text(rule),
+            _ => {}
+        }
+        request
+    }
+}
+
+/// Whether a shape is a deleted one that somebody has brought back: it differs only in what was lost, or only in place.
+fn is_back(shape: ShapeView, made: &[(String, Value)], lost: &[(String, Value)]) -> bool {
+    let differs = |it: &&(String, Value)| shape.value(&it.0).as_ref() != Some(&it.1);
+    let lost_in =
+        |field: &str| lost.iter().find(|(name, _)| split_attribute(name).is_ok_and(|it| it.1 == field));
+    let is_placed_or_restored = |(field, _): &(String, Value)| {
+        shape.attribute(field).is_some_and(|it| {
+            it.field().class() == Class::Position
+                || lost_in(field).is_some_and(|(_, value)| *value == it.value())
+        })
+    };
+    made.iter().filter(differs).all(|(field, _)| lost_in(field).is_some())
+        || made.iter().filter(differs).all(is_placed_or_restored)
+}
+
+/// An id like another, which is not taken.
+pub fn free_id(id: &str, is_taken: impl Fn(&str) -> bool) -> String {
+    (2..).map(|count| format!("{id:.40}_{count}")).find(|id| !is_taken(id)).expect("ids are endless")
+}
+
+impl Layout {
+    /// Fits a loss's edit to this layout. It never writes to another shape that has taken a deleted one's id.
+    pub fn refit(&self, edit: &Request) -> Refit {
+        let items = if let Request::Batch(items) = edit { &items[..] } else { std::slice::from_ref(edit) };
+        let lost = items
+            .iter()
+            .find_map(|it| if let Request::Set { values } = it { Some(&values[..]) } else { None });
+        let (mut refit, mut made) = (Refit::default(), None);
+        for item in items {
+            if let Request::Create { shape, kind, values } = item {
+                match self.shape(shape) {
+                    Some(it) if it.kind() == kind && is_back(it, values, lost.unwrap_or_default()) => {
+                        continue;
+                    }
+                    Some(_) => {
+                        refit.renamed = Some([shape.clone(), free_id(shape, |id| self.shape(id).is_some())])
+                    }
+                    None => made = Some(shape),
+                }
+            }
+            let new_id = |id: &str| {
+                refit.renamed.as_ref().filter(|[old, _]| old == id).map_or(id, |[_, new]| new).to_owned()
+            };
+            let mut item = item.with_shapes(new_id);
+            let is_check = matches!(item, Request::Check { .. });
+            let is_taken =
+                |id: &str| if is_check { self.check(id).is_some() } else { self.constraint(id).is_some() };
+            if let Request::Define { constraint: id, eq: text, .. }
+            | Request::Check { check: id, rule: text } = &mut item
+            {
+                if is_taken(id) && made.is_none() && refit.renamed.is_none() {
+                    continue;
+                } else if is_taken(id) {
+                    *id = free_id(id, is_taken);
+                }
+                let own = made.or(refit.renamed.as_ref().map(|[_, new]| new));
+                let named = attributes_in(text).unwrap_or_default();
+                if named.iter().any(|(shape, _)| Some(shape) != own && self.shape(shape).is_none()) {
+                    refit.later.push(item);
+                    continue;
+                }
+            }
+            refit.requests.push(item);
+        }
+        refit
+    }
+}
