@@ -10,3 +10,16 @@
 | cost | For a second after an own edit, a colleague's edit to the same group may take a solve of its own, up to 20,000 changed values between two reviews. |
 
 In three of the seeds the test was wrong: it looked for a value under its shape's id, which a double had taken. It now looks by identity too.
+
+The test is also stricter. The winner must always hear, and a colleague's value that follows a constraint must survive an undo in plain sight. That found two more faults:
+a late write that its own writer then moved unawares was blamed on nobody, and a colleague's new lock could turn an undo towards another value.
+Seeds 0 to 59,999 pass. Of 60,000 that played no part in the work, 2 fail, and the test still does not count a remade shape's first values, without which 3 in 6,000 fail.
+
+| seeds that still fail | what happens |
+|---|---|
+| 190435, 2052664 | A name stands for a whole edit, so giving up `x` gives up `y`. One side, or neither, is told. Finer names would misread the unsaved edits of earlier releases. |
+| 188829, 212887, 2023919, 163054 | Undos have written one value back and forth. Both are told, but in the wrong roles. |
+| 141725, 1007223 | Both add and remove constraints on one group while apart. Only one is told. |
+| 192092 | The test's fault: a kept value equals by chance one that was once typed. |
+
+In seeds 0 to 5,999, about one in eight values that a winner is told of is one that the loser is not, mostly because its author had since tied or moved it. It was one in seven.

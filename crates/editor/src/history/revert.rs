@@ -88,7 +88,7 @@ impl Case<'_> {
     }
 
     /// Whether a constraint is one that a colleague has made since the step.
-    fn is_new_tie(&self, id: Id) -> bool {
+    pub fn is_new_tie(&self, id: Id) -> bool {
         self.step.is_news(self.layout, self.own, *self.origins.get(&id).unwrap_or(&id))
     }
 

@@ -80,9 +80,19 @@ impl Case<'_> {
     /// Adds what must stay as it is.
     fn guard(&self, aims: &mut Aims, may_move: impl Fn(AttributeView) -> bool, is_exact: bool) {
         let touched = self.step.values.keys().chain(self.step.fallen.keys());
-        for attribute in self.layout.all_after(touched.filter_map(|name| self.layout.attribute(name))) {
+        let near = self.layout.all_after(touched.filter_map(|name| self.layout.attribute(name)));
+        // A colleague's constraint may turn the ripple towards a value that it used to leave alone.
+        let tied = near.iter().copied().filter(|it| it.ties().any(|id| self.is_new_tie(id)));
+        let turned = self.layout.all_after(tied).into_iter().filter(AttributeView::shows_its_write);
+        let turned = BTreeSet::from_iter(turned.map(|it| it.written()));
+        for attribute in near {
             let is_source = attribute.is_source();
-            if ((is_source && !may_move(attribute)) || self.is_colleagues(attribute, None))
+            let is_typed = attribute.written().with_part(0) != attribute.shape().id().with_part(0);
+            let is_turned = !is_source
+                && attribute.shows_its_write()
+                && (turned.contains(&attribute.written())
+                    || (!is_exact && is_typed && !self.is_own(attribute)));
+            if ((is_source && !may_move(attribute)) || is_turned || self.is_colleagues(attribute, None))
                 && !self.step.deleted.contains_key(&*attribute.shape().name())
             {
                 let (value, may_write) = (attribute.value(), is_source);

@@ -229,9 +229,12 @@ struct Work {
     shape: String,
     /// If two people bring one shape back, the later one comes to show another id.
     identity: Id,
+    edit: Id,
     what: What,
     /// The other has replaced it by a gesture, which they may redo. If undo brings it back, that is their edit.
     replaced: bool,
+    /// It has ceased to show at some time, so a constraint can give its value again only by chance.
+    faded: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -340,8 +343,10 @@ impl Yard {
             by,
             shape: shape.clone(),
             identity,
+            edit: desk.host.edits.last().unwrap().priority(),
             what,
             replaced: false,
+            faded: false,
         }));
     }
 
@@ -361,7 +366,7 @@ impl Yard {
                     (
                         at,
                         it.stands(&self.whole) && !it.is_remade(&self.whole) && it.shows(other),
-                        it.stands(own),
+                        it.stands(own) || (it.shows(own) && !it.faded && own.sight().includes(own, it.edit)),
                         it.shows(own),
                     )
                 })
@@ -384,6 +389,9 @@ impl Yard {
                     wiped.extend((stood && !work.replaced && !work.shows(&self.whole)).then(|| work.clone()));
                 }
             }
+            for work in &mut self.works {
+                work.faded |= !(work.shows(&self.whole) && work.shows(&self.desks[work.by].host.layout));
+            }
             online ^= random.random_bool(0.15);
             if online || !wiped.is_empty() {
                 self.meet();
@@ -399,11 +407,7 @@ impl Yard {
                     };
                     let hears =
                         |who: usize, cause| losses[who].iter().any(|it| it.cause == cause && is_about(it));
-                    // An edit of the loser's that is dated after the other's tie may have seen it, for all that the other knows.
-                    let by_own_edit = seed.is_multiple_of(3)
-                        && losses[work.by].iter().any(|it| is_about(it) && it.colleague.is_none());
-                    let both =
-                        hears(work.by, Cause::Overridden) && (by_own_edit || hears(by, Cause::Overwrote));
+                    let both = hears(work.by, Cause::Overridden) && hears(by, Cause::Overwrote);
                     assert!(both, "seed {seed}, {op} {serial} wiped {work:?}, and they heard {losses:?}");
                     told += 1;
                 }
@@ -413,7 +417,7 @@ impl Yard {
     }
 }
 
-pub fn play(seed: u64) -> usize {
+fn play(seed: u64) -> usize {
     let (ana, ben) = pair(&["B.x = A.right + 200"]);
     Yard { whole: ana.host.layout.clone(), desks: [ana, ben], works: Vec::new() }.play(seed)
 }
@@ -423,8 +427,15 @@ fn no_undo_removes_the_others_work_without_both_being_told() {
     let once_failed = [
         3001, 3776, 5121, 5270, 7298, 7329, 9381, 10056, 12377, 15323, 15463, 15779, 16004, 19878, 19948,
         37988, 44842, 48678, 13653, 25013, 25664, 27220, 27670, 28568, 39516, 39837, 40422, 53090, 54158,
-        57014, 57483, 59120, 59197,
+        57014, 57483, 59120, 59197, 7430, 22866, 40544, 44203, 1014081, 1044138, 1048284,
     ];
     let told: usize = seeds(2_500).chain(once_failed).map(play).sum();
     assert!(told >= 20, "only {told} undos wiped anything");
+}
+
+/// An edit names whole edits as seen. Here it means one write of a drag, and a tie that it had not seen moves the other.
+#[test]
+#[should_panic(expected = "seed 190435, undo 25 wiped")]
+fn a_name_for_one_write_still_covers_the_others_of_its_edit() {
+    play(190_435);
 }

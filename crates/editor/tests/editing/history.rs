@@ -197,7 +197,7 @@ fn assert_same(now: &[String], then: &[String], what: &str) {
     assert!(now == then, "{what}: {:?} instead of {:?}", only(now, then), only(then, now));
 }
 
-pub fn alone(seed: u64) {
+fn alone(seed: u64) {
     let (mut random, mut desk) = (ChaCha8Rng::seed_from_u64(seed), Desk::new(&RUN));
     let mut exports = vec![export(&desk.host.layout)];
     for _ in 0..30 {
@@ -209,7 +209,10 @@ pub fn alone(seed: u64) {
         exports.reverse();
         for (step, then) in exports.iter().enumerate().skip(1) {
             let what = format!("seed {seed}, {op} {step}");
-            assert_eq!(desk.run(op), Json::Null, "{what}");
+            // A step may change nothing that shows, as when a gap is set to what it was.
+            while export(&desk.host.layout) == exports[step - 1] {
+                assert_eq!(desk.run(op), Json::Null, "{what}");
+            }
             assert_same(&export(&desk.host.layout), then, &what);
         }
     }

@@ -1,5 +1,7 @@
 //! Passing colleagues' edits to a layout, and noting on the way what may turn out to be a loss.
 
+use rustc_hash::FxHashSet;
+
 use super::Cause;
 use super::seen::{Seen, only_ties};
 use super::stakes::{Fate, Stake, saw};
@@ -34,6 +36,7 @@ impl Watch {
         if !layout.apply(edit) {
             return false;
         }
+        self.forget_superseded(layout, edit);
         stakes.into_iter().for_each(|stakes| self.suspect(edit, stakes));
         if edit.time <= self.latest_time || !self.deleted.entries.is_empty() || self.defined_time > 0 {
             for (priority, op) in edit.parts() {
@@ -61,6 +64,40 @@ impl Watch {
             self.notice_sources(layout);
         }
         true
+    }
+
+    /// A colleague's late write is no longer at stake once they have moved it themselves.
+    fn forget_superseded(&mut self, layout: &Layout, edit: &Edit) {
+        if self.late.is_empty() || !matches!(edit.ops.last(), Some(Op::Saw { .. })) {
+            return;
+        }
+        let mut attrs = Vec::new();
+        for op in &edit.ops {
+            match op {
+                Op::Write { shape, field, .. } => {
+                    attrs.extend(layout.attr_of(shape.resolve(edit.priority()), field))
+                }
+                Op::Define { shapes, .. } => {
+                    let shapes =
+                        shapes.iter().filter_map(|shape| layout.shapes.find(shape.resolve(edit.priority())));
+                    attrs.extend(shapes.flat_map(|shape| layout.shapes.attrs(shape)).map(|(_, attr)| attr));
+                }
+                _ => {}
+            }
+        }
+        let written = attrs.into_iter().filter_map(|attr| layout.solver.group_of(attr));
+        // A name stands for a whole edit, which may have written other groups too.
+        let (seen, groups) = (Seen::by(edit), FxHashSet::from_iter(written));
+        let recent = self.late.len().saturating_sub(MOST_FRESH)..;
+        let is_superseded = |write: &mut Stake| {
+            write.priority.writer() == edit.writer
+                && seen.names(write.priority, false)
+                && layout
+                    .attr_of(write.shape, &write.field)
+                    .and_then(|attr| layout.solver.group_of(attr))
+                    .is_some_and(|it| groups.contains(&it))
+        };
+        self.late.extract_if(recent, is_superseded).for_each(drop);
     }
 
     pub(super) fn note_write(

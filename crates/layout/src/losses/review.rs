@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use loft_solver::Attr;
+use rustc_hash::FxHashMap;
 
 use super::behind::Behind;
 use super::stakes::Stake;
@@ -60,6 +61,13 @@ impl Watch {
     pub fn check_late(&mut self, layout: &mut Layout) {
         self.check_suspects(layout);
         let mut late = std::mem::take(&mut self.late);
+        // Only a writer's last word on an attribute can be lost.
+        let place = |it: &Stake| (it.shape, it.field.clone(), it.priority.writer());
+        let mut last = FxHashMap::default();
+        for write in &late {
+            last.entry(place(write)).and_modify(|it| *it = write.priority.max(*it)).or_insert(write.priority);
+        }
+        late.retain(|write| last[&place(write)] == write.priority);
         let displacers: Vec<_> = late.iter().map(|write| layout.displacer(write)).collect();
         let mut own_edits = self.own_edits_behind(layout);
         let owns: Vec<_> = late
@@ -113,7 +121,12 @@ impl Watch {
             return Some(displacer);
         }
         if displacer.time() > self.latest_time {
-            return None;
+            // Had its author moved it knowingly, their edit would have named it.
+            let is_surprise = displacer.writer() == write.priority.writer();
+            return is_surprise.then(|| own_edits.newest(write)).flatten().filter(|&edit| {
+                // Only a lock outranks a write that is later than itself.
+                edit > write.priority || displacer < write.priority
+            });
         }
         // A write that falls to its own edit has surprised its author, who may have missed an earlier own edit.
         let unseen_us = if displacer.with_part(0) == write.priority.with_part(0) { CROSSING_US } else { 0 };
