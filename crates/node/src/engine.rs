@@ -19,6 +19,7 @@ use crate::metrics::{ACTIVITY, incident};
 use crate::past::Findings;
 use crate::process::{Ending, Node};
 use crate::register::Changes;
+use crate::watchdog::Watchdog;
 
 /// However busy it is, the server is polled after this many inputs.
 pub const INPUTS_PER_POLL: usize = 512;
@@ -26,6 +27,7 @@ pub const INPUTS_PER_POLL: usize = 512;
 pub struct Engine<'a> {
     node: &'a Node,
     server: Server,
+    watchdog: Watchdog,
     peers: &'a mut Links,
     lanes: Vec<Sender<Work>>,
     /// Visits that go to their lanes after the jobs of the next poll.
@@ -45,6 +47,7 @@ impl<'a> Engine<'a> {
         node: &'a Node,
         config: Config,
         store: Store,
+        watchdog: Watchdog,
         inputs: &Receiver<Input>,
         peers: &'a mut Links,
     ) -> Result<String> {
@@ -55,6 +58,7 @@ impl<'a> Engine<'a> {
             let mut engine = Engine {
                 node,
                 server,
+                watchdog,
                 peers,
                 lanes: lanes.map(|(lane, worker)| spawn(scope, node, lane, worker)).collect::<Result<_>>()?,
                 visits: Vec::new(),
@@ -126,6 +130,7 @@ impl<'a> Engine<'a> {
         if self.findings.has_changed().is_ok_and(|has_changed| has_changed) {
             self.server.set_files(self.findings.borrow_and_update().files());
         }
+        self.server.set_disk_wait(self.watchdog.longest_wait().as_micros() as u64);
         let actions = self.server.poll(now(self.node));
         self.node.gate.set_date(self.server.date_us());
         self.node.follow(self.server.roster());

@@ -41,6 +41,7 @@ mod status;
 mod supervisor;
 mod survey;
 mod tls;
+mod watchdog;
 
 pub use access::NamedFork;
 pub use digest::SettledDigest;

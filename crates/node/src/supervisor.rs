@@ -19,6 +19,7 @@ use crate::in_use::once_released;
 use crate::inbox::Input;
 use crate::members::identity;
 use crate::process::Node;
+use crate::watchdog::Watchdog;
 
 const FIRST_PAUSE: Duration = Duration::from_secs(5);
 const LONGEST_PAUSE: Duration = Duration::from_secs(60);
@@ -61,7 +62,9 @@ impl Supervisor {
         let node = &*self.node;
         let context = || format!("cannot open the data folder {}", self.dir.display());
         let folder = once_released(self.dir.display(), || Folder::lock(&self.dir)).with_context(context)?;
-        let store = Store::open(folder, &identity(&node.cluster, node.name())).with_context(context)?;
+        let watchdog = Watchdog::default();
+        let store = Store::open(watchdog.watch(folder), &identity(&node.cluster, node.name()))
+            .with_context(context)?;
         if let Some(damage) = store.damage() {
             tracing::warn!("{damage}; the files in {} are set aside as damaged.*", self.dir.display());
         }
@@ -69,6 +72,6 @@ impl Supervisor {
         config.disk_budget_bytes = self.disk_budget_bytes.unwrap_or(config.disk_budget_bytes);
         config.segment_bytes = config.segment_bytes.min(config.disk_budget_bytes / MIN_SEGMENTS);
         node.past.open(&self.dir, &mut config).with_context(context)?;
-        Engine::run(node, config, store, &self.inputs, &mut self.peers).with_context(context)
+        Engine::run(node, config, store, watchdog, &self.inputs, &mut self.peers).with_context(context)
     }
 }

@@ -182,7 +182,7 @@ impl Config {
             backlog_bytes: 64 << 20,
             window_bytes: 8 << 20,
             inline_bytes: 64 << 10,
-            bulk_bytes: 3 << 20,
+            bulk_bytes: 512 << 10,
             merge_after_batches: 100_000,
             cut_step_edits: 20_000,
             segment_bytes: 16 << 20,

@@ -21,6 +21,12 @@ pub(crate) struct Context {
     pub lacks_past: bool,
     /// What it held when it last had its past.
     pub kept: Vector,
+    /// Whether it is [sure](crate::join) to hold all that it ever acknowledged.
+    pub is_witness: bool,
+    /// Whether its disk has stopped answering.
+    pub is_hung: bool,
+    /// When an arbiter was last known.
+    pub arbiter_known_us: u64,
     pub members: Members,
     pub replica: Replica,
     /// By server index. This server's own entry is unused.
@@ -28,6 +34,14 @@ pub(crate) struct Context {
     /// The size of what workers have been given and have not finished.
     pub backlog_bytes: usize,
     pub actions: Vec<Action>,
+}
+
+/// The highest number that a majority of these servers have reached.
+pub(crate) fn majority_of(set: &[usize], value: impl Fn(usize) -> u64) -> u64 {
+    let mut values = [0; MAX_SITE_SERVERS];
+    values.iter_mut().zip(set).for_each(|(slot, &server)| *slot = value(server));
+    values.sort_unstable();
+    values[MAX_SITE_SERVERS - (set.len() / 2 + 1)]
 }
 
 impl Context {
@@ -92,6 +106,11 @@ impl Context {
         self.config.peers().filter(|&peer| self.reaches(peer))
     }
 
+    /// Whether it has known no arbiter for so long that its site seems to be cut off.
+    pub fn is_cut_off(&self) -> bool {
+        self.since(self.arbiter_known_us) > self.config.cut_off_us
+    }
+
     /// These servers, for a person.
     pub fn names(&self, servers: impl Iterator<Item = usize>) -> String {
         servers.map(|server| self.config.roster.seats[server].name.as_str()).collect::<Vec<_>>().join(", ")
@@ -127,13 +146,7 @@ impl Context {
 
     /// The highest number that a majority of a site's servers have reached, in each set that counts.
     pub fn majority_at(&self, site: usize, value: impl Fn(usize) -> u64) -> u64 {
-        let reached = |set: &Vec<usize>| {
-            let mut values = [0; MAX_SITE_SERVERS];
-            values.iter_mut().zip(set).for_each(|(slot, &server)| *slot = value(server));
-            values.sort_unstable();
-            values[MAX_SITE_SERVERS - (set.len() / 2 + 1)]
-        };
-        self.members.sets[site].iter().map(reached).min().unwrap_or(0)
+        self.members.sets[site].iter().map(|set| majority_of(set, &value)).min().unwrap_or(0)
     }
 
     /// How much of `source` a majority of `site` holds.

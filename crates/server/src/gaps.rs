@@ -15,6 +15,8 @@ use crate::workers::LiveTask;
 
 /// How long a server leaves it to each one before it to get a patch from another site, in request timeouts.
 const TURN: u64 = 4;
+/// Each window takes a round trip.
+const MAX_WINDOWS: u64 = 128;
 /// A gap is filled from a log only if the disk budget has this much for each of its edits.
 const BUDGET_BYTES_FOR_AN_EDIT: u64 = 1 << 10;
 
@@ -37,6 +39,8 @@ pub(crate) struct Gaps {
     patch_needed_us: Option<u64>,
     /// How many edits a batch had, if the last answer filled its window. Otherwise 0.
     batch_edits: u64,
+    /// How many items that answer had.
+    window_items: Option<u64>,
 }
 
 impl Gaps {
@@ -44,7 +48,8 @@ impl Gaps {
     /// disk budget lowers it, since a patch spares this server's log.
     pub fn most_batches(&self, cx: &Context) -> u64 {
         let affordable = (cx.config.disk_budget_bytes / BUDGET_BYTES_FOR_AN_EDIT).max(1);
-        cx.config.merge_after_batches.min(affordable) / self.batch_edits.max(1)
+        let most = cx.config.merge_after_batches.min(affordable) / self.batch_edits.max(1);
+        self.window_items.map_or(most, |items| most.min(items * MAX_WINDOWS))
     }
 
     pub fn answered(&mut self, cx: &Context, peer: usize, id: u64, items: &[Arc<Item>]) {
@@ -53,6 +58,7 @@ impl Gaps {
             items.iter().map(|item| item.size_bytes()).sum::<usize>() > Purpose::Gap.window_bytes(&cx.config);
         self.batch_edits =
             if is_full { (items.iter().map(edits).sum::<usize>() / items.len()) as u64 } else { 0 };
+        self.window_items = is_full.then_some(items.len() as u64);
         self.near.answered(peer, Some(id));
         self.far.answered(peer, Some(id));
     }

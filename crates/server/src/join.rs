@@ -9,6 +9,9 @@
 //! | old or blank | the same, but with enough sound peers to meet every majority that it was ever part of |
 //! | old or blank, and its site lacks that many | its whole site and someone at each other site have confirmed, and not all of them were blank |
 //!
+//! A disk may be old though nothing speaks against it. So a `Sync` and a cut take a server's word only once it is a *witness*:
+//! its whole site has confirmed, or enough witnesses have to meet every majority that it was ever part of.
+//!
 //! During a change, that goes for each set of its site that counts. Its own disk is no help in a set that it is not in.
 
 use loft_wire::Vector;
@@ -22,6 +25,7 @@ use crate::message::Standing;
 struct Target {
     run: Option<u64>,
     standing: Standing,
+    is_witness: bool,
     offer: Vector,
 }
 
@@ -54,22 +58,43 @@ impl Join {
         contradicted
     }
 
-    pub fn is_done(&mut self, cx: &Context) -> bool {
+    fn follow_peers(&mut self, cx: &Context) {
         if self.roster != cx.config.roster.version {
             (self.targets, self.roster) = (vec![None; cx.peers.len()], cx.config.roster.version);
         }
         for index in cx.config.peers() {
             let (peer, target) = (&cx.peers[index], &mut self.targets[index]);
-            target.take_if(|target| (target.run, target.standing) != (peer.run, peer.standing));
+            target.take_if(|target| {
+                (target.run, target.standing, target.is_witness) != (peer.run, peer.standing, peer.is_witness)
+            });
             if target.is_none() && peer.answered_us >= Some(cx.members.since_us) {
                 *target = Some(Target {
                     run: peer.run,
                     standing: peer.standing,
+                    is_witness: peer.is_witness,
                     offer: cx.offer_of(index).clone(),
                 });
             }
         }
-        if cx.is_origin_unconfirmed() {
+    }
+
+    /// Whether a member may become a witness.
+    pub fn is_vouched_for(&mut self, cx: &Context) -> bool {
+        self.follow_peers(cx);
+        let vouches = |&&peer: &&usize| self.has_confirmed(cx, peer) && cx.peers[peer].is_witness;
+        let has_enough = |set: &Vec<usize>| {
+            self.has_all(cx, set) || set.iter().filter(vouches).count() >= set.len().div_ceil(2)
+        };
+        cx.members.sets[cx.config.site()].iter().all(has_enough)
+    }
+
+    pub fn is_done(&mut self, cx: &Context) -> bool {
+        self.follow_peers(cx);
+        // A lone server's folder may be from before its cluster grew. The others will then call, and say so.
+        let may_have_peers = cx.standing == Standing::Old
+            && cx.config.peers().next().is_none()
+            && cx.since(self.started_us) < 2 * cx.config.cut_off_us;
+        if cx.is_origin_unconfirmed() || may_have_peers {
             return false;
         }
         let sets = &cx.members.sets[cx.config.site()];
@@ -80,8 +105,7 @@ impl Join {
         };
         let has_enough =
             |set: &Vec<usize>| set.iter().filter(is_sound).count() >= sound_peers_needed(cx, set);
-        let whole_site =
-            sets.iter().flatten().all(|&peer| peer == cx.config.me || self.has_confirmed(cx, peer));
+        let whole_site = sets.iter().all(|set| self.has_all(cx, set));
         let has_waited = whole_site || cx.since(self.started_us) >= cx.config.join_wait_us;
         if has_waited && !sets.is_empty() && sets.iter().all(has_enough) {
             return true;
@@ -106,17 +130,20 @@ impl Join {
         let unconfirmed = cx.config.peers().filter(|&peer| !self.has_confirmed(cx, peer));
         let (near, far): (Vec<usize>, Vec<usize>) = unconfirmed.partition(|&peer| cx.config.is_near(peer));
         let waiting = if near.is_empty() { far } else { near };
-        let names: Vec<&str> =
-            waiting.into_iter().map(|peer| cx.config.roster.seats[peer].name.as_str()).collect();
+        let names = cx.names(waiting.into_iter());
         match cx.standing {
             _ if !names.is_empty() => {
-                format!("the server {disk}, and has yet to catch up with {}", names.join(", "))
+                format!("the server {disk}, and has yet to catch up with {names}")
             }
             Standing::Blank => {
                 format!("the server {disk}, and no other server has the layout: restore a data folder")
             }
             _ => format!("the server {disk}"),
         }
+    }
+
+    fn has_all(&self, cx: &Context, set: &[usize]) -> bool {
+        set.iter().all(|&peer| peer == cx.config.me || self.has_confirmed(cx, peer))
     }
 
     fn has_confirmed(&self, cx: &Context, peer: usize) -> bool {

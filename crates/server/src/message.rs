@@ -46,7 +46,7 @@ impl Message {
                 Message::Patch { patch, .. } => patch.layout.len(),
                 Message::Trailing(loan) => loan.checkpoint.trailing.len(),
                 Message::Volume { contents, .. } => contents.as_ref().map_or(0, Bytes::len),
-                Message::Consensus { message, .. } => message.size_bytes(),
+                Message::Consensus { message, .. } | Message::Via { message, .. } => message.size_bytes(),
                 Message::Membership(membership) => membership.size_bytes(),
                 Message::Change(change) | Message::Forward(change) => change.size_bytes(),
                 _ => 0,
@@ -67,6 +67,13 @@ pub(crate) enum Message {
     Report(Box<Report>),
     Membership(Membership),
     Consensus {
+        panel: u64,
+        message: loft_consensus::Message,
+    },
+    /// A message of an election, between two servers that reach each other only through a third.
+    Via {
+        from: usize,
+        to: usize,
         panel: u64,
         message: loft_consensus::Message,
     },
@@ -140,6 +147,12 @@ pub(crate) enum Purpose {
 pub(crate) struct Report {
     pub run: u64,
     pub standing: Standing,
+    pub is_witness: bool,
+    pub is_hung: bool,
+    /// The peers that it does not reach.
+    pub unreached: Vec<usize>,
+    /// How good its consensus log is, if it could stand.
+    pub last_entry: Option<(u64, u64)>,
     pub edition: Edition,
     /// The sender's monotonic clock, to be echoed.
     pub sent_us: u64,
@@ -157,7 +170,7 @@ pub(crate) struct Report {
     pub least_mark_us: u64,
     /// It cannot reach some site for a `Sync`, and since this moment on its clock asks what has been saved.
     pub question_us: Option<u64>,
-    /// The receiver's question, and a vector that covers all that any site had saved when that came.
+    /// The receiver's question, and a vector of saved items that covers all that any site had saved when that came.
     pub answer: Option<(u64, Vector)>,
     /// Its trailing copy is stuck, or it lacks its past. Either way it would like a `Stock` with each report.
     pub stuck: bool,

@@ -6,6 +6,7 @@
 use loft_wire::Vector;
 
 use crate::bulk::Arriving;
+use crate::copies::Inquiry;
 use crate::forks::Auditing;
 use crate::holes::Holes;
 use crate::ledger::Ledger;
@@ -16,6 +17,10 @@ use crate::message::{Extent, Report, Standing, Stock};
 pub(crate) struct Peer {
     pub run: Option<u64>,
     pub standing: Standing,
+    pub is_witness: bool,
+    pub is_hung: bool,
+    pub unreached: Vec<usize>,
+    pub last_entry: Option<(u64, u64)>,
     /// The membership that it has, and when it was last sent a newer one.
     pub edition: Edition,
     pub informed_us: Option<u64>,
@@ -40,8 +45,8 @@ pub(crate) struct Peer {
     pub seen: Vector,
     pub mark_us: u64,
     pub least_mark_us: u64,
-    /// Its question, and when that first came.
-    pub question: Option<(u64, u64)>,
+    /// Its question, and the search for the answer.
+    pub question: Option<(u64, Inquiry)>,
     /// The last of this server's questions that it has answered, and the answer.
     pub answer: Option<(u64, Vector)>,
     pub stuck: bool,
@@ -77,9 +82,11 @@ impl Peer {
             self.offset_us = Some(i128::from(report.wall_us) - i128::from(now_us));
             (self.stuck, self.copies, self.least_relayed) =
                 (report.stuck, report.copies, report.least_relayed);
-            self.lacks_past = report.lacks_past;
-            if self.question.map(|(question_us, _)| question_us) != report.question_us {
-                self.question = report.question_us.map(|question_us| (question_us, now_us));
+            (self.lacks_past, self.is_hung) = (report.lacks_past, report.is_hung);
+            self.last_entry = report.last_entry;
+            self.unreached.clone_from(&report.unreached);
+            if self.question.as_ref().map(|(question_us, _)| *question_us) != report.question_us {
+                self.question = report.question_us.map(|question_us| (question_us, Inquiry::new(now_us)));
             }
             (self.whole, self.auditing) = (report.whole, report.auditing);
             if !self.is_member() {
@@ -96,6 +103,7 @@ impl Peer {
                 self.answer.clone_from(&report.answer);
             }
         }
+        self.is_witness |= report.is_witness;
         self.mark_us = self.mark_us.max(report.mark_us);
         self.least_mark_us = self.least_mark_us.max(report.least_mark_us);
         self.accepted.join(&ledger.expand(&report.accepted));

@@ -93,6 +93,9 @@ pub fn start(
             Condition::Copied => Standing::Old,
             Condition::Empty | Condition::Damaged => Standing::Blank,
         },
+        is_witness: false,
+        is_hung: false,
+        arbiter_known_us: now.monotonic_us,
         lacks_past: false,
         kept: Vector::default(),
         members: Members::new(replay.membership, now.monotonic_us),
@@ -230,7 +233,7 @@ impl Replay {
     }
 
     fn show(&mut self, config: &Config) -> Result<(), Failure> {
-        for (item, shown) in self.replica.promote() {
+        for (item, shown) in self.replica.promote(|_| true) {
             self.feed.push(shown.clone(), item.retires());
             self.actions.extend(config.observe.then_some(Action::Notice(Notice::Visible(item))));
             self.live.run(LiveTask::Apply(vec![shown]))?;

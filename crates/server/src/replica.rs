@@ -174,23 +174,20 @@ impl Replica {
         Merged { shown, suits_copies }
     }
 
-    /// The sources whose next item waits only to be saved.
+    /// The sources that have an item which is not yet visible.
     pub fn pending_sources(&self) -> impl Iterator<Item = Source> {
-        self.pending
-            .iter()
-            .filter(|item| item.seq() - 1 == self.saved.at(item.source()))
-            .map(|item| item.source())
+        self.pending.iter().filter(|item| item.extends(&self.ledger.vector)).map(|item| item.source())
     }
 
     pub fn learn_saved(&mut self, saved: &Vector) {
         self.saved.join(saved);
     }
 
-    /// Makes visible what can be.
-    pub fn promote(&mut self) -> Vec<(Arc<Item>, FeedItem)> {
+    /// Makes visible what can be, and `may_show` allows.
+    pub fn promote(&mut self, may_show: impl Fn(&Item) -> bool) -> Vec<(Arc<Item>, FeedItem)> {
         let mut shown = Vec::new();
         self.pending.retain(|item| {
-            let is_ready = item.is_in(&self.saved) && item.follows(&self.ledger.vector);
+            let is_ready = item.is_in(&self.saved) && item.follows(&self.ledger.vector) && may_show(item);
             if is_ready {
                 self.pending_bytes -= item.size_bytes();
                 shown.push((item.clone(), self.ledger.apply(item, &mut self.prints)));

@@ -1,6 +1,7 @@
 //! One question to one peer at a time, given up on with growing patience.
 
 use crate::context::Context;
+use crate::peers::Peer;
 
 /// Patience stops doubling after this many missed deadlines.
 const MAX_DOUBLINGS: u32 = 5;
@@ -31,11 +32,13 @@ impl Request {
         self.deadline_us.is_some()
     }
 
-    /// The best peer to ask: not the one that just failed, then one of this site, then the last heard from.
+    /// The best peer to ask: not one whose disk hangs or that just failed, then one of this site, then the last heard from.
     pub fn choose(&self, cx: &Context, candidates: impl Iterator<Item = usize>) -> Option<usize> {
         let failed = self.peer.filter(|_| self.has_failed);
-        candidates
-            .max_by_key(|&peer| (Some(peer) != failed, cx.config.is_near(peer), cx.peers[peer].heard_us))
+        candidates.max_by_key(|&peer| {
+            let Peer { is_hung, heard_us, .. } = cx.peers[peer];
+            (!is_hung, Some(peer) != failed, cx.config.is_near(peer), heard_us)
+        })
     }
 
     /// Starts waiting for `peer`, for `scale` times the usual time, and returns the request's id.

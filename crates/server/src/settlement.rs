@@ -157,8 +157,14 @@ impl Settlement {
     /// Whether a checkpoint of the trailing copy would free some of the disk, or make up for a hole in the log.
     fn wants_checkpoint(&self, cx: &Context, shelf: &Shelf) -> bool {
         let (done, lacks) = (&self.place().done, |done| lacks_past(cx, done));
+        // The last one may be large with edits that were then waiting for their cut.
+        let is_at_rest = || {
+            let ledger = cx.replica.ledger();
+            done.covers(&ledger.vector) && ledger.rulings.released.time_us >= ledger.latest_us
+        };
         shelf.wants_trailing_checkpoint(done)
-            || self.progress.past.has_stale_volumes && shelf.is_over_budget(cx)
+            || shelf.is_over_budget(cx)
+                && (self.progress.past.has_stale_volumes || !shelf.trailing.covers(done) && is_at_rest())
             || cx.lacks_past && lacks(&shelf.trailing) && !lacks(done)
     }
 

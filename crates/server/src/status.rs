@@ -30,6 +30,9 @@ pub struct Status {
     pub problem: Option<String>,
     /// What it has yet to do before it holds the layout, the register, the releases, the history and the stored past.
     pub unfinished: Option<String>,
+    /// Whether its site has confirmed that its disk lost nothing while it was down. Only then does `sync` take its word.
+    #[serde(default)]
+    pub witness: bool,
     /// The arbiter, if one is known.
     pub arbiter: Option<usize>,
     /// Whether it votes for the arbiter.

@@ -14,9 +14,9 @@ impl World<'_> {
     pub fn recovering_at(&mut self, site: usize) -> Vec<usize> {
         let mut servers = self.scenario.servers_at(site);
         servers.retain(|&server| {
-            let recovered = self
-                .status(server)
-                .is_some_and(|status| status.serving && status.voting && status.unfinished.is_none());
+            let recovered = self.status(server).is_some_and(|status| {
+                status.witness && status.serving && status.voting && status.unfinished.is_none()
+            });
             self.machines[server].lost_state &= !recovered;
             self.machines[server].lost_state && !self.administrator.roster().is_retired(server)
         });

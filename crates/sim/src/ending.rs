@@ -42,15 +42,8 @@ impl World<'_> {
             self.network = Network::whole(self.scenario.servers());
             self.wait_until(Check::Liveness, Self::why_not_at_rest)?;
         }
-        if !self.scenario.faults.is_empty() && self.dice.percent(30) {
-            self.check_that_a_minority_is_not_missed()?;
-            self.wait_until(Check::Liveness, Self::why_not_at_rest)?;
-        }
-        if self.scenario.server.roster.sites.len() == 3
-            && !self.scenario.faults.is_empty()
-            && self.dice.percent(30)
-        {
-            self.check_that_a_link_is_not_missed()?;
+        if !self.scenario.faults.is_empty() && self.dice.percent(60) {
+            self.check_progress_under_lasting_faults()?;
             self.wait_until(Check::Liveness, Self::why_not_at_rest)?;
         }
         self.wait_until(Check::Bounded, |world| world.why_not_shrunk().or_else(|| world.why_over_budget()))?;
@@ -108,42 +101,7 @@ impl World<'_> {
         self.wait_until(Check::Bounded, Self::why_over_budget)
     }
 
-    /// While a minority of every site is frozen, the arbiter first, edits must be saved, judged and settled.
-    fn check_that_a_minority_is_not_missed(&mut self) -> Checked {
-        let arbiter = self.status(self.present()[0]).and_then(|status| status.arbiter);
-        let mut frozen = Vec::new();
-        for site in 0..self.scenario.sites() {
-            let mut servers = self.scenario.servers_at(site);
-            servers.retain(|server| self.present().contains(server));
-            servers.sort_by_cached_key(|&server| (Some(server) != arbiter, self.dice.bits()));
-            frozen.extend(servers.into_iter().take(self.minority_at(site)));
-        }
-        if frozen.is_empty() {
-            return Ok(());
-        }
-        note!(self, Story, "A MINORITY IS FROZEN: {frozen:?}");
-        frozen.iter().for_each(|&server| self.process(server).paused = Some(Vec::new()));
-        self.edit_and_sync_everywhere()?;
-        self.tally.check("synced while a minority of every site was frozen");
-        frozen.into_iter().try_for_each(|server| self.resume_server(server))
-    }
-
-    /// While two sites reach each other only through the third, edits must be saved, judged and settled.
-    fn check_that_a_link_is_not_missed(&mut self) -> Checked {
-        let site = self.dice.index(3);
-        note!(self, Story, "SITE {site} CANNOT REACH THE NEXT");
-        for one in self.scenario.servers_at(site) {
-            for other in self.scenario.servers_at((site + 1) % 3) {
-                self.network.cut_between(one, other, u64::MAX);
-            }
-        }
-        self.edit_and_sync_everywhere()?;
-        self.tally.check("synced while two sites could not reach each other");
-        self.network = Network::whole(self.scenario.servers());
-        Ok(())
-    }
-
-    fn edit_and_sync_everywhere(&mut self) -> Checked {
+    pub fn edit_and_sync_everywhere(&mut self) -> Checked {
         for copy in self.running_copies() {
             (0..3).try_for_each(|_| self.edit_at_random(copy))?;
             self.sync(copy)?;
@@ -195,6 +153,7 @@ impl World<'_> {
             let Some(status) = self.status(server) else { return Some(format!("s{server} is not running")) };
             let obstacles = [
                 (!status.serving, "does not serve"),
+                (!status.witness, "is no witness"),
                 (!status.voting, "does not vote"),
                 (status.arbiter.is_none(), "knows no arbiter"),
                 (status.held != status.visible, "holds more or less than it shows"),

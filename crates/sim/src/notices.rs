@@ -6,11 +6,13 @@ use loft_store::Condition;
 use crate::checks::{Check, Checked, ensure, recovery, verdicts};
 use crate::faults::{Ambush, Fault};
 use crate::queue::{MS, SECOND};
+use crate::servers::Process;
 use crate::world::{Event, World, note};
 
 impl World<'_> {
     /// Takes in the notices of one poll.
     pub fn observe(&mut self, server: usize, notices: &[Notice]) -> Checked {
+        let known_rulings = self.history.rulings.len();
         for notice in notices {
             match notice {
                 Notice::Visible(item) => self.observe_item(server, item)?,
@@ -24,21 +26,14 @@ impl World<'_> {
                 self.spring(moment, server);
             }
         }
+        // What a server says that it holds can be read only with every seal that it has shown.
+        for index in known_rulings..self.history.rulings.len() {
+            (0..self.machines.len()).for_each(|each| self.observe_disk(each));
+            let (decision, sites) = (&self.history.rulings[index].decision, self.scenario.plan.least_sites());
+            verdicts::rests_on_two_sites(&self.history, decision, sites)?;
+        }
         for notice in notices {
             match notice {
-                Notice::Serving if !self.administrator.roster().is_retired(server) => {
-                    let site = self.scenario.servers_at(self.scenario.site_of(server));
-                    let site: Vec<_> = site.into_iter().map(|each| self.status(each)).collect();
-                    let process = self.machines[server].process.as_ref().expect("it was just polled");
-                    self.tally.check("a server had caught up when it began to serve");
-                    recovery::caught_up(
-                        &self.history,
-                        server,
-                        &process.server.status(),
-                        &site,
-                        &process.owes,
-                    )?;
-                }
                 Notice::Audited { mended: true } | Notice::Reloading => {
                     let has_cause = self.history.has_forked();
                     ensure!(has_cause, Check::Convergence, "nobody forked, and s{server} says: {notice}");
@@ -65,6 +60,24 @@ impl World<'_> {
                 _ => {}
             }
         }
+        self.check_caught_up(server)
+    }
+
+    /// Where a disk may have gone back without a trace, only a witness can be held to this.
+    fn check_caught_up(&mut self, server: usize) -> Checked {
+        let is_due = |it: &&Process| it.has_caught_up && !it.has_been_checked;
+        let Some(process) = self.machines[server].process.as_ref().filter(is_due) else { return Ok(()) };
+        let own = process.server.status();
+        if self.administrator.roster().is_retired(server)
+            || self.scenario.allows_unseen_loss() && !own.witness
+        {
+            return Ok(());
+        }
+        let site = self.scenario.servers_at(self.scenario.site_of(server));
+        let site: Vec<_> = site.into_iter().map(|each| self.status(each)).collect();
+        self.tally.check("a server had caught up when it began to serve");
+        recovery::caught_up(&self.history, server, &own, &site, &process.owes)?;
+        self.process(server).has_been_checked = true;
         Ok(())
     }
 
@@ -96,8 +109,6 @@ impl World<'_> {
                         "s{server} saw {}",
                         self.history.rulings[decision.number as usize - 1]
                     );
-                    (0..self.machines.len()).for_each(|each| self.observe_disk(each));
-                    verdicts::rests_on_two_sites(&self.history, decision, self.scenario.plan.least_sites())?;
                 }
             }
         }

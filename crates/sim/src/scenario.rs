@@ -67,11 +67,7 @@ impl Scenario {
         let storm_us = length * dice.within(3 * SECOND..=9 * SECOND);
         let share = dice.pick(&[0, 10, 10, 20, 20, 20, 35, 35, 35, 60, 60, 100]);
         let faults: Vec<_> = Fault::ALL.iter().copied().filter(|_| dice.percent(share)).collect();
-        let mut server = server_config(dice, sites);
-        if faults.contains(&Fault::RollBackUnseen) && dice.percent(50) {
-            // Only a server that waits for its whole site can find out that such a disk is old.
-            server.join_wait_us = NEVER_US;
-        }
+        let server = server_config(dice, sites);
         Self {
             plan: Plan::none(&server.roster),
             server,
@@ -112,9 +108,9 @@ impl Scenario {
             && self.server.merge_after_batches > 1_000
     }
 
-    /// Whether a disk may go back in time without a trace.
+    /// Whether a disk may go back in time without a trace. Not while servers are changed: retiring one gives up its disk too.
     pub fn allows_unseen_loss(&self) -> bool {
-        self.server.join_wait_us == NEVER_US
+        self.faults.contains(&Fault::RollBackUnseen) && self.plan.last().version == 0
     }
 }
 

@@ -33,6 +33,8 @@ pub struct Machine {
     pub lost_state: bool,
     /// Its workers are slow until this time, by lane.
     pub slow_until_us: [u64; Lane::ALL.len()],
+    /// Its disk hangs, since this time. The jobs that wait for it are kept until then.
+    pub hung: Option<(u64, Vec<Event>)>,
     pub process: Option<Process>,
     runs: u64,
 }
@@ -46,6 +48,7 @@ pub struct Process {
     /// What its site had saved when it started.
     pub owes: Edits,
     pub has_caught_up: bool,
+    pub has_been_checked: bool,
     started_us: u64,
     poll_us: u64,
     /// The jobs that wait for each lane, or `None` if it is idle.
@@ -77,6 +80,7 @@ impl Machine {
             clock_jumped: false,
             lost_state: false,
             slow_until_us: [0; _],
+            hung: None,
             process: None,
             runs: 0,
         }
@@ -136,6 +140,7 @@ impl World<'_> {
             paused: None,
             owes: self.history.saved_through(&self.scenario.servers_at(self.scenario.site_of(server))),
             has_caught_up: false,
+            has_been_checked: false,
             started_us,
             poll_us: u64::MAX,
             jobs: Default::default(),
@@ -203,6 +208,13 @@ impl World<'_> {
             return Ok(());
         };
         if let Some(waiting) = &mut process.paused {
+            waiting.push(event);
+            return Ok(());
+        }
+        process.server.set_disk_wait(machine.hung.as_ref().map_or(0, |(since_us, _)| true_us - since_us));
+        if let (Some((_, waiting)), Event::Work { lane: Lane::Log | Lane::Archive | Lane::Trailing, .. }) =
+            (&mut machine.hung, &event)
+        {
             waiting.push(event);
             return Ok(());
         }

@@ -55,6 +55,14 @@ fn the_fixed_seeds_keep_every_promise_and_reach_every_path() {
     for path in PATHS {
         assert!(summary.tally.times(Section::Path, path) > 0, "no seed took the path: {path}");
     }
+    for fault in [
+        "synced while a minority of every site was frozen",
+        "synced while a minority of every site had hung disks",
+        "synced while a minority of every site reached only other sites",
+        "synced while two sites could not reach each other",
+    ] {
+        assert!(summary.tally.times(Section::Check, fault) > 0, "no seed {fault}");
+    }
     let kinds = [
         "equals the replay, with nothing overdue",
         "equals the replay, with overdue edits",

@@ -19,6 +19,7 @@ impl Judge {
             None => self.report.flag(Rule::WrongAnswer, format!("run {run} printed {line}")),
             Some("saved") => self.saved(run, id, line["elsewhere"] == true),
             Some("verdict") => self.verdict(run, line),
+            Some("belated") => self.ledger.author(run).was_belated = true,
             Some("mismatch") => self.report.flag(Rule::Diverged, format!("run {run} printed {line}")),
             Some(event) => {
                 if let Some((id, request)) = self.reader(run).asked.take_if(|(asked, _)| Some(*asked) == id) {

@@ -155,7 +155,7 @@ impl Ending<'_> {
         Ok(())
     }
 
-    /// A drag and a removal give the result of their order of priority.
+    /// A drag and a removal give the result of their order of priority, unless an author was told that its edits were belated.
     fn judge_unlink(&self, duel: Duel, dragged: usize, report: &mut Report) -> Judged {
         let start = [0.0, GAP as f64];
         let together = start.map(|x| x + TARGET as f64 - start[dragged]);
@@ -167,6 +167,11 @@ impl Ending<'_> {
             (None, Some(_)) => vec![together],
             (Some(removal), Some(drag)) if self.ledger.follows(removal, drag) => vec![together],
             (Some(removal), Some(drag)) if self.ledger.follows(drag, removal) => vec![apart],
+            (Some(removal), Some(drag))
+                if [removal, drag].iter().any(|&it| self.ledger.may_be_belated(it)) =>
+            {
+                vec![together, apart]
+            }
             _ => {
                 report.count("settled_removals");
                 vec![if removal_is_later { together } else { apart }]

@@ -41,6 +41,8 @@ pub struct Author {
     pub taken_away: usize,
     /// The edits of earlier runs that its folder may hold unsaved.
     pub inherited: Vec<EditId>,
+    /// Whether it was told that some of its edits were older than the servers' reach.
+    pub was_belated: bool,
 }
 
 #[derive(Default)]
@@ -66,6 +68,11 @@ impl Ledger {
     /// Whether `reader` may hold unsaved edits of `run`.
     pub fn is_own(&self, reader: Run, run: Run) -> bool {
         reader == run || self.authors[&reader].inherited.iter().any(|(ancestor, _)| *ancestor == run)
+    }
+
+    /// Whether the run that made an edit, or one that took it over, was told that it may be belated.
+    pub fn may_be_belated(&self, (run, _): EditId) -> bool {
+        self.authors.iter().any(|(&told, author)| author.was_belated && self.is_own(told, run))
     }
 
     /// Whether the author of `later` had seen `earlier`.

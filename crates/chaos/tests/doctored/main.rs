@@ -159,6 +159,19 @@ fn a_removal_that_was_not_settled() {
 }
 
 #[test]
+fn only_an_author_who_was_told_may_have_had_the_other_order_and_nothing_else() {
+    for (told, x, broken) in [(1, 10, vec![]), (1, 11, vec![Rule::Unsettled]), (0, 10, vec![Rule::Unsettled])]
+    {
+        let mut story = story();
+        let notice = Event::Got { run: told, line: json!({"event": "belated", "edits": 1}) };
+        let at = story.events.iter().position(|(label, _)| *label == "acknowledgement").unwrap();
+        story.events.insert(at, ("", notice));
+        story.shape("zd1_1")["x"] = x.into();
+        assert_eq!(story.broken(), broken);
+    }
+}
+
+#[test]
 fn a_sync_before_an_acknowledgement() {
     assert_breaks(Rule::WrongAnswer, |story| story.forget("acknowledgement"));
 }

@@ -24,6 +24,8 @@ const MAX_TICKS_AT_ONCE: u64 = 10;
 const NEW_LEADER_GRACE_TICKS: u64 = 100;
 /// A leader whose disk completes nothing for this long makes way for another.
 const STUCK_DISK_TICKS: u64 = 300;
+/// A server that has made way does not stand for this long.
+const MAKING_WAY_TICKS: u64 = 200;
 
 /// One server's part in the arbiter's log. After any call that takes `&mut self`, drain [`Self::poll`].
 pub struct Consensus {
@@ -44,6 +46,7 @@ pub struct Consensus {
     followed_tick: u64,
     /// The last tick at which the disk was idle or completed a record.
     disk_tick: u64,
+    abstains_until_tick: u64,
     #[cfg(feature = "planted")]
     trusts_any_disk: bool,
 }
@@ -85,6 +88,7 @@ impl Consensus {
             next_ask_tick: 0,
             followed_tick: 0,
             disk_tick: 0,
+            abstains_until_tick: 0,
             #[cfg(feature = "planted")]
             trusts_any_disk: false,
         };
@@ -159,6 +163,12 @@ impl Consensus {
         }
     }
 
+    /// Stops leading, and leaves the next few elections to the others.
+    pub fn make_way(&mut self) {
+        self.abstains_until_tick = self.ticks + MAKING_WAY_TICKS;
+        self.replica.stand_down();
+    }
+
     /// The next thing for the caller to do.
     pub fn poll(&mut self) -> Option<Output> {
         self.replica.outbox.pop()
@@ -194,6 +204,11 @@ impl Consensus {
     /// Whether this server has rejoined: its disk again holds all that it ever promised.
     pub fn is_voting(&self) -> bool {
         self.phase == Phase::Voting
+    }
+
+    /// The term and index of its last entry. The higher they are, the better the log.
+    pub fn last_entry(&self) -> (u64, u64) {
+        (self.replica.last().term, self.replica.last().index)
     }
 
     /// The current Raft term.
@@ -248,7 +263,7 @@ impl Consensus {
         }
         self.followed_tick = self.ticks;
         let is_due = self.sites.len() == 1 || self.timer.is_due(self.replica.silent_ticks());
-        if is_due && is_synced && self.is_voting() {
+        if is_due && is_synced && self.is_voting() && self.ticks >= self.abstains_until_tick {
             if role == StateRole::Candidate {
                 self.timer.election_stalled();
             }

@@ -161,5 +161,8 @@ fn a_full_disk_stops_acknowledgements_and_says_so_until_there_is_room() {
     limit_files(None);
     copy.wait_until_saved(&waiting);
     let mut copy = cluster.copy_of("a-1");
+    assert_eq!([copy.get("Before.x"), copy.get("During.x")], [1, 2]);
+    // It has opened its folder again, so a sync needs the third server's word too.
+    cluster.restart("a-3");
     assert_eq!([copy.sync().get("Before.x"), copy.get("During.x")], [1, 2]);
 }

@@ -76,6 +76,31 @@ fn is_ready(cx: &mut Context, data: &[u8]) -> bool {
     cx.replica.accepted().covers(&deps) || planted!(cx.config, VoteWithoutBatches)
 }
 
+/// A peer that could pass on a message of an election to a server that is out of reach.
+///
+/// The best log may be at a server that reaches no majority itself. Elected this way, it hands its log to the servers
+/// that it does reach, and steps down for want of a majority. One of those can then be elected.
+fn go_between(
+    cx: &Context,
+    to: usize,
+    message: &loft_consensus::Message,
+    last_entry: (u64, u64),
+) -> Option<usize> {
+    let is_in_the_way = || {
+        let voters = &cx.panel().voters;
+        let could_win = |&peer: &usize| {
+            let can_vote =
+                |&&voter: &&usize| !cx.peers[peer].unreached.contains(&voter) && !cx.peers[voter].is_hung;
+            !cx.peers[peer].is_hung && 2 * voters.iter().filter(can_vote).count() > voters.len()
+        };
+        let best = cx.reachable().filter(could_win).filter_map(|peer| cx.peers[peer].last_entry).max();
+        cx.is_cut_off() && best.is_some_and(|best| best < last_entry)
+    };
+    let is_needed = message.is_electoral() && !cx.reaches(to) && (!message.is_canvass() || is_in_the_way());
+    let able = || cx.reachable().filter(|&peer| !cx.peers[peer].unreached.contains(&to));
+    is_needed.then(|| able().max_by_key(|&peer| cx.peers[peer].heard_us)).flatten()
+}
+
 pub(crate) enum Event {
     Leading(bool),
     Committed {
@@ -151,6 +176,11 @@ impl Chain {
         self.consensus.as_mut().map(input);
     }
 
+    /// How good its consensus log is, if it could stand.
+    pub fn last_entry(&self) -> Option<(u64, u64)> {
+        self.consensus.as_ref().filter(|it| it.is_voting()).map(Consensus::last_entry)
+    }
+
     /// The server that leads the panel, if one is known.
     pub fn arbiter(&self) -> Option<usize> {
         Some(self.panel.voters[self.consensus.as_ref()?.leader()?])
@@ -224,7 +254,14 @@ impl Chain {
                     log.consensus_ticket = Some(self.last_ticket);
                 }
                 Output::Send { to, message } => {
-                    cx.send(self.panel.voters[to], Message::Consensus { panel: self.panel.number, message });
+                    let (to, panel) = (self.panel.voters[to], self.panel.number);
+                    if let Some(peer) = go_between(cx, to, &message, self.last_entry().unwrap_or_default()) {
+                        cx.send(
+                            peer,
+                            Message::Via { from: cx.config.me, to, panel, message: message.clone() },
+                        );
+                    }
+                    cx.send(to, Message::Consensus { panel, message });
                 }
                 Output::Committed { index, data } => events.push(self.commit(cx, index, &data)?),
                 Output::Restored { state, .. } => {

@@ -44,6 +44,9 @@ pub(crate) struct Marks {
 
 impl Marks {
     pub fn own_mark_us(&self, cx: &Context) -> u64 {
+        if !cx.is_witness {
+            return 0;
+        }
         let old_enough = self.history.partition_point(|&(at_us, _)| cx.since(at_us) >= cx.config.grace_us);
         old_enough.checked_sub(1).map_or(0, |index| self.history[index].1)
     }

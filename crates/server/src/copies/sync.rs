@@ -1,26 +1,24 @@
 //! Answering one `Sync`.
 //!
-//! A saved batch is held by a majority of its site, so the reports that any majority of each site makes
-//! after the request name all that was saved before it. Once that is visible, the answer waits for the
+//! A saved batch is held by a majority of its site, so the reports that any majority of each site's [witnesses](crate::join)
+//! make after the request name all that was saved before it. Each further report may show a batch not to have been.
+//! Once that is visible, the answer waits for the
 //! release of a cut that covers every definition and removal then visible, with every earlier edit, which can
 //! change what a removal keeps. It also waits for any doubt about a fork to be closed.
 //!
 //! A server that gets no such reports from some site puts a *question* in its own. Any peer that reaches every
-//! site answers with what it would wait for, had the request come to it.
+//! site answers with what it would wait for, had the request come to it, once it shows all that.
 
-use loft_wire::Vector;
+use loft_wire::{Position, Vector};
 
 use crate::config::planted;
-use crate::context::Context;
+use crate::context::{Context, majority_of};
 use crate::forks::{Auditing, Forks};
+use crate::item::BySource;
 use crate::ledger::Reach;
 
 enum Stage {
-    Asking,
-    Fetching {
-        target: Vector,
-        since_us: u64,
-    },
+    Fetching(Inquiry),
     Settling(Reach),
     /// Until no doubt is open. New ones cannot put it off past the end of an audit that began after this stage did.
     Trusting {
@@ -56,33 +54,29 @@ impl Syncs {
 struct Sync {
     id: u64,
     asked_us: u64,
-    /// How long to wait for a target. It may name unsaved batches that are lost for good.
-    patience_us: u64,
+    /// The last batch of this server's stream then, by which it has the edits that the copy sent before.
+    own_seq: u64,
     stage: Stage,
 }
 
 impl Sync {
     fn new(cx: &Context, id: u64) -> Self {
-        Self { id, asked_us: cx.now_us(), patience_us: cx.config.silence_us, stage: Stage::Asking }
+        let own_seq = cx.replica.accepted().get(cx.stream);
+        Self { id, asked_us: cx.now_us(), own_seq, stage: Stage::Fetching(Inquiry::new(cx.now_us())) }
     }
 
     fn is_done(&mut self, cx: &Context) -> bool {
         let ledger = cx.replica.ledger();
         loop {
-            self.stage = match &self.stage {
-                Stage::Asking => match self.target(cx) {
-                    Some(target) => Stage::Fetching { target, since_us: cx.now_us() },
-                    None => return false,
-                },
-                Stage::Fetching { target, .. } if ledger.vector.covers(target) => {
+            self.stage = match &mut self.stage {
+                Stage::Fetching(inquiry) => {
+                    let hearsay = last_answer(cx).filter(|(question_us, _)| *question_us > self.asked_us);
+                    hearsay.into_iter().for_each(|(_, saved)| inquiry.narrow(saved));
+                    if inquiry.shown(cx).is_none() || ledger.vector.get(cx.stream) < self.own_seq {
+                        return false;
+                    }
                     Stage::Settling(ledger.settling.clone())
                 }
-                Stage::Fetching { since_us, .. } if cx.since(*since_us) > self.patience_us => {
-                    self.patience_us += cx.config.silence_us;
-                    self.asked_us = cx.now_us();
-                    Stage::Asking
-                }
-                Stage::Fetching { .. } => return false,
                 Stage::Settling(reach) if ledger.rulings.released.covers(reach) => {
                     Stage::Trusting { until_audits: ledger.doubts.audits + 2, since_us: cx.now_us() }
                 }
@@ -97,10 +91,37 @@ impl Sync {
             };
         }
     }
+}
 
-    fn target(&self, cx: &Context) -> Option<Vector> {
-        let hearsay = || last_answer(cx).filter(|(question_us, _)| *question_us > self.asked_us);
-        saved_by(cx, self.asked_us).or_else(|| hearsay().map(|(_, saved)| saved.clone()))
+/// The search for all that any site had saved at one moment.
+#[derive(Clone)]
+pub(crate) struct Inquiry {
+    asked_us: u64,
+    /// It covers that, and may name unsaved batches too.
+    target: Option<Vector>,
+}
+
+impl Inquiry {
+    pub fn new(asked_us: u64) -> Self {
+        Self { asked_us, target: None }
+    }
+
+    /// A vector that covers it, once all of that is visible.
+    pub fn shown(&mut self, cx: &Context) -> Option<&Vector> {
+        let is_shown = |target: &&Vector| cx.replica.visible().covers(target);
+        if self.target.as_ref().filter(is_shown).is_none() {
+            saved_by(cx, self.asked_us).iter().for_each(|saved| self.narrow(saved));
+        }
+        self.target.as_ref().filter(is_shown)
+    }
+
+    /// Takes another vector that covers it. Its rulings stand for any stream that it leaves out as sealed.
+    fn narrow(&mut self, other: &Vector) {
+        let target = self.target.get_or_insert_with(|| other.clone());
+        if !other.covers(target) {
+            target.meet(other);
+            target.rulings = other.rulings;
+        }
     }
 }
 
@@ -118,7 +139,7 @@ pub(super) fn next_question<'a>(
     mut all: impl Iterator<Item = &'a Syncs>,
 ) -> Option<u64> {
     let is_stuck = |sync: &Sync| {
-        matches!(sync.stage, Stage::Asking) && cx.since(sync.asked_us) > cx.config.request_timeout_us
+        matches!(sync.stage, Stage::Fetching(_)) && cx.since(sync.asked_us) > cx.config.request_timeout_us
     };
     let open_us =
         question_us.filter(|&question_us| last_answer(cx).is_none_or(|answer| answer.0 < question_us));
@@ -126,19 +147,31 @@ pub(super) fn next_question<'a>(
 }
 
 /// Covers all that any site had saved at `asked_us`, once a majority of each has reported since.
-pub(crate) fn saved_by(cx: &Context, asked_us: u64) -> Option<Vector> {
-    let has_answered = |server: usize| {
+fn saved_by(cx: &Context, asked_us: u64) -> Option<Vector> {
+    let answer = |server: usize| {
         let peer = &cx.peers[server];
-        server == cx.config.me
-            || peer.is_member() && peer.answered_us > Some(asked_us.max(cx.members.since_us))
+        let is_fresh = peer.answered_us > Some(asked_us.max(cx.members.since_us));
+        match server == cx.config.me {
+            true => cx.is_witness.then(|| (cx.replica.accepted(), cx.replica.visible())),
+            false => (peer.is_witness && is_fresh).then_some((&peer.accepted, &peer.visible)),
+        }
     };
-    let has_majority = |site| cx.majority_at(site, |server| has_answered(server).into()) > 0;
+    let has_majority = |site| cx.majority_at(site, |server| answer(server).is_some().into()) > 0;
     cx.members.serving_sites.iter().copied().all(has_majority).then(|| {
-        let mut target = cx.replica.accepted().clone();
-        cx.config
-            .peers()
-            .filter(|&peer| has_answered(peer))
-            .for_each(|peer| target.join(&cx.peers[peer].accepted));
+        let (mut accepted, mut target) = (Vector::default(), Vector::default());
+        for answer in cx.config.roster.present().filter_map(answer) {
+            accepted.join(answer.0);
+            target.join(answer.1);
+        }
+        target.rulings = accepted.rulings;
+        for Position { stream, seq } in accepted.beyond(&target).iter() {
+            let may_hold = |server| answer(server).map_or(seq, |(accepted, _)| accepted.get(stream));
+            let sets =
+                cx.config.roster.seats.get(usize::from(stream.server)).map(|it| &cx.members.sets[it.site]);
+            // During a change, either set may have saved it alone.
+            let most = sets.into_iter().flatten().map(|set| majority_of(set, may_hold)).max();
+            target.advance(stream, most.unwrap_or(seq));
+        }
         target
     })
 }

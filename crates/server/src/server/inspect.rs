@@ -60,6 +60,7 @@ impl Server {
             },
             serving: problem.is_none(),
             problem,
+            witness: cx.is_witness,
             unfinished: self.whole().err(),
             arbiter: consensus.and(self.chain.arbiter()),
             voting: consensus.is_some_and(Consensus::is_voting),
@@ -79,7 +80,7 @@ impl Server {
                 since_us => ledger.latest_us.saturating_sub(since_us),
             },
             settled: ledger.rulings.released.covers(&ledger.reach()) && !ledger.doubts.is_open,
-            awaits: self.awaits(),
+            awaits: self.awaited_by_probation().or_else(|| self.awaits()),
             trailing_rulings: self.settlement.place().done.rulings,
             overdue: ledger.rulings.overdue,
             reach_us: Some(self.settlement.reach_us())
@@ -111,12 +112,16 @@ impl Server {
     /// Why it cannot take copies, if it cannot.
     pub(super) fn problem(&self) -> Option<String> {
         let cx = &self.cx;
-        let can_save = |server| server == cx.config.me || cx.reaches(server) && cx.peers[server].is_member();
+        let can_save = |server: usize| {
+            let peer = &cx.peers[server];
+            server == cx.config.me || cx.reaches(server) && peer.is_member() && !peer.is_hung
+        };
         let is_cut_off = cx.majority_at(cx.config.site(), |server| can_save(server).into()) == 0;
         let is = |stage| cx.stage(cx.config.me) == stage;
         (self.failure.clone())
             .or_else(|| is(Stage::Retired).then(|| "the server has been retired from the cluster".into()))
             .or_else(|| cx.mismatch())
+            .or_else(|| cx.is_hung.then(|| "the server's disk has stopped answering".into()))
             .or_else(|| self.join.as_ref().map(|join| join.problem(cx)))
             .or_else(|| is(Stage::Joining).then(|| "the server has caught up, and is being added".into()))
             .or_else(|| is_cut_off.then(|| "the server cannot reach a majority of its site".into()))

@@ -6,6 +6,7 @@ mod inspect;
 mod patches;
 mod poll;
 mod reports;
+mod standing;
 mod whole;
 
 use bytes::Bytes;
@@ -37,6 +38,10 @@ pub struct Server {
     clock: Clock,
     /// Until it has caught up.
     join: Option<Join>,
+    /// From then until it is a witness.
+    probation: Option<Join>,
+    /// While it is the arbiter and a peer could do better: how far its trailing copy has come, and since when.
+    outrun: Option<(u64, u64)>,
     /// How far its data folder could be trusted when this run began.
     disk: Disk,
     /// The register's version when its roster was last looked at.
@@ -71,8 +76,6 @@ pub struct Server {
     next_tick_us: u64,
     next_report_us: u64,
     reports_made: usize,
-    /// When an arbiter was last known.
-    arbiter_known_us: u64,
     /// Whether a request has been answered since the last poll.
     is_answered: bool,
 }
@@ -89,6 +92,8 @@ impl Server {
         Self {
             clock: Clock::new(&cx),
             join: Some(Join::new(&cx)),
+            probation: None,
+            outrun: None,
             disk: if is_founder { Disk::New } else { Disk::Intact },
             register_version: 0,
             failure: None,
@@ -116,7 +121,6 @@ impl Server {
             next_tick_us: cx.now_us(),
             next_report_us: 0,
             reports_made: 0,
-            arbiter_known_us: cx.now_us(),
             is_answered: false,
             cx,
         }
@@ -210,7 +214,16 @@ impl Server {
                 }
             }
             Message::Report(report) => self.take_report(from, &report),
+            // Its heartbeats would keep in office a leader that has no majority without it.
+            Message::Consensus { .. } if cx.is_hung => {}
             Message::Consensus { panel, message } => self.chain.handle(cx, from, panel, message),
+            Message::Via { from, to, panel, message } if to == cx.config.me => {
+                self.chain.handle(cx, from, panel, message)
+            }
+            via @ Message::Via { from: sender, to, .. } if sender == from && to < cx.peers.len() => {
+                cx.send(to, via)
+            }
+            Message::Via { .. } => {}
             Message::Ask { id, purpose, after, upto } => {
                 let reader = Reader { server: from, purpose, id };
                 if !self.supply.ask(cx, &self.shelf, reader, after, upto) {

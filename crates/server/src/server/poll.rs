@@ -83,10 +83,10 @@ impl Server {
             self.disk = Disk::Suspect;
         }
         self.take_seat()?;
-        self.join = None;
+        self.probation = self.join.take();
         self.cx.standing = Standing::Member;
         self.log.condition = Some(Condition::CaughtUp);
-        self.arbiter_known_us = self.cx.now_us();
+        self.cx.arbiter_known_us = self.cx.now_us();
         self.next_report_us = 0;
         self.clock.adjust(&self.cx);
         self.cx.notice(Notice::Serving);
@@ -94,15 +94,29 @@ impl Server {
     }
 
     /// Makes visible whatever is saved, and passes it on to copies, the live lane and other sites.
+    ///
+    /// While it serves, it shows nothing that a majority of its own site does not hold, wherever that was saved. Its copies
+    /// could otherwise build on what no server here has after a crash, and be unable to save.
     fn show(&mut self) {
+        let cx = &self.cx;
+        let mut site_holds = Vector::default();
+        for source in cx.replica.pending_sources() {
+            site_holds.raise(source, cx.site_holds(cx.config.site(), source));
+        }
+        // Peers leave out the streams that a ruling has sealed. Whoever holds that holds what it depends on.
+        let held_rulings = site_holds.rulings;
+        for item in cx.replica.pending() {
+            if matches!(&**item, Item::Ruling(decision) if decision.number <= held_rulings) {
+                site_holds.join(item.deps());
+            }
+        }
+        let is_bound = !cx.replica.pending().is_empty() && self.is_serving();
         let cx = &mut self.cx;
-        let site_holds =
-            cx.replica.pending_sources().map(|source| (source, cx.site_holds(cx.config.site(), source)));
-        let mut saved = Vector::default();
-        site_holds.for_each(|(source, seq)| saved.raise(source, seq));
-        cx.replica.learn_saved(&saved);
+        cx.replica.learn_saved(&site_holds);
+        let is_own =
+            |item: &Item| matches!(item, Item::Batch(it) if cx.config.is_near(it.stream.server.into()));
         let (mut items, mut for_live) = (Vec::new(), Vec::new());
-        for (item, shown) in cx.replica.promote() {
+        for (item, shown) in cx.replica.promote(|item| !is_bound || is_own(item) || item.is_in(&site_holds)) {
             self.copies.show(cx, &item, shown.clone());
             for_live.push(shown);
             self.shelf.note(cx, &item);
@@ -121,10 +135,7 @@ impl Server {
         let arbiter = self.chain.arbiter().filter(|_| self.cx.members.is_lopsided);
         let cx = &mut self.cx;
         let Some(held) = cx.held_by(cx.config.me) else { return };
-        let is_news = |at: Position| {
-            cx.config.is_near(at.stream.server.into()) && at.seq > self.told_site.get(at.stream)
-        };
-        let site_waits = held.iter().any(is_news);
+        let site_waits = *held != self.told_site;
         let arbiter = arbiter.filter(|_| cx.now_us() >= self.next_tell_us && *held != self.told_arbiter);
         if site_waits {
             self.told_site.clone_from(held);
@@ -204,18 +215,17 @@ impl Server {
 
     fn tick(&mut self) {
         self.clock.adjust(&self.cx);
+        self.tick_standing();
         self.tick_audit();
-        if self.copies.len() > 0
-            && let Some(problem) = self.problem()
-        {
+        if let Some(problem) = self.problem() {
             self.copies.close_all(&mut self.cx, &problem);
         }
         let whole = self.office.as_ref().and_then(|_| self.whole().ok());
         let cx = &mut self.cx;
         if self.chain.arbiter().is_some() || self.chain.consensus().is_none() {
-            self.arbiter_known_us = cx.now_us();
+            cx.arbiter_known_us = cx.now_us();
         }
-        self.copies.tick(cx, self.clock.time_us(cx), cx.since(self.arbiter_known_us) > cx.config.cut_off_us);
+        self.copies.tick(cx, self.clock.time_us(cx), cx.is_cut_off());
         if cx.is_member() {
             self.marks.tick(cx);
         }

@@ -3,7 +3,6 @@
 use loft_wire::Vector;
 
 use super::Server;
-use crate::copies::saved_by;
 use crate::message::{Message, Report};
 use crate::supply::send_stock;
 use crate::workers::Condition;
@@ -20,6 +19,10 @@ impl Server {
         let common = Report {
             run: cx.stream.run,
             standing: cx.standing,
+            is_witness: cx.is_witness,
+            is_hung: cx.is_hung,
+            last_entry: self.chain.last_entry(),
+            unreached: cx.config.peers().filter(|&peer| !cx.reaches(peer)).collect(),
             edition: cx.edition(),
             sent_us: cx.now_us(),
             echo: None,
@@ -47,15 +50,16 @@ impl Server {
         let turns = (far.len() / FAR_REPORTS).min(most_turns as usize).max(1);
         for to in near.into_iter().chain(far.into_iter().skip(self.reports_made % turns).step_by(turns)) {
             cx.inform(to);
+            let mut question = cx.peers[to].question.take();
+            let answer = question.as_mut().filter(|_| cx.is_member()).and_then(|(question_us, inquiry)| {
+                Some((*question_us, cx.replica.ledger().compact(inquiry.shown(cx)?)))
+            });
+            cx.peers[to].question = question;
             let peer = &cx.peers[to];
             let mut report =
-                Box::new(Report { echo: peer.run.map(|run| (run, peer.sent_us)), ..common.clone() });
+                Box::new(Report { echo: peer.run.map(|run| (run, peer.sent_us)), answer, ..common.clone() });
             if !peer.is_member() {
                 report.seen = cx.replica.ledger().compact(&peer.seen);
-            }
-            if let Some((question_us, came_us)) = peer.question.filter(|_| cx.is_member()) {
-                report.answer =
-                    saved_by(cx, came_us).map(|saved| (question_us, cx.replica.ledger().compact(&saved)));
             }
             let wants_stock = (peer.stuck || peer.lacks_past) && cx.reaches(to);
             cx.send(to, Message::Report(report));

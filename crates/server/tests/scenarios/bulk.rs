@@ -68,3 +68,18 @@ fn no_site_asks_for_an_import_that_its_origin_is_the_last_to_show() {
     cluster.run(SECOND);
     assert_eq!(sites_sent_to(&cluster), [1, 2]);
 }
+
+#[test]
+fn a_full_window_of_a_gap_crosses_a_slow_link_once() {
+    let mut cluster = Cluster::new(2, 1);
+    let copy = cluster.open(0);
+    cluster.isolate(&[1]);
+    for round in 0..10 {
+        let shapes = (0..1_000).map(|index| create(&format!("{round}{index:S>100}"), index));
+        cluster.save(copy, Request::Batch(shapes.collect()));
+    }
+    cluster.slow_bytes = 300_000;
+    cluster.cut.clear();
+    cluster.run(20 * SECOND);
+    assert_eq!(cluster.slow.len(), 1);
+}

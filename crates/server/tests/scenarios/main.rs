@@ -8,6 +8,7 @@ mod crossing;
 mod dates;
 mod forks;
 mod history;
+mod lasting;
 mod members;
 mod overdue;
 mod register;

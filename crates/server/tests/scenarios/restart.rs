@@ -3,12 +3,13 @@
 use std::fs;
 use std::path::Path;
 
+use loft_roster::{Node, Request};
 use loft_server::{Notice, Role};
-use loft_wire::ErrorKind;
+use loft_wire::{ErrorKind, ToServer};
 use tempfile::TempDir;
 
 use crate::cluster::{Cluster, SECOND};
-use crate::copy::{create, set};
+use crate::copy::{create, define, set};
 
 fn copy_of(folder: &Path) -> TempDir {
     let copy = TempDir::new().unwrap();
@@ -63,8 +64,94 @@ fn an_intact_disk_goes_on_with_a_majority() {
     cluster.start(1);
     cluster.until("they serve", |it| it.status(1).serving && it.status(2).serving);
     let copy = cluster.open(2);
-    cluster.sync(copy);
+    cluster.save(copy, set("A.y", 2));
     assert_eq!(cluster.copies[copy].get("A.x"), Some(1));
+}
+
+/// A site at which only servers 0 and 1 had an edit. 0 is down, and 1 has lost it without a trace. A copy at another
+/// site has asked for a sync, and has waited long.
+fn rolled_back_unseen() -> (Cluster, usize) {
+    let mut cluster = Cluster::new(3, 3);
+    let (author, reader) = (cluster.open(0), cluster.open(3));
+    cluster.isolate(&[0, 1]);
+    let snapshot = copy_of(cluster.nodes[1].dir.path());
+    cluster.save(author, create("A", 1));
+    [0, 1].into_iter().for_each(|server| cluster.crash(server));
+    for file in
+        fs::read_dir(snapshot.path()).unwrap().map(Result::unwrap).filter(|it| it.file_name() != "identity")
+    {
+        fs::write(cluster.nodes[1].dir.path().join(file.file_name()), fs::read(file.path()).unwrap())
+            .unwrap();
+    }
+    cluster.cut.clear();
+    cluster.start(1);
+    cluster.until("it serves", |it| it.status(1).serving);
+    cluster.send(reader, ToServer::Sync { id: 100 });
+    cluster.run(20 * SECOND);
+    assert_ne!(cluster.copies[reader].synced, 100);
+    assert!(cluster.status(1).awaits.unwrap().starts_with("sync and settlement wait for s0,"));
+    (cluster, reader)
+}
+
+#[test]
+fn after_a_restart_sync_waits_for_the_server_that_may_have_what_this_one_lost() {
+    let (mut cluster, reader) = rolled_back_unseen();
+    cluster.start(0);
+    cluster.until("it has synced", |it| it.copies[reader].synced == 100);
+    assert_eq!(cluster.copies[reader].get("A.x"), Some(1));
+}
+
+#[test]
+fn replacing_that_server_ends_the_wait_too() {
+    let (mut cluster, reader) = rolled_back_unseen();
+    let node = Node { name: "s9".into(), site: "0".into(), address: "s9".into() };
+    let request = Request { add_servers: vec![node], remove: vec!["s0".into()], ..Request::default() };
+    let next = cluster.server(3).roster().begin(&request).unwrap();
+    let write = cluster.server(3).register().unwrap().replacing_roster(&next);
+    cluster.ask(3, vec![write]);
+    cluster.add(&next);
+    cluster.until("it has synced", |it| it.copies[reader].synced == 100);
+}
+
+#[test]
+fn when_a_power_cut_kills_a_server_at_each_site_empty_ones_in_their_place_end_the_wait() {
+    let mut cluster = Cluster::new(3, 3);
+    let (dead, _) = ([2, 5, 8], cluster.open(0));
+    cluster.save(0, create("A", 1));
+    cluster.servers().for_each(|server| cluster.crash(server));
+    cluster.servers().filter(|server| !dead.contains(server)).for_each(|server| cluster.start(server));
+    cluster.run(10 * SECOND);
+    assert!(cluster.status(3).awaits.unwrap().contains("s5"));
+    let copy = cluster.open(0);
+    cluster.save(copy, define("c", "A.y = A.x"));
+    for server in dead {
+        cluster.wipe(server);
+        cluster.start(server);
+    }
+    cluster.assert_agreed(&[copy]);
+    assert_eq!(cluster.copies[copy].verdicts.len(), 1);
+}
+
+#[test]
+fn a_lone_servers_old_folder_does_not_rule_beside_the_cluster_that_it_has_grown_into() {
+    let mut cluster = Cluster::new(1, 1);
+    let backup = copy_of(cluster.nodes[0].dir.path());
+    let node = |name: &str| Node { name: name.into(), site: "0".into(), address: name.into() };
+    let request = Request { add_servers: vec![node("s1"), node("s2")], ..Request::default() };
+    let next = cluster.server(0).roster().begin(&request).unwrap();
+    let write = cluster.server(0).register().unwrap().replacing_roster(&next);
+    cluster.ask(0, vec![write]);
+    (0..2).for_each(|_| cluster.add(&next));
+    cluster.until("it has grown", |it| it.servers().all(|at| it.status(at).roster == next.version + 2));
+    cluster.crash(0);
+    cluster.nodes[0].dir = backup;
+    cluster.isolate(&[0]);
+    cluster.start(0);
+    cluster.run(4 * SECOND);
+    assert_eq!(cluster.status(0).role, Role::CatchingUp);
+    cluster.cut.clear();
+    cluster.until("it serves", |it| it.status(0).serving);
+    assert_eq!(cluster.status(0).roster, next.version + 2);
 }
 
 #[test]

@@ -1,0 +1,59 @@
+//! When a server's word counts, and when it steps aside for one that can do better.
+
+use super::Server;
+use crate::context::Context;
+use crate::peers::Peer;
+
+/// A disk hangs once one call to it has taken this many silences.
+const HUNG_SILENCES: u64 = 10;
+/// An arbiter makes way once a peer could have done better for this many, with no ruling worked through.
+const OUTRUN_SILENCES: u64 = 5;
+
+fn has_two_sites(cx: &Context, is_reached: impl Fn(usize) -> bool) -> bool {
+    let has_majority = |&&site: &&usize| cx.majority_at(site, |server| is_reached(server).into()) > 0;
+    cx.members.serving_sites.iter().filter(has_majority).count() >= 2
+}
+
+impl Server {
+    /// Takes how long the oldest unfinished call to its disk has been waiting.
+    pub fn set_disk_wait(&mut self, wait_us: u64) {
+        self.cx.is_hung = wait_us >= HUNG_SILENCES * self.cx.config.silence_us;
+    }
+
+    pub(super) fn tick_standing(&mut self) {
+        let cx = &mut self.cx;
+        if self.probation.take_if(|join| join.is_vouched_for(cx)).is_some() {
+            (cx.is_witness, self.next_report_us) = (true, 0);
+        }
+        let own = self.settlement.place().done.rulings;
+        // Where one site could commit alone, an arbiter must hear that two hold what it rules on.
+        let is_blind = cx.members.is_lopsided
+            && !has_two_sites(cx, |server| server == cx.config.me || cx.reaches(server));
+        let is_better = |peer: usize| {
+            let Peer { trailing_rulings, is_hung, unreached, .. } = &cx.peers[peer];
+            !is_hung
+                && (*trailing_rulings > own || is_blind && has_two_sites(cx, |it| !unreached.contains(&it)))
+        };
+        let is_outrun = self.office.is_some() && cx.reachable().any(is_better);
+        let since = self.outrun.filter(|&(rulings, _)| rulings == own).unwrap_or((own, cx.now_us()));
+        self.outrun = is_outrun.then_some(since);
+        let is_late = is_outrun && cx.since(since.1) >= OUTRUN_SILENCES * cx.config.silence_us;
+        if is_late || cx.is_hung && !cx.config.roster.present().eq([cx.config.me]) {
+            self.chain.with(|consensus| consensus.make_way());
+        }
+    }
+
+    /// What a `Sync` waits for because this server has restarted, if anything.
+    pub(super) fn awaited_by_probation(&self) -> Option<String> {
+        let cx = &self.cx;
+        let is_witness = |server| cx.reaches(server) && cx.peers[server].is_witness;
+        let is_needed = cx.majority_at(cx.config.site(), |server| is_witness(server).into()) == 0;
+        let silent = cx.names(cx.config.peers().filter(|&peer| cx.config.is_near(peer) && !cx.reaches(peer)));
+        (self.probation.is_some() && is_needed && !silent.is_empty()).then(|| {
+            format!(
+                "sync and settlement wait for {silent}, without which this server cannot tell that its disk lost \
+                 nothing before it started: start it, if need be on an empty folder, or replace it"
+            )
+        })
+    }
+}

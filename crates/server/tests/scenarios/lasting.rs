@@ -1,0 +1,95 @@
+//! Faults that last, and must hold up nobody else.
+
+use loft_layout::Request;
+use loft_server::Lane;
+use loft_wire::ToServer;
+
+use crate::arbiter::link;
+use crate::cluster::{Cluster, SECOND};
+use crate::copy::{create, define, remove, set};
+
+#[test]
+fn sync_does_not_wait_for_a_batch_that_a_server_cannot_save() {
+    let mut cluster = Cluster::new(3, 3);
+    let (author, reader) = link(&mut cluster, 0, 3);
+    cluster.cut.extend([(0, 1), (1, 0), (0, 2), (2, 0)]);
+    cluster.edit(author, set("A.x", 7));
+    cluster.run(3 * SECOND);
+    assert_ne!(cluster.status(0).held, cluster.status(0).visible);
+    // Its report is the first to come.
+    let others = [(1, 3), (2, 3)];
+    cluster.cut.extend(others);
+    cluster.send(reader, ToServer::Sync { id: 100 });
+    cluster.run(SECOND / 10);
+    cluster.cut.retain(|link| !others.contains(link));
+    cluster.run(SECOND / 2);
+    assert_eq!(cluster.copies[reader].synced, 100);
+}
+
+#[test]
+fn a_copy_is_shown_nothing_that_its_site_could_lose() {
+    let mut cluster = Cluster::new(3, 3);
+    let (west, east) = link(&mut cluster, 0, 6);
+    (0..3).for_each(|server| cluster.nodes[server].stalled = Some(Lane::Log));
+    cluster.save(east, Request::Batch(vec![set("A.x", 7), define("c", "C.y = C.x")]));
+    cluster.run(SECOND);
+    cluster.servers().for_each(|server| cluster.crash(server));
+    (0..3).for_each(|server| cluster.start(server));
+    cluster.until("it serves", |it| it.status(0).serving);
+    cluster.connect(west, 0);
+    cluster.save(west, set("A.y", 1));
+}
+
+#[test]
+fn an_arbiter_is_elected_though_the_best_log_reaches_a_majority_only_through_another_site() {
+    let mut cluster = Cluster::new(3, 3);
+    let arbiter = cluster.arbiter().unwrap();
+    let [home, middle, far] = [0, 1, 2].map(|step| (arbiter / 3 + step) % 3);
+    (0..3).for_each(|site| cluster.crash(3 * site + (arbiter + 1) % 3));
+    let (ann, bob) = link(&mut cluster, arbiter, 3 * middle + arbiter % 3);
+    cluster.isolate(&[3 * home, 3 * home + 1, 3 * home + 2]);
+    cluster.save(ann, define("c", "C.y = C.x"));
+    cluster.run(5 * SECOND);
+    cluster.cut.retain(|(from, to)| from / 3 == far || to / 3 == far);
+    cluster.save(bob, Request::Batch(vec![create("D", 0), define("d", "D.y = D.x")]));
+    cluster.assert_agreed(&[ann, bob]);
+    assert_eq!(cluster.copies[bob].verdicts.len(), 3);
+}
+
+#[test]
+fn an_arbiter_whose_trailing_copy_stands_still_makes_way() {
+    let mut cluster = Cluster::new(1, 3);
+    let arbiter = cluster.arbiter().unwrap();
+    let (copy, _) = link(&mut cluster, (arbiter + 1) % 3, arbiter);
+    cluster.nodes[arbiter].stalled = Some(Lane::Trailing);
+    cluster.save(copy, remove("ab"));
+    cluster.sync(copy);
+    assert_ne!(cluster.arbiter(), Some(arbiter));
+}
+
+#[test]
+fn servers_whose_disks_hang_say_so_and_do_not_count_for_their_site() {
+    let mut cluster = Cluster::new(1, 3);
+    (0..2).for_each(|server| cluster.parts(server).0.set_disk_wait(10 * SECOND));
+    cluster.run(5 * SECOND);
+    assert!(cluster.status(0).problem.unwrap().contains("disk"));
+    assert!(cluster.status(2).problem.unwrap().contains("majority"));
+    assert_eq!(cluster.arbiter(), Some(2));
+    (0..2).for_each(|server| cluster.parts(server).0.set_disk_wait(0));
+    cluster.until("all serve", |it| it.servers().all(|server| it.status(server).serving));
+}
+
+#[test]
+fn settlement_goes_on_while_a_site_takes_seconds_to_save() {
+    let mut cluster = Cluster::new(2, 3);
+    let (west, east) = link(&mut cluster, 0, 3);
+    cluster.save(west, remove("ab"));
+    cluster.send(west, ToServer::Sync { id: 100 });
+    for step in 1..=150 {
+        let stalled = (step % 20 != 0).then_some(Lane::Log);
+        (4..6).for_each(|server| cluster.nodes[server].stalled = stalled);
+        cluster.edit(east, set("C.x", step));
+        cluster.run(SECOND / 10);
+    }
+    assert_eq!(cluster.copies[west].synced, 100);
+}
