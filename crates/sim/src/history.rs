@@ -71,6 +71,8 @@ pub struct History {
     pub rulings: Vec<Ruled>,
     /// The edits that some server has shown or acknowledged.
     pub saved: Edits,
+    /// For each of those, the earliest time of a batch that has it. A cut takes batches in by that.
+    pub batched_us: BTreeMap<usize, u64>,
     /// The edits that a copy has said are in its folder.
     pub stored: Edits,
     /// The marks of twins' edits, and those that a twin has been told are saved.
@@ -138,6 +140,10 @@ impl History {
     ) -> Checked<Option<Vec<usize>>> {
         let edits =
             batch.edits.iter().map(|entry| self.index_of(&entry.bytes)).collect::<Checked<Vec<_>>>()?;
+        for &edit in &edits {
+            let came_us = self.batched_us.entry(edit).or_insert(batch.time_us);
+            *came_us = batch.time_us.min(*came_us);
+        }
         let (stream, seq) = (batch.stream, batch.seq);
         let steps = self.streams.entry(stream).or_default();
         if let Some(Step { edits: known, .. }) = steps.get(seq as usize - 1) {

@@ -4,10 +4,11 @@
 //! Edits that were older than the servers could go back are
 //! replayed under the last resort, which must have its cause.
 
+use std::cmp::Reverse;
 use std::fmt::Write;
 
-use loft_layout::Layout;
 use loft_layout::model::{self, Picture};
+use loft_layout::{Belated, Layout, Ruling};
 
 use super::convergence::difference;
 use super::{Check, Checked, ensure, forks};
@@ -18,7 +19,11 @@ use crate::history::{Edits, History, Ruled};
 const MOST_NOTED_BYTES: u64 = 1_000;
 
 pub fn settled(history: &History, kept: &Edits, at_rest: &Layout, tally: &mut Tally) -> Checked {
-    let rulings: Vec<_> = history.rulings.iter().map(|ruled| ruled.ruling.clone()).collect();
+    let one_by_one = |ruled: &Ruled| {
+        let belated = ruled.ruling.belated.iter().flat_map(|belated| each_of(history, belated));
+        Ruling { belated: belated.collect(), ..ruled.ruling.clone() }
+    };
+    let rulings: Vec<_> = history.rulings.iter().map(one_by_one).collect();
     let counted: u64 = history.rulings.iter().map(|ruled| ruled.decision.overdue).sum();
     let found = model::observe(at_rest);
     let edits: Vec<_> = kept.ones().map(|edit| history.edits[edit].edit.clone()).collect();
@@ -38,6 +43,25 @@ pub fn settled(history: &History, kept: &Edits, at_rest: &Layout, tally: &mut Ta
         missed_their_cut(history).intersection(kept).filter(|&edit| !history.is_forged(edit)).count() as u64;
     ensure!(missed <= counted, Check::Settlement, "{missed} edits missed their cut; {counted} were counted");
     Ok(())
+}
+
+/// A ruling names a stretch of a writer's time. After a fork, that also has edits of another side, which came sooner.
+fn each_of(history: &History, all: &Belated) -> Vec<Belated> {
+    let is_earlier = |ruled: &&Ruled| ruled.decision.cut.is_some_and(|cut| cut.bound_us < all.cut_us);
+    let earlier = history.rulings.iter().rfind(is_earlier);
+    let in_stretch = |&(&index, _): &(&usize, &u64)| {
+        let edit = &history.edits[index].edit;
+        edit.writer == all.writer
+            && (all.first_us..=all.last_us).contains(&edit.time)
+            && earlier.is_none_or(|it| !it.cut.contains(index))
+    };
+    let came = history.batched_us.iter().filter(in_stretch);
+    let mut came: Vec<_> = came.map(|(&index, &came_us)| (came_us, history.edits[index].edit.time)).collect();
+    came.sort_by_key(|&(came_us, _)| Reverse(came_us));
+    let first = came.iter().position(|&(_, time_us)| time_us == all.first_us).unwrap_or(0);
+    let since_us = came.get(first.max(all.edits as usize - 1)).map_or(0, |it| it.0);
+    let late = came.into_iter().filter(|&(came_us, _)| came_us >= since_us);
+    late.map(|(_, time_us)| Belated { first_us: time_us, last_us: time_us, ..all.clone() }).collect()
 }
 
 /// The last resort is only for edits from before a past that had filled its budget.
