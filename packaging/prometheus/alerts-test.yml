@@ -18,7 +18,7 @@ tests:
         alertname: LoftSiteCannotSave
         exp_alerts:
           - exp_labels: { severity: page, site: b }
-            exp_annotations: { summary: "No server at site b takes edits. Its users' edits stay unsaved." }
+            exp_annotations: { summary: "No server at site b takes edits. Its users save at another site, if they reach one." }
       - eval_time: 20m
         alertname: LoftNodeDown
         exp_alerts:

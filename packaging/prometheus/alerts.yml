@@ -10,7 +10,7 @@ groups:
         for: 1m
         labels: { severity: page }
         annotations:
-          summary: "No server at site {{ $labels.site }} takes edits. Its users' edits stay unsaved."
+          summary: "No server at site {{ $labels.site }} takes edits. Its users save at another site, if they reach one."
 
       - alert: LoftNodesLongGone
         # The rule above forgets a site that has been silent for long, since its servers' labels are gone.

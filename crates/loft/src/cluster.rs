@@ -32,8 +32,14 @@ pub struct Args {
 enum Command {
     #[command(flatten)]
     Change(Wish),
-    /// Give up a change whose new servers do not count yet
+    /// Give up the change in hand
     Cancel,
+    /// Take out a site that is gone for good. Any edit that was saved there and reached no other site is lost
+    AbandonSite {
+        /// The site, most of whose servers must be down
+        #[arg(value_name = "SITE")]
+        site: String,
+    },
     /// Wait for the change in hand, if there is one, and bring the cluster file up to date
     Wait,
     /// Give up on past edits that settlement waits for, because every disk that had them is lost for good. No edit is
@@ -63,6 +69,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
             }
         }
         Command::Cancel => session.cancel().await?,
+        Command::AbandonSite { site } => session.abandon(&site).await?,
         Command::Rebase => session.rebase().await?,
         Command::Wait => session.wait().await?,
         Command::Restart { names } => restart::one_at_a_time(&session, &names).await?,

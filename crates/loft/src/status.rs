@@ -13,8 +13,8 @@ use loft_cluster::ClusterFile;
 use loft_node::StatusClient;
 use loft_wire::{Claims, Role};
 
-pub use self::health::unready;
 use self::health::{Depth, Survey};
+pub use self::health::{is_serving, unready};
 
 /// While every node serves, anything else must last this many more surveys to count.
 const SECOND_LOOKS: usize = 3;

@@ -4,6 +4,7 @@
 
 use std::sync::Arc;
 
+use anyhow::ensure;
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
@@ -26,6 +27,7 @@ pub fn routes() -> Router<Arc<Node>> {
     Router::new()
         .route("/layouts/{layout}/roster/begin", post(begin))
         .route("/layouts/{layout}/roster/cancel", post(cancel))
+        .route("/layouts/{layout}/roster/abandon", post(abandon))
         .route("/layouts/{layout}/settlement/rebase", post(rebase))
 }
 
@@ -85,7 +87,24 @@ async fn begin(
 }
 
 async fn cancel(State(node): State<Arc<Node>>, user: User) -> Result<Json<Roster>, Problem> {
-    step(&node, &user, |roster| Ok(roster.cancel()?)).await
+    step(&node, &user, |roster| Ok(if roster.is_overlapping { roster.revert() } else { roster.cancel()? }))
+        .await
+}
+
+async fn abandon(
+    State(node): State<Arc<Node>>,
+    user: User,
+    Json(site): Json<String>,
+) -> Result<Json<Roster>, Problem> {
+    let server = crate::status::of_server(&node).await.map_err(|_| RegisterError::Unavailable)?;
+    step(&node, &user, |roster| {
+        let next = roster.abandon(&site)?;
+        let lost = Vec::from_iter(roster.present().filter(|&seat| next.is_retired(seat)));
+        let up = lost.iter().filter(|&&seat| seat == node.seat() || server.reachable.contains(&seat)).count();
+        ensure!(2 * up < lost.len(), "most of site {site}'s servers are up, and may be saving edits");
+        Ok(next)
+    })
+    .await
 }
 
 /// Answers once the arbiter has obeyed or declined.
@@ -97,6 +116,7 @@ async fn rebase(State(node): State<Arc<Node>>, user: User) -> Result<(), Problem
     Ok(())
 }
 
+/// Gives the roster in force afterwards. That is still the old one if the arbiter must take the step.
 async fn step(
     node: &Node,
     user: &User,
@@ -105,8 +125,13 @@ async fn step(
     let mut written = None;
     let update = node.update_as(user, Role::Administrator, |register| {
         let current = register.roster().unwrap_or_else(|| node.cluster.roster());
-        let next = written.insert(next_after(&current).map_err(Problem::Refused)?);
-        Ok::<_, Problem>(vec![register.replacing_roster(next)])
+        let next = next_after(&current).map_err(Problem::Refused)?;
+        let may_vote = |seat: usize| current.is_overlapping || current.seats[seat].stage.is_old();
+        if current.present().any(|seat| next.is_retired(seat) && may_vote(seat)) {
+            written = Some(current);
+            return Ok(register.ordering_roster(&next));
+        }
+        Ok::<_, Problem>(vec![register.replacing_roster(written.insert(next))])
     });
     update.await?;
     let roster = written.expect("an update decides at least once");

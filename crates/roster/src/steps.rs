@@ -2,8 +2,8 @@
 //!
 //! ```text
 //! steady ── begin ──▶ catching up ── overlap ──▶ overlapping ── finish ──▶ steady
-//!    ▲                     │
-//!    └────── cancel ───────┘
+//!    ▲                     │                          │
+//!    └────── cancel ───────┴───────── revert ─────────┘
 //! ```
 
 use std::collections::BTreeSet;
@@ -85,8 +85,32 @@ impl Roster {
     /// Gives up a change whose sets do not overlap yet.
     pub fn cancel(&self) -> Result<Self, Refusal> {
         require!(self.is_changing(), "no change is in hand");
-        require!(!self.is_overlapping, "the new servers count already, so the change can only be finished");
-        Ok(self.next(|stage| if stage.is_old() { Stage::Serving } else { Stage::Retired }))
+        require!(
+            !self.is_overlapping,
+            "the new servers may be voting, so only the arbiter can end the change"
+        );
+        Ok(self.revert())
+    }
+
+    /// Makes only the old sets count again. They have had a part in all that was saved.
+    pub fn revert(&self) -> Self {
+        let next = self.next(|stage| if stage.is_old() { Stage::Serving } else { Stage::Retired });
+        Self { is_overlapping: false, ..next }
+    }
+
+    /// Takes out a whole site at once, and with it whatever only that site has saved.
+    pub fn abandon(&self, name: &str) -> Result<Self, Refusal> {
+        let site = self.serving_sites().find(|&site| self.sites[site] == name);
+        let site = site.ok_or_else(|| Refusal(format!("there is no site {name:?}")))?;
+        require!(!self.is_changing(), "a change of servers is in hand; cancel it first");
+        require!(
+            2 * self.set(site, Stage::is_old).count() < self.present().count(),
+            "site {name} has half of the servers or more, so the others could not choose an arbiter"
+        );
+        let relays = self.relays.iter().filter(|relay| relay.site == name).map(|relay| relay.name.clone());
+        let mut next = self.begin(&Request { remove: relays.collect(), ..Request::default() })?;
+        next.seats.iter_mut().filter(|seat| seat.site == site).for_each(|seat| seat.stage = Stage::Retired);
+        Ok(next)
     }
 
     /// Makes the new sets count as well as the old.
@@ -189,5 +213,12 @@ mod tests {
         assert_eq!((begun.sets(1).count(), begun.overlap().sets(1).count()), (0, 1));
         assert!(begun.overlap().cancel().is_err());
         assert_eq!(begun.cancel().unwrap().present().collect::<Vec<_>>(), [0]);
+    }
+
+    #[test]
+    fn a_site_is_abandoned_with_its_relays_only_if_the_rest_are_a_majority() {
+        let roster = Roster::founding(nodes("a1 b1 c1"), nodes("ar cr")).abandon("c").unwrap();
+        assert_eq!((Vec::from_iter(roster.present()), &roster.relays), (vec![0, 1], &nodes("ar")));
+        assert!(roster.abandon("b").is_err() && roster.abandon("c").is_err());
     }
 }

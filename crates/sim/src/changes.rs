@@ -70,8 +70,13 @@ impl Plan {
         if !roster.is_changing() {
             self.requests.get(begun).map(|request| roster.begin(request).expect("it was tried in planning"))
         } else {
-            roster.cancel().ok().filter(|_| self.cancels_last && begun == self.requests.len())
+            roster.cancel().ok().filter(|_| self.is_unwanted(roster) && roster.seats.len().is_multiple_of(2))
         }
+    }
+
+    /// Whether the change in hand is to be given up. Half of those first get as far as the overlap.
+    fn is_unwanted(&self, roster: &Roster) -> bool {
+        self.cancels_last && roster.version.div_ceil(STEPS) as usize == self.requests.len()
     }
 }
 
@@ -170,9 +175,16 @@ impl World<'_> {
         let running = self.machines[server].process.as_mut().filter(|process| process.paused.is_none());
         if let Some(process) = running
             && let Some(register) = process.server.register()
-            && let Some(next) = self.scenario.plan.step_from(register.roster().as_ref().unwrap_or(&first))
         {
-            let writes = vec![register.replacing_roster(&next)];
+            let (plan, roster) =
+                (&self.scenario.plan, register.roster().unwrap_or_else(|| Roster::clone(&first)));
+            let writes = match plan.step_from(&roster) {
+                Some(next) => vec![register.replacing_roster(&next)],
+                None if roster.is_overlapping && plan.is_unwanted(&roster) => {
+                    register.ordering_roster(&roster.revert())
+                }
+                None => return,
+            };
             process.server.handle_change(now, Change { id, writes });
         }
     }

@@ -10,8 +10,10 @@ use loft_link::{Authority, Connector, host_of};
 use loft_node::{NodeStatus, StatusClient};
 use loft_roster::{Request, Roster, Stage};
 
+use serde::Serialize;
+
 use crate::init::start_command;
-use crate::status::unready;
+use crate::status::{is_serving, unready};
 
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -94,8 +96,45 @@ impl Session {
     }
 
     pub async fn cancel(&mut self) -> Result<()> {
-        self.ask("roster/cancel", &Request::default()).await?;
+        let begun = self.roster.clone();
+        self.order("roster/cancel", &Request::default(), |roster| !roster.is_changing()).await?;
+        let is_undone = |server| self.roster.is_retired(server) != begun.seats[server].stage.is_old();
+        ensure!(begun.present().all(is_undone), "the change finished before it could be cancelled");
         println!("Cancelled the change, and wrote {}.", self.path.display());
+        Ok(())
+    }
+
+    pub async fn abandon(&mut self, site: &str) -> Result<()> {
+        let survey = self.survey().await?;
+        let there = Vec::from_iter(survey.iter().filter(|(node, _)| node.site == site));
+        ensure!(
+            2 * there.iter().filter(|(_, answer)| is_serving(answer)).count() < there.len().max(1),
+            "most of site {site}'s servers are up, and may be saving edits"
+        );
+        let is_gone = |roster: &Roster| roster.serving_sites().all(|it| roster.sites[it] != site);
+        self.order("roster/abandon", site, is_gone).await?;
+        println!("Site {site} is taken out, and nothing waits for it. Wrote {}.", self.path.display());
+        Ok(())
+    }
+
+    /// Asks for a step that may take an election, and asks again if another step comes first.
+    async fn order(
+        &mut self,
+        route: &str,
+        request: &(impl Serialize + ?Sized),
+        is_done: impl Fn(&Roster) -> bool,
+    ) -> Result<()> {
+        let (mut progress, mut asked) = (Progress::default(), None);
+        while asked.is_none() || !is_done(&self.roster) {
+            if asked < Some(self.roster.version) {
+                self.ask(route, request).await?;
+                asked = Some(self.roster.version);
+                continue;
+            }
+            let awaited = arbiter_in(&self.survey().await?).and_then(|(_, arbiter)| arbiter.awaited.clone());
+            progress.pause(awaited.unwrap_or("waiting for the arbiter".into())).await;
+            self.take(StatusClient::new(&self.file)?.roster().await?)?;
+        }
         Ok(())
     }
 
@@ -159,7 +198,7 @@ impl Session {
     }
 
     /// Asks the arbiter for a step.
-    async fn ask(&mut self, route: &str, request: &Request) -> Result<()> {
+    async fn ask(&mut self, route: &str, request: &(impl Serialize + ?Sized)) -> Result<()> {
         let call = |node: loft_link::Endpoint| node.post(route).json(request).timeout(CALL_TIMEOUT);
         let answer = self.arbiter().await?.0.call(None, call).await?;
         self.take(answer.json().await.context("the change has begun; `loft cluster wait` follows it")?)

@@ -258,6 +258,22 @@ fn a_change_that_cannot_be_made_is_refused_or_can_be_cancelled() {
 }
 
 #[test]
+fn a_site_is_abandoned_only_once_it_is_down_and_then_holds_nothing_up() {
+    let mut cluster = Cluster::start(&["--servers", "1"]);
+    let (mut administrator, mut copy) = (Administrator::of(&cluster.path()), cluster.copy("a"));
+    assert!(failure_of(&mut administrator.command("cluster abandon-site c")).contains("servers are up"));
+    cluster.kill("c-1");
+    copy.save_box("A", 1);
+    eventually("it is taken out", || {
+        _ = administrator.command("cluster abandon-site c").output().unwrap();
+        administrator.names() == "a-1 b-1"
+    });
+    copy.sync();
+    cluster.wait_until_healthy();
+    assert_removed(&mut Process::start(loft().args(&cluster.node("c-1").command[1..])));
+}
+
+#[test]
 fn up_follows_a_change_that_no_command_waited_for() {
     let mut cluster = Cluster::start(&["--sites", "1"]);
     let mut administrator = Administrator::of(&cluster.path());

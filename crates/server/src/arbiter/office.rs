@@ -136,8 +136,11 @@ impl Office {
         }
     }
 
-    pub fn hand_over(&mut self, successor: Membership) {
-        self.successor = Some(successor);
+    /// It can be taken back until it has been proposed.
+    pub fn hand_over(&mut self, successor: Option<Membership>) {
+        if !self.has_handed_over {
+            self.successor = successor;
+        }
     }
 
     pub fn poll(

@@ -21,6 +21,7 @@ use crate::message::Message;
 use crate::register::{Register, Write};
 
 const ROSTER_KEY: &str = "members/roster";
+const ORDER_KEY: &str = "members/order";
 
 impl Register {
     /// The roster, unless it is still the one that the cluster was created with.
@@ -35,9 +36,22 @@ impl Register {
 
     /// A write of the roster that follows this register's.
     pub fn replacing_roster(&self, next: &Roster) -> Write {
-        let value = postcard::to_stdvec(next).expect("a roster is plain data");
-        self.replacing(ROSTER_KEY, Some(value.into()))
+        self.replacing(ROSTER_KEY, Some(encoded(next)))
     }
+
+    /// Writes that order a next roster which retires voters. The arbiter makes it so once they have handed over.
+    pub fn ordering_roster(&self, next: &Roster) -> Vec<Write> {
+        vec![self.keeping_roster(), self.replacing(ORDER_KEY, Some(encoded(next)))]
+    }
+
+    fn ordered_after(&self, roster: &Roster) -> Option<Roster> {
+        let next: Roster = postcard::from_bytes(&self.get(ORDER_KEY)?.value).ok()?;
+        (next.version == roster.version + 1).then_some(next)
+    }
+}
+
+fn encoded(roster: &Roster) -> bytes::Bytes {
+    postcard::to_stdvec(roster).expect("a roster is plain data").into()
 }
 
 /// One consensus group. Its voters never change: it hands over to the next.

@@ -6,6 +6,9 @@
 //! 3. The change *finishes* once a majority of each old set has the overlap on disk, and a majority of each new
 //!    set holds all that those servers held by then. A batch that only an old set saved was held by one of
 //!    them before it knew of the overlap, so it is among those. That majority is still whole.
+//!
+//! An administrator may *order* a roster that reverts an overlap or abandons a site. The panel first hands over to that
+//! roster's servers, since a retired voter never answers again.
 
 use std::sync::Arc;
 
@@ -45,10 +48,31 @@ impl Steward {
         if self.version != roster.version {
             *self = Self { version: roster.version, ..Self::default() };
         }
-        if !roster.is_changing() {
+        let register = &cx.replica.ledger().rulings.register;
+        let ordered = register.ordered_after(roster);
+        let is_moving_on = roster.is_overlapping && ordered.is_none();
+        let is_in = if is_moving_on { Stage::is_new } else { Stage::is_old };
+        let voters = Vec::from_iter(ordered.as_ref().unwrap_or(roster).servers(is_in));
+        office.hand_over(None);
+        if cx.panel().voters != voters && !(ordered.is_some() && must_revert_first(cx)) {
+            let ready = match is_moving_on {
+                true => new_sets_answer(cx),
+                false => majority(roster, voters.iter().copied(), &|server| answers(cx, server), "be up"),
+            };
+            self.awaited = ready.map(|()| office.hand_over(Some(successor(cx, voters)))).err();
             return;
         }
-        let register = &cx.replica.ledger().rulings.register;
+        let mut step_to = |next: &Roster| {
+            let id = cx.stream.run.reverse_bits() ^ register.version();
+            office.request(Change { id, writes: vec![register.replacing_roster(next)] });
+        };
+        if let Some(next) = &ordered {
+            return step_to(next);
+        }
+        if !roster.is_changing() {
+            self.awaited = None;
+            return;
+        }
         if self.rulings == 0 {
             if register.roster().is_none_or(|visible| visible.version != roster.version) {
                 return;
@@ -58,7 +82,6 @@ impl Steward {
         let patience_us = (1 + self.retargets) * cx.config.silence_us;
         self.retargets +=
             u64::from(self.target.take_if(|(_, at_us)| cx.since(*at_us) > patience_us).is_some());
-        let voters: Vec<usize> = roster.servers(Stage::is_new).collect();
         let rulings = self.rulings;
         let is_whole = |server: usize| {
             let whole = if server == cx.config.me { whole } else { cx.peers[server].whole };
@@ -71,18 +94,10 @@ impl Steward {
         let next = if !roster.is_overlapping {
             let ready = self.newcomers_keep_up(cx, &is_whole).and_then(|()| new_sets_answer(cx));
             ready.and_then(new_sets_are_whole).map(|()| roster.overlap())
-        } else if cx.panel().voters != voters {
-            let ready = new_sets_answer(cx).map(|()| office.hand_over(successor(cx, voters)));
-            self.awaited = ready.err();
-            return;
         } else {
             self.new_sets_hold_all(cx).and_then(new_sets_are_whole).map(|()| roster.finish())
         };
-        if let Ok(next) = &next {
-            let id = cx.stream.run.reverse_bits() ^ register.version();
-            office.request(Change { id, writes: vec![register.replacing_roster(next)] });
-        }
-        self.awaited = next.err();
+        self.awaited = next.map(|next| step_to(&next)).err();
     }
 
     fn newcomers_keep_up(&mut self, cx: &Context, is_whole: &dyn Fn(usize) -> bool) -> Result<(), Awaited> {
@@ -119,6 +134,15 @@ impl Steward {
         let mut sets = roster.changing_sites().map(|site| roster.set(site, Stage::is_new));
         sets.try_for_each(|set| majority(roster, set, &has_all, "hold the edits from before the change"))
     }
+}
+
+/// A hand-over needs the majorities of two sites, which a dead new set may deny it for as long as that set counts.
+fn must_revert_first(cx: &Context) -> bool {
+    let (roster, stays) = (&*cx.config.roster, |server| cx.stage(server).is_old() && answers(cx, server));
+    roster.is_overlapping
+        && cx.members.serving_sites.len() <= 2
+        && new_sets_answer(cx).is_err()
+        && majority(roster, cx.panel().voters.iter().copied(), &stays, "be up").is_ok()
 }
 
 /// A site where a majority knows of the change, if there is one.

@@ -1,9 +1,9 @@
 //! Changing a running cluster's servers.
 
-use loft_roster::{Node, Request};
+use loft_roster::{Node, Request, Roster};
 use loft_server::{Files, Lane, Notice, Role};
 
-use crate::cluster::{Cluster, SECOND};
+use crate::cluster::{Cluster, SECOND, STEP_US};
 use crate::copy::{create, define, set};
 
 /// Begins a change through the arbiter, and starts its new servers. `add` has their sites.
@@ -144,6 +144,73 @@ fn old_servers_stay_until_the_new_have_every_volume_of_past_edits() {
     cluster.is_lost = |_| false;
     finish(&mut cluster, 3);
     assert!((3..6).all(|at| cluster.status(at).reach_us.is_none()));
+}
+
+fn order(cluster: &mut Cluster, next_after: fn(&Roster) -> Roster) {
+    cluster.until("there is an arbiter", |it| it.arbiter().is_some());
+    let at = cluster.arbiter().unwrap();
+    let next = next_after(cluster.server(at).roster());
+    let id = cluster.ask(at, cluster.server(at).register().unwrap().ordering_roster(&next));
+    cluster.outcome(id).unwrap();
+}
+
+#[test]
+fn a_change_whose_new_servers_die_in_the_overlap_is_reverted_and_the_site_saves_again() {
+    for (sites, steps) in [2, 3].into_iter().flat_map(|sites| (0..8).map(move |steps| (sites, steps))) {
+        let mut cluster = Cluster::new(sites, 3);
+        let (copy, new) = (cluster.open(0), 3 * sites);
+        begin(&mut cluster, &[0, 0], &[1, 2]);
+        cluster.until("the sets overlap", |it| it.server(new).roster().is_overlapping);
+        (new..new + 2).for_each(|at| cluster.parts(at).0.set_files(Files::Unchecked));
+        cluster.run(steps * 2 * STEP_US);
+        (new..new + 2).for_each(|server| cluster.crash(server));
+        cluster.run(5 * SECOND);
+        order(&mut cluster, Roster::revert);
+        finish(&mut cluster, 0);
+        cluster.run(5 * SECOND);
+        // The old servers vote again, so there is an arbiter without another two.
+        cluster.crash(new - 1);
+        cluster.crash(1);
+        cluster.connect(copy, 0);
+        cluster.save(copy, create("A", 1));
+        cluster.edit(copy, define("c", "A.y = A.x"));
+        cluster.assert_agreed(&[copy]);
+    }
+}
+
+#[test]
+fn new_servers_that_alone_vote_hand_back_before_a_revert_retires_them() {
+    let mut cluster = Cluster::new(1, 3);
+    begin(&mut cluster, &[0, 0, 0], &[0, 1, 2]);
+    cluster.until("the sets overlap", |it| it.server(3).roster().is_overlapping);
+    (3..6).for_each(|at| cluster.parts(at).0.set_files(Files::Unchecked));
+    cluster.until("a new server is the arbiter", |it| it.arbiter() >= Some(3));
+    order(&mut cluster, Roster::revert);
+    cluster.until("the new servers stop", |it| (3..6).all(|server| is_dismissed(it, server)));
+    (3..6).for_each(|server| cluster.crash(server));
+    let copy = cluster.open(0);
+    cluster.save(copy, create("A", 1));
+    cluster.edit(copy, define("c", "A.y = A.x"));
+    cluster.assert_agreed(&[copy]);
+}
+
+#[test]
+fn once_a_dead_site_is_abandoned_nothing_waits_for_it_and_it_stops_if_it_returns() {
+    let mut cluster = Cluster::new(3, 3);
+    let (copy, far) = (cluster.open(0), cluster.open(6));
+    cluster.save(far, create("A", 1));
+    cluster.sync(copy);
+    (6..9).for_each(|server| cluster.crash(server));
+    cluster.edit(copy, define("c", "A.y = A.x"));
+    cluster.run(40 * SECOND);
+    order(&mut cluster, |roster| roster.abandon("2").unwrap());
+    cluster.assert_agreed(&[copy]);
+    // Four of the six that are left are a majority.
+    [2, 5].into_iter().for_each(|server| cluster.crash(server));
+    cluster.edit(copy, define("d", "A.w = A.x"));
+    cluster.assert_agreed(&[copy]);
+    (6..9).for_each(|server| cluster.start(server));
+    cluster.until("they stop", |it| (6..9).all(|server| is_dismissed(it, server)));
 }
 
 #[test]
