@@ -13,8 +13,12 @@ use loft_wire::{MAX_AHEAD_US, MAX_TIME_US};
 use crate::Calendar;
 use crate::context::Context;
 
+/// A server whose clocks disagree waits this many times as long as usual to hear more.
+const DISAGREEING_WAITS: u64 = 5;
+
 /// Offsets from the monotonic clock.
 pub(crate) struct Clock {
+    started_us: u64,
     median_us: i128,
     least_us: i128,
     date_us: i128,
@@ -22,21 +26,30 @@ pub(crate) struct Clock {
 
 impl Clock {
     pub fn new(cx: &Context) -> Self {
-        let mut clock = Self { median_us: 0, least_us: i128::MIN, date_us: 0 };
+        let mut clock = Self { started_us: cx.now_us(), median_us: 0, least_us: i128::MIN, date_us: 0 };
         clock.adjust(cx);
         clock
     }
 
     pub fn adjust(&mut self, cx: &Context) {
         let now_us = i128::from(cx.now_us());
-        let mut offsets: Vec<i128> = cx.peers.iter().filter_map(|peer| peer.offset_us).collect();
-        offsets.push(i128::from(cx.now.wall_us) - now_us);
-        offsets.sort_unstable();
+        let offsets = offsets_us(cx);
         // Of two middle clocks the earlier is taken: being behind does no lasting harm.
         self.median_us = offsets[(offsets.len() - 1) / 2];
         let latest_us = i128::from(cx.replica.ledger().latest_us);
         self.least_us = self.least_us.max(latest_us - i128::from(MAX_AHEAD_US) - now_us);
         self.date_us = i128::from(agreed_date_us(cx).unwrap_or_else(|| cautious_date_us(cx))) - now_us;
+    }
+
+    /// Whether a server that has just started may tell copies the time. The median of the first few clocks that it
+    /// hears could be a wrong minority's, so most of all the clocks must agree, unless the rest cannot be heard.
+    pub fn is_set(&self, cx: &Context) -> bool {
+        let (offsets, servers) = (offsets_us(cx), cx.config.peers().count() + 1);
+        let agree = |offsets: &[i128]| offsets[offsets.len() - 1] - offsets[0] <= MAX_AHEAD_US.into();
+        let waits = if agree(&offsets) { 1 } else { DISAGREEING_WAITS };
+        offsets.len() >= servers
+            || offsets.windows(servers / 2 + 1).any(agree)
+            || cx.since(self.started_us) >= waits * cx.config.join_wait_us
     }
 
     pub fn date_us(&self, cx: &Context) -> u64 {
@@ -46,6 +59,14 @@ impl Clock {
     pub fn time_us(&self, cx: &Context) -> u64 {
         (i128::from(cx.now_us()) + self.median_us.max(self.least_us)).clamp(0, MAX_TIME_US.into()) as u64
     }
+}
+
+/// Those of the clocks that it has heard, and of its own, in order.
+fn offsets_us(cx: &Context) -> Vec<i128> {
+    let mut offsets: Vec<i128> = cx.peers.iter().filter_map(|peer| peer.offset_us).collect();
+    offsets.push(i128::from(cx.now.wall_us) - i128::from(cx.now_us()));
+    offsets.sort_unstable();
+    offsets
 }
 
 /// The date, once a majority of the servers at a majority of the sites have told theirs.

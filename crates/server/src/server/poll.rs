@@ -49,7 +49,7 @@ impl Server {
             self.next_tick_us = now_us + self.cx.config.tick_us;
             self.chain.with(|consensus| consensus.tick(now_us));
         }
-        if self.join.as_mut().is_some_and(|join| join.is_done(&self.cx)) {
+        if self.join.as_mut().is_some_and(|join| join.is_done(&self.cx)) && self.clock.is_set(&self.cx) {
             self.become_member()?;
         }
         self.drain_chain()?;

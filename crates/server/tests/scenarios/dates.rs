@@ -77,3 +77,21 @@ fn a_rejection_whose_author_has_gone_leaves_the_snapshot_when_it_is_really_old()
     assert!(matches!(standing_after(10 * SECOND), Standing::Rejected(_)));
     assert_eq!(standing_after(30 * SECOND), Standing::Gone);
 }
+
+#[test]
+fn a_server_tells_no_time_that_only_a_minority_of_clocks_have() {
+    for wrong in [&[0, 1, 2][..], &[1, 2]] {
+        let mut cluster = Cluster::new(3, 3);
+        cluster.isolate(&[0, 1, 2]);
+        for server in 0..3 {
+            cluster.crash(server);
+            cluster.nodes[server].clock_error_us = if wrong.contains(&server) { YEAR } else { 0 };
+        }
+        (0..3).for_each(|server| cluster.start(server));
+        cluster.run(SECOND);
+        assert!(!cluster.status(0).serving, "it has heard only its own site's clocks");
+        cluster.cut.clear();
+        cluster.until("it serves", |it| it.status(0).serving);
+        assert!(cluster.status(0).time_us.abs_diff(cluster.time_us()) < SECOND);
+    }
+}
