@@ -9,4 +9,6 @@
 | test | `restoring.rs` |
 | cost | Work that was saved at a cut-off site, and knowingly changed while its author was away, is reported as an unsure loss. |
 
+A shape that is brought back from a note takes later values from the history, since the note is older than the deletion.
+
 Still open: work that was saved in touch and is wiped unseen while no tab of its author is open is told only to the winner, and a write that lost inside a patch only to the loser. Both need the history to keep what each edit had seen.

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { box, scenario, tie } from "./harness/scenario";
 import type { Tab } from "./harness/tab";
-import { becomes } from "./harness/wait";
+import { becomes, eventually } from "./harness/wait";
 
 const layout = [box("A", 450, 150), box("B", 700, 300), box("C", 450, 450)];
 
@@ -204,3 +204,26 @@ scenario("a second conflict on a shape leaves the first one listed", { layout },
   await bob.the("losses-open").click();
   await bob.says("loss", /“Bob 2”[\s\S]*“Bob 1”/);
 });
+
+scenario(
+  "a shape comes back with what a colleague set while no tab was open",
+  { layout },
+  async ({ ann, bob, cluster, openTab }) => {
+    await ann.setOnline(false);
+    await relabel(ann, "A", "Inlet");
+    await ann.stored();
+    await becomes(() => ann.page.evaluate(() => Object.values(localStorage).join().includes("asOfUs")), true);
+    await ann.page.close();
+    await bob.select("A");
+    await bob.enter("attr-part", "P-7");
+    await bob.has({ "A.part": "P-7" });
+    await bob.press("Delete");
+    await bob.has({ "A.x": null });
+    await bob.sync();
+    const again = await openTab(0);
+    await eventually(() => assert.match(cluster.command("history", "A"), /deleted/));
+    await again.the("losses-open").click();
+    await again.the("loss-take-back").click();
+    await bob.has({ "A.label": "Inlet", "A.part": "P-7" });
+  },
+);

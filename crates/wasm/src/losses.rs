@@ -57,7 +57,7 @@ impl Bequest {
 }
 
 /// While edits cannot be saved, the shapes that they have newly changed.
-pub fn notes(noted: &mut Noted, copy: &LocalCopy) -> Option<Json> {
+pub fn notes(noted: &mut Noted, copy: &LocalCopy, bequest: &Bequest) -> Option<Json> {
     if copy.unsaved() == 0 {
         noted.forget();
     }
@@ -66,7 +66,7 @@ pub fn notes(noted: &mut Noted, copy: &LocalCopy) -> Option<Json> {
     }
     let describe = |Note { identity, shape, remake }| {
         let remake = parsed(&loft_formats::edit_json(&Request::Batch(remake)));
-        json!({"identity": format!("{identity:?}"), "shape": shape, "remake": remake})
+        json!({"identity": format!("{identity:?}"), "shape": shape, "remake": remake, "asOfUs": bequest.in_touch_us})
     };
     let notes: Vec<_> = noted.news(copy.watch(), copy.layout()).into_iter().map(describe).collect();
     (!notes.is_empty()).then(|| json!({"type": "noted", "notes": notes}))

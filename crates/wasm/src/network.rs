@@ -83,8 +83,9 @@ impl Session {
             events.push(json!({"type": "changed"}));
         }
         let doubles = self.editor.remove_doubles(&mut self.copy);
-        events.extend(doubles.map(|text| json!({"type": "doubles", "text": text})));
-        events.extend(losses::notes(&mut self.noted, &self.copy.copy));
+        let remarks = doubles.into_iter().chain(self.editor.survivor(&self.copy));
+        events.extend(remarks.map(|text| json!({"type": "doubles", "text": text})));
+        events.extend(losses::notes(&mut self.noted, &self.copy.copy, &self.bequest));
         events.extend(self.bequest.news(&self.copy.copy, now_us));
         Json::from(events).to_string()
     }

@@ -1,7 +1,9 @@
 /** Work that fell to an edit whose author had not seen it, and how the list of it grows. */
 
+import type { Change } from "./past";
+
 export type Value = number | string | null;
-type Edit = { op: string; values?: Record<string, Value> };
+type Edit = { op: string; values?: Record<string, Value> } & Record<string, unknown>;
 export type Batch = { op: "batch"; edits: Edit[] };
 
 /** As `loft client` prints it, with the shape's identity. */
@@ -16,10 +18,12 @@ export type Loss = {
   writer: string | null;
   sure: boolean;
   restore: Batch | null;
+  /** If `restore` comes from a note, the time up to which that had colleagues' changes. */
+  asOfUs?: number;
 };
 
 /** A shape that unsaved edits have changed, in case it is deleted before a later tab delivers them. */
-export type Note = { identity: string; shape: string; remake: Batch };
+export type Note = { identity: string; shape: string; remake: Batch; asOfUs?: number };
 
 export type Entry = Loss & { key: string; timeMs: number };
 
@@ -58,9 +62,16 @@ export function recognised(loss: Loss, note: Note | undefined): Loss {
   ]);
   const constraints = loss.constraints.map((text) => text.replaceAll(UNNAMED, () => quoted(note.shape)));
   return withValues(
-    { ...loss, shape: note.shape, constraints, restore: note.remake },
+    { ...loss, shape: note.shape, constraints, restore: note.remake, asOfUs: note.asOfUs },
     Object.fromEntries(lost),
   );
+}
+
+/** A noted shape's edit, with the values that were set between the note and its deletion. `changes` has the newest first. */
+export function caughtUp({ edits }: Batch, asOfUs: number, changes: Change[]): Batch {
+  const later = changes.filter((it) => it.time_us > asOfUs && !it.other_shape).reverse();
+  const values = Object.assign({}, ...later.map((it) => (it.did === "set" ? it.values : {})));
+  return { op: "batch", edits: edits.map((edit) => (edit.op === "create" ? { ...edit, ...values } : edit)) };
 }
 
 /** Whether a loss only adds to an entry, or has the next steps of the drag that it lists. */

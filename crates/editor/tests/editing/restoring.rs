@@ -272,3 +272,25 @@ fn of_two_who_drag_one_chain_only_the_one_who_ends_first_has_lost() {
         [[r#"Overwrote [("B.x", Number(312000))]"#], [r#"Overridden [("B.x", Number(312000))]"#]]
     );
 }
+
+#[test]
+fn whoever_removes_a_constraint_hears_that_a_colleagues_new_gap_keeps_it() {
+    let (mut ana, mut ben) = pair(&["B.x = A.right + 200"]);
+    ana.call("remove", json!({"constraint": "c1"}));
+    ben.call("setGap", json!({"constraint": "c1", "typed": "50"}));
+    ana.exchange(&mut ben);
+    let said = "A colleague changed c1 while you removed it, so it is still there: B.x = A.right + 50";
+    assert_eq!([(); 2].map(|()| ana.editor.survivor(&ana.host)), [Some(said.into()), None]);
+}
+
+/// A snapshot does not say whether the deletion had seen the work.
+#[test]
+#[should_panic(expected = "the author hears")]
+fn work_that_is_deleted_unseen_while_its_author_is_away_is_told_only_to_the_winner() {
+    let (mut ana, mut ben) = pair(&[]);
+    assert!(ana.set("A", "label", "Inlet"));
+    edit(&mut ben, json!({"op": "delete", "shape": "A"}));
+    receive(&mut ben, &ana);
+    assert_eq!(ben.told(), ["Overwrote A.label (deleted)"]);
+    assert!(!heir_of(&ana, 500, &ben.host.layout).told().is_empty(), "the author hears");
+}

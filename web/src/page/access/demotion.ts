@@ -1,10 +1,10 @@
 /** A tab whose user is given a lower role. Its panels were built for the old one, so the page is loaded again. */
 
 import { count } from "../../model/words";
-import { h } from "../dom";
+import { fill, h } from "../dom";
 import { button, openSheet } from "../panels/dialog";
 import { hasDraft, keepEdits } from "../unsaved";
-import { latest } from "../worker";
+import { latest, on } from "../worker";
 import { me, ROLES } from "./session";
 
 /** A node names the role when it ends a connection for a demotion, and when it refuses a viewer's edit. */
@@ -27,10 +27,15 @@ export async function followDemotion(cause: string): Promise<void> {
   const fate = volatile
     ? "only in this tab, and going on loses them"
     : "in this browser, and saved if you are made an editor again";
+  const kept = h("p");
+  const recount = (edits: number) => fill(kept, `You have ${count(edits, "unsaved edit")}, kept ${fate}.`);
+  recount(unsaved);
+  // A drag goes on making edits under the dialog.
+  on("status", (status) => recount(status.unsaved));
   openSheet(
     "You can now only view this layout",
     { testid: "demoted" },
-    unsaved > 0 && h("p", {}, `You have ${count(unsaved, "unsaved edit")}, kept ${fate}.`),
+    unsaved > 0 && kept,
     hasDraft() && h("p", {}, "What you were typing in the inspector has not been added."),
     h("footer", {}, button("Go on as a viewer", reload, { class: "primary", testid: "go-on" })),
   ).addEventListener("close", () => volatile || reload());

@@ -1,17 +1,20 @@
 /** What was lost between you and colleagues: a count in the top bar, and the list behind it. */
 
-import { type Entry, fieldOf, type Loss, type Value } from "../../model/losses";
+import { caughtUp, type Entry, fieldOf, type Loss, type Value } from "../../model/losses";
+import type { History } from "../../model/past";
 import { count, shown, when } from "../../model/words";
 import { canEdit } from "../access/session";
 import { fill, h } from "../dom";
 import { icon } from "../icons";
 import { Losses } from "../losses";
 import { findName } from "../people";
+import { requestJson } from "../server";
 import { ask, call, on, send } from "../worker";
 import { button } from "./dialog";
 import { toast } from "./toasts";
 
 const LISTED = 50;
+const HISTORY_MS = 10_000;
 
 /** How often an open list reads the present values. */
 const VALUES_MS = 500;
@@ -26,6 +29,27 @@ function sentence({ event, deleted, sure, shape }: Loss, who = "A colleague"): s
   }
   if (deleted) return `${who} deleted ${name}, so your change to it is gone too.`;
   return `${who} changed ${name} ${sure ? "at the same time as you" : "while you were out of touch"}, and their change stands.`;
+}
+
+/** A shape that was deleted while no tab was open is known only as it was before. The history has the rest. */
+async function upToDate({ restore, shape, asOfUs }: Entry): Promise<Entry["restore"]> {
+  if (!restore || shape === null || asOfUs === undefined) return restore;
+  const query = new URLSearchParams({ shape, limit: "10000", fold: "true" });
+  try {
+    const { changes } = await requestJson<History>(`history?${query}`, {
+      signal: AbortSignal.timeout(HISTORY_MS),
+    });
+    if (!changes.some(({ did, time_us }) => did === "delete" && time_us > asOfUs))
+      throw new Error("it is behind");
+    // If the id has been used again, the later changes are another shape's.
+    return changes.some(({ did, time_us }) => did === "create" && time_us > asOfUs)
+      ? restore
+      : caughtUp(restore, asOfUs, changes);
+  } catch {
+    const text = `${shape} comes back as you last saw it, since its history cannot be read now.`;
+    toast({ key: "stale", tone: "warning", text });
+    return restore;
+  }
 }
 
 export function lossList(scope: string): HTMLElement[] {
@@ -52,8 +76,9 @@ export function lossList(scope: string): HTMLElement[] {
   let timer = 0;
 
   async function takeBack(entry: Entry): Promise<void> {
+    const restore = await upToDate(entry);
     const [refusal] = await call("takeBack", {
-      text: JSON.stringify(entry.restore),
+      text: JSON.stringify(restore),
       identity: entry.identity,
     });
     if (refusal)
