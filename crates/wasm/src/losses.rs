@@ -31,6 +31,8 @@ pub struct Bequest {
     pub is_cut_off: bool,
     /// When the copy last had every site's edits coming in, in the time of edits.
     in_touch_us: u64,
+    /// The last keepsake had edits that are later than that.
+    was_apart: bool,
 }
 
 impl Bequest {
@@ -42,7 +44,10 @@ impl Bequest {
     pub fn news(&mut self, copy: &LocalCopy, now_us: u64) -> Option<Json> {
         let watch = copy.watch();
         let claims = (watch.claims(), watch.latest_time());
-        if copy.is_live() && !self.is_cut_off {
+        if copy.is_live() && (!self.is_cut_off || self.in_touch_us == 0) {
+            if std::mem::take(&mut self.was_apart) {
+                self.hurry();
+            }
             // An edit is dated after all that its author had, so it may be ahead of the clock.
             self.in_touch_us = copy.server_time(now_us).max(claims.1);
         }
@@ -50,7 +55,8 @@ impl Bequest {
             let was_still = now_us >= std::mem::replace(&mut self.changed_us, now_us) + STILL_US;
             self.due_us = Some(if was_still { now_us } else { now_us + STILL_US });
         }
-        self.due_us.take_if(|due_us| *due_us <= now_us)?;
+        self.due_us.take_if(|due_us| *due_us <= now_us && self.in_touch_us > 0)?;
+        self.was_apart = claims.1 > self.in_touch_us;
         self.due_us = (claims.0 > 0).then_some(now_us + RENEW_US);
         Some(json!({"type": "watched", "keepsake": watch.keepsake(self.in_touch_us)}))
     }

@@ -120,6 +120,7 @@ impl Session {
                 self.editor.layout_reloaded(layout);
                 if event == Event::Ready && self.copy.copy.unsaved() > 0 {
                     self.editor.inherit(&self.copy);
+                    self.editor.await_verdicts(&self.copy);
                 }
                 json!({"type": if event == Event::Ready { "ready" } else { "changed" }})
             }

@@ -281,6 +281,13 @@ pub(super) fn capitalised(message: &str) -> String {
 }
 
 impl Editor {
+    /// Learns the definitions among an earlier copy's unsaved edits, so that a rejection can name its equation.
+    pub fn await_verdicts(&mut self, host: &impl Host) {
+        let pending =
+            host.layout().constraints().filter(|it| host.watch().is_own(it.id()) && it.is_pending());
+        self.trouble.await_verdicts(&Request::Batch(pending.map(|it| it.request_for(None)).collect()));
+    }
+
     /// Takes the verdict on one of this person's definitions. A rejection becomes the problem on show.
     pub fn hear(&mut self, layout: &Layout, verdict: &Verdict) {
         self.history.hear(verdict);

@@ -83,14 +83,10 @@ fn merging(doubles: Vec<Double>) -> (Request, Option<[String; 2]>) {
 }
 
 impl Editor {
-    /// Takes over what earlier copies of the same person left undone: shapes that they may have brought back, and
-    /// definitions that have no verdict yet.
+    /// Takes over the doubles that earlier copies of the same person have left.
     pub fn inherit(&mut self, host: &impl Host) {
-        let own = Vec::from_iter(host.layout().shapes().filter(|shape| host.watch().is_own(shape.id())));
-        self.history.revived.add(own.iter().filter(|it| it.name() != it.given_name()).map(ShapeView::id));
-        let pending =
-            host.layout().constraints().filter(|it| host.watch().is_own(it.id()) && it.is_pending());
-        self.trouble.await_verdicts(&Request::Batch(pending.map(|it| it.request_for(None)).collect()));
+        let own = host.layout().shapes().filter(|shape| host.watch().is_own(shape.id()));
+        self.history.revived.add(own.filter(|it| it.name() != it.given_name()).map(|it| it.id()));
     }
 
     /// Removes shapes that this editor and a colleague both brought back, and returns what there is to say.

@@ -47,7 +47,13 @@ impl Watch {
             writes: claims().map(|it| (it.write.clone(), it.follows)).collect(),
             names: apart.filter_map(|it| Some((it.write.shape, it.name.clone()?))).collect(),
             writers,
-            deleted: self.deleted.newest().take(FEW_KEPT).map(note).collect(),
+            deleted: self
+                .deleted
+                .newest()
+                .take(FEW_KEPT)
+                .filter(|it| it.1.remains.remake.len() <= MOST_KEPT)
+                .map(note)
+                .collect(),
         };
         serde_json::to_string(&keepsake).expect("it is plain data")
     }
