@@ -48,6 +48,13 @@ groups:
         annotations:
           summary: "Settlement is minutes behind, and syncs, exports and releases wait with it. `loft status` says for what."
 
+      - alert: LoftLayoutDamaged
+        expr: loft_damaged == 1
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} has a live layout unlike its settled one, and cannot mend it. Stop that server."
+
       - alert: LoftSlowDisk
         expr: histogram_quantile(0.99, rate(loft_work_seconds_bucket{lane="log"}[5m])) > 0.1
         for: 10m

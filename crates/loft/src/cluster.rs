@@ -40,6 +40,9 @@ enum Command {
         #[arg(value_name = "SITE")]
         site: String,
     },
+    /// Let servers on empty folders copy from the few that are left, after every site has lost most of its disks. Any
+    /// saved edit that those few lack is lost. Never do this with retired servers
+    Refill,
     /// Wait for the change in hand, if there is one, and bring the cluster file up to date
     Wait,
     /// Give up on past edits that settlement waits for, because every disk that had them is lost for good. No edit is
@@ -70,6 +73,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         }
         Command::Cancel => session.cancel().await?,
         Command::AbandonSite { site } => session.abandon(&site).await?,
+        Command::Refill => session.refill().await?,
         Command::Rebase => session.rebase().await?,
         Command::Wait => session.wait().await?,
         Command::Restart { names } => restart::one_at_a_time(&session, &names).await?,

@@ -13,8 +13,9 @@ use axum::{Json, Router};
 use loft_access::{Denied, Role, User};
 use loft_link::Connector;
 use loft_roster::{Request, Roster};
-use loft_server::RegisterError;
+use loft_server::{RegisterError, Server};
 
+use crate::inbox::Input;
 use crate::members::check_cluster;
 use crate::process::Node;
 
@@ -28,6 +29,7 @@ pub fn routes() -> Router<Arc<Node>> {
         .route("/layouts/{layout}/roster/begin", post(begin))
         .route("/layouts/{layout}/roster/cancel", post(cancel))
         .route("/layouts/{layout}/roster/abandon", post(abandon))
+        .route("/layouts/{layout}/refill", post(refill))
         .route("/layouts/{layout}/settlement/rebase", post(rebase))
 }
 
@@ -105,6 +107,14 @@ async fn abandon(
         Ok(next)
     })
     .await
+}
+
+/// A server with no register admits only the holder of the cluster's secret as an administrator.
+async fn refill(State(node): State<Arc<Node>>, user: User) -> Result<(), Problem> {
+    user.require(Role::Administrator)?;
+    tracing::warn!("{} allowed a refill from the folders that are left", user.name);
+    node.send(Input::Inspect(Box::new(Server::handle_refill)));
+    Ok(())
 }
 
 /// Answers once the arbiter has obeyed or declined.

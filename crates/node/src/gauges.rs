@@ -65,6 +65,7 @@ fn of_server(server: &loft_server::Status) -> Vec<MetricFamily> {
             server.awaits.is_some(),
         ),
         gauge("loft_over_budget", "Whether the data folder is past its disk budget.", server.over_budget),
+        gauge("loft_damaged", "Whether its live layout differs from its settled one.", server.is_damaged),
         gauge("loft_peers", "Servers that this one is in touch with.", server.reachable.len() as f64),
         gauge(
             "loft_lag_batches",

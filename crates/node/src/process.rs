@@ -211,6 +211,7 @@ async fn serve(options: Options) -> Result<Ending> {
         let presence = crate::presence::start(&node)?;
         presence.watch_servers();
         tokio::spawn(crate::size::measure(node.clone()));
+        tokio::spawn(crate::digest::mend_if_damaged(node.clone()));
         http::router(&node, &presence)
     } else {
         crate::relay::start(&node, inputs)?

@@ -76,9 +76,9 @@ pub(crate) fn is_leaving() -> bool {
 }
 
 impl NodeStatus {
-    /// Whether it serves and votes, and is not about to restart.
+    /// Whether it serves, votes and is a witness for `sync`, and is not about to restart.
     pub fn is_back(&self) -> bool {
-        let votes = self.server.as_ref().is_none_or(|it| it.voting && it.arbiter.is_some());
+        let votes = self.server.as_ref().is_none_or(|it| it.voting && it.witness && it.arbiter.is_some());
         self.problem.is_none() && votes && !self.is_restarting
     }
 }
@@ -104,7 +104,9 @@ async fn needed_first(node: &Node) -> Option<String> {
         Some(format!(
             "{}: {}",
             peer.name,
-            problem.as_deref().unwrap_or("it is restarting, or does not vote yet")
+            problem
+                .as_deref()
+                .unwrap_or("it is restarting, or has yet to vote or to hear from its whole site")
         ))
     };
     lacking(&|site| site == node.own().site).or_else(|| lacking(&|_| true))

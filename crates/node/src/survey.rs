@@ -8,14 +8,13 @@ use loft_cluster::{ClusterFile, Node, Role};
 use loft_link::Connector;
 use loft_link::reqwest::RequestBuilder;
 use loft_roster::Roster;
+use loft_server::MAX_REPLAYED_US;
 use serde::de::DeserializeOwned;
 
 use crate::NodeStatus;
 use crate::digest::PATIENCE;
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
-/// A checkup replays all that is unsettled, so none is asked of a server that is further behind than this.
-const MAX_REPLAYED_US: u64 = 10_000_000;
 /// Descriptors for all else that the process has open.
 const SPARE_DESCRIPTORS: u64 = 256;
 

@@ -9,6 +9,9 @@
 //! | old or blank | the same, but with enough sound peers to meet every majority that it was ever part of |
 //! | old or blank, and its site lacks that many | its whole site and someone at each other site have confirmed, and not all of them were blank |
 //!
+//! A blank server also needs half of some site to have folders, or an administrator's word. Fewer may all be servers that
+//! were retired while they were down, and would make a second cluster with it.
+//!
 //! A disk may be old though nothing speaks against it. So a `Sync` and a cut take a server's word only once it is a *witness*:
 //! its whole site has confirmed, or enough witnesses have to meet every majority that it was ever part of.
 //!
@@ -36,6 +39,7 @@ pub(crate) struct Join {
     targets: Vec<Option<Target>>,
     /// The version of the roster that they were taken under.
     roster: u64,
+    pub may_refill: bool,
 }
 
 impl Join {
@@ -45,6 +49,7 @@ impl Join {
             recovered: cx.replica.held().clone(),
             targets: vec![None; cx.peers.len()],
             roster: cx.config.roster.version,
+            may_refill: false,
         }
     }
 
@@ -94,7 +99,7 @@ impl Join {
         let may_have_peers = cx.standing == Standing::Old
             && cx.config.peers().next().is_none()
             && cx.since(self.started_us) < 2 * cx.config.cut_off_us;
-        if cx.is_origin_unconfirmed() || may_have_peers {
+        if cx.is_origin_unconfirmed() || may_have_peers || self.has_too_few_folders(cx) {
             return false;
         }
         let sets = &cx.members.sets[cx.config.site()];
@@ -135,11 +140,26 @@ impl Join {
             _ if !names.is_empty() => {
                 format!("the server {disk}, and has yet to catch up with {names}")
             }
+            Standing::Blank if cx.config.peers().any(|peer| cx.peers[peer].standing != Standing::Blank) => {
+                format!(
+                    "the server {disk}, as most did. The rest may lack saved edits: if no other folder can be brought back, \
+                 and these servers were not retired, run `loft cluster refill`"
+                )
+            }
             Standing::Blank => {
                 format!("the server {disk}, and no other server has the layout: restore a data folder")
             }
             _ => format!("the server {disk}"),
         }
+    }
+
+    fn has_too_few_folders(&self, cx: &Context) -> bool {
+        let has_folder =
+            |&&peer: &&usize| self.has_confirmed(cx, peer) && cx.peers[peer].standing != Standing::Blank;
+        let mut old_sets = cx.members.serving_sites.iter().map(|&site| &cx.members.sets[site][0]);
+        cx.standing == Standing::Blank
+            && !self.may_refill
+            && old_sets.all(|set| 2 * set.iter().filter(has_folder).count() < set.len())
     }
 
     fn has_all(&self, cx: &Context, set: &[usize]) -> bool {

@@ -73,7 +73,7 @@ pub use message::PeerMessage;
 pub use recovery::{StartError, start};
 pub use register::{Change, Register, RegisterError, Stored, Write};
 pub use seed::Seed;
-pub use server::{Files, Server};
+pub use server::{Files, MAX_REPLAYED_US, Server};
 pub use status::{Role, Status};
 pub use workers::{Done, Job, Lane, Worker};
 

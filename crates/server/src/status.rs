@@ -76,6 +76,9 @@ pub struct Status {
     pub reach_us: Option<u64>,
     /// How often settlement has restarted from the live layout.
     pub rebases: u64,
+    /// Whether its live layout was last found to differ from its settled one.
+    #[serde(default)]
+    pub is_damaged: bool,
     /// Whether its layout may differ from others' because of a fork. A `Sync` waits meanwhile.
     pub in_doubt: bool,
     /// The cluster's record of forks.

@@ -138,6 +138,21 @@ impl Session {
         Ok(())
     }
 
+    pub async fn refill(&self) -> Result<()> {
+        let survey = self.survey().await?;
+        let is_waiting =
+            |it: &NodeStatus| it.server.as_ref().is_some_and(|it| it.role == loft_server::Role::CatchingUp);
+        let waiting =
+            Vec::from_iter(survey.iter().filter(|(_, answer)| answer.as_ref().is_ok_and(is_waiting)));
+        ensure!(!waiting.is_empty(), "no server is waiting to catch up");
+        for (node, _) in waiting {
+            let only = Connector::new(&ClusterFile { nodes: vec![node.clone()], ..self.file.clone() })?;
+            only.call(None, |node| node.post("refill").timeout(CALL_TIMEOUT)).await?;
+            println!("{} will copy from the servers that are left.", node.name);
+        }
+        Ok(())
+    }
+
     pub async fn rebase(&self) -> Result<()> {
         let (arbiter, before) = self.arbiter().await?;
         let call = |node: loft_link::Endpoint| node.post("settlement/rebase").timeout(CALL_TIMEOUT);

@@ -91,6 +91,7 @@ impl Survey<'_> {
             (Some(Checkup::Different), _) => {
                 "its live layout differs from its settled one, and no majority says which is right".into()
             }
+            (None, _) if server.is_damaged => "its live layout differs from its settled one".into(),
             _ if !unreached.is_empty() => format!("saving edits, but cut off from {}", unreached.join(", ")),
             _ if server.awaits.is_some() => format!("saving edits, but {}", server.awaits.as_ref()?),
             _ if server.over_budget => "saving edits, but its data folder is past its disk budget".into(),

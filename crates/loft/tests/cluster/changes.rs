@@ -274,6 +274,24 @@ fn a_site_is_abandoned_only_once_it_is_down_and_then_holds_nothing_up() {
 }
 
 #[test]
+fn most_of_a_lone_sites_disks_refill_from_the_last_when_an_administrator_says_so() {
+    let mut cluster = Cluster::start(&["--sites", "1"]);
+    let mut administrator = Administrator::of(&cluster.path());
+    cluster.copy_of("a-3").save_box("A", 7);
+    ["a-1", "a-2"].into_iter().for_each(|name| cluster.kill(name));
+    for name in ["a-1", "a-2"] {
+        std::fs::remove_dir_all(cluster.folder(name)).unwrap();
+        cluster.restart(name);
+    }
+    eventually("it asks for leave", || {
+        cluster.status_of("a-1")["problem"].to_string().contains("cluster refill")
+    });
+    administrator.run("cluster refill");
+    cluster.wait_until_healthy();
+    assert_eq!(cluster.copy_of("a-1").get("A.x"), 7);
+}
+
+#[test]
 fn up_follows_a_change_that_no_command_waited_for() {
     let mut cluster = Cluster::start(&["--sites", "1"]);
     let mut administrator = Administrator::of(&cluster.path());

@@ -6,6 +6,9 @@ use crate::forks::{Checkup, Forks};
 use crate::message::Message;
 use crate::register::Change;
 
+/// A checkup replays all that is unsettled, so none is begun while settlement is further behind than this.
+pub const MAX_REPLAYED_US: u64 = 10_000_000;
+
 impl Server {
     /// Has the live layout compared with what the trailing copy and the log make it. Only if a majority of all servers
     /// has the same trailing copy may it be mended. Returns a number for [`checkup`](Self::checkup).
@@ -31,7 +34,19 @@ impl Server {
         }
     }
 
+    /// Whether the last checkup found the live layout to differ, and left it so.
+    pub(super) fn is_damaged(&self) -> bool {
+        self.checkup(0) == Some(Checkup::Different)
+    }
+
     pub(super) fn tick_audit(&mut self) {
+        let ledger = self.cx.replica.ledger();
+        if self.cx.since(self.checked_us) >= self.cx.config.checkup_interval_us
+            && ledger.latest_us <= ledger.rulings.released.time_us + MAX_REPLAYED_US
+        {
+            self.checked_us = self.cx.now_us();
+            self.ask_checkup(false);
+        }
         let (time_us, cx) = (self.clock.date_us(&self.cx), &mut self.cx);
         let Some(change) = self.audit.tick(cx, &mut self.shelf, &mut self.supply, time_us) else { return };
         // Its syncs wait for this change, and must go on while a third site joins this one to the arbiter.

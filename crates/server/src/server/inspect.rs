@@ -87,6 +87,7 @@ impl Server {
                 .filter(|&from_us| from_us > 0)
                 .map(|from_us| self.clock.time_us(cx).saturating_sub(from_us)),
             rebases: ledger.rulings.rebases,
+            is_damaged: self.is_damaged(),
             in_doubt: ledger.doubts.is_open,
             forks: Forks::of(&ledger.rulings.register),
             disk_bytes: self.shelf.disk_bytes(),

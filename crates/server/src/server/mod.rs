@@ -13,6 +13,7 @@ use bytes::Bytes;
 use loft_consensus::Disk;
 use loft_wire::{Hello, ToServer, Vector};
 
+pub use self::forks::MAX_REPLAYED_US;
 pub use self::whole::Files;
 use crate::arbiter::{Chain, Marks, Office};
 use crate::bulk::Arriving;
@@ -75,6 +76,8 @@ pub struct Server {
     next_tell_us: u64,
     next_tick_us: u64,
     next_report_us: u64,
+    /// When it last checked its live layout of its own accord.
+    checked_us: u64,
     reports_made: usize,
     /// Whether a request has been answered since the last poll.
     is_answered: bool,
@@ -120,6 +123,7 @@ impl Server {
             next_tell_us: 0,
             next_tick_us: cx.now_us(),
             next_report_us: 0,
+            checked_us: cx.now_us(),
             reports_made: 0,
             is_answered: false,
             cx,
@@ -161,6 +165,11 @@ impl Server {
     pub fn handle_change(&mut self, now: Now, change: Change) {
         self.cx.now = now;
         self.requests.add(&mut self.cx, change);
+    }
+
+    /// Takes an administrator's word that it may catch up from however few folders are left.
+    pub fn handle_refill(&mut self) {
+        self.join.iter_mut().for_each(|join| join.may_refill = true);
     }
 
     /// Notes that messages to `peer` can flow again, so that lost ones are made up for at once.

@@ -214,6 +214,21 @@ fn once_a_dead_site_is_abandoned_nothing_waits_for_it_and_it_stops_if_it_returns
 }
 
 #[test]
+fn empty_folders_make_no_second_cluster_with_a_server_that_missed_its_retirement() {
+    let mut cluster = Cluster::new(1, 3);
+    cluster.crash(2);
+    cluster.until("there is an arbiter", |it| it.arbiter().is_some());
+    begin(&mut cluster, &[0, 0, 0], &[0, 1, 2]);
+    finish(&mut cluster, 3);
+    cluster.run(5 * SECOND);
+    (0..2).for_each(|server| cluster.wipe(server));
+    (0..3).for_each(|server| cluster.start(server));
+    cluster.run(30 * SECOND);
+    assert!((0..3).all(|server| !cluster.status(server).serving));
+    assert!(cluster.status(0).problem.unwrap().contains("loft cluster refill"));
+}
+
+#[test]
 fn two_retired_servers_that_never_heard_of_it_save_nothing_with_a_third() {
     let mut cluster = Cluster::new(1, 5);
     [0, 1].into_iter().for_each(|server| cluster.crash(server));

@@ -37,6 +37,9 @@ fn servers_that_start_empty_get_the_restored_register_and_settle_on_the_restored
         for at in cluster.servers() {
             if restored.contains(&at) { cluster.restore(at, &seed(7)) } else { cluster.start(at) }
         }
+        if restored.len() == 1 {
+            cluster.servers().for_each(|at| cluster.parts(at).0.handle_refill());
+        }
         assert_restored(&mut cluster);
     }
 }
