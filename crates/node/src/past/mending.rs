@@ -208,9 +208,7 @@ pub(super) async fn mend_releases(node: Arc<Node>) {
         node.past.findings.send_modify(|findings| findings.lost_releases = lost_releases.collect());
         note(unfetched.unwrap_or(Files::Held(visible)));
         lacking.set(wanted.difference(&sound).count() as f64);
-        if is_retry {
-            remove_orphans(&node, stores, held.difference(&wanted).copied().collect()).await;
-        }
+        remove_orphans(&node, stores, held.difference(&wanted).copied().collect()).await;
     }
 }
 

@@ -193,10 +193,8 @@ fn an_administrator_deletes_a_release_whose_name_stays_taken_and_whose_twin_stay
         let name = format!("release.{}", release["state"].as_str().unwrap());
         ["a-1", "a-2", "a-3"].map(|server| cluster.folder(server).join(&name))
     };
-    for file in [files(&shared), files(&own)].concat() {
-        eventually("every server has the snapshot", || file.exists());
-        fs::File::open(file).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
-    }
+    let all = [files(&shared), files(&own)].concat();
+    eventually("every server has the snapshots", || all.iter().all(|file| file.exists()));
 
     run(&cluster, "user add ed --role editor --out ed.json");
     assert!(
@@ -210,7 +208,13 @@ fn an_administrator_deletes_a_release_whose_name_stays_taken_and_whose_twin_stay
         assert_eq!(api.get("releases")["releases"], json!([twin]));
         assert_eq!(api.expect(410, "releases/r1/snapshot", None)["reason"], "deleted");
     }
-    eventually("its snapshot is removed", || files(&own).iter().all(|file| !file.exists()));
+    eventually("its snapshot is removed", || {
+        // A server may write a file twice, once from a peer and once from its own trailing copy.
+        for file in all.iter().flat_map(fs::File::open) {
+            file.set_modified(std::time::UNIX_EPOCH).unwrap();
+        }
+        files(&own).iter().all(|file| !file.exists())
+    });
     assert!(files(&twin).iter().all(|file| file.exists()));
     assert_eq!(run(&cluster, "release show twin A.x").trim(), r#"{"A.x":7}"#);
     assert!(failure_of(&mut command(&cluster, "release create r1")).contains("never used twice"));
