@@ -17,4 +17,5 @@ answer, so that its close does not reset the connection.
 **Cost.** Three more messages to an engine's thread for each request through a relay.
 
 **Test.** `a_request_waits_for_a_server_that_is_behind_its_relay_and_not_for_one_that_hangs` shows the server's half and the hang.
+It was flaky at first: on a loaded machine a process answers for a while after SIGSTOP.
 The stale read itself is a race, which only the tester's script shows.

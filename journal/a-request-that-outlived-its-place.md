@@ -13,6 +13,6 @@ is handed over in copies of 64 KiB, since a slice would keep the whole alive in 
 connection that takes nothing for 60 s is closed. A relay counts each user's requests, and no longer exempts a token's connections
 from the limit for one address. The same layer ends any route at a stated `timeout_ms`.
 
-**Cost.** One more copy of each large answer. A client or peer that is frozen for a minute with a full socket must reconnect.
+**Cost.** One more copy of each large answer.
 
 **Tests.** `crates/api/tests/api/oversight.rs`, and `an_answer_that_is_not_read_is_dropped`.

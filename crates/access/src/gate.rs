@@ -37,6 +37,7 @@ struct Inner {
     started: Instant,
     /// The date at that moment. It is this machine's only until the node has learnt the cluster's.
     started_us: AtomicU64,
+    doubt_us: AtomicU64,
 }
 
 impl Gate {
@@ -53,11 +54,13 @@ impl Gate {
             quotas: Mutex::default(),
             started: Instant::now(),
             started_us: SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_micros() as u64).into(),
+            doubt_us: AtomicU64::new(0),
         }))
     }
 
-    /// Takes the cluster's date, in microseconds since 1970.
-    pub fn set_date(&self, date_us: u64) {
+    /// Takes the cluster's date, in microseconds since 1970, and how much later it may really be.
+    pub fn set_date(&self, date_us: u64, doubt_us: u64) {
+        self.0.doubt_us.store(doubt_us, Ordering::Relaxed);
         self.0.started_us.store(date_us.saturating_sub(self.uptime_us()), Ordering::Relaxed);
     }
 
@@ -66,7 +69,12 @@ impl Gate {
         self.0.started_us.load(Ordering::Relaxed) + self.uptime_us()
     }
 
-    /// The same in seconds.
+    /// How much later it may really be.
+    pub fn doubt_us(&self) -> u64 {
+        self.0.doubt_us.load(Ordering::Relaxed)
+    }
+
+    /// The date in seconds.
     pub fn now_s(&self) -> u64 {
         self.date_us() / 1_000_000
     }
@@ -98,8 +106,15 @@ impl Gate {
 
     /// Takes why the node has stopped following the register, or that it follows it again. Meanwhile any token may
     /// have been revoked, so none works.
-    pub fn set_outage(&self, outage: Option<String>) {
-        self.0.outage.send_replace(outage);
+    pub fn set_outage(&self, outage: Option<&str>) {
+        if self.0.outage.borrow().as_deref() != outage {
+            self.0.outage.send_replace(outage.map(String::from));
+        }
+    }
+
+    /// Whether tokens work.
+    pub fn is_open(&self) -> bool {
+        self.0.outage.borrow().is_none()
     }
 
     /// The user that a token, or the cluster's secret, stands for.
@@ -111,6 +126,10 @@ impl Gate {
     pub fn confirm(&self, user: &User) -> Result<User, Denied> {
         let Some(claims) = user.claims else { return Ok(user.clone()) };
         let user = self.judge(claims)?;
+        if self.doubt_us() > 0 && (self.date_us() + self.doubt_us()) / 1_000_000 >= claims.expires_s {
+            let problem = "the sign-in may have expired: this node has yet to hear the date from other sites";
+            return Err(Denied::Unavailable(problem.into()));
+        }
         self.0.outage.borrow().clone().map_or(Ok(user), |outage| Err(Denied::Unavailable(outage)))
     }
 
@@ -230,5 +249,25 @@ impl Gate {
         }
         let (name, author) = (account.name.clone(), claims.author);
         Ok(User { name, role: role.min(claims.role), author, claims: Some(claims) })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_token_that_may_have_expired_is_left_for_another_node_to_judge() {
+        let cluster = r#"{"cluster":"test","layout":"main","secret":"secret","nodes":[]}"#;
+        let (gate, mut directory) =
+            (Gate::new(&serde_json::from_str(cluster).unwrap()), Directory::default());
+        directory.add("ann", Role::Viewer).unwrap();
+        let token = gate.issue(&directory.claims("ann", None, 0, 100_000, 1).unwrap()).token;
+        gate.learn(1, directory);
+        let status = |date_s: u64, doubt_s: u64| {
+            gate.set_date(gate.uptime_us() + date_s * 1_000_000, doubt_s * 1_000_000);
+            gate.admit(&token, "main").map_or_else(|denied| denied.status().as_u16(), |_| 200)
+        };
+        assert_eq!([status(10, 10), status(10, 200_000), status(200_000, 0)], [200, 503, 401]);
     }
 }

@@ -122,7 +122,11 @@ pub async fn import(State(live): State<Live>, mut call: Call, headers: HeaderMap
     let Some(draft) = draft else { return Ok(Json(answer("imported"))) };
     let parts =
         plan.report.shapes + plan.report.constraints + plan.report.checks + plan.report.updated.unwrap_or(0);
-    if parts as u64 <= most_returned && size_bytes.max(draft.edit.len() as u64) <= MOST_BYTES_RETURNED {
+    // An edit in JSON cannot hold the error value.
+    if plan.report.errors == 0
+        && parts as u64 <= most_returned
+        && size_bytes.max(draft.edit.len() as u64) <= MOST_BYTES_RETURNED
+    {
         return Ok(Json(answer("planned").raw("batch", &edit_json(&plan.request))));
     }
     let answer = answer("imported");

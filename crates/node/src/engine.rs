@@ -132,7 +132,7 @@ impl<'a> Engine<'a> {
         }
         self.server.set_disk_wait(self.watchdog.longest_wait().as_micros() as u64);
         let actions = self.server.poll(now(self.node));
-        self.node.gate.set_date(self.server.date_us());
+        crate::access::heed(&self.node.gate, &self.server);
         self.node.follow(self.server.roster());
         self.peers.drop_retired(self.server.roster());
         for action in actions {

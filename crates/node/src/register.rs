@@ -5,7 +5,6 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use loft_server::{Change, Now, Register, RegisterError, Server, Write};
 use tokio::sync::{oneshot, watch};
 
@@ -51,16 +50,6 @@ impl RegisterHandle {
     pub async fn latest(&self) -> Result<Arc<Register>, RegisterError> {
         self.write(Vec::new()).await?;
         self.read()
-    }
-
-    /// Sets a key that is at the `expected` version, or absent, and returns its new version.
-    pub async fn put(&self, key: &str, expected: Option<u64>, value: Bytes) -> Outcome {
-        self.write(vec![Write { key: key.into(), expected, value: Some(value) }]).await
-    }
-
-    /// Removes a key that is at the `expected` version.
-    pub async fn remove(&self, key: &str, expected: u64) -> Result<(), RegisterError> {
-        self.write(vec![Write { key: key.into(), expected: Some(expected), value: None }]).await.map(drop)
     }
 
     /// Makes all the writes or none, and returns the register's new version.

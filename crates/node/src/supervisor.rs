@@ -47,6 +47,7 @@ impl Supervisor {
                 incident = "disk_failed",
                 "not saving edits: {failure}; trying again in {pause:?}"
             );
+            self.node.gate.set_outage(Some(&failure));
             self.node.outage.send_replace(Some(failure));
             let resume = Instant::now() + pause;
             while let Some(left) = resume.checked_duration_since(Instant::now()) {

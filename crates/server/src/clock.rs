@@ -22,11 +22,14 @@ pub(crate) struct Clock {
     median_us: i128,
     least_us: i128,
     date_us: i128,
+    /// How far its own clock is ahead of a date that is not agreed yet.
+    pub doubt_us: u64,
 }
 
 impl Clock {
     pub fn new(cx: &Context) -> Self {
-        let mut clock = Self { started_us: cx.now_us(), median_us: 0, least_us: i128::MIN, date_us: 0 };
+        let mut clock =
+            Self { started_us: cx.now_us(), median_us: 0, least_us: i128::MIN, date_us: 0, doubt_us: 0 };
         clock.adjust(cx);
         clock
     }
@@ -38,7 +41,10 @@ impl Clock {
         self.median_us = offsets[(offsets.len() - 1) / 2];
         let latest_us = i128::from(cx.replica.ledger().latest_us);
         self.least_us = self.least_us.max(latest_us - i128::from(MAX_AHEAD_US) - now_us);
-        self.date_us = i128::from(agreed_date_us(cx).unwrap_or_else(|| cautious_date_us(cx))) - now_us;
+        let agreed_us = agreed_date_us(cx);
+        let date_us = agreed_us.unwrap_or_else(|| cautious_date_us(cx));
+        self.date_us = i128::from(date_us) - now_us;
+        self.doubt_us = agreed_us.unwrap_or(cx.now.wall_us) - date_us;
     }
 
     /// Whether a server that has just started may tell copies the time. The median of the first few clocks that it

@@ -52,3 +52,11 @@ async fn a_drawing_is_added_again_once_for_each_answer() {
     assert_eq!(import(&server, true, "again=true", DRAWING).await, "409 duplicate");
     assert_eq!(server.script().layout.shapes().count(), 3);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_with_an_error_value_is_not_handed_back_as_an_edit() {
+    let server = Scripted::default();
+    assert_eq!(import(&server, true, "return_up_to=9", FILE).await, "200 planned");
+    let with_error = r#"{"shape":"V1","kind":"valve","x":null}"#;
+    assert_eq!(import(&server, true, "return_up_to=9", with_error).await, "200 imported");
+}

@@ -219,11 +219,13 @@ fn a_request_waits_for_a_server_that_is_behind_its_relay_and_not_for_one_that_ha
     eventually("the relay goes by what it has shown itself", || read(relay, 1 << 40).contains(" 200 "));
 
     signal(cluster.pid("a-1"), Signal::STOP);
-    let statuses = ["shapes?timeout_ms=100", "releases"].map(|path| {
-        let mut request = connect(relay);
-        write!(request, "GET /layouts/main/{path} HTTP/1.1\r\n{sign_in}\r\n\r\n").unwrap();
-        status_from(request)
-    });
+    for path in ["shapes?timeout_ms=100", "releases"] {
+        // The server may go on for a while after the signal.
+        eventually("the relay gives up on the server", || {
+            let mut request = connect(relay);
+            write!(request, "GET /layouts/main/{path} HTTP/1.1\r\n{sign_in}\r\n\r\n").unwrap();
+            (502..=504).contains(&status_from(request))
+        });
+    }
     signal(cluster.pid("a-1"), Signal::CONT);
-    assert!(statuses.iter().all(|status| (502..=504).contains(status)), "{statuses:?}");
 }

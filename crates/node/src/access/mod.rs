@@ -15,7 +15,7 @@ use axum::middleware::{from_fn, from_fn_with_state};
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use loft_access::{Directory, Gate, User};
-use loft_server::Register;
+use loft_server::{Register, Server};
 use loft_wire::Claims;
 use serde_json::{Value, json};
 use tokio::sync::watch;
@@ -38,7 +38,6 @@ pub fn routes() -> Router<Arc<Node>> {
 /// Checks every request's origin and puts the gate on it, and keeps the gate up with the register.
 pub fn guard(node: &Arc<Node>, router: Router) -> Router {
     tokio::spawn(follow(node.gate.clone(), node.register.watch()));
-    tokio::spawn(follow_outages(node.gate.clone(), node.outage.subscribe()));
     router
         .layer(Extension(node.gate.clone()))
         .layer(origin::sharing())
@@ -65,11 +64,13 @@ async fn follow(gate: Gate, mut register: watch::Receiver<Option<Arc<Register>>>
     }
 }
 
-async fn follow_outages(gate: Gate, mut outage: watch::Receiver<Option<String>>) {
-    outage.mark_changed();
-    while outage.changed().await.is_ok() {
-        gate.set_outage(outage.borrow_and_update().clone());
+/// Gives the gate the server's date, and has it take tokens only while the server would hear of a revocation.
+pub fn heed(gate: &Gate, server: &Server) {
+    gate.set_date(server.date_us(), server.date_doubt_us());
+    if let Some(register) = server.register().filter(|_| !gate.is_open() && server.deafness().is_none()) {
+        teach(gate, register);
     }
+    gate.set_outage(server.deafness());
 }
 
 /// What the editor needs to start: where it can connect, and as whom.

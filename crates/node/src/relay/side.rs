@@ -88,8 +88,8 @@ pub async fn visit<Out: Serialize, In: DeserializeOwned>(
 /// Keeps the relay's register and date up with its server's, for ever.
 pub async fn mirror_register(node: Arc<Node>, mut upstream: Upstream) {
     loop {
-        let hear = |(date_us, register): (u64, Option<Arc<Register>>)| {
-            node.gate.set_date(date_us);
+        let hear = |(date_us, doubt_us, register): (u64, u64, Option<Arc<Register>>)| {
+            node.gate.set_date(date_us, doubt_us);
             register.inspect(|register| node.register.show(register));
             Ok(())
         };
@@ -109,7 +109,7 @@ pub async fn serve_register<M: From<Bytes>>(
         let is_new = sent.replace(register.version()) != Some(register.version());
         Ok((is_new || Instant::now() >= date_due).then(|| {
             date_due = Instant::now() + DATE_INTERVAL;
-            (node.gate.date_us(), is_new.then_some(register))
+            (node.gate.date_us(), node.gate.doubt_us(), is_new.then_some(register))
         }))
     };
     exchange(sink, source, say, |()| Err(anyhow!("a relay has nothing to say of the register"))).await

@@ -20,6 +20,17 @@ impl Server {
         self.cx.is_hung = wait_us >= HUNG_SILENCES * self.cx.config.silence_us;
     }
 
+    /// Why its register may be behind though its links are up, if it may.
+    pub fn deafness(&self) -> Option<&'static str> {
+        let hung = self.cx.is_hung.then_some("the server's disk has stopped answering");
+        hung.or((!self.cx.is_member()).then_some("the server is catching up"))
+    }
+
+    /// How much later than [`date_us`](Self::date_us) it may be, until other sites have told their clocks.
+    pub fn date_doubt_us(&self) -> u64 {
+        self.clock.doubt_us
+    }
+
     pub(super) fn tick_standing(&mut self) {
         let cx = &mut self.cx;
         if self.probation.take_if(|join| join.is_vouched_for(cx)).is_some() {

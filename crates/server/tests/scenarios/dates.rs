@@ -34,10 +34,12 @@ fn a_site_that_boots_cut_off_and_two_years_ahead_dates_and_retires_nothing() {
     cluster.copies[wrong].author(told_us, &set("A.x", 1));
     cluster.run(SECOND);
     assert_dates_are_right(&cluster, 10 * SECOND);
+    assert!(cluster.server(2).date_doubt_us() > YEAR);
 
     cluster.nodes[2].clock_error_us = 0;
     cluster.cut.clear();
     cluster.run(20 * SECOND);
+    assert_eq!(cluster.server(2).date_doubt_us(), 0);
     let (status, calendar) = (cluster.status(0), Calendar::of(cluster.server(1).register().unwrap()));
     assert!(status.latest_us > cluster.time_us() + YEAR);
     assert_dates_are_right(&cluster, SECOND);
