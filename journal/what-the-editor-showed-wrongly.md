@@ -18,4 +18,5 @@
 | "Why" named the wrong side of a `max`, and never an offset. | It followed the first input on another shape. |
 | A tag moved twice as far, and a preview counted too few shapes. | Both came from an estimate of what would move. |
 | A copy lost a formula that read one position. | It was taken for a lock. |
+| A tab kept its tools after a demotion offline, and a release stayed open to a removed user. | Only a live connection was told. Such tabs now ask. |
 | Align centres used a pipe's start. | A pipe has no attribute for its middle. |

@@ -342,3 +342,29 @@ scenario(
     await ann.page.close();
   },
 );
+
+scenario(
+  "a tab follows what became of its sign-in while it could not be told",
+  { layout },
+  async ({ ann, bob, cluster }) => {
+    await openAs(ann, pageAt(cluster, 0), await addUser(cluster, "Ann", "editor"));
+    await ann.setOnline(false);
+    await ann.is("offline");
+    await loft(cluster, "user", "role", "Ann", "viewer");
+    await ann.the("status").click();
+    await ann.the("offline-toggle").click();
+    await ann.says("me", /View only/);
+
+    await loft(cluster, "release", "create", "rev-A");
+    await ann.open(`${pageAt(cluster, 0)}?release=rev-A`);
+    await loft(cluster, "user", "remove", "Ann");
+    await ann.the("secret").waitFor();
+
+    await bob.setOnline(false);
+    await bob.move("A", [50, 0]);
+    await bob.stored();
+    await bob.choose("sign-out");
+    await bob.says("sign-in-problem", /\d+ unsaved edits?, kept in this browser/);
+    for (const tab of [ann, bob]) await tab.page.close();
+  },
+);

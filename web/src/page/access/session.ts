@@ -1,12 +1,15 @@
 /** Who is signed in. */
 
 import type { Node } from "../../model/messages";
+import { count } from "../../model/words";
 import { releaseName } from "../address";
 import { request } from "../server";
 import { keepEdits } from "../unsaved";
+import { latest } from "../worker";
 import { forgetSecrets } from "./secret";
 
 const SIGN_OUT_MS = 5000;
+const FAREWELL = "loft/farewell";
 
 export const ROLES = ["viewer", "editor", "administrator"] as const;
 export type Role = (typeof ROLES)[number];
@@ -34,11 +37,21 @@ export function signOut(): Promise<void> {
   return leave();
 }
 
+/** What this tab had to say as it signed out, if anything. */
+export function takeFarewell(): string {
+  const farewell = sessionStorage.getItem(FAREWELL) ?? "";
+  sessionStorage.removeItem(FAREWELL);
+  return farewell;
+}
+
 /** This tab's part in signing out. */
 export async function leave(): Promise<void> {
   const kept = keepEdits();
   document.body.inert = true;
   await kept;
+  const { unsaved = 0, canStore } = latest.status ?? {};
+  const farewell = `${me.name} has ${count(unsaved, "unsaved edit")}, kept in this browser until they sign in again.`;
+  if (unsaved > 0 && canStore) sessionStorage.setItem(FAREWELL, farewell);
   await Promise.allSettled([
     request("sign-out", { method: "POST", signal: AbortSignal.timeout(SIGN_OUT_MS) }),
   ]);

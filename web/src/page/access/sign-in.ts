@@ -1,7 +1,7 @@
 /** Signing in: before the layout opens, and again when a sign-in ends while it is open. */
 
 import { count } from "../../model/words";
-import { layout, takeSecret } from "../address";
+import { layout, releaseName, takeSecret } from "../address";
 import { fill, h, whenChanged } from "../dom";
 import { cover, showCover } from "../panels/cover";
 import { button, openSheet } from "../panels/dialog";
@@ -11,9 +11,10 @@ import { latest, on } from "../worker";
 import { followDemotion, isDemotion } from "./demotion";
 import { goToProvider, providerName, returnFromProvider } from "./provider";
 import { chooseSecret, offerSecret, onForgotten, rememberSecret, secret, withdrawOffer } from "./secret";
-import { canEdit, leave, me, type Welcome } from "./session";
+import { canEdit, leave, me, takeFarewell, type Welcome } from "./session";
 
 const RETRY_MS = 500;
+const ASK_AGAIN_MS = 10_000;
 
 /** A tab's user is fixed as it loads, so it loads again. */
 async function signInWith(offered: string): Promise<void> {
@@ -93,7 +94,7 @@ export async function signIn(): Promise<Welcome | null> {
     withdrawOffer();
     problem = sentence(error);
   }
-  showCover(`Sign in to ${layout}`, controls(problem));
+  showCover(`Sign in to ${layout}`, controls(problem || takeFarewell()));
   cover.querySelector("input")?.focus();
   return null;
 }
@@ -119,10 +120,27 @@ export async function showSignedOut(): Promise<void> {
   openSheet("You are signed out", { testid: "signed-out" }, fate, controls(""));
 }
 
+/** Follows what has become of the sign-in while the cluster could not tell this tab. */
+async function askAgain(): Promise<void> {
+  try {
+    const cause = `${me.name} has the ${(await requestJson<Welcome>("nodes")).user.role} role`;
+    if (isDemotion(cause)) await followDemotion(cause);
+  } catch (error) {
+    if (error instanceof Refused && error.status === 401 && releaseName() !== null) location.reload();
+  }
+}
+
 /** Says so when the cluster stops taking this tab's sign-in or lowers its role, once for each cause. */
 export function watchSignIn(): void {
-  let told = "";
-  on("status", ({ state, cause }) => {
+  let [told, wasAway] = ["", false];
+  // A tab that shows a release has no connection for the cluster to end.
+  if (releaseName() !== null) setInterval(askAgain, ASK_AGAIN_MS);
+  on("status", ({ state, cause, node }) => {
+    if (node === null) wasAway ||= state === "offline";
+    else if (wasAway) {
+      wasAway = false;
+      void askAgain();
+    }
     // A drag goes on making edits under the dialog.
     if (fate.isConnected && state === "refused") showFate(fateOfWork());
     if (cause === told || !(state === "refused" || isDemotion(cause))) return;
