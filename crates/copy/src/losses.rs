@@ -37,6 +37,8 @@ impl LocalCopy {
     pub(crate) fn report_losses(&mut self, now_us: u64) {
         self.layout.solve();
         self.reviewed_us = now_us;
+        let edits = self.watch.take_belated(&self.layout, self.own.writers());
+        self.events.extend((edits > 0).then_some(Event::Belated { edits }));
         let losses = self.watch.take_losses(&mut self.layout);
         self.events.extend(losses.into_iter().map(|loss| Event::Lost(Box::new(loss))));
     }

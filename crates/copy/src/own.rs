@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use loft_layout::{Belated, Edit, Id, Layout, Op, Rejection, Standing, Verdict, Writer, WrittenBy};
+use loft_layout::{Edit, Id, Layout, Op, Rejection, Standing, Verdict, Writer, WrittenBy};
 
 use crate::Event;
 
@@ -30,8 +30,8 @@ impl Own {
         }
     }
 
-    pub(crate) fn told_of(&self, belated: &Belated) -> Option<Event> {
-        self.writers.contains(&belated.writer).then_some(Event::Belated { edits: belated.edits })
+    pub(crate) fn writers(&self) -> &BTreeSet<Writer> {
+        &self.writers
     }
 
     /// Returns whether the definition was an own one.

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use loft_layout::{Belated, Edit, Layout, Ruling, Trace, Verdict, Watch, Writer};
+use loft_layout::{Edit, Layout, Ruling, Trace, Verdict, Watch, Writer};
 use loft_wire::{FeedItem, Last, Position, Tally, ToCopy, Vector};
 
 use crate::connection::{Connection, Failure};
@@ -33,7 +33,6 @@ struct Reload {
 enum Merged<'a> {
     Edit { writer: Writer, seq: u64, bytes: &'a Bytes, fresh: bool },
     Verdict(Verdict),
-    Belated(Belated),
     Retirement,
 }
 
@@ -88,9 +87,6 @@ impl LocalCopy {
                         &edits_in(item)?,
                         |merged| match merged {
                             Merged::Verdict(verdict) if is_news => verdicts.push(verdict),
-                            Merged::Belated(belated) if is_news => {
-                                self.events.extend(self.own.told_of(&belated))
-                            }
                             Merged::Retirement => self.has_retired = true,
                             _ => {}
                         },
@@ -199,7 +195,6 @@ impl LocalCopy {
                 }
             }
             Merged::Verdict(verdict) => report_verdict(own.forget(verdict.id), verdict, events),
-            Merged::Belated(belated) => events.extend(own.told_of(&belated)),
             Merged::Retirement => *has_retired = true,
         })?;
         if let &FeedItem::Batch { stream, seq, .. } = item {
@@ -334,7 +329,6 @@ fn merge<'a>(
             let ruling: Ruling =
                 postcard::from_bytes(ruling).map_err(|error| format!("bad ruling {number}: {error}"))?;
             layout.apply_ruling(&ruling).into_iter().map(Merged::Verdict).for_each(&mut report);
-            ruling.belated.iter().cloned().map(Merged::Belated).for_each(&mut report);
             if !ruling.retired.is_empty() {
                 report(Merged::Retirement);
             }

@@ -1,5 +1,6 @@
 //! What the arbiter decides.
 
+mod belated;
 mod rejection;
 
 use serde::{Deserialize, Deserializer, Serialize};

@@ -166,6 +166,7 @@ impl Layout {
         for &(writer, seq) in &ruling.retired {
             if writer == NOBODY { self.forget_rejections(seq) } else { self.retire(writer, seq) }
         }
+        self.keep_word_of(&ruling.belated);
         for correction in &ruling.corrections {
             if let Some(attr) = self.attr_for_slot(correction.shape, &correction.field) {
                 self.merge_slot(attr, &correction.slot);

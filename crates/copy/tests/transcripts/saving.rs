@@ -144,5 +144,28 @@ fn an_author_is_told_of_its_own_belated_edits_alone() {
     let belated = vec![belated(Writer::from_random(77), 5), belated(script.copy.writer(), 1)];
     let feeds = [script.save(), script.rule(Ruling { belated, ..Ruling::default() })];
     script.receive(feeds);
+    script.idle_ms(100);
     script.expect(&["send w1", "saved #1", "1 belated"]);
+}
+
+#[test]
+fn an_author_who_misses_the_ruling_is_told_once_even_in_a_later_copy() {
+    let is_told = |script: &mut Script| script.take_transcript().contains(&"1 belated".into());
+    let mut script = Script::open(|_| {});
+    script.set("A.x", 1);
+    script.save_and_feed();
+    let (writer, before) = (script.copy.writer(), script.copy.watch().keepsake(0));
+    script.hang_up();
+    let belated = vec![Belated { writer, edits: 1, first_us: 1, last_us: 1, at_us: 2, cut_us: 3 }];
+    script.rule(Ruling { belated, ..Ruling::default() });
+    script.serve();
+    assert!(is_told(&mut script));
+
+    for (keepsake, is_news) in [(script.copy.watch().keepsake(0), false), (before, true)] {
+        script.restart(7);
+        script.serve();
+        script.copy.inherit(&keepsake).unwrap();
+        script.idle_ms(100);
+        assert_eq!(is_told(&mut script), is_news);
+    }
 }

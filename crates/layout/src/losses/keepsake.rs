@@ -25,6 +25,7 @@ struct Keepsake {
     /// The person's writers, each with the time up to which its edits are known.
     writers: Vec<(Writer, u64)>,
     deleted: Vec<Note>,
+    told: Vec<Id>,
 }
 
 impl Watch {
@@ -54,6 +55,7 @@ impl Watch {
                 .filter(|it| it.1.remains.remake.len() <= MOST_KEPT)
                 .map(note)
                 .collect(),
+            told: self.told.iter().copied().collect(),
         };
         serde_json::to_string(&keepsake).expect("it is plain data")
     }
@@ -61,7 +63,8 @@ impl Watch {
     /// Takes over an earlier copy's claims, and its part in whatever has yet to arrive. The layout does not say whether a
     /// claim that has fallen meanwhile was seen. It counts as lost if it was made out of touch, or fell to an edit that was. Solve first.
     pub fn inherit(&mut self, layout: &Layout, keepsake: &str) -> serde_json::Result<()> {
-        let Keepsake { until_us, writes, names, writers, deleted } = serde_json::from_str(keepsake)?;
+        let Keepsake { until_us, writes, names, writers, deleted, told } = serde_json::from_str(keepsake)?;
+        self.told.extend(told);
         for (writer, time) in writers {
             let known = self.forebears.entry(writer).or_default();
             (*known, self.latest_time) = (time.max(*known), time.max(self.latest_time));

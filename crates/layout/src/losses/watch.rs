@@ -1,6 +1,6 @@
 //! What a copy remembers of its own work, so that it can tell when that is lost.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::hash::Hash;
 
 use rustc_hash::FxHashMap;
@@ -117,9 +117,27 @@ pub struct Watch {
     /// What the layout held that a snapshot has replaced, until the next review.
     pub(super) before_snapshot: Option<Sight>,
     pub(super) lineage: Lineage,
+    /// The words of own belated edits that have been passed on, while the layout has them.
+    pub(super) told: BTreeSet<Id>,
 }
 
 impl Watch {
+    /// How many edits of this copy, of an earlier one, or of `others` have been ruled belated since anybody was last told.
+    pub fn take_belated(&mut self, layout: &Layout, others: &BTreeSet<Writer>) -> u64 {
+        let is_own = |writer| {
+            others.contains(&writer) || self.writers.contains(&writer) || self.forebears.contains_key(&writer)
+        };
+        let oldest = layout.belated().next().map(|(word, ..)| word);
+        self.told.retain(|&word| Some(word) >= oldest);
+        let new = layout.belated().filter(|&(word, writer, _)| is_own(writer) && self.told.insert(word));
+        new.map(|(.., edits)| edits).sum()
+    }
+
+    /// The newest word of belated edits that has been passed on.
+    pub fn last_told(&self) -> Option<Id> {
+        self.told.last().copied()
+    }
+
     /// Whether something was made by this copy, or by an earlier one that it has [inherited](Self::inherit) from.
     pub fn is_own(&self, edit: Priority) -> bool {
         self.writers.contains(&edit.writer())
