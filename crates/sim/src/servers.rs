@@ -133,6 +133,7 @@ impl World<'_> {
         }
         let (started, workers) = started
             .map_err(|error| Violation::new(Check::Liveness, format!("s{server} cannot start: {error}")))?;
+        let roster = started.roster().clone();
         machine.runs += 1;
         machine.process = Some(Process {
             server: started,
@@ -145,6 +146,8 @@ impl World<'_> {
             poll_us: u64::MAX,
             jobs: Default::default(),
         });
+        // It may have found a newer one in its log.
+        self.saw_roster(server, &roster)?;
         self.poll_by(server, started_us);
         // A real node is told when a connection to a peer is made, but must not depend on that.
         for peer in (0..self.machines.len()).filter(|&peer| peer != server) {

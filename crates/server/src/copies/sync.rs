@@ -157,7 +157,9 @@ fn saved_by(cx: &Context, asked_us: u64) -> Option<Vector> {
         }
     };
     let has_majority = |site| cx.majority_at(site, |server| answer(server).is_some().into()) > 0;
-    cx.members.serving_sites.iter().copied().all(has_majority).then(|| {
+    // A site that is being added may hear that it can save before any other does.
+    let mut sites = (0..cx.members.sets.len()).filter(|&site| !cx.members.sets[site].is_empty());
+    sites.all(has_majority).then(|| {
         let (mut accepted, mut target) = (Vector::default(), Vector::default());
         for answer in cx.config.roster.present().filter_map(answer) {
             accepted.join(answer.0);

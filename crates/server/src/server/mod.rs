@@ -50,6 +50,7 @@ pub struct Server {
     /// Why it has stopped.
     failure: Option<String>,
     copies: Copies,
+    embargo: Option<patches::Embargo>,
     gaps: Gaps,
     supply: Supply,
     shelf: Shelf,
@@ -101,6 +102,7 @@ impl Server {
             register_version: 0,
             failure: None,
             copies: Copies::new(feed),
+            embargo: None,
             gaps: Gaps::default(),
             supply: Supply::default(),
             shelf,

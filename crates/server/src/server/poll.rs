@@ -30,6 +30,7 @@ impl Server {
         if self.failure.is_none() {
             self.stop_if_retired();
         }
+        self.apply_embargo();
         std::mem::take(&mut self.cx.actions)
     }
 

@@ -1,7 +1,7 @@
 //! Faults that last, and must hold up nobody else.
 
 use loft_layout::Request;
-use loft_server::Lane;
+use loft_server::{Lane, Notice};
 use loft_wire::ToServer;
 
 use crate::arbiter::link;
@@ -33,6 +33,23 @@ fn a_copy_is_shown_nothing_that_its_site_could_lose() {
     (0..3).for_each(|server| cluster.nodes[server].stalled = Some(Lane::Log));
     cluster.save(east, Request::Batch(vec![set("A.x", 7), define("c", "C.y = C.x")]));
     cluster.run(SECOND);
+    cluster.servers().for_each(|server| cluster.crash(server));
+    (0..3).for_each(|server| cluster.start(server));
+    cluster.until("it serves", |it| it.status(0).serving);
+    cluster.connect(west, 0);
+    cluster.save(west, set("A.y", 1));
+}
+
+#[test]
+fn nor_is_it_shown_a_patch_that_its_site_could_lose() {
+    let mut cluster = Cluster::tuned(3, 3, |config| config.merge_after_batches = 10);
+    let (west, east) = link(&mut cluster, 0, 6);
+    cluster.isolate(&[0, 1, 2]);
+    (0..30).for_each(|step| cluster.save(east, set("A.x", step)));
+    (0..3).for_each(|server| cluster.nodes[server].stalled = Some(Lane::Log));
+    cluster.cut.clear();
+    cluster.until("it has a patch", |it| it.noticed(0, |notice| matches!(notice, Notice::Merged(_))));
+    cluster.run(SECOND / 2);
     cluster.servers().for_each(|server| cluster.crash(server));
     (0..3).for_each(|server| cluster.start(server));
     cluster.until("it serves", |it| it.status(0).serving);
@@ -74,7 +91,7 @@ fn servers_whose_disks_hang_say_so_and_do_not_count_for_their_site() {
     cluster.run(5 * SECOND);
     assert!(cluster.status(0).problem.unwrap().contains("disk"));
     assert!(cluster.status(2).problem.unwrap().contains("majority"));
-    assert_eq!(cluster.arbiter(), Some(2));
+    assert_eq!(cluster.arbiter(), None);
     (0..2).for_each(|server| cluster.parts(server).0.set_disk_wait(0));
     cluster.until("all serve", |it| it.servers().all(|server| it.status(server).serving));
 }

@@ -283,6 +283,20 @@ fn a_new_site_takes_no_copies_until_it_counts_and_then_sync_waits_for_it() {
 }
 
 #[test]
+fn sync_waits_for_a_new_site_from_when_it_could_learn_that_it_saves() {
+    let mut cluster = Cluster::new(1, 3);
+    let old = cluster.open(0);
+    begin(&mut cluster, &[1], &[]);
+    cluster.until("the sets overlap", |it| it.server(0).roster().is_overlapping);
+    cluster.isolate(&[3]);
+    cluster.send(old, loft_wire::ToServer::Sync { id: 100 });
+    cluster.run(5 * SECOND);
+    assert_ne!(cluster.copies[old].synced, 100);
+    cluster.cut.clear();
+    cluster.until("it has synced", |it| it.copies[old].synced == 100);
+}
+
+#[test]
 fn a_server_that_missed_a_change_makes_no_old_majority_with_one_that_knows() {
     let mut cluster = Cluster::new(1, 3);
     cluster.isolate(&[1]);
