@@ -14,9 +14,11 @@ register. A seed has epoch 1, so an empty trailing copy is as useless as one fro
 
 **Test.** `crates/server/tests/scenarios/restored.rs`.
 
-**Cost.** Up to 11 bytes a message. A restored cluster saves nothing until a majority of its servers have met. A cluster that
-0.2.0 restored has no id and no epoch: it gets only the mended merge, and its trailing copies are safe once its logs have been
-trimmed.
+**Cost.** Up to 11 bytes a message. A restored cluster saves nothing until a majority of its servers have met.
 
 **Rejected.** Making the seed ruling 1, which the consensus group's first head would have had to know. Leaving the seed unjudged
 does not tell two backups apart.
+
+**What the first fix missed.** A cluster that 0.2.0 restored has no id and no epoch, and the model tester `heal` showed that one new disk
+there still settled from nothing. Nothing stored marks such a cluster. So in every cluster, an empty trailing copy that came to the rulings
+by a patch takes over a peer's, unless all are empty: `an_empty_trailing_copy_is_not_given_the_first_rulings_after_a_patch`.

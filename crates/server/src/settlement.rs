@@ -7,6 +7,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use loft_wire::Vector;
 
 use crate::Notice;
 use crate::context::Context;
@@ -126,7 +127,7 @@ impl Settlement {
             return self.work(cx, TrailingTask::Save);
         }
         // A trailing copy from before a rebase is given nothing more.
-        let is_current = self.place().epoch >= cx.replica.ledger().rulings.epoch;
+        let is_current = self.place().epoch >= cx.replica.ledger().rulings.epoch && !self.may_lack_seed(cx);
         let mut is_stuck = !is_current || self.progress.past.is_awaited;
         if let Some(need) = self.need(cx).filter(|_| !is_stuck) {
             let mut here = cx.replica.missing().reach(&need.after, &need.upto);
@@ -152,6 +153,14 @@ impl Settlement {
                 || self.fetch(cx);
             self.hopeless_us = (!has_hope).then(|| self.hopeless_us.unwrap_or(cx.now_us()));
         }
+    }
+
+    /// No ruling names the [seed](crate::seed) of a restored cluster. So an empty trailing copy that came to the rulings
+    /// by a patch takes over a peer's, unless every peer's is empty too.
+    fn may_lack_seed(&self, cx: &Context) -> bool {
+        let is_empty = |done: &Vector| *done == Vector::default();
+        let has_none = |peer: usize| cx.peers[peer].trailing.as_ref().is_some_and(|it| is_empty(&it.done));
+        is_empty(&self.place().done) && cx.replica.floor().rulings > 0 && !cx.config.peers().all(has_none)
     }
 
     /// Whether a checkpoint of the trailing copy would free some of the disk, or make up for a hole in the log.

@@ -1,7 +1,7 @@
 //! Clusters that start from a backup.
 
 use loft_layout::{Layout, Writer};
-use loft_server::{Lane, Seed};
+use loft_server::{Lane, Notice, Seed};
 
 use crate::cluster::{Cluster, SECOND};
 use crate::copy::{create, set};
@@ -42,6 +42,20 @@ fn servers_that_start_empty_get_the_restored_register_and_settle_on_the_restored
         }
         assert_restored(&mut cluster);
     }
+}
+
+/// A cluster that an earlier release restored cannot be told from one that began with nothing.
+#[test]
+fn an_empty_trailing_copy_is_not_given_the_first_rulings_after_a_patch() {
+    let mut cluster = Cluster::tuned(1, 3, |config| config.merge_after_batches = 4);
+    let copy = cluster.open(1);
+    cluster.save(copy, create("A", 0));
+    (0..20).for_each(|x| cluster.save(copy, set("A.x", x)));
+    cluster.run(5 * SECOND);
+    cluster.wipe(0);
+    cluster.start(0);
+    cluster.until("it has caught up", |it| it.status(0).unfinished.is_none());
+    assert!(cluster.noticed(0, |notice| matches!(notice, Notice::FetchedTrailing(_))));
 }
 
 #[test]
