@@ -15,3 +15,6 @@ gone for so long that their site's label has expired.
 **Test.** `a_server_that_is_up_and_cannot_be_heard_is_named`, and `alerts-test.yml`.
 
 **Cost.** An unwell answer from nodes that all serve takes 3 s longer, since a moment's delay on a busy machine should not count.
+
+**What the first fix missed.** The model tester `heal` showed that a stuck server always counts as not caught up, which hid what settlement
+waits for, and that each further look waited for digests again. Both causes are now shown, and further looks take no digests until all else is well.

@@ -13,7 +13,7 @@ use loft_cluster::ClusterFile;
 use loft_node::StatusClient;
 use loft_wire::{Claims, Role};
 
-use self::health::{Depth, Survey};
+use self::health::{Depth, Health, Survey};
 pub use self::health::{is_serving, unready};
 
 /// While every node serves, anything else must last this many more surveys to count.
@@ -62,7 +62,11 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     for _ in 0..SECOND_LOOKS {
         if survey.may_pass() {
             tokio::time::sleep(LOOK_INTERVAL).await;
-            survey.answers = ask(&cluster).await?;
+            // Digests are slow to come while something is amiss.
+            let answers = StatusClient::new(&cluster)?.all().await;
+            if (Survey { depth: Depth::Nothing, cluster: &cluster, answers }).health() == Health::Healthy {
+                survey.answers = ask(&cluster).await?;
+            }
         }
     }
     writeln!(stdout(), "{}", if args.json { show::json(&survey).to_string() } else { show::table(&survey) })?;

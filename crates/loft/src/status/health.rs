@@ -52,8 +52,9 @@ pub fn unready(answer: &Result<NodeStatus>) -> Option<String> {
         Ok(NodeStatus { server: Some(server), .. }) if server.arbiter.is_none() => {
             Some("saving edits, but with no arbiter: verdicts and settlement wait".into())
         }
-        Ok(NodeStatus { server: Some(Status { unfinished: Some(what), .. }), .. }) => {
-            Some(format!("saving edits, but not caught up: it has yet to {what}"))
+        Ok(NodeStatus { server: Some(Status { unfinished: Some(what), awaits, .. }), .. }) => {
+            let awaits = awaits.as_ref().map(|it| format!("; {it}")).unwrap_or_default();
+            Some(format!("saving edits, but not caught up: it has yet to {what}{awaits}"))
         }
         Ok(NodeStatus { server: Some(server), .. }) if server.in_doubt => {
             Some("saving edits, but auditing its layout for a fork: syncs wait".into())
@@ -211,6 +212,23 @@ fn compare<'a>(taken: impl Iterator<Item = (u64, &'a str)>) -> Digests {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_server_that_has_not_caught_up_still_says_what_settlement_waits_for() {
+        let dir = tempfile::tempdir().unwrap();
+        let identity =
+            loft_store::Identity { cluster: "c".into(), layout: "main".into(), server: "s".into() };
+        let store =
+            loft_store::Store::create(loft_store::Folder::lock(dir.path()).unwrap(), &identity).unwrap();
+        let (server, _) =
+            loft_server::start(loft_server::Config::new(0, vec![0], 7), store, Default::default()).unwrap();
+        let server = Status { arbiter: Some(0), awaits: Some("bring back b-1".into()), ..server.status() };
+        let answer = serde_json::json!({
+            "version": "", "pid": 0, "run": 0, "roster": 0, "uptime_s": 0, "memory_bytes": 0, "forks": [], "server": server,
+        });
+        let said = unready(&Ok(serde_json::from_value(answer).unwrap())).unwrap();
+        assert!(said.contains("not caught up") && said.ends_with("bring back b-1"), "{said}");
+    }
 
     #[test]
     fn only_digests_at_one_ruling_can_differ() {
