@@ -427,15 +427,15 @@ fn no_undo_removes_the_others_work_without_both_being_told() {
     let once_failed = [
         3001, 3776, 5121, 5270, 7298, 7329, 9381, 10056, 12377, 15323, 15463, 15779, 16004, 19878, 19948,
         37988, 44842, 48678, 13653, 25013, 25664, 27220, 27670, 28568, 39516, 39837, 40422, 53090, 54158,
-        57014, 57483, 59120, 59197, 7430, 22866, 40544, 44203, 1014081, 1044138, 1048284,
+        57014, 57483, 59120, 59197, 7430, 22866, 40544, 44203, 1014081, 1044138, 1048284, 190435, 2052664,
     ];
     let told: usize = seeds(2_500).chain(once_failed).map(play).sum();
     assert!(told >= 20, "only {told} undos wiped anything");
 }
 
-/// An edit names whole edits as seen. Here it means one write of a drag, and a tie that it had not seen moves the other.
+/// Both add and remove constraints on one group while apart, and only the winner hears of the value that moves.
 #[test]
-#[should_panic(expected = "seed 190435, undo 25 wiped")]
-fn a_name_for_one_write_still_covers_the_others_of_its_edit() {
-    play(190_435);
+#[should_panic(expected = "seed 141725, redo 55 wiped")]
+fn a_value_that_two_changes_of_constraints_move_is_not_always_told_to_both() {
+    play(141_725);
 }

@@ -159,7 +159,7 @@ fn only_the_step_that_takes_over_from_a_colleague_is_a_few_bytes_longer() {
     ana.exchange(&mut ben);
     ben.host.now_us = 3_600_000_000;
     ben.drag(&["A"], [10.0, 10.0]);
-    assert_eq!(ben.host.edits.iter().map(extra_bytes).collect::<Vec<_>>(), [7, 0, 0, 0, 0, 0, 0, 0, 0, 0]);
+    assert_eq!(ben.host.edits.iter().map(extra_bytes).collect::<Vec<_>>(), [14, 0, 0, 0, 0, 0, 0, 0, 0, 0]);
 }
 
 #[test]
@@ -259,4 +259,20 @@ fn a_later_copy_goes_on_watching_saved_work() {
     }
     later.host.layout.solve();
     assert_eq!(later.told(), ["Overridden B.label"]);
+}
+
+#[test]
+fn a_stored_edit_that_names_a_whole_edit_has_seen_all_of_it() {
+    let (mut ana, mut ben) = pair(&[]);
+    ana.drag(&["A"], [10.0, 10.0]);
+    let (writer, time) = ana.host.edits.last().map(|edit| (edit.writer, edit.time)).unwrap();
+    ana.exchange(&mut ben);
+    ben.select(&["A"]);
+    ben.call("nudge", json!({"delta": [5, 5], "repeat": false}));
+    let mut edit = ben.host.edits.remove(0);
+    edit.ops.retain(|op| !matches!(op, Op::Saw { .. }));
+    edit.ops.push(Op::Saw { age_us: edit.time - time, tag: (writer.get() as u8) << 1 });
+    assert!(ana.host.watch.apply(&mut ana.host.layout, &edit));
+    ana.host.layout.solve();
+    assert_eq!(ana.told(), [""; 0]);
 }

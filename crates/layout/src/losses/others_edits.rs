@@ -4,7 +4,7 @@ use rustc_hash::FxHashSet;
 
 use super::Cause;
 use super::seen::{Seen, only_ties};
-use super::stakes::{Fate, Stake, saw};
+use super::stakes::{Fate, Stake, names_for};
 use super::watch::{Grave, Watch, restructures};
 use crate::{Edit, Id, Layout, Op, Priority, Request, WrittenBy};
 
@@ -86,7 +86,7 @@ impl Watch {
             }
         }
         let written = attrs.into_iter().filter_map(|attr| layout.solver.group_of(attr));
-        // A name stands for a whole edit, which may have written other groups too.
+        // A name may stand for writes to other groups too.
         let (seen, groups) = (Seen::by(edit), FxHashSet::from_iter(written));
         let recent = self.late.len().saturating_sub(MOST_FRESH)..;
         let is_superseded = |write: &mut Stake| {
@@ -139,7 +139,9 @@ impl Watch {
             let time = edit.time.saturating_sub(*age_us);
             let then = self.claims.range(Priority::new(time, 0, 0)..).map(|(&claim, _)| claim);
             let then = then.take_while(|claim| claim.time() == time);
-            named.extend(then.filter(|&claim| [false, true].map(|it| saw(here, claim, it)).contains(op)));
+            named.extend(
+                then.filter(|&claim| [false, true].iter().any(|&it| names_for(here, claim, it).contains(op))),
+            );
         }
         named
     }

@@ -2,13 +2,13 @@
 
 use rustc_hash::FxHashSet;
 
-use super::stakes::saw;
+use super::stakes::names_for;
 use crate::{Edit, Id, Layout, Op, Priority, WrittenBy};
 
 /// Whether an edit says that it left a write's value as it was.
 pub(super) fn only_ties(edit: &Edit, write: Priority) -> bool {
     let mut names = edit.ops.iter().rev().take_while(|op| matches!(op, Op::Saw { .. }));
-    names.any(|op| *op == saw(edit.priority(), write, true))
+    names.any(|op| names_for(edit.priority(), write, true).contains(op))
 }
 
 /// What an edit shows its author to have seen.
@@ -41,7 +41,8 @@ impl Seen {
     }
 
     pub fn names(&self, other: Priority, only_tied: bool) -> bool {
-        matches!(saw(self.edit, other, only_tied), Op::Saw { age_us, tag } if self.names.contains(&(age_us, tag)))
+        let is_among = |op| matches!(op, Op::Saw { age_us, tag } if self.names.contains(&(age_us, tag)));
+        names_for(self.edit, other, only_tied).into_iter().any(is_among)
     }
 
     /// The constraints and checks that deleting a shape would take with it unseen, each with its text.

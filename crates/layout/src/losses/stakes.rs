@@ -6,6 +6,7 @@ use loft_solver::Attr;
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
+use crate::edit::PARTS_PER_OP;
 use crate::{Field, Id, Layout, Op, Priority, Request, ShapeView, Value, Writer, WrittenBy};
 
 /// The edits that a layout had applied at some moment.
@@ -145,18 +146,27 @@ impl Stakes {
             Vec::from_iter(seen.map(|(other, only_tied)| ((other.time(), tag(other)), only_tied, other)));
         seen.sort_unstable();
         seen.dedup_by_key(|&mut (name, ..)| name);
-        seen.into_iter().map(|(_, only_tied, other)| saw(edit, other, only_tied)).collect()
+        seen.into_iter().map(|(_, only_tied, other)| names_for(edit, other, only_tied)[0].clone()).collect()
     }
 }
 
-/// The op by which an edit names an earlier write. `only_tied` if it left that one's value as it was, but as a follower.
-pub(super) fn saw(edit: Priority, other: Priority, only_tied: bool) -> Op {
-    Op::Saw { age_us: edit.time().saturating_sub(other.time()), tag: tag(other) | u8::from(only_tied) }
+/// The ops by which an edit may have named an earlier write: by itself, or as stored edits do, with all of its edit.
+/// `only_tied` if it left that write's value as it was, but as a follower.
+pub(super) fn names_for(edit: Priority, other: Priority, only_tied: bool) -> [Op; 2] {
+    [tag(other), whole_tag(other)].map(|tag| Op::Saw {
+        age_us: edit.time().saturating_sub(other.time()),
+        tag: tag | u8::from(only_tied),
+    })
 }
 
 /// Seven bits of the writer.
-fn tag(write: Priority) -> u8 {
+fn whole_tag(write: Priority) -> u8 {
     (write.writer_number() as u8) << 1
+}
+
+/// It differs from that, and between neighbouring ops. So an edit of any size has at most eight names.
+fn tag(write: Priority) -> u8 {
+    whole_tag(write) ^ (0x80 | ((write.part() / PARTS_PER_OP % 8) as u8) << 4)
 }
 
 impl Layout {
