@@ -205,6 +205,13 @@ impl Shelf {
         (self.is_measuring, self.is_out_of_room) = (false, is_short);
     }
 
+    /// The size of the log from the first finished segment that has something which `settled` lacks.
+    pub fn pinned_bytes(&self, settled: &Vector) -> u64 {
+        let free = self.boundaries.partition_point(|next| settled.covers(&next.before));
+        let start = free.checked_sub(1).map_or(&self.marks[0], |last| &self.boundaries[last]);
+        if free < self.boundaries.len() { self.written_bytes - start.written_bytes } else { 0 }
+    }
+
     /// The size of the log after the first segment that has something which `settled` lacks.
     fn unsettled_bytes(&self, settled: &Vector) -> u64 {
         self.first_boundary_past(settled).map_or(0, |next| self.written_bytes - next.written_bytes)

@@ -184,17 +184,12 @@ impl World<'_> {
     }
 
     fn why_over_budget(&self) -> Option<String> {
-        let keeps_for_settlement = |status: Status| {
-            let is_settled = status.settled && status.held == status.visible && self.trails_fully(&status);
-            status.over_budget && !is_settled
-        };
         self.present().into_iter().find_map(|server| {
-            if self.status(server).is_some_and(keeps_for_settlement) {
-                return None;
-            }
+            let machine = &self.machines[server];
+            let running = machine.process.as_ref().map(|process| &process.server);
             Some(format!(
                 "s{server} has {}",
-                bounded::over_budget(&self.scenario.server, &self.machines[server].disk)?
+                bounded::over_budget(&self.scenario.server, running, &machine.disk)?
             ))
         })
     }

@@ -1,7 +1,7 @@
 //! Losses for the page, and what a later tab needs to go on watching, and to bring back a shape that is deleted meanwhile.
 
 use loft_copy::LocalCopy;
-use loft_layout::{Layout, Loss, Note, Noted, Request};
+use loft_layout::{Id, Layout, Loss, Note, Noted, Request};
 use serde_json::{Value as Json, json};
 
 /// Longer than the pauses in a drag.
@@ -24,8 +24,8 @@ pub fn describe(layout: &Layout, loss: &Loss) -> Json {
 /// When the page was last given a keepsake of the claims, for a later tab.
 #[derive(Default)]
 pub struct Bequest {
-    /// The number of claims and the time of the latest own edit, when last looked at.
-    claims: (usize, u64),
+    /// The number of claims, the time of the latest own edit and the last word of belated edits, when last looked at.
+    claims: (usize, u64, Option<Id>),
     changed_us: u64,
     due_us: Option<u64>,
     pub is_cut_off: bool,
@@ -43,7 +43,7 @@ impl Bequest {
     /// A keepsake, when the claims have changed, but not at each step of a drag. It is renewed, since it says how long they were watched.
     pub fn news(&mut self, copy: &LocalCopy, now_us: u64) -> Option<Json> {
         let watch = copy.watch();
-        let claims = (watch.claims(), watch.latest_time());
+        let claims = (watch.claims(), watch.latest_time(), watch.last_told());
         if copy.is_live() && (!self.is_cut_off || self.in_touch_us == 0) {
             if std::mem::take(&mut self.was_apart) {
                 self.hurry();

@@ -98,7 +98,14 @@ impl Server {
     /// The number of entries in each table and queue that could grow.
     pub fn footprint(&self) -> Vec<(&'static str, usize)> {
         let mut sizes = self.cx.replica.footprint().to_vec();
+        // No checkpoint of the trailing copy can be made while it is stuck in a cut.
+        let settled = if self.settlement.on_offer().is_none() {
+            &self.shelf.trailing
+        } else {
+            &self.settlement.place().done
+        };
         sizes.extend([
+            ("bytes of log that settlement needs", self.shelf.pinned_bytes(settled) as usize),
             ("feed bytes", self.copies.feed_bytes()),
             ("copies", self.copies.len()),
             ("index marks", self.shelf.index_len()),

@@ -319,3 +319,24 @@ fn a_side_that_was_cut_off_keeps_its_edits_to_its_own_new_shape() {
     cluster.assert_agreed(&honest);
     assert_eq!(["West.y", "B.x"].map(|it| cluster.copies[honest[1]].get(it)), [Some(2), Some(2)]);
 }
+
+#[test]
+fn a_side_that_is_overdue_keeps_its_edits_to_its_own_new_shape() {
+    let (mut cluster, honest, twins) = start(|_| {});
+    cluster.copies[twins[0]].connection = None;
+    cluster.edit(twins[0], create("West", 1));
+    cluster.edit(twins[0], set("West.y", 2));
+    let side = cluster.copies[twins[0]].unsaved.iter().map(|edit| edit.encode().into()).collect();
+    (0..3).for_each(|step| cluster.save(twins[1], set("B.x", step)));
+    cluster.until("the others have settled theirs", |it| it.status(1).settled);
+    // A relay had taken that side, and passes it on only now.
+    let relay = cluster.open(0);
+    cluster.connect_as_relay(relay, 0);
+    cluster.run(SECOND);
+    cluster.send(relay, ToServer::Edits(side));
+    cluster.copies[relay].connection = None;
+    cluster.run(SECOND);
+    cluster.assert_agreed(&honest);
+    assert_eq!(["West.y", "B.x"].map(|it| cluster.copies[honest[1]].get(it)), [Some(2), Some(2)]);
+    assert_eq!(cluster.status(1).overdue, 2);
+}

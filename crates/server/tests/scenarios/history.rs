@@ -16,7 +16,7 @@ fn drag(cluster: &mut Cluster, copy: usize, steps: i64) {
     for step in 1..=steps {
         cluster.edit(copy, set("A.x", step));
         cluster.run(SECOND / 10);
-        assert!(!cluster.status(0).over_budget || cluster.status(0).held != cluster.status(0).visible);
+        assert!(cluster.status(0).disk_bytes <= BUDGET_BYTES);
     }
 }
 
@@ -58,11 +58,17 @@ fn a_batch_that_its_site_cannot_save_is_not_lost() {
     cluster.crash(2);
     cluster.edit(stranded, create("B", 5));
     cluster.save(busy, create("A", 0));
-    drag(&mut cluster, busy, 300);
+    // Nothing is settled while that site has no majority, so every log grows.
+    for step in 1..=300 {
+        cluster.edit(busy, set("A.x", step));
+        cluster.run(SECOND / 10);
+    }
     assert_eq!(cluster.copies[busy].get("B.x"), None);
     cluster.crash(0);
     (0..3).for_each(|server| cluster.start(server));
     cluster.until("it is saved after all", |it| it.copies[busy].get("B.x") == Some(5));
+    cluster
+        .until("the logs are trimmed", |it| it.servers().all(|at| it.status(at).disk_bytes <= BUDGET_BYTES));
 }
 
 #[test]

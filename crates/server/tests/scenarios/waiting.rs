@@ -6,7 +6,7 @@ use loft_server::{Config, Notice};
 
 use crate::arbiter::{link, linked, race_a_removal};
 use crate::cluster::{Cluster, SECOND};
-use crate::copy::{remove, set};
+use crate::copy::{define, remove, set};
 use crate::history::small_disk;
 use crate::overdue::small_volumes;
 
@@ -135,23 +135,53 @@ fn the_past_outlives_the_first_server_to_settle_a_partition() {
     }
 }
 
-#[test]
-fn only_an_administrator_gives_up_on_edits_that_no_disk_has_and_on_no_others() {
-    let order_rebase = |cluster: &mut Cluster| {
-        let write = cluster.server(0).register().unwrap().ordering_rebase();
-        let change = cluster.ask(0, vec![write]);
-        cluster.outcome(change).unwrap();
-        cluster.until("it is decided", |it| !it.server(0).register().unwrap().has_rebase_order());
-        cluster.status(0).rebases
-    };
-    let (mut cluster, west, east) = linked(by_patches);
-    assert_eq!(order_rebase(&mut cluster), 0);
-    race_a_removal(&mut cluster, west, east);
+/// Returns how many rebases there have been, once the order is obeyed or declined.
+fn order_rebase(cluster: &mut Cluster) -> u64 {
+    let write = cluster.server(0).register().unwrap().ordering_rebase();
+    let change = cluster.ask(0, vec![write]);
+    cluster.outcome(change).unwrap();
+    cluster.until("it is decided", |it| !it.server(0).register().unwrap().has_rebase_order());
+    cluster.status(0).rebases
+}
+
+/// The east's only disk is lost when the others have its edits from a patch alone.
+fn lose_the_past(cluster: &mut Cluster, west: usize, east: usize) {
+    race_a_removal(cluster, west, east);
     cluster.until("the west has the move", |it| it.copies[west].get("A.x") == Some(7));
     cluster.wipe(2);
     cluster.start(2);
     cluster.run(50 * SECOND);
     assert!(cluster.status(0).awaits.unwrap().contains("loft cluster rebase"));
+}
+
+#[test]
+fn a_rebase_can_be_finished_or_ordered_again_whenever_the_arbiter_dies() {
+    for delay_ms in (0..120).step_by(10) {
+        let (mut cluster, west, east) = linked(by_patches);
+        lose_the_past(&mut cluster, west, east);
+        let (arbiter, write) =
+            (cluster.arbiter().unwrap(), cluster.server(0).register().unwrap().ordering_rebase());
+        cluster.ask(0, vec![write]);
+        cluster.run(delay_ms * 1_000);
+        cluster.crash(arbiter);
+        cluster.start(arbiter);
+        cluster.run(10 * SECOND);
+        if cluster.status(0).awaits.is_some() {
+            order_rebase(&mut cluster);
+        }
+        let copy = cluster.open(1);
+        cluster.save(copy, define("ca", "C.y = A.y"));
+        cluster.assert_agreed(&[copy]);
+        assert_eq!(cluster.copies[copy].get("A.x"), Some(7));
+        cluster.until("all are whole", |it| it.servers().all(|at| it.status(at).unfinished.is_none()));
+    }
+}
+
+#[test]
+fn only_an_administrator_gives_up_on_edits_that_no_disk_has_and_on_no_others() {
+    let (mut cluster, west, east) = linked(by_patches);
+    assert_eq!(order_rebase(&mut cluster), 0);
+    lose_the_past(&mut cluster, west, east);
     assert_eq!((cluster.status(0).rebases, order_rebase(&mut cluster)), (0, 1));
     cluster.assert_agreed(&[west]);
     cluster.until("all are whole", |it| it.servers().all(|at| it.status(at).unfinished.is_none()));

@@ -35,10 +35,13 @@ pub fn excess(
     Some(format!("{size} {name}, over the limit of {}", limit(name)))
 }
 
-/// Says by how much a data folder is over its budget.
-pub fn over_budget(config: &Config, disk: &SimDisk) -> Option<String> {
+/// Says by how much a data folder is over its budget, not counting the part of the log that settlement still needs.
+pub fn over_budget(config: &Config, server: Option<&Server>, disk: &SimDisk) -> Option<String> {
+    let mut sizes = server.into_iter().flat_map(Server::footprint);
+    let needed = sizes.find(|(name, _)| *name == "bytes of log that settlement needs").map_or(0, |it| it.1);
     // The budget cannot be met by dropping the checkpoints themselves.
-    let limit_bytes = config.disk_budget_bytes.max(disk.size_bytes("blob.")) + slack_bytes(config, disk);
+    let limit_bytes =
+        config.disk_budget_bytes.max(disk.size_bytes("blob.")) + needed as u64 + slack_bytes(config, disk);
     let size_bytes = disk.size_bytes("log.") + disk.size_bytes("blob.");
     (size_bytes > limit_bytes).then(|| format!("{size_bytes} bytes on disk, over the limit of {limit_bytes}"))
 }
