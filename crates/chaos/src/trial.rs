@@ -153,6 +153,9 @@ impl Trial {
         self.compare(stage, sites, sessions)?;
         if let Some(cluster) = local {
             stage.recorder.record(Event::Patched { count: cluster.count_in_logs("merged a patch")? });
+            if cluster.count_in_logs("settlement restarted")? > 0 {
+                stage.recorder.record(Event::Unexpected { message: "settlement was rebased".into() });
+            }
             // What all copies agree on must be on disk too.
             Injector { stage, cluster }.restart_all()?;
         }
