@@ -20,6 +20,12 @@ taken, but nothing told it of a try that was still on its way.
 file and the options. A repeat gives its own edit that writer and time, and sends it only if the hash then matches. If not, it
 waits for the first. With `again=true` a repeat looks just like a new request, so the record is dropped when the caller is answered.
 
+**My first version hung.** The model tester `gate` showed that a try which was recorded and never sent held up every repeat for good.
+An import that displaces a write names that by its age, which I had not shifted with the time, so the hash never matched. And nothing
+closed such a try. Ages are now shifted, and a try that sent nothing takes itself out of the record, which goes when no try is left.
+One wait remains: if the server dies with the edit, and the layout then changes so that the edit would differ, repeats get 504 until the
+file has another name. Nothing shows that the dead server's disk lacks the edit.
+
 **Cost.** Two round trips to the arbiter. A cut-off site refuses such imports over HTTP, and so the editor's that are too large to
 undo. The register has a new key of up to 50 KB. An `again=true` whose 200 is lost on the way is still added a second time: no
 server can tell that from a wish for another copy.

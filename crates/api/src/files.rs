@@ -20,7 +20,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::sync::Semaphore;
 use tokio_util::io::ReaderStream;
 
-use crate::attempts::Import;
+use crate::attempts::{Import, SAVING};
 use crate::call::{Answer, Call};
 use crate::problem::Json;
 use crate::reads::catch_up;
@@ -135,10 +135,9 @@ pub async fn import(State(live): State<Live>, mut call: Call, headers: HeaderMap
     let import = adds.then(|| Import { request: request.finalize(), seen, again });
     tokio::task::spawn_blocking(move || drop(plan));
     let draft = match &import {
-        Some(import) => import.claim(&live, &call, draft).await?,
-        None => draft,
+        Some(import) => import.save(&live, &call, draft).await?,
+        None => call.in_time(SAVING, live.save(&draft)).await.map(|()| draft)?,
     };
-    call.in_time("the import to be saved. It may yet be: repeat the request", live.save(&draft)).await?;
     let verdicts = call.in_time("verdicts. The import is saved", live.verdicts(&draft)).await?;
     let rejected: Vec<String> =
         verdicts.iter().filter_map(|it| Some(it.rejection.as_ref()?.message())).collect();

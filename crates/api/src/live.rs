@@ -6,6 +6,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use axum::http::StatusCode;
@@ -107,12 +108,18 @@ impl Live {
 
     /// Returns once the edit is saved. After a failure it may be saved or not, and can be sent again.
     pub async fn save(&self, draft: &Draft) -> Result<(), Problem> {
+        self.save_noting(draft, &AtomicBool::new(false)).await
+    }
+
+    /// The same, setting a flag once the server may have been given the edit.
+    pub(crate) async fn save_noting(&self, draft: &Draft, has_sent: &AtomicBool) -> Result<(), Problem> {
         let mut link = self.host.connect(Some(draft.id.writer), draft.needs.clone()).await?;
         let (mut unpacker, sent) = (Unpacker::default(), draft.sent());
         loop {
             let proof = match next(&mut *link).await? {
                 // A server that has the edit already answers with how far its writer has got.
                 ToCopy::CaughtUp => {
+                    has_sent.store(true, Ordering::Relaxed);
                     link.send(ToServer::Edits(vec![draft.edit.clone()]));
                     continue;
                 }

@@ -1,6 +1,7 @@
 //! An import that is repeated, at a server that cannot see what became of the first try.
 
 use axum::Router;
+use loft_layout::{Op, Writer};
 use loft_wire::ToCopy;
 
 use crate::server::{SECRET, Scripted, outcome};
@@ -59,4 +60,35 @@ async fn a_file_with_an_error_value_is_not_handed_back_as_an_edit() {
     assert_eq!(import(&server, true, "return_up_to=9", FILE).await, "200 planned");
     let with_error = r#"{"shape":"V1","kind":"valve","x":null}"#;
     assert_eq!(import(&server, true, "return_up_to=9", with_error).await, "200 imported");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_try_that_sent_nothing_holds_up_no_other() {
+    let first = Scripted::default();
+    let second = first.peer();
+    let unsent = first.routes(Router::new()).ask(SECRET, "POST import", DRAWING).await;
+    assert_eq!(outcome(unsent).await, "503 unavailable");
+    assert_eq!(import(&second, true, "", r#"{"shape":"V","kind":"box"}"#).await, "200 imported");
+    assert_eq!(import(&second, true, "timeout_ms=60000", DRAWING).await, "200 imported");
+    assert!(first.script().sent.is_empty());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_import_that_displaces_a_write_is_made_again_exactly() {
+    let server = Scripted::default();
+    for edit in [
+        r#"{"op":"create","shape":"A","kind":"box"}"#,
+        r#"{"op":"create","shape":"B","kind":"box"}"#,
+        r#"{"op":"set","values":{"B.x":900}}"#,
+    ] {
+        let request = loft_formats::parse_edit(edit).unwrap();
+        server.script().layout.author(Writer::from_random(5), 1, &request).unwrap();
+    }
+    for _ in 0..2 {
+        let file = r#"{"constraint":"gap","eq":"B.x = A.x + 50"}"#;
+        assert_eq!(import(&server, false, "", file).await, "503 unavailable");
+    }
+    let sent = &server.script().sent;
+    assert!(sent[0].ops.iter().any(|op| matches!(op, Op::Saw { .. })));
+    assert_eq!(sent[0], sent[1]);
 }
