@@ -169,12 +169,11 @@ impl Layout {
         }
     }
 
-    /// What a check says of the solved values. An attribute that no edit has written counts as an error.
+    /// What a check says of the solved values. An attribute that is not there counts as an error.
     pub(crate) fn judge_check(&self, check: u32) -> Outcome {
         let Check { compiled, shapes, gap, .. } = self.checks.get(check);
         let value = |(slot, field): &(usize, _)| {
-            let attr = self.shapes.attr(shapes[*slot], field).filter(|&attr| !self.is_unwritten(attr));
-            attr.map_or(ERROR, |attr| self.solver.value(attr))
+            self.shapes.attr(shapes[*slot], field).map_or(ERROR, |attr| self.solver.value(attr))
         };
         let values: SmallVec<[i64; 8]> = compiled.rule.terms.iter().map(value).collect();
         compiled.rule.judge(&values, *gap, &self.solver.texts)

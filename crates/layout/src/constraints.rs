@@ -2,13 +2,12 @@
 //!
 //! In *order*, the accepted constraints come first and then the pending ones, each by priority. A constraint is
 //! active if it fits with the active ones before it. That is kept true without replaying the order, by holding
-//! for each waiting constraint the active ones before it that keep it out. One that names an
-//! [unwritten](crate::unwritten) attribute fits with none.
+//! for each waiting constraint the active ones before it that keep it out.
 
 use std::borrow::Cow;
 use std::collections::BTreeSet;
 
-use loft_solver::{Attr, Clash, ClashKind, Con, Keep, Naming, Rank, RelationId, reference};
+use loft_solver::{Attr, Clash, Con, Keep, Naming, Rank, RelationId, reference};
 
 use crate::waiting::Obstacles;
 use crate::{Id, Layout, MAX_NAMED};
@@ -46,11 +45,21 @@ impl Layout {
     /// The constraints that name a shape, active or not, in order of identity.
     pub(crate) fn constraints_on(&self, shape: u32) -> Vec<Con> {
         let active = self.shapes.attrs(shape).flat_map(|(_, attr)| self.solver.constraints_at(attr));
-        let waiting =
-            self.waiting.keys().copied().filter(|&con| self.shapes_of(con).any(|other| other == shape));
-        let mut found: Vec<Con> = active.chain(waiting).collect();
+        let mut found: Vec<Con> = active.chain(self.waiting_on(shape)).collect();
         found.sort_unstable_by_key(|&con| self.solver.priority(con));
         found.dedup();
+        found
+    }
+
+    /// The waiting ones among them, in no set order, and some perhaps twice.
+    pub(crate) fn waiting_on(&self, shape: u32) -> impl Iterator<Item = Con> {
+        self.shapes.attrs(shape).flat_map(|(_, attr)| self.waiting.at(attr))
+    }
+
+    /// All of them in the order that a deletion removes them: the waiting ones first, so that none is let in.
+    pub(crate) fn constraints_to_remove(&self, shape: u32) -> Vec<Con> {
+        let mut found = self.constraints_on(shape);
+        found.sort_by_key(|&con| self.solver.is_active(con));
         found
     }
 
@@ -112,9 +121,8 @@ impl Layout {
     /// Nearly always they all fit, or else all the accepted ones do. Those left out are tried one at a time.
     pub(crate) fn activate_stored(&mut self) {
         let all = (0..self.constraints.len() as u32).map(Con);
-        let unwritten = |layout: &Self, con| !layout.unwritten_in(con).is_empty();
-        let pending = |layout: &Self, con| unwritten(layout, con) || layout.order(con).0;
-        for is_left_out in [&unwritten as &dyn Fn(&Self, Con) -> bool, &pending, &|_, _| true] {
+        let pending = |layout: &Self, con| layout.order(con).0;
+        for is_left_out in [|_: &Self, _| false, pending, |_: &Self, _| true] {
             let left_out: Vec<Con> = all.clone().filter(|&con| is_left_out(self, con)).collect();
             if self.solver.activate_together(&left_out) {
                 return self.retry_all(&left_out);
@@ -125,7 +133,7 @@ impl Layout {
     /// Removes a constraint, sets `keep`, and enforces whatever it kept out.
     pub(crate) fn drop_constraint(&mut self, con: Con, keep: Option<(Attr, Keep)>) {
         let mut queue = Queue::new();
-        if self.waiting.remove(&con).is_none() {
+        if !self.waiting.remove(&self.solver, con) {
             self.deactivate(con, keep, &mut queue);
         } else if let Some((attr, keep)) = keep {
             self.solver.set_keep(attr, Some(keep));
@@ -148,7 +156,7 @@ impl Layout {
     /// Makes some constraints neither active nor waiting, and chooses among the rest without them.
     pub(crate) fn set_aside(&mut self, cons: &[Con]) {
         for &con in cons {
-            if self.waiting.remove(&con).is_none() {
+            if !self.waiting.remove(&self.solver, con) {
                 self.solver.deactivate(con, None);
             }
         }
@@ -169,24 +177,21 @@ impl Layout {
 
     fn drain(&mut self, mut queue: Queue) {
         while let Some((_, con)) = queue.pop_first() {
-            self.waiting.remove(&con);
+            self.waiting.remove(&self.solver, con);
             self.try_to_activate(con, &mut queue);
         }
     }
 
     fn try_to_activate(&mut self, con: Con, queue: &mut Queue) {
-        if !self.unwritten_in(con).is_empty() {
-            let clash = Clash { kind: ClashKind::Conflict, with: Vec::new(), more: 0, bond: None };
-            return self.waiting.insert(con, clash, Order::default());
-        }
         if let Some(obstacles) = self.waiting.routes.closed_by(&self.solver, con, |con| self.order(con)) {
-            return self.waiting.insert_with_many(con, &obstacles);
+            return self.waiting.insert_with_many(&self.solver, con, &obstacles);
         }
         while self.solver.activate(con).is_err() {
             let clash = self.trace_clash(con, 1);
             let last = self.orders(&clash.with).max();
             let Some(later) = last.filter(|last| last.0 > self.order(con)) else {
-                return self.waiting.insert(con, clash, last.map_or_else(Order::default, |last| last.0));
+                let last = last.map_or_else(Order::default, |last| last.0);
+                return self.waiting.insert(&self.solver, con, clash, last);
             };
             self.deactivate(later.1, None, queue);
             queue.insert(later);
@@ -240,7 +245,7 @@ impl Layout {
             };
             let all: Vec<_> = with.iter().chain([&con]).map(|&con| self.solver.to_reference(con)).collect();
             let clashes = ahead && reference::check(self.solver.attribute_slots(), &all).is_err();
-            if !clashes && self.unwritten_in(con).is_empty() {
+            if !clashes {
                 return Err(format!("{} waits without cause", self.constraint_name(con)));
             }
         }

@@ -6,6 +6,7 @@
 use loft_solver::{Attr, Con, Keep, Rank};
 use serde::{Deserialize, Serialize};
 
+use crate::unwritten::FIRST_WRITTEN;
 use crate::{CarriedKeep, Layout, Priority, Ref, Value};
 
 /// The contents of a keep slot, apart from any one copy.
@@ -61,7 +62,7 @@ impl Layout {
             shape: Ref::new(self.shapes.id(shape), edit),
             field: field.clone(),
             value: self.typed(attr, self.solver.value(attr)),
-            above: Ref::new(taken_at.unwrap_or(priority), edit),
+            above: Ref::new(taken_at.unwrap_or(priority).max(FIRST_WRITTEN), edit),
         })
     }
 

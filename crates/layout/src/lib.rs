@@ -104,8 +104,6 @@ pub struct Layout {
     rejections: BTreeMap<(Writer, Id), Rejection>,
     /// For each keep slot ever set, the removal or correction that set it last.
     slot_versions: rustc_hash::FxHashMap<loft_solver::Attr, Priority>,
-    /// Further attributes that are named, and that no edit has written.
-    unwritten: rustc_hash::FxHashSet<loft_solver::Attr>,
     writers: rustc_hash::FxHashMap<Writer, writers::Progress>,
     latest_time: u64,
 }

@@ -9,8 +9,7 @@ impl Layout {
         let is_due = |it: &Rejection| {
             !self.is_unjudged(it.id) && in_flight.iter().all(|v| v.rejection(it.id).is_none())
         };
-        let waiting = self.waiting.keys().filter(|&&con| self.unwritten_in(con).is_empty());
-        verdicts.rejected.extend(waiting.filter_map(|&con| self.clash(con)).filter(is_due));
+        verdicts.rejected.extend(self.waiting.keys().filter_map(|&con| self.clash(con)).filter(is_due));
         verdicts.rejected.sort_by_key(|rejection| rejection.id);
     }
 

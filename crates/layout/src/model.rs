@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use loft_solver::{Rank, Texts, reference};
 
 use crate::equation::{Form, Rule, compile};
+use crate::unwritten::{FIRST_WRITTEN, unwritten_priority};
 use crate::{Belated, Edit, Field, Id, Layout, Op, Priority, Ruling, Value};
 
 /// More keeps than one edit of a test makes.
@@ -36,7 +37,12 @@ pub fn observe(layout: &Layout) -> Picture {
     };
     let attrs = layout.shapes.in_order().into_iter().flat_map(|shape| layout.shapes.attrs(shape));
     let active = layout.constraints_in_order().into_iter().filter(|&con| layout.solver.is_active(con));
-    let attrs = attrs.filter(|&(_, attr)| !layout.is_unwritten(attr));
+    // The model has no empty keep slots, so it lacks an attribute that only one of those holds.
+    let is_held = |attr| {
+        let mut naming = layout.solver.constraints_at(attr).chain(layout.waiting.at(attr));
+        naming.next().is_some() || layout.solver.keep(attr).is_some()
+    };
+    let attrs = attrs.filter(|&(_, attr)| !layout.is_unwritten(attr) || is_held(attr));
     Picture {
         values: attrs.map(|(_, attr)| (place(attr), layout.shown(attr))).collect(),
         computes: active.map(|con| (layout.solver.priority(con), place(layout.solver.output(con)))).collect(),
@@ -70,9 +76,11 @@ impl Model {
         for shape in layout.shapes.slots() {
             let id = layout.shapes.id(shape);
             model.shapes.insert(id);
-            for (field, attr) in layout.shapes.attrs(shape).filter(|&(_, attr)| !layout.is_unwritten(attr)) {
+            for (field, attr) in layout.shapes.attrs(shape) {
                 let held = layout.attr_record(field, attr);
-                model.writes.insert((id, field.clone()), (held.priority.into(), held.written));
+                if !layout.is_unwritten(attr) {
+                    model.writes.insert((id, field.clone()), (held.priority.into(), held.written));
+                }
                 model.keeps.extend(held.slot.and_then(|slot| Some(((id, field.clone()), slot.keep?))));
             }
         }
@@ -87,17 +95,26 @@ impl Model {
 
     fn solve(&self) -> Solved {
         let mut texts = Texts::default();
-        let places: Vec<&Place> = self.writes.keys().collect();
+        let mut writes = self.writes.clone();
+        let named = self.constraints.values().flat_map(|(form, shapes, _)| {
+            form.terms.iter().map(|(slot, field)| (shapes[*slot], field.clone()))
+        });
+        for place in named.chain(self.keeps.keys().cloned()).filter(|place| place.1.can_be_added()) {
+            let unwritten =
+                |(shape, field): &Place| (unwritten_priority(*shape, field).into(), Value::empty(field));
+            writes.entry(place).or_insert_with_key(unwritten);
+        }
+        let places: Vec<&Place> = writes.keys().collect();
         let wish = |(place, write): (&Place, &(Rank, Value))| {
             let (rank, value) = self.keeps.get(place).filter(|keep| keep.0 > write.0).unwrap_or(write);
             (*rank, value.to_raw(place.1.is_text(), &mut texts))
         };
-        let wishes: Vec<_> = self.writes.iter().map(wish).collect();
+        let wishes: Vec<_> = writes.iter().map(wish).collect();
         let mut active = Vec::new();
         for (&priority, (form, shapes, gap)) in &self.constraints {
             let index =
                 |(slot, field): &(usize, Field)| places.binary_search(&&(shapes[*slot], field.clone()));
-            // It waits while one of its attributes is unwritten.
+            // After a modified client's fork, a shape may be of a kind that cannot have one of them.
             let Ok(attributes) = form.terms.iter().map(index).collect() else { continue };
             active.push(reference::Constraint {
                 priority,
@@ -134,7 +151,7 @@ impl Model {
             let wish = if *rank == Rank::LOCKED || is_belated && rank.wish > priority {
                 priority
             } else {
-                rank.wish
+                rank.wish.max(FIRST_WRITTEN)
             };
             self.keeps.insert(place.clone(), (Rank { wish, lift }, solved.values[place].clone()));
         }
@@ -217,13 +234,19 @@ impl Model {
                     let shape = shape.resolve(base);
                     let named =
                         self.constraints.iter().filter(|(_, constraint)| constraint.1.contains(&shape));
-                    for (id, lift) in named.map(|(&id, _)| id).collect::<Vec<_>>().into_iter().zip(&mut lifts)
-                    {
+                    let mut named: Vec<Id> = named.map(|(&id, _)| id).collect();
+                    if named.len() > 1 {
+                        // Those that are waiting go first, so that none is let in.
+                        let active = self.solve().outputs;
+                        named.sort_by_key(|id| active.contains_key(id));
+                    }
+                    for (id, lift) in named.into_iter().zip(&mut lifts) {
                         self.remove(id, priority, lift, is_belated);
                     }
                     self.shapes.remove(&shape);
                     self.checks.retain(|_, shapes| !shapes.contains(&shape));
                     self.writes.retain(|place, _| place.0 != shape);
+                    self.keeps.retain(|place, _| place.0 != shape);
                 }
                 Op::Write { .. }
                 | Op::Define { .. }

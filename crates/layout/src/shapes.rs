@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 use self::append::HeldKind;
 use self::shared::Shared;
 use crate::registry::{Registry, derived};
-use crate::unwritten::UNWRITTEN;
+use crate::unwritten::{UNWRITTEN, unwritten_priority};
 use crate::{Field, Id, Layout, Priority, Value};
 
 const PIPE: u32 = 1 << 31;
@@ -229,13 +229,12 @@ impl Layout {
         priority: Priority,
     ) -> Attr {
         let shapes = &mut self.shapes;
-        let attr =
-            self.solver.add_attributes(shape, priority, &[(raw, shapes.fields.slab[field].0.is_text())]);
+        let held = &shapes.fields.slab[field].0;
+        let priority =
+            if priority == UNWRITTEN { unwritten_priority(shapes.id(shape), held) } else { priority };
+        let attr = self.solver.add_attributes(shape, priority, &[(raw, held.is_text())]);
         let slot = shapes.further.insert(Further { field, attr, next: NONE });
         shapes.further[slot].next = shapes.relink(shape, previous, slot);
-        if priority == UNWRITTEN {
-            self.unwritten.insert(attr);
-        }
         attr
     }
 
@@ -247,7 +246,6 @@ impl Layout {
         self.shapes.relink(shape, previous, next);
         self.shapes.fields.release(field);
         self.shapes.further.remove(slot);
-        self.unwritten.remove(&attr);
         self.drop_attributes(attr, 1);
     }
 

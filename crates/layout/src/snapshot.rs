@@ -10,6 +10,7 @@ mod oversized;
 use serde::{Deserialize, Serialize};
 
 use crate::columns::{Column, Dictionary};
+use crate::unwritten::{FIRST_WRITTEN, UNWRITTEN};
 use crate::writers::Progress;
 use crate::{Field, Id, Layout, Priority, Rejection, Writer};
 
@@ -135,6 +136,7 @@ impl Layout {
                 let flags = u8::from(rewritten) * REWRITTEN + u8::from(slot.is_some()) * HAS_SLOT;
                 out[Col::Flags as usize].put_unsigned(flags.into());
                 if rewritten {
+                    let priority = if priority < FIRST_WRITTEN { UNWRITTEN } else { priority };
                     out[Col::Priorities as usize].put_priority(priority, &mut writers);
                 }
                 slot.into_iter().for_each(|slot| out[Col::Slots as usize].put(&slot));

@@ -1,20 +1,30 @@
 //! Further attributes that a definition or a keep names, and that no edit here has written.
 //!
-//! Only a modified client names one, but the write may be concurrent, so both orders must give the same state. Such
-//! an attribute therefore exists for just as long as a constraint names it or it has a keep slot. Every constraint on
-//! it waits until it is written, so its priority, which is not unique, never takes part in a plan.
+//! A formula may compute an attribute that its shape lacks. It writes nothing there, since a write would outlast a
+//! rejection and outrank a colleague's. Such an attribute exists for just as long as a constraint names it or it has a
+//! keep slot, so edits give the same state in any order. Its own wish is the empty value, below every edit.
 
 use loft_solver::{Attr, Con, RelationId};
 use smallvec::SmallVec;
 
 use crate::{Field, Id, Layout, Priority, Value};
 
-/// The priority of an unwritten attribute: below that of every edit.
+/// Stands for the priority of any unwritten attribute.
 pub(crate) const UNWRITTEN: Priority = Priority::new(0, 0, 0);
+/// Above the priority of every unwritten attribute, and no higher than that of any edit.
+pub(crate) const FIRST_WRITTEN: Priority = Priority::new(1, 0, 0);
+
+/// The priority that an attribute has until it is written. Every copy gives it the same, and no two share one.
+pub(crate) fn unwritten_priority(shape: Id, field: &Field) -> Priority {
+    let hash = blake3::hash(&postcard::to_stdvec(&(shape, field)).expect("a vector takes any bytes"));
+    let bits = u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer"));
+    Priority::new(0, bits as u64, (bits >> 64) as u32)
+}
 
 impl Layout {
+    #[inline]
     pub(crate) fn is_unwritten(&self, attr: Attr) -> bool {
-        self.unwritten.contains(&attr)
+        self.solver.written(attr).1 < FIRST_WRITTEN
     }
 
     /// The attribute, which is added unwritten if the shape lacks it and may have it. Name it or give it a slot next.
@@ -50,30 +60,22 @@ impl Layout {
     /// The unwritten attributes that a constraint names.
     #[inline]
     pub(crate) fn unwritten_in(&self, con: Con) -> SmallVec<[Attr; 2]> {
-        if self.unwritten.is_empty() {
-            return SmallVec::new();
-        }
-        let terms = 0..self.forms.form(self.solver.equation(con).0).terms.len();
-        terms.map(|term| self.solver.term(con, term)).filter(|&attr| self.is_unwritten(attr)).collect()
+        self.solver.terms(con).filter(|&attr| self.is_unwritten(attr)).collect()
     }
 
     /// Replaces an attribute's write, whatever its priority.
-    pub(crate) fn set_write(&mut self, attr: Attr, raw: i64, priority: Priority) {
-        if priority == UNWRITTEN && self.unwritten.insert(attr) {
-            let active: Vec<Con> = self.solver.constraints_at(attr).collect();
-            self.set_aside(&active);
-            self.retry_all(&active);
+    pub(crate) fn set_write(&mut self, attr: Attr, raw: i64, mut priority: Priority) {
+        if priority == UNWRITTEN {
+            let (shape, field) = self.place(attr);
+            priority = unwritten_priority(self.shapes.id(shape), field);
         }
         self.solver.write(attr, raw, priority);
-        if priority != UNWRITTEN && !self.unwritten.is_empty() && self.unwritten.remove(&attr) {
-            self.retry_all(&[]);
-        }
     }
 
-    /// Removes those of some unwritten attributes that nothing holds any more.
+    /// Removes those of some attributes that are unwritten, and that nothing holds any more.
     pub(crate) fn drop_unheld(&mut self, attrs: &[Attr]) {
         for &attr in attrs {
-            let is_named = self.waiting.keys().any(|&con| self.unwritten_in(con).contains(&attr));
+            let is_named = self.solver.constraints_at(attr).chain(self.waiting.at(attr)).next().is_some();
             if self.is_unwritten(attr) && !is_named && !self.slot_versions.contains_key(&attr) {
                 let (shape, field) = self.place(attr);
                 self.drop_further(shape, &field.clone());

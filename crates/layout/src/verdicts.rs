@@ -108,7 +108,6 @@ impl Layout {
             id: self.solver.priority(con),
             constraint: self.constraints.given_name(con.0).to_owned(),
             reason: match clash.kind {
-                _ if !self.unwritten_in(con).is_empty() => Reason::Missing,
                 ClashKind::Cycle => Reason::Cycle,
                 ClashKind::Conflict => Reason::Conflict,
             },

@@ -3,10 +3,10 @@
 //! Each holds at most [`MAX_NAMED`] of its obstacles, or else the bond that they make. The obstacles of long loops
 //! through several groups, which make none, share one set, and those loops are remembered. So a thousand definitions that wait on a long loop take little more memory or time than one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use fixedbitset::FixedBitSet;
-use loft_solver::{Bond, Clash, Con, Solver};
+use loft_solver::{Attr, Bond, Clash, Con, Solver};
 
 use crate::MAX_NAMED;
 use crate::constraints::Order;
@@ -25,38 +25,69 @@ pub(crate) enum Obstacles {
 #[derive(Clone, Default)]
 pub(crate) struct Waiting {
     entries: BTreeMap<Con, Obstacles>,
+    /// The entries by each attribute that they name.
+    by_attr: BTreeSet<(Attr, Con)>,
+    /// Those with few obstacles by each of them, and the others under `None`.
+    by_obstacle: BTreeSet<(Option<Con>, Con)>,
     /// At least the obstacles of each entry that has many, and the constraints on every route.
     shared: FixedBitSet,
     pub routes: Routes,
 }
 
+impl Obstacles {
+    fn keys(&self) -> Vec<Option<Con>> {
+        match self {
+            Self::Few(clash) => clash.with.iter().copied().map(Some).collect(),
+            _ => vec![None],
+        }
+    }
+}
+
+fn listed_under<K: Copy + Ord>(index: &BTreeSet<(K, Con)>, key: K) -> impl Iterator<Item = Con> {
+    index.range((key, Con(0))..=(key, Con(u32::MAX))).map(|&(_, con)| con)
+}
+
 impl Waiting {
     /// Takes a constraint's obstacles, of which none is later in order than `last`.
-    pub fn insert(&mut self, con: Con, clash: Clash, last: Order) {
+    pub fn insert(&mut self, solver: &Solver, con: Con, clash: Clash, last: Order) {
         match clash.bond {
             _ if clash.more == 0 && clash.with.len() <= MAX_NAMED => {
-                _ = self.entries.insert(con, Obstacles::Few(clash))
+                self.enter(solver, con, Obstacles::Few(clash))
             }
-            Some(bond) => _ = self.entries.insert(con, Obstacles::Bonded(bond)),
+            Some(bond) => self.enter(solver, con, Obstacles::Bonded(bond)),
             None => {
                 self.routes.add(&clash.with, last);
-                self.insert_with_many(con, &clash.with);
+                self.insert_with_many(solver, con, &clash.with);
             }
         }
     }
 
     /// Takes those of a constraint's obstacles that are on no route.
-    pub fn insert_with_many(&mut self, con: Con, obstacles: &[Con]) {
+    pub fn insert_with_many(&mut self, solver: &Solver, con: Con, obstacles: &[Con]) {
         self.shared.extend(obstacles.iter().map(|other| other.0 as usize));
-        self.entries.insert(con, Obstacles::Many);
+        self.enter(solver, con, Obstacles::Many);
     }
 
-    pub fn remove(&mut self, con: &Con) -> Option<Obstacles> {
-        let removed = self.entries.remove(con)?;
+    fn enter(&mut self, solver: &Solver, con: Con, obstacles: Obstacles) {
+        self.by_attr.extend(solver.terms(con).map(|attr| (attr, con)));
+        self.by_obstacle.extend(obstacles.keys().into_iter().map(|key| (key, con)));
+        self.entries.insert(con, obstacles);
+    }
+
+    /// Returns whether it was waiting.
+    pub fn remove(&mut self, solver: &Solver, con: Con) -> bool {
+        let Some(obstacles) = self.entries.remove(&con) else { return false };
+        solver.terms(con).for_each(|attr| _ = self.by_attr.remove(&(attr, con)));
+        obstacles.keys().into_iter().for_each(|key| _ = self.by_obstacle.remove(&(key, con)));
         if self.entries.is_empty() {
             self.forget_shared();
         }
-        Some(removed)
+        true
+    }
+
+    /// Those that name an attribute.
+    pub fn at(&self, attr: Attr) -> impl Iterator<Item = Con> {
+        listed_under(&self.by_attr, attr)
     }
 
     /// Every entry that has many obstacles must then be tried again.
@@ -83,11 +114,12 @@ impl Waiting {
 
     /// Those that may fit now that a constraint is no longer active. They must all be tried again.
     pub fn freed_by(&mut self, solver: &Solver, con: Con) -> Vec<Con> {
-        let freed = self.entries.iter().filter(|&(&other, obstacles)| match obstacles {
+        let is_freed = |&other: &Con| match &self.entries[&other] {
             Obstacles::Bonded(bond) => !solver.still_binds(other, *bond),
-            _ => self.may_hold(obstacles, con),
-        });
-        let freed = freed.map(|(&other, _)| other).collect();
+            obstacles => self.may_hold(obstacles, con),
+        };
+        let with_many = listed_under(&self.by_obstacle, None).filter(is_freed);
+        let freed = listed_under(&self.by_obstacle, Some(con)).chain(with_many).collect();
         if self.shared.contains(con.0 as usize) {
             self.forget_shared();
         }

@@ -82,6 +82,17 @@ impl Run {
         (0..self.history.len()).collect()
     }
 
+    fn edits_and_rulings(&self) -> (Vec<Edit>, Vec<Ruling>) {
+        let (mut edits, mut rulings) = (Vec::new(), Vec::new());
+        for event in &self.history {
+            match &event.change {
+                Change::Edit(edit) => edits.push(edit.clone()),
+                Change::Ruling(ruling) => rulings.push(ruling.clone()),
+            }
+        }
+        (edits, rulings)
+    }
+
     fn edit(&mut self, author: usize) {
         let copy = &mut self.copies[author];
         let request = random_request(&copy.layout, &mut self.random, 0);
@@ -266,15 +277,8 @@ fn every_causal_order_gives_the_same_bytes_and_settles_to_the_serial_result() {
     let (mut with_belated, mut with_overdue, mut corrections, mut rejections) = (0, 0, 0, 0);
     for seed in seeds(600) {
         let (run, overdue) = converge(seed, false);
-        // The replay would leave out a constraint that waits for an attribute, just as a layout does.
         assert!(run.copies[0].layout.constraints().all(|it| it.computes().is_some()), "seed {seed}");
-        let (mut edits, mut rulings) = (Vec::new(), Vec::new());
-        for event in run.history {
-            match event.change {
-                Change::Edit(edit) => edits.push(edit),
-                Change::Ruling(ruling) => rulings.push(ruling),
-            }
-        }
+        let (edits, rulings) = run.edits_and_rulings();
         corrections += rulings.iter().map(|ruling| ruling.corrections.len()).sum::<usize>();
         rejections += rulings.iter().map(|ruling| ruling.verdicts.rejected.len()).sum::<usize>();
         assert_eq!(observe(&run.copies[0].layout), replay(&edits, &rulings), "seed {seed}");
@@ -294,6 +298,8 @@ fn copies_agree_when_definitions_and_keeps_name_attributes_that_their_author_had
     let mut accepted_and_rejected = BTreeSet::new();
     for seed in seeds(400) {
         let (run, _) = converge(seed, true);
+        let (edits, rulings) = run.edits_and_rulings();
+        assert_eq!(observe(&run.copies[0].layout), replay(&edits, &rulings), "seed {seed}");
         let mut replayed = Copy::default();
         for (index, event) in run.history.iter().enumerate() {
             let Change::Ruling(ruling) = &event.change else {

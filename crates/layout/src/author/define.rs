@@ -1,8 +1,8 @@
 //! Requests that define a constraint: binding an equation's names to this copy's shapes.
 
-use loft_solver::{Attr, RelationId};
+use loft_solver::RelationId;
 
-use super::{Draft, check_name};
+use super::{Draft, Undo, check_name};
 use crate::equation::{Slotted, Statement, check_term_count, split_attribute};
 use crate::field::shorthand;
 use crate::{Field, Op, Reason, Ref, Refusal, Template, Value};
@@ -103,30 +103,30 @@ impl Draft<'_> {
         names.iter().map(|name| Ok(self.shape_ref(self.shape(name)?))).collect()
     }
 
-    /// A formula may compute a further attribute that its shape does not have yet.
+    /// A formula may compute a further attribute that its shape does not have yet. That stays [unwritten](crate::unwritten).
     fn add_missing_output(&mut self, statement: &Statement) -> Result<(), Refusal> {
         let Some((shape, field)) = statement.attributes().next().filter(|_| statement.is_one_way()) else {
             return Ok(());
         };
         let shape = self.shape(shape)?;
-        if shorthand(field).is_some() || self.written_attr(shape, field).is_some() {
+        if shorthand(field).is_some() || self.layout.shapes.attr_named(shape, field).is_some() {
             return Ok(());
         }
         let mut inputs = statement.attributes().skip(1);
         let text =
             statement.has_text() || inputs.any(|(shape, field)| self.is_text(shape, field).unwrap_or(false));
-        self.write(self.checked_write(shape, field, &Value::empty(&Field::named(field, text)))?)
-    }
-
-    fn written_attr(&self, shape: u32, name: &str) -> Option<(&Field, Attr)> {
-        self.layout.shapes.attr_named(shape, name).filter(|&(_, attr)| !self.layout.is_unwritten(attr))
+        let (_, field, _) = self.checked_write(shape, field, &Value::empty(&Field::named(field, text)))?;
+        self.check_room(shape, &field)?;
+        self.layout.attr_or_unwritten(shape, &field);
+        self.undo.push(Undo::DropUnheld(self.layout.shapes.id(shape), field.into()));
+        Ok(())
     }
 
     /// Whether an attribute, which must exist, holds text.
     fn is_text(&self, name: &str, field: &str) -> Result<bool, Refusal> {
         let shape = self.shape(name)?;
         let position = shorthand(field).map(|(position, ..)| position);
-        let found = self.written_attr(shape, position.as_ref().map_or(field, Field::name));
+        let found = self.layout.shapes.attr_named(shape, position.as_ref().map_or(field, Field::name));
         let problem = match found {
             Some((found, _)) if position.is_some() || found.name() == field => return Ok(found.is_text()),
             Some(_) => format!("{name}.{field} is a derived name, which a new equation cannot use"),

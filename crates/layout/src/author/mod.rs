@@ -5,10 +5,11 @@
 
 mod check;
 mod define;
+mod removals;
 mod undo;
 mod writes;
 
-use loft_solver::{Attr, Con, RelationId};
+use loft_solver::{Attr, RelationId};
 use rustc_hash::FxHashMap;
 
 use self::undo::Undo;
@@ -146,21 +147,29 @@ impl Draft<'_> {
                 let defined = self.define(constraint, eq, adjust.as_deref(), computes.as_deref());
                 defined.map_err(|refusal| Refusal { constraint: Some(constraint.clone()), ..refusal })
             }
-            Request::Remove { constraint } => {
-                let unknown =
-                    || Refusal::new(Reason::Unknown, format!("there is no constraint {constraint:.80}"));
-                self.remove(self.layout.constraint_named(constraint).ok_or_else(unknown)?)
-            }
+            Request::Remove { constraint } => self.remove_named(constraint),
             Request::Check { check, rule } => self.check(check, rule),
             Request::Uncheck { check } => self.uncheck(check),
             Request::Delete { shape } => self.delete(shape),
             Request::Batch(_) if depth == MAX_NESTING => {
                 Err(Refusal::new(Reason::Limit, format!("batches are nested more than {MAX_NESTING} deep")))
             }
-            Request::Batch(items) => items.iter().enumerate().try_for_each(|(index, item)| {
-                self.request(item, depth + 1).map_err(|refusal| Refusal { item: Some(index), ..refusal })
-            }),
+            Request::Batch(items) => self.batch(items, depth + 1),
         }
+    }
+
+    fn batch(&mut self, items: &[Request], depth: usize) -> Result<(), Refusal> {
+        let mut items = items.iter().enumerate().peekable();
+        loop {
+            let removals = std::iter::from_fn(|| items.next_if(|(_, item)| item.only_removes()));
+            self.remove_together(&removals.collect::<Vec<_>>())?;
+            let Some((index, item)) = items.next() else { return Ok(()) };
+            self.item(index, item, depth)?;
+        }
+    }
+
+    fn item(&mut self, index: usize, item: &Request, depth: usize) -> Result<(), Refusal> {
+        self.request(item, depth).map_err(|refusal| Refusal { item: Some(index), ..refusal })
     }
 
     fn next_priority(&self) -> Priority {
@@ -197,25 +206,6 @@ impl Draft<'_> {
 
     fn shape_ref(&self, shape: u32) -> Ref {
         Ref::new(self.layout.shapes.id(shape), self.context.edit)
-    }
-
-    fn remove(&mut self, con: Con) -> Result<(), Refusal> {
-        self.solve();
-        let keep = self.layout.keep_for(con, self.next_priority()).map(Box::new);
-        self.push(Op::Remove {
-            constraint: Ref::new(self.layout.solver.priority(con), self.context.edit),
-            keep,
-        })
-    }
-
-    fn delete(&mut self, name: &str) -> Result<(), Refusal> {
-        let shape = self.shape(name)?;
-        self.solve();
-        self.stakes.add_deleted(self.layout, self.context.edit, shape);
-        for con in self.layout.constraints_on(shape) {
-            self.remove(con)?;
-        }
-        self.push(Op::Delete { shape: self.shape_ref(shape) })
     }
 
     fn check_size(&self) -> Result<(), Refusal> {

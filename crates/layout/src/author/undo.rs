@@ -9,6 +9,7 @@ pub(super) enum Undo {
     DropShape(Id),
     DropConstraint(Id),
     DropFurther(Id, Box<Field>),
+    DropUnheld(Id, Box<Field>),
     DropCheck(Id),
     RestoreCheck(Box<CheckRecord>),
     RestoreAttr(Id, Box<AttrRecord>),
@@ -61,6 +62,7 @@ impl Draft<'_> {
                 Undo::DropFurther(id, field) => {
                     layout.drop_further(layout.shapes.find(id).expect("restored"), &field)
                 }
+                Undo::DropUnheld(id, field) => layout.drop_unheld(layout.attr_of(id, &field).as_slice()),
                 Undo::RestoreShape(record) => layout.merge_shape(&record),
                 Undo::RestoreAttr(id, record) => {
                     let attr = layout.attr_of(id, &record.field).expect("restored");

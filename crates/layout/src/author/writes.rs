@@ -136,13 +136,18 @@ impl Draft<'_> {
         writes.into_iter().rev().try_for_each(|write| self.write(write))
     }
 
-    pub(super) fn write(&mut self, (shape, field, value): Write) -> Result<(), Refusal> {
+    fn write(&mut self, (shape, field, value): Write) -> Result<(), Refusal> {
+        self.check_room(shape, &field)?;
+        self.push(Op::Write { shape: self.shape_ref(shape), field, value })
+    }
+
+    pub(super) fn check_room(&self, shape: u32, field: &Field) -> Result<(), Refusal> {
         let shapes = &self.layout.shapes;
-        if shapes.attr(shape, &field).is_none() && shapes.attrs(shape).count() >= MAX_ATTRIBUTES {
+        if shapes.attr(shape, field).is_none() && shapes.attrs(shape).count() >= MAX_ATTRIBUTES {
             let message =
                 format!("{} would have more than {MAX_ATTRIBUTES} attributes", shapes.given_name(shape));
             return Err(Refusal::new(Reason::Limit, message));
         }
-        self.push(Op::Write { shape: self.shape_ref(shape), field, value })
+        Ok(())
     }
 }

@@ -13,7 +13,7 @@ use crate::envelope::TOO_LARGE;
 use crate::keeps::Slot;
 use crate::registry::Registry;
 use crate::shapes::append::{HeldField, HeldKind};
-use crate::unwritten::UNWRITTEN;
+use crate::unwritten::FIRST_WRITTEN;
 use crate::writers::Progress;
 use crate::{DecodeError, Field, Id, Layout, Priority, Template, WrittenBy, envelope};
 
@@ -178,7 +178,7 @@ impl<'a> Loader<'a> {
                 let flags = self.column(Col::Flags).take_unsigned()? as u8;
                 if flags & REWRITTEN != 0 {
                     let priority = self.priority(Col::Priorities)?;
-                    require(priority != UNWRITTEN, "an attribute has no write")?;
+                    require(priority >= FIRST_WRITTEN, "an attribute has no write")?;
                     self.layout.solver.write(first.nth(index), raw, priority);
                 }
                 if flags & HAS_SLOT != 0 {

@@ -81,7 +81,7 @@ impl Stepper<'_, '_> {
                 Op::Delete { shape } => {
                     let Some(shape) = self.layout.shapes.find(shape.resolve(base)) else { continue };
                     if !matches!(self.rule, Rule::Carried) {
-                        for con in self.layout.constraints_on(shape) {
+                        for con in self.layout.constraints_to_remove(shape) {
                             self.remove(&mut context, priority, self.layout.solver.priority(con), None, true);
                             shifted = true;
                         }

@@ -63,15 +63,20 @@ impl<'a> AttributeView<'a> {
         self.is_locked() && solver.constraints_at(self.attr).any(|con| solver.terms(con).count() == 1)
     }
 
-    /// The priority of its latest write.
+    /// The priority of its latest write. One that only a formula has given its shape counts as made with the shape.
     pub fn written(&self) -> Priority {
-        self.layout.solver.written(self.attr).1
+        let Layout { shapes, solver, .. } = self.layout;
+        if self.layout.is_unwritten(self.attr) {
+            shapes.id(solver.owner(self.attr))
+        } else {
+            solver.written(self.attr).1
+        }
     }
 
     /// The removal whose keep outranks that write, if one does.
     pub fn kept(&self) -> Option<Priority> {
         let keep = self.layout.solver.keep(self.attr)?;
-        (keep.rank > self.written().into()).then_some(keep.rank.lift)
+        (keep.rank > self.layout.solver.written(self.attr).1.into()).then_some(keep.rank.lift)
     }
 }
 
