@@ -15,7 +15,7 @@ const LOADING_PATIENCE: u64 = 10;
 const SNAPSHOT_PATIENCE: u64 = 50;
 /// More input than this is heavy work.
 const HEAVY_BYTES: usize = 512 << 10;
-/// The most that is held unapplied: a snapshot and the feed that follows it.
+/// The most feed that is held unapplied, beside a snapshot or patch, which may have any size.
 const MAX_HELD_BYTES: usize = 2 * MAX_MESSAGE_BYTES;
 
 /// Why a connection must end.
@@ -63,6 +63,7 @@ pub(crate) struct Connection {
     unpacker: Unpacker,
     inbox: Vec<ToCopy>,
     inbox_bytes: usize,
+    largest_bytes: usize,
     /// Whether the inbox has a snapshot.
     has_snapshot: bool,
     /// Where in the inbox a snapshot starts that has no `CaughtUp` yet. From there on, all is held.
@@ -92,10 +93,11 @@ impl Connection {
             progress_us: now_us,
             heard_us: now_us,
             answered_us: None,
-            decoder: Decoder::default(),
+            decoder: Decoder::from_node(),
             unpacker: Unpacker::default(),
             inbox: Vec::new(),
             inbox_bytes: 0,
+            largest_bytes: 0,
             has_snapshot: false,
             held_from: None,
         }
@@ -134,7 +136,9 @@ impl Connection {
     pub(crate) fn receive(&mut self, now_us: u64, frame: &[u8]) -> Result<Option<u64>, Failure> {
         (self.heard_us, self.answered_us) = (now_us, self.answered_us.or(Some(now_us)));
         self.inbox_bytes += frame.len();
-        if self.inbox_bytes > MAX_HELD_BYTES {
+        self.largest_bytes = self.largest_bytes.max(self.decoder.held_bytes());
+        // A patch counts both packed and unpacked.
+        if self.inbox_bytes.saturating_sub(2 * self.largest_bytes) > MAX_HELD_BYTES {
             return Err("the server sent too much without letting the copy catch up".into());
         }
         let Some(mut message) = self.decoder.push(frame)? else {

@@ -1,15 +1,18 @@
 //! The encoding of a very large edit, such as an import: its heading, a count of no ops, and then its ops as a zlib
 //! stream. It is stored and sent in that form all the way, and is about a fifth of the size.
 //!
-//! Nodes judge how much work an edit is by its length. So a stream is never short, and never inflates by much.
+//! Nodes judge how much work an edit is by its length. So a stream is never short, and never stands for much more
+//! than its length, either as bytes or in memory.
 
 use std::io::{Read, Write};
 
+use crate::bounds::{Bounds, decoded_bytes, take};
 use crate::edit::require;
 use crate::{DecodeError, Edit, MAX_EDIT_BYTES, Op};
 
 const MIN_STREAM_BYTES: usize = 1 << 20;
 const MAX_RATIO: usize = 16;
+const MAX_DECODED_RATIO: usize = 64;
 
 fn may_stand_for(stream_bytes: usize, plain_bytes: usize) -> bool {
     stream_bytes >= MIN_STREAM_BYTES
@@ -25,19 +28,25 @@ pub(crate) fn deflate(edit: &Edit, plain: &[u8]) -> Option<Vec<u8>> {
     let (heading_bytes, ops) = (heading.len(), &plain[heading.len() - 1..]);
     let mut encoder = flate2::write::ZlibEncoder::new(heading, flate2::Compression::new(3));
     let whole = encoder.write_all(ops).and_then(|()| encoder.finish()).expect("a vector takes any bytes");
-    (whole.len() < plain.len() && may_stand_for(whole.len() - heading_bytes, ops.len())).then_some(whole)
+    let stream_bytes = whole.len() - heading_bytes;
+    let is_light = decoded_bytes(&edit.ops) <= stream_bytes.saturating_mul(MAX_DECODED_RATIO);
+    (whole.len() < plain.len() && may_stand_for(stream_bytes, ops.len()) && is_light).then_some(whole)
 }
 
 /// The ops in what follows the heading.
-pub(crate) fn inflate(stream: &[u8]) -> Result<Vec<Op>, DecodeError> {
+pub(crate) fn inflate(stream: &[u8], mut bounds: Bounds) -> Result<Vec<Op>, DecodeError> {
     require(may_stand_for(stream.len(), 0), "bytes follow the edit")?;
     let (mut decoder, mut plain) = (flate2::bufread::ZlibDecoder::new(stream), Vec::new());
     let limit_bytes = MAX_EDIT_BYTES.min(stream.len().saturating_mul(MAX_RATIO));
     let read = decoder.by_ref().take(limit_bytes as u64 + 1).read_to_end(&mut plain);
     require(read.is_ok(), "the edit's compressed data is damaged")?;
     require(may_stand_for(stream.len(), plain.len()), "the edit inflates past its limit")?;
-    let (ops, rest) = postcard::take_from_bytes(&plain)?;
-    require(rest.is_empty() && decoder.get_ref().is_empty(), "bytes follow the edit").map(|()| ops)
+    require(decoder.get_ref().is_empty(), "bytes follow the edit")?;
+    if let Bounds::New { decoded_bytes } = &mut bounds {
+        *decoded_bytes = stream.len().saturating_mul(MAX_DECODED_RATIO).min(*decoded_bytes);
+    }
+    let mut ops = &plain[..];
+    bounds.read_ops(take(&mut ops)?, ops)
 }
 
 #[cfg(test)]
@@ -61,13 +70,27 @@ mod tests {
         let bytes = edit.encode();
         assert!(bytes.len() * 2 < postcard::to_stdvec(&edit).unwrap().len());
         assert_eq!(Edit::heading(&bytes), Ok((edit.writer, 1, 5)));
-        assert!(Edit::decode(&bytes) == Ok(edit));
+        assert!(Edit::decode_new(&bytes) == Ok(edit));
     }
 
     #[test]
     fn an_edit_that_would_pass_for_a_small_one_stays_plain() {
         let edit = creations(200_000, |_| "the same".into());
         assert!(edit.encode() == postcard::to_stdvec(&edit).unwrap());
+    }
+
+    #[test]
+    fn a_stream_of_many_light_ops_is_never_made_and_is_read_only_if_it_has_been_saved() {
+        let saw =
+            |index: u64| Op::Saw { age_us: 1, tag: blake3::hash(&index.to_le_bytes()).as_bytes()[0] % 8 };
+        let edit = Edit { ops: (0..3_000_000).map(saw).collect(), ..creations(0, |_| String::new()) };
+        assert!(edit.encode() == postcard::to_stdvec(&edit).unwrap());
+        let heading = creations(0, |_| String::new()).encode();
+        let mut encoder = flate2::write::ZlibEncoder::new(heading, flate2::Compression::new(3));
+        encoder.write_all(&postcard::to_stdvec(&edit.ops).unwrap()).unwrap();
+        let bytes = encoder.finish().unwrap();
+        assert_eq!(Edit::decode_new(&bytes).err(), Some(DecodeError::Invalid(crate::bounds::TOO_HEAVY)));
+        assert!(Edit::decode(&bytes) == Ok(edit));
     }
 
     #[test]
@@ -83,6 +106,9 @@ mod tests {
         encoder.write_all(&vec![0; 32 << 20]).unwrap();
         let mut stream = encoder.finish().unwrap();
         stream.resize(MIN_STREAM_BYTES, 0);
-        assert_eq!(inflate(&stream), Err(DecodeError::Invalid("the edit inflates past its limit")));
+        assert_eq!(
+            inflate(&stream, Bounds::Saved),
+            Err(DecodeError::Invalid("the edit inflates past its limit"))
+        );
     }
 }

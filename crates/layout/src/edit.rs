@@ -6,11 +6,12 @@ use loft_solver::MAX_TEXT_BYTES;
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
+use crate::bounds::{Bounds, MAX_DECODED_BYTES, clipped, take};
 use crate::{Field, Id, Priority, Template, Value, Writer};
 
 /// The largest encoded edit. An import is one edit.
 pub const MAX_EDIT_BYTES: usize = 512 << 20;
-/// The most ops in an edit.
+/// The most ops that an edit has numbers for, counting from its [start](Op::Start).
 pub const MAX_OPS: usize = (1 << 24) - 1;
 /// The longest id, kind or attribute name.
 pub const MAX_NAME_BYTES: usize = 512;
@@ -81,11 +82,22 @@ pub enum Op {
     /// Writes an attribute, adding it to the shape if it is new.
     Write { shape: Ref, field: Field, value: Value },
     /// Makes a shape, with a value for each of its kind's standard fields.
-    Create { name: Box<str>, kind: Box<str>, values: Box<[Value]> },
+    Create {
+        name: Box<str>,
+        kind: Box<str>,
+        #[serde(deserialize_with = "clipped")]
+        values: Box<[Value]>,
+    },
     /// States an equation's form, for the definitions after it.
     Template(Box<Template>),
     /// Defines a constraint: the edit's template of that number, with its shapes and constant.
-    Define { name: Box<str>, template: u32, shapes: Box<[Ref]>, gap: i64 },
+    Define {
+        name: Box<str>,
+        template: u32,
+        #[serde(deserialize_with = "clipped")]
+        shapes: Box<[Ref]>,
+        gap: i64,
+    },
     /// Removes a constraint. There is a keep if the author saw it active.
     Remove { constraint: Ref, keep: Option<Box<CarriedKeep>> },
     /// Deletes a shape, and every constraint and check that still names it.
@@ -93,7 +105,13 @@ pub enum Op {
     /// Says that the author has had the rejection of one of its definitions.
     Heard { constraint: Ref },
     /// Adds a check: its template, with its shapes and constant.
-    Check { name: Box<str>, rule: Box<Template>, shapes: Box<[Ref]>, gap: i64 },
+    Check {
+        name: Box<str>,
+        rule: Box<Template>,
+        #[serde(deserialize_with = "clipped")]
+        shapes: Box<[Ref]>,
+        gap: i64,
+    },
     /// Removes a check.
     Uncheck { check: Ref },
     /// Says that the author had seen an edit, whose write this one displaces or whose check it deletes.
@@ -225,14 +243,24 @@ impl Edit {
         crate::deflated::deflate(self, &plain).unwrap_or(plain)
     }
 
-    /// Reads and checks an edit.
+    /// Reads and checks an edit that has been saved, or that this program made.
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        Self::decode_within(bytes, Bounds::Saved)
+    }
+
+    /// Reads and checks an edit that is offered for saving. It stops as soon as that is past a limit.
+    pub fn decode_new(bytes: &[u8]) -> Result<Self, DecodeError> {
+        Self::decode_within(bytes, Bounds::New { decoded_bytes: MAX_DECODED_BYTES })
+    }
+
+    fn decode_within(mut bytes: &[u8], bounds: Bounds) -> Result<Self, DecodeError> {
         require(bytes.len() <= MAX_EDIT_BYTES, "the edit is over 512 MiB")?;
-        let (mut edit, rest): (Self, _) = postcard::take_from_bytes(bytes)?;
-        if !rest.is_empty() {
-            require(edit.ops.is_empty(), "bytes follow the edit")?;
-            edit.ops = crate::deflated::inflate(rest)?;
-        }
+        let (writer, seq, time, count) = take(&mut bytes)?;
+        let ops = match count {
+            0 if !bytes.is_empty() => crate::deflated::inflate(bytes, bounds)?,
+            _ => bounds.read_ops(count, bytes)?,
+        };
+        let edit = Self { writer, seq, time, ops };
         edit.validate().map(|()| edit)
     }
 

@@ -2,7 +2,7 @@
 //! is a zlib stream. The rest is a header, and then each column after its length.
 
 use std::borrow::Cow;
-use std::io::{Read, Write};
+use std::io::{ErrorKind, Read, Write};
 
 use serde::{Deserialize, Serialize};
 
@@ -13,8 +13,6 @@ use crate::{DecodeError, SNAPSHOT_VERSION};
 
 /// Setting up the compressor costs more than it can save on less than this.
 const COMPRESS_FROM_BYTES: usize = 16 << 10;
-/// The most that columns may inflate to: over fifty times a layout of 250,000 shapes.
-const MAX_INFLATED_BYTES: u64 = 2 << 30;
 pub(crate) const TOO_LARGE: &str = "the layout is larger than this program can hold";
 /// Columns usually inflate to a little less than so many times their size, so that much room is made, up to a limit.
 const USUAL_RATIO: usize = 6;
@@ -54,9 +52,8 @@ pub(crate) fn inflate<'a>(magic: &[u8], bytes: &'a [u8]) -> Result<(Cow<'a, [u8]
         Some(&[version, 1, ref packed @ ..]) => {
             let mut plain =
                 Vec::with_capacity(packed.len().min(MOST_RESERVED_BYTES / USUAL_RATIO) * USUAL_RATIO);
-            let read =
-                flate2::read::ZlibDecoder::new(packed).take(MAX_INFLATED_BYTES).read_to_end(&mut plain);
-            require((plain.len() as u64) < MAX_INFLATED_BYTES, TOO_LARGE)?;
+            let read = flate2::read::ZlibDecoder::new(packed).read_to_end(&mut plain);
+            require(!read.as_ref().is_err_and(|error| error.kind() == ErrorKind::OutOfMemory), TOO_LARGE)?;
             plain.shrink_to_fit();
             require(read.is_ok(), "the snapshot's compressed data is damaged")
                 .map(|()| (plain.into(), version))

@@ -22,6 +22,7 @@
 
 mod apply;
 mod author;
+mod bounds;
 mod checks;
 mod columns;
 mod constraints;
@@ -60,6 +61,7 @@ mod writers;
 use std::collections::BTreeMap;
 
 pub use author::Authored;
+pub use bounds::MAX_NEW_OPS;
 pub use edit::{CarriedKeep, DecodeError, Edit, MAX_EDIT_BYTES, MAX_NAME_BYTES, MAX_OPS, Op, Ref};
 pub use equation::{
     MAX_EQUATION_BYTES, MAX_NESTING, Template, attribute_name, shift_equation, split_attribute,

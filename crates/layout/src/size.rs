@@ -1,7 +1,8 @@
 //! How large a layout is, and how large it may grow.
 //!
-//! The size is about that of its snapshot before compression, and is counted as things come and go. Authors refuse
-//! growth at half of what a client can open. The other half is for edits that they have not seen yet.
+//! The size is about that of its snapshot before compression, with its computed texts, and is counted as things come
+//! and go. Only authors can refuse growth, and edits that they make apart add up. So nothing that carries or reads a
+//! layout has a limit of its own on the size.
 
 use crate::{Layout, Reason, Refusal};
 
@@ -15,17 +16,14 @@ impl Layout {
         let constraints = self.constraints.size_bytes() + self.forms.size_bytes;
         self.solver.size_bytes() + self.shapes.size_bytes() + constraints + self.checks.size_bytes()
     }
+}
 
-    /// Refuses an edit that has just been applied, if it has grown the layout past the limit.
-    pub(crate) fn check_growth(&self, bytes_before: usize) -> Result<(), Refusal> {
-        if self.size_bytes() <= MAX_LAYOUT_BYTES.max(bytes_before) {
-            return Ok(());
-        }
-        let message = format!(
-            "the layout is full: this edit would take it past {} MiB, and clients could no longer be sure to open it; \
-             delete shapes or shorten texts first",
-            MAX_LAYOUT_BYTES >> 20
-        );
-        Err(Refusal::new(Reason::Limit, message))
-    }
+/// The refusal of an edit that would grow a layout past the limit.
+pub(crate) fn full() -> Refusal {
+    let message = format!(
+        "the layout is full: this edit would take it past {} MiB, counting computed texts too; \
+         delete shapes or shorten texts first",
+        MAX_LAYOUT_BYTES >> 20
+    );
+    Refusal::new(Reason::Limit, message)
 }

@@ -1,7 +1,8 @@
 //! Edits at the limits, and those that would make every copy slow for good.
 
 use loft_layout::{
-    Edit, Layout, MAX_LAYOUT_BYTES, MAX_NAME_BYTES, MAX_TEXT_BYTES, Reason, Request, Value, Writer,
+    Edit, Layout, MAX_LAYOUT_BYTES, MAX_NAME_BYTES, MAX_NEW_OPS, MAX_TEXT_BYTES, Op, Reason, Request, Value,
+    Writer,
 };
 
 fn set(numbers: std::ops::Range<u64>) -> Request {
@@ -73,4 +74,56 @@ fn a_full_layout_refuses_growth_takes_all_else_and_still_opens_when_others_overf
         author(&mut layout, Request::Delete { shape: format!("S{index}") }).unwrap();
     }
     author(&mut layout, labelled(2)).unwrap();
+}
+
+#[test]
+fn computed_texts_count_and_one_edit_computes_little_more_than_a_layout_may_hold() {
+    let create = |shape: String| Request::Create { shape, kind: "box".into(), values: vec![] };
+    let tag = |index: usize| {
+        let eq = format!("T{index}.label := Note.label & \" {index}\"");
+        [
+            create(format!("T{index}")),
+            Request::Define { constraint: format!("c{index}"), eq, adjust: None, computes: None },
+        ]
+    };
+    let note = |length| Request::Set { values: vec![("Note.label".into(), Value::Text("n".repeat(length)))] };
+    let tags = Request::Batch((0..40_000).flat_map(tag).collect());
+    let mut layout = Layout::new();
+    let mut author = |request: &Request| {
+        let outcome = layout.author(Writer::from_random(1), 1, request).map(drop).map_err(|it| it.reason);
+        (outcome, layout.size_bytes(), layout.get("T39999.label"))
+    };
+    author(&Request::Batch(vec![create("Note".into()), note(16_000)])).0.unwrap();
+    assert_eq!(author(&tags).0, Err(Reason::Limit));
+
+    let (_, short_bytes, label) = author(&Request::Batch(vec![note(1), tags]));
+    assert_eq!(label, Some(Value::Text("n 39999".into())));
+    // This one is too large only in passing, but its keep would hold a text that was left uncomputed.
+    let freed = Request::Batch(vec![note(16_000), Request::Remove { constraint: "c0".into() }, note(1)]);
+    for growth in [note(16_000), note(8_000), freed] {
+        assert_eq!(author(&growth), (Err(Reason::Limit), short_bytes, label.clone()));
+    }
+    assert_eq!(author(&note(101)).1, short_bytes + 100 * 40_001);
+}
+
+#[test]
+fn a_new_edit_is_refused_as_soon_as_it_is_past_a_limit_and_a_saved_one_is_still_read() {
+    let with = |ops| Edit { writer: Writer::from_random(1), seq: 1, time: 5, ops };
+    let refusal = |bytes: &[u8]| Edit::decode_new(bytes).unwrap_err().to_string();
+    let many = with(vec![Op::Saw { age_us: 1, tag: 0 }; MAX_NEW_OPS + 1]).encode();
+    assert!(refusal(&many[..30]).contains("more than 4,000,000 parts"));
+    assert_eq!(Edit::decode(&many).unwrap().ops.len(), MAX_NEW_OPS + 1);
+
+    let mut layout = Layout::new();
+    let create = Request::Create { shape: "A".into(), kind: "box".into(), values: vec![] };
+    let eq = "A.x := 1".into();
+    let define = Request::Define { constraint: "c".into(), eq, adjust: None, computes: None };
+    let mut edit =
+        layout.author(Writer::from_random(1), 1, &Request::Batch(vec![create, define])).unwrap().edit;
+    let Some(Op::Define { shapes, .. }) = edit.ops.last_mut() else { panic!("it ends with the definition") };
+    *shapes = vec![shapes[0]; 1_000_000].into();
+    assert!(refusal(&edit.encode()).contains("more than 255 attributes"));
+    let (saved, mut other) = (Edit::decode(&edit.encode()).unwrap(), Layout::new());
+    assert!(saved.encode().len() < 1_000 && other.apply(&saved));
+    assert_eq!((other.shape_count(), other.constraint_count()), (1, 0));
 }

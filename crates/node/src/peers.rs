@@ -16,7 +16,7 @@ use loft_roster::MAX_SEATS;
 use loft_server::PeerMessage;
 use loft_wire::ErrorKind;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::OwnedSemaphorePermit;
 
 use crate::http::Caller;
 use crate::inbox::{Arrival, Input};
@@ -105,7 +105,7 @@ pub async fn serve(node: Arc<Node>, caller: Caller, layout: String, mut socket: 
             node.send(Input::Piece(from));
         }
     });
-    let reader = Reader::new(source, ALLOWANCE_BYTES, Arc::new(Semaphore::new(1)));
+    let reader = Reader::from_node(source, ALLOWANCE_BYTES);
     let outcome = tokio::select! {
         outcome = read(&node, &hello, reader) => outcome,
         outcome = beat(sink) => outcome,

@@ -171,6 +171,14 @@ impl<S: Stream<Item = Result<Message, axum::Error>> + Unpin> Reader<S> {
         Self { source, decoder: Decoder::default(), allowance: Allowance::new(allowance_bytes), large_turns }
     }
 
+    /// The same for another node, whose messages may have any size.
+    pub fn from_node(source: S, allowance_bytes: usize) -> Self {
+        Self {
+            decoder: Decoder::from_node(),
+            ..Self::new(source, allowance_bytes, Arc::new(Semaphore::new(1)))
+        }
+    }
+
     /// The next message with its share of the allowance, or `None` once the connection has closed.
     pub async fn next<T: DeserializeOwned + Send + 'static>(
         &mut self,

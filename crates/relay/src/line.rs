@@ -16,7 +16,7 @@ pub(crate) struct Line {
 
 impl Line {
     pub fn new(link: Link, now_us: u64) -> Self {
-        let (decoder, unpacker) = Default::default();
+        let (decoder, unpacker) = (Decoder::from_node(), Unpacker::default());
         Self { link, heard_us: now_us, progress_us: now_us, decoder, unpacker }
     }
 

@@ -44,16 +44,27 @@ pub fn encode<T: Serialize>(message: &T) -> Vec<Bytes> {
 #[derive(Clone, Debug, Default)]
 pub struct Decoder {
     pieces: Vec<u8>,
+    is_from_node: bool,
 }
 
 impl Decoder {
+    /// One with no limit on a message. A node may send a whole layout, which edits made apart can give any size.
+    pub fn from_node() -> Self {
+        Self { pieces: Vec::new(), is_from_node: true }
+    }
+
+    /// How much it holds of an unfinished message.
+    pub fn held_bytes(&self) -> usize {
+        self.pieces.len()
+    }
+
     /// Takes the next frame, and returns the message that it completes, if any. After an error the
     /// connection must be closed.
     pub fn push<T: DeserializeOwned>(&mut self, frame: &[u8]) -> Result<Option<T>, WireError> {
         if frame.len() > MAX_FRAME_BYTES {
             return Err(WireError::TooLong(MAX_FRAME_BYTES));
         }
-        if self.pieces.len() + frame.len() > MAX_MESSAGE_BYTES {
+        if !self.is_from_node && self.pieces.len() + frame.len() > MAX_MESSAGE_BYTES {
             return Err(WireError::TooLong(MAX_MESSAGE_BYTES));
         }
         match frame.split_last() {

@@ -40,7 +40,7 @@ pub const VERSION: u32 = 4;
 pub const MAX_HELLO_BYTES: usize = 64 << 10;
 /// The longest frame (one binary WebSocket message). Longer messages span several frames.
 pub const MAX_FRAME_BYTES: usize = 256 << 10;
-/// The longest message: the largest edit or snapshot, and room for what surrounds it.
+/// The longest message from a copy: the largest edit, and room for what surrounds it.
 pub const MAX_MESSAGE_BYTES: usize = 520 << 20;
 /// The most edits, or feed items, in one list of one message.
 pub const MAX_LIST_ITEMS: usize = 1 << 16;

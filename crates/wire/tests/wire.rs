@@ -58,6 +58,15 @@ fn input_past_a_limit_is_refused() {
 }
 
 #[test]
+fn only_a_node_may_send_a_message_of_any_size() {
+    let unfinished = vec![1; MAX_FRAME_BYTES];
+    let takes_too_much = |mut decoder: Decoder| {
+        (0..MAX_MESSAGE_BYTES / MAX_FRAME_BYTES + 2).all(|_| decoder.push::<ToCopy>(&unfinished).is_ok())
+    };
+    assert_eq!([Decoder::default(), Decoder::from_node()].map(takes_too_much), [false, true]);
+}
+
+#[test]
 fn mangled_frames_are_refused_or_read_as_some_valid_message() {
     let mut random = ChaCha8Rng::seed_from_u64(1);
     let ruling = FeedItem::Ruling { number: 3, ruling: Bytes::from_static(b"xy"), sealed: vec![at(1, 5)] };

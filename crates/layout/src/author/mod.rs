@@ -14,8 +14,10 @@ use rustc_hash::FxHashMap;
 
 use self::undo::Undo;
 use crate::apply::Context;
+use crate::bounds::{MAX_DECODED_BYTES, MAX_NEW_OPS, TOO_HEAVY, TOO_MANY_PARTS, decoded_bytes};
 use crate::edit::{LATEST_TIME, MAX_WRITTEN_ATTRIBUTES, crowds_a_shape, is_name, op_priority, start_of};
 use crate::losses::Stakes;
+use crate::size::{MAX_LAYOUT_BYTES, full};
 use crate::twins::STARTS;
 use crate::{
     Edit, Layout, MAX_EDIT_BYTES, MAX_NAME_BYTES, MAX_NESTING, MAX_OPS, Op, Priority, Reason, Ref, Refusal,
@@ -33,9 +35,7 @@ pub struct Authored {
     pub moved: usize,
 }
 
-/// An author makes no more ops than fit after any start.
-const MAX_AUTHORED_OPS: usize = 12_000_000;
-const _: () = assert!(MAX_AUTHORED_OPS + STARTS.end as usize <= MAX_OPS);
+const _: () = assert!(MAX_NEW_OPS + STARTS.end as usize <= MAX_OPS);
 
 /// To see what its writes and definitions displace, a batch is solved before each, until it has changed this many
 /// attributes. The rest are seen to displace only the writes of the attributes that they name.
@@ -51,6 +51,10 @@ struct Draft<'a> {
     templates: FxHashMap<RelationId, u32>,
     changed: usize,
     moved: usize,
+    /// The size that the layout may end up with.
+    most_bytes: usize,
+    /// Whether it has been so far past that on the way that texts were left uncomputed.
+    has_overflowed: bool,
 }
 
 impl Layout {
@@ -102,13 +106,24 @@ impl Layout {
             ));
         }
         self.solve();
-        let bytes_before = self.size_bytes();
+        let most_bytes = self.size_bytes().max(MAX_LAYOUT_BYTES);
         let context = Context::new(Priority::new(time, writer.get(), 0));
-        let (ops, undo, templates) = Default::default();
-        let mut draft = Draft { layout: self, stakes, context, ops, undo, templates, changed: 0, moved: 0 };
+        let (ops, undo, templates, changed, moved, has_overflowed) = Default::default();
+        let mut draft = Draft {
+            layout: self,
+            stakes,
+            context,
+            ops,
+            undo,
+            templates,
+            changed,
+            moved,
+            most_bytes,
+            has_overflowed,
+        };
         let outcome = start.into_iter().try_for_each(|at| draft.push(Op::Start { at }));
         let outcome = outcome.and_then(|()| draft.request(request, 0)).and_then(|()| draft.check_size());
-        let outcome = outcome.and_then(|()| draft.layout.check_growth(bytes_before));
+        let outcome = outcome.and_then(|()| draft.check_growth());
         let outcome = outcome.and_then(|()| if keep { draft.note_heard(writer) } else { Ok(()) });
         let outcome = outcome.and_then(|()| draft.note_seen());
         if let Some(look) = rehearsal.filter(|_| outcome.is_ok()) {
@@ -177,11 +192,11 @@ impl Draft<'_> {
     }
 
     fn push(&mut self, op: Op) -> Result<(), Refusal> {
-        if self.ops.len() == MAX_AUTHORED_OPS {
-            return Err(Refusal::new(
-                Reason::Limit,
-                format!("the edit has more than {MAX_AUTHORED_OPS} parts"),
-            ));
+        if self.has_overflowed {
+            return Err(full());
+        }
+        if self.ops.len() == MAX_NEW_OPS {
+            return Err(Refusal::new(Reason::Limit, TOO_MANY_PARTS));
         }
         let priority = match op {
             Op::Start { at } => op_priority(self.context.edit, at as usize),
@@ -193,8 +208,16 @@ impl Draft<'_> {
         Ok(())
     }
 
+    /// One small edit can lengthen any number of computed texts, so this gives up once the layout is far too large.
     fn solve(&mut self) {
-        self.changed += self.layout.solve();
+        let ceiling_bytes = self.most_bytes + MAX_LAYOUT_BYTES;
+        self.changed += self.layout.solver.solve_within(ceiling_bytes);
+        self.has_overflowed |= self.layout.size_bytes() > ceiling_bytes;
+    }
+
+    fn check_growth(&mut self) -> Result<(), Refusal> {
+        self.solve();
+        if self.has_overflowed || self.layout.size_bytes() > self.most_bytes { Err(full()) } else { Ok(()) }
     }
 
     fn shape(&self, name: &str) -> Result<u32, Refusal> {
@@ -216,6 +239,10 @@ impl Draft<'_> {
                 Reason::Limit,
                 format!("the edit is over {} MiB", MAX_EDIT_BYTES >> 20),
             ));
+        }
+        // This leaves room for the notes that end an edit.
+        if decoded_bytes(&self.ops) + (MAX_NEW_OPS - self.ops.len()) * size_of::<Op>() > MAX_DECODED_BYTES {
+            return Err(Refusal::new(Reason::Limit, TOO_HEAVY));
         }
         if crowds_a_shape(self.context.edit, &self.ops) {
             let message = format!("the edit sets more than {MAX_WRITTEN_ATTRIBUTES} attributes of one shape");
@@ -254,7 +281,7 @@ impl Draft<'_> {
             .range((writer, Priority::default())..)
             .take_while(|(key, _)| key.0 == writer);
         let heard: Vec<_> =
-            own.take((MAX_AUTHORED_OPS - self.ops.len()).min(10_000)).map(|(key, _)| key.1).collect();
+            own.take((MAX_NEW_OPS - self.ops.len()).min(10_000)).map(|(key, _)| key.1).collect();
         heard
             .into_iter()
             .try_for_each(|id| self.push(Op::Heard { constraint: Ref::new(id, self.context.edit) }))

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::lexer::{Kind, Token, quoted, tokens};
 use super::parser::{Term, parse};
+use crate::bounds::{clipped, clipped_if_any};
 use crate::{Field, Refusal, parse_mm};
 
 /// A shape, by its place among those that a template names, and the name of a field.
@@ -20,9 +21,11 @@ pub(crate) struct Slotted(pub usize, pub String);
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Template {
     pub(crate) text: String,
+    #[serde(deserialize_with = "clipped_if_any")]
     pub(crate) adjust: Option<Vec<Slotted>>,
     pub(crate) computes: Option<Slotted>,
     /// The further attributes that hold text.
+    #[serde(deserialize_with = "clipped")]
     pub(crate) texts: Vec<Slotted>,
 }
 

@@ -62,7 +62,7 @@ impl Chunk {
     }
 
     fn items(&self) -> Vec<FeedItem> {
-        let (mut decoder, mut unpacker, mut items) = (Decoder::default(), Unpacker::default(), Vec::new());
+        let (mut decoder, mut unpacker, mut items) = (Decoder::from_node(), Unpacker::default(), Vec::new());
         for frame in &self.frames {
             if let Ok(Some(ToCopy::Packed(message))) = decoder.push(frame) {
                 items.extend(unpacker.unpack(&message).expect("it was packed here"));

@@ -1,6 +1,6 @@
 //! This server's own stream: checking edits, and gathering them into batches.
 //!
-//! Only edits that decode enter a stream. A batch depends on all that is visible when it is closed, which
+//! Only edits that decode within the limits enter a stream. A batch depends on all that is visible when it is closed, which
 //! covers whatever its copies had seen.
 
 use std::sync::Arc;
@@ -33,7 +33,7 @@ pub struct Vetted {
 /// Decodes a message's edits, or says which one is malformed.
 pub fn vet(edits: Vec<Bytes>) -> Result<Vec<Vetted>, String> {
     let vet = |(index, bytes): (usize, Bytes)| {
-        let edit = Edit::decode(&bytes)
+        let edit = Edit::decode_new(&bytes)
             .map_err(|error| format!("edit {} of a message is malformed: {error}", index + 1))?;
         let entry = Entry { writer: edit.writer.get(), seq: edit.seq, bytes };
         Ok(Vetted { entry, time_us: edit.time, named: edit.named_edits(), settles: edit.needs_settling() })
