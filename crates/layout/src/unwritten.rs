@@ -57,10 +57,13 @@ impl Layout {
         terms.iter().map(|(shape, field)| self.attr_or_unwritten(*shape, field)).collect()
     }
 
-    /// The unwritten attributes that a constraint names.
+    /// The unwritten attributes that a constraint names, each once. A formula that reads its own output has that twice.
     #[inline]
     pub(crate) fn unwritten_in(&self, con: Con) -> SmallVec<[Attr; 2]> {
-        self.solver.terms(con).filter(|&attr| self.is_unwritten(attr)).collect()
+        let mut attrs: SmallVec<_> = self.solver.terms(con).filter(|&attr| self.is_unwritten(attr)).collect();
+        attrs.sort_unstable();
+        attrs.dedup();
+        attrs
     }
 
     /// Replaces an attribute's write, whatever its priority.

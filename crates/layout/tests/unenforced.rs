@@ -84,6 +84,16 @@ fn a_rejected_formula_leaves_a_colleagues_value_or_no_attribute() {
 }
 
 #[test]
+fn a_refused_formula_leaves_no_attribute() {
+    let Site { mut live, .. } = Site::new();
+    let before = live.digest();
+    for eq in ["B.gap := B.gap + 1", "B.gap := A.nothing", "B.gap := ("] {
+        live.author(Writer::from_random(9), 99, &define("c", eq)).unwrap_err();
+        assert_eq!(live.digest(), before);
+    }
+}
+
+#[test]
 fn an_attribute_that_only_a_formula_gave_can_be_linked_and_stays_when_that_is_removed() {
     let mut site = Site::new();
     site.edit(Request::Batch(vec![define("c", "B.gap := A.x + 5"), define("d", "C.w = B.gap")]));
