@@ -4,14 +4,23 @@ use std::cmp::Ordering;
 
 use crate::parse::{self, Expr};
 use crate::report::{Flaw, Kind};
-use crate::shapes::{Meaning, Shapes};
+use crate::shapes::{Class, Meaning, Shapes};
 use crate::{formula, number};
 
 pub fn judge(rule: &str, shapes: &mut Shapes) -> Result<(), Flaw> {
     let (left, allowed, right) = parse::rule(rule).map_err(|cause| Kind::Malformed.because(cause))?;
     let mut names = Vec::new();
     [&left, &right].into_iter().for_each(|side| side.collect_names(&mut names));
-    names.into_iter().try_for_each(|name| shapes.resolve(name).map(drop))?;
+    let meanings: Vec<_> = names.into_iter().map(|name| shapes.resolve(name)).collect::<Result<_, _>>()?;
+    // Only the attributes that every shape of its kind has are 0 when the file leaves them out.
+    for meaning in meanings {
+        if let Meaning::Attr(attr) = meaning
+            && matches!(shapes.class(attr), Class::Further)
+            && shapes.value(attr).is_none()
+        {
+            return Err(Kind::Broken.because(format!("there is no attribute {}", shapes.name(attr))));
+        }
+    }
     let outcome = match (is_text(&left, shapes) || is_text(&right, shapes), allowed) {
         (false, _) => compare_numbers(&left, allowed, &right, shapes),
         (true, Ordering::Equal) => compare_texts(&left, &right, shapes),

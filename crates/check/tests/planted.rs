@@ -130,6 +130,15 @@ fn dangling_names_and_duplicate_ids() {
 }
 
 #[test]
+fn a_check_on_an_attribute_that_its_shape_lacks_is_broken() {
+    let with = |rule: &str| format!("{}{{\"check\":\"k\",\"rule\":{rule:?}}}\n", zeros(&[]));
+    assert_eq!(found(&with("A.x >= B.right")), []);
+    for rule in ["A.x >= B.bore", "A.gap = 0", "A.label = B.note"] {
+        assert_finds(&with(rule), Kind::Broken, "k");
+    }
+}
+
+#[test]
 fn two_constraints_computing_one_attribute() {
     assert_finds(&zeros(&["A.x := 0", "A.left := 0"]), Kind::Conflict, "c1");
     let second = r#"{"constraint":"again","eq":"B.x := 170.001","computes":"B.x"}"#;
