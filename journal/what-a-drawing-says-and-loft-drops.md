@@ -13,6 +13,9 @@ Cells carry their constraints wherever they are pasted. An end that is connected
 
 **Why a revised export is not added beside the old.** Nothing in the file says which side changed, so an untouched export of a layout that has moved on would be added a second time, whole.
 
+**What I had wrong.** I counted only constraints between two shapes as tying a connection, so an untouched export came back with one more. The model tester `desk` found that, and
+that an emptied label still counted as "there already". A shape that was deleted in draw.io still does, since an export of a region lacks shapes too.
+
 **Not done.** Routes are not made equal to draw.io's, only reported.
 
 **Tests.** `crates/exchange/tests/files/revisions.rs`.

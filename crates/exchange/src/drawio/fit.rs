@@ -3,7 +3,6 @@
 //! Nothing that the layout has is changed or named, so an import cannot clash with anyone's edit.
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
 
 use loft_editor::print::prints;
 use loft_formats::{FormatError, read_layout};
@@ -65,9 +64,7 @@ pub fn fit(
         if !options.again
             && origin.as_ref().map_or_else(|| page.pieces.iter().all(is_there), |it| origins.contains(&**it))
         {
-            let is_revised =
-                |piece: &&Piece| origin.is_none() && !is_made(layout, &create(piece, &piece.id, [0; 2]));
-            let mut revised = page.pieces.iter().filter(is_revised).peekable();
+            let mut revised = page.is_export.then(|| revised(&page, layout)).into_iter().flatten().peekable();
             if revised.peek().is_none() {
                 report.note("pages left out, since the layout has them already", &page.name);
             }
@@ -139,10 +136,7 @@ fn requests(
                 *check = check_names.fresh(check, |name| layout.check(name).is_some());
             }
         }
-        let tied = carried.as_deref().map(tied_shapes).unwrap_or_default();
-        let is_untied =
-            |[pipe, shape]: &[usize; 2]| !tied.contains(&[names[*pipe].clone(), names[*shape].clone()]);
-        let connected: FxHashSet<[usize; 2]> = page.connections.into_iter().filter(is_untied).collect();
+        let connected = untied(&page.connections, &names, carried.as_deref().unwrap_or_default());
         let is_new = |tie: &&Tie| {
             matches!(tie, Tie::Equal((pipe, _), (shape, _), _) if connected.contains(&[*pipe, *shape]))
                 || !is_own[tie.follower()]
@@ -209,23 +203,43 @@ fn is_made(layout: &Layout, request: &Request) -> bool {
     last.into_iter().all(|(name, value)| shape.and_then(|shape| shape.value(name)).as_ref() == Some(value))
 }
 
-/// The shapes of each constraint that names two, both ways round.
-fn tied_shapes(constraints: &[Request]) -> FxHashSet<[String; 2]> {
-    let mut pairs = FxHashSet::default();
-    for request in constraints {
+/// Those connections of a pipe to a shape for which none of these constraints names both.
+fn untied(connections: &[[usize; 2]], names: &[String], constraints: &[Request]) -> FxHashSet<[usize; 2]> {
+    let mut naming = FxHashMap::<String, FxHashSet<usize>>::default();
+    for (index, request) in constraints.iter().enumerate() {
         let Request::Define { eq, .. } = request else { continue };
-        let named = RefCell::new(Vec::new());
+        let naming = RefCell::new(&mut naming);
         rename_shapes(eq, |shape| {
-            named.borrow_mut().push(shape.to_owned());
-            Some(shape.to_owned())
+            naming.borrow_mut().entry(shape.into()).or_default().insert(index);
+            Some(shape.into())
         });
-        if let [one, other] =
-            &named.into_inner().into_iter().collect::<BTreeSet<_>>().into_iter().collect::<Vec<_>>()[..]
-        {
-            pairs.extend([[one.clone(), other.clone()], [other.clone(), one.clone()]]);
-        }
     }
-    pairs
+    let is_untied = |pair: &[usize; 2]| match pair.map(|piece| naming.get(&names[piece])) {
+        [Some(one), Some(other)] => one.is_disjoint(other),
+        _ => true,
+    };
+    connections.iter().copied().filter(is_untied).collect()
+}
+
+/// The pieces of a page of Loft's own that are not as the layout has them.
+fn revised<'a>(page: &'a Sketch, layout: &Layout) -> impl Iterator<Item = &'a Piece> {
+    let is_untied = |&&[pipe, shape]: &&[usize; 2]| {
+        let mut terms = layout
+            .shape(&page.pieces[pipe].id)
+            .into_iter()
+            .flat_map(|it| it.constraints())
+            .flat_map(|it| it.terms());
+        !terms.any(|term| term.shape().name() == page.pieces[shape].id)
+    };
+    let connected: FxHashSet<usize> = page.connections.iter().filter(is_untied).map(|it| it[0]).collect();
+    let is_revised = move |(index, piece): &(usize, &Piece)| {
+        let has =
+            |name| layout.shape(&piece.id).and_then(|it| it.value(name)) != Some(Value::Text(String::new()));
+        connected.contains(index)
+            || ["label", "part"].into_iter().any(|name| piece.value(name).is_none() && has(name))
+            || !is_made(layout, &create(piece, &piece.id, [0; 2]))
+    };
+    page.pieces.iter().enumerate().filter(is_revised).map(|(_, piece)| piece)
 }
 
 fn define(tie: &Tie, names: &[String]) -> Request {

@@ -2,9 +2,6 @@
 
 use encoding_rs::WINDOWS_1252;
 
-/// What Excel saves for a lookup that failed, in English, German, Dutch, the Nordic languages and those of the south.
-/// Its other errors end in a mark.
-const FORMULA_ERRORS: &str = "#N/A #NV #N/B #I/T #N/D";
 /// The months as spreadsheets shorten them in those languages.
 const MONTHS: [&str; 12] = [
     "jan january janv gen ene sty tammi",
@@ -36,14 +33,16 @@ const SHOWN_DIGITS: usize = 8;
 /// Its numbers for the days from 1900 to 2099 that have five digits.
 const DAY_NUMBERS: std::ops::Range<u32> = 10_000..73_051;
 
-/// A column that is too narrow is saved as `####`, and LibreOffice has errors such as `Err:502`.
+/// In every language an error is `#` and capitals, as in `#N/A`, and has a digit only if it ends in a mark, as `#DIV/0!`
+/// does. A column that is too narrow is saved as `####`, and LibreOffice has errors such as `Err:502`.
 pub fn is_formula_error(cell: &str) -> bool {
     let is_overflow = cell.len() > 2 && cell.bytes().all(|byte| byte == b'#');
-    let is_shouted =
-        cell.contains(char::is_uppercase) && !cell.contains(|it: char| it.is_lowercase() || it == ' ');
+    let is_shouted = cell.matches(char::is_uppercase).count() > 1
+        && !cell.contains(|it: char| it.is_lowercase() || it == ' ');
     is_overflow
-        || cell.starts_with('#') && cell.ends_with(['!', '?']) && is_shouted
-        || cell.starts_with('#') && FORMULA_ERRORS.split(' ').any(|error| error == cell)
+        || cell.starts_with('#')
+            && is_shouted
+            && (cell.ends_with(['!', '?']) || !cell.contains(char::is_numeric))
         || cell.strip_prefix("Err:").is_some_and(|code| code.parse::<u16>().is_ok())
 }
 

@@ -101,7 +101,7 @@ fn read_row(
     let damaged = || format!("the {STAMP} cell has been changed: put it back, or empty it");
     let stamp = table.stamp.map(at).filter(|cell| !cell.is_empty());
     let stamp = stamp.map(|cell| Stamp::parse(&cell).ok_or_else(damaged)).transpose()?;
-    if stamp.is_none() && table::is_headings(record) {
+    if stamp.is_none() && table.is_other_headings(record) {
         return Err(
             "a second table starts here, with other headings: import it from a file of its own".into()
         );

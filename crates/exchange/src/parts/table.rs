@@ -89,7 +89,7 @@ fn columns(row: &StringRecord, headings: &[&str]) -> Vec<usize> {
     (0..cells.len()).filter(|&column| best.is_some_and(|best| cells[column] == *best)).collect()
 }
 
-pub fn is_headings(row: &StringRecord) -> bool {
+fn is_headings(row: &StringRecord) -> bool {
     let has_field = || FIELDS.iter().any(|(_, headings)| !columns(row, headings).is_empty());
     !columns(row, ID).is_empty() && (has_field() || row.iter().any(|cell| doubt(cell).is_some()))
 }
@@ -155,6 +155,11 @@ impl<'a> Table<'a> {
         let headings = self.headings.iter().enumerate().filter(move |&(column, _)| !is_read(column));
         let is_exported = |heading: &&str| self.fixed.is_some() && FIXED.contains(heading);
         headings.map(|(_, heading)| heading.trim()).filter(move |it| !it.is_empty() && !is_exported(it))
+    }
+
+    /// Whether a row starts another table, whether or not Loft knows its columns.
+    pub fn is_other_headings(&self, row: &StringRecord) -> bool {
+        row.get(self.id).is_some_and(|id| id.trim() == self.headings[self.id].trim()) || is_headings(row)
     }
 
     /// Refuses a row that a stray separator may have shifted. Even an empty cell past the headings is a sign of that.

@@ -52,6 +52,7 @@ fn a_list_that_cannot_be_trusted_changes_nothing_and_says_why() {
         ("id,label,part\nV1,Valve, gate,\n", "line 2: the row has 4 cells under 3 headings"),
         ("id,label,part,\nV1,Valve, gate,KW-7\n", "line 2: the row has 4 cells under 3 headings"),
         ("id,label,part\nV1,A,B\n\nid,part,label\nTag,C,D\n", "line 4: a second table starts here"),
+        ("id,label\nV1,A\nid,weight\nTag,12\n", "line 3: a second table starts here"),
         ("id\tbore\nRør 1\t1.200\n", "line 2: the bore 1.200 could have"),
         ("id;bore\nRør 1;1,200\nP2;60.3\n", "line 2: the bore 1,200 could have"),
         ("id,bore\nRør 1,\"1,2.5\"\n", "line 2: the bore 1,2.5 is not a length"),
@@ -174,7 +175,7 @@ fn what_a_spreadsheet_makes_of_a_value_does_not_replace_it() {
         10-12>10月12日|>12-Oct|1:50>01:50:00|1:50>1:50 AM|4711.10>4711.1|4711.10>4711,1|5.0>5|00420>420|420>420.0|+49>49|\
         1234567890123456789>1234567890123450000|1234567890123456>1234567890123450|>1234567890123450000|\
         1234567890123456789>1234567890123456800|0.123456789012>0.123456789|12E3>12000|12E3>1.20E+04|1234567>1,234,567|\
-        1.250>1250|(123)>-123|10%>0.1|10%>10.00%|1 1/2>1.5|true>TRUE|A>#####|A>#NAVN?|A>#¡REF!|10 A>10:00 AM|5P>17:00|A>Err:502|A>\"|A>〃|główny>g?ówny|Kühler>KÃ¼hler";
+        1.250>1250|(123)>-123|10%>0.1|10%>10.00%|1 1/2>1.5|true>TRUE|A>#####|A>#NAVN?|A>#HIÁNYZIK|A>#Н/Д|A>#¡REF!|10 A>10:00 AM|5P>17:00|A>Err:502|A>\"|A>〃|główny>g?ówny|Kühler>KÃ¼hler";
     for (old, cell) in pairs.split('|').filter_map(|pair| pair.split_once('>')) {
         assert_eq!(after(old, cell), (old.into(), true), "{cell}");
     }
@@ -200,7 +201,7 @@ fn nor_does_a_truth_in_another_language_or_any_ditto_mark() {
 fn what_a_person_makes_of_a_value_does() {
     let pairs = "10-12>10-13|10-12>12-10|10-12>10-12-3|10-12-5>10-12-6|3/4>1/2|420>00420|4711.1>4711.10|4711.10>4711.11|\
         1234567890123456789>1234567890123456788|123456789012345>123456789012346|123456789>123456780|A>DEC-10|A>46672|\
-        4711.10>46672|1:50>1:100|A>2027-01-05|A>1234567890123450|1.2.3>1.2.4|1-2-3>3-2-1|Kühler>Kuehler|A>Why?|A>#2?|4711-10>4711-10-20|10>100";
+        4711.10>46672|1:50>1:100|A>2027-01-05|A>1234567890123450|1.2.3>1.2.4|1-2-3>3-2-1|Kühler>Kuehler|A>Why?|A>#2?|A>#KW-12|4711-10>4711-10-20|10>100";
     for (old, cell) in pairs.split('|').filter_map(|pair| pair.split_once('>')) {
         assert_eq!(after(old, cell), (cell.into(), false), "{old}");
     }

@@ -44,6 +44,7 @@ fn random_layout(seed: u64) -> Layout {
         "@.part = #.part",
         "@.x1 = #.right",
         "@.y2 = #.cy",
+        "@.y2 = #.y + S0.h / 2",
         "@.bore = #.bore * 2",
     ];
     let mut edit = |writer, edit: serde_json::Value| {
@@ -111,6 +112,10 @@ fn a_layout_file_may_be_utf_16() {
 #[test]
 fn a_revised_export_is_not_taken_for_the_layouts_own() {
     let (mut layout, _) = open("ship.jsonl", SHIP);
+    for (from, to, shape) in [("Inlet", "", "V1"), (r#" source="V1""#, r#" source="V1" target="T1""#, "P1")] {
+        let report = import(&mut layout, "a.drawio", revised(from, to)).unwrap();
+        assert!(note(&report, "shapes that differ").ends_with(shape), "{report:?}");
+    }
     let report = import(&mut layout, "a.drawio", revised("Inlet", "Outlet")).unwrap();
     assert!(report.notes.len() == 1 && note(&report, "shapes that differ").ends_with(": V1"), "{report:?}");
     let report = import(&mut layout, "a.drawio", revised("Inlet", "Inlet")).unwrap();
@@ -215,4 +220,11 @@ fn a_branch_stays_on_a_riser_that_it_meets_at_an_invisible_box_and_an_overlay_is
     shift(&mut layout, "tank", [80, 0]);
     assert_eq!(run(&layout, "branch"), [[40, 100], [180, 100]]);
     assert!(note(&report, "edges that run on top").contains("(1): other"));
+}
+
+#[test]
+fn an_end_that_an_equation_of_three_shapes_ties_is_not_tied_again() {
+    let tie = r#"{"constraint":"c2","eq":"P1.y2 = T1.y + V1.h / 2","adjust":["P1.y2","T1.y"]}"#;
+    let (layout, _) = open("a.jsonl", format!("{}\n{tie}", SHIP.replace("800", "900")));
+    assert_eq!(content(&open("a.drawio", export(&layout, Format::Drawio, None)).0), content(&layout));
 }
