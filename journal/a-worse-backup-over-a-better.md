@@ -18,3 +18,7 @@ is the trailing copy's once a cut has taken in all that was saved. Exit status 3
 
 **Rejected.** Refusing an incomplete backup: the last site left must be able to make one. Naming it by its time: a lasting gap
 would fill the disk.
+
+**What the first fix missed.** It compared only what each backup said of itself. The model tester `gate` showed that a cluster which has lost
+an edit makes a backup that is whole, and that this replaced the edit's last copy. Each writer's last edit and the releases' names are now compared too,
+which costs loading the earlier layout.

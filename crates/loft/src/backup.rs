@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use loft_cluster::ClusterFile;
 use loft_durable::Replacement;
+use loft_layout::Layout;
 use loft_node::Restore;
 use loft_release::backup::{Backup, Manifest};
 use tokio::time::timeout;
@@ -82,11 +83,11 @@ async fn create(target: Target, path: &Path) -> Result<(Backup, bool)> {
         replacement.file().write_all(&chunk)?;
     }
     replacement.file().rewind()?;
-    let backup = Backup::check(replacement.file().try_clone()?).and_then(|it| it.layout().map(|_| it));
-    let backup = backup.context("the server's answer is unusable")?;
+    let backup = Backup::check(replacement.file().try_clone()?).and_then(|it| Ok((it.layout()?, it)));
+    let (layout, backup) = backup.context("the server's answer is unusable")?;
     let mut place = path.to_owned();
     for number in 1.. {
-        let Some(reason) = reason_to_keep(&place, &backup.manifest)? else { break };
+        let Some(reason) = reason_to_keep(&place, &backup.manifest, &layout)? else { break };
         eprintln!("loft: {} stays as it is: {}", place.display(), printable(&reason));
         place = path.with_added_extension(number.to_string());
     }
@@ -98,12 +99,12 @@ async fn create(target: Target, path: &Path) -> Result<(Backup, bool)> {
 }
 
 /// Why a file must not be replaced by a new backup, if it must not.
-fn reason_to_keep(path: &Path, new: &Manifest) -> Result<Option<String>> {
+fn reason_to_keep(path: &Path, new: &Manifest, layout: &Layout) -> Result<Option<String>> {
     if !path.exists() {
         return Ok(None);
     }
     Ok(match Backup::open(path) {
-        Ok(old) => old.advantage_over(new),
+        Ok(old) => old.advantage_over(new, layout),
         Err(_) if new.is_whole() && Backup::is_one(path)? => None,
         Err(error) => Some(error.root_cause().to_string()),
     })

@@ -9,6 +9,7 @@
 //! The head's hash is checked before its version, so a flipped bit is never taken for a newer format. No size is
 //! believed before that hash and the file's own size bear it out.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, Read, Write};
 use std::os::unix::fs::FileExt;
@@ -19,7 +20,7 @@ use bytes::Bytes;
 use loft_layout::Layout;
 use serde::{Deserialize, Serialize};
 
-use crate::{AREA, Digest, Release};
+use crate::{AREA, Digest, Release, key_of};
 
 const MAGIC: &[u8; 12] = b"LOFT BACKUP\n";
 const VERSION: u32 = 3;
@@ -185,29 +186,43 @@ impl Backup {
         u64::from_le_bytes(*self.checksum.0.first_chunk().expect("32 bytes"))
     }
 
-    /// What it may have that a later backup lacks, if anything.
-    pub fn advantage_over(&self, later: &Manifest) -> Option<String> {
+    /// What it has that a later backup, with this layout, lacks.
+    pub fn advantage_over(&self, later: &Manifest, layout: &Layout) -> Option<String> {
         let own = &self.manifest;
         let is_origin = |(_, value): &(String, Bytes)| **value == self.id().to_le_bytes();
         let has_file =
             |release: &Release| own.files.iter().any(|(state, _)| *state == release.contents.state);
+        // A deleted release keeps its key.
+        let is_recorded =
+            |release: &Release| later.register.iter().any(|(key, _)| *key == key_of(&release.name));
         if later.cluster != own.cluster && !later.register.iter().any(is_origin) {
             Some("it is of another cluster".into())
         } else if let Some(release) = later.lost_releases().find(has_file) {
             Some(format!("it has the snapshot of release {}", release.name))
         } else if later.history_missing > own.history_missing {
             Some("it has history that the server lacks".into())
-        } else if !later.has_every_site && (own.has_every_site || own.server != later.server) {
-            Some("it may have edits that the server has not heard of".into())
+        } else if let Some(release) = own.releases().find(|it| !is_recorded(it)) {
+            Some(format!("it has release {}", release.name))
+        } else if !later.has_every_site && own.has_every_site {
+            Some("it has every site's edits, settled".into())
         } else {
-            None
+            let last: BTreeMap<_, _> = layout.last_edits().map(|(writer, seq, _)| (writer, seq)).collect();
+            match self.load() {
+                Ok(own) if own.last_edits().all(|(writer, seq, _)| last.get(&writer) >= Some(&seq)) => None,
+                Ok(_) => Some("it has edits that the cluster lacks".into()),
+                Err(error) => Some(format!("{error:#}")),
+            }
         }
+    }
+
+    fn load(&self) -> Result<Layout> {
+        let checkpoint = read_at(&self.file, self.body_start, self.manifest.layout_bytes)?;
+        Layout::load(&checkpoint).context("cannot load the backup's layout")
     }
 
     /// Loads and solves the layout, and checks that it comes to the recorded digest.
     pub fn layout(&self) -> Result<Layout> {
-        let checkpoint = read_at(&self.file, self.body_start, self.manifest.layout_bytes)?;
-        let layout = Layout::load(&checkpoint).context("cannot load the backup's layout")?;
+        let layout = self.load()?;
         let (found, recorded) = (Digest(layout.digest()), self.manifest.state);
         ensure!(found == recorded, "the backup's layout comes to the digest {found}, and not to {recorded}");
         Ok(layout)

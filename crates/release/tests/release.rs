@@ -203,15 +203,29 @@ fn a_backup_says_what_it_has_that_a_later_one_lacks() {
     let advantage = |change: &dyn Fn(&mut Manifest)| {
         let mut later = old.manifest.clone();
         change(&mut later);
-        old.advantage_over(&later).unwrap_or_default()
+        old.advantage_over(&later, &sample()).unwrap_or_default()
     };
     assert_eq!(advantage(&|it| it.server = "south-1".into()), "");
     assert_eq!(advantage(&|it| it.files.clear()), "it has the snapshot of release r");
     assert!(advantage(&|it| it.history_missing = 1).contains("history"));
     assert!(advantage(&|it| it.has_every_site = false).contains("edits"));
     assert!(advantage(&|it| it.cluster = "new".into()).contains("another cluster"));
+    assert_eq!(advantage(&|it| it.register.clear()), "it has release r");
+    let edited = edited(sample(), r#"{"op":"set","values":{"V1.x":11}}"#);
+    assert_eq!(old.advantage_over(&old.manifest, &edited), None);
+    assert!(
+        opened(&backup_of(&edited))
+            .unwrap()
+            .advantage_over(&old.manifest, &sample())
+            .unwrap()
+            .contains("edits")
+    );
     let origin = ("members/origin".to_owned(), old.id().to_le_bytes().to_vec().into());
-    assert_eq!(advantage(&|it| (it.cluster, it.register) = ("new".into(), vec![origin.clone()])), "");
+    let restored = |it: &mut Manifest| {
+        it.cluster = "new".into();
+        it.register.push(origin.clone());
+    };
+    assert_eq!(advantage(&restored), "");
 }
 
 #[test]
