@@ -161,6 +161,7 @@ enum Op {
     TakeBack {
         text: String,
         identity: String,
+        same: Option<bool>,
     },
     Undo,
     Redo,
@@ -256,7 +257,7 @@ impl Editor {
             }
             Op::Watch => json!(self.watch(host)),
             Op::Fix { index } => json!(self.fix(host, index)),
-            Op::TakeBack { text, identity } => json!(self.take_back(host, &text, &identity)),
+            Op::TakeBack { text, identity, same } => json!(self.take_back(host, &text, &identity, same)),
             Op::Undo => json!(self.travel(host, Way::Undo)),
             Op::Redo => json!(self.travel(host, Way::Redo)),
         }

@@ -60,8 +60,10 @@ impl Editor {
                     Cause::Overwrote => colleague == Some(it.written().writer()),
                 })
             };
+            // Own values are steps of one drag, but each colleague has a last word.
+            let whose = colleague.filter(|_| cause == Cause::Overwrote);
             loss.values.retain(|(field, _)| {
-                told.insert((cause, identity, field.clone())) && !is_written_again(field)
+                told.insert((cause, identity, field.clone(), whose)) && !is_written_again(field)
             });
             last.extend((!loss.values.is_empty()).then_some(loss));
         }

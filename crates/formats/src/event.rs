@@ -70,7 +70,8 @@ pub fn loss(layout: &Layout, loss: &Loss, id: Option<&str>) -> ObjectWriter {
         .field("constraints", &loss.constraints)
         .field("writer", &loss.colleague.map(|writer| format!("{:x}", writer.get())))
         .field("sure", &loss.sure);
-    let Some(Refit { requests, later, .. }) = loss.request().map(|request| layout.refit(&request)) else {
+    let Some(Refit { requests, later, .. }) = loss.request().map(|request| layout.refit(&request, None))
+    else {
         return event.raw("restore", "null");
     };
     let event = event.raw("restore", &crate::edit_json(&Request::Batch(requests)));

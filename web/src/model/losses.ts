@@ -71,7 +71,19 @@ export function recognised(loss: Loss, note: Note | undefined): Loss {
 export function caughtUp({ edits }: Batch, asOfUs: number, changes: Change[]): Batch {
   const later = changes.filter((it) => it.time_us > asOfUs && !it.other_shape).reverse();
   const values = Object.assign({}, ...later.map((it) => (it.did === "set" ? it.values : {})));
-  return { op: "batch", edits: edits.map((edit) => (edit.op === "create" ? { ...edit, ...values } : edit)) };
+  // What the deletion itself removed has its time.
+  const deletedUs = later.findLast(({ did }) => did === "delete")?.time_us;
+  const removed = later.flatMap((it) =>
+    it.time_us === deletedUs
+      ? []
+      : it.did === "remove"
+        ? [it.constraint]
+        : it.did === "uncheck"
+          ? [it.check]
+          : [],
+  );
+  const kept = edits.filter((edit) => !removed.some((id) => id === (edit.constraint ?? edit.check)));
+  return { op: "batch", edits: kept.map((edit) => (edit.op === "create" ? { ...edit, ...values } : edit)) };
 }
 
 /** Whether a loss only adds to an entry, or has the next steps of the drag that it lists. */

@@ -69,8 +69,13 @@ impl Desk {
 
     /// Returns why parts of it could not be taken back.
     pub fn take_back(&mut self, loss: &Loss) -> Json {
+        self.take_back_as(loss, None)
+    }
+
+    /// The same, saying whether the shape that has its id is the same one.
+    pub fn take_back_as(&mut self, loss: &Loss, same: Option<bool>) -> Json {
         let text = loft_formats::edit_json(&loss.request().unwrap());
-        self.call("takeBack", json!({"text": text, "identity": format!("{:?}", loss.identity)}))
+        self.call("takeBack", json!({"text": text, "same": same, "identity": format!("{:?}", loss.identity)}))
     }
 
     /// Gives every pending definition its verdict.

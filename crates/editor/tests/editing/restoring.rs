@@ -110,7 +110,9 @@ fn a_deleted_shape_comes_back_beside_another_that_has_taken_its_id() {
     );
     ana.exchange(&mut ben);
     let losses = ana.losses();
-    assert_eq!(ana.take_back(&losses[0]), json!([]));
+    assert_eq!((ana.take_back(&losses[0]), ana.host.edits.len()), (Json::Null, 0));
+    assert_eq!([(); 2].map(|()| ana.take_back_as(&losses[0], Some(false))), [json!([]), json!([])]);
+    assert_eq!(ana.host.layout.shape_count(), 4);
     assert_eq!([ana.text("A.label"), ana.text("A_2.label")], ["Other", "Inlet"]);
     assert_eq!(ana.equations(), ["B.x = A_2.right + 200"]);
 }
@@ -293,4 +295,66 @@ fn work_that_is_deleted_unseen_while_its_author_is_away_is_told_only_to_the_winn
     receive(&mut ben, &ana);
     assert_eq!(ben.told(), ["Overwrote A.label (deleted)"]);
     assert!(!heir_of(&ana, 500, &ben.host.layout).told().is_empty(), "the author hears");
+}
+
+/// Ana has labelled A, and Ben has deleted it and then done something more.
+fn label_lost(equations: &[&str], more: fn(&mut Desk)) -> (Desk, Desk, Loss) {
+    let (mut ana, mut ben) = pair(equations);
+    assert!(ana.set("A", "label", "Inlet"));
+    ben.select(&["A"]);
+    ben.run("delete");
+    more(&mut ben);
+    ana.exchange(&mut ben);
+    let loss = ana.losses().remove(0);
+    (ana, ben, loss)
+}
+
+#[test]
+fn a_shape_that_is_back_and_changed_is_written_to_only_on_the_users_word() {
+    let (mut ana, _, loss) =
+        label_lost(&[], |ben| assert!(ben.run("undo").is_null() && ben.set("A", "part", "KW-1")));
+    assert_eq!([ana.take_back(&loss), ana.take_back_as(&loss, Some(true))], [Json::Null, json!([])]);
+    assert_eq!(
+        (ana.host.layout.shape_count(), ana.text("A.label") + &ana.text("A.part")),
+        (3, "InletKW-1".into())
+    );
+}
+
+#[test]
+fn a_constraint_that_would_pull_a_later_value_back_stays_out() {
+    let (mut ana, _, loss) = label_lost(&["B.x := A.right + 200"], |ben| assert!(ben.set("B", "x", "800")));
+    assert_eq!(ana.take_back(&loss), json!(["a constraint would move B.x, which has changed since"]));
+    assert_eq!((ana.mm(["B.x"]), ana.text("A.label")), ([800.0], "Inlet".into()));
+}
+
+#[test]
+fn two_who_bring_a_tied_shape_back_leave_one() {
+    let (mut ana, mut ben, loss) = label_lost(&["B.x = A.right + 200"], |_| {});
+    assert_eq!([ana.take_back(&loss), ben.take_back(&loss)], [json!([]), json!([])]);
+    ana.exchange(&mut ben);
+    ana.judge_for(&mut ben);
+    [&mut ana, &mut ben].into_iter().for_each(|desk| drop(desk.editor.remove_doubles(&mut desk.host)));
+    ana.exchange(&mut ben);
+    assert_eq!((ana.host.layout.shape_count(), ana.equations().len()), (3, 1));
+}
+
+#[test]
+fn a_value_is_restored_to_a_shape_that_undo_has_made_again() {
+    let (mut ana, mut ben) = pair(&[]);
+    assert!(ana.set("A", "label", "Ana’s") && ben.set("A", "label", "Ben’s"));
+    ana.exchange(&mut ben);
+    let losses = ana.losses();
+    ana.select(&["A"]);
+    ["delete", "undo"].into_iter().for_each(|op| drop(ana.run(op)));
+    assert_eq!((ana.take_back(&losses[0]), ana.text("A.label")), (json!([]), "Ana’s".into()));
+}
+
+#[test]
+fn each_colleagues_number_is_listed() {
+    let (mut ana, mut ben) = pair(&[]);
+    let mut cat = reopened(&ana.host.layout);
+    assert!(ana.set("A", "x", "1") && cat.set("A", "x", "2") && ben.set("A", "x", "3"));
+    [ana, cat].iter().for_each(|other| receive(&mut ben, other));
+    let losses = ben.losses();
+    assert_eq!(ben.editor.sift(&ben.host, 0, losses).len(), 2);
 }

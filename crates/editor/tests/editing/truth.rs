@@ -149,7 +149,7 @@ fn a_tag_in_a_dragged_selection_moves_once() {
 #[test]
 fn what_could_mean_two_things_or_cannot_be_is_refused() {
     let mut desk = Desk::boxes(&[(0, 0), (300, 0)], &[]);
-    assert!(!desk.define("B.w := max(A.w * 1,5)"));
+    assert!(!desk.define("B.w := max(A.w * 1,5)") && !desk.define("B.w := max(1,5 * A.w)"));
     for (field, typed) in [("length", "1,200 mm"), ("bore", "-5")] {
         assert_eq!(
             desk.call("addAttribute", json!({"shape": "A", "field": field, "typed": typed})),

@@ -53,7 +53,12 @@ pub fn plain_equation(
             && is_comma(comma)
             && is_number(next)
             && next.span.start == last.span.end + 1
-            && !(commas[at] == 1 && first > 0 && matches!(tokens[first - 1].kind, Kind::Symbol("(")))
+            && !(commas[at] == 1
+                && first > 0
+                && matches!(
+                    (&tokens[first - 1].kind, tokens.get(at + 2).map(|it| &it.kind)),
+                    (Kind::Symbol("("), Some(Kind::Symbol(")")))
+                ))
         {
             if commas[at] > 0 {
                 let [last, next] = [last, next].map(|token| &typed[token.span.clone()]);

@@ -1,6 +1,5 @@
 //! Fitting the edit that brings lost work back to a layout that has moved on since.
 
-use crate::field::Class;
 use crate::{Layout, Request, ShapeView, Value, attributes_in, rename_shapes, split_attribute};
 
 /// What can be made now of a [loss's edit](super::Loss::request).
@@ -12,6 +11,8 @@ pub struct Refit {
     pub later: Vec<Request>,
     /// The shape's old id and its new one, if another shape has taken the old.
     pub renamed: Option<[String; 2]>,
+    /// A shape of its kind has its id, and may be itself, brought back and changed since. The edit is left as it was.
+    pub is_in_doubt: bool,
 }
 
 impl Request {
@@ -32,19 +33,12 @@ impl Request {
     }
 }
 
-/// Whether a shape is a deleted one that somebody has brought back: it differs only in what was lost, or only in place.
+/// Whether a shape has only the values that a deleted one had, or that were lost with it.
 fn is_back(shape: ShapeView, made: &[(String, Value)], lost: &[(String, Value)]) -> bool {
-    let differs = |it: &&(String, Value)| shape.value(&it.0).as_ref() != Some(&it.1);
-    let lost_in =
-        |field: &str| lost.iter().find(|(name, _)| split_attribute(name).is_ok_and(|it| it.1 == field));
-    let is_placed_or_restored = |(field, _): &(String, Value)| {
-        shape.attribute(field).is_some_and(|it| {
-            it.field().class() == Class::Position
-                || lost_in(field).is_some_and(|(_, value)| *value == it.value())
-        })
-    };
-    made.iter().filter(differs).all(|(field, _)| lost_in(field).is_some())
-        || made.iter().filter(differs).all(is_placed_or_restored)
+    made.iter().all(|(field, then)| {
+        let lost = lost.iter().find(|(name, _)| split_attribute(name).is_ok_and(|it| it.1 == *field));
+        shape.value(field).is_none_or(|now| now == *then || lost.is_some_and(|(_, lost)| now == *lost))
+    })
 }
 
 /// An id like another, which is not taken.
@@ -53,8 +47,9 @@ pub fn free_id(id: &str, is_taken: impl Fn(&str) -> bool) -> String {
 }
 
 impl Layout {
-    /// Fits a loss's edit to this layout. It never writes to another shape that has taken a deleted one's id.
-    pub fn refit(&self, edit: &Request) -> Refit {
+    /// Fits a loss's edit to this layout. The layout does not say whether a shape with a deleted one's id is that shape
+    /// again, so `is_same` gives a person's word on it.
+    pub fn refit(&self, edit: &Request, is_same: Option<bool>) -> Refit {
         let items = if let Request::Batch(items) = edit { &items[..] } else { std::slice::from_ref(edit) };
         let lost = items
             .iter()
@@ -62,15 +57,22 @@ impl Layout {
         let (mut refit, mut made) = (Refit::default(), None);
         for item in items {
             if let Request::Create { shape, kind, values } = item {
-                match self.shape(shape) {
-                    Some(it) if it.kind() == kind && is_back(it, values, lost.unwrap_or_default()) => {
-                        continue;
+                let alike = |id: &str| self.shape(id).filter(|it| it.kind() == kind);
+                let is_there =
+                    |id: &str| alike(id).is_some_and(|it| is_back(it, values, lost.unwrap_or_default()));
+                let id = match (self.shape(shape), alike(shape)) {
+                    (None, _) => shape.clone(),
+                    (_, Some(_)) if is_there(shape) || is_same == Some(true) => shape.clone(),
+                    (_, Some(_)) if is_same.is_none() => {
+                        return Refit { requests: items.to_vec(), is_in_doubt: true, ..refit };
                     }
-                    Some(_) => {
-                        refit.renamed = Some([shape.clone(), free_id(shape, |id| self.shape(id).is_some())])
-                    }
-                    None => made = Some(shape),
+                    _ => free_id(shape, |id| self.shape(id).is_some() && !is_there(id)),
+                };
+                refit.renamed = (id != *shape).then(|| [shape.clone(), id.clone()]);
+                if self.shape(&id).is_some() {
+                    continue;
                 }
+                made = Some(id);
             }
             let new_id = |id: &str| {
                 refit.renamed.as_ref().filter(|[old, _]| old == id).map_or(id, |[_, new]| new).to_owned()
@@ -82,14 +84,14 @@ impl Layout {
             if let Request::Define { constraint: id, eq: text, .. }
             | Request::Check { check: id, rule: text } = &mut item
             {
-                if is_taken(id) && made.is_none() && refit.renamed.is_none() {
+                if is_taken(id) && made.is_none() {
                     continue;
                 } else if is_taken(id) {
                     *id = free_id(id, is_taken);
                 }
-                let own = made.or(refit.renamed.as_ref().map(|[_, new]| new));
                 let named = attributes_in(text).unwrap_or_default();
-                if named.iter().any(|(shape, _)| Some(shape) != own && self.shape(shape).is_none()) {
+                if named.iter().any(|(shape, _)| Some(shape) != made.as_ref() && self.shape(shape).is_none())
+                {
                     refit.later.push(item);
                     continue;
                 }

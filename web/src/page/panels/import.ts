@@ -8,7 +8,7 @@ import type { Point, Rect } from "../../model/calls";
 import { canEdit } from "../access/session";
 import { type Child, fill, h } from "../dom";
 import { requestJson, sentence } from "../server";
-import { call, send } from "../worker";
+import { ask, call, latest, send } from "../worker";
 import { button, openSheet } from "./dialog";
 import { isSynced, LONGEST_WAIT_MS } from "./export";
 import { type Answer, outcomeOf, previewOf } from "./import-report";
@@ -50,6 +50,11 @@ async function importFile(file: File, options: Record<string, string>): Promise<
     });
   // The server fits the file to its own layout, which should have this tab's edits by then.
   const sync = String(await isSynced());
+  await ask("report");
+  if ((options.preview || options.expect) && latest.status?.unsaved)
+    throw new Error(
+      "a list cannot be compared with this tab’s unsaved edits, so import it once they are saved",
+    );
   await call("beginImport", {});
   const limits = { return_up_to: MOST_PARTS_UNDONE, timeout_ms: LONGEST_WAIT_MS };
   const query = new URLSearchParams({ name: file.name, sync, ...options, ...limits });

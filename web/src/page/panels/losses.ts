@@ -10,7 +10,7 @@ import { Losses } from "../losses";
 import { findName } from "../people";
 import { requestJson } from "../server";
 import { ask, call, on, send } from "../worker";
-import { button } from "./dialog";
+import { button, openSheet } from "./dialog";
 import { toast } from "./toasts";
 
 const LISTED = 50;
@@ -41,12 +41,20 @@ async function upToDate({ restore, shape, asOfUs }: Entry): Promise<Entry["resto
     });
     if (!changes.some(({ did, time_us }) => did === "delete" && time_us > asOfUs))
       throw new Error("it is behind");
-    // If the id has been used again, the later changes are another shape's.
-    return changes.some(({ did, time_us }) => did === "create" && time_us > asOfUs)
-      ? restore
-      : caughtUp(restore, asOfUs, changes);
+    const later = changes.filter(({ time_us }) => time_us > asOfUs);
+    if (later.some(({ did }) => did === "create")) throw new Error("its id has been used again");
+    const added = later.flatMap((it) =>
+      it.did === "define" && !it.rejected ? [it.constraint] : it.did === "check" ? [it.check] : [],
+    );
+    const caught = caughtUp(restore, asOfUs, changes);
+    const missing = added.filter((id) => !caught.edits.some((it) => (it.constraint ?? it.check) === id));
+    if (missing.length > 0) {
+      const text = `${shape} comes back without ${missing.join(", ")}, which a colleague added while you were away.`;
+      toast({ key: "stale", tone: "warning", text });
+    }
+    return caught;
   } catch {
-    const text = `${shape} comes back as you last saw it, since its history cannot be read now.`;
+    const text = `${shape} comes back as you last saw it, so it may lack later changes.`;
     toast({ key: "stale", tone: "warning", text });
     return restore;
   }
@@ -75,12 +83,42 @@ export function lossList(scope: string): HTMLElement[] {
   let cells: { attribute: string; cell: HTMLElement }[] = [];
   let timer = 0;
 
-  async function takeBack(entry: Entry): Promise<void> {
+  function askWhether(entry: Entry): void {
+    const choice = (label: string, same: boolean, testid: string) =>
+      button(
+        label,
+        () => {
+          dialog.close();
+          return takeBack(entry, same);
+        },
+        { testid },
+      );
+    const dialog: HTMLDialogElement = openSheet(
+      `There is a shape ${entry.shape} again`,
+      { testid: "same-shape" },
+      h(
+        "p",
+        {},
+        "It differs from the one that was deleted. Somebody may have brought that back and changed it, or made another.",
+      ),
+      h(
+        "footer",
+        {},
+        choice("Put the lost work on it", true, "same-yes"),
+        choice("Bring the old one back beside it", false, "same-no"),
+      ),
+    );
+  }
+
+  async function takeBack(entry: Entry, same?: boolean): Promise<void> {
     const restore = await upToDate(entry);
-    const [refusal] = await call("takeBack", {
+    const refusals = await call("takeBack", {
       text: JSON.stringify(restore),
       identity: entry.identity,
+      same,
     });
+    if (!refusals) return askWhether(entry);
+    const [refusal] = refusals;
     if (refusal)
       toast({ key: "take-back", tone: "warning", text: `Not all of it could be brought back: ${refusal}.` });
     else losses.dismiss([entry]);
