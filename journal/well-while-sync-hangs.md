@@ -17,4 +17,5 @@ gone for so long that their site's label has expired.
 **Cost.** An unwell answer from nodes that all serve takes 3 s longer, since a moment's delay on a busy machine should not count.
 
 **What the first fix missed.** The model tester `heal` showed that a stuck server always counts as not caught up, which hid what settlement
-waits for, and that each further look waited for digests again. Both causes are now shown, and further looks take no digests until all else is well.
+waits for, and that each further look waited for digests again. The tester `gate` found
+two more that hid it. A node now lists all its problems (`no_problem_of_a_server_hides_another`), and further looks take no digests until all else is well.

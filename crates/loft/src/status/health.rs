@@ -44,23 +44,24 @@ pub struct Survey<'a> {
     pub answers: Vec<Result<NodeStatus>>,
 }
 
+/// Each of these that is so, as one text.
+fn joined(problems: impl IntoIterator<Item = Option<String>>) -> Option<String> {
+    problems.into_iter().flatten().reduce(|all, next| format!("{all}; {next}"))
+}
+
 /// What a node that has been started has yet to do, if anything.
 pub fn unready(answer: &Result<NodeStatus>) -> Option<String> {
-    match answer {
-        Err(error) => Some(format!("{error:#}")),
-        Ok(NodeStatus { problem: Some(problem), .. }) => Some(problem.clone()),
-        Ok(NodeStatus { server: Some(server), .. }) if server.arbiter.is_none() => {
-            Some("saving edits, but with no arbiter: verdicts and settlement wait".into())
-        }
-        Ok(NodeStatus { server: Some(Status { unfinished: Some(what), awaits, .. }), .. }) => {
-            let awaits = awaits.as_ref().map(|it| format!("; {it}")).unwrap_or_default();
-            Some(format!("saving edits, but not caught up: it has yet to {what}{awaits}"))
-        }
-        Ok(NodeStatus { server: Some(server), .. }) if server.in_doubt => {
-            Some("saving edits, but auditing its layout for a fork: syncs wait".into())
-        }
-        Ok(_) => None,
-    }
+    let server = match answer {
+        Err(error) => return Some(format!("{error:#}")),
+        Ok(NodeStatus { problem: Some(problem), .. }) => return Some(problem.clone()),
+        Ok(status) => status.server.as_ref()?,
+    };
+    let problems = [
+        server.arbiter.is_none().then(|| "with no arbiter: verdicts and settlement wait".into()),
+        server.unfinished.as_ref().map(|what| format!("not caught up: it has yet to {what}")),
+        server.in_doubt.then(|| "auditing its layout for a fork: syncs wait".into()),
+    ];
+    joined(problems).map(|all| format!("saving edits, but {all}"))
 }
 
 pub fn is_serving(answer: &Result<NodeStatus>) -> bool {
@@ -72,40 +73,49 @@ impl Survey<'_> {
         self.cluster.nodes.iter().zip(&self.answers)
     }
 
-    /// What keeps a node from doing all its work, if anything does.
+    /// All that keeps a node from doing its work, if anything does.
     pub fn problem(&self, node: &Node, answer: &Result<NodeStatus>) -> Option<String> {
-        if let Some(unready) = unready(answer) {
-            return Some(unready);
-        }
-        let status = answer.as_ref().ok()?;
-        if let Some(days) = status.certificate_days {
-            return Some(format!(
-                "its certificate expires in {days} days: renew it with `loft certificates`"
-            ));
-        }
-        let server = status.server.as_ref()?;
+        let Ok(status) = answer else { return unready(answer) };
+        let expiry =
+            |days| format!("its certificate expires in {days} days: renew it with `loft certificates`");
+        let lasting = status.server.as_ref().and_then(|server| self.lasting(node, status, server));
+        let known = joined([unready(answer), lasting]).or_else(|| self.unchecked(status));
+        joined([known, status.certificate_days.map(expiry)])
+    }
+
+    /// What is amiss with a server that waiting for it to start would not mend.
+    fn lasting(&self, node: &Node, status: &NodeStatus, server: &Status) -> Option<String> {
+        let damage = match status.live_layout {
+            Some(Checkup::Mended) => {
+                Some("its live layout was damaged, and is mended: check this machine's memory")
+            }
+            Some(Checkup::Different) => {
+                Some("its live layout differs from its settled one, and no majority says which is right")
+            }
+            Some(Checkup::Equal) => None,
+            None => server.is_damaged.then_some("its live layout differs from its settled one"),
+        };
         let unreached = self.unreached_by(node, server);
-        Some(match (status.live_layout, status.layout_bytes.unwrap_or_default()) {
-            (Some(Checkup::Mended), _) => {
-                "its live layout was damaged, and is mended: check this machine's memory".into()
-            }
-            (Some(Checkup::Different), _) => {
-                "its live layout differs from its settled one, and no majority says which is right".into()
-            }
-            (None, _) if server.is_damaged => "its live layout differs from its settled one".into(),
-            _ if !unreached.is_empty() => format!("saving edits, but cut off from {}", unreached.join(", ")),
-            _ if server.awaits.is_some() => format!("saving edits, but {}", server.awaits.as_ref()?),
-            _ if server.over_budget => "saving edits, but its data folder is past its disk budget".into(),
-            (_, bytes @ NEARLY_FULL_BYTES..) => format!(
-                "the layout has {} of its {} MiB, past which edits that add to it are refused",
-                bytes >> 20,
-                MAX_LAYOUT_BYTES >> 20
-            ),
-            _ if self.depth < Depth::Digests => return None,
-            _ if !self.is_compared(status) => "its digest could not be compared with another server's".into(),
-            (None, _) if self.depth == Depth::LiveLayouts => "its live layout could not be checked".into(),
-            _ => return None,
-        })
+        let fullness = |bytes: u64| {
+            let (size, limit) = (bytes >> 20, MAX_LAYOUT_BYTES >> 20);
+            format!("the layout has {size} of its {limit} MiB, past which edits that add to it are refused")
+        };
+        joined([
+            damage.map(String::from),
+            (!unreached.is_empty()).then(|| format!("cut off from {}", unreached.join(", "))),
+            server.awaits.clone(),
+            server.over_budget.then(|| "its data folder is past its disk budget".into()),
+            status.layout_bytes.filter(|&bytes| bytes >= NEARLY_FULL_BYTES).map(fullness),
+        ])
+    }
+
+    fn unchecked(&self, status: &NodeStatus) -> Option<String> {
+        status.server.as_ref().filter(|_| self.depth >= Depth::Digests)?;
+        if !self.is_compared(status) {
+            return Some("its digest could not be compared with another server's".into());
+        }
+        let is_unchecked = self.depth == Depth::LiveLayouts && status.live_layout.is_none();
+        is_unchecked.then(|| "its live layout could not be checked".into())
     }
 
     /// The servers that are up, and that this one is not in touch with.
@@ -214,7 +224,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_server_that_has_not_caught_up_still_says_what_settlement_waits_for() {
+    fn no_problem_of_a_server_hides_another() {
         let dir = tempfile::tempdir().unwrap();
         let identity =
             loft_store::Identity { cluster: "c".into(), layout: "main".into(), server: "s".into() };
@@ -222,12 +232,20 @@ mod tests {
             loft_store::Store::create(loft_store::Folder::lock(dir.path()).unwrap(), &identity).unwrap();
         let (server, _) =
             loft_server::start(loft_server::Config::new(0, vec![0], 7), store, Default::default()).unwrap();
-        let server = Status { arbiter: Some(0), awaits: Some("bring back b-1".into()), ..server.status() };
+        let server = Status { awaits: Some("bring back b-1".into()), ..server.status() };
         let answer = serde_json::json!({
             "version": "", "pid": 0, "run": 0, "roster": 0, "uptime_s": 0, "memory_bytes": 0, "forks": [], "server": server,
+            "certificate_days": 3,
         });
-        let said = unready(&Ok(serde_json::from_value(answer).unwrap())).unwrap();
-        assert!(said.contains("not caught up") && said.ends_with("bring back b-1"), "{said}");
+        let cluster =
+            crate::init::new_cluster("main".into(), vec![("a".into(), "127.0.0.1:1".into())]).unwrap();
+        let answers = vec![Ok(serde_json::from_value(answer).unwrap())];
+        let survey = Survey { depth: Depth::Nothing, cluster: &cluster, answers };
+        let said = survey.problem(&cluster.nodes[0], &survey.answers[0]).unwrap();
+        assert!(
+            ["no arbiter", "not caught up", "bring back b-1", "3 days"].iter().all(|it| said.contains(it)),
+            "{said}"
+        );
     }
 
     #[test]

@@ -63,7 +63,7 @@ fn the_exit_status_tells_a_lost_server_from_a_lost_site() {
 fn a_server_that_is_up_and_cannot_be_heard_is_named() {
     let cluster = Cluster::start(&["--sites", "1", "--allow-faults"]);
     cluster.cut(&[("a-1", "a-2")]);
-    eventually("one of them says so", || cluster.status().to_string().contains("but cut off from a-"));
+    eventually("one of them says so", || cluster.status().to_string().contains("cut off from a-"));
 }
 
 #[test]
