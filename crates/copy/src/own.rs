@@ -34,6 +34,12 @@ impl Own {
         &self.writers
     }
 
+    /// The rejections that a layout holds of own definitions which await no verdict.
+    pub(crate) fn unawaited_rejections(&self, layout: &Layout) -> BTreeMap<Id, Verdict> {
+        let all = self.writers.iter().flat_map(|&writer| layout.rejections_of(writer));
+        all.filter(|it| !self.definitions.contains_key(&it.id)).map(|it| (it.id, it)).collect()
+    }
+
     /// Returns whether the definition was an own one.
     pub(crate) fn forget(&mut self, definition: Id) -> bool {
         self.definitions.remove(&definition).is_some()

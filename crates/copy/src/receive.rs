@@ -205,6 +205,7 @@ impl LocalCopy {
 
     /// Merges a patch in place, beside the unsaved edits.
     fn patch(&mut self, now_us: u64, item: &FeedItem, tally: &Tally) -> Result<(), Failure> {
+        let told = self.own.unawaited_rejections(&self.layout);
         merge(&mut self.layout, &mut self.watch, &mut self.vector, item, &[], |_| {})
             .inspect_err(|_| self.wants_snapshot = true)?;
         self.has_retired = true;
@@ -212,6 +213,10 @@ impl LocalCopy {
         let reached =
             writers.iter().try_for_each(|(it, _)| self.reach(now_us, *it, tally.writers.last(it.get())));
         self.events.push_back(Event::Patched);
+        // The review after a fork may have rejected what had been accepted.
+        let late = self.own.unawaited_rejections(&self.layout).into_values();
+        late.filter(|it| !told.contains_key(&it.id))
+            .for_each(|it| report_verdict(false, it, &mut self.events));
         self.own.recover_verdicts(&self.layout, &[], &mut self.events);
         self.report_losses(now_us);
         reached

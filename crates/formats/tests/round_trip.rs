@@ -55,3 +55,18 @@ fn a_text_in_error_stays_a_text() {
     author(&mut layout, 1, &[r#"{"op":"define","constraint":"c","eq":"B.u := \"\" & 1 / A.x"}"#]);
     assert!(round_trip(&layout).contains(r#""u":null,"null_texts":["u"]"#));
 }
+
+/// A file has `null` for a value that is out of range, and so loses what was computed through it.
+#[test]
+#[should_panic(expected = "left == right")]
+fn a_value_that_is_computed_through_one_out_of_range_comes_back() {
+    let mut layout = two_boxes();
+    let edits = [
+        r#"{"op":"define","constraint":"up","eq":"B.x = 1000 * A.x"}"#,
+        r#"{"op":"define","constraint":"down","eq":"B.y = B.x / 1000","adjust":["B.y"]}"#,
+        r#"{"op":"set","values":{"A.x":5000000}}"#,
+        r#"{"op":"remove","constraint":"up"}"#,
+    ];
+    author(&mut layout, 2, &edits);
+    round_trip(&layout);
+}

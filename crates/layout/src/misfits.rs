@@ -1,7 +1,7 @@
 //! Constraints that count as accepted and do not fit. Only a fork leaves any: the arbiter judges by a live layout,
 //! which has one side of it until it is mended. The arbiter then rejects them, though their edits are judged already.
 
-use crate::{Layout, Rejection, Verdict, Verdicts, WrittenBy};
+use crate::{Id, Layout, Rejection, Verdict, Verdicts, Writer, WrittenBy};
 
 impl Layout {
     /// Adds their rejections to `verdicts`, but for those in flight. The layout must have every side of every fork.
@@ -21,6 +21,12 @@ impl Layout {
             self.rejections.insert((rejection.id.writer(), rejection.id), rejection.clone());
             applied.push(verdict(rejection));
         }
+    }
+
+    /// The rejections that it holds of one writer's definitions.
+    pub fn rejections_of(&self, writer: Writer) -> impl Iterator<Item = Verdict> {
+        let from_first = self.rejections.range((writer, Id::default())..);
+        from_first.take_while(move |(key, _)| key.0 == writer).map(|(_, rejection)| verdict(rejection))
     }
 
     /// The rejections here of constraints that an earlier state of the same copy held as accepted.

@@ -127,3 +127,19 @@ fn a_new_edit_is_refused_as_soon_as_it_is_past_a_limit_and_a_saved_one_is_still_
     assert!(saved.encode().len() < 1_000 && other.apply(&saved));
     assert_eq!((other.shape_count(), other.constraint_count()), (1, 0));
 }
+
+#[test]
+fn the_longest_equation_is_taken_whatever_its_ids() {
+    let create = |shape: &str| Request::Create { shape: shape.into(), kind: "box".into(), values: vec![] };
+    let define = |length: usize| {
+        let mut eq = format!("A.y = B.y{}", "+B.y".repeat(16_000));
+        eq += &" ".repeat(length - eq.len());
+        Request::Define { constraint: "c".into(), eq, adjust: None, computes: None }
+    };
+    let mut layout = Layout::new();
+    let mut author = |request| layout.author(Writer::from_random(1), 1, &request).map_err(|it| it.reason);
+    author(Request::Batch(vec![create("A"), create("B")])).unwrap();
+    assert_eq!(author(define(65_537)).unwrap_err(), Reason::Limit);
+    author(define(65_536)).unwrap();
+    assert_eq!(Layout::load(&layout.snapshot()).unwrap().constraint("c").unwrap().eq().len(), 65_536);
+}

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use loft_layout::model::{observe, replay};
-use loft_layout::{Edit, Layout, Request, Retention, Ruling, Trailing, Value, Writer};
+use loft_layout::{Edit, Layout, Rejection, Request, Retention, Ruling, Trailing, Value, Writer};
 
 fn define(constraint: &str, eq: &str) -> Request {
     Request::Define { constraint: constraint.into(), eq: eq.into(), adjust: None, computes: None }
@@ -135,4 +135,29 @@ fn nor_does_one_that_a_deletion_takes_unseen() {
     site.edit_on(&mut remover, delete("A"));
     assert_eq!(site.settle(), 0);
     assert_eq!(site.live.get("B.x"), Some(mm(150)));
+}
+
+#[test]
+fn a_refusal_names_a_short_loop_through_what_is_read_and_not_a_longer_one_in_the_group() {
+    let mut site = Site::new();
+    let links = [define("b", "B.x = A.x"), define("c", "C.x = B.x"), define("w", "C.w := A.x")];
+    site.edit(Request::Batch(links.to_vec()));
+    let refusal =
+        site.live.author(Writer::from_random(9), 99, &define("new", "A.x = C.x + C.w")).unwrap_err();
+    assert_eq!(refusal.with, ["w"]);
+}
+
+/// The review after a fork can do that.
+#[test]
+fn a_patch_brings_the_rejection_of_a_constraint_that_had_been_accepted() {
+    let mut site = Site::new();
+    site.edit(define("c", "B.x = A.x"));
+    site.settle();
+    let (mut away, id) = (site.live.clone(), site.live.constraint("c").unwrap().id());
+    let mut ruling = Ruling::default();
+    ruling.verdicts.rejected.push(Rejection::forgotten(id, "c".into()));
+    site.live.apply_ruling(&ruling);
+    away.merge(&site.live.patch(away.base())).unwrap();
+    away.solve();
+    assert!(away.checkpoint() == site.live.checkpoint());
 }

@@ -65,12 +65,14 @@ impl Solver {
     pub fn clash(&self, attrs: &[Attr], adjustable: usize, naming: Naming) -> Option<Clash> {
         let nodes: Vec<u32> = attrs.iter().map(|&attr| self.node_of(attr).unwrap_or(PASSIVE)).collect();
         let (outputs, mut trail) = (&nodes[..adjustable], Trail::default());
-        let (kind, bond) = if let Some((pair, path)) = self.loop_in_group(&nodes, adjustable) {
-            trail = path;
-            (ClashKind::Cycle, Some(Bond::Group(pair)))
-        } else if let Some(path) = self.shortest_loop(&nodes, adjustable) {
+        let in_group = self.loop_in_group(&nodes, adjustable);
+        let to_beat = in_group.as_ref().map(|(_, path)| path.len());
+        let (kind, bond) = if let Some(path) = self.shortest_loop(&nodes, adjustable, to_beat) {
             trail.named = path;
             (ClashKind::Cycle, None)
+        } else if let Some((pair, path)) = in_group {
+            trail = path;
+            (ClashKind::Cycle, Some(Bond::Group(pair)))
         } else if outputs.iter().all(|&node| self.is_locked_node(node)) {
             self.groups.parts.trace_locks(&self.graph, outputs, &mut trail);
             (ClashKind::Conflict, Some(Bond::Locks))
@@ -92,7 +94,7 @@ impl Solver {
         }
     }
 
-    /// The shortest path between two terms in one group, with their numbers, if that is sure to have no bystander.
+    /// The shortest path between two terms in one group, with their numbers, unless there are too many pairs.
     fn loop_in_group(&self, nodes: &[u32], adjustable: usize) -> Option<([usize; 2], Trail)> {
         let pairs =
             (0..adjustable).flat_map(|first| (first + 1..nodes.len()).map(move |second| [first, second]));
@@ -103,26 +105,25 @@ impl Solver {
         (pairs.len() <= MOST_PAIRS).then_some(())?;
         let trace =
             |pair: [usize; 2]| (pair, self.groups.parts.trace_path(&self.graph, pair.map(|it| nodes[it])));
-        let (pair, trail) = pairs.into_iter().map(trace).min_by_key(|(_, trail)| trail.len())?;
-        // A constraint on the path that reads another of the adjustable terms would close a loop with fewer.
-        let group = self.group(nodes[pair[0]]);
-        let is_read = |&node: &u32| {
-            let mut readers = self.graph.terms_at(node).map(|(_, reader)| self.graph.node(reader, 0));
-            self.group(node) != group && readers.any(|reader| self.group(reader) == group)
-        };
-        (!nodes[..adjustable].iter().any(is_read)).then_some((pair, trail))
+        pairs.into_iter().map(trace).min_by_key(|(_, trail)| trail.len())
     }
 
-    fn shortest_loop(&self, nodes: &[u32], adjustable: usize) -> Option<Vec<u32>> {
+    /// Given the length of the shortest loop within a group, this looks only for a shorter one through several.
+    fn shortest_loop(&self, nodes: &[u32], adjustable: usize, to_beat: Option<usize>) -> Option<Vec<u32>> {
+        if to_beat.is_some_and(|length| length <= 1) {
+            return None;
+        }
         let order = |node| self.groups.order(&self.graph, node);
         let mut shortest: Option<Vec<u32>> = None;
         for (place, &start) in nodes[..adjustable].iter().enumerate().filter(|&(_, &node)| node != PASSIVE) {
             // Within a group, the way back to an earlier start is the way that was found from it.
             let is_end = |&(other, &node): &(usize, &u32)| {
-                order(node) >= order(start) && (other > place || self.group(node) != self.group(start))
+                node != PASSIVE
+                    && order(node) >= order(start)
+                    && (other > place && to_beat.is_none() || self.group(node) != self.group(start))
             };
             let ends: Vec<u32> = nodes.iter().enumerate().filter(is_end).map(|(_, &node)| node).collect();
-            let shorter_than = shortest.as_ref().map_or(usize::MAX, Vec::len);
+            let shorter_than = shortest.as_ref().map(Vec::len).or(to_beat).unwrap_or(usize::MAX);
             shortest = self.shortest_path(start, &ends, shorter_than).or(shortest);
         }
         shortest

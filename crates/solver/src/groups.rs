@@ -5,7 +5,7 @@
 //!   and most constraints are seen to fit without a search.
 
 use crate::Solver;
-use crate::graph::Graph;
+use crate::graph::{Graph, PASSIVE};
 use crate::parts::{Part, Parts};
 use crate::slab::NONE;
 use crate::walk::{Finish, Reach};
@@ -113,6 +113,8 @@ impl Groups {
         } else if level || self.is_alone(graph, a) && graph.terms_at(a).all(|(_, other)| other == constraint)
         {
             self.order(graph, b)
+        } else if let Some(order) = self.order_of_larger(graph, a, b) {
+            order
         } else {
             self.put_after(graph, low, high)?
         };
@@ -120,6 +122,23 @@ impl Groups {
         let group = self.of(graph, a);
         self.parts.slab[group].order = order;
         Ok(())
+    }
+
+    /// The order of the larger of two groups, if the smaller could have it too. Then no path leads from one to the
+    /// other. That costs a walk over the smaller alone, however much depends on either.
+    fn order_of_larger(&self, graph: &mut Graph, a: u32, b: u32) -> Option<i64> {
+        let smaller = graph.smaller_side(a, b, Reach::Group);
+        let (graph, order) = (&*graph, self.order(graph, if smaller[0] == a { b } else { a }));
+        let allows = |(term, constraint): (u32, u32)| {
+            if !graph.is_adjustable(term) {
+                return order < self.order(graph, graph.node(constraint, 0));
+            }
+            let stored = &graph.constraints[constraint];
+            let mut inputs =
+                (stored.adjustable..stored.attached).map(|it| graph.any_node(constraint, it.into()));
+            inputs.all(|input| input == PASSIVE || self.order(graph, input) < order)
+        };
+        smaller.iter().flat_map(|&node| graph.terms_at(node)).all(allows).then_some(order)
     }
 
     /// Orders `later`'s group above `earlier`'s, by moving all that depends on the one to the very top, or all
@@ -145,5 +164,49 @@ impl Groups {
             self.parts.slab[group].order = self.extent * direction;
         }
         Ok(self.order(graph, stayed))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+
+    use crate::{Attr, Priority, Relation, Solver};
+
+    /// Makes a linear constraint over each list of attributes, and returns how often that gave a group a new order.
+    fn moves(attributes: usize, links: impl Iterator<Item = (Vec<usize>, usize)>) -> i64 {
+        let (mut solver, at) = (Solver::default(), |time: usize| Priority::new(time as u64 + 1, 1, 0));
+        let attrs: Vec<Attr> =
+            (0..attributes).map(|it| solver.add_attributes(0, at(it), &[(0, false)])).collect();
+        for (time, (terms, adjustable)) in (attributes..).zip(links) {
+            let relation = solver.add_relation(Relation::linear(vec![1; terms.len()], adjustable, 0, 1));
+            let terms: Vec<Attr> = terms.into_iter().map(|term| attrs[term]).collect();
+            let con = solver.add_constraint(at(time), relation, 0, &terms);
+            solver.activate(con).unwrap();
+        }
+        solver.solve();
+        solver.self_check().unwrap();
+        solver.groups.extent - i64::from(solver.graph.nodes.slots() - 1)
+    }
+
+    #[test]
+    fn tying_the_widths_of_a_row_afterwards_searches_nothing() {
+        const BOXES: usize = 500;
+        let row = (1..BOXES).map(|at| (vec![at, at - 1, BOXES + at - 1], 2));
+        let widths = (1..BOXES).map(|at| (vec![BOXES + at, BOXES], 2));
+        assert_eq!(moves(2 * BOXES, row.chain(widths)), 0);
+    }
+
+    /// A constraint that reads against the order moves all that lies on one side of it.
+    #[test]
+    #[should_panic(expected = "grows faster than the grid")]
+    fn a_grid_of_one_way_links_in_any_order_takes_time_in_proportion() {
+        let moves_a_link = |side: usize| {
+            let inner = (side..side * side).filter(|at| at % side > 0);
+            let mut links: Vec<_> = inner.map(|at| (vec![at, at - 1, at - side], 1)).collect();
+            links.shuffle(&mut rand_chacha::ChaCha8Rng::seed_from_u64(1));
+            moves(side * side, links.into_iter()) / (side * side) as i64
+        };
+        assert!(moves_a_link(80) <= 2 * moves_a_link(20).max(1), "the work grows faster than the grid");
     }
 }

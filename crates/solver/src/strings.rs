@@ -3,10 +3,11 @@
 //! Neighbouring slots share a page, which holds their strings end to end. A change rewrites one page, so nothing
 //! dead is kept and nothing large is ever moved.
 
+use std::collections::BTreeSet;
 use std::hash::{BuildHasher, Hash};
 use std::ops::Range;
 
-use hashbrown::HashTable;
+use hashbrown::hash_table::{Entry, HashTable};
 use rustc_hash::FxBuildHasher;
 
 use crate::pile::Pile;
@@ -59,6 +60,8 @@ impl<const SLOTS: usize> Page<SLOTS> {
 pub struct Arena<const SLOTS: usize> {
     pages: Pile<Page<SLOTS>>,
     index: HashTable<u32>,
+    /// By hash, the slots whose strings were in the index already. There each would have to pass all the others.
+    repeats: BTreeSet<(u64, u32)>,
     size_bytes: usize,
 }
 
@@ -92,7 +95,9 @@ impl<const SLOTS: usize> Arena<SLOTS> {
 
     /// The slots that hold `text`.
     pub fn find<'a>(&'a self, text: &'a str) -> impl Iterator<Item = u32> + 'a {
-        self.index.iter_hash(hash_of(text)).copied().filter(move |&slot| self.get(slot) == text)
+        let hash = hash_of(text);
+        let repeats = self.repeats.range((hash, 0)..=(hash, u32::MAX)).map(|&(_, slot)| slot);
+        self.index.iter_hash(hash).copied().chain(repeats).filter(move |&slot| self.get(slot) == text)
     }
 
     /// The length of all its strings.
@@ -116,14 +121,19 @@ impl<const SLOTS: usize> Arena<SLOTS> {
         }
         self.pages[slot / SLOTS as u32].replace(slot as usize % SLOTS, text);
         self.size_bytes += text.len();
-        self.index.insert_unique(hash_of(text), slot, |&slot| hash_of(text_at(&self.pages, slot)));
+        let (hash, held) = (hash_of(text), |&slot: &u32| text_at(&self.pages, slot));
+        match self.index.entry(hash, |other| held(other) == text, |other| hash_of(held(other))) {
+            Entry::Occupied(_) => _ = self.repeats.insert((hash, slot)),
+            Entry::Vacant(entry) => _ = entry.insert(slot),
+        }
     }
 
     /// Empties a slot.
     pub fn remove(&mut self, slot: u32) {
-        if let Ok(entry) = self.index.find_entry(hash_of(text_at(&self.pages, slot)), |&other| other == slot)
-        {
-            entry.remove();
+        let hash = hash_of(self.get(slot));
+        match self.index.find_entry(hash, |&other| other == slot) {
+            Ok(entry) => _ = entry.remove(),
+            Err(_) => _ = self.repeats.remove(&(hash, slot)),
         }
         self.size_bytes -= self.get(slot).len();
         self.pages[slot / SLOTS as u32].replace(slot as usize % SLOTS, "");
@@ -188,6 +198,13 @@ mod tests {
     use rand::prelude::*;
 
     use super::*;
+
+    #[test]
+    fn equal_strings_do_not_queue_in_the_table() {
+        let mut arena = Arena::<64>::default();
+        (0..1_000).for_each(|slot| arena.insert(slot, "V1"));
+        assert_eq!((arena.index.len(), arena.find("V1").count()), (1, 1_000));
+    }
 
     #[test]
     fn an_arena_agrees_with_a_list_whatever_the_order_of_its_slots() {

@@ -15,6 +15,8 @@ pub(crate) type Nodes = SmallVec<[u32; 16]>;
 pub(crate) enum Reach {
     /// Between adjustable terms of rigid constraints.
     Body,
+    /// Between all adjustable terms.
+    Group,
     /// The group, and all groups that depend on it.
     Dependants,
     /// The group, and all groups that it depends on.
@@ -65,7 +67,7 @@ impl Walk {
         let constraint = &graph.constraints[handle];
         let count = match (self.reach, graph.is_adjustable(term)) {
             (Reach::Body, true) if constraint.is_rigid() => 2,
-            (Reach::Dependants, _) => constraint.adjustable,
+            (Reach::Group, true) | (Reach::Dependants, _) => constraint.adjustable,
             (Reach::Inputs, true) => constraint.terms,
             _ => 0,
         };

@@ -2,7 +2,7 @@
 
 use loft_solver::Relation;
 
-use super::lexer::{Kind, Token, tokens};
+use super::lexer::{Kind, Token, template_tokens};
 use super::linear::Sum;
 use super::parser::{Equation, Expr, Sign, Term, parse};
 use super::template::slot_of;
@@ -51,7 +51,7 @@ pub(super) fn parse_template(template: &Template, tokens: &[Token]) -> Result<(E
 }
 
 pub(crate) fn compile(template: &Template) -> Result<Form, Refusal> {
-    let tokens = tokens(&template.text)?;
+    let tokens = template_tokens(&template.text)?;
     let (equation, shapes) = parse_template(template, &tokens)?;
     if matches!(equation.sign, Sign::AtMost | Sign::AtLeast) {
         return Err(Refusal::malformed("a constraint cannot enforce <= or >="));

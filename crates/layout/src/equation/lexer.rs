@@ -119,7 +119,16 @@ fn token(rest: &str, at: usize) -> Result<(Kind<'_>, usize), &'static str> {
 }
 
 pub(crate) fn tokens(source: &str) -> Result<Vec<Token<'_>>, Refusal> {
-    if source.len() > super::MAX_EQUATION_BYTES {
+    tokens_within(source, super::MAX_EQUATION_BYTES)
+}
+
+/// A template's placeholders may be longer than the ids that were typed, by up to three bytes in four.
+pub(crate) fn template_tokens(text: &str) -> Result<Vec<Token<'_>>, Refusal> {
+    tokens_within(text, 2 * super::MAX_EQUATION_BYTES)
+}
+
+fn tokens_within(source: &str, most_bytes: usize) -> Result<Vec<Token<'_>>, Refusal> {
+    if source.len() > most_bytes {
         return Err(Refusal::new(
             Reason::Limit,
             format!("it is longer than {} bytes", super::MAX_EQUATION_BYTES),

@@ -7,7 +7,7 @@ use loft_solver::{Fraction, Step, Texts, run_exactly};
 use super::Template;
 use super::compile::parse_template;
 use super::formula::Program;
-use super::lexer::tokens;
+use super::lexer::template_tokens;
 use super::parser::{Expr, Sign, Term};
 use crate::Refusal;
 
@@ -39,7 +39,7 @@ fn is_text(expr: &Expr) -> bool {
 
 impl Rule {
     pub fn compile(template: &Template) -> Result<Self, Refusal> {
-        let (equation, shapes) = parse_template(template, &tokens(&template.text)?)?;
+        let (equation, shapes) = parse_template(template, &template_tokens(&template.text)?)?;
         let (sign, text) = (equation.sign, is_text(&equation.left));
         let mistake = match sign {
             Sign::OneWay => Some("a check computes nothing, so it uses =, <= or >= and not :="),

@@ -8,7 +8,7 @@ use std::fmt::Write;
 use loft_solver::{Relation, format_mm};
 use serde::{Deserialize, Serialize};
 
-use super::lexer::{Kind, Token, quoted, tokens};
+use super::lexer::{Kind, Token, quoted, template_tokens, tokens};
 use super::parser::{Term, parse};
 use crate::bounds::{clipped, clipped_if_any};
 use crate::{Field, Refusal, parse_mm};
@@ -76,7 +76,7 @@ impl Template {
         names: impl Fn(usize, &str) -> (S, Option<String>),
         gap: i64,
     ) -> String {
-        let tokens = tokens(&self.text).expect("the template compiled");
+        let tokens = template_tokens(&self.text).expect("the template compiled");
         let text = rewrite(&self.text, &tokens, self.text.len(), |output, shape, field, typed| {
             let (shape, renamed) = names(slot_of(shape).expect("the template compiled"), field);
             *output += &quoted(shape.as_ref());

@@ -81,7 +81,9 @@ impl Layout {
     fn merge_verdicts(&mut self, other: &Self) {
         let judged_by = |layout: &Self, id| layout.has_seen(id) && !layout.is_unjudged(id);
         self.rejections.retain(|key, _| other.rejections.contains_key(key) || !judged_by(other, key.1));
-        let unheard: Vec<_> = other.rejections.iter().filter(|(key, _)| !judged_by(self, key.1)).collect();
+        // The review after a fork may reject a constraint that this layout holds as accepted.
+        let is_news = |id| !judged_by(self, id) || self.find_constraint(id).is_some();
+        let unheard: Vec<_> = other.rejections.iter().filter(|(key, _)| is_news(key.1)).collect();
         self.rejections.extend(unheard.into_iter().map(|(&key, rejection)| (key, rejection.clone())));
 
         self.unjudged.retain(|&edit, _| !judged_by(other, edit));
