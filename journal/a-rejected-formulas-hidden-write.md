@@ -19,6 +19,9 @@ That also removes the filter by which the review after a fork skipped such const
 | A write that is made at the verdict | Patches go by a write's time, so they would not carry it. |
 | Only a formula's output may be unwritten | The same edit may link that output both ways. |
 
+**What I missed.** At first a check did not hold such an attribute. One on a rejected formula's output then named nothing, the export could not be imported, and
+`loft check` disagreed with the list of problems. Simulator seed 3000003052 showed the last. Checks now hold it as constraints do.
+
 **Tests.** `crates/layout/tests/unenforced.rs`. The seeded runs with forged definitions are now compared with the plain model too.
 
 **Cost.** No format changes. An edit that 0.2.0 made still has its write. If a formula is removed while it is being rejected, the slot of its

@@ -1,6 +1,6 @@
 # A small edit with a large cost
 
-**Found by** the model testers `access` and `files`; the layout that could not be opened was a known issue.
+**Found by** the model testers `access`, `files` and `upkeep`; the layout that could not be opened was a known issue.
 
 | how it showed | cause | fix |
 |---|---|---|

@@ -133,7 +133,7 @@ impl Layout {
                     });
                 }
             }
-            Op::Uncheck { check } => self.checks.remove_with(check.resolve(edit)),
+            Op::Uncheck { check } => self.remove_check(check.resolve(edit)),
             Op::Saw { .. } => {}
             Op::Start { .. } => context.removal = context.removal.max(priority),
         }
@@ -178,7 +178,7 @@ impl Layout {
             self.note_fate(self.solver.priority(con), Fate::Missing);
             self.drop_constraint(con, None);
         }
-        self.checks.on(shape).into_iter().for_each(|check| self.checks.remove(check));
+        self.checks.on(shape).into_iter().for_each(|check| self.remove_check(self.checks.get(check).id));
         self.drop_shape(shape);
     }
 }

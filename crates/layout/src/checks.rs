@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-use loft_solver::{ERROR, Slab};
+use loft_solver::{Attr, Slab};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
@@ -134,10 +134,6 @@ impl Checks {
         self.registry.remove(check, *id);
         self.slab.remove(check);
     }
-
-    pub fn remove_with(&mut self, id: Id) {
-        self.find(id).into_iter().for_each(|check| self.remove(check));
-    }
 }
 
 impl Layout {
@@ -154,8 +150,27 @@ impl Layout {
         if !compiled.rule.terms.iter().all(may_have) {
             return false;
         }
+        for (slot, field) in &compiled.rule.terms {
+            self.attr_or_unwritten(shapes[*slot], field);
+        }
         self.checks.insert(Check { id, compiled, shapes, gap }, &name);
         true
+    }
+
+    /// Removes a check if it is here, and any [unwritten](crate::unwritten) attribute that only it held.
+    pub(crate) fn remove_check(&mut self, id: Id) {
+        let Some(check) = self.checks.find(id) else { return };
+        let attrs: BTreeSet<Attr> = self.attrs_in_check(check).collect();
+        self.checks.remove(check);
+        self.drop_unheld(&Vec::from_iter(attrs));
+    }
+
+    /// The attribute in each of a check's terms.
+    pub(crate) fn attrs_in_check(&self, check: u32) -> impl Iterator<Item = Attr> {
+        let Check { compiled, shapes, .. } = self.checks.get(check);
+        let attr =
+            |(slot, field): &(usize, _)| self.shapes.attr(shapes[*slot], field).expect("a check holds it");
+        compiled.rule.terms.iter().map(attr)
     }
 
     pub(crate) fn check_record(&self, check: u32) -> CheckRecord {
@@ -169,13 +184,11 @@ impl Layout {
         }
     }
 
-    /// What a check says of the solved values. An attribute that is not there counts as an error.
+    /// What a check says of the solved values.
     pub(crate) fn judge_check(&self, check: u32) -> Outcome {
-        let Check { compiled, shapes, gap, .. } = self.checks.get(check);
-        let value = |(slot, field): &(usize, _)| {
-            self.shapes.attr(shapes[*slot], field).map_or(ERROR, |attr| self.solver.value(attr))
-        };
-        let values: SmallVec<[i64; 8]> = compiled.rule.terms.iter().map(value).collect();
+        let Check { compiled, gap, .. } = self.checks.get(check);
+        let values: SmallVec<[i64; 8]> =
+            self.attrs_in_check(check).map(|attr| self.solver.value(attr)).collect();
         compiled.rule.judge(&values, *gap, &self.solver.texts)
     }
 }

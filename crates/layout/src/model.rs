@@ -37,7 +37,7 @@ pub fn observe(layout: &Layout) -> Picture {
     };
     let attrs = layout.shapes.in_order().into_iter().flat_map(|shape| layout.shapes.attrs(shape));
     let active = layout.constraints_in_order().into_iter().filter(|&con| layout.solver.is_active(con));
-    // The model has no empty keep slots, so it lacks an attribute that only one of those holds.
+    // The model lacks an attribute that only a check or an empty keep slot holds. Nothing depends on one.
     let is_held = |attr| {
         let mut naming = layout.solver.constraints_at(attr).chain(layout.waiting.at(attr));
         naming.next().is_some() || layout.solver.keep(attr).is_some()

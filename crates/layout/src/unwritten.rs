@@ -1,8 +1,8 @@
-//! Further attributes that a definition or a keep names, and that no edit here has written.
+//! Further attributes that a definition, a check or a keep names, and that no edit here has written.
 //!
 //! A formula may compute an attribute that its shape lacks. It writes nothing there, since a write would outlast a
-//! rejection and outrank a colleague's. Such an attribute exists for just as long as a constraint names it or it has a
-//! keep slot, so edits give the same state in any order. Its own wish is the empty value, below every edit.
+//! rejection and outrank a colleague's. Such an attribute exists for just as long as a constraint or check names it,
+//! or it has a keep slot, so edits give the same state in any order. Its own wish is the empty value, below every edit.
 
 use loft_solver::{Attr, Con, RelationId};
 use smallvec::SmallVec;
@@ -79,7 +79,15 @@ impl Layout {
     pub(crate) fn drop_unheld(&mut self, attrs: &[Attr]) {
         for &attr in attrs {
             let is_named = self.solver.constraints_at(attr).chain(self.waiting.at(attr)).next().is_some();
-            if self.is_unwritten(attr) && !is_named && !self.slot_versions.contains_key(&attr) {
+            let is_checked = || {
+                let checks = self.checks.on(self.solver.owner(attr));
+                checks.into_iter().any(|check| self.attrs_in_check(check).any(|it| it == attr))
+            };
+            if self.is_unwritten(attr)
+                && !is_named
+                && !self.slot_versions.contains_key(&attr)
+                && !is_checked()
+            {
                 let (shape, field) = self.place(attr);
                 self.drop_further(shape, &field.clone());
             }

@@ -84,6 +84,20 @@ fn a_rejected_formula_leaves_a_colleagues_value_or_no_attribute() {
 }
 
 #[test]
+fn a_check_holds_the_attribute_of_a_rejected_formula_until_it_is_removed() {
+    let mut site = Site::new();
+    let mut laptop = site.live.clone();
+    site.edit(delete("A"));
+    let check = Request::Check { check: "k".into(), rule: "B.gap >= 5".into() };
+    site.edit_on(&mut laptop, Request::Batch(vec![define("c", "B.gap := A.x"), check]));
+    site.live.apply_ruling(&Ruling { verdicts: site.live.judge(&[]).unwrap(), ..Ruling::default() });
+    site.live.solve();
+    assert_eq!((site.live.constraint_count(), site.live.get("B.gap")), (0, Some(mm(0))));
+    site.edit(Request::Uncheck { check: "k".into() });
+    assert_eq!(site.live.get("B.gap"), None);
+}
+
+#[test]
 fn a_refused_formula_leaves_no_attribute() {
     let Site { mut live, .. } = Site::new();
     let before = live.digest();

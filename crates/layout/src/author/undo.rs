@@ -57,7 +57,7 @@ impl Draft<'_> {
             match undo {
                 Undo::DropShape(id) => layout.delete(id),
                 Undo::DropConstraint(id) => layout.remove(id, None),
-                Undo::DropCheck(id) => layout.checks.remove_with(id),
+                Undo::DropCheck(id) => layout.remove_check(id),
                 Undo::RestoreCheck(record) => drop(layout.add_check(*record)),
                 Undo::DropFurther(id, field) => {
                     layout.drop_further(layout.shapes.find(id).expect("restored"), &field)

@@ -194,7 +194,7 @@ impl<'a> Merger<'a> {
             let is_live =
                 known.binary_search(&id).is_ok() || described.binary_search_by_key(&id, |it| it.id).is_ok();
             if !is_live && self.other.has_seen(id) {
-                layout.checks.remove(check);
+                layout.remove_check(id);
             }
         }
         for check in described {
