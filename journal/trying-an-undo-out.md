@@ -10,4 +10,5 @@
 | cost | An undo solves two to four times. A step that only turns the flow round is now a step. Undo is blocked more often: a colleague's new constraint anywhere on a block keeps a drag of that block from being undone. |
 
 Passing the step's own sight to the undo, so that both are told, was not needed, and would have reported a loss whenever a colleague had undone their own change.
+The model tester `desk` then found that undo wrote to a colleague's new shape that had the old one's id and value. Such a shape is now theirs, even if their own undo made it.
 The first test for "a colleague typed the same" also matched the user's own second write, and blocked a lone user's undo.

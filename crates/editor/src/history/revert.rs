@@ -92,11 +92,19 @@ impl Case<'_> {
         self.step.is_news(self.layout, self.own, *self.origins.get(&id).unwrap_or(&id))
     }
 
+    /// Whether a colleague has made a shape since the step. Nothing says whether it stands for an earlier one with its id.
+    fn is_new_shape(&self, shape: ShapeView) -> bool {
+        self.step.is_news(self.layout, self.own, shape.id())
+    }
+
     /// Whether a colleague has since chosen the value that an attribute has, or tied it.
     pub fn is_colleagues(&self, attribute: AttributeView, own_write: Option<Id>) -> bool {
         let is_chosen = match own_write {
             // A colleague who changed it and then took that back has not chosen it.
-            Some(write) => self.watch.is_shared(attribute, write) && !is_mount(attribute),
+            Some(write) => {
+                (self.watch.is_shared(attribute, write) && !is_mount(attribute))
+                    || self.is_new_shape(attribute.shape())
+            }
             None => {
                 attribute.shows_its_write() && self.step.is_news(self.layout, self.own, attribute.written())
             }
@@ -122,7 +130,7 @@ impl Planner<'_> {
     fn sort_shapes(&mut self) {
         for (name, made) in &self.step.created {
             match self.layout.shape(name) {
-                Some(shape) if self.is_built_on(shape, made) => {
+                Some(shape) if self.case.is_new_shape(shape) || self.is_built_on(shape, made) => {
                     self.spared.insert(name);
                     self.leave(name, Deed::Changed);
                 }

@@ -198,3 +198,21 @@ fn large_steps_stay_in_the_history_until_the_user_has_been_told() {
     );
     assert_eq!(desk.host.layout.get("S0.f0"), Some(Value::Number(4)));
 }
+
+#[test]
+fn undo_leaves_a_colleagues_new_shape_that_has_the_old_id_and_values() {
+    for is_made in [false, true] {
+        let (mut ana, mut ben) = pair(&[]);
+        if is_made {
+            ana.call("place", json!({"kind": "box", "from": [0, 500], "to": [100, 560]}));
+        } else {
+            assert!(ana.set("A", "part", "P-1"));
+        }
+        let shape = if is_made { ana.selected().remove(0) } else { "A".into() };
+        ana.exchange(&mut ben);
+        let again = ben.host.layout.shape(&shape).unwrap().request();
+        ben.host.edit(&Request::Batch(vec![Request::Delete { shape: shape.clone() }, again])).unwrap();
+        ana.exchange(&mut ben);
+        assert_eq!(ana.run("undo"), format!("Did not undo that: a colleague has changed {shape} since."));
+    }
+}
