@@ -13,7 +13,7 @@ In three of the seeds the test was wrong: it looked for a value under its shape'
 
 The test is also stricter. The winner must always hear, and a colleague's value that follows a constraint must survive an undo in plain sight. That found two more faults:
 a late write that its own writer then moved unawares was blamed on nobody, and a colleague's new lock could turn an undo towards another value.
-Seeds 0 to 59,999 pass. Of 60,000 that played no part in the work, 2 fail, and the test still does not count a remade shape's first values, without which 3 in 6,000 fail.
+Seeds 0 to 59,999 pass. Of 60,000 that played no part in the work, 2 failed, and 3 of about 45,000 more with the final code (4003950, 4021701 and 4059401, which were not studied). The test still does not count a remade shape's first values, without which 3 in 6,000 fail.
 
 | seeds that still fail | what happens |
 |---|---|
