@@ -52,8 +52,16 @@ pub fn free_address() -> (String, UdpSocket) {
     }
 }
 
+/// On a busy machine a process goes on for a while after `STOP`, so that is waited for.
 pub fn signal(pid: u32, signal: Signal) {
     kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
+    if signal == Signal::STOP {
+        eventually("every thread has stopped", || {
+            let threads = std::fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+            let mut states = threads.flat_map(|thread| std::fs::read_to_string(thread.path().join("status")));
+            states.all(|state| state.contains("State:\tT"))
+        });
+    }
 }
 
 pub struct Process {
