@@ -10,6 +10,8 @@ year ahead for good, and an offline laptop's later edit lost to an earlier one.
 **Fix.** A server waits to serve until a majority of all servers' clocks agree, or it has heard them all. It gives up after 2 s if those that it has heard agree, and after 10 s if not.
 A median of five would not do, since three of those can be the wrong ones.
 
+The model tester `gate` broke the first fix: the wait was counted from before the server read its folder, so a slow start skipped it. It now counts from the first poll, as does the wait for its own site.
+
 **What I weighed.** Telling a cautious time meanwhile, the last edit's plus the uptime, needs no wait. But after a power cut with right clocks, the first edits would be stamped too
 early by the whole outage, and lose to older ones from other sites.
 

@@ -18,7 +18,6 @@ const DISAGREEING_WAITS: u64 = 5;
 
 /// Offsets from the monotonic clock.
 pub(crate) struct Clock {
-    started_us: u64,
     median_us: i128,
     least_us: i128,
     date_us: i128,
@@ -28,8 +27,7 @@ pub(crate) struct Clock {
 
 impl Clock {
     pub fn new(cx: &Context) -> Self {
-        let mut clock =
-            Self { started_us: cx.now_us(), median_us: 0, least_us: i128::MIN, date_us: 0, doubt_us: 0 };
+        let mut clock = Self { median_us: 0, least_us: i128::MIN, date_us: 0, doubt_us: 0 };
         clock.adjust(cx);
         clock
     }
@@ -49,13 +47,13 @@ impl Clock {
 
     /// Whether a server that has just started may tell copies the time. The median of the first few clocks that it
     /// hears could be a wrong minority's, so most of all the clocks must agree, unless the rest cannot be heard.
-    pub fn is_set(&self, cx: &Context) -> bool {
+    pub fn is_set(cx: &Context, waited_us: u64) -> bool {
         let (offsets, servers) = (offsets_us(cx), cx.config.peers().count() + 1);
         let agree = |offsets: &[i128]| offsets[offsets.len() - 1] - offsets[0] <= MAX_AHEAD_US.into();
         let waits = if agree(&offsets) { 1 } else { DISAGREEING_WAITS };
         offsets.len() >= servers
             || offsets.windows(servers / 2 + 1).any(agree)
-            || cx.since(self.started_us) >= waits * cx.config.join_wait_us
+            || waited_us >= waits * cx.config.join_wait_us
     }
 
     pub fn date_us(&self, cx: &Context) -> u64 {

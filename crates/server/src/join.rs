@@ -33,7 +33,8 @@ struct Target {
 }
 
 pub(crate) struct Join {
-    started_us: u64,
+    /// When it was first asked, since reading the folder may have taken any time.
+    started_us: Option<u64>,
     /// What the disk had at the start.
     recovered: Vector,
     targets: Vec<Option<Target>>,
@@ -45,7 +46,7 @@ pub(crate) struct Join {
 impl Join {
     pub fn new(cx: &Context) -> Self {
         Self {
-            started_us: cx.now_us(),
+            started_us: None,
             recovered: cx.replica.held().clone(),
             targets: vec![None; cx.peers.len()],
             roster: cx.config.roster.version,
@@ -93,12 +94,18 @@ impl Join {
         cx.members.sets[cx.config.site()].iter().all(has_enough)
     }
 
+    /// How long peers have had to answer.
+    pub fn waited_us(&self, cx: &Context) -> u64 {
+        self.started_us.map_or(0, |started_us| cx.since(started_us))
+    }
+
     pub fn is_done(&mut self, cx: &Context) -> bool {
+        self.started_us.get_or_insert(cx.now_us());
         self.follow_peers(cx);
         // A lone server's folder may be from before its cluster grew. The others will then call, and say so.
         let may_have_peers = cx.standing == Standing::Old
             && cx.config.peers().next().is_none()
-            && cx.since(self.started_us) < 2 * cx.config.cut_off_us;
+            && self.waited_us(cx) < 2 * cx.config.cut_off_us;
         if cx.is_origin_unconfirmed() || may_have_peers || self.has_too_few_folders(cx) {
             return false;
         }
@@ -111,7 +118,7 @@ impl Join {
         let has_enough =
             |set: &Vec<usize>| set.iter().filter(is_sound).count() >= sound_peers_needed(cx, set);
         let whole_site = sets.iter().all(|set| self.has_all(cx, set));
-        let has_waited = whole_site || cx.since(self.started_us) >= cx.config.join_wait_us;
+        let has_waited = whole_site || self.waited_us(cx) >= cx.config.join_wait_us;
         if has_waited && !sets.is_empty() && sets.iter().all(has_enough) {
             return true;
         }

@@ -10,6 +10,7 @@ use loft_wire::{Position, Vector};
 
 use super::Server;
 use crate::arbiter::{Event, Office};
+use crate::clock::Clock;
 use crate::context::Context;
 use crate::item::{BySource, Item, Source};
 use crate::message::{Message, Standing};
@@ -50,7 +51,11 @@ impl Server {
             self.next_tick_us = now_us + self.cx.config.tick_us;
             self.chain.with(|consensus| consensus.tick(now_us));
         }
-        if self.join.as_mut().is_some_and(|join| join.is_done(&self.cx)) && self.clock.is_set(&self.cx) {
+        if self
+            .join
+            .as_mut()
+            .is_some_and(|join| join.is_done(&self.cx) && Clock::is_set(&self.cx, join.waited_us(&self.cx)))
+        {
             self.become_member()?;
         }
         self.drain_chain()?;

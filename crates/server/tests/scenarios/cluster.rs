@@ -51,7 +51,7 @@ pub struct Cluster {
     pub copies: Vec<Copy>,
     tune: fn(&mut Config),
     starts: u64,
-    now_us: u64,
+    pub now_us: u64,
     pub step_us: u64,
     in_flight: VecDeque<(usize, usize, PeerMessage)>,
     /// Messages between sites first wait this long in `crossing`, each with the time at which that ends.

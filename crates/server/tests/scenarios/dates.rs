@@ -90,6 +90,8 @@ fn a_server_tells_no_time_that_only_a_minority_of_clocks_have() {
             cluster.nodes[server].clock_error_us = if wrong.contains(&server) { YEAR } else { 0 };
         }
         (0..3).for_each(|server| cluster.start(server));
+        // Reading the folders takes a while.
+        cluster.now_us += 20 * SECOND;
         cluster.run(SECOND);
         assert!(!cluster.status(0).serving, "it has heard only its own site's clocks");
         cluster.cut.clear();
