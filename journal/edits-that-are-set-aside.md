@@ -18,6 +18,9 @@ it, and the edits that name it are handed back.
 I then meant to drop what the edits rest on straight after the sync, and check their names at once. But a snapshot forgets retired writers, so a copy cannot tell a shape that
 a colleague deleted from one that was lost, and would have handed back sound edits after a mere cut. Hence the trial with the old needs first.
 
+The model tester `folder` then found that the journal was rewritten in the same step as edits were handed back, so a client that was killed while it printed them lost 1,556 of 2,000 untold.
+The rewrite now waits for a step in which no such event is queued. It also found that a rewrite dropped the notes on shapes of edits that were aside.
+
 **Tests.** `crates/copy/tests/transcripts/aside.rs`, and `web/tests/stranded.test.ts`.
 
 **Cost.** After a real loss of data, a run's edits that follow one which names a lost shape are listed, where the rescue made them again. Edits that are aside are out of their

@@ -46,7 +46,8 @@ impl Notes {
 
     /// The write that goes with a change to the journal.
     pub(crate) fn beside(&mut self, store: &Store, copy: &LocalCopy) -> impl FnOnce() -> Result<()> + use<> {
-        let replaces = matches!(store, Store::Replace(_));
+        // Edits that are set aside are not in the layout, so their notes could not be made again.
+        let replaces = matches!(store, Store::Replace(_)) && copy.edits_aside() == 0;
         if replaces {
             self.noted.forget();
         }

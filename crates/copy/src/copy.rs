@@ -244,8 +244,7 @@ impl LocalCopy {
         self.tend_second(now_us);
         self.watch_holdup(now_us);
         self.look_for_losses(now_us);
-        let store = self.outbox.take_store(now_us >= self.tidy_us, || joined(&self.vector, &self.needs));
-        self.actions.extend(store.map(Action::Store));
+        self.store(now_us >= self.tidy_us);
         if self.connection.is_some() {
             self.send(now_us);
         } else if self.online && now_us >= self.dialer.retry_us {
@@ -342,6 +341,14 @@ impl LocalCopy {
     pub(crate) fn become_new_writer(&mut self, now_us: u64) {
         self.random = ChaCha8Rng::seed_from_u64(self.random.random::<u64>() ^ now_us);
         (self.writer, self.last_seq) = (self.config.writer(self.random.random()), 0);
+    }
+
+    /// Asks for the next change to the journal. An edit that is handed back stays there until the driver has had it.
+    pub(crate) fn store(&mut self, tidy: bool) {
+        if !self.events.iter().any(|event| matches!(event, Event::Unconfirmed { .. })) {
+            let store = self.outbox.take_store(tidy, || joined(&self.vector, &self.needs));
+            self.actions.extend(store.map(Action::Store));
+        }
     }
 
     pub(crate) fn check_is_due(&self, now_us: u64) -> bool {

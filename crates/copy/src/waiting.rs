@@ -5,9 +5,8 @@
 
 use loft_wire::FeedItem;
 
-use crate::copy::joined;
+use crate::LocalCopy;
 use crate::wait::Phase;
-use crate::{Action, LocalCopy};
 
 impl LocalCopy {
     /// Whether a patch is queued on a connection that is in good order.
@@ -34,8 +33,7 @@ impl LocalCopy {
             }
         }
         self.save(now_us, saved);
-        let store = self.outbox.take_store(false, || joined(&self.vector, &self.needs));
-        self.actions.extend(store.map(Action::Store));
+        self.store(false);
         self.send(now_us);
     }
 }

@@ -159,5 +159,8 @@ fn a_clone_is_not_told_accepted_for_a_rejection_that_only_the_original_heard() {
     script.hang_up();
     script.take_transcript();
     script.serve();
-    script.expect(&["unconfirmed #1", "reloaded", "connected", "rewrite journal"]);
+    script.expect(&["unconfirmed #1", "reloaded", "connected"]);
+    assert_eq!(script.journal.len(), 1, "it is kept until its user has been told");
+    script.advance();
+    script.expect(&["rewrite journal"]);
 }

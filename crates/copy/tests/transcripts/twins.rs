@@ -13,6 +13,7 @@ pub fn create(shape: &str) -> String {
 pub fn serve_until_saved(script: &mut Script) -> Vec<String> {
     let mut told = Vec::new();
     for _ in 0..20 {
+        script.advance();
         for line in script.take_transcript() {
             match line.split(' ').next().unwrap() {
                 "dial" => script.serve(),
