@@ -111,7 +111,7 @@ impl Output {
 }
 
 /// A failure leaves an older file as it was. A link, a device or a pipe is written through.
-fn replace<T>(path: &Path, write: impl FnOnce(&std::fs::File) -> io::Result<T>) -> io::Result<T> {
+pub fn replace<T>(path: &Path, write: impl FnOnce(&std::fs::File) -> io::Result<T>) -> io::Result<T> {
     let old = path.symlink_metadata().ok();
     if old.as_ref().is_some_and(|old| !old.is_file()) {
         return write(&std::fs::File::create(path)?);

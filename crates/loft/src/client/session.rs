@@ -142,8 +142,9 @@ impl Session {
             Ok(Command::Digest) => event::digest(&self.client.layout().digest(), id),
             Ok(Command::Problems) => event::problems(&self.client.layout().problems(), usize::MAX, id),
             Ok(Command::Export(path)) => {
-                let write = |file| loft_formats::write_layout(self.client.layout(), BufWriter::new(file));
-                match File::create(&path).and_then(write) {
+                let write =
+                    |file: &File| loft_formats::write_layout(self.client.layout(), BufWriter::new(file));
+                match crate::export::replace(path.as_ref(), write) {
                     Ok(()) => event::plain("exported", id),
                     Err(error) => event::plain("refused", id)
                         .field("reason", "file")

@@ -141,3 +141,17 @@ fn a_part_list_names_a_value_that_a_colleague_saved_while_it_ran() {
     let imported = tokio::runtime::Runtime::new().unwrap().block_on(sending).unwrap();
     assert!(imported.to_string().contains(r#"{"op":"set","values":{"V.part":"K-9"}}"#), "{imported}");
 }
+
+#[test]
+fn an_export_takes_the_place_of_an_earlier_one_without_writing_over_it() {
+    let (cluster, folder) =
+        (Cluster::start(&["--sites", "1", "--servers", "1"]), tempfile::tempdir().unwrap());
+    let ([path, earlier], mut copy) =
+        (["ship.jsonl", "earlier"].map(|it| folder.path().join(it)), cluster.copy("a"));
+    std::fs::write(&path, "good").unwrap();
+    std::fs::hard_link(&path, &earlier).unwrap();
+    copy.save_box("V", 0);
+    copy.ask(serde_json::json!({"op": "export", "path": path}), "exported");
+    let [new, old] = [path, earlier].map(|it| std::fs::read_to_string(it).unwrap());
+    assert!(new.contains(r#""shape":"V""#) && old == "good");
+}
