@@ -70,3 +70,26 @@ fn a_value_that_is_computed_through_one_out_of_range_comes_back() {
     author(&mut layout, 2, &edits);
     round_trip(&layout);
 }
+
+/// Each of so many writers gives one shape 205 attributes, unseen by the others.
+fn crowded(writers: u64) -> Layout {
+    let (start, mut layout) = (two_boxes(), two_boxes());
+    for writer in 2..2 + writers {
+        let values: Vec<_> = (0..205).map(|index| format!(r#""A.f{writer}_{index}":1"#)).collect();
+        let set = format!(r#"{{"op":"set","values":{{{}}}}}"#, values.join(","));
+        layout.apply(&author(&mut start.clone(), writer, &[&set]));
+    }
+    layout.solve();
+    layout
+}
+
+#[test]
+fn a_shape_that_concurrent_edits_gave_more_attributes_than_one_author_may_comes_back() {
+    round_trip(&crowded(4));
+}
+
+#[test]
+#[should_panic(expected = "more than 1030 attributes")]
+fn so_does_one_with_more_than_an_edit_may_write() {
+    round_trip(&crowded(5));
+}

@@ -3,12 +3,13 @@
 use loft_solver::{MAX_TEXT_BYTES, in_range};
 
 use super::{Draft, check_name};
+use crate::edit::MAX_WRITTEN_ATTRIBUTES;
 use crate::equation::split_attribute;
 use crate::field::shorthand;
 use crate::{Field, Op, Reason, Refusal, Value, attribute_name};
 
-/// The most attributes that an author may give one shape.
-const MAX_ATTRIBUTES: usize = 255;
+/// The most attributes that an author may bring an existing shape to.
+pub(super) const MAX_ATTRIBUTES: usize = 255;
 
 type Write = (u32, Field, Value);
 
@@ -51,7 +52,8 @@ impl Draft<'_> {
         for (field, value) in
             values.iter().filter(|(name, _)| standard.iter().all(|field| field.name() != name))
         {
-            self.write(self.checked_write(shape, field, value)?)?;
+            // An export makes each shape at once, with all that concurrent edits have given it.
+            self.write(self.checked_write(shape, field, value)?, standard.len() + MAX_WRITTEN_ATTRIBUTES)?;
         }
         Ok(())
     }
@@ -133,19 +135,18 @@ impl Draft<'_> {
                 layout.shapes.attr(*shape, field).is_some_and(|attr| !layout.solver.is_source(attr))
             });
         }
-        writes.into_iter().rev().try_for_each(|write| self.write(write))
+        writes.into_iter().rev().try_for_each(|write| self.write(write, MAX_ATTRIBUTES))
     }
 
-    fn write(&mut self, (shape, field, value): Write) -> Result<(), Refusal> {
-        self.check_room(shape, &field)?;
+    fn write(&mut self, (shape, field, value): Write, most: usize) -> Result<(), Refusal> {
+        self.check_room(shape, &field, most)?;
         self.push(Op::Write { shape: self.shape_ref(shape), field, value })
     }
 
-    pub(super) fn check_room(&self, shape: u32, field: &Field) -> Result<(), Refusal> {
+    pub(super) fn check_room(&self, shape: u32, field: &Field, most: usize) -> Result<(), Refusal> {
         let shapes = &self.layout.shapes;
-        if shapes.attr(shape, field).is_none() && shapes.attrs(shape).count() >= MAX_ATTRIBUTES {
-            let message =
-                format!("{} would have more than {MAX_ATTRIBUTES} attributes", shapes.given_name(shape));
+        if shapes.attr(shape, field).is_none() && shapes.attrs(shape).count() >= most {
+            let message = format!("{} would have more than {most} attributes", shapes.given_name(shape));
             return Err(Refusal::new(Reason::Limit, message));
         }
         Ok(())
