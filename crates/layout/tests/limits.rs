@@ -1,8 +1,8 @@
 //! Edits at the limits, and those that would make every copy slow for good.
 
 use loft_layout::{
-    Edit, Layout, MAX_LAYOUT_BYTES, MAX_NAME_BYTES, MAX_NEW_OPS, MAX_TEXT_BYTES, Op, Reason, Request, Value,
-    Writer,
+    Edit, Layout, MAX_LAYOUT_BYTES, MAX_NAME_BYTES, MAX_NEW_OPS, MAX_TEXT_BYTES, Op, Reason, Request, Ruling,
+    Value, Writer,
 };
 
 fn set(numbers: std::ops::Range<u64>) -> Request {
@@ -142,4 +142,20 @@ fn the_longest_equation_is_taken_whatever_its_ids() {
     assert_eq!(author(define(65_537)).unwrap_err(), Reason::Limit);
     author(define(65_536)).unwrap();
     assert_eq!(Layout::load(&layout.snapshot()).unwrap().constraint("c").unwrap().eq().len(), 65_536);
+}
+
+#[test]
+#[should_panic(expected = "retired writers take room")]
+fn a_checkpoint_does_not_grow_with_retired_writers() {
+    let bytes_after = |writers: u64| {
+        let mut layout = Layout::new();
+        let create = Request::Create { shape: "A".into(), kind: "box".into(), values: vec![] };
+        layout.author(Writer::from_random(1), 1, &create).unwrap();
+        for writer in 2..writers {
+            layout.author(Writer::from_random(writer), writer, &set(0..1)).unwrap();
+        }
+        layout.apply_ruling(&Ruling { retired: layout.idle_writers(u64::MAX), ..Ruling::default() });
+        layout.checkpoint().len()
+    };
+    assert!(bytes_after(10_000) < 2 * bytes_after(100), "retired writers take room");
 }
