@@ -82,6 +82,9 @@ fn a_delete_removes_constraints_that_its_author_never_saw() {
     let yard = Yard::spread();
     let mut users = apart(&yard, |user| user.boxes("A B"));
     users[0].define("link", "B.x = A.right");
+    // Copies' clocks differ by a message's delay. The deletion must come later than that.
+    users[0].go("online");
+    users[0].sync();
     users[1].delete("A");
     converge(&mut users.each_mut());
     assert_eq!(users[0].verdict("link")["accepted"], true);
