@@ -187,3 +187,33 @@ scenario(
     assert.equal(file.suggestedFilename(), "rev-A.svg");
   },
 );
+
+scenario(
+  "an edit after a sleep offline beats one that was made during it",
+  { layout },
+  async ({ ann, bob }) => {
+    await ann.setOnline(false);
+    await ann.page.waitForTimeout(1000);
+    // The monotonic clock stands still in a sleep.
+    const wake = await ann.page.workers()[0].evaluateHandle(() => {
+      const now = performance.now.bind(performance);
+      const asleep = now();
+      performance.now = () => asleep;
+      return () => {
+        const slept = now() - asleep;
+        performance.now = () => now() - slept;
+      };
+    });
+    await bob.page.waitForTimeout(5000);
+    await bob.move("A", [150, 0]);
+    await bob.sync();
+    await bob.page.waitForTimeout(2000);
+    await wake.evaluate((it) => it());
+    await ann.move("A", [50, 0]);
+    await ann.has({ "A.x": 500 });
+    await ann.setOnline(true);
+    await ann.sync();
+    await bob.sync();
+    await bob.has({ "A.x": 500 });
+  },
+);

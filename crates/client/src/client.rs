@@ -12,9 +12,10 @@ use std::time::Duration;
 use anyhow::{Context as _, Result, bail};
 use futures_util::FutureExt;
 use loft_cluster::{ClusterFile, Node};
-use loft_copy::{Action, Applied, Config, Event, LocalCopy};
+use loft_copy::{Action, Applied, Config, Event, LocalCopy, Witness};
 use loft_layout::{Layout, Refusal, Request, Writer};
 use loft_link::Connector;
+use rustix::time::{ClockId, clock_gettime};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, Sleep};
 
@@ -105,6 +106,7 @@ impl Client {
     /// Applies and solves an edit here. It is stored and sent during the next [`next`](Client::next).
     pub fn edit(&mut self, request: &Request) -> Result<Applied, Refusal> {
         self.has_input = true;
+        self.copy.handle_witness(uptime());
         self.copy.edit(self.now_us(), request)
     }
 
@@ -291,6 +293,7 @@ impl Client {
                 self.has_input = true;
                 match frame {
                     Ok(frame) => {
+                        self.copy.handle_witness(uptime());
                         self.copy.handle_frame(self.epoch.elapsed().as_micros() as u64, socket.link, &frame)
                     }
                     Err(error) => {
@@ -332,4 +335,13 @@ impl Client {
     fn now_us(&self) -> u64 {
         self.epoch.elapsed().as_micros() as u64
     }
+}
+
+/// The time since the machine started, with the sleep that [`Instant`] leaves out.
+fn uptime() -> Witness {
+    #[cfg(target_os = "linux")]
+    let now = clock_gettime(ClockId::Boottime);
+    #[cfg(not(target_os = "linux"))]
+    let now = clock_gettime(ClockId::Monotonic);
+    Witness::Uptime(Duration::try_from(now).unwrap_or_default().as_micros() as u64)
 }

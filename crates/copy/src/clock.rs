@@ -1,14 +1,15 @@
 //! The server's time, as a copy knows it.
 //!
-//! An edit keeps the time that it was made with, and servers take it as it is. So this clock must never run far
-//! ahead of a time that a server has told it, whatever the driver's clock does:
-//! - It counts only time that it has watched pass. Of longer steps, which a jump cannot be told from, it counts
-//!   [`UNWATCHED_US`] in all until a server next tells the time.
+//! An edit keeps the time that it was made with, and servers take it as it is. So this clock must neither run far
+//! ahead of a time that a server has told it, nor fall behind while the machine sleeps:
+//! - By the monotonic clock it counts only time that it has watched pass. Of longer steps, which a jump cannot be
+//!   told from, it counts [`UNWATCHED_US`] in all until a server next tells the time.
+//! - The rest it takes from a [`Witness`], if the driver has one.
 //! - A message that is read late (after a reload, say) makes the server's clock look behind by as long as it
 //!   waited, and edits stamped by that would miss their cut. So of one connection's recent readings, the one
 //!   that is furthest ahead counts.
 
-use loft_wire::{MAX_AHEAD_US, MAX_TIME_US};
+use loft_wire::{LAST_TIME_US, MAX_AHEAD_US, MAX_TIME_US};
 
 use crate::Link;
 
@@ -19,8 +20,36 @@ const PERIOD_US: u64 = 10_000_000;
 const WATCHED_STEP_US: u64 = 1_000_000;
 /// Less than it takes to move the cluster's time.
 const UNWATCHED_US: u64 = MAX_AHEAD_US - WATCHED_STEP_US;
+/// A witness that tells of a longer sleep is taken to be wrong.
+const LONGEST_SLEEP_US: i128 = 90 * 24 * 3_600_000_000;
 
-/// The server's time. Offsets are that less `counted_us`.
+/// What a second clock shows, in microseconds. Unlike the monotonic one, it runs while the machine sleeps.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Witness {
+    /// The time since the machine started, which nobody can set.
+    Uptime(u64),
+    /// The date, for a driver that has nothing better. It can be set, so it counts only while no server is heard.
+    Wall(u64),
+}
+
+impl Witness {
+    fn us(self) -> u64 {
+        let (Self::Uptime(us) | Self::Wall(us)) = self;
+        us
+    }
+}
+
+/// The server's time less one of the copy's clocks: the greatest of this period, and of the one before.
+#[derive(Clone, Copy, Default)]
+struct Offsets([i128; 2]);
+
+impl Offsets {
+    fn server_us(self, own_us: u64) -> i128 {
+        i128::from(own_us) + self.0[0].max(self.0[1])
+    }
+}
+
+/// The server's time.
 #[derive(Clone, Default)]
 pub struct Clock {
     /// The driver's clock when it was last looked at, and how much of it had been believed by then.
@@ -28,10 +57,14 @@ pub struct Clock {
     counted_us: u64,
     /// How much of [`UNWATCHED_US`] is left.
     credit_us: u64,
+    witness: Option<Witness>,
     link: Option<Link>,
     period_began_us: u64,
-    /// The greatest offset of this period, and of the one before.
-    offsets_us: [i128; 2],
+    /// When a server last told the time, and what it told.
+    read_us: u64,
+    told_us: u64,
+    by_count: Offsets,
+    by_witness: Offsets,
 }
 
 impl Clock {
@@ -48,24 +81,45 @@ impl Clock {
         self.looked_us = self.looked_us.max(now_us);
     }
 
+    /// Takes what the driver's second clock shows now.
+    pub fn hear(&mut self, witness: Witness) {
+        self.witness = Some(witness);
+    }
+
     /// Takes the time that a server has told on `link`.
     pub fn read(&mut self, now_us: u64, link: Link, server_us: u64) {
         self.watch(now_us);
-        self.credit_us = UNWATCHED_US;
-        let offset_us = i128::from(server_us) - i128::from(self.counted_us);
-        if self.link.replace(link) != Some(link) {
-            (self.offsets_us, self.period_began_us) = ([offset_us; 2], now_us);
-        } else if now_us.saturating_sub(self.period_began_us) >= PERIOD_US {
-            (self.offsets_us, self.period_began_us) = ([offset_us, self.offsets_us[0]], now_us);
+        (self.credit_us, self.read_us, self.told_us) = (UNWATCHED_US, now_us, server_us);
+        let is_new_link = self.link.replace(link) != Some(link);
+        let is_new_period = is_new_link || now_us.saturating_sub(self.period_began_us) >= PERIOD_US;
+        if is_new_period {
+            self.period_began_us = now_us;
         }
-        self.offsets_us[0] = self.offsets_us[0].max(offset_us);
+        let witness_us = self.witness.map_or(0, Witness::us);
+        for (Offsets([this_us, last_us]), own_us) in
+            [(&mut self.by_count, self.counted_us), (&mut self.by_witness, witness_us)]
+        {
+            let offset_us = i128::from(server_us) - i128::from(own_us);
+            if is_new_period {
+                (*this_us, *last_us) = (offset_us, if is_new_link { offset_us } else { *this_us });
+            }
+            *this_us = offset_us.max(*this_us);
+        }
     }
 
     /// The server's time now.
     pub fn time_us(&self, now_us: u64) -> u64 {
         let (watched_us, unwatched_us) = self.step_us(now_us);
-        let counted_us = i128::from(self.counted_us + watched_us + unwatched_us);
-        (counted_us + self.offsets_us[0].max(self.offsets_us[1])).clamp(0, MAX_TIME_US.into()) as u64
+        let counted_us = self.by_count.server_us(self.counted_us + watched_us + unwatched_us);
+        let is_heard = now_us.saturating_sub(self.read_us) < WATCHED_STEP_US;
+        let slept_us = match self.witness {
+            Some(Witness::Wall(_)) if is_heard => 0,
+            witness => witness.map_or(0, |it| self.by_witness.server_us(it.us()) - counted_us),
+        };
+        // Two clocks that agree still differ a little, and the monotonic one is the finer.
+        let is_sleep = (WATCHED_STEP_US.into()..=LONGEST_SLEEP_US).contains(&slept_us);
+        let most_us = if self.told_us > MAX_TIME_US { LAST_TIME_US } else { MAX_TIME_US };
+        (counted_us + if is_sleep { slept_us } else { 0 }).clamp(0, most_us.into()) as u64
     }
 
     /// The time since the last look that counts, as watched and as unwatched.

@@ -9,7 +9,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::aside::Trial;
-use crate::clock::Clock;
+use crate::clock::{Clock, Witness};
 use crate::connection::Connection;
 use crate::dialer::Dialer;
 use crate::holdup::Holdup;
@@ -198,6 +198,12 @@ impl LocalCopy {
     /// Empties the journal without waiting for a pause, if all is saved. For the end of a run.
     pub fn tidy_journal(&mut self) {
         self.tidy_us = 0;
+    }
+
+    /// Takes what the driver's second clock shows. Call it before each edit and each frame, or time for which the copy
+    /// was not running goes uncounted.
+    pub fn handle_witness(&mut self, witness: Witness) {
+        self.clock.hear(witness);
     }
 
     /// Queues a frame from a server.

@@ -43,7 +43,7 @@ mod twins;
 pub mod wait;
 mod waiting;
 
-pub use clock::Clock;
+pub use clock::{Clock, Witness};
 pub use config::Config;
 pub use copy::LocalCopy;
 pub use dialer::Dialer;

@@ -7,8 +7,11 @@
 //! A cut-off site or a modified client can push that time ahead for good, so nothing is dated or expired by it. The
 //! date is what most clocks at most sites have reached. A server that has not heard from that many since it started
 //! believes its own clock only as far as the last cut and its uptime bear it out.
+//!
+//! A push can go as far as [`MAX_TIME_US`]. From then on the time is that much after the date, and no edit that would move it
+//! is taken. So it always runs on.
 
-use loft_wire::{MAX_AHEAD_US, MAX_TIME_US};
+use loft_wire::{LAST_TIME_US, MAX_AHEAD_US, MAX_TIME_US};
 
 use crate::Calendar;
 use crate::context::Context;
@@ -61,7 +64,11 @@ impl Clock {
     }
 
     pub fn time_us(&self, cx: &Context) -> u64 {
-        (i128::from(cx.now_us()) + self.median_us.max(self.least_us)).clamp(0, MAX_TIME_US.into()) as u64
+        let (offset_us, most_us) = match cx.replica.ledger().latest_us {
+            ..MAX_TIME_US => (self.median_us, MAX_TIME_US),
+            _ => (self.date_us + i128::from(MAX_TIME_US), LAST_TIME_US),
+        };
+        (i128::from(cx.now_us()) + offset_us.max(self.least_us)).clamp(0, most_us.into()) as u64
     }
 }
 

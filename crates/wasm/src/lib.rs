@@ -9,7 +9,7 @@ mod losses;
 mod network;
 mod release;
 
-use loft_copy::{Config, LocalCopy};
+use loft_copy::{Config, LocalCopy, Witness};
 use loft_editor::{Editor, Host};
 use loft_layout::{Layout, Reason, Refusal, Request, Sight, Watch, Writer};
 use wasm_bindgen::prelude::*;
@@ -28,6 +28,10 @@ const PAUSE_US: u64 = 5_000_000;
 extern "C" {
     #[wasm_bindgen(js_namespace = console, js_name = error)]
     fn log_error(message: &str);
+
+    /// The only clock of a page that runs, in every browser, while the machine sleeps.
+    #[wasm_bindgen(js_namespace = Date, js_name = now)]
+    fn date_ms() -> f64;
 }
 
 /// One tab's copy, and its editor.
@@ -57,6 +61,7 @@ struct Timed {
 impl Timed {
     fn at(&mut self, now: f64) -> (&mut LocalCopy, u64) {
         self.now_us = self.now_us.max((now * 1000.0) as u64);
+        self.copy.handle_witness(Witness::Wall((date_ms() * 1000.0) as u64));
         (&mut self.copy, self.now_us)
     }
 }

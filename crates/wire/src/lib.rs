@@ -53,8 +53,10 @@ pub const MAX_HELLO_WRITERS: usize = 1024;
 pub const HEARTBEAT_US: u64 = 30_000;
 /// Why a node that is alive and serving does not get on with a copy.
 pub const LACKS_EDITS: &str = "the server lacks edits that this copy has seen";
-/// The latest time that a clock shows. Times must be exact as JavaScript numbers, with room to count on.
+/// The latest date that a clock shows, and the furthest that an edit can push the cluster's time.
 pub const MAX_TIME_US: u64 = 1 << 52;
+/// The latest that the time can run on to from there. Times must be exact as JavaScript numbers, with room to count on.
+pub const LAST_TIME_US: u64 = (1 << 53) - (1 << 49);
 /// An edit that is further than this ahead of the cluster's time moves that time on.
 pub const MAX_AHEAD_US: u64 = 5_000_000;
 

@@ -1,5 +1,7 @@
 //! The times that edits are given.
 
+use loft_copy::Witness;
+
 use crate::script::{HOUR_US, Script};
 
 fn offline() -> Script {
@@ -26,4 +28,72 @@ fn a_clock_that_jumps_cannot_put_an_edit_far_ahead() {
     }
     assert!(script.copy.layout().latest_time() < script.epoch_us + loft_wire::MAX_AHEAD_US);
     assert_eq!(script.mm("A.x"), 10);
+}
+
+/// A copy that is online, and whose second clock shows an hour.
+fn witnessed(witness: fn(u64) -> Witness) -> Script {
+    let mut script = Script::dialling(|_| {});
+    script.copy.handle_witness(witness(HOUR_US));
+    script.serve();
+    script
+}
+
+/// How many whole hours after the start an edit is stamped now.
+fn hours_of_an_edit(script: &mut Script) -> u64 {
+    script.set("A.x", 1);
+    (script.copy.layout().latest_time() - script.epoch_us) / HOUR_US
+}
+
+#[test]
+fn an_edit_after_a_sleep_has_the_true_time_whether_or_not_the_monotonic_clock_ran() {
+    for witness in [Witness::Uptime, Witness::Wall] {
+        for ran_us in [0, 8 * HOUR_US] {
+            let mut script = witnessed(witness);
+            script.copy.set_online(false);
+            script.wait_ms(1_000);
+            script.now_us += ran_us;
+            script.copy.handle_witness(witness(9 * HOUR_US + 1_000_000));
+            assert_eq!(hours_of_an_edit(&mut script), 8);
+        }
+    }
+}
+
+#[test]
+fn a_message_that_waited_through_a_sleep_does_not_undo_it() {
+    let mut script = witnessed(Witness::Uptime);
+    script.copy.handle_witness(Witness::Uptime(9 * HOUR_US));
+    script.receive([script.heartbeat(false)]);
+    assert_eq!(hours_of_an_edit(&mut script), 8);
+}
+
+#[test]
+fn a_date_that_is_set_online_or_back_or_years_ahead_changes_nothing() {
+    for (is_online, wall_us) in [(true, 9 * HOUR_US), (false, 0), (false, 10_000 * HOUR_US)] {
+        let mut script = witnessed(Witness::Wall);
+        script.copy.set_online(is_online);
+        script.wait_ms(if is_online { 0 } else { 1_000 });
+        script.copy.handle_witness(Witness::Wall(wall_us));
+        assert_eq!(hours_of_an_edit(&mut script), 0);
+    }
+}
+
+/// A page sees just what it would after a sleep.
+#[test]
+#[should_panic(expected = "the edit is ahead")]
+fn nor_does_one_that_is_set_hours_ahead_offline() {
+    let mut script = witnessed(Witness::Wall);
+    script.copy.set_online(false);
+    script.wait_ms(1_000);
+    script.copy.handle_witness(Witness::Wall(9 * HOUR_US));
+    assert_eq!(hours_of_an_edit(&mut script), 0, "the edit is ahead");
+}
+
+#[test]
+fn a_time_that_has_been_pushed_to_its_limit_is_counted_on_from() {
+    let mut script = Script::dialling(|_| {});
+    script.epoch_us += loft_wire::MAX_TIME_US;
+    script.serve();
+    script.copy.set_online(false);
+    script.wait_ms(HOUR_US / 1_000);
+    assert_eq!(hours_of_an_edit(&mut script), 1);
 }

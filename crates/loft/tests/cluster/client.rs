@@ -4,11 +4,14 @@ use std::fs;
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::process::{Output, Stdio};
+use std::thread::sleep;
+use std::time::Duration;
 
 use loft_cluster::{ClusterFile, Node};
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::harness::{Cluster, Copy, assert_converged, eventually, failure_of, loft};
+use crate::harness::{Cluster, Copy, assert_converged, eventually, failure_of, loft, signal};
 
 const ONE_SERVER: [&str; 4] = ["--sites", "1", "--servers", "1"];
 
@@ -171,4 +174,21 @@ fn an_import_counts_what_moved_and_its_export_imports_unchanged() {
     assert_eq!(report, "imported 2 shapes and 2 constraints; 1 moved their follower\n");
     assert!(String::from_utf8_lossy(&export).contains(r#""x1":120,"#));
     assert_eq!(import_and_export(&export), (report.replace("; 1", "; 0"), export));
+}
+
+#[test]
+fn an_edit_after_a_pause_offline_beats_one_that_was_made_during_it() {
+    let cluster = Cluster::start(&ONE_SERVER);
+    let [mut laptop, mut colleague] = [cluster.copy("a"), cluster.copy("a")];
+    laptop.save_box("A", 0);
+    colleague.sync();
+    laptop.ask(json!({"op": "offline"}), "offline");
+    signal(laptop.pid(), Signal::STOP);
+    sleep(Duration::from_micros(loft_wire::MAX_AHEAD_US));
+    colleague.save(json!({"op": "set", "values": {"A.x": 1}}));
+    sleep(Duration::from_secs(2));
+    signal(laptop.pid(), Signal::CONT);
+    laptop.edit(json!({"op": "set", "values": {"A.x": 2}}));
+    laptop.ask(json!({"op": "online"}), "online");
+    assert_eq!(laptop.sync().get("A.x"), 2);
 }

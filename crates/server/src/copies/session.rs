@@ -237,13 +237,14 @@ impl Session {
                 self.taken.get(&writer).ok_or_else(|| format!("the hello did not name writer {writer}"))?.seq;
             let saved = host.last_seq(writer);
             let follows_a_twin = !self.is_relay && self.follows_a_twin(host, &edit);
+            let moves_time = edit.time_us > host.time_us().saturating_add(MAX_AHEAD_US);
             if seq <= saved && !(self.is_relay && host.has_another(&edit.entry)) {
                 self.owed.extend((!self.is_second && !self.owed.contains(&writer)).then_some(writer));
             } else if follows_a_twin {
                 return Err(format!("a clone of this client has displaced an edit before number {seq}"));
             } else if seq - 1 > saved.max(taken) {
                 return Err(format!("edit {seq} of writer {writer} came after edit {}", saved.max(taken)));
-            } else if edit.time_us > MAX_TIME_US.max(host.latest_us().saturating_add(1)) {
+            } else if !self.is_relay && moves_time && edit.time_us > MAX_TIME_US.max(host.latest_us() + 1) {
                 return Err(format!("edit {seq} of writer {writer} has a time that no clock shows"));
             } else if !self.is_relay && !self.has_all_named(host, &edit) {
                 return Err(format!(

@@ -234,6 +234,38 @@ fn an_edit_with_a_time_that_no_clock_shows_is_refused() {
     assert_eq!(cluster.status(0).latest_us, 0);
 }
 
+/// A server cannot tell this from an edit whose time a cut-off site has told.
+#[test]
+#[should_panic(expected = "the time has been pushed")]
+fn a_modified_client_cannot_push_the_time() {
+    let mut cluster = Cluster::new(1, 3);
+    let copy = cluster.open(0);
+    cluster.copies[copy].author(loft_wire::MAX_TIME_US - 1, &create("A", 1));
+    cluster.run(SECOND);
+    assert!(cluster.status(0).time_us <= cluster.time_us() + SECOND, "the time has been pushed");
+}
+
+#[test]
+fn a_time_that_is_pushed_to_its_limit_runs_on_through_a_restart_and_can_be_pushed_no_further() {
+    let mut cluster = Cluster::new(1, 3);
+    let [pusher, other] = [0, 1].map(|server| cluster.open(server));
+    cluster.copies[pusher].author(loft_wire::MAX_TIME_US, &create("A", 1));
+    cluster.run(SECOND);
+    let pushed_us = cluster.status(2).time_us;
+    cluster.crash(2);
+    cluster.run(20 * SECOND);
+    cluster.start(2);
+    cluster.run(SECOND);
+    assert!(cluster.servers().all(|server| cluster.status(server).time_us > pushed_us + 20 * SECOND));
+
+    let told_us = cluster.copies[other].time_us;
+    cluster.copies[other].author(told_us, &create("B", 1));
+    cluster.until("it is saved", |it| it.status(0).latest_us == told_us);
+    cluster.copies[pusher].author(told_us + 60 * SECOND, &create("C", 1));
+    cluster.until("it is refused", |it| it.copies[pusher].error == Some(ErrorKind::Protocol));
+    assert_eq!(cluster.status(0).latest_us, told_us);
+}
+
 #[test]
 fn a_server_without_its_site_sends_copies_away() {
     let mut cluster = Cluster::new(1, 3);

@@ -62,6 +62,10 @@ impl Copy {
         self.save(json!({"op": "create", "shape": shape, "kind": "box", "x": x, "w": 100, "h": 60}));
     }
 
+    pub fn pid(&self) -> u32 {
+        self.process.child.id()
+    }
+
     #[track_caller]
     pub fn sync(&mut self) -> &mut Self {
         self.ask(json!({"op": "sync"}), "synced");
