@@ -8,17 +8,23 @@ use crate::Solver;
 use crate::graph::{Graph, PASSIVE};
 use crate::parts::{Part, Parts};
 use crate::slab::NONE;
-use crate::walk::{Finish, Reach};
+use crate::walk::Reach;
+
+/// The room between orders that are given afresh.
+pub(crate) const SPACING: i64 = 1 << 20;
 
 #[derive(Clone, Default)]
 pub(crate) struct Groups {
     pub parts: Parts,
     /// No order is further from zero than this.
     extent: i64,
+    /// How many steps the searches for room in the order have taken.
+    #[cfg(test)]
+    pub steps: usize,
 }
 
 /// A group would not be a tree, or would depend on itself.
-struct Loop;
+pub(crate) struct Loop;
 
 impl Solver {
     #[inline]
@@ -30,8 +36,8 @@ impl Solver {
 impl Groups {
     /// Takes the first groups, which are listed in order.
     pub fn start_with(&mut self, parts: Parts, order: &[u32]) {
-        (self.parts, self.extent) = (parts, order.len() as i64);
-        order.iter().zip(1..).for_each(|(&group, place)| self.parts.slab[group].order = place);
+        (self.parts, self.extent) = (parts, order.len() as i64 * SPACING);
+        order.iter().zip(1..).for_each(|(&group, place)| self.parts.slab[group].order = place * SPACING);
     }
 
     pub fn is_alone(&self, graph: &Graph, node: u32) -> bool {
@@ -40,12 +46,12 @@ impl Groups {
 
     /// A group for one node, which others may read already.
     pub fn add_singleton(&mut self, read: bool) -> u32 {
-        self.extent += 1;
+        self.extent += SPACING;
         self.parts.add(if read { -self.extent } else { self.extent }, 0)
     }
 
     #[inline]
-    fn of(&self, graph: &Graph, node: u32) -> u32 {
+    pub fn of(&self, graph: &Graph, node: u32) -> u32 {
         self.parts.group(graph.nodes[node].part)
     }
 
@@ -95,11 +101,17 @@ impl Groups {
         self.entry(graph, node).order
     }
 
+    pub fn set_order(&mut self, graph: &Graph, node: u32, order: i64) {
+        let group = self.of(graph, node);
+        self.parts.slab[group].order = order;
+        self.extent = self.extent.max(order.abs());
+    }
+
     fn read(&mut self, graph: &mut Graph, reader: u32, input: u32) -> Result<(), Loop> {
         if self.order(graph, input) < self.order(graph, reader) {
             return Ok(());
         }
-        self.put_after(graph, reader, input).map(drop)
+        self.put_after(graph, reader, input)
     }
 
     fn join(&mut self, graph: &mut Graph, constraint: u32, index: u8) -> Result<(), Loop> {
@@ -116,11 +128,13 @@ impl Groups {
         } else if let Some(order) = self.order_of_larger(graph, a, b) {
             order
         } else {
-            self.put_after(graph, low, high)?
+            // The one's inputs are below where it was, and the other's are below where that is now.
+            let was = self.order(graph, low);
+            self.put_after(graph, low, high)?;
+            was.max(self.order(graph, high))
         };
         self.parts.join(graph, constraint);
-        let group = self.of(graph, a);
-        self.parts.slab[group].order = order;
+        self.set_order(graph, a, order);
         Ok(())
     }
 
@@ -140,31 +154,6 @@ impl Groups {
         };
         smaller.iter().flat_map(|&node| graph.terms_at(node)).all(allows).then_some(order)
     }
-
-    /// Orders `later`'s group above `earlier`'s, by moving all that depends on the one to the very top, or all
-    /// that the other depends on to the very bottom, whichever is found first. Returns the order of the group
-    /// that stayed, which the two may share if they are joined.
-    fn put_after(&mut self, graph: &mut Graph, later: u32, earlier: u32) -> Result<i64, Loop> {
-        if self.of(graph, later) == self.of(graph, earlier) {
-            return Err(Loop);
-        }
-        let (nodes, direction, stayed) =
-            match graph.race((later, Reach::Dependants), (earlier, Reach::Inputs)) {
-                Finish::Met => return Err(Loop),
-                Finish::First(nodes) => (nodes, 1, earlier),
-                Finish::Second(nodes) => (nodes, -1, later),
-            };
-        let mut moved = nodes;
-        moved.iter_mut().for_each(|node| *node = self.of(graph, *node));
-        moved.dedup();
-        moved.sort_unstable_by_key(|&group| (self.parts.slab[group].order * direction, group));
-        moved.dedup();
-        for group in moved {
-            self.extent += 1;
-            self.parts.slab[group].order = self.extent * direction;
-        }
-        Ok(self.order(graph, stayed))
-    }
 }
 
 #[cfg(test)]
@@ -173,8 +162,8 @@ mod tests {
 
     use crate::{Attr, Priority, Relation, Solver};
 
-    /// Makes a linear constraint over each list of attributes, and returns how often that gave a group a new order.
-    fn moves(attributes: usize, links: impl Iterator<Item = (Vec<usize>, usize)>) -> i64 {
+    /// Makes a linear constraint over each list of attributes, and returns the steps that reordering took.
+    fn steps(attributes: usize, links: impl Iterator<Item = (Vec<usize>, usize)>) -> usize {
         let (mut solver, at) = (Solver::default(), |time: usize| Priority::new(time as u64 + 1, 1, 0));
         let attrs: Vec<Attr> =
             (0..attributes).map(|it| solver.add_attributes(0, at(it), &[(0, false)])).collect();
@@ -186,7 +175,7 @@ mod tests {
         }
         solver.solve();
         solver.self_check().unwrap();
-        solver.groups.extent - i64::from(solver.graph.nodes.slots() - 1)
+        solver.groups.steps
     }
 
     #[test]
@@ -194,19 +183,17 @@ mod tests {
         const BOXES: usize = 500;
         let row = (1..BOXES).map(|at| (vec![at, at - 1, BOXES + at - 1], 2));
         let widths = (1..BOXES).map(|at| (vec![BOXES + at, BOXES], 2));
-        assert_eq!(moves(2 * BOXES, row.chain(widths)), 0);
+        assert_eq!(steps(2 * BOXES, row.chain(widths)), 0);
     }
 
-    /// A constraint that reads against the order moves all that lies on one side of it.
     #[test]
-    #[should_panic(expected = "grows faster than the grid")]
     fn a_grid_of_one_way_links_in_any_order_takes_time_in_proportion() {
-        let moves_a_link = |side: usize| {
+        let steps_a_link = |side: usize| {
             let inner = (side..side * side).filter(|at| at % side > 0);
             let mut links: Vec<_> = inner.map(|at| (vec![at, at - 1, at - side], 1)).collect();
             links.shuffle(&mut rand_chacha::ChaCha8Rng::seed_from_u64(1));
-            moves(side * side, links.into_iter()) / (side * side) as i64
+            steps(side * side, links.into_iter()) / (side * side)
         };
-        assert!(moves_a_link(80) <= 2 * moves_a_link(20).max(1), "the work grows faster than the grid");
+        assert!(steps_a_link(80) <= 2 * steps_a_link(20).max(1), "the work grows faster than the grid");
     }
 }

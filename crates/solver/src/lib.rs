@@ -65,6 +65,7 @@ mod propagate;
 mod recovery;
 pub mod reference;
 mod relation;
+mod reorder;
 mod reshape;
 mod runs;
 mod self_check;

@@ -23,34 +23,25 @@ pub(crate) enum Reach {
     Inputs,
 }
 
-/// How a race ended.
-pub(crate) enum Finish {
-    /// The walks reached the same node.
-    Met,
-    /// The first walk ran out, having reached these nodes.
-    First(Nodes),
-    /// The second walk did.
-    Second(Nodes),
-}
-
-struct Walk {
+pub(crate) struct Walk {
     reach: Reach,
     mark: u32,
-    nodes: Nodes,
+    pub nodes: Nodes,
     /// How many of `nodes` have been started on.
     started: usize,
     term: u32,
-    met: bool,
+    /// It has reached a node that the other walk had.
+    pub met: bool,
 }
 
 impl Walk {
-    fn new(graph: &mut Graph, start: u32, reach: Reach, mark: u32) -> Self {
+    pub fn new(graph: &mut Graph, start: u32, reach: Reach, mark: u32) -> Self {
         graph.nodes[start].tag |= mark;
         Self { reach, mark, nodes: smallvec![start], started: 0, term: NONE, met: false }
     }
 
     /// Takes the marks off, and returns the nodes reached.
-    fn end(self, graph: &mut Graph) -> Nodes {
+    pub fn end(self, graph: &mut Graph) -> Nodes {
         self.nodes.iter().for_each(|&node| graph.nodes[node].tag &= !self.mark);
         self.nodes
     }
@@ -59,9 +50,21 @@ impl Walk {
     #[inline(always)]
     fn step(&mut self, graph: &mut Graph) -> Option<()> {
         while self.term == NONE {
-            self.term = graph.nodes[*self.nodes.get(self.started)?].first_term;
+            self.start_on(graph, *self.nodes.get(self.started)?);
             self.started += 1;
         }
+        self.cross(graph)
+    }
+
+    #[inline(always)]
+    pub fn start_on(&mut self, graph: &Graph, node: u32) {
+        self.term = graph.nodes[node].first_term;
+    }
+
+    /// Crosses the next term of the node that it has started on, if there is one.
+    #[inline(always)]
+    pub fn cross(&mut self, graph: &mut Graph) -> Option<()> {
+        (self.term != NONE).then_some(())?;
         let (term, handle) = (self.term, graph.constraint_of(self.term));
         self.term = graph.terms[term].next;
         let constraint = &graph.constraints[handle];
@@ -98,29 +101,18 @@ impl Graph {
         walk.end(self)
     }
 
-    /// Advances walks from two different nodes in turn, until they meet or one runs out.
-    pub fn race(&mut self, first: (u32, Reach), second: (u32, Reach)) -> Finish {
-        let mut first = Walk::new(self, first.0, first.1, MARKS[0]);
-        let mut second = Walk::new(self, second.0, second.1, MARKS[1]);
-        let mut first_ran_out = false;
-        while !first.met && !second.met {
-            first_ran_out = first.step(self).is_none();
-            if first_ran_out || first.met || second.step(self).is_none() {
-                break;
-            }
-        }
-        match (first.met || second.met, first.end(self), second.end(self)) {
-            (true, ..) => Finish::Met,
-            (_, nodes, _) if first_ran_out => Finish::First(nodes),
-            (.., nodes) => Finish::Second(nodes),
-        }
-    }
-
     /// The smaller side of a tree that has been cut between two nodes. It starts with one of the two.
     pub fn smaller_side(&mut self, first: u32, second: u32, reach: Reach) -> Nodes {
-        match self.race((first, reach), (second, reach)) {
-            Finish::First(nodes) | Finish::Second(nodes) => nodes,
-            Finish::Met => unreachable!("every group is a tree"),
-        }
+        let mut first = Walk::new(self, first, reach, MARKS[0]);
+        let mut second = Walk::new(self, second, reach, MARKS[1]);
+        let first_ran_out = loop {
+            let first_ran_out = first.step(self).is_none();
+            if first_ran_out || second.step(self).is_none() {
+                break first_ran_out;
+            }
+        };
+        let (met, first, second) = (first.met || second.met, first.end(self), second.end(self));
+        assert!(!met, "every group is a tree");
+        if first_ran_out { first } else { second }
     }
 }
