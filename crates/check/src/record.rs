@@ -31,7 +31,12 @@ pub struct Constraint {
 pub enum Record {
     Shape(Shape),
     Constraint(Constraint),
-    Check { id: String, rule: String },
+    Check {
+        id: String,
+        rule: String,
+    },
+    /// The number behind some `null`. That is judged as an error all the same.
+    OutOfRange,
 }
 
 type Fields<'a> = BTreeMap<String, &'a RawValue>;
@@ -58,6 +63,8 @@ impl Record {
             }))
         } else if fields.contains_key("check") {
             Ok(Record::Check { id: take_text(&mut fields, "check")?, rule: take_text(&mut fields, "rule")? })
+        } else if fields.contains_key("out_of_range") {
+            Ok(Record::OutOfRange)
         } else {
             Err("not a shape, a constraint or a check".into())
         }

@@ -2,12 +2,18 @@
 //!
 //! Reading what [`write_layout`] wrote, and authoring it as one batch, gives the same values.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, BufRead, Write};
 
-use loft_layout::{CheckView, ConstraintView, Layout, Request, ShapeView};
+use loft_layout::{
+    CheckView, ConstraintView, Layout, Request, ShapeView, Value, attribute_name, parse_held_mm,
+    split_attribute,
+};
 
 use crate::edit::{read_check, read_constraint, read_shape};
 use crate::{FormatError, Lines, Object, ObjectWriter};
+
+const OUT_OF_RANGE: &str = "out_of_range";
 
 /// A layout file as edits: every shape, then every constraint and check, each in file order.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -23,12 +29,20 @@ pub struct LayoutFile {
 /// Reads a whole layout file, or names its first bad line.
 pub fn read_layout(input: impl BufRead) -> Result<LayoutFile, FormatError> {
     let (mut shapes, mut constraints) = (LayoutFile::default(), LayoutFile::default());
-    let mut lines = Lines::new(input);
+    let (mut lines, mut numbers) = (Lines::new(input), BTreeMap::new());
     while let Some((line, text)) = lines.next_line().map_err(|error| FormatError::new(error.to_string()))? {
-        let edit = text.and_then(read_line).map_err(|error| error.on_line(line))?;
-        let part = if matches!(edit, Request::Create { .. }) { &mut shapes } else { &mut constraints };
-        part.edits.push(edit);
-        part.lines.push(line);
+        match text.and_then(read_line).map_err(|error| error.on_line(line))? {
+            Line::Edit(edit) => {
+                let part =
+                    if matches!(edit, Request::Create { .. }) { &mut shapes } else { &mut constraints };
+                part.edits.push(edit);
+                part.lines.push(line);
+            }
+            Line::OutOfRange(attribute, number) => _ = numbers.insert(attribute, number),
+        }
+    }
+    if !numbers.is_empty() {
+        shapes.edits.iter_mut().for_each(|shape| put_behind_errors(shape, &numbers));
     }
     shapes.shapes = shapes.edits.len();
     shapes.edits.append(&mut constraints.edits);
@@ -36,22 +50,74 @@ pub fn read_layout(input: impl BufRead) -> Result<LayoutFile, FormatError> {
     Ok(shapes)
 }
 
-fn read_line(text: &str) -> Result<Request, FormatError> {
+enum Line {
+    Edit(Request),
+    /// An attribute, and the number that its `null` stands for.
+    OutOfRange(String, i64),
+}
+
+fn read_line(text: &str) -> Result<Line, FormatError> {
     match Object::parse(text)? {
-        object if object.has("shape") => read_shape(object),
-        object if object.has("constraint") => read_constraint(object),
-        object if object.has("check") => read_check(object),
+        object if object.has("shape") => read_shape(object).map(Line::Edit),
+        object if object.has("constraint") => read_constraint(object).map(Line::Edit),
+        object if object.has("check") => read_check(object).map(Line::Edit),
+        object if object.has(OUT_OF_RANGE) => read_out_of_range(object),
         _ => Err(FormatError::new(r#"the object has no "shape", "constraint" or "check""#)),
     }
 }
 
-/// Writes every shape with its solved values, then every active constraint, then every check. Give it a buffered writer.
+fn read_out_of_range(mut object: Object) -> Result<Line, FormatError> {
+    let attribute = object.require(OUT_OF_RANGE, Object::take_str)?;
+    let (shape, field) = split_attribute(&attribute).map_err(|refusal| FormatError::new(refusal.message))?;
+    let number = object.take_raw("value").and_then(parse_held_mm);
+    let number = number.ok_or_else(|| FormatError::new(r#""value" must be a number within ±2^62 µm"#))?;
+    object.finish().map(|()| Line::OutOfRange(attribute_name(&shape, &field), number))
+}
+
+fn put_behind_errors(shape: &mut Request, numbers: &BTreeMap<String, i64>) {
+    let Request::Create { shape, values, .. } = shape else { return };
+    for at in (0..values.len()).rev() {
+        if let (field, Value::Error) = &values[at]
+            && let Some(&number) = numbers.get(&attribute_name(shape, field))
+        {
+            values.insert(at + 1, (field.clone(), Value::Number(number)));
+        }
+    }
+}
+
+/// Writes every shape with its solved values, then every active constraint, then every check, and last the
+/// [numbers that are out of range](out_of_range_lines). Give it a buffered writer.
 pub fn write_layout(layout: &Layout, mut output: impl Write) -> io::Result<()> {
+    write_shown(layout, &mut output)?;
+    out_of_range_lines(layout.constraints()).try_for_each(|line| writeln!(output, "{line}"))?;
+    output.flush()
+}
+
+/// The same without those numbers, which is the file that Loft wrote before 0.3.0.
+pub fn write_shown(layout: &Layout, mut output: impl Write) -> io::Result<()> {
     let lines = layout.shapes().map(shape_line).chain(layout.constraints().filter_map(constraint_line));
     for line in lines.chain(layout.checks().map(check_line)) {
         writeln!(output, "{line}")?;
     }
     output.flush()
+}
+
+/// A line for each number that shows as `null`, and that these constraints compute from and do not compute.
+pub fn out_of_range_lines<'a>(
+    constraints: impl Iterator<Item = ConstraintView<'a>>,
+) -> impl Iterator<Item = String> {
+    let (mut numbers, mut computed) = (BTreeMap::new(), BTreeSet::new());
+    for constraint in constraints {
+        let Some(output) = constraint.output() else { continue };
+        for term in constraint.terms() {
+            let Some(number) = term.out_of_range() else { continue };
+            numbers.insert(term.name(), number);
+            computed.extend((term == output).then(|| term.name()));
+        }
+    }
+    numbers.into_iter().filter(move |(name, _)| !computed.contains(name)).map(|(name, number)| {
+        ObjectWriter::default().field(OUT_OF_RANGE, &name).value("value", &Value::Number(number)).finish()
+    })
 }
 
 /// A shape's line, without a line ending.

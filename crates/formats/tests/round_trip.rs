@@ -56,19 +56,34 @@ fn a_text_in_error_stays_a_text() {
     assert!(round_trip(&layout).contains(r#""u":null,"null_texts":["u"]"#));
 }
 
-/// A file has `null` for a value that is out of range, and so loses what was computed through it.
 #[test]
-#[should_panic(expected = "left == right")]
 fn a_value_that_is_computed_through_one_out_of_range_comes_back() {
-    let mut layout = two_boxes();
-    let edits = [
-        r#"{"op":"define","constraint":"up","eq":"B.x = 1000 * A.x"}"#,
-        r#"{"op":"define","constraint":"down","eq":"B.y = B.x / 1000","adjust":["B.y"]}"#,
-        r#"{"op":"set","values":{"A.x":5000000}}"#,
-        r#"{"op":"remove","constraint":"up"}"#,
-    ];
-    author(&mut layout, 2, &edits);
-    round_trip(&layout);
+    for far in ["B.x", "B.depth"] {
+        let mut layout = two_boxes();
+        let edits = [
+            r#"{"op":"set","values":{"B.depth":0}}"#,
+            r#"{"op":"define","constraint":"up","eq":"FAR = 1000 * A.x"}"#,
+            r#"{"op":"define","constraint":"down","eq":"B.y = FAR / 1000","adjust":["B.y"]}"#,
+            r#"{"op":"set","values":{"A.x":-5000000.001}}"#,
+        ];
+        edits.iter().for_each(|edit| drop(author(&mut layout, 2, &[&edit.replace("FAR", far)])));
+        assert!(!round_trip(&layout).contains("out_of_range"));
+        author(&mut layout, 2, &[r#"{"op":"remove","constraint":"up"}"#]);
+        let export = round_trip(&layout);
+        assert!(export.contains(r#""y":-5000000.001"#), "{export}");
+        assert!(export.ends_with(&format!("{{\"out_of_range\":\"{far}\",\"value\":-5000000001}}\n")));
+    }
+}
+
+#[test]
+fn a_number_out_of_range_counts_only_behind_a_null() {
+    let file = r#"{"shape":"A","kind":"box","x":7}
+        {"out_of_range":"A.x","value":5e9}"#;
+    let mut layout = Layout::new();
+    let batch = Request::Batch(read_layout(file.as_bytes()).unwrap().edits);
+    layout.author(Writer::from_random(9), 1, &batch).unwrap();
+    assert!(round_trip(&layout).contains(r#""x":7,"#));
+    assert!(read_layout(file.replace("5e9", "5e15").as_bytes()).is_err());
 }
 
 /// Each of so many writers gives one shape 205 attributes, unseen by the others.

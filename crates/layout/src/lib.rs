@@ -83,7 +83,7 @@ pub use slices::SLICES;
 pub use snapshot::SNAPSHOT_VERSION;
 pub use trailing::{AnnalsError, Library, Retention, Settlement, Trailing, Understudy, Volume};
 pub use twins::Trace;
-pub use value::{Value, parse_mm};
+pub use value::{Value, parse_held_mm, parse_mm};
 pub use view::{AttributeView, CheckView, ConstraintView, Reach, ShapeView, attributes_in, rename_shapes};
 pub use writers::{Writer, WrittenBy};
 

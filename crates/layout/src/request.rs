@@ -8,7 +8,8 @@ use crate::Value;
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "the fields are those of the JSON form")]
 pub enum Request {
-    /// Makes a shape. A standard attribute that is left out is 0 or empty.
+    /// Makes a shape. A standard attribute that is left out is 0 or empty. A number may be out of range only after the
+    /// error value, which is how it shows, for the same attribute.
     Create { shape: String, kind: String, values: Vec<(String, Value)> },
     /// Writes attributes, each named like `V1.x`.
     Set { values: Vec<(String, Value)> },

@@ -77,3 +77,8 @@ pub fn parse_mm(text: &str) -> Result<i64, String> {
     let micrometres = parse_decimal(text).and_then(Fraction::to_micrometres).filter(|&raw| in_range(raw));
     micrometres.ok_or_else(|| format!("{text:.40} is not a length within ±1,000,000,000 mm"))
 }
+
+/// The same, for any number that an attribute can hold out of sight.
+pub fn parse_held_mm(text: &str) -> Option<i64> {
+    parse_decimal(text).and_then(Fraction::to_micrometres).filter(|raw| (-MAX_RAW..=MAX_RAW).contains(raw))
+}

@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
+use loft_exchange::Format;
 use loft_formats::ObjectWriter;
 use loft_layout::Layout;
 use loft_release::{Deletion, Digest, Release, check_name};
@@ -117,13 +118,19 @@ pub async fn run(args: Args) -> Result<ExitCode> {
             print(if json { serde_json::to_string(&release)? } else { describe(&remote, &release) })
         }
         Action::Show { target, name, attributes, .. } => {
-            let layout = open(&target.open().await?, &name).await?;
+            let (layout, _) = open(&target.open().await?, &name).await?;
             let value =
                 |it: &String| layout.get(it).with_context(|| format!("release {name} has no attribute {it}"));
             let values = attributes.iter().map(|it| Ok((it, value(it)?))).collect::<Result<Vec<_>>>()?;
             print(ObjectWriter::default().values(&values).finish())
         }
-        Action::Export { target, name, output } => output.write(&open(&target.open().await?, &name).await?),
+        Action::Export { target, name, mut output } => {
+            let (layout, own_format) = open(&target.open().await?, &name).await?;
+            if output.format()? == Format::Jsonl {
+                output.format = Some(own_format);
+            }
+            output.write(&layout)
+        }
         Action::Compare(args) => compare::run(args).await,
         Action::Verify(args) => verify::run(&args),
         Action::Delete { target, name } => {
@@ -138,14 +145,17 @@ async fn record(remote: &Remote, name: &str) -> Result<Release> {
     Ok(remote.call(|node| node.get(&format!("releases/{name}"))).await?.json().await?)
 }
 
-/// Fetches and solves a release, and checks that it comes to its digest here too.
-async fn open(remote: &Remote, name: &str) -> Result<Layout> {
+/// Fetches and solves a release, and checks that it comes to its digest here too. Returns it with the format of its layout file.
+async fn open(remote: &Remote, name: &str) -> Result<(Layout, Format)> {
     let recorded = record(remote, name).await?.contents.digest;
     let snapshot = remote.call(|node| node.get(&format!("releases/{name}/snapshot"))).await?.bytes().await?;
     let layout = Layout::load(&snapshot).with_context(|| format!("cannot load release {name}"))?;
+    if recorded.is_of_shown_only(&layout) {
+        return Ok((layout, Format::ShownJsonl));
+    }
     let found = Digest::of_export(&layout);
     ensure!(found == recorded, "release {name} comes to the digest {found} here, and not to {recorded}");
-    Ok(layout)
+    Ok((layout, Format::Jsonl))
 }
 
 fn describe(

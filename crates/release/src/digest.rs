@@ -3,7 +3,7 @@
 //! It covers only what an export shows, so a file can be checked against it with no cluster, and with `b3sum`.
 
 use std::fmt;
-use std::io::{BufRead, BufWriter};
+use std::io::{self, BufRead, BufWriter};
 use std::str::FromStr;
 
 use anyhow::{Context, Result};
@@ -19,9 +19,18 @@ pub struct Digest(pub [u8; 32]);
 impl Digest {
     /// The digest of the layout file that a layout gives.
     pub fn of_export(layout: &Layout) -> Self {
+        Self::of_written(|output| loft_formats::write_layout(layout, output))
+    }
+
+    /// Whether it was taken before 0.3.0, of a layout whose file has since gained its numbers that are out of range.
+    pub fn is_of_shown_only(self, layout: &Layout) -> bool {
+        loft_formats::out_of_range_lines(layout.constraints()).next().is_some()
+            && self == Self::of_written(|output| loft_formats::write_shown(layout, output))
+    }
+
+    fn of_written(write: impl FnOnce(BufWriter<&mut blake3::Hasher>) -> io::Result<()>) -> Self {
         let mut hasher = blake3::Hasher::new();
-        loft_formats::write_layout(layout, BufWriter::with_capacity(1 << 16, &mut hasher))
-            .expect("a hash takes any bytes");
+        write(BufWriter::with_capacity(1 << 16, &mut hasher)).expect("a hash takes any bytes");
         Self(hasher.finalize().into())
     }
 }

@@ -249,3 +249,17 @@ fn a_backup_in_a_later_format_says_so() {
     let problem = opened(&[&head[..], blake3::hash(&head).as_bytes()].concat()).err().unwrap();
     assert_eq!(problem, "it has backup format 4, and this program reads formats up to 3");
 }
+
+#[test]
+fn a_digest_from_before_numbers_out_of_range_were_exported_is_known_for_that() {
+    let layout = edited(
+        sample(),
+        r#"{"op":"define","constraint":"up","eq":"T1.w = 1000000000 * V1.x"}
+        {"op":"define","constraint":"down","eq":"T1.h = T1.w / 1000"}
+        {"op":"remove","constraint":"up"}"#,
+    );
+    let mut file = Vec::new();
+    loft_formats::write_shown(&layout, &mut file).unwrap();
+    assert!(digest_of_file(&file[..]).unwrap().is_of_shown_only(&layout));
+    assert!(!Digest::of_export(&layout).is_of_shown_only(&layout));
+}

@@ -17,7 +17,7 @@ use std::io::{self, BufWriter, Write};
 use std::path::Path;
 use std::str::FromStr;
 
-use loft_formats::shape_line;
+use loft_formats::{out_of_range_lines, shape_line};
 use loft_layout::Layout;
 
 use self::sheet::Sheet;
@@ -28,6 +28,8 @@ use crate::Area;
 pub enum Format {
     /// Loft's layout file.
     Jsonl,
+    /// The same [without numbers that are out of range](loft_formats::write_shown), for a release that was made so.
+    ShownJsonl,
     /// A picture.
     Svg,
     /// A drawing for CAD.
@@ -45,7 +47,7 @@ impl Format {
     /// Its name, which is also its files' extension.
     pub fn name(self) -> &'static str {
         match self {
-            Format::Jsonl => "jsonl",
+            Format::Jsonl | Format::ShownJsonl => "jsonl",
             Format::Svg => "svg",
             Format::Dxf => "dxf",
             Format::Drawio => "drawio",
@@ -56,7 +58,7 @@ impl Format {
     /// Its `Content-Type`.
     pub fn media_type(self) -> &'static str {
         match self {
-            Format::Jsonl => "application/jsonl",
+            Format::Jsonl | Format::ShownJsonl => "application/jsonl",
             Format::Svg => "image/svg+xml",
             Format::Dxf => "image/vnd.dxf",
             Format::Drawio => "application/vnd.jgraph.mxfile",
@@ -96,14 +98,19 @@ pub fn export(
     output: impl Write,
 ) -> io::Result<Exported> {
     let mut sheet = Sheet::new(layout, region);
-    let left_out =
-        if matches!(format, Format::Jsonl | Format::Csv) { Vec::new() } else { sheet.drop_broken() };
+    let left_out = if matches!(format, Format::Jsonl | Format::ShownJsonl | Format::Csv) {
+        Vec::new()
+    } else {
+        sheet.drop_broken()
+    };
     let output = &mut BufWriter::with_capacity(1 << 16, output);
     match format {
-        Format::Jsonl => {
+        Format::Jsonl | Format::ShownJsonl => {
+            let numbers = (format == Format::Jsonl).then(|| out_of_range_lines(sheet.constraints()));
             let shapes = sheet.prints.iter().map(|print| shape_line(print.shape));
             shapes
                 .chain(sheet.constraint_lines().map(|(_, line)| line))
+                .chain(numbers.into_iter().flatten())
                 .try_for_each(|line| writeln!(output, "{line}"))
         }
         Format::Svg => svg::write(&sheet, output),

@@ -28,6 +28,18 @@ fn check_value(shape: &str, field: &Field, value: &Value) -> Result<(), Refusal>
     Err(Refusal::new(reason, format!("{} {problem}", attribute_name(shape, field.name()))))
 }
 
+/// One of a new shape's values, or the error value before it if it is the number that shows as that.
+fn as_checked(values: &[(String, Value)], at: usize) -> &Value {
+    match &values[..=at] {
+        [.., (earlier, error @ Value::Error), (name, Value::Number(number))]
+            if earlier == name && !in_range(*number) =>
+        {
+            error
+        }
+        _ => &values[at].1,
+    }
+}
+
 impl Draft<'_> {
     pub(super) fn create(
         &mut self,
@@ -41,19 +53,20 @@ impl Draft<'_> {
             return Err(Refusal::new(Reason::Duplicate, format!("there is a shape {name} already")));
         }
         let standard = Field::standard(kind);
-        let initial = |field: &Field| match values.iter().rfind(|(name, _)| name == field.name()) {
-            Some((_, value)) => check_value(name, field, value).map(|()| value.clone()),
+        let initial = |field: &Field| match values.iter().rposition(|(name, _)| name == field.name()) {
+            Some(at) => check_value(name, field, as_checked(values, at)).map(|()| values[at].1.clone()),
             None => Ok(Value::empty(field)),
         };
         let id = self.next_priority();
         let initial = standard.iter().map(initial).collect::<Result<_, _>>()?;
         self.push(Op::Create { name: name.into(), kind: kind.into(), values: initial })?;
         let shape = self.layout.shapes.find(id).expect("just created");
-        for (field, value) in
-            values.iter().filter(|(name, _)| standard.iter().all(|field| field.name() != name))
-        {
-            // An export makes each shape at once, with all that concurrent edits have given it.
-            self.write(self.checked_write(shape, field, value)?, standard.len() + MAX_WRITTEN_ATTRIBUTES)?;
+        for (at, (field, value)) in values.iter().enumerate() {
+            if standard.iter().all(|known| known.name() != field) {
+                let (_, field, _) = self.checked_write(shape, field, as_checked(values, at))?;
+                // An export makes each shape at once, with all that concurrent edits have given it.
+                self.write((shape, field, value.clone()), standard.len() + MAX_WRITTEN_ATTRIBUTES)?;
+            }
         }
         Ok(())
     }

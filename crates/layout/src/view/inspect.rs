@@ -1,6 +1,6 @@
 //! Views for an editor: single attributes, and the parts of constraints.
 
-use loft_solver::{Attr, Con, Flow, Texts};
+use loft_solver::{Attr, Con, ERROR, Flow, Texts, in_range};
 
 use super::{ConstraintView, ShapeView};
 use crate::equation::{Statement, split_attribute};
@@ -39,6 +39,12 @@ impl<'a> AttributeView<'a> {
     /// Its solved value.
     pub fn value(&self) -> Value {
         self.layout.shown(self.attr)
+    }
+
+    /// The number that it holds, if that shows as an error only for being out of range.
+    pub fn out_of_range(&self) -> Option<i64> {
+        let raw = self.layout.solver.value(self.attr);
+        (raw != ERROR && !in_range(raw) && !self.layout.solver.is_text(self.attr)).then_some(raw)
     }
 
     /// Its solved value, if that is a text.

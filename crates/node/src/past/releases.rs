@@ -204,9 +204,12 @@ async fn export(mut call: Call, State(node): Asked, Path((_, name)): Named) -> R
     let release = find(&node, &name).await?;
     let turn = layout_turn(&node).await;
     let snapshot = Snapshot::of(&node, release.contents.state).await?;
+    let digest = release.contents.digest;
     let written = aside::light(move || {
         let _turn = turn;
-        Download::of(&snapshot.load()?, format, region)
+        let layout = snapshot.load()?;
+        let is_shown_only = format == Format::Jsonl && digest.is_of_shown_only(&layout);
+        Download::of(&layout, if is_shown_only { Format::ShownJsonl } else { format }, region)
     });
     Ok(written.await?.send(&release.name))
 }
