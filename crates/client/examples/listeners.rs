@@ -54,6 +54,7 @@ async fn open(connector: &Connector, address: &str) -> Result<Socket> {
         secret,
         layout,
         writers: Vec::new(),
+        makers: Vec::new(),
         have: None,
         needs: Default::default(),
         is_second: false,

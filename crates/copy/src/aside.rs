@@ -3,29 +3,34 @@
 //! They are **set aside**, so that the copy can open and work without them. They stay in the journal as they are, and
 //! are never made again, since some may have been saved where the copy cannot see.
 //!
-//! | stage | lasts until |
-//! |---|---|
-//! | aside: out of the queue, and out of sight | a sync ends, and so the copy has all that any site has saved |
-//! | on trial: back in the queue, with what they rest on | a server takes the copy, or it is stranded once more |
-//! | groundless: the cluster has lost some of that | the next snapshot shows which of them name what is lost |
+//! A sync gives the copy all that any site has saved, so whatever they still lack then is lost. They go back into the
+//! queue **on trial**: the next snapshot shows which of them name or read something lost, and those are handed back.
 
-use loft_layout::Edit;
-use loft_wire::Vector;
+use std::collections::BTreeMap;
+
+use loft_layout::{Made, Priority, Writer};
+use loft_wire::{Last, MAX_HELLO_WRITERS, Vector};
 
 use crate::connection::Failure;
-use crate::copy::joined;
 use crate::{Event, LocalCopy};
 
 const STRANDED_AFTER_US: u64 = 10_000_000;
 
-/// How far edits that were set aside have come, since they went back into the queue.
-#[derive(Clone, Debug, Default, PartialEq)]
-pub(crate) enum Trial {
-    #[default]
-    None,
-    /// With what the copy needed without them.
-    Open(Vector),
-    Groundless,
+/// While edits are on trial: the writers whom they name and the layout does not know, with the time of each one's last edit.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Trial(Option<BTreeMap<Writer, u64>>);
+
+impl Trial {
+    /// Those to ask a server about.
+    pub(crate) fn makers(&self) -> Vec<u64> {
+        self.0.iter().flatten().map(|(writer, _)| writer.get()).take(MAX_HELLO_WRITERS).collect()
+    }
+
+    pub(crate) fn hear(&mut self, writer: Writer, last: Last) {
+        if let Some(time_us) = self.0.as_mut().and_then(|makers| makers.get_mut(&writer)) {
+            *time_us = last.time_us.max(*time_us);
+        }
+    }
 }
 
 impl LocalCopy {
@@ -39,10 +44,7 @@ impl LocalCopy {
         }
         self.stranding = None;
         self.dialer.forgive();
-        if let Trial::Open(needs) = &mut self.trial {
-            self.needs = std::mem::take(needs);
-            self.trial = Trial::Groundless;
-        } else if !self.ready && !self.outbox.edits().is_empty() {
+        if !self.ready && !self.outbox.edits().is_empty() {
             let needs = std::mem::take(&mut self.needs);
             self.set_aside(needs);
         } else {
@@ -60,8 +62,10 @@ impl LocalCopy {
 
     /// Meets the answer to a sync. Every sync is asked again once these edits are saved, and the connection must end.
     pub(crate) fn take_up_aside(&mut self) -> Failure {
-        let needs = joined(&self.needs, &self.outbox.take_up_aside());
-        self.trial = Trial::Open(std::mem::replace(&mut self.needs, needs));
+        let makers = self.trial.0.insert(BTreeMap::new());
+        for edit in self.outbox.take_up_aside() {
+            makers.extend(self.layout.unknown_makers(&edit).map(|writer| (writer, 0)));
+        }
         self.syncs.put_off(self.outbox.last_ticket());
         self.wants_snapshot = true;
         self.events.push_back(Event::TakenUp);
@@ -70,8 +74,14 @@ impl LocalCopy {
 
     /// Call it on a freshly loaded layout. No server would take an edit that names something which the cluster has lost.
     pub(crate) fn end_trial(&mut self, now_us: u64) {
-        if std::mem::take(&mut self.trial) == Trial::Groundless {
-            self.give_up(now_us, |copy, edit: &Edit, is_queued| copy.layout.names_unknown(edit, is_queued));
-        }
+        let Some(makers) = self.trial.0.take() else { return };
+        let mut made = Made::default();
+        self.give_up(now_us, |copy, edit, is_queued| {
+            let is_lost = |(writer, time_us): (Writer, u64)| {
+                makers.get(&writer).is_some_and(|&last_us| time_us > last_us)
+                    && !is_queued(Priority::new(time_us, writer.get(), 0))
+            };
+            edit.named_edits().into_iter().any(is_lost) || copy.layout.lacks_input_of(edit, &mut made)
+        });
     }
 }

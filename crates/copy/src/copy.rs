@@ -106,7 +106,7 @@ impl LocalCopy {
             reviewed_us: now_us,
             syncs: Syncs::default(),
             parting: Parting::No,
-            trial: Trial::None,
+            trial: Trial::default(),
             unconfirmed: BTreeMap::new(),
             dialer: Dialer::new(config.servers, config.relays, config.far, &mut random),
             connection: None,

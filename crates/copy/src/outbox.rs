@@ -77,6 +77,9 @@ pub(crate) struct Outbox {
     handed_back: VecDeque<(u64, Bytes)>,
     /// Restored edits that are [out of the queue](crate::aside).
     aside: Option<Record>,
+    /// The last ticket of those that have been taken up again, and what they rested on. The journal keeps that until they
+    /// have left it, so that a later run would put them on trial too.
+    taken_up: Option<(u64, Vector)>,
     journal: Option<Journal>,
 }
 
@@ -128,14 +131,18 @@ impl Outbox {
         self.aside.as_ref().map_or(&[], |aside| &aside.edits)
     }
 
-    /// Queues the edits that were set aside, and returns what they rest on.
-    pub(crate) fn take_up_aside(&mut self) -> Vector {
+    /// Queues the edits that were set aside, and returns them.
+    pub(crate) fn take_up_aside(&mut self) -> Vec<Edit> {
         let Record { needs, edits } = self.aside.take().expect("edits have been set aside");
-        for bytes in edits {
-            self.restore(&Edit::decode(&bytes).expect("it was decoded when it was restored"), bytes);
-        }
+        let take_up = |bytes: Bytes| {
+            let edit = Edit::decode(&bytes).expect("it was decoded when it was restored");
+            self.restore(&edit, bytes);
+            edit
+        };
+        let edits = edits.into_iter().map(take_up).collect();
         self.journal.iter_mut().for_each(|journal| journal.is_outdated = true);
-        needs
+        self.taken_up = Some((self.last_ticket, needs));
+        edits
     }
 
     pub(crate) fn edits(&self) -> &VecDeque<Unsaved> {
@@ -199,6 +206,7 @@ impl Outbox {
             self.handed_back.push_back((self.last_ticket, edit.bytes.clone()));
         }
         while self.handed_back.pop_front_if(|(last, _)| *last <= edit.ticket).is_some() {}
+        self.taken_up.take_if(|(last, _)| *last <= edit.ticket && self.handed_back.is_empty());
         Some(edit)
     }
 
@@ -270,7 +278,10 @@ impl Outbox {
             return None;
         }
         let kept_bytes = if rewrite { 0 } else { journal.bytes };
-        let newest = (!edits.is_empty()).then(|| Record { needs: needs(), edits });
+        let mut newest = (!edits.is_empty()).then(|| Record { needs: needs(), edits });
+        if let Some((record, (_, rested_on))) = newest.as_mut().zip(self.taken_up.as_ref()) {
+            record.needs.join(rested_on);
+        }
         let records: Vec<Record> = self.aside.iter().filter(|_| rewrite).cloned().chain(newest).collect();
         let size_bytes = |it: &Record| RECORD_OVERHEAD_BYTES + it.edits.iter().map(Bytes::len).sum::<usize>();
         self.journal = Some(Journal {

@@ -98,6 +98,7 @@ impl LocalCopy {
             (ToCopy::Reached { writer, last }, Some(_)) => {
                 let named = self.connection().writers.iter_mut().filter(|(own, _)| own.get() == writer);
                 named.for_each(|(_, known)| _ = known.advance(last));
+                self.trial.hear(Writer::from_random(writer), last);
             }
             (message, Some(reload)) => reload.deferred.push(message),
             (message, None) => self.act(now_us, message)?,

@@ -38,6 +38,7 @@ impl LocalCopy {
             secret: self.config.secret.clone(),
             layout: self.config.layout.clone(),
             writers: writers.iter().map(|writer| writer.get()).collect(),
+            makers: self.trial.makers(),
             have: (!self.wants_snapshot).then(|| self.vector.clone()),
             needs: if self.wants_snapshot { joined(&self.vector, &self.needs) } else { self.needs.clone() },
             is_second,

@@ -121,15 +121,15 @@ impl LocalCopy {
     pub(crate) fn give_up(
         &mut self,
         now_us: u64,
-        is_hopeless: impl Fn(&Self, &Edit, &dyn Fn(Priority) -> bool) -> bool,
+        mut is_hopeless: impl FnMut(&Self, &Edit, &dyn Fn(Priority) -> bool) -> bool,
     ) {
         let open = self.outbox.edits().iter().filter(|edit| edit.is_open());
         let open: Vec<_> = open.map(|edit| (edit.ticket, edit.decode())).collect();
         let (mut writers, mut given_up, mut queued) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
         for (ticket, edit) in open {
             if writers.contains(&edit.writer)
-                || is_hopeless(self, &edit, &|named| queued.contains(&named))
                 || edit.names_any(|named| given_up.contains(&named))
+                || is_hopeless(self, &edit, &|named| queued.contains(&named))
             {
                 self.outbox.set_fate(ticket, Fate::Unconfirmed);
                 writers.insert(edit.writer);

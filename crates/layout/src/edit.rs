@@ -207,29 +207,33 @@ impl Edit {
     /// depends on whether they come first, so a server takes it only once it has them.
     pub fn named_edits(&self) -> Vec<(Writer, u64)> {
         let mut latest = BTreeMap::new();
-        let mut note = |Ref(id): &Ref| {
-            if id.time() > 0 {
-                let time = latest.entry(Writer(id.writer_number())).or_default();
-                *time = id.time().max(*time);
-            }
-        };
-        for op in &self.ops {
-            match op {
-                Op::Write { shape, .. } | Op::Delete { shape } => note(shape),
-                Op::Define { shapes, .. } | Op::Check { shapes, .. } => shapes.iter().for_each(&mut note),
-                Op::Uncheck { check } => note(check),
+        for id in self.names() {
+            let time = latest.entry(Writer(id.writer_number())).or_default();
+            *time = id.time().max(*time);
+        }
+        latest.into_iter().collect()
+    }
+
+    /// The shapes, constraints and checks of other edits that it names.
+    pub(crate) fn names(&self) -> impl Iterator<Item = Id> {
+        let refs = self.ops.iter().flat_map(|op| {
+            let (one, more): (_, &[Ref]) = match op {
+                Op::Write { shape: one, .. } | Op::Delete { shape: one } | Op::Uncheck { check: one } => {
+                    (Some(one), &[])
+                }
+                Op::Define { shapes, .. } | Op::Check { shapes, .. } => (None, shapes),
                 Op::Remove { constraint, keep } => {
-                    note(constraint);
-                    keep.iter().for_each(|keep| note(&keep.shape));
+                    (keep.as_ref().map(|keep| &keep.shape), std::slice::from_ref(constraint))
                 }
                 Op::Create { .. }
                 | Op::Template(_)
                 | Op::Heard { .. }
                 | Op::Saw { .. }
-                | Op::Start { .. } => {}
-            }
-        }
-        latest.into_iter().collect()
+                | Op::Start { .. } => (None, &[]),
+            };
+            one.into_iter().chain(more)
+        });
+        refs.map(|target| target.0).filter(|id| id.time() > 0)
     }
 
     /// Whether a verdict or a correction may follow it.

@@ -32,6 +32,7 @@ mod envelope;
 mod equation;
 mod field;
 mod forms;
+mod grounds;
 mod identities;
 mod keeps;
 mod losses;
@@ -68,6 +69,7 @@ pub use equation::{
 };
 pub use equation::{NormalForm, adds_constant, plain_equation};
 pub use field::Field;
+pub use grounds::Made;
 pub use loft_solver::{Changes, MAX_LENGTH, MAX_TEXT_BYTES, Mover, Priority, format_mm, recovers_from_panic};
 pub use losses::{Cause, Loss, Note, Noted, Refit, Sight, Watch, free_id};
 pub use patch::Base;

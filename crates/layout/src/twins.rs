@@ -72,23 +72,6 @@ impl Layout {
         traces.max().unwrap_or(Trace::Outranked)
     }
 
-    /// Whether an edit names something that is not here, of an edit that is neither known here nor passes a test.
-    pub fn names_unknown(&self, edit: &Edit, is_known: impl Fn(Priority) -> bool) -> bool {
-        let mut is_unknown = false;
-        edit.clone().rename(|id| {
-            let is_here = self.shapes.find(id).is_some()
-                || self.find_constraint(id).is_some()
-                || self.checks.find(id).is_some();
-            let maker = id.with_part(0);
-            is_unknown |= !is_here
-                && maker != edit.priority()
-                && id.time() > self.last_time(id.writer())
-                && !is_known(maker);
-            id
-        });
-        is_unknown
-    }
-
     /// Whether something here has an identity that an edit would give. An edit's own trace does not say: a modified
     /// client's edits may agree on what they make, and differ in what they name.
     pub(crate) fn has_identity_of(&self, edit: &Edit) -> bool {

@@ -90,6 +90,7 @@ impl Host for Server {
                 secret: String::new(),
                 layout: node.cluster.layout.clone(),
                 writers: writer.iter().map(|writer| writer.get()).collect(),
+                makers: Vec::new(),
                 have: Some(moment(status)?.visible),
                 needs,
                 is_second: false,

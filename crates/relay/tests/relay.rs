@@ -128,7 +128,7 @@ impl Bench {
         self.relay.handle_hello(
             self.now_us,
             copy,
-            Hello { secret, layout, writers: vec![copy], have, needs, is_second: false },
+            Hello { secret, layout, writers: vec![copy], makers: Vec::new(), have, needs, is_second: false },
         );
         self.poll();
     }

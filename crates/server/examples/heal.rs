@@ -86,6 +86,7 @@ fn main() -> Result<(), Box<dyn Error>> {
             secret: String::new(),
             layout: "main".into(),
             writers,
+            makers: Vec::new(),
             have,
             needs: Vector::default(),
             is_second: false,

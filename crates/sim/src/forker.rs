@@ -82,8 +82,16 @@ impl World<'_> {
             edits.extend(self.forge(&mut layout, &after, writer, time_us)?);
         }
         let (secret, writers) = ("secret".into(), vec![writer.get()]);
-        let hello =
-            Hello { secret, layout: "main".into(), writers, have: None, needs, is_second: false }.encode();
+        let hello = Hello {
+            secret,
+            layout: "main".into(),
+            writers,
+            makers: Vec::new(),
+            have: None,
+            needs,
+            is_second: false,
+        }
+        .encode();
         let site = if self.dice.percent(50) {
             self.dice.index(self.scenario.sites())
         } else {

@@ -30,6 +30,8 @@ pub struct Hello {
     pub layout: String,
     /// The writers whose edits the copy may send on this connection: earlier ones, then its own.
     pub writers: Vec<u64>,
+    /// Other writers, whose last edits the copy is to be told with a snapshot, since that leaves out the retired.
+    pub makers: Vec<u64>,
     /// What the copy has applied (compact). `None` asks for a snapshot.
     pub have: Option<Vector>,
     /// What else the server must have first (compact): acknowledged edits that the feed has not
@@ -55,7 +57,7 @@ impl Hello {
             Ok((version, _)) => return Err(WireError::Version(version)),
             Err(error) => return Err(WireError::Malformed(error.to_string())),
         };
-        if hello.writers.len() > MAX_HELLO_WRITERS {
+        if hello.writers.len().max(hello.makers.len()) > MAX_HELLO_WRITERS {
             return Err(WireError::Malformed(format!("it names more than {MAX_HELLO_WRITERS} writers")));
         }
         Ok(hello)

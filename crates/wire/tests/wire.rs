@@ -19,6 +19,7 @@ fn hello() -> Hello {
         secret: "hush".into(),
         layout: "main".into(),
         writers: vec![3, 4],
+        makers: Vec::new(),
         have,
         needs: Vector::default(),
         is_second: false,

@@ -89,7 +89,7 @@ impl Design for Streams {
                 secret: String::new(),
                 layout: "main".into(),
                 writers,
-                have,
+                makers: Vec::new(), have,
                 needs: Vector::default(),
                 is_second: false,
             };

@@ -1,9 +1,9 @@
 //! A journal's edits rest on something that the servers in reach lack.
 
-use loft_layout::Layout;
+use loft_layout::{Layout, Ruling, Writer};
 use loft_wire::{ToCopy, Vector};
 
-use crate::script::{Script, set};
+use crate::script::{Script, define, set};
 use crate::twins::{create, serve_until_saved};
 
 /// What one site's servers have.
@@ -28,9 +28,13 @@ fn wait_until_served(script: &mut Script) -> Vec<String> {
 
 /// A run that saw a colleague's C, saved its own D, and left `unsaved`. The next run has opened at a site with neither.
 fn opened_elsewhere(unsaved: &[String]) -> (Script, Site) {
-    let mut script = Script::open(|config| config.journal = true);
+    opened_without(Script::open(|config| config.journal = true), &create("C"), unsaved)
+}
+
+/// The same, for any edit of a colleague's.
+fn opened_without(mut script: Script, seen: &str, unsaved: &[String]) -> (Script, Site) {
     let behind = site(&script);
-    let feed = script.colleague(&create("C"));
+    let feed = script.colleague(seen);
     script.receive([feed]);
     for edit in unsaved {
         script.edit(edit);
@@ -87,6 +91,55 @@ fn once_the_cluster_has_lost_what_they_rest_on_those_that_name_it_are_handed_bac
     script.save_and_feed();
     assert_eq!(serve_until_saved(&mut script), ["saved #1", "saved #2", "unconfirmed #3", "unconfirmed #4"]);
     assert_eq!((script.mm("D.x"), script.mm("A.x")), (4, 0));
+}
+
+/// Ends the sync at a cluster that has lost what the edits rest on, and returns what becomes of them.
+fn fates_after_the_loss(script: &mut Script) -> Vec<String> {
+    script.receive([ToCopy::Synced { id: 1 }]);
+    script.stored();
+    assert!(script.vector.covers(&script.hello.as_ref().unwrap().needs), "it waits for what is lost");
+    script.take_transcript();
+    script.serve();
+    serve_until_saved(script)
+}
+
+#[test]
+fn so_is_one_that_reads_a_lost_attribute_unless_the_run_has_written_that() {
+    let check = r#"{"op":"check","check":"k","rule":"B.x >= A.depth"}"#.to_owned();
+    for reader in [define("k", "B.x := A.depth + 10"), define("k", "B.x = A.depth"), check] {
+        let firsts = [
+            (set("A.y", 1), "unconfirmed #2"),
+            (set("A.depth", 1), "saved #2"),
+            (define("own", "A.depth := 1"), "saved #2"),
+        ];
+        for (first, fate) in firsts {
+            let script = Script::open(|config| config.journal = true);
+            let (mut script, _) = opened_without(script, &set("A.depth", 300), &[first, reader.clone()]);
+            assert_eq!(fates_after_the_loss(&mut script), ["saved #1", fate], "{reader}");
+        }
+    }
+}
+
+#[test]
+fn one_that_names_a_deleted_shape_of_a_retired_writer_is_not() {
+    let (mut script, maker) = (Script::open(|config| config.journal = true), Writer::from_random(77));
+    let feed = script.saved_by(maker, &create("T"));
+    script.receive([feed]);
+    let (mut script, _) = opened_without(script, &create("C"), &[set("T.x", 1), create("N")]);
+    let deletion = script.colleague(r#"{"op":"delete","shape":"T"}"#);
+    let retirement = script.rule(Ruling { retired: vec![(maker, 1)], ..Ruling::default() });
+    script.receive([deletion, retirement]);
+    assert_eq!(fates_after_the_loss(&mut script), ["saved #1", "saved #2"]);
+}
+
+#[test]
+fn a_run_that_ends_before_their_trial_leaves_them_to_be_tried_by_the_next() {
+    let (mut script, _) = opened_elsewhere(&[create("D"), set("C.x", 5)]);
+    script.receive([ToCopy::Synced { id: 1 }]);
+    script.stored();
+    script.restart(3);
+    assert_eq!(wait_until_served(&mut script), ["set aside 2", "ready"]);
+    assert_eq!(fates_after_the_loss(&mut script), ["saved #1", "unconfirmed #2"]);
 }
 
 #[test]

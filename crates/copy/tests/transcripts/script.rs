@@ -164,7 +164,8 @@ impl Script {
 
     /// What a server sends with a snapshot.
     pub fn reached(&self) -> Vec<ToCopy> {
-        let writers = &self.hello.as_ref().unwrap().writers;
+        let Hello { writers, makers, .. } = self.hello.as_ref().unwrap();
+        let writers = [&writers[..], makers].concat();
         let named = self.saved.last_edits().filter(|(writer, ..)| writers.contains(&writer.get()));
         named
             .map(|(it, seq, time_us)| ToCopy::Reached {

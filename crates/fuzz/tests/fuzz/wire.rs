@@ -97,6 +97,7 @@ fn hello() {
         secret,
         layout,
         writers: vec![1, 1 << 40],
+        makers: Vec::new(),
         have: Some(vector()),
         needs: vector(),
         is_second: false,

@@ -47,6 +47,7 @@ pub fn connect(address: &str, token: &str, writer: u64) -> Result<crate::door::S
         secret,
         layout,
         writers: vec![writer],
+        makers: Vec::new(),
         have: None,
         needs: Vector::default(),
         is_second: false,

@@ -64,9 +64,17 @@ pub fn answers(mut socket: Socket) -> Vec<ToCopy> {
 
 fn hello(secret: &str, layout: &str) -> Vec<u8> {
     let (secret, layout) = (secret.into(), layout.into());
-    Hello { secret, layout, writers: vec![1], have: None, needs: Vector::default(), is_second: false }
-        .encode()
-        .into()
+    Hello {
+        secret,
+        layout,
+        writers: vec![1],
+        makers: Vec::new(),
+        have: None,
+        needs: Vector::default(),
+        is_second: false,
+    }
+    .encode()
+    .into()
 }
 
 #[test]

@@ -20,8 +20,16 @@ impl Side {
     fn open(cluster: &Cluster, node: &str, token: &str, run: u64) -> Self {
         let writer = Writer::from_random(Author::of_secret(token).writer(run));
         let (secret, layout, writers) = (token.into(), "main".into(), vec![writer.get()]);
-        let hello = Hello { secret, layout, writers, have: None, needs: Vector::default(), is_second: false }
-            .encode();
+        let hello = Hello {
+            secret,
+            layout,
+            writers,
+            makers: Vec::new(),
+            have: None,
+            needs: Vector::default(),
+            is_second: false,
+        }
+        .encode();
         let socket = dial(&cluster.node(node).address, &copy_path("main"), &[&hello]);
         let mut side = Self { socket, decoder: Decoder::default(), writer, time_us: 0 };
         side.time_us = side.wait_for(|message| match message {

@@ -167,8 +167,15 @@ fn a_copy_that_stops_reading_is_dropped_by_its_relay_while_others_go_on() {
     let mut copy = cluster.copy_of("a-r1");
     copy.save_box("A", 1);
     let (secret, layout) = (cluster.file.secret.clone(), "main".into());
-    let hello =
-        Hello { secret, layout, writers: Vec::new(), have: None, needs: Vector::default(), is_second: false };
+    let hello = Hello {
+        secret,
+        layout,
+        writers: Vec::new(),
+        makers: Vec::new(),
+        have: None,
+        needs: Vector::default(),
+        is_second: false,
+    };
     let _stuck = dial(&cluster.node("a-r1").address, &copy_path("main"), &[&hello.encode()]);
     eventually("both copies are connected", || copies_at(&cluster, "a-r1") == 2);
     let notes: serde_json::Map<_, _> =

@@ -44,6 +44,8 @@ pub(super) struct Session {
     pub stage: Stage,
     /// The hello's writers, in its order.
     writers: Vec<u64>,
+    /// The others that it asks about.
+    makers: Vec<u64>,
     /// Each writer's last edit that this connection has passed on. A relay's are dropped once visible.
     taken: BTreeMap<u64, Last>,
     /// The writer, number and print of a relay's edits, until those numbers are visible. It may serve two clones.
@@ -87,6 +89,7 @@ impl Session {
             taken: hello.writers.iter().map(|&writer| (writer, Last::default())).collect(),
             relayed: BTreeSet::new(),
             writers: hello.writers,
+            makers: hello.makers,
             previous: BTreeMap::new(),
             owed: Vec::new(),
             spares: VecDeque::new(),
@@ -161,7 +164,7 @@ impl Session {
         // At `CaughtUp` the copy puts its unsaved edits back on top, and a snapshot cannot tell it which of a
         // retired writer's are in there already.
         if !snapshot.is_empty() {
-            self.owed.clone_from(&self.writers);
+            self.owed = [self.writers.clone(), std::mem::take(&mut self.makers)].concat();
             self.pay(host);
         }
         self.send(host, &ToCopy::CaughtUp);

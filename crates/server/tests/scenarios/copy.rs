@@ -91,6 +91,7 @@ impl Copy {
             secret: String::new(),
             layout: "main".into(),
             writers,
+            makers: Vec::new(),
             have,
             needs: Vector::default(),
             is_second: false,
