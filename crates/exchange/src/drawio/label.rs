@@ -21,10 +21,22 @@ pub fn label_of<'a>(cell: &'a Cell, ancestors: impl Iterator<Item = &'a Cell>) -
     if cell.style.number("fontStyle").is_some_and(|bits| bits as u32 & STRUCK_BIT != 0) {
         return (String::new(), !label.is_empty());
     }
-    if cell.style.is("html", "1") || cell.style.is("whiteSpace", "wrap") && label.contains("</") {
+    if cell.style.is("html", "1") {
         return from_html(&label);
     }
     (label, false)
+}
+
+/// Whether a label still has one of the placeholders that draw.io fills from the page, the file, the clock or a size.
+pub fn has_unfilled(cell: &Cell, label: &str) -> bool {
+    const NAMES: &str = "date time timestamp page pagenumber pagecount filename width height length";
+    let is_known = |name: &str| {
+        let stem = name.split(['{', '_', '+', '-']).next().unwrap_or(name).trim();
+        NAMES.split(' ').any(|known| known == stem)
+    };
+    let between = label.split_once('%').and_then(|(_, rest)| rest.rsplit_once('%'));
+    cell.datum("placeholders") == Some("1")
+        && between.is_some_and(|(inner, _)| inner.split('%').any(is_known))
 }
 
 /// Puts data in the place of each `%name%`: the cell's own, or else that of its nearest ancestor that has some.

@@ -13,7 +13,7 @@ use super::body::{Body, minus, plus};
 use super::cell::{Cell, Point, Role};
 use super::document::Page;
 use super::kinds::{kind_of, shape_name};
-use super::label::label_of;
+use super::label::{has_unfilled, label_of};
 use super::piece::{Piece, restore};
 use super::place::{Place, Placed, along, name, place};
 use super::route::NEARLY;
@@ -75,6 +75,9 @@ impl Sketcher<'_> {
                 self.report.note("labels that are hidden, and so left out", name(&page, cell));
             }
             let label = if is_hidden { String::new() } else { label };
+            if has_unfilled(cell, &label) {
+                self.report.note("labels that keep a placeholder such as %date%", name(&page, cell));
+            }
             if it.parent.is_none() && cell.role != Role::Holder && !cell.parent.is_empty() {
                 self.report.note(
                     "elements whose group or layer is missing, which may be misplaced",
@@ -84,7 +87,13 @@ impl Sketcher<'_> {
             match &it.place {
                 Place::Holder => {}
                 Place::Body(body) => pieces.push(self.vertex(&page, cell, label, body)),
-                Place::Run(points) => self.edge(&page, it, label, points, &mut pieces),
+                Place::Run(points) => {
+                    self.edge(&page, it, label, points, &mut pieces);
+                    if is_route_guessed(cell, points, it.terminals.map(|end| Some(&placed[end?].place))) {
+                        let text = "edges whose bends Loft chose, and which draw.io may route otherwise";
+                        self.report.note(text, name(&page, cell));
+                    }
+                }
             }
             for (index, piece) in pieces[first..].iter_mut().enumerate() {
                 self.carry_data(cell, piece, index == 0);
@@ -247,11 +256,7 @@ impl Sketcher<'_> {
         let has_arrow =
             !style.is("endArrow", "none") || style.get("startArrow").is_some_and(|it| it != "none");
         let is_own = cell.datum(DATA).is_some();
-        let has_waypoints = cell.geometry.as_ref().is_some_and(|it| !it.waypoints.is_empty());
-        let is_guessed = style.is("edgeStyle", "entityRelationEdgeStyle")
-            || style.is("edgeStyle", "orthogonalEdgeStyle") && !has_waypoints && points.len() > 2;
         let notes = [
-            (is_guessed, "edges whose bends Loft chose, and which draw.io may route otherwise"),
             (style.is("dashed", "1") && !is_own, "dashed lines, which became pipes like any other"),
             (is_broken(0) || is_broken(1), "edges connected to something that is missing or damaged"),
             (is_curved, "curved or isometric edges, which became straight pipes"),
@@ -286,6 +291,19 @@ impl Sketcher<'_> {
                 );
             }
         }
+    }
+}
+
+/// Whether an edge is of a sort for which Loft's routers are known to differ from draw.io's at times.
+fn is_route_guessed(cell: &Cell, points: &[Point], terminals: [Option<&Place>; 2]) -> bool {
+    let has_waypoints = cell.geometry.as_ref().is_some_and(|it| !it.waypoints.is_empty());
+    let is_turned =
+        |end: Option<&Place>| matches!(end, Some(Place::Body(body)) if body.rotation % 180.0 != 0.0);
+    match cell.style.get("edgeStyle") {
+        Some("entityRelationEdgeStyle") => true,
+        Some("orthogonalEdgeStyle") if !has_waypoints && points.len() > 2 => true,
+        Some("none") | None => false,
+        Some(_) => terminals.into_iter().any(is_turned),
     }
 }
 

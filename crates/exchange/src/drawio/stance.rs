@@ -31,6 +31,9 @@ pub fn orient(piece: &mut Piece, body: &Body, style: &Style, mut note: impl FnMu
     if mirrored != pose.mirrored {
         piece.replace_text(MIRRORED, if mirrored { "yes" } else { "" });
     }
+    if piece.kind == "pump" && !piece.is_own {
+        note("pumps whose `facing` assumes that their stencil, unturned, points right");
+    }
     if piece.kind != "valve" {
         return;
     }

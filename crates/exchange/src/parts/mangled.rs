@@ -102,12 +102,28 @@ fn is_timed(old: &str, cell: &str) -> bool {
         && date_parts(cell).is_some()
 }
 
-/// Whether `cell` is `old` with its accents lost, by saving or opening it in the wrong encoding.
+/// Whether `cell` has lost its accents, by saving or opening it in the wrong encoding, and `old` had not.
 pub fn is_garbled(old: &str, cell: &str) -> bool {
-    let is_lost = |(was, is): (char, char)| was == is || !was.is_ascii() && matches!(is, '?' | '\u{fffd}');
-    !old.is_ascii()
-        && (old.chars().count() == cell.chars().count() && old.chars().zip(cell.chars()).all(is_lost)
-            || WINDOWS_1252.decode_without_bom_handling(old.as_bytes()).0 == cell)
+    let is_lost = |(was, is): (char, char)| was == is || !was.is_ascii() && is == '?';
+    let has_lost = |was: &str, is: &str| {
+        !was.is_ascii()
+            && was.chars().count() == is.chars().count()
+            && was.chars().zip(is.chars()).all(is_lost)
+    };
+    let has_lost_a_word = cell
+        .split_whitespace()
+        .filter(|word| word.contains('?'))
+        .any(|is| old.split_whitespace().any(|was| was != is && has_lost(was, is) && !cell.contains(was)));
+    // `Ø½` is UTF-8 too, so only a letter of Latin-1, a mark or a letter that the value had counts.
+    let is_likely = |char: char| {
+        !char.is_ascii() && (matches!(char, '¡'..='ÿ' | '\u{2000}'..='\u{22ff}') || old.contains(char))
+    };
+    let misread = |text: &str| {
+        let bytes = WINDOWS_1252.encode(text).0;
+        let chars = bytes.utf8_chunks().flat_map(|chunk| chunk.valid().chars());
+        chars.filter(|&char| is_likely(char)).count() + text.matches('\u{fffd}').count()
+    };
+    has_lost_a_word || misread(cell) > misread(old)
 }
 
 /// What a spreadsheet could take a text to be worth, with a decimal point or a decimal comma.

@@ -178,6 +178,13 @@ fn a_page_is_added_once_and_never_over_other_shapes() {
 }
 
 #[test]
+fn a_wrapped_label_that_is_not_html_keeps_its_tags() {
+    let (layout, _) =
+        draw(&[vertex("A", [0, 0, 9, 9], r#"value="&lt;max&gt;5&lt;/max&gt;" style="whiteSpace=wrap""#)]);
+    assert_eq!(text(&layout, "A.label"), "<max>5</max>");
+}
+
+#[test]
 fn a_placeholder_takes_the_data_of_the_nearest_cell_that_has_it() {
     let geometry = r#"<mxGeometry width="80" height="40" as="geometry"/>"#;
     let file = format!(

@@ -182,6 +182,25 @@ fn what_a_spreadsheet_makes_of_a_value_does_not_replace_it() {
 }
 
 #[test]
+fn nor_does_garbled_text_whatever_else_its_user_has_changed() {
+    let garbled = [
+        ("", "KÃ¸l"),
+        ("Køl", "KÃ¸l 2 på dæk"),
+        ("A", "5 â€“ 6 bar"),
+        ("główny", "gÅ‚owny 2"),
+        ("główny", "g?ówny 2"),
+        ("A", "K\u{fffd}l"),
+    ];
+    for (old, cell) in garbled {
+        assert_eq!(after(old, cell), (old.into(), true), "{cell}");
+    }
+    for (old, cell) in [("A", "Ø½"), ("A", "”PÅ”"), ("A", "SÃO"), ("Køl", "Køl?"), ("KÃ¸l", "KÃ¸l 2")]
+    {
+        assert_eq!(after(old, cell), (cell.into(), false));
+    }
+}
+
+#[test]
 fn nor_does_a_truth_in_another_language_or_any_ditto_mark() {
     let truths =
         [("true", "WAHR"), ("False", "FALSCH"), ("TRUE", "VRAI"), ("wahr", "WAHR"), ("fałsz", "FALSE")];

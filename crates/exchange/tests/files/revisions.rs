@@ -155,13 +155,21 @@ fn what_a_drawing_shows_otherwise_is_reported() {
     };
     let line = |style: &str| loose_edge("o", [0, 0, 90, 70], &format!(r#"style="endArrow=none;{style}""#));
     let valve = vertex("o", [0, 0, 60, 60], r#"style="shape=mxgraph.pid.valves.gate_valve""#);
+    let turned = vertex("T", [0, 0, 90, 30], r#"style="rotation=90""#) + &vertex("U", [200, 90, 60, 60], "");
     for (cell, said) in [
         (with_data(r#"bore="1,200""#, line("")), "data that"),
         (with_data(r#"bore="-50""#, line("")), "data that"),
-        (with_data(r#"valve_type="ball""#, valve), "valves whose"),
+        (with_data(r#"valve_type="ball""#, valve.clone()), "valves whose"),
         (line("dashed=1"), "dashed lines"),
         (line("edgeStyle=entityRelationEdgeStyle"), "edges whose bends"),
         (line("edgeStyle=orthogonalEdgeStyle"), "edges whose bends"),
+        (
+            turned + &edge("o", r#"source="T" target="U" style="edgeStyle=elbowEdgeStyle""#, &[]),
+            "edges whose bends",
+        ),
+        (with_data(r#"label="%page%, 5%" placeholders="1""#, valve.clone()), "labels that keep"),
+        (with_data(r#"label="5% %date{yyyy}%" placeholders="1""#, valve), "labels that keep"),
+        (vertex("o", [0, 0, 60, 60], r#"style="shape=mxgraph.pid.pumps.sump_pump""#), "pumps whose"),
         (vertex("o", [0, 0, 60, 60], r#"parent="lost""#), "elements whose group"),
         (vertex("o", [0, 0, 60, 60], r#"style="noLabel=1" value="old""#), "labels that are hidden"),
     ] {
