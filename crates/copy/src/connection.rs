@@ -193,10 +193,7 @@ impl Connection {
         ready.iter().any(|message| match message {
             ToCopy::Snapshot { .. } => true,
             ToCopy::Mark { slice: None, .. } => takes_marks,
-            ToCopy::Feed(items) => {
-                self.inbox_bytes > HEAVY_BYTES
-                    || items.iter().any(|item| matches!(item, FeedItem::Patch { .. }))
-            }
+            ToCopy::Feed(items) => self.inbox_bytes > HEAVY_BYTES || items.iter().any(FeedItem::is_patch),
             _ => false,
         })
     }

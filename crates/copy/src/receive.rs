@@ -23,7 +23,7 @@ const ITEMS_READ_AHEAD: usize = 32;
 struct Reload {
     layout: Layout,
     vector: Vector,
-    is_provisional: bool,
+    mended_upto: u64,
     /// Other messages that came meanwhile, to be acted on once it has taken over.
     deferred: Vec<ToCopy>,
     verdicts: Vec<Verdict>,
@@ -69,13 +69,16 @@ impl LocalCopy {
         }
         match (message, reload.as_mut()) {
             (ToCopy::Nodes(nodes), _) => self.events.push_back(Event::Nodes(nodes)),
-            (ToCopy::Snapshot { vector, layout, is_provisional }, _) => {
+            (ToCopy::Snapshot { vector, layout, mended_upto }, _) => {
                 let layout = Layout::load(&layout).map_err(|error| format!("bad snapshot: {error}"))?;
                 self.close_second();
                 let deferred = reload.take().map_or(Vec::new(), |earlier| earlier.deferred);
-                *reload = Some(Reload { layout, vector, is_provisional, deferred, verdicts: Vec::new() });
+                *reload = Some(Reload { layout, vector, mended_upto, deferred, verdicts: Vec::new() });
             }
-            (ToCopy::Feed(items), Some(Reload { layout, vector, verdicts, .. })) => {
+            (ToCopy::Feed(items), Some(Reload { layout, vector, mended_upto, verdicts, .. })) => {
+                if items.iter().any(FeedItem::is_patch) {
+                    *mended_upto = 0;
+                }
                 for item in &items {
                     // The snapshot may be older than the copy, which has then reported some of these.
                     let is_news = vector.rulings >= self.vector.rulings;
@@ -129,19 +132,19 @@ impl LocalCopy {
             ToCopy::Saved { at, prints } => self.acknowledged(now_us, at, prints),
             ToCopy::Reached { writer, last } => self.reach(now_us, Writer::from_random(writer), last)?,
             ToCopy::Heartbeat { cut_off, .. } => self.set_cut_off(cut_off),
-            ToCopy::Synced { id: PARTING_SYNC } if self.parting == Parting::Waiting => {
+            ToCopy::Synced { id: PARTING_SYNC, .. } if self.parting == Parting::Waiting => {
                 (self.parting, self.wants_snapshot) = (Parting::Settled, true);
                 return Err(Failure::own(
                     "the copy is finding out which of its edits its clone has displaced",
                 ));
             }
-            ToCopy::Synced { id: PARTING_SYNC } => {}
-            ToCopy::Synced { .. } if self.syncs.wants_reload() => {
+            ToCopy::Synced { id: PARTING_SYNC, .. } => {}
+            ToCopy::Synced { mended_upto, .. } if self.syncs.mended_upto < mended_upto => {
                 self.wants_snapshot = true;
-                return Err(Failure::own("the copy was loaded while a fork was being mended"));
+                return Err(Failure::own("the copy may lack one side of a fork"));
             }
             ToCopy::Synced { .. } if !self.outbox.aside().is_empty() => return Err(self.take_up_aside()),
-            ToCopy::Synced { id } if self.syncs.answer(id) => {
+            ToCopy::Synced { id, .. } if self.syncs.answer(id) => {
                 self.set_cut_off(false);
                 self.report_losses(now_us);
                 self.events.push_back(Event::Synced { id });
@@ -207,6 +210,8 @@ impl LocalCopy {
     /// Merges a patch in place, beside the unsaved edits.
     fn patch(&mut self, now_us: u64, item: &FeedItem, tally: &Tally) -> Result<(), Failure> {
         let told = self.own.unawaited_rejections(&self.layout);
+        // It takes a side of a fork that its maker lacked for deleted.
+        self.syncs.mended_upto = 0;
         merge(&mut self.layout, &mut self.watch, &mut self.vector, item, &[], |_| {})
             .inspect_err(|_| self.wants_snapshot = true)?;
         self.has_retired = true;
@@ -259,7 +264,7 @@ impl LocalCopy {
         verdicts.append(&mut overturned);
         self.watch.lose_track(&mut self.layout);
         (self.layout, self.vector) = (reload.layout, reload.vector);
-        self.syncs.loaded(reload.is_provisional);
+        self.syncs.mended_upto = reload.mended_upto;
         (self.wants_snapshot, self.checked_us) = (false, now_us);
         let result = reload.deferred.into_iter().try_for_each(|message| self.act(now_us, message));
 

@@ -33,7 +33,9 @@ impl LocalCopy {
                 (_, ToCopy::Nodes(nodes)) => self.events.push_back(Event::Nodes(nodes)),
                 (Phase::Greeting, ToCopy::Welcome { .. }) => second.phase = Phase::CatchingUp,
                 (Phase::CatchingUp, ToCopy::CaughtUp) => second.phase = Phase::Live,
-                (Phase::CatchingUp | Phase::Live, ToCopy::Feed(mut items)) if !items.iter().any(is_patch) => {
+                (Phase::CatchingUp | Phase::Live, ToCopy::Feed(mut items))
+                    if !items.iter().any(FeedItem::is_patch) =>
+                {
                     items.retain_mut(|item| second.arrears.sift(now_us, item, Some(&mut first.arrears)));
                     self.merge_feed(now_us, &items)?;
                 }
@@ -55,7 +57,7 @@ impl LocalCopy {
 
     /// Leaves out of the first connection's feed what the second has brought.
     pub(crate) fn sift(&mut self, now_us: u64, items: &mut Vec<FeedItem>) {
-        if items.iter().any(is_patch) {
+        if items.iter().any(FeedItem::is_patch) {
             self.give_up_second(now_us);
         }
         let Some(first) = &mut self.connection else { return };
@@ -152,8 +154,4 @@ impl LocalCopy {
     pub(crate) fn close_second(&mut self) {
         self.actions.extend(self.second.take().map(|second| Action::Close { link: second.link }));
     }
-}
-
-fn is_patch(item: &FeedItem) -> bool {
-    matches!(item, FeedItem::Patch { .. })
 }

@@ -3,9 +3,6 @@
 
 use std::collections::VecDeque;
 
-/// A sync ends after this many reloads, or new forks could put it off for ever.
-const MAX_RELOADS: u8 = 2;
-
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Syncs {
     /// Unanswered requests as (id, last ticket before it): at most one a ticket.
@@ -14,9 +11,8 @@ pub(crate) struct Syncs {
     /// The highest id sent on this connection.
     sent_id: u64,
     answered_id: u64,
-    /// The layout came from a server that had yet to mend a fork.
-    is_provisional: bool,
-    reloads: u8,
+    /// How far the layout is known to have [every side of every fork](loft_wire::ToCopy::Snapshot).
+    pub(crate) mended_upto: u64,
 }
 
 impl Syncs {
@@ -41,17 +37,6 @@ impl Syncs {
             self.sent_id = id;
             id
         })
-    }
-
-    pub(crate) fn loaded(&mut self, is_provisional: bool) {
-        self.is_provisional = is_provisional;
-    }
-
-    /// Whether to meet an answer by reloading, and asking again.
-    pub(crate) fn wants_reload(&mut self) -> bool {
-        let wants_reload = self.is_provisional && self.reloads < MAX_RELOADS;
-        self.reloads = if wants_reload { self.reloads + 1 } else { 0 };
-        wants_reload
     }
 
     /// Takes an answer, and says whether it is news. Both connections may answer, and in either order.

@@ -15,7 +15,7 @@ impl LocalCopy {
             connection.phase == Phase::Live
                 && connection.failure.is_none()
                 && connection.names(self.writer)
-                && connection.queued_feed().any(|item| matches!(item, FeedItem::Patch { .. }))
+                && connection.queued_feed().any(FeedItem::is_patch)
         })
     }
 

@@ -149,7 +149,10 @@ impl Layout {
         gap: i64,
     ) {
         if !context.accepted {
-            self.unjudged.entry(context.edit).or_default().push(Definition { part: id.part(), ended: None });
+            // A twin's edit may have the same priority.
+            let definitions = self.unjudged.entry(context.edit).or_default();
+            let index = definitions.partition_point(|it| it.part < id.part());
+            definitions.insert(index, Definition { part: id.part(), ended: None });
         }
         let shapes: Option<SmallVec<[u32; 4]>> =
             shapes.iter().map(|shape| self.shapes.find(shape.resolve(context.edit))).collect();

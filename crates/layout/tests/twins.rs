@@ -64,7 +64,8 @@ fn however_much_has_been_made_since_a_twins_shape_is_kept_and_a_deleted_one_stay
     server.settle([deleted.clone(), deletion, first.edit(40, create("Kept"))], 50);
     let mut office = Layout::new();
     let many = (100..40_000).map(|at| office.author(Writer::from_random(2), at, &create(&format!("S{at}"))));
-    server.settle(many.map(|authored| authored.unwrap().edit), 50_000);
+    let many: Vec<_> = many.map(|authored| authored.unwrap().edit).collect();
+    many.chunks(20_000).for_each(|part| server.settle(part.to_vec(), part[part.len() - 1].time));
 
     server.settle(late.into_iter().chain([deleted]), 60_000);
     assert_eq!(["Late.x", "Deleted.x"].map(|it| server.shows(it)), [Some(Value::Number(7)), None]);
@@ -84,4 +85,23 @@ fn edits_that_make_the_same_shape_and_differ_otherwise_leave_a_layout_that_loads
         server.settle([east], 20);
         assert_eq!(["A.x", other].map(|it| server.shows(it)), [1, 1].map(|x| Some(Value::Number(x))));
     }
+}
+
+#[test]
+fn a_twins_shape_from_before_the_stored_past_is_kept_however_much_one_cut_makes_before_it() {
+    let (mut first, mut second, mut trailing) = (Copy::default(), Copy::default(), Trailing::new());
+    let (retention, library) = (Some(Retention { total_bytes: 0, volume_bytes: 1 }), &mut BTreeMap::new());
+    let late = second.edit(10, create("Late"));
+    let deleted = first.edit(20, create("Deleted"));
+    trailing.add(deleted.clone());
+    trailing.add(first.edit(30, Request::Delete { shape: "Deleted".into() }));
+    let mut office = Layout::new();
+    for at in 100..40_000 {
+        trailing.add(office.author(Writer::from_random(2), at, &create(&format!("S{at}"))).unwrap().edit);
+    }
+    trailing.cut(50_000, retention, library).unwrap();
+
+    [late, deleted].into_iter().for_each(|edit| trailing.add(edit));
+    assert_eq!(trailing.cut(60_000, retention, library).unwrap().belated.len(), 1);
+    assert_eq!(["Late", "Deleted"].map(|it| trailing.layout().shape(it).is_some()), [true, false]);
 }

@@ -17,33 +17,31 @@ pub(crate) struct Fetch {
     pub frames: Vec<Bytes>,
     /// What the frames bring a copy to (compact).
     pub vector: Vector,
-    pub is_provisional: bool,
+    pub mended_upto: u64,
     pub is_complete: bool,
 }
 
 impl Fetch {
     pub fn new(line: Line) -> Self {
-        Self {
-            line,
-            frames: Vec::new(),
-            vector: Vector::default(),
-            is_provisional: false,
-            is_complete: false,
-        }
+        Self { line, frames: Vec::new(), vector: Vector::default(), mended_upto: 0, is_complete: false }
     }
 
     pub fn receive(&mut self, now_us: u64, frame: &[u8]) -> Result<(), String> {
         let Some(message) = self.line.receive(now_us, frame)? else { return Ok(()) };
         match &message {
-            ToCopy::Snapshot { vector, is_provisional, .. } => {
-                (self.frames, self.vector, self.is_provisional) =
-                    (Vec::new(), vector.clone(), *is_provisional)
+            ToCopy::Snapshot { vector, mended_upto, .. } => {
+                (self.frames, self.vector, self.mended_upto) = (Vec::new(), vector.clone(), *mended_upto)
             }
             ToCopy::Packed(_) | ToCopy::CaughtUp if self.frames.is_empty() => {
                 return Err("the server sent no snapshot".into());
             }
             ToCopy::Packed(packed) => {
-                self.line.unpack(packed)?.iter().for_each(|item| item.advance(&mut self.vector));
+                for item in self.line.unpack(packed)? {
+                    item.advance(&mut self.vector);
+                    if item.is_patch() {
+                        self.mended_upto = 0;
+                    }
+                }
             }
             other => {
                 self.is_complete |= *other == ToCopy::CaughtUp;

@@ -39,7 +39,7 @@ impl Relay {
             _ if !self.has_feed => return Err("the server sent no tally".into()),
             (_, ToCopy::Packed(packed)) => {
                 let mut items = uplink.line.unpack(&packed)?;
-                if items.iter().any(|item| matches!(item, FeedItem::Patch { .. })) {
+                if items.iter().any(FeedItem::is_patch) {
                     self.give_up_second();
                 }
                 let mut second = self.second.as_mut().map(|second| &mut second.arrears);
@@ -52,7 +52,7 @@ impl Relay {
                 desk.counts.connections += 1;
                 desk.actions.push(Action::Notice(Notice::Connected(self.dialer.server())));
             }
-            (_, ToCopy::Synced { id }) => self.synced(id),
+            (_, ToCopy::Synced { id, mended_upto }) => self.synced(id, mended_upto),
             // Each server numbers its own marks, and a copy must not pair one's mark with another's digest.
             (_, ToCopy::Mark { id, slice }) if uplink.arrears.is_clear() => {
                 self.marks += 1;
@@ -72,9 +72,9 @@ impl Relay {
         Ok(())
     }
 
-    pub(crate) fn synced(&mut self, id: u64) {
+    pub(crate) fn synced(&mut self, id: u64, mended_upto: u64) {
         for (copy, id) in self.desk.syncs.answer(id, |copy| self.audience.is_live(copy)) {
-            self.audience.synced(&mut self.desk, copy, id);
+            self.audience.synced(&mut self.desk, copy, id, mended_upto);
         }
     }
 

@@ -325,10 +325,7 @@ impl Relay {
         if let Some(fetch) = self.fetch.take_if(|it| it.is_complete && desk.visible().covers(&it.vector)) {
             desk.actions.push(Action::HangUp(fetch.line.link));
             desk.counts.snapshots_fetched += 1;
-            if fetch.is_provisional {
-                self.audience.outdate_snapshot();
-            }
-            self.audience.snapshot_made(desk, desk.expand(&fetch.vector), fetch.frames);
+            self.audience.snapshot_made(desk, desk.expand(&fetch.vector), fetch.mended_upto, fetch.frames);
         }
     }
 

@@ -23,7 +23,7 @@ impl Relay {
             }
             (_, ToCopy::Packed(packed)) => {
                 let mut items = second.line.unpack(&packed)?;
-                if items.iter().any(|item| matches!(item, FeedItem::Patch { .. })) {
+                if items.iter().any(FeedItem::is_patch) {
                     return Err(NOT_FOR_A_SECOND.into());
                 }
                 items.retain_mut(|item| second.arrears.sift(now_us, item, Some(&mut first.arrears)));
@@ -34,7 +34,7 @@ impl Relay {
                 }
             }
             (_, ToCopy::Relay(ToRelay::Tally(_))) => return Err(NOT_FOR_A_SECOND.into()),
-            (_, ToCopy::Synced { id }) => self.synced(id),
+            (_, ToCopy::Synced { id, mended_upto }) => self.synced(id, mended_upto),
             _ => {}
         }
         Ok(())

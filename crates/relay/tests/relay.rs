@@ -179,11 +179,8 @@ fn a_wave_of_joins_takes_one_snapshot_which_is_shown_only_once_the_feed_has_pass
     let mut bench = Bench::serving([]);
     (1..=100).for_each(|copy| bench.hello(copy, None));
     let items = [1, 2].map(|seq| batch(0, seq, &[edit(777, seq)]));
-    let snapshot = ToCopy::Snapshot {
-        vector: vector_after(&items[..1]),
-        layout: "layout".into(),
-        is_provisional: false,
-    };
+    let snapshot =
+        ToCopy::Snapshot { vector: vector_after(&items[..1]), layout: "layout".into(), mended_upto: 0 };
     bench.hear_on(Purpose::Snapshot, [welcome(), snapshot.clone(), ToCopy::CaughtUp]);
     assert_eq!(bench.told(1), []);
     bench.hear([feed(&items)]);
@@ -228,13 +225,16 @@ fn a_sync_is_answered_only_by_a_request_made_after_it() {
     bench.say(1, ToServer::Sync { id: 10 });
     bench.say(2, ToServer::Sync { id: 20 });
     bench.say(1, ToServer::Sync { id: 11 });
-    bench.hear([ToCopy::Synced { id: 1 }]);
-    assert_eq!([bench.told(1), bench.told(2)], [vec![ToCopy::Synced { id: 10 }], vec![]]);
+    bench.hear([ToCopy::Synced { id: 1, mended_upto: 0 }]);
+    assert_eq!([bench.told(1), bench.told(2)], [vec![ToCopy::Synced { id: 10, mended_upto: 0 }], vec![]]);
     bench.lose_server();
     bench.hear([welcome(), ToCopy::CaughtUp]);
     assert_eq!(bench.sent_up(), [ToServer::Sync { id: 4 }]);
-    bench.hear([ToCopy::Synced { id: 4 }]);
-    assert_eq!([bench.told(1), bench.told(2)], [[ToCopy::Synced { id: 11 }], [ToCopy::Synced { id: 20 }]]);
+    bench.hear([ToCopy::Synced { id: 4, mended_upto: 0 }]);
+    assert_eq!(
+        [bench.told(1), bench.told(2)],
+        [[ToCopy::Synced { id: 11, mended_upto: 0 }], [ToCopy::Synced { id: 20, mended_upto: 0 }]]
+    );
 }
 
 #[test]

@@ -113,12 +113,14 @@ impl Ledger {
                     is_new
                 });
                 let edits = new.map(|edit| edit.bytes.clone()).collect();
-                self.doubt_if(is_doubtful);
+                if is_doubtful {
+                    self.doubts.raise(self.span());
+                }
                 FeedItem::Batch { stream: batch.stream, seq: batch.seq, edits }
             }
             Item::Ruling(decision) => {
                 self.rulings.apply(decision);
-                self.doubt_if(decision.rebase && self.doubts.was_ever_raised());
+                self.upset_if(decision.rebase && self.doubts.was_ever_raised());
                 let Decision { number, ruling, sealed, .. } = decision;
                 FeedItem::Ruling { number: *number, ruling: ruling.clone(), sealed: sealed.clone() }
             }
@@ -140,12 +142,17 @@ impl Ledger {
         if other.rulings.count > self.rulings.count || !self.rulings.judged.covers(&other.rulings.judged) {
             self.rulings = other.rulings.clone();
         }
-        self.doubt_if(is_doubtful);
+        self.upset_if(is_doubtful);
     }
 
     /// Every visible batch, and the time of the newest edit.
     pub fn reach(&self) -> Reach {
         Reach { batches: self.vector.iter().collect(), time_us: self.latest_us }
+    }
+
+    /// All that is visible.
+    pub fn span(&self) -> Span {
+        Span { vector: self.vector.clone(), time_us: self.latest_us }
     }
 
     /// What a relay needs of it.
@@ -163,9 +170,9 @@ impl Ledger {
         self.rulings.seals.expand(vector)
     }
 
-    fn doubt_if(&mut self, is_doubtful: bool) {
+    fn upset_if(&mut self, is_doubtful: bool) {
         if is_doubtful {
-            self.doubts.raise(Span { vector: self.vector.clone(), time_us: self.latest_us });
+            self.doubts.upset(self.span());
         }
     }
 }

@@ -320,8 +320,8 @@ impl World<'_> {
                     self.tally.check("a sync had all that it should");
                     sync::answered(&self.history, copy, &wanted, &desk.holds)?;
                     if let Some(running) = desk.copy.as_ref().filter(|_| self.history.has_forked()) {
-                        let receipts = forks::receipts(running.layout());
-                        self.history.syncs_after_forks.push(forks::Synced { copy, wanted, receipts });
+                        let unshown = forks::unshown_marks(&self.history, &wanted, running.layout());
+                        self.history.syncs_after_forks.push((copy, unshown));
                     }
                 }
             }

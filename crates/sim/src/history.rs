@@ -12,7 +12,7 @@ use loft_layout::{Edit, Layout, Ruling, Writer};
 use loft_server::{Batch, Decision};
 use loft_wire::{Seals, StreamId, Vector};
 
-use crate::checks::{Check, Checked, Violation, ensure, forks};
+use crate::checks::{Check, Checked, Violation, ensure};
 use crate::{Section, Tally};
 
 /// A set of edits, by their indexes in [`History::edits`].
@@ -82,7 +82,8 @@ pub struct History {
     pub forkers: BTreeSet<Writer>,
     /// Whether any server has replaced its live layout.
     pub has_mended: bool,
-    pub syncs_after_forks: Vec<forks::Synced>,
+    /// For each `sync` that ended after a fork, its copy and the marks that it lacked.
+    pub syncs_after_forks: Vec<(usize, Vec<String>)>,
     /// All that each site's servers have been seen to have on disk.
     pub held_at: BTreeMap<usize, Vector>,
     by_identity: BTreeMap<(u64, u64), Vec<usize>>,

@@ -119,8 +119,8 @@ pub enum ToCopy {
         vector: Vector,
         /// The encoded layout.
         layout: Bytes,
-        /// It may lack one side of a fork, and another server could not tell. The copy reloads before a sync ends.
-        is_provisional: bool,
+        /// The number of a ruling. It has every side of every fork among the batches which that depends on.
+        mended_upto: u64,
     },
     /// Saved batches and rulings, in causal order.
     Feed(#[serde(deserialize_with = "bounded_list")] Vec<FeedItem>),
@@ -147,6 +147,9 @@ pub enum ToCopy {
     Synced {
         /// The request's id.
         id: u64,
+        /// Unless this is 0, there has been a fork. The feed then answers only a copy whose snapshot was mended this far, and
+        /// that has merged no patch since. Any other reloads, and asks again.
+        mended_upto: u64,
     },
     /// The server will send the digest of the layout at exactly this point of the feed.
     Mark {
@@ -215,6 +218,11 @@ pub enum FeedItem {
 }
 
 impl FeedItem {
+    /// Whether it is a patch.
+    pub fn is_patch(&self) -> bool {
+        matches!(self, FeedItem::Patch { .. })
+    }
+
     /// Moves a compact vector past this item.
     pub fn advance(&self, vector: &mut Vector) {
         match self {

@@ -29,11 +29,8 @@ fn hello() -> Hello {
 #[test]
 fn messages_of_any_size_span_bounded_frames() {
     for size in (MAX_FRAME_BYTES - 12..MAX_FRAME_BYTES + 2).chain([0, 3 * MAX_FRAME_BYTES]) {
-        let message = ToCopy::Snapshot {
-            vector: Vector::default(),
-            layout: vec![9; size].into(),
-            is_provisional: false,
-        };
+        let message =
+            ToCopy::Snapshot { vector: Vector::default(), layout: vec![9; size].into(), mended_upto: 0 };
         let mut decoder = Decoder::default();
         let mut decoded: Vec<Option<ToCopy>> =
             encode(&message).iter().map(|frame| decoder.push(frame).unwrap()).collect();
@@ -74,7 +71,7 @@ fn mangled_frames_are_refused_or_read_as_some_valid_message() {
     let snapshot = ToCopy::Snapshot {
         vector: hello().have.unwrap(),
         layout: Bytes::from_static(b"layout"),
-        is_provisional: false,
+        mended_upto: 0,
     };
     let samples = [
         encode(&ToCopy::Feed(vec![batch(at(1, 5)), ruling])).remove(0),

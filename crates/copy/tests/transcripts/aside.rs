@@ -57,7 +57,7 @@ fn edits_wait_out_of_sight_and_then_take_effect_once_at_their_own_priority() {
     script.idle_ms(10);
     script.colleague(&set("A.x", 7));
     let wanted = script.copy.sync();
-    script.receive([ToCopy::Synced { id: wanted }]);
+    script.receive([ToCopy::Synced { id: wanted, mended_upto: 0 }]);
     assert!(!script.take_transcript().iter().any(|line| line.starts_with("synced")));
     script.stored();
     script.serve();
@@ -78,14 +78,14 @@ fn new_edits_are_saved_meanwhile_and_the_journal_keeps_the_old_ones_once() {
         assert!(script.take_transcript().contains(&format!("saved #{}", mm + 1)));
     }
     assert!(script.journal[0].edits.len() == 2 && script.copy.unsaved() == 2);
-    script.receive([ToCopy::Synced { id: 1 }]);
+    script.receive([ToCopy::Synced { id: 1, mended_upto: 0 }]);
     assert_eq!(kept(&script), 2);
 }
 
 #[test]
 fn once_the_cluster_has_lost_what_they_rest_on_those_that_name_it_are_handed_back() {
     let (mut script, _) = opened_elsewhere(&[create("D"), set("D.x", 4), set("C.x", 5), set("A.x", 6)]);
-    script.receive([ToCopy::Synced { id: 1 }]);
+    script.receive([ToCopy::Synced { id: 1, mended_upto: 0 }]);
     script.stored();
     assert_eq!(wait_until_served(&mut script), ["reloaded"]);
     script.save_and_feed();
@@ -154,7 +154,7 @@ fn edits_behind_one_that_another_tab_saved_at_a_cut_off_site_wait_for_it() {
     assert_eq!(wait_until_served(&mut script), ["set aside 2", "ready"]);
     script.sent = first;
     script.save_and_feed();
-    script.receive([ToCopy::Synced { id: 1 }]);
+    script.receive([ToCopy::Synced { id: 1, mended_upto: 0 }]);
     assert_eq!(serve_until_saved(&mut script), ["saved #1", "saved #2"]);
     assert_eq!(script.mm("A.x"), 3);
 }

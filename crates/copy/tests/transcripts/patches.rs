@@ -63,3 +63,18 @@ fn a_damaged_patch_makes_the_copy_reload_with_its_unsaved_edits() {
     script.serve();
     assert_eq!((script.mm("A.x"), script.mm("B.y")), (5, 3));
 }
+
+#[test]
+fn once_there_has_been_a_fork_a_patched_copy_reloads_before_a_sync_ends() {
+    let mut script = Script::open(|_| {});
+    let ToCopy::Snapshot { vector, layout, .. } = script.snapshot() else { unreachable!() };
+    script.receive([ToCopy::Snapshot { vector, layout, mended_upto: 7 }, ToCopy::CaughtUp]);
+    let base = script.saved.base();
+    script.colleague(&set("B.y", 3));
+    script.receive([patch(&script, script.saved.patch(base))]);
+    script.copy.sync();
+    script.advance();
+    script.take_transcript();
+    script.receive([ToCopy::Synced { id: 1, mended_upto: 7 }]);
+    script.expect(&["left: the copy may lack one side of a fork", "dial A for w, wanting a snapshot"]);
+}

@@ -37,7 +37,7 @@ fn a_bad_or_unfinished_snapshot_changes_nothing() {
     script.set("A.x", 5);
     let before = script.copy.layout().digest();
     script.receive([
-        ToCopy::Snapshot { vector: script.vector.clone(), layout: "junk".into(), is_provisional: false },
+        ToCopy::Snapshot { vector: script.vector.clone(), layout: "junk".into(), mended_upto: 0 },
         ToCopy::CaughtUp,
     ]);
     assert!(script.take_transcript()[1].starts_with("left: bad snapshot"));

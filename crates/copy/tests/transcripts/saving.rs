@@ -104,7 +104,7 @@ fn sync_waits_for_earlier_edits_and_survives_failover() {
     script.expect(&["saved #1", "send sync 1"]);
     script.hang_up();
     script.serve();
-    script.receive([ToCopy::Synced { id: 1 }]);
+    script.receive([ToCopy::Synced { id: 1, mended_upto: 0 }]);
     script.expect(&["left: hung up", "dial B for w", "connected", "send sync 1", "synced 1"]);
 }
 

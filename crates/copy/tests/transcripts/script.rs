@@ -144,11 +144,7 @@ impl Script {
     }
 
     pub fn snapshot(&self) -> ToCopy {
-        ToCopy::Snapshot {
-            vector: self.vector.clone(),
-            layout: self.saved.snapshot().into(),
-            is_provisional: false,
-        }
+        ToCopy::Snapshot { vector: self.vector.clone(), layout: self.saved.snapshot().into(), mended_upto: 0 }
     }
 
     pub fn welcome(&self) -> ToCopy {

@@ -19,7 +19,7 @@ pub fn serve_until_saved(script: &mut Script) -> Vec<String> {
                 "dial" => script.serve(),
                 "append" | "rewrite" => script.stored(),
                 "send" if let Some(id) = line.strip_prefix("send sync ") => {
-                    script.receive([ToCopy::Synced { id: id.parse().unwrap() }])
+                    script.receive([ToCopy::Synced { id: id.parse().unwrap(), mended_upto: 0 }])
                 }
                 "send" => script.save_and_feed(),
                 "saved" | "unconfirmed" => told.push(line),
@@ -41,7 +41,7 @@ fn an_edit_whose_number_the_clone_took_is_handed_back_once_a_sync_shows_it_lost(
     script.serve();
     assert_eq!(script.take_transcript().last().unwrap(), "send sync 0");
     script.set("A.y", 1);
-    script.receive([ToCopy::Synced { id: 0 }]);
+    script.receive([ToCopy::Synced { id: 0, mended_upto: 0 }]);
     assert_eq!(serve_until_saved(&mut script), ["unconfirmed #1", "saved #2"]);
     assert_eq!(["A.x", "B.x", "A.y"].map(|it| script.mm(it)), [0, 7, 1]);
 }
@@ -193,21 +193,22 @@ fn edits_behind_one_that_the_journal_has_lost_are_handed_back() {
 }
 
 #[test]
-fn a_copy_that_was_loaded_from_an_unmended_server_reloads_before_a_sync_ends() {
+fn a_copy_reloads_until_it_is_mended_before_a_sync_ends() {
     let mut script = Script::open(|_| {});
-    let ToCopy::Snapshot { vector, layout, .. } = script.snapshot() else { unreachable!() };
-    script.receive([ToCopy::Snapshot { vector, layout, is_provisional: true }, ToCopy::CaughtUp]);
     script.copy.sync();
     script.advance();
     script.take_transcript();
-    script.receive([ToCopy::Synced { id: 1 }]);
-    script.expect(&[
-        "left: the copy was loaded while a fork was being mended",
-        "dial A for w, wanting a snapshot",
-    ]);
-    script.serve();
-    script.receive([ToCopy::Synced { id: 1 }]);
-    script.expect(&["reloaded", "connected", "send sync 1", "synced 1"]);
+    for loaded_upto in [0, 6, 0, 3, 7] {
+        script.receive([ToCopy::Synced { id: 1, mended_upto: 7 }]);
+        assert_eq!(script.take_transcript()[0], "left: the copy may lack one side of a fork");
+        let ToCopy::Snapshot { vector, layout, .. } = script.snapshot() else { unreachable!() };
+        let snapshot = ToCopy::Snapshot { vector, layout, mended_upto: loaded_upto };
+        script.take_transcript();
+        script.receive([script.welcome(), snapshot, ToCopy::CaughtUp]);
+        script.expect(&["reloaded", "connected", "send sync 1"]);
+    }
+    script.receive([ToCopy::Synced { id: 1, mended_upto: 7 }]);
+    script.expect(&["synced 1"]);
 }
 
 #[test]

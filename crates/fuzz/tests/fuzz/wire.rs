@@ -53,7 +53,7 @@ fn frames_to_a_copy() {
     let messages = [
         ToCopy::Error { kind: ErrorKind::Unavailable, message: "catching up".into() },
         ToCopy::Welcome { time_us: 1 << 50, last_seqs: vec![0, 12] },
-        ToCopy::Snapshot { vector: vector(), layout: bytes, is_provisional: false },
+        ToCopy::Snapshot { vector: vector(), layout: bytes, mended_upto: 0 },
         ToCopy::Feed(feed),
         ToCopy::Saved { at: position(1, 9), prints: vec![5, 6] },
         ToCopy::Reached { writer: 5, last: loft_wire::Last { seq: 6, time_us: 7, print: 8 } },

@@ -17,7 +17,8 @@ use super::annals::{Annals, AnnalsError, Library};
 use crate::{Edit, Id, Layout, Trace, Writer, WrittenBy};
 
 const MAX_WRITERS: usize = 64;
-/// One generation is dropped when the next has this many writers and edits.
+/// One generation is dropped when a cut ends and the next has this many writers and edits. Cuts wait for every site, so
+/// an edit that was saved at the same time as another is in the same cut or the next, however long a partition lasts.
 const GENERATION_ENTRIES: usize = 1 << 14;
 
 /// All of a writer's edits after some time that make something, each with its time and print.
@@ -136,11 +137,14 @@ impl Forked {
         is_remembered.then(|| at_its_time.map(|&(_, print)| print))
     }
 
-    fn remember(&mut self, edit: &Edit, last_us: u64) {
+    pub fn end_cut(&mut self) {
         if self.newer_entries >= GENERATION_ENTRIES {
             self.generations = [BTreeMap::new(), std::mem::take(&mut self.generations[0])];
             self.newer_entries = 0;
         }
+    }
+
+    fn remember(&mut self, edit: &Edit, last_us: u64) {
         let makers = self.generations[0].entry(edit.writer).or_insert_with(|| {
             self.newer_entries += 1;
             Makers { after_us: last_us, edits: Vec::new() }

@@ -73,6 +73,11 @@ pub struct Trailing {
     settlement: Settlement,
 }
 
+/// Of twins' edits with one priority, the first keeps its identities, which later edits may name.
+fn settling_order(a: &Edit, b: &Edit) -> std::cmp::Ordering {
+    a.span().start.cmp(&b.span().start).then_with(|| b.makes_something().cmp(&a.makes_something()))
+}
+
 impl Trailing {
     /// The trailing copy of an empty layout.
     pub fn new() -> Self {
@@ -169,6 +174,7 @@ impl Trailing {
         amendment.notes.tracks = replayed.tracks;
         self.annals.append(amendment, bound_us);
         self.end_step(bound_us, replayed.keeps, retention, library)?;
+        self.forked.end_cut();
         let belated = std::mem::take(&mut self.belated).into_values();
         self.settlement.belated = belated.map(|it| Belated { cut_us: bound_us, ..it }).collect();
         Ok(std::mem::take(&mut self.settlement))
@@ -205,10 +211,7 @@ impl Trailing {
 
     fn settle_up_to(&mut self, bound_us: u64, has_past: bool) {
         let mut buffered = std::mem::take(&mut self.progress.buffered);
-        // Of twins' edits with one priority, the first keeps its identities, which later edits may name.
-        buffered.sort_by(|a, b| {
-            a.span().start.cmp(&b.span().start).then_with(|| b.makes_something().cmp(&a.makes_something()))
-        });
+        buffered.sort_by(settling_order);
         buffered.dedup();
         self.progress.buffered = buffered.split_off(buffered.partition_point(|edit| edit.time <= bound_us));
         let mut draft = Draft::default();

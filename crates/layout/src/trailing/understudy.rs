@@ -5,13 +5,15 @@
 
 use std::collections::BTreeSet;
 
-use super::Trailing;
+use super::forked::Forked;
+use super::{Trailing, settling_order};
 use crate::apply::Context;
 use crate::{Edit, Id, Layout, Op, Ruling, Writer};
 
-/// A trailing copy's layout on its way to being a live one. Give it the judged edits first.
+/// A trailing copy's layout on its way to being a live one. It keeps both sides of a fork. Give it the judged edits first.
 pub struct Understudy {
     layout: Layout,
+    forked: Forked,
     /// Rejected definitions in judged edits that are still to be applied.
     rejected: BTreeSet<Id>,
 }
@@ -35,10 +37,10 @@ impl Trailing {
 
     /// A layout with every edit that it has been given, and every correction that it has made.
     pub fn understudy(&self) -> Understudy {
-        let mut understudy =
-            Understudy { layout: self.layout.clone(), rejected: self.progress.rejected.clone() };
-        let mut buffered: Vec<&Edit> = self.progress.buffered.iter().collect();
-        buffered.sort_by_key(|edit| edit.priority());
+        let (layout, forked) = (self.layout.clone(), self.forked.clone());
+        let mut understudy = Understudy { layout, forked, rejected: self.progress.rejected.clone() };
+        let mut buffered = self.progress.buffered.clone();
+        buffered.sort_by(settling_order);
         buffered.into_iter().for_each(|edit| understudy.apply_judged(edit));
         understudy
     }
@@ -46,23 +48,25 @@ impl Trailing {
 
 impl Understudy {
     /// Applies an edit whose verdicts the trailing copy had [noted](Trailing::note).
-    pub fn apply_judged(&mut self, edit: &Edit) {
-        if !self.layout.is_new(edit) {
-            return;
-        }
-        let mut context = Context { accepted: true, ..Context::new(edit.priority()) };
+    pub fn apply_judged(&mut self, edit: Edit) {
+        self.admit(edit, true);
+    }
+
+    /// Applies any other edit.
+    pub fn apply(&mut self, edit: Edit) {
+        self.admit(edit, false);
+    }
+
+    fn admit(&mut self, edit: Edit, accepted: bool) {
+        let Some(edit) = self.forked.admit(&self.layout, edit) else { return };
+        let mut context = Context { accepted, ..Context::new(edit.priority()) };
         for (priority, op) in edit.parts() {
             if !(matches!(op, Op::Define { .. }) && self.rejected.remove(&priority)) {
                 self.layout.apply_op(&mut context, priority, op);
             }
         }
         self.layout.release_templates(context);
-        self.layout.count_edit(edit);
-    }
-
-    /// Applies any other edit.
-    pub fn apply(&mut self, edit: &Edit) {
-        self.layout.apply(edit);
+        self.layout.count_edit(&edit);
     }
 
     /// Applies a ruling that the trailing copy had not come to.

@@ -25,6 +25,8 @@ const MAX_AWAITING_BYTES: usize = 16 * WINDOW_BYTES;
 
 struct Snapshot {
     vector: Vector,
+    /// What a copy that loads it and the feed since will take itself to be.
+    mended_upto: u64,
     frames: Vec<Bytes>,
     made_us: u64,
 }
@@ -196,7 +198,10 @@ impl Audience {
         if let FeedItem::Batch { edits, .. } = &item {
             self.rhythm.unsent_edits += edits.len();
         }
-        self.has_bulk |= matches!(item, FeedItem::Patch { .. }) || feed_item_bytes(&item) > MAX_SECOND_BYTES;
+        if item.is_patch() {
+            self.snapshot.iter_mut().for_each(|snapshot| snapshot.mended_upto = 0);
+        }
+        self.has_bulk |= item.is_patch() || feed_item_bytes(&item) > MAX_SECOND_BYTES;
         self.feed.push(item, retires);
     }
 
@@ -225,9 +230,9 @@ impl Audience {
     }
 
     /// Takes the frames that bring an empty copy to `vector` (in full), which is visible.
-    pub fn snapshot_made(&mut self, host: &impl Host, vector: Vector, frames: Vec<Bytes>) {
+    pub fn snapshot_made(&mut self, host: &impl Host, vector: Vector, mended_upto: u64, frames: Vec<Bytes>) {
         self.is_making_snapshot = false;
-        self.snapshot = Some(Snapshot { vector, frames, made_us: host.now_us() });
+        self.snapshot = Some(Snapshot { vector, mended_upto, frames, made_us: host.now_us() });
     }
 
     /// Notes that the snapshot which was asked for will not come. Another is asked for if a copy still needs it.
@@ -319,9 +324,12 @@ impl Audience {
     }
 
     /// Tells a live copy that what is visible answers its `Sync`.
-    pub fn synced(&mut self, host: &mut impl Host, copy: CopyId, id: u64) {
+    pub fn synced(&mut self, host: &mut impl Host, copy: CopyId, id: u64, mended_upto: u64) {
+        self.snapshot.take_if(|snapshot| snapshot.mended_upto < mended_upto);
         self.send_feed(host);
-        self.sessions.entry(copy).and_modify(|session| session.send(host, &ToCopy::Synced { id }));
+        self.sessions
+            .entry(copy)
+            .and_modify(|session| session.send(host, &ToCopy::Synced { id, mended_upto }));
     }
 
     /// Tells every live copy that a digest will follow for what is visible.

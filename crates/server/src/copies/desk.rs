@@ -12,7 +12,7 @@ use super::sync::Syncs;
 use crate::context::Context;
 use crate::item::Item;
 use crate::workers::{ArchiveTask, LiveTask};
-use crate::{Action, CopyId, Entry, Forks, Notice};
+use crate::{Action, CopyId, Entry, Notice};
 
 /// A spare's edit is looked for in this many unsaved batches at most.
 const SEARCHED_BATCHES: usize = 512;
@@ -114,9 +114,8 @@ impl Host for Desk<'_> {
     fn ask_snapshot(&mut self) {
         let vector = self.visible().clone();
         let ledger = self.cx.replica.ledger();
-        // Until a first reload has been ordered, one is still to come for any copy that needs it.
-        let is_provisional = !ledger.doubts.is_cleared() && Forks::version(&ledger.rulings.register) > 0;
-        self.cx.work(LiveTask::Snapshot { compact: ledger.compact(&vector), vector, is_provisional });
+        let mended_upto = ledger.doubts.mended_upto(vector.rulings);
+        self.cx.work(LiveTask::Snapshot { compact: ledger.compact(&vector), vector, mended_upto });
     }
 
     fn note(&mut self, news: News) {

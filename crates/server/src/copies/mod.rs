@@ -180,8 +180,8 @@ impl Copies {
         self.audience.restart_feed(&self.duties.desk(cx));
     }
 
-    pub fn snapshot_made(&mut self, cx: &mut Context, vector: Vector, frames: Vec<Bytes>) {
-        self.audience.snapshot_made(&self.duties.desk(cx), vector, frames);
+    pub fn snapshot_made(&mut self, cx: &mut Context, vector: Vector, mended_upto: u64, frames: Vec<Bytes>) {
+        self.audience.snapshot_made(&self.duties.desk(cx), vector, mended_upto, frames);
     }
 
     pub fn digest_made(&mut self, cx: &mut Context, id: u64, digest: [u8; 32]) {
@@ -209,8 +209,9 @@ impl Copies {
             audience.has(copy) && !syncs.is_empty()
         });
         self.question_us = sync::next_question(cx, self.question_us, duties.syncs.values());
+        let mended_upto = sync::mended_upto(cx);
         for (copy, id) in finished {
-            audience.synced(&mut duties.desk(cx), copy, id);
+            audience.synced(&mut duties.desk(cx), copy, id, mended_upto);
         }
         // While in doubt, a mismatch would only bring forward the reload that is coming.
         if audience.has_live()

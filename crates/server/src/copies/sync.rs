@@ -4,7 +4,7 @@
 //! make after the request name all that was saved before it. Each further report may show a batch not to have been.
 //! Once that is visible, the answer waits for the
 //! release of a cut that covers every definition and removal then visible, with every earlier edit, which can
-//! change what a removal keeps. It also waits for any doubt about a fork to be closed.
+//! change what a removal keeps. It also waits until any doubt about a fork among those has been audited.
 //!
 //! A server that gets no such reports from some site puts a *question* in its own. Any peer that reaches every
 //! site answers with what it would wait for, had the request come to it, once it shows all that.
@@ -13,17 +13,16 @@ use loft_wire::{Position, Vector};
 
 use crate::config::planted;
 use crate::context::{Context, majority_of};
-use crate::forks::{Auditing, Forks};
+use crate::forks::Forks;
 use crate::item::BySource;
 use crate::ledger::Reach;
 
 enum Stage {
     Fetching(Inquiry),
     Settling(Reach),
-    /// Until no doubt is open. New ones cannot put it off past the end of an audit that began after this stage did.
+    /// Until no doubt is open, or an audit that began after this stage did has ended, and no patch has undone it.
     Trusting {
         until_audits: u64,
-        since_us: u64,
     },
 }
 
@@ -78,19 +77,24 @@ impl Sync {
                     Stage::Settling(ledger.settling.clone())
                 }
                 Stage::Settling(reach) if ledger.rulings.released.covers(reach) => {
-                    Stage::Trusting { until_audits: ledger.doubts.audits + 2, since_us: cx.now_us() }
+                    Stage::Trusting { until_audits: ledger.doubts.audits + 2 }
                 }
                 Stage::Settling(_) => return false,
-                Stage::Trusting { until_audits, since_us } => {
-                    let is_audited = !ledger.doubts.is_open || ledger.doubts.audits >= *until_audits;
-                    // The copy may have reloaded at a peer that had yet to mend its layout.
-                    let is_awaited = Forks::version(&ledger.rulings.register) > 0
-                        && Auditing::of_peers(cx, *since_us) != Auditing::No;
-                    return is_audited && !is_awaited || planted!(cx.config, SyncInDoubt);
+                Stage::Trusting { until_audits } => {
+                    let doubts = &ledger.doubts;
+                    let is_audited = doubts.audits >= *until_audits
+                        && doubts.mended_upto(ledger.rulings.count) >= doubts.audited_upto;
+                    return !doubts.is_open || is_audited || planted!(cx.config, SyncInDoubt);
                 }
             };
         }
     }
+}
+
+/// How far an answered copy must be mended. It may have been fed by any server, so its own word is the only one.
+pub(super) fn mended_upto(cx: &Context) -> u64 {
+    let ledger = cx.replica.ledger();
+    if Forks::version(&ledger.rulings.register) > 0 { ledger.doubts.audited_upto } else { 0 }
 }
 
 /// The search for all that any site had saved at one moment.

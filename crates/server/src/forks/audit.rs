@@ -47,7 +47,7 @@ pub(crate) enum Auditing {
 impl Auditing {
     /// The least advanced of the peers' audits, for something that has waited for them since `since_us`. A peer
     /// counts for a while after it falls silent, since that is when its copies move.
-    pub fn of_peers(cx: &Context, since_us: u64) -> Self {
+    fn of_peers(cx: &Context, since_us: u64) -> Self {
         let is_recent = |then_us| cx.since(then_us) < PATIENCE_SILENCES * cx.config.silence_us;
         let peers = cx.config.peers().map(|peer| &cx.peers[peer]);
         let heard = peers.filter(|peer| is_recent(since_us) && is_recent(peer.heard_us));
@@ -95,6 +95,9 @@ pub(crate) struct Audit {
     is_reading: bool,
     /// The record's version when the layouts were compared.
     compared_version: u64,
+    /// The trailing copy's last ruling then, and the doubts' count of upsets.
+    compared_upto: u64,
+    compared_upsets: u64,
     is_owing: bool,
     next_request_us: u64,
     requests: u64,
@@ -109,8 +112,7 @@ pub(crate) struct Audit {
 
 /// Raises a doubt, whose audit will end with a reload whatever it finds.
 fn owe_reload(cx: &mut Context) {
-    let ledger = cx.replica.ledger();
-    let visible = Span { vector: ledger.vector.clone(), time_us: ledger.latest_us };
+    let visible = cx.replica.ledger().span();
     cx.replica.doubts_mut().raise(visible);
     cx.replica.doubts_mut().is_mended = true;
 }
@@ -166,7 +168,7 @@ impl Audit {
             return self.end_checkup(cx, differed, may_mend);
         }
         cx.notice(Notice::Audited { mended: differed });
-        cx.replica.doubts_mut().compared(&self.span, differed);
+        cx.replica.doubts_mut().compared(&self.span, self.compared_upto, self.compared_upsets, differed);
         if differed && !self.suspects.values().any(|sign| sign.is_proof) {
             self.suspects.keys().for_each(|&writer| cx.notice(Notice::Suspected(writer)));
         }
@@ -243,6 +245,8 @@ impl Audit {
             if given.covers(visible) {
                 // The understudy has corrections that the live layout gets only when they are released.
                 if rulings.unreleased.front().is_none_or(|(number, _)| *number > place.done.rulings) {
+                    (self.compared_upto, self.compared_upsets) =
+                        (place.done.rulings, cx.replica.ledger().doubts.upsets);
                     (self.stage, self.compared_version) =
                         (Stage::Comparing, Forks::version(&rulings.register));
                     cx.work(LiveTask::Audit(AuditTask::Compare { may_mend: self.checkup != Some(false) }));
@@ -269,7 +273,7 @@ impl Audit {
         let peers = Auditing::of_peers(cx, since_us);
         if !self.is_owing {
             if peers == Auditing::No {
-                cx.replica.doubts_mut().close(&self.span);
+                cx.replica.doubts_mut().close(&self.span, self.compared_upto);
                 shelf.outdate();
                 self.stage = Stage::Idle;
             }

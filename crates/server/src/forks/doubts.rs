@@ -52,6 +52,15 @@ pub(crate) struct Doubts {
     /// How many audits have ended in this run.
     #[serde(skip)]
     pub audits: u64,
+    /// A ruling that depends on all that they were about.
+    #[serde(skip)]
+    pub audited_upto: u64,
+    /// How many times in this run a patch or rebase has raised a doubt. Those can undo what has been mended.
+    #[serde(skip)]
+    pub upsets: u64,
+    /// Until the doubt is cleared, a ruling whose batches the live layout has every side of.
+    #[serde(skip)]
+    mended_upto: u64,
     /// The batch that brought each writer's last edit.
     tips: BTreeMap<u64, Position>,
 }
@@ -106,7 +115,18 @@ impl Doubts {
         self.raised != Span::default()
     }
 
+    /// The last of `rulings` rulings whose batches the live layout is known to have every side of.
+    pub fn mended_upto(&self, rulings: u64) -> u64 {
+        if self.is_cleared() { rulings } else { self.mended_upto }
+    }
+
+    pub fn upset(&mut self, visible: Span) {
+        self.raise(visible);
+        (self.upsets, self.mended_upto) = (self.upsets + 1, 0);
+    }
+
     pub fn raise(&mut self, visible: Span) {
+        self.mended_upto = self.mended_upto(visible.vector.rulings);
         (self.raised, self.is_open, self.is_compared) = (visible, true, false);
     }
 
@@ -115,14 +135,18 @@ impl Doubts {
         !self.is_open || self.is_compared
     }
 
-    pub fn compared(&mut self, audited: &Span, differed: bool) {
+    /// The trailing copy had come to ruling `upto`, and there had been so many `upsets`.
+    pub fn compared(&mut self, audited: &Span, upto: u64, upsets: u64, differed: bool) {
         self.is_compared = self.raised == *audited;
         self.is_mended |= differed;
+        if self.upsets == upsets {
+            self.mended_upto = upto;
+        }
     }
 
     /// Closes the doubt, unless another has been raised since the one that was audited.
-    pub fn close(&mut self, audited: &Span) {
-        self.audits += 1;
+    pub fn close(&mut self, audited: &Span, upto: u64) {
+        (self.audits, self.audited_upto) = (self.audits + 1, upto);
         if self.raised == *audited {
             self.is_open = false;
             self.suspects.clear();

@@ -86,13 +86,14 @@ pub struct Server {
 
 impl Server {
     pub(crate) fn new(
-        cx: Context,
+        mut cx: Context,
         shelf: Shelf,
         feed: Feed,
         progress: Progress,
         consensus: Vec<Bytes>,
         is_founder: bool,
     ) -> Self {
+        cx.replica.doubts_mut().audited_upto = cx.replica.visible().rulings;
         Self {
             clock: Clock::new(&cx),
             join: Some(Join::new(&cx)),
@@ -313,7 +314,9 @@ impl Server {
             }
             Finished::VolumeRead { peer, id, contents } => self.supply.volume_read(cx, peer, id, contents),
             Finished::VolumeCopied => cx.notice(Notice::CopiedVolume),
-            Finished::Snapshot { vector, frames } => self.copies.snapshot_made(cx, vector, frames),
+            Finished::Snapshot { vector, mended_upto, frames } => {
+                self.copies.snapshot_made(cx, vector, mended_upto, frames)
+            }
             Finished::Checkpoint(checkpoint) => self.shelf.save(checkpoint),
             Finished::Base { peer, vector, base } => cx.send(peer, Message::AskPatch { vector, base }),
             Finished::Patch { peer, patch, pending } => self.supply.patch_made(cx, peer, patch, pending),

@@ -57,7 +57,7 @@ fn replay(understudy: &mut Understudy, item: &Item, is_judged: bool) -> Result<(
         Item::Batch(batch) => {
             for entry in &batch.edits {
                 let edit = Edit::decode(&entry.bytes)?;
-                if is_judged { understudy.apply_judged(&edit) } else { understudy.apply(&edit) }
+                if is_judged { understudy.apply_judged(edit) } else { understudy.apply(edit) }
             }
         }
         Item::Ruling(decision) => understudy.apply_ruling(&decode_ruling(&decision.ruling)?),

@@ -38,7 +38,7 @@ pub(crate) enum LiveTask {
     Snapshot {
         vector: Vector,
         compact: Vector,
-        is_provisional: bool,
+        mended_upto: u64,
     },
     Checkpoint(Box<Ledger>, Vec<Arc<Item>>),
     Digest {
@@ -104,10 +104,10 @@ impl Live {
                 let patch = Patch { base: vector, ledger: *ledger, layout: self.layout.patch(base).into() };
                 Some(Finished::Patch { peer, patch: Arc::new(patch), pending })
             }
-            LiveTask::Snapshot { vector, compact, is_provisional } => {
+            LiveTask::Snapshot { vector, compact, mended_upto } => {
                 let layout = self.solved().snapshot().into();
-                let message = ToCopy::Snapshot { vector: compact, layout, is_provisional };
-                Some(Finished::Snapshot { vector, frames: loft_wire::encode(&message) })
+                let message = ToCopy::Snapshot { vector: compact, layout, mended_upto };
+                Some(Finished::Snapshot { vector, mended_upto, frames: loft_wire::encode(&message) })
             }
             LiveTask::Checkpoint(ledger, pending) => {
                 let layout = self.solved().checkpoint().into();

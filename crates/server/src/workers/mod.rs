@@ -127,7 +127,7 @@ pub(crate) enum Finished {
     Room { free_bytes: u64 },
     VolumeRead { peer: usize, id: u64, contents: Option<Bytes> },
     VolumeCopied,
-    Snapshot { vector: Vector, frames: Vec<Bytes> },
+    Snapshot { vector: Vector, mended_upto: u64, frames: Vec<Bytes> },
     Checkpoint(Arc<Checkpoint>),
     Base { peer: usize, vector: Vector, base: Base },
     Patch { peer: usize, patch: Arc<Patch>, pending: Vec<Arc<Item>> },

@@ -239,7 +239,12 @@ impl Cluster {
         self.until("its edits are saved", |it| it.copies[copy].unsaved.is_empty());
         let id = self.copies[copy].synced + 1;
         self.send(copy, ToServer::Sync { id });
-        self.until("the copy has synced", |it| it.copies[copy].synced == id);
+        self.until("the copy has synced", |it| it.copies[copy].synced == id || it.copies[copy].must_reload);
+        if self.copies[copy].must_reload {
+            self.connect(copy, self.copies[copy].connection.unwrap().0);
+            self.until("the copy has reloaded", |it| it.copies[copy].is_caught_up);
+            self.sync(copy);
+        }
     }
 
     /// Syncs these copies, and checks that they and every running server have one layout.

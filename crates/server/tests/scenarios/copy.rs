@@ -25,6 +25,9 @@ pub struct Copy {
     pub other_writers: Vec<u64>,
     pub layout: Layout,
     vector: Option<Vector>,
+    mended_upto: u64,
+    /// It has had an answer to a sync that it is not mended enough for.
+    pub must_reload: bool,
     pub unsaved: Vec<Edit>,
     sent_seq: u64,
     /// The server, and the connection's id there.
@@ -50,6 +53,8 @@ impl Copy {
             other_writers: Vec::new(),
             layout: Layout::new(),
             vector: None,
+            mended_upto: 0,
+            must_reload: false,
             unsaved: Vec::new(),
             sent_seq: 0,
             connection: None,
@@ -86,6 +91,7 @@ impl Copy {
     pub fn dial(&mut self, server: usize, id: u64) -> Hello {
         (self.connection, self.decoder, self.error) = (Some((server, id)), Decoder::default(), None);
         (self.is_caught_up, self.sent_seq) = (false, 0);
+        self.vector.take_if(|_| std::mem::take(&mut self.must_reload));
         let (writers, have) = ([&[self.writer.get()], &self.other_writers[..]].concat(), self.vector.clone());
         Hello {
             secret: String::new(),
@@ -116,7 +122,8 @@ impl Copy {
                 self.time_us = time_us;
                 self.unsaved.retain(|edit| edit.seq > last_seqs[0]);
             }
-            ToCopy::Snapshot { vector, layout, .. } => {
+            ToCopy::Snapshot { vector, layout, mended_upto } => {
+                self.mended_upto = mended_upto;
                 (self.vector, self.layout) = (Some(vector), Layout::load(&layout).unwrap());
                 self.snapshots += 1;
             }
@@ -133,7 +140,8 @@ impl Copy {
             }
             ToCopy::Reached { last, .. } => self.unsaved.retain(|edit| edit.seq > last.seq),
             ToCopy::Heartbeat { time_us, cut_off } => (self.time_us, self.is_cut_off) = (time_us, cut_off),
-            ToCopy::Synced { id } => self.synced = id,
+            ToCopy::Synced { mended_upto, .. } if self.mended_upto < mended_upto => self.must_reload = true,
+            ToCopy::Synced { id, .. } => self.synced = id,
             ToCopy::Relay(loft_wire::ToRelay::Least { .. }) => {}
             ToCopy::Crowded => (self.error, self.connection) = (Some(ErrorKind::Unavailable), None),
             message @ (ToCopy::Relay(_) | ToCopy::Nodes(_)) => panic!("a copy was sent {message:?}"),
@@ -160,7 +168,10 @@ impl Copy {
                     self.unsaved.retain(|own| (own.writer, own.seq) != (edit.writer, edit.seq));
                 }
             }
-            FeedItem::Patch { patch, .. } => self.layout.merge(patch).unwrap(),
+            FeedItem::Patch { patch, .. } => {
+                self.layout.merge(patch).unwrap();
+                self.mended_upto = 0;
+            }
             FeedItem::Ruling { ruling, .. } if ruling.is_empty() => {}
             FeedItem::Ruling { ruling, .. } => {
                 self.verdicts.extend(self.layout.apply_ruling(&postcard::from_bytes(ruling).unwrap()));

@@ -171,8 +171,8 @@ fn a_server_that_was_away_for_the_whole_mending_is_mended_when_it_returns() {
 }
 
 #[test]
-fn a_copy_that_reloaded_at_a_server_which_then_died_unmended_reloads_again() {
-    for is_replaced in [false, true] {
+fn a_copy_that_reloaded_at_a_server_which_then_stalled_or_died_unmended_reloads_again() {
+    for (has_died, is_replaced) in [(false, false), (true, false), (true, true)] {
         let mut cluster = Cluster::new(1, 3);
         cluster.until("there is an arbiter", |it| it.arbiter().is_some());
         let [sound, middle, slow] = [0, 1, 2].map(|step| (cluster.arbiter().unwrap() + step) % 3);
@@ -190,7 +190,9 @@ fn a_copy_that_reloaded_at_a_server_which_then_died_unmended_reloads_again() {
         let shown = |it: &Cluster| ["Earlier.x", "Later.x"].map(|attr| it.copies[honest].get(attr));
         assert_eq!(shown(&cluster), [None, Some(2)]);
 
-        cluster.crash(slow);
+        if has_died {
+            cluster.crash(slow);
+        }
         if is_replaced {
             cluster.wipe(slow);
             cluster.nodes[slow].stalled = None;
@@ -201,6 +203,7 @@ fn a_copy_that_reloaded_at_a_server_which_then_died_unmended_reloads_again() {
         cluster.until("the copy is back", |it| it.copies[honest].is_caught_up);
         cluster.sync(honest);
         assert_eq!(shown(&cluster), [Some(1), Some(2)]);
+        cluster.nodes[slow].stalled = None;
         cluster.assert_agreed(&[honest]);
     }
 }

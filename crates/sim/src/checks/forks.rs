@@ -1,40 +1,27 @@
 //! Forks: every side takes effect, the same everywhere, and so does every edit that a twin was told is saved.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use loft_layout::{Edit, Layout, Writer};
 use loft_server::Forks;
 
 use super::{Check, Checked, ensure};
 use crate::Tally;
-use crate::forker::RECEIPT;
 use crate::history::{Edits, History};
 use crate::twins::count_marks;
 
-/// What a copy showed of the forks when a `sync` ended.
-pub struct Synced {
-    pub copy: usize,
-    /// What had been saved when it asked.
-    pub wanted: Edits,
-    pub receipts: BTreeSet<String>,
+/// The marks of saved edits that a copy did not show when its `sync` ended.
+pub fn unshown_marks(history: &History, wanted: &Edits, shown: &Layout) -> Vec<String> {
+    let marks = wanted.ones().filter_map(|edit| history.marks.get(&edit));
+    marks.filter(|mark| count_marks(shown, mark) == 0).cloned().collect()
 }
 
-pub fn receipts(layout: &Layout) -> BTreeSet<String> {
-    layout.shapes().filter(|shape| shape.kind() == RECEIPT).map(|shape| shape.name().into()).collect()
-}
-
-/// A `sync` that was asked for after the last fork ended with every side.
+/// A `sync` ended with every side that had been saved when it was asked for.
 pub fn syncs_were_final(history: &History, at_rest: &Layout, tally: &mut Tally) -> Checked {
-    let (forged, won): (Edits, _) =
-        (history.saved.ones().filter(|&edit| history.is_forged(edit)).collect(), receipts(at_rest));
-    let is_late = |sync: &&Synced| forged.is_subset(&sync.wanted);
-    for Synced { copy, receipts, .. } in history.syncs_after_forks.iter().filter(is_late) {
+    for (copy, unshown) in &history.syncs_after_forks {
         tally.check("a sync after a fork had every side");
-        ensure!(
-            receipts.is_superset(&won),
-            Check::Sync,
-            "c{copy} was synced with {receipts:?}, and not {won:?}"
-        );
+        let lacked = unshown.iter().find(|mark| count_marks(at_rest, mark) > 0);
+        ensure!(lacked.is_none(), Check::Sync, "c{copy} was synced without the mark {lacked:?}");
     }
     Ok(())
 }
