@@ -1,5 +1,5 @@
-//! Constraints that count as accepted and do not fit. Only a fork leaves any: the arbiter judges by a live layout,
-//! which has one side of it until it is mended. The arbiter then rejects them, though their edits are judged already.
+//! Constraints that count as accepted and do not fit. Only a fork leaves any, where the arbiter could not be shown
+//! both sides in time. It then rejects them, though their edits are judged already.
 
 use crate::{Id, Layout, Rejection, Verdict, Verdicts, Writer, WrittenBy};
 
@@ -13,10 +13,13 @@ impl Layout {
         verdicts.rejected.sort_by_key(|rejection| rejection.id);
     }
 
-    /// Applies the rejections of definitions whose edits `verdicts` does not list.
-    pub(crate) fn drop_misfits(&mut self, verdicts: &Verdicts, applied: &mut Vec<Verdict>) {
-        let is_late = |it: &&Rejection| verdicts.edits.binary_search(&it.id.with_part(0)).is_err();
-        for rejection in verdicts.rejected.iter().filter(is_late) {
+    /// Applies rejections of definitions that are not awaiting a verdict here.
+    pub(crate) fn drop_rejected<'a>(
+        &mut self,
+        rejected: impl IntoIterator<Item = &'a Rejection>,
+        applied: &mut Vec<Verdict>,
+    ) {
+        for rejection in rejected {
             self.find_constraint(rejection.id).into_iter().for_each(|con| self.drop_constraint(con, None));
             self.rejections.insert((rejection.id.writer(), rejection.id), rejection.clone());
             applied.push(verdict(rejection));

@@ -172,10 +172,16 @@ impl Layout {
             }
             self.latest_time = self.latest_time.max(correction.slot.version.time());
         }
-        self.apply_verdicts(&ruling.verdicts)
+        // A definition may be on a side of a fork that this layout lacks, or took for judged with its twin.
+        self.apply_verdicts(&ruling.verdicts, |_| true)
     }
 
-    pub(crate) fn apply_verdicts(&mut self, verdicts: &Verdicts) -> Vec<Verdict> {
+    /// `is_due` picks from the rejections of definitions that are not awaiting a verdict here.
+    pub(crate) fn apply_verdicts(
+        &mut self,
+        verdicts: &Verdicts,
+        is_due: impl Fn(Id) -> bool,
+    ) -> Vec<Verdict> {
         let mut applied = Vec::new();
         for &edit in &verdicts.edits {
             for definition in self.unjudged.remove(&edit).unwrap_or_default() {
@@ -190,7 +196,10 @@ impl Layout {
                 applied.push(Verdict { id, constraint, rejection });
             }
         }
-        self.drop_misfits(verdicts, &mut applied);
+        let is_left =
+            |it: &&Rejection| is_due(it.id) && !self.rejections.contains_key(&(it.id.writer(), it.id));
+        let left: Vec<_> = verdicts.rejected.iter().filter(is_left).collect();
+        self.drop_rejected(left, &mut applied);
         self.retry_accepted();
         applied
     }

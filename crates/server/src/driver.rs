@@ -89,6 +89,8 @@ pub enum Notice {
     Rebased,
     /// An edit may have been sent in two forms, so the live layout will be audited.
     Doubted,
+    /// No server in reach has the log that would show the arbiter both sides of a fork, so verdicts go on without.
+    JudgingInDoubt,
     /// The live layout was compared with one rebuilt from the trailing copy.
     Audited {
         /// Whether they differed, and it was replaced.
@@ -168,6 +170,9 @@ impl fmt::Display for Notice {
             }
             Notice::Overdue(count) => write!(f, "{count} edits missed their cut"),
             Notice::Rebased => write!(f, "settlement restarted from the live layout, as ordered"),
+            Notice::JudgingInDoubt => {
+                write!(f, "giving verdicts by a layout that may lack one side of a fork")
+            }
             Notice::Doubted => write!(f, "an edit may have come in two forms: auditing the layout"),
             Notice::Audited { mended: false } => write!(f, "the layout passed its audit"),
             Notice::Audited { mended: true } => {

@@ -38,7 +38,7 @@ impl Message {
     pub fn size_bytes(&self) -> usize {
         SMALL_BYTES
             + match self {
-                Message::Push(items) | Message::Items { items, .. } => {
+                Message::Push(items) | Message::Items { items, .. } | Message::Past { items, .. } => {
                     items.iter().map(|item| item.size_bytes()).sum()
                 }
                 Message::Spool { spool, .. } => spool.size_bytes,
@@ -89,6 +89,12 @@ pub(crate) enum Message {
         id: u64,
         items: Vec<Arc<Item>>,
     },
+    /// The same, for a rebuild.
+    Past {
+        id: u64,
+        purpose: Purpose,
+        items: Vec<Arc<Item>>,
+    },
     /// The same, for a trailing copy or a refill.
     Spool {
         id: u64,
@@ -136,8 +142,9 @@ pub(crate) enum Purpose {
     Gap,
     /// Only the trailing copy will see them.
     Trailing,
-    /// For this server's own audit.
+    /// For a [rebuild](crate::forks::Rebuild), of the live layout or of the judge's.
     Audit,
+    Judge,
     /// To [put back](crate::refill) what a patch has skipped.
     Refill,
 }

@@ -11,6 +11,7 @@ use loft_wire::Vector;
 
 use crate::Notice;
 use crate::context::Context;
+use crate::forks::Span;
 use crate::item::{BySource, Source};
 use crate::message::{Extent, Message, Purpose};
 use crate::record::Place;
@@ -59,6 +60,15 @@ impl Settlement {
 
     pub fn place(&self) -> &Place {
         &self.progress.place
+    }
+
+    /// A trailing copy from before a rebase, or without the seed, is of no use and is given nothing more.
+    pub fn is_current(&self, cx: &Context) -> bool {
+        self.place().epoch >= cx.replica.ledger().rulings.epoch && !self.may_lack_seed(cx)
+    }
+
+    pub fn has_settled(&self, span: &Span) -> bool {
+        self.place().done.covers(&span.vector) && self.progress.bound_us >= span.time_us
     }
 
     pub fn is_stuck(&self) -> bool {
@@ -126,9 +136,7 @@ impl Settlement {
         if !self.is_in_cut() && self.wants_checkpoint(cx, shelf) {
             return self.work(cx, TrailingTask::Save);
         }
-        // A trailing copy from before a rebase is given nothing more.
-        let is_current = self.place().epoch >= cx.replica.ledger().rulings.epoch && !self.may_lack_seed(cx);
-        let mut is_stuck = !is_current || self.progress.past.is_awaited;
+        let mut is_stuck = !self.is_current(cx) || self.progress.past.is_awaited;
         if let Some(need) = self.need(cx).filter(|_| !is_stuck) {
             let mut here = cx.replica.missing().reach(&need.after, &need.upto);
             here.meet(cx.replica.accepted());

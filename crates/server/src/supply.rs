@@ -32,7 +32,7 @@ impl Purpose {
     pub fn window_bytes(self, config: &Config) -> usize {
         match self {
             Purpose::Gap | Purpose::Refill => config.window_bytes / 4,
-            Purpose::Trailing | Purpose::Audit => config.window_bytes / 2,
+            Purpose::Trailing | Purpose::Audit | Purpose::Judge => config.window_bytes / 2,
         }
     }
 
@@ -154,9 +154,12 @@ impl Supply {
 
 pub(crate) fn send_items(cx: &mut Context, reader: Reader, items: Vec<Arc<Item>>) {
     let Reader { server, purpose, id } = reader;
-    let message = match purpose.is_spooled() {
-        true => Message::Spool { id, purpose, spool: items.into_iter().collect() },
-        false => Message::Items { id, items },
+    let message = match purpose {
+        Purpose::Gap => Message::Items { id, items },
+        Purpose::Audit | Purpose::Judge => Message::Past { id, purpose, items },
+        Purpose::Trailing | Purpose::Refill => {
+            Message::Spool { id, purpose, spool: items.into_iter().collect() }
+        }
     };
     cx.send(server, message);
 }

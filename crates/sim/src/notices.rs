@@ -142,6 +142,7 @@ fn path(notice: &Notice) -> Option<&'static str> {
         Notice::Trimmed { forced: true } => "trimmed the log early for the disk budget",
         Notice::EditAhead(_) => "took an edit from far ahead",
         Notice::Overdue(_) => "reported overdue edits",
+        Notice::JudgingInDoubt => "gave verdicts while in doubt",
         Notice::Doubted => "doubted an edit",
         Notice::Audited { mended: false } => "passed an audit",
         Notice::Audited { mended: true } => "mended its layout",

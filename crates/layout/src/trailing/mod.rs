@@ -119,7 +119,8 @@ impl Trailing {
     /// Learns a ruling's verdicts. Do so before cutting the edits that they are for.
     pub fn note(&mut self, ruling: &Ruling) {
         self.progress.rejected.extend(ruling.verdicts.rejected.iter().map(|rejection| rejection.id));
-        self.layout.apply_verdicts(&ruling.verdicts);
+        let is_late = |id: Id| ruling.verdicts.edits.binary_search(&id.with_part(0)).is_err();
+        self.layout.apply_verdicts(&ruling.verdicts, is_late);
     }
 
     /// The volumes that it can go back through, oldest first.

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use super::forked::Forked;
 use super::{Trailing, settling_order};
 use crate::apply::Context;
-use crate::{Edit, Id, Layout, Op, Ruling, Writer};
+use crate::{Edit, Id, Layout, Op, Writer};
 
 /// A trailing copy's layout on its way to being a live one. It keeps both sides of a fork. Give it the judged edits first.
 pub struct Understudy {
@@ -25,11 +25,6 @@ impl std::fmt::Debug for Understudy {
 }
 
 impl Trailing {
-    /// Whether every edit that it has been given, up to a time, is settled.
-    pub fn has_settled(&self, time_us: u64) -> bool {
-        self.progress.buffered.iter().all(|edit| edit.time > time_us)
-    }
-
     /// The writers that it has found to have forked since the last call, each with a number that it forked under.
     pub fn take_forked(&mut self) -> Vec<(Writer, u64)> {
         std::mem::take(&mut self.forked.writers).into_iter().collect()
@@ -69,9 +64,9 @@ impl Understudy {
         self.layout.count_edit(&edit);
     }
 
-    /// Applies a ruling that the trailing copy had not come to.
-    pub fn apply_ruling(&mut self, ruling: &Ruling) {
-        self.layout.apply_ruling(ruling);
+    /// The layout, for the rulings that the trailing copy had not come to.
+    pub fn layout_mut(&mut self) -> &mut Layout {
+        &mut self.layout
     }
 
     /// Takes the place of a live layout of the same edits and rulings if the two differ and it may, and returns

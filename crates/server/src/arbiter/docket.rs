@@ -1,47 +1,105 @@
 //! Keeping the [judge's layout](crate::workers::Lane::Judge) at what is visible.
 //!
 //! It starts as a clone of the live layout, and is given every item that became visible after that was asked for.
+//!
+//! While the live layout is in doubt, it may lack one side of a fork. Nothing is then heard until an understudy has
+//! been [rebuilt](Rebuild) in its place, or that is stuck. The understudy is given every edit, whatever its number.
+
+use std::sync::Arc;
 
 use loft_wire::FeedItem;
 
 use super::Tag;
+use crate::Notice;
 use crate::context::Context;
+use crate::forks::{Rebuild, Sources};
+use crate::item::Item;
+use crate::message::Purpose;
 use crate::workers::{Case, Cloned, JudgeTask, LiveTask};
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Seat {
+    #[default]
+    Empty,
+    Clone,
+    /// With the doubts' count of upsets when it was seated.
+    Understudy(u64),
+}
 
 pub(crate) struct Docket {
     /// Names the last clone that was asked for: the term of office, and how many there have been in it.
     seating: (Tag, u64),
-    is_seated: bool,
+    seat: Seat,
     unheard: Vec<FeedItem>,
+    pub rebuild: Option<Rebuild>,
+    is_stuck: bool,
 }
 
 impl Docket {
     pub fn new(cx: &mut Context, tag: Tag) -> Self {
-        let mut docket = Self { seating: (tag, 0), is_seated: false, unheard: Vec::new() };
+        let mut docket = Self::empty((tag, 0));
         docket.start_again(cx);
         docket
     }
 
+    fn empty(seating: (Tag, u64)) -> Self {
+        Self { seating, seat: Seat::Empty, unheard: Vec::new(), rebuild: None, is_stuck: false }
+    }
+
     /// Goes by the live layout as it is now. The old one is dropped first, so that there are never two.
     pub fn start_again(&mut self, cx: &mut Context) {
-        *self = Self { seating: (self.seating.0, self.seating.1 + 1), is_seated: false, unheard: Vec::new() };
+        *self = Self::empty((self.seating.0, self.seating.1 + 1));
         cx.work(JudgeTask::Seat(None));
         cx.work(LiveTask::Clone { seating: self.seating });
     }
 
     pub fn cloned(&mut self, cx: &mut Context, seating: (Tag, u64), layout: Cloned) {
-        if seating == self.seating {
-            self.is_seated = true;
+        if seating == self.seating && self.seat == Seat::Empty {
+            self.seat = Seat::Clone;
             cx.work(JudgeTask::Seat(Some(layout)));
         }
     }
 
-    pub fn is_seated(&self) -> bool {
-        self.is_seated
+    /// Whether the judge's layout has every side of every fork.
+    pub fn is_mended(&self, cx: &Context) -> bool {
+        let doubts = &cx.replica.ledger().doubts;
+        doubts.is_cleared() || self.seat == Seat::Understudy(doubts.upsets)
     }
 
-    pub fn show(&mut self, items: &[FeedItem]) {
-        self.unheard.extend_from_slice(items);
+    pub fn has_understudy(&self) -> bool {
+        matches!(self.seat, Seat::Understudy(_))
+    }
+
+    /// Whether a case can be heard. `is_idle` says that every ruling of this term is visible.
+    pub fn is_ready(&self, cx: &Context, is_idle: bool) -> bool {
+        self.can_take(is_idle) && (self.is_mended(cx) || self.is_stuck || has_rebase_order(cx))
+    }
+
+    /// A ruling would take a twin's edit for one that it has judged, if the two have one time. So an understudy is
+    /// given each ruling before any edit that came after its case.
+    fn can_take(&self, is_idle: bool) -> bool {
+        self.seat == Seat::Clone || self.has_understudy() && is_idle
+    }
+
+    /// Takes items that have become visible, and the form that live layouts are given them in.
+    pub fn show(&mut self, items: &[Arc<Item>], shown: &[FeedItem]) {
+        for (item, shown) in items.iter().zip(shown) {
+            match (&**item, self.has_understudy()) {
+                (Item::Batch(batch), true) => {
+                    let edits = batch.edits.iter().map(|edit| edit.bytes.clone()).collect();
+                    self.unheard.push(FeedItem::Batch { stream: batch.stream, seq: batch.seq, edits })
+                }
+                (Item::Ruling(_), true) => {
+                    let earlier = self.unheard.iter().take_while(|it| matches!(it, FeedItem::Ruling { .. }));
+                    self.unheard.insert(earlier.count(), shown.clone())
+                }
+                (_, false) => self.unheard.push(shown.clone()),
+            }
+        }
+    }
+
+    pub fn show_patch(&mut self, patch: &FeedItem) {
+        self.unheard.push(patch.clone());
     }
 
     /// Has a case judged against all that is visible.
@@ -50,9 +108,32 @@ impl Docket {
     }
 
     /// Keeps the judge up to date between cases, and has it solve.
-    pub fn tick(&mut self, cx: &mut Context) {
-        if self.is_seated && !self.unheard.is_empty() {
+    pub fn tick(&mut self, cx: &mut Context, sources: &mut Sources, is_idle: bool) {
+        if has_rebase_order(cx) && self.has_understudy() {
+            // A rebase takes the live layout for the truth.
+            self.start_again(cx);
+        } else if is_idle && self.seat != Seat::Empty && !self.is_mended(cx) && !has_rebase_order(cx) {
+            self.mend(cx, sources);
+        }
+        if self.can_take(is_idle) && !self.unheard.is_empty() {
             cx.work(JudgeTask::Hear(std::mem::take(&mut self.unheard), None));
         }
     }
+
+    fn mend(&mut self, cx: &mut Context, sources: &mut Sources) {
+        let rebuild = self.rebuild.get_or_insert_with(|| Rebuild::new(cx, Purpose::Judge));
+        if rebuild.tick(cx, sources).is_some() {
+            let seat = Seat::Understudy(cx.replica.ledger().doubts.upsets);
+            *self = Self { seat, ..Self::empty(self.seating) };
+            return cx.work(JudgeTask::SeatUnderstudy);
+        }
+        let was_stuck = std::mem::replace(&mut self.is_stuck, rebuild.is_stuck(cx));
+        if self.is_stuck && !was_stuck {
+            cx.notice(Notice::JudgingInDoubt);
+        }
+    }
+}
+
+fn has_rebase_order(cx: &Context) -> bool {
+    cx.replica.ledger().rulings.register.has_rebase_order()
 }

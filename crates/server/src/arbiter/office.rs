@@ -21,7 +21,7 @@ use super::docket::Docket;
 use super::marks::Marks;
 use crate::config::planted;
 use crate::context::Context;
-use crate::forks::Span;
+use crate::forks::{Sources, Span};
 use crate::item::{BySource, Cut, Decision, Source};
 use crate::ledger::Rulings;
 use crate::members::Membership;
@@ -170,7 +170,7 @@ impl Office {
                 self.has_handed_over = chain.propose_successor(self.last_proposed, self.tag, successor);
             }
         } else if self.hearing.is_none()
-            && self.docket.is_seated()
+            && self.docket.is_ready(cx, self.in_flight.is_empty())
             && self.in_flight.len() < MAX_IN_FLIGHT
             && visible_rulings >= self.awaited_ruling
             // A follower may count a rebase, and send it here, before this server has taken up its trailing copy.
@@ -179,6 +179,10 @@ impl Office {
         {
             self.hear(cx, marks, settlement, retention);
         }
+    }
+
+    pub fn tick(&mut self, cx: &mut Context, sources: &mut Sources) {
+        self.docket.tick(cx, sources, self.hearing.is_none() && self.in_flight.is_empty());
     }
 
     /// Takes the judge's answer.
@@ -211,7 +215,7 @@ impl Office {
         }
         let mut aged = None;
         if self.rulings.register.has_rebase_order() && is_routine(&decision) {
-            if !self.in_flight.is_empty() {
+            if !self.in_flight.is_empty() || self.docket.has_understudy() {
                 self.awaited_ruling = self.rulings.count;
                 return;
             }
@@ -225,12 +229,13 @@ impl Office {
             self.last_cut_us = cx.now_us();
             decision.cut = self.bound_us(cx, marks).map(|bound_us| cut(cx, bound_us, retention));
             decision.sealed = self.ended_streams(cx);
-            aged = self.ageing.check(cx, &self.rulings);
+            // An understudy does not know who has been retired.
+            aged = (!self.docket.has_understudy()).then(|| self.ageing.check(cx, &self.rulings)).flatten();
         }
         decision.changes = std::mem::take(&mut self.changes);
         decision.changes.extend(self.ageing.note_lead(cx, &self.rulings));
         let ledger = cx.replica.ledger();
-        let is_mended = ledger.doubts.was_ever_raised() && ledger.doubts.is_cleared();
+        let is_mended = ledger.doubts.was_ever_raised() && self.docket.is_mended(cx);
         if is_mended && self.in_flight.is_empty() && self.reviewed != ledger.doubts.raised {
             self.reviewed.clone_from(&ledger.doubts.raised);
         } else if is_routine(&decision) && aged.is_none() && self.heard.covers(&ledger.settling.batches) {

@@ -7,30 +7,27 @@
 //! - Only a writer that is proven to have forked is recorded.
 //! - Servers wait a while for each other, so that one reload does for all.
 //! - The doubt stays open until then, and a `Sync` waits.
+//! - If no cut comes, as while a site is cut off, the layout is mended *ahead* of settlement too.
 //!
 //! A **checkup** is the same comparison, asked for by an operator. It holds up nothing unless it mends the layout.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
-use loft_layout::{Understudy, Writer};
-use loft_wire::Vector;
 use serde::{Deserialize, Serialize};
 
 use super::doubts::Sign;
 use super::orphans::Orphans;
-use super::{Forks, Span};
+use super::{Forks, Rebuild, Sources, Span};
 use crate::Notice;
 use crate::config::planted;
 use crate::context::Context;
-use crate::item::{BySource, Item};
+use crate::ledger::{Ledger, Reach};
 use crate::message::Purpose;
-use crate::record::Place;
 use crate::register::Change;
-use crate::shelf::Shelf;
-use crate::supply::{Reader, Supply};
-use crate::workers::{AuditTask, LiveTask, TrailingTask};
+use crate::workers::LiveTask;
 
+/// How many silences a server waits for a cut, before it mends ahead of one.
+const AHEAD_SILENCES: u64 = 3;
 /// How many silences a server waits for its peers' audits.
 const PATIENCE_SILENCES: u64 = 10;
 
@@ -41,6 +38,8 @@ pub(crate) enum Auditing {
     No,
     /// It waits for a reload.
     Owing,
+    /// It has mended ahead, and waits for a cut.
+    Settling,
     Checking,
 }
 
@@ -67,18 +66,27 @@ pub enum Checkup {
     Different,
 }
 
+/// Why the layouts are compared.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Kind {
+    /// Twins' edits of one time may yet be settled in another order.
+    Ahead,
+    Settled,
+    Checkup {
+        may_mend: bool,
+    },
+}
+
 #[derive(Default)]
 enum Stage {
     #[default]
     Idle,
     /// Until the trailing copy has settled the doubt.
-    Awaiting,
-    /// The live lane has the understudy, which has been given `given`.
-    Replaying {
-        place: Place,
-        given: Vector,
+    Awaiting {
+        since_us: u64,
     },
-    Comparing,
+    Rebuilding(Kind, Rebuild),
+    Comparing(Kind),
     Recording {
         since_us: u64,
     },
@@ -92,7 +100,8 @@ pub(crate) struct Audit {
     suspects: BTreeMap<u64, Sign>,
     /// The cluster's time when it was taken in hand.
     began_us: u64,
-    is_reading: bool,
+    /// The last doubt that it has mended ahead of, during the one in hand.
+    ahead_of: Option<Span>,
     /// The record's version when the layouts were compared.
     compared_version: u64,
     /// The trailing copy's last ruling then, and the doubts' count of upsets.
@@ -102,9 +111,8 @@ pub(crate) struct Audit {
     next_request_us: u64,
     requests: u64,
     orphans: Orphans,
-    /// Whether a checkup that is asked for, and one that is in hand, may mend the layout.
+    /// Whether a checkup that is asked for may mend the layout.
     asked_checkup: Option<bool>,
-    checkup: Option<bool>,
     /// How many checkups have begun in this run, and the number and outcome of the last to end.
     checkups: u64,
     pub last_checkup: Option<(u64, Checkup)>,
@@ -120,7 +128,10 @@ fn owe_reload(cx: &mut Context) {
 impl Audit {
     pub fn state(&self) -> Auditing {
         match self.stage {
-            _ if self.checkup.is_some() => Auditing::No,
+            Stage::Rebuilding(Kind::Checkup { .. }, _) | Stage::Comparing(Kind::Checkup { .. }) => {
+                Auditing::No
+            }
+            Stage::Awaiting { .. } if self.ahead_of.is_some() => Auditing::Settling,
             Stage::Recording { .. } if self.is_owing => Auditing::Owing,
             Stage::Idle | Stage::Recording { .. } => Auditing::No,
             _ => Auditing::Checking,
@@ -129,7 +140,7 @@ impl Audit {
 
     /// Whether the live lane may have a layout that the ledger does not know to be mended.
     pub fn is_comparing(&self) -> bool {
-        matches!(self.stage, Stage::Comparing)
+        matches!(self.stage, Stage::Comparing(_))
     }
 
     /// Returns the number that the checkup will have.
@@ -138,65 +149,66 @@ impl Audit {
         self.checkups + 1
     }
 
-    pub fn understudy_made(
-        &mut self,
-        cx: &mut Context,
-        place: Place,
-        understudy: Box<Understudy>,
-        forked: &[(Writer, u64)],
-    ) {
-        for &(writer, seq) in forked {
-            cx.replica.doubts_mut().suspect(writer.get(), Sign { is_proof: true, seq });
-        }
-        self.suspects.clone_from(&cx.replica.ledger().doubts.suspects);
-        cx.work(LiveTask::Audit(AuditTask::Begin(understudy)));
-        self.stage = Stage::Replaying { given: place.done.clone(), place };
-    }
-
-    /// Takes the answer to a read of the log.
-    pub fn read(&mut self, cx: &mut Context, items: Vec<Arc<Item>>) {
-        self.is_reading = false;
-        if let Stage::Replaying { place, given } = &mut self.stage {
-            let are_judged = !given.covers(&place.judged);
-            items.iter().for_each(|item| given.raise(item.source(), item.seq()));
-            cx.work(LiveTask::Audit(AuditTask::Replay { items, are_judged }));
-        }
+    pub fn rebuild(&mut self) -> Option<&mut Rebuild> {
+        if let Stage::Rebuilding(_, rebuild) = &mut self.stage { Some(rebuild) } else { None }
     }
 
     pub fn compared(&mut self, cx: &mut Context, differed: bool) {
-        if let Some(may_mend) = self.checkup.take() {
-            return self.end_checkup(cx, differed, may_mend);
-        }
+        let since_us = cx.now_us();
+        let doubts = cx.replica.doubts_mut();
+        self.stage = match self.stage {
+            Stage::Comparing(Kind::Checkup { may_mend }) => return self.end_checkup(cx, differed, may_mend),
+            Stage::Comparing(Kind::Ahead) => {
+                doubts.is_mended |= differed;
+                Stage::Awaiting { since_us }
+            }
+            _ => {
+                doubts.compared(&self.span, self.compared_upto, self.compared_upsets, differed);
+                Stage::Recording { since_us }
+            }
+        };
         cx.notice(Notice::Audited { mended: differed });
-        cx.replica.doubts_mut().compared(&self.span, self.compared_upto, self.compared_upsets, differed);
         if differed && !self.suspects.values().any(|sign| sign.is_proof) {
             self.suspects.keys().for_each(|&writer| cx.notice(Notice::Suspected(writer)));
         }
-        self.stage = Stage::Recording { since_us: cx.now_us() };
     }
 
     /// Returns a change for the arbiter, if one is due. Call it once the live lane has all that is visible.
-    pub fn tick(
-        &mut self,
-        cx: &mut Context,
-        shelf: &mut Shelf,
-        supply: &mut Supply,
-        time_us: u64,
-    ) -> Option<Change> {
-        let mut change = None;
+    pub fn tick(&mut self, cx: &mut Context, sources: &mut Sources, time_us: u64) -> Option<Change> {
+        let (mut change, doubts) = (None, &cx.replica.ledger().doubts);
+        // The trailing copy has also passed all that the log lacks.
+        let has_settled = |span: &Span| {
+            let mut wanted = span.clone();
+            wanted.vector.join(cx.replica.floor());
+            wanted.vector.meet(cx.replica.visible());
+            sources.settlement.has_settled(&wanted)
+        };
         match self.stage {
             Stage::Idle if planted!(cx.config, SkipAudit) => cx.replica.doubts_mut().is_open = false,
-            Stage::Idle if cx.replica.ledger().doubts.is_open => {
+            Stage::Idle if doubts.is_open => {
+                (self.span, self.began_us, self.ahead_of) = (doubts.raised.clone(), time_us, None);
+                self.stage = Stage::Awaiting { since_us: cx.now_us() };
                 cx.notice(Notice::Doubted);
-                self.began_us = time_us;
-                self.begin(cx);
             }
-            Stage::Idle if self.asked_checkup.is_some() => {
-                (self.checkup, self.checkups) = (self.asked_checkup.take(), self.checkups + 1);
-                self.begin(cx);
+            Stage::Idle if has_settled(&doubts.raised) => {
+                if let Some(may_mend) = self.asked_checkup.take() {
+                    self.checkups += 1;
+                    self.begin(cx, Kind::Checkup { may_mend });
+                }
             }
-            Stage::Replaying { .. } => self.replay(cx, shelf, supply),
-            Stage::Recording { since_us } => change = self.record(cx, shelf, since_us, time_us),
+            Stage::Awaiting { .. } if has_settled(&self.span) => self.begin(cx, Kind::Settled),
+            Stage::Awaiting { since_us } if self.is_due_ahead(cx, since_us) => self.begin(cx, Kind::Ahead),
+            Stage::Awaiting { since_us } if self.ahead_of.is_some() => {
+                change = self.record(cx, since_us, time_us)
+            }
+            Stage::Rebuilding(..) => self.replay(cx, sources),
+            Stage::Recording { since_us } => {
+                change = self.record(cx, since_us, time_us);
+                if !self.is_owing && Auditing::of_peers(cx, since_us) == Auditing::No {
+                    cx.replica.doubts_mut().close(&self.span, self.compared_upto);
+                    self.stage = Stage::Idle;
+                }
+            }
             _ => {}
         }
         self.orphans.watch(cx);
@@ -219,68 +231,43 @@ impl Audit {
         (self.stage, self.last_checkup) = (Stage::Idle, Some((self.checkups, outcome)));
     }
 
-    /// Asks for a trailing copy that has settled the doubt, and passed all that the log lacks.
-    fn begin(&mut self, cx: &mut Context) {
-        self.span.clone_from(&cx.replica.ledger().doubts.raised);
-        let mut wanted = self.span.clone();
-        wanted.vector.join(cx.replica.floor());
-        wanted.vector.meet(cx.replica.visible());
-        self.stage = Stage::Awaiting;
-        cx.work(TrailingTask::Understudy(wanted));
+    fn is_due_ahead(&self, cx: &Context, since_us: u64) -> bool {
+        let ledger = cx.replica.ledger();
+        let doubted = Reach { batches: self.span.vector.iter().collect(), time_us: self.span.time_us };
+        cx.since(since_us) >= AHEAD_SILENCES * cx.config.silence_us
+            && self.ahead_of.as_ref() != Some(&ledger.doubts.raised)
+            && !ledger.rulings.last_cut().covers(&doubted)
     }
 
-    fn replay(&mut self, cx: &mut Context, shelf: &Shelf, supply: &mut Supply) {
-        while let Stage::Replaying { place, given } = &self.stage
-            && !self.is_reading
-            && !cx.is_backlogged()
-        {
-            let (visible, rulings) = (cx.replica.visible(), &cx.replica.ledger().rulings);
-            if rulings.epoch > place.epoch || !given.covers_both(visible, cx.replica.floor()) {
-                cx.work(LiveTask::Audit(AuditTask::Abandon));
-                return self.begin(cx);
-            }
-            if !visible.covers(&place.done) || !visible.covers(&place.judged) {
-                return;
-            }
-            if given.covers(visible) {
-                // The understudy has corrections that the live layout gets only when they are released.
-                if rulings.unreleased.front().is_none_or(|(number, _)| *number > place.done.rulings) {
-                    (self.compared_upto, self.compared_upsets) =
-                        (place.done.rulings, cx.replica.ledger().doubts.upsets);
-                    (self.stage, self.compared_version) =
-                        (Stage::Comparing, Forks::version(&rulings.register));
-                    cx.work(LiveTask::Audit(AuditTask::Compare { may_mend: self.checkup != Some(false) }));
-                }
-                return;
-            }
-            // An edit may be in two batches, and only the first ruling to depend on either has its verdicts.
-            let upto = if given.covers(&place.judged) { visible } else { &place.judged }.clone();
-            let reader = Reader { server: cx.config.me, purpose: Purpose::Audit, id: 0 };
-            match supply.read(cx, shelf, reader, given.clone(), upto) {
-                Some(items) => self.read(cx, items),
-                None => self.is_reading = true,
-            }
+    fn begin(&mut self, cx: &Context, kind: Kind) {
+        self.stage = Stage::Rebuilding(kind, Rebuild::new(cx, Purpose::Audit));
+    }
+
+    fn replay(&mut self, cx: &mut Context, sources: &mut Sources) {
+        let Stage::Rebuilding(kind, rebuild) = &mut self.stage else { return };
+        let (kind, Some(upto)) = (*kind, rebuild.tick(cx, sources)) else { return };
+        let Ledger { rulings, doubts, .. } = cx.replica.ledger();
+        // The understudy has corrections that the live layout gets only when they are released.
+        if rulings.unreleased.front().is_none_or(|(number, _)| *number > upto) {
+            self.suspects.clone_from(&doubts.suspects);
+            (self.compared_upto, self.compared_upsets) = (upto, doubts.upsets);
+            (self.stage, self.compared_version) = (Stage::Comparing(kind), Forks::version(&rulings.register));
+            self.ahead_of = Some(doubts.raised.clone());
+            cx.work(LiveTask::Compare { may_mend: kind != Kind::Checkup { may_mend: false } });
         }
     }
 
-    fn record(&mut self, cx: &mut Context, shelf: &mut Shelf, since_us: u64, time_us: u64) -> Option<Change> {
+    /// Works out whether a reload is owed, and asks for it if that is due.
+    fn record(&mut self, cx: &mut Context, since_us: u64, time_us: u64) -> Option<Change> {
         let register = cx.replica.ledger().rulings.register.clone();
         if Forks::version(&register) != self.compared_version {
             cx.replica.doubts_mut().is_mended = false;
         }
         let (forks, doubts) = (Forks::of(&register), &cx.replica.ledger().doubts);
         self.is_owing = doubts.is_mended || !self.unrecorded(&forks, &self.suspects).is_empty();
-        let peers = Auditing::of_peers(cx, since_us);
-        if !self.is_owing {
-            if peers == Auditing::No {
-                cx.replica.doubts_mut().close(&self.span, self.compared_upto);
-                shelf.outdate();
-                self.stage = Stage::Idle;
-            }
-            return None;
-        }
+        let is_early = Auditing::of_peers(cx, since_us) > self.state();
         let is_paused = forks.is_paused(time_us, cx.config.reload_pause_us);
-        if peers == Auditing::Checking || is_paused || cx.now_us() < self.next_request_us {
+        if !self.is_owing || is_early || is_paused || cx.now_us() < self.next_request_us {
             return None;
         }
         self.next_request_us = cx.now_us() + cx.config.request_timeout_us;

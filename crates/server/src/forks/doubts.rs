@@ -153,8 +153,13 @@ impl Doubts {
         }
     }
 
+    /// Takes the trailing copy's proof.
+    pub fn convict(&mut self, writer: u64, seq: u64) {
+        self.suspect(writer, Sign { is_proof: true, seq });
+    }
+
     /// When there is no room, a proof takes the place of a suspicion.
-    pub fn suspect(&mut self, writer: u64, sign: Sign) {
+    fn suspect(&mut self, writer: u64, sign: Sign) {
         let held = self.suspects.entry(writer).or_insert(sign);
         *held = sign.max(*held);
         if self.suspects.len() > MAX_SUSPECTS {

@@ -1,6 +1,7 @@
 //! Forks: different edits under one writer and number.
 //!
-//! A live layout keeps whichever comes first, so servers can differ. Trailing copies keep both.
+//! A live layout keeps whichever comes first, so servers can differ. Trailing copies keep both, and the
+//! arbiter judges by a layout that is rebuilt from its own while it is in doubt.
 //!
 //! ```text
 //! doubts: a sign of a fork    audit: rebuild from the trailing copy, and compare    record: every copy reloads
@@ -10,10 +11,12 @@ mod audit;
 mod doubts;
 mod orphans;
 mod prints;
+mod rebuild;
 mod record;
 
 pub use audit::Checkup;
 pub(crate) use audit::{Audit, Auditing};
 pub(crate) use doubts::{Doubts, Span};
 pub(crate) use prints::Prints;
+pub(crate) use rebuild::{Rebuild, Sources};
 pub use record::{FORKS_ALLOWED, Fork, Forks};

@@ -19,7 +19,7 @@ impl Orphans {
             if is_at_work(cx, server, *self.0.get(&server).unwrap_or(&run)) {
                 match cx.peers[server].auditing {
                     Auditing::No => self.0.remove(&server),
-                    Auditing::Owing | Auditing::Checking => self.0.insert(server, run),
+                    _ => self.0.insert(server, run),
                 };
             }
         }

@@ -1,10 +1,18 @@
 //! The server's part in mending [forks](crate::forks).
 
+use std::sync::Arc;
+
+use loft_layout::{Understudy, Writer};
+
 use super::Server;
 use crate::Notice;
-use crate::forks::{Checkup, Forks};
-use crate::message::Message;
+use crate::context::Context;
+use crate::forks::{Checkup, Forks, Rebuild, Sources};
+use crate::item::Item;
+use crate::message::{Message, Purpose};
+use crate::record::Place;
 use crate::register::Change;
+use crate::supply::Reader;
 
 /// A checkup replays all that is unsettled, so none is begun while settlement is further behind than this.
 pub const MAX_REPLAYED_US: u64 = 10_000_000;
@@ -39,6 +47,45 @@ impl Server {
         self.checkup(0) == Some(Checkup::Different)
     }
 
+    fn with_rebuild(&mut self, purpose: Purpose, act: impl FnOnce(&mut Rebuild, &mut Context)) {
+        let rebuild = match purpose {
+            Purpose::Judge => self.office.as_mut().and_then(|office| office.docket.rebuild.as_mut()),
+            _ => self.audit.rebuild(),
+        };
+        if let Some(rebuild) = rebuild {
+            act(rebuild, &mut self.cx);
+        }
+    }
+
+    pub(super) fn understudy_made(
+        &mut self,
+        purpose: Purpose,
+        place: Place,
+        understudy: Box<Understudy>,
+        forked: &[(Writer, u64)],
+    ) {
+        for &(writer, seq) in forked {
+            self.cx.replica.doubts_mut().convict(writer.get(), seq);
+        }
+        self.with_rebuild(purpose, |rebuild, cx| rebuild.understudy_made(cx, place, understudy));
+    }
+
+    pub(super) fn rebuild_read(&mut self, Reader { server, purpose, id }: Reader, items: Vec<Arc<Item>>) {
+        self.with_rebuild(purpose, |rebuild, cx| rebuild.read(cx, server, id, items));
+    }
+
+    pub(super) fn compared(&mut self, differed: bool) {
+        let cx = &mut self.cx;
+        self.audit.compared(cx, differed);
+        if cx.replica.ledger().doubts.is_cleared() {
+            // The audit may have replaced the live layout, and has not looked at the judge's.
+            self.office.iter_mut().for_each(|office| office.docket.start_again(cx));
+        } else if differed && cx.is_cut_off() {
+            // No ruling can order that here.
+            self.copies.reload(cx);
+        }
+    }
+
     pub(super) fn tick_audit(&mut self) {
         let ledger = self.cx.replica.ledger();
         if self.cx.since(self.checked_us) >= self.cx.config.checkup_interval_us
@@ -48,7 +95,15 @@ impl Server {
             self.ask_checkup(false);
         }
         let (time_us, cx) = (self.clock.date_us(&self.cx), &mut self.cx);
-        let Some(change) = self.audit.tick(cx, &mut self.shelf, &mut self.supply, time_us) else { return };
+        let sources =
+            &mut Sources { settlement: &self.settlement, shelf: &self.shelf, supply: &mut self.supply };
+        self.office.iter_mut().for_each(|office| office.tick(cx, sources));
+        let was_open = cx.replica.ledger().doubts.is_open;
+        let change = self.audit.tick(cx, sources, time_us);
+        if was_open && !cx.replica.ledger().doubts.is_open {
+            self.shelf.outdate();
+        }
+        let Some(change) = change else { return };
         // Its syncs wait for this change, and must go on while a third site joins this one to the arbiter.
         if !self.hand_to_arbiter(&change) {
             let peers: Vec<usize> = self.cx.reachable().collect();

@@ -251,6 +251,9 @@ impl Server {
                     cx.notice(Notice::GapFilled(count));
                 }
             }
+            Message::Past { id, purpose, items } => {
+                self.rebuild_read(Reader { server: from, purpose, id }, items)
+            }
             Message::Spool { id, purpose: Purpose::Refill, spool } => self.refill.answered(from, id, spool),
             Message::Spool { id, spool, .. } => self.settlement.read_there(cx, from, id, spool),
             Message::Change(change) => {
@@ -292,9 +295,9 @@ impl Server {
             Finished::Synced(synced) => self.take_synced(&synced),
             Finished::Read(reader, items) => {
                 self.supply.read_done(reader);
-                match reader.purpose {
-                    Purpose::Audit => self.audit.read(cx, items),
-                    _ => send_items(cx, reader, items),
+                match reader.server == cx.config.me {
+                    true => self.rebuild_read(reader, items),
+                    false => send_items(cx, reader, items),
                 }
             }
             Finished::Spooled(reader, spool) => {
@@ -331,14 +334,10 @@ impl Server {
                     office.judged(judgement);
                 }
             }
-            Finished::Understudy { place, understudy, forked } => {
-                self.audit.understudy_made(cx, place, understudy, &forked)
+            Finished::Understudy { purpose, place, understudy, forked } => {
+                self.understudy_made(purpose, place, understudy, &forked)
             }
-            Finished::Compared { differed } => {
-                // The audit may have replaced the live layout, and has not looked at the judge's.
-                self.office.iter_mut().for_each(|office| office.docket.start_again(cx));
-                self.audit.compared(cx, differed)
-            }
+            Finished::Compared { differed } => self.compared(differed),
             Finished::Progress(progress) => self.settlement.progressed(cx, progress),
             Finished::Exported(loan) => self.supply.trailing_made(cx, loan),
         }

@@ -69,7 +69,7 @@ impl Server {
             self.embargo = cx.is_member().then_some(embargo);
             let merged = cx.replica.merge(&cx.config, patch);
             let shown = vec![merged.shown.clone()];
-            self.office.iter_mut().for_each(|office| office.docket.show(&shown));
+            self.office.iter_mut().for_each(|office| office.docket.show_patch(&merged.shown));
             cx.work(LiveTask::Apply(shown));
             cx.notice(Notice::Merged(from));
             self.copies.show_patch(cx, merged);

@@ -129,9 +129,9 @@ impl Server {
             announce(cx, &item);
             items.push(item);
         }
+        self.office.iter_mut().for_each(|office| office.docket.show(&items, &for_live));
         cx.send_across(items);
         if !for_live.is_empty() {
-            self.office.iter_mut().for_each(|office| office.docket.show(&for_live));
             cx.work(LiveTask::Apply(for_live));
         }
     }
@@ -236,7 +236,6 @@ impl Server {
             self.marks.tick(cx);
         }
         if let Some(office) = &mut self.office {
-            office.docket.tick(cx);
             self.steward.tick(cx, office, whole);
         }
         self.supply.expire(cx);

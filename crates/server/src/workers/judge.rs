@@ -1,14 +1,16 @@
 //! The judge's lane: a clone of the live layout that the arbiter keeps for nothing but making rulings, so that no
-//! snapshot, checkpoint, digest or patch is ever ahead of one. At other servers it is empty.
+//! snapshot, checkpoint, digest or patch is ever ahead of one. At other servers it is empty. While
+//! the live layout is in doubt, an understudy takes the clone's place.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use loft_layout::{Belated, Correction, Layout, Ruling, Trailing, Verdicts};
+use loft_layout::{Belated, Correction, Edit, Layout, Ruling, Trailing, Understudy, Verdicts};
 use loft_wire::FeedItem;
 
 use super::live::apply;
-use super::{Failure, Finished, Task};
+use super::rebuild::NOT_BEGUN;
+use super::{Failure, Finished, RebuildTask, Task};
 use crate::arbiter::{Aged, Tag};
 use crate::copies::feed_item_bytes;
 
@@ -29,6 +31,9 @@ impl std::fmt::Debug for Cloned {
 pub(crate) enum JudgeTask {
     /// Starts from this layout, or drops the one that it has.
     Seat(Option<Cloned>),
+    Rebuild(RebuildTask),
+    /// Goes over to the understudy, which has been given all that is visible.
+    SeatUnderstudy,
     /// The items that have become visible since the last, and perhaps a case to judge after them.
     Hear(Vec<FeedItem>, Option<Case>),
 }
@@ -60,7 +65,8 @@ pub(crate) struct Judgement {
 impl JudgeTask {
     pub(super) fn size_bytes(&self) -> usize {
         match self {
-            JudgeTask::Seat(_) => 0,
+            JudgeTask::Seat(_) | JudgeTask::SeatUnderstudy => 0,
+            JudgeTask::Rebuild(task) => task.size_bytes(),
             JudgeTask::Hear(items, _) => items.iter().map(feed_item_bytes).sum(),
         }
     }
@@ -72,22 +78,54 @@ impl From<JudgeTask> for Task {
     }
 }
 
+enum Bench {
+    Clone(Box<Layout>),
+    Understudy(Box<Understudy>),
+}
+
+impl Bench {
+    fn layout_mut(&mut self) -> &mut Layout {
+        match self {
+            Bench::Clone(layout) => layout,
+            Bench::Understudy(understudy) => understudy.layout_mut(),
+        }
+    }
+
+    fn apply(&mut self, item: &FeedItem) -> Result<(), Failure> {
+        if let (Bench::Understudy(understudy), FeedItem::Batch { edits, .. }) = (&mut *self, item) {
+            return Ok(edits
+                .iter()
+                .try_for_each(|bytes| Edit::decode(bytes).map(|it| understudy.apply(it)))?);
+        }
+        apply(self.layout_mut(), item).map(drop)
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Judge {
-    layout: Option<Box<Layout>>,
+    bench: Option<Bench>,
+    /// During a rebuild.
+    understudy: Option<Box<Understudy>>,
     unsolved_bytes: usize,
 }
 
 impl Judge {
     pub fn run(&mut self, task: JudgeTask) -> Result<Option<Finished>, Failure> {
         match task {
-            JudgeTask::Seat(layout) => *self = Self { layout: layout.map(|it| it.0), unsolved_bytes: 0 },
+            JudgeTask::Seat(layout) => {
+                *self = Self { bench: layout.map(|it| Bench::Clone(it.0)), ..Self::default() }
+            }
+            JudgeTask::Rebuild(task) => task.run(&mut self.understudy)?,
+            JudgeTask::SeatUnderstudy => {
+                self.bench = Some(Bench::Understudy(self.understudy.take().expect(NOT_BEGUN)))
+            }
             JudgeTask::Hear(items, case) => {
-                let layout = self.layout.as_mut().expect("nothing is heard before the judge is seated");
+                let bench = self.bench.as_mut().expect("nothing is heard before the judge is seated");
                 for item in &items {
-                    apply(layout, item)?;
+                    bench.apply(item)?;
                     self.unsolved_bytes += feed_item_bytes(item);
                 }
+                let layout = bench.layout_mut();
                 if let Some(case) = case {
                     return Ok(Some(Finished::Judged { tag: case.tag, judgement: judge(layout, case) }));
                 }

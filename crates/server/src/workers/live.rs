@@ -8,7 +8,8 @@ use std::sync::Arc;
 use loft_layout::{Base, Edit, Layout, Understudy};
 use loft_wire::{FeedItem, ToCopy, Vector};
 
-use super::{AuditTask, Cloned, Failure, Finished, Task, decode_ruling};
+use super::rebuild::NOT_BEGUN;
+use super::{Cloned, Failure, Finished, RebuildTask, Task, decode_ruling};
 use crate::arbiter::Tag;
 use crate::copies::feed_item_bytes;
 use crate::item::Item;
@@ -49,14 +50,19 @@ pub(crate) enum LiveTask {
     Clone {
         seating: (Tag, u64),
     },
-    Audit(AuditTask),
+    /// For an audit.
+    Rebuild(RebuildTask),
+    /// The understudy has been given all that is visible.
+    Compare {
+        may_mend: bool,
+    },
 }
 
 impl LiveTask {
     pub(super) fn size_bytes(&self) -> usize {
         match self {
             LiveTask::Apply(items) => items.iter().map(feed_item_bytes).sum(),
-            LiveTask::Audit(task) => task.size_bytes(),
+            LiveTask::Rebuild(task) => task.size_bytes(),
             _ => 0,
         }
     }
@@ -116,7 +122,11 @@ impl Live {
             LiveTask::Digest { id, slice } => {
                 Some(Finished::Digest { id, digest: self.solved().digest_of(slice) })
             }
-            LiveTask::Audit(task) => task.run(&mut self.understudy, &mut self.layout)?,
+            LiveTask::Rebuild(task) => task.run(&mut self.understudy).map(|()| None)?,
+            LiveTask::Compare { may_mend } => {
+                let differed = self.understudy.take().expect(NOT_BEGUN).mend(&mut self.layout, may_mend);
+                Some(Finished::Compared { differed })
+            }
             LiveTask::Clone { seating } => {
                 Some(Finished::Cloned { seating, layout: Cloned(Box::new(self.solved().clone())) })
             }

@@ -4,11 +4,11 @@
 //! but the data folder.
 
 mod archive;
-mod audit;
 mod judge;
 mod library;
 mod live;
 mod log;
+mod rebuild;
 mod trailing;
 
 use std::sync::Arc;
@@ -18,16 +18,17 @@ use loft_layout::{Base, Layout, Ruling, Understudy, Writer};
 use loft_wire::Vector;
 
 pub(crate) use self::archive::{Archive, ArchiveTask, Read};
-pub(crate) use self::audit::AuditTask;
 pub(crate) use self::judge::{Case, Cloned, Judge, JudgeTask, Judgement};
 pub(crate) use self::library::{Blobs, Past};
 pub(crate) use self::live::{Live, LiveTask};
 pub(crate) use self::log::{Condition, Log, LogTask, Synced};
+pub(crate) use self::rebuild::RebuildTask;
 pub(crate) use self::trailing::{Loan, Need, Progress, Settler, TrailingTask};
 use crate::CopyId;
 use crate::arbiter::Tag;
 use crate::copies::Vetted;
 use crate::item::Item;
+use crate::message::Purpose;
 use crate::record::{Checkpoint, Patch, Place};
 use crate::spool::Spool;
 use crate::supply::Reader;
@@ -134,7 +135,7 @@ pub(crate) enum Finished {
     Digest { id: u64, digest: [u8; 32] },
     Cloned { seating: (Tag, u64), layout: Cloned },
     Judged { tag: Tag, judgement: Judgement },
-    Understudy { place: Place, understudy: Box<Understudy>, forked: Vec<(Writer, u64)> },
+    Understudy { purpose: Purpose, place: Place, understudy: Box<Understudy>, forked: Vec<(Writer, u64)> },
     Compared { differed: bool },
     Progress(Progress),
     Exported(Arc<Loan>),

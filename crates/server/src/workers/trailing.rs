@@ -7,7 +7,7 @@
 //! A peer's copy takes this one's place only once its volumes of past edits are here too. Until then this one could make
 //! them again, should the peer be lost.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -18,8 +18,8 @@ use serde::{Deserialize, Serialize};
 
 use super::library::Shelved;
 use super::{Blobs, Failure, Finished, Past, Task, decode_ruling};
-use crate::forks::Span;
 use crate::item::{BySource, Cut, Decision, Item, Source};
+use crate::message::Purpose;
 use crate::record::{self, Outcome, Place, TRAILING_BLOB, TrailingCheckpoint};
 use crate::spool::{Queue, Spool};
 
@@ -39,8 +39,8 @@ pub(crate) enum TrailingTask {
     Save,
     /// Makes a checkpoint for a peer, once no cut is in hand. It gives no `Progress`.
     Export,
-    /// Makes an understudy, once all of this is settled and no cut is in hand. It gives no `Progress`.
-    Understudy(Span),
+    /// Makes an understudy, once no cut is in hand. It gives no `Progress`.
+    Understudy(Purpose),
 }
 
 /// A trailing copy for a peer, with the names of the volumes that go with it.
@@ -66,6 +66,8 @@ impl From<TrailingTask> for Task {
 #[derive(Debug, Default)]
 pub(crate) struct Progress {
     pub place: Place,
+    /// The time up to which it has settled the edits that it has taken in.
+    pub bound_us: u64,
     /// What the cut in hand is waiting for. Without one, the next ruling is awaited.
     pub need: Option<Need>,
     pub past: Past,
@@ -108,8 +110,8 @@ pub(crate) struct Settler {
     rulings: VecDeque<Arc<Item>>,
     incoming: Option<(Option<usize>, Arc<Loan>)>,
     is_export_wanted: bool,
-    /// What an audit is waiting for.
-    audited: Option<Span>,
+    /// The rebuilds that wait for an understudy.
+    rebuilds: BTreeSet<Purpose>,
     /// Each waits for settlement to reach a time.
     watchers: Vec<(u64, Watcher)>,
     pub key_watcher: Option<KeyWatcher>,
@@ -127,7 +129,7 @@ impl Settler {
             rulings: VecDeque::new(),
             incoming: None,
             is_export_wanted: false,
-            audited: None,
+            rebuilds: BTreeSet::new(),
             watchers: Vec::new(),
             key_watcher: None,
         }
@@ -141,7 +143,14 @@ impl Settler {
         let is_waiting = self.cutting.as_ref().is_some_and(|cutting| cutting.queues.is_empty());
         let past = self.library.past(&self.trailing, is_waiting);
         let incoming_rulings = self.incoming.as_ref().map_or(0, |(_, loan)| loan.rulings());
-        Progress { place: self.place.clone(), need: self.need(), past, incoming_rulings, lender: None }
+        Progress {
+            place: self.place.clone(),
+            bound_us: self.trailing.bound(),
+            need: self.need(),
+            past,
+            incoming_rulings,
+            lender: None,
+        }
     }
 
     pub fn when_settled(&mut self, time_us: u64, watcher: Watcher) {
@@ -164,8 +173,8 @@ impl Settler {
                 self.export(results);
                 return Ok(());
             }
-            TrailingTask::Understudy(span) => {
-                self.audited = Some(span);
+            TrailingTask::Understudy(purpose) => {
+                self.rebuilds.insert(purpose);
                 self.make_understudy(results);
                 return Ok(());
             }
@@ -235,14 +244,16 @@ impl Settler {
     }
 
     fn make_understudy(&mut self, results: &mut Vec<Finished>) {
-        let is_settled = |span: &mut Span| {
-            self.cutting.is_none()
-                && self.place.done.covers(&span.vector)
-                && self.trailing.has_settled(span.time_us)
-        };
-        if self.audited.take_if(is_settled).is_some() {
+        while self.cutting.is_none()
+            && let Some(purpose) = self.rebuilds.pop_first()
+        {
             let (place, understudy) = (self.place.clone(), Box::new(self.trailing.understudy()));
-            results.push(Finished::Understudy { place, understudy, forked: self.trailing.take_forked() });
+            results.push(Finished::Understudy {
+                purpose,
+                place,
+                understudy,
+                forked: self.trailing.take_forked(),
+            });
         }
     }
 

@@ -104,8 +104,8 @@ fn edits_and_verdicts_that_were_built_on_either_side_survive() {
     let constraints = cluster.copies[honest[1]].layout.constraints();
     let constraints: Vec<_> =
         constraints.map(|it| (it.name().into_owned(), it.computes().is_some())).collect();
-    // The arbiter judged West without its shape, and rejected it as missing.
-    assert_eq!(constraints, ["w", "East"].map(|name| (name.to_owned(), true)));
+    // The arbiter had accepted e before it heard of w, and it had both sides when it judged West.
+    assert_eq!(constraints, ["e", "West", "East"].map(|name| (name.to_owned(), true)));
 }
 
 #[test]
