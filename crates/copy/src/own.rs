@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use loft_layout::{Edit, Id, Layout, Op, Rejection, Standing, Verdict, Writer, WrittenBy};
 
 use crate::Event;
+use crate::outbox::{Fate, Outbox, Unsaved};
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Own {
@@ -14,6 +15,11 @@ pub(crate) struct Own {
     writers: BTreeSet<Writer>,
     /// Own definitions without a verdict, and their names.
     definitions: BTreeMap<Id, String>,
+    /// Writers that a twin shares. A layout that has yet to be mended may lack their definitions, and a ruling on the twin's
+    /// edit of the same time seems to accept them. So only a sync shows one to be accepted.
+    pub(crate) twinned: BTreeSet<Writer>,
+    /// The number and time of the last edit of each of this run's writers.
+    lasts: BTreeMap<Writer, (u64, u64)>,
 }
 
 impl Own {
@@ -23,6 +29,9 @@ impl Own {
 
     pub(crate) fn await_verdicts(&mut self, edit: &Edit) {
         self.writers.insert(edit.writer);
+        if !self.restored.contains(&edit.writer) {
+            self.lasts.insert(edit.writer, (edit.seq, edit.time));
+        }
         for (id, op) in edit.parts() {
             if let Op::Define { name, .. } = op {
                 self.definitions.insert(id, name.to_string());
@@ -40,32 +49,64 @@ impl Own {
         all.filter(|it| !self.definitions.contains_key(&it.id)).map(|it| (it.id, it)).collect()
     }
 
+    /// Whether some verdict can be learned only by a sync.
+    pub(crate) fn needs_sync(&self, outbox: &Outbox) -> bool {
+        !self.twinned.is_empty()
+            && self.definitions.keys().any(|id| self.twinned.contains(&id.writer()))
+            && outbox.edits().is_empty()
+    }
+
+    /// Passes on a verdict from the feed.
+    pub(crate) fn report(&mut self, verdict: Verdict, events: &mut VecDeque<Event>) {
+        let is_doubtful = verdict.rejection.is_none() && self.twinned.contains(&verdict.id.writer());
+        if !(is_doubtful && self.definitions.contains_key(&verdict.id)) {
+            let own = self.forget(verdict.id);
+            events.push_back(Event::Verdict { verdict: Box::new(verdict), own });
+        }
+    }
+
     /// Returns whether the definition was an own one.
     pub(crate) fn forget(&mut self, definition: Id) -> bool {
         self.definitions.remove(&definition).is_some()
     }
 
-    /// Reports the verdicts that came inside a patch, or inside a snapshot before `unsaved` is put on top of it.
+    /// Reports the verdicts that came inside a patch or a snapshot. An edit that is not known to be saved has none: a twin's
+    /// may have taken its number.
     ///
     /// A rejection is kept only until its writer has had it. So if a restored definition is gone, it
-    /// may have been rejected as well as removed, and nothing is reported.
+    /// may have been rejected as well as removed, and nothing is reported. A twin may have had it too.
     pub(crate) fn recover_verdicts(
         &mut self,
         layout: &Layout,
-        unsaved: &[Edit],
+        outbox: &Outbox,
+        is_synced: bool,
         events: &mut VecDeque<Event>,
     ) {
-        for definition in unsaved.iter().flat_map(Edit::definitions) {
-            self.forget(definition);
+        if self.definitions.is_empty() {
+            return;
         }
+        for (&writer, &(seq, time_us)) in &self.lasts {
+            let has_twin = layout.last_seq(writer) > seq || layout.last_time(writer) > time_us;
+            self.twinned.extend(has_twin.then_some(writer));
+        }
+        let unsaved = outbox.edits().iter().filter(|edit| edit.fate != Fate::Saved).map(Unsaved::decode);
+        let unsaved: BTreeSet<Id> = unsaved.flat_map(|edit| Vec::from_iter(edit.definitions())).collect();
         self.definitions.retain(|&id, name| {
-            let is_gone = || layout.constraint(name).is_none_or(|constraint| constraint.id() != id);
+            if unsaved.contains(&id) {
+                return true;
+            }
+            let is_gone = || !layout.has_constraint(id);
+            let is_twinned = self.twinned.contains(&id.writer());
             let rejection = match layout.standing(id) {
                 Standing::Pending => return true,
+                Standing::Accepted | Standing::Unknown if is_twinned && !is_synced => return true,
                 Standing::Accepted | Standing::Unknown
                     if self.restored.contains(&id.writer()) && is_gone() =>
                 {
                     return false;
+                }
+                Standing::Accepted | Standing::Unknown if is_twinned && is_gone() => {
+                    Some(Rejection::forgotten(id, name.clone()))
                 }
                 // A snapshot leaves retired writers out, and keeps their rejections.
                 Standing::Accepted | Standing::Unknown => None,

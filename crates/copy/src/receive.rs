@@ -4,8 +4,6 @@
 //! place only when it is whole. Whatever goes wrong before then, the old layout and the unsaved
 //! edits are untouched.
 
-use std::collections::VecDeque;
-
 use bytes::Bytes;
 use loft_layout::{Edit, Layout, Ruling, Trace, Verdict, Watch, Writer};
 use loft_wire::{FeedItem, Last, Position, Tally, ToCopy, Vector};
@@ -132,19 +130,23 @@ impl LocalCopy {
             ToCopy::Saved { at, prints } => self.acknowledged(now_us, at, prints),
             ToCopy::Reached { writer, last } => self.reach(now_us, Writer::from_random(writer), last)?,
             ToCopy::Heartbeat { cut_off, .. } => self.set_cut_off(cut_off),
-            ToCopy::Synced { id: PARTING_SYNC, .. } if self.parting == Parting::Waiting => {
-                (self.parting, self.wants_snapshot) = (Parting::Settled, true);
+            ToCopy::Synced { id: PARTING_SYNC, mended_upto } if self.parting == Parting::Waiting => {
+                (self.parting, self.wants_snapshot) = (Parting::Settled { mended_upto }, true);
                 return Err(Failure::own(
                     "the copy is finding out which of its edits its clone has displaced",
                 ));
             }
-            ToCopy::Synced { id: PARTING_SYNC, .. } => {}
             ToCopy::Synced { mended_upto, .. } if self.syncs.mended_upto < mended_upto => {
                 self.wants_snapshot = true;
                 return Err(Failure::own("the copy may lack one side of a fork"));
             }
+            ToCopy::Synced { id: PARTING_SYNC, .. } => {
+                self.connection().has_asked_to_part = false;
+                self.trust_verdicts();
+            }
             ToCopy::Synced { .. } if !self.outbox.aside().is_empty() => return Err(self.take_up_aside()),
             ToCopy::Synced { id, .. } if self.syncs.answer(id) => {
+                self.trust_verdicts();
                 self.set_cut_off(false);
                 self.report_losses(now_us);
                 self.events.push_back(Event::Synced { id });
@@ -198,7 +200,7 @@ impl LocalCopy {
                     saved.push((writer, seq, bytes));
                 }
             }
-            Merged::Verdict(verdict) => report_verdict(own.forget(verdict.id), verdict, events),
+            Merged::Verdict(verdict) => own.report(verdict, events),
             Merged::Retirement => *has_retired = true,
         })?;
         if let &FeedItem::Batch { stream, seq, .. } = item {
@@ -221,9 +223,8 @@ impl LocalCopy {
         self.events.push_back(Event::Patched);
         // The review after a fork may have rejected what had been accepted.
         let late = self.own.unawaited_rejections(&self.layout).into_values();
-        late.filter(|it| !told.contains_key(&it.id))
-            .for_each(|it| report_verdict(false, it, &mut self.events));
-        self.own.recover_verdicts(&self.layout, &[], &mut self.events);
+        late.filter(|it| !told.contains_key(&it.id)).for_each(|it| self.own.report(it, &mut self.events));
+        self.own.recover_verdicts(&self.layout, &self.outbox, false, &mut self.events);
         self.report_losses(now_us);
         reached
     }
@@ -275,9 +276,9 @@ impl LocalCopy {
         if std::mem::replace(&mut self.ready, true) {
             self.events.push_back(Event::Reloaded);
             for verdict in verdicts {
-                report_verdict(self.own.forget(verdict.id), verdict, &mut self.events);
+                self.own.report(verdict, &mut self.events);
             }
-            self.own.recover_verdicts(&self.layout, &edits, &mut self.events);
+            self.own.recover_verdicts(&self.layout, &self.outbox, false, &mut self.events);
         } else {
             self.events.push_back(Event::Ready);
         }
@@ -352,8 +353,4 @@ fn merge<'a>(
     }
     item.advance(vector);
     Ok(())
-}
-
-fn report_verdict(own: bool, verdict: Verdict, events: &mut VecDeque<Event>) {
-    events.push_back(Event::Verdict { verdict: Box::new(verdict), own });
 }

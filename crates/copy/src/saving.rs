@@ -35,6 +35,7 @@ impl LocalCopy {
                 Some((ticket, true)) => self.save(now_us, [ticket]),
                 Some((ticket, false)) => {
                     self.outbox.set_fate(ticket, Fate::Displaced);
+                    self.own.twinned.insert(writer);
                     outcome = self
                         .reload_to_examine("a clone of this client has used the number of an edit made here");
                 }

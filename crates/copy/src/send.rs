@@ -61,10 +61,13 @@ impl LocalCopy {
         if self.outbox.in_flight_bytes() == 0 {
             connection.progress_us = now_us;
         }
-        if self.parting == Parting::Waiting {
-            if !std::mem::replace(&mut connection.has_asked_to_part, true) {
-                self.actions.extend(connection.sends(&ToServer::Sync { id: PARTING_SYNC }));
-            }
+        let is_parting = self.parting == Parting::Waiting;
+        if (is_parting || self.own.needs_sync(&self.outbox))
+            && !std::mem::replace(&mut connection.has_asked_to_part, true)
+        {
+            self.actions.extend(connection.sends(&ToServer::Sync { id: PARTING_SYNC }));
+        }
+        if is_parting {
             return;
         }
         if self.dialer.is_far() {

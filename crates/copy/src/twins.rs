@@ -22,7 +22,7 @@ use crate::LocalCopy;
 use crate::connection::Failure;
 use crate::outbox::{Fate, Unsaved};
 
-/// The id of the sync that parting waits for. The user's start from 1.
+/// The id of the sync that parting, or a twin's verdict, waits for. The user's start from 1.
 pub(crate) const PARTING_SYNC: u64 = 0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,8 +30,10 @@ pub(crate) enum Parting {
     No,
     /// For the sync.
     Waiting,
-    /// The next layout that is loaded has all of this copy's edits that it is going to have.
-    Settled,
+    /// The next layout that is loaded has all of this copy's edits that it is going to have, if it is mended this far.
+    Settled {
+        mended_upto: u64,
+    },
 }
 
 /// What the layout shows of one writer's edits.
@@ -44,6 +46,9 @@ struct Findings {
 impl LocalCopy {
     /// Call it while the layout has no unsaved edits on top. An error ends the connection.
     pub(crate) fn examine_unsaved(&mut self, now_us: u64) -> Result<(), Failure> {
+        if matches!(self.parting, Parting::Settled { mended_upto } if self.syncs.mended_upto < mended_upto) {
+            self.parting = Parting::No;
+        }
         let mut writers = self.connection().writers.clone();
         for (writer, last) in &mut writers {
             let (seq, time_us) = (self.layout.last_seq(*writer), self.layout.last_time(*writer));
@@ -62,6 +67,7 @@ impl LocalCopy {
             fates.into_iter().for_each(|(ticket, fate)| self.outbox.set_fate(ticket, fate));
             forked.extend(has_twin.then_some(writer));
         }
+        self.own.twinned.extend(&forked);
         if !past_gaps.is_empty() {
             self.give_up(now_us, |_, edit, _| past_gaps.contains(&(edit.writer, edit.seq)));
         }
@@ -72,7 +78,7 @@ impl LocalCopy {
             self.become_new_writer(now_us);
         }
         let was = std::mem::replace(&mut self.parting, Parting::No);
-        if has_lost && was == Parting::Settled {
+        if has_lost && matches!(was, Parting::Settled { .. }) {
             self.give_up(now_us, |_, edit, _| forked.contains(&edit.writer));
         } else if has_lost {
             self.parting = Parting::Waiting;
@@ -81,6 +87,13 @@ impl LocalCopy {
             }
         }
         Ok(())
+    }
+
+    /// Call it when a sync has ended on a mended layout.
+    pub(crate) fn trust_verdicts(&mut self) {
+        if !self.own.twinned.is_empty() {
+            self.own.recover_verdicts(&self.layout, &self.outbox, true, &mut self.events);
+        }
     }
 
     fn findings(&self, writer: Writer, last: Last) -> Findings {
@@ -95,7 +108,8 @@ impl LocalCopy {
         let is_last = newest.is_saved_by(Evidence::Reached(last));
         let confirmed = if is_last && !has_twin { covered.len() } else { found };
         // A journal has saved edits too. After a fork, only a mended layout shows that one would change nothing.
-        let may_be_old = |edit: &Unsaved| !has_twin || self.parting == Parting::Settled && edit.is_restored;
+        let may_be_old =
+            |edit: &Unsaved| !has_twin || matches!(self.parting, Parting::Settled { .. }) && edit.is_restored;
         let is_moot = |&index: &usize| traces[index] == Trace::Outranked && may_be_old(covered[index]);
         let saved = confirmed + (confirmed..covered.len()).take_while(is_moot).count();
         let rest = if has_twin { Fate::Displaced } else { Fate::Unconfirmed };

@@ -162,7 +162,7 @@ impl State {
         keys.sort_unstable();
         keys.dedup();
         self.search(&keys, &mut rows)?;
-        rows.sort_by_key(|row| (row.key, row.at));
+        rows.sort_unstable();
         rows.dedup();
         Ok(rows)
     }
@@ -237,7 +237,7 @@ fn life_of(id: Id, rule: Rule, shape: Id, rows: &[Row]) -> impl Iterator<Item = 
 struct Writes {
     before_us: u64,
     count: usize,
-    rows: BTreeMap<Priority, Row>,
+    rows: BTreeMap<Priority, BTreeSet<Row>>,
     /// The time of the newest write that there was no room for.
     cut_us: Option<u64>,
     next: BTreeMap<(Key, Field), Priority>,
@@ -253,7 +253,7 @@ impl Collector for Writes {
                     *next = row.at.min(*next);
                 }
             } else {
-                self.rows.insert(row.at, row);
+                self.rows.entry(row.at).or_default().insert(row);
             }
         }
         let Some(last_us) = self.rows.keys().rev().nth(self.count - 1).map(|at| at.time()) else { return };
@@ -270,7 +270,7 @@ impl Collector for Writes {
 impl Writes {
     fn into_changes(mut self, deletions: &BTreeMap<Id, Priority>, fold: bool) -> Vec<Change> {
         let (mut changes, mut later) = (Vec::<Change>::new(), None::<Row>);
-        for row in self.rows.into_values().rev() {
+        for row in self.rows.into_values().flatten().rev() {
             let (Key::Writes(shape), Fact::Wrote(values)) = (row.key, &row.fact) else { continue };
             let deletion = deletions.get(&shape).copied().filter(|&deletion| deletion < row.at);
             let fields = values.iter().map(|(field, _)| field.clone());

@@ -30,7 +30,7 @@ impl Key {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Fact {
     /// The shape made at the row's priority has this id.
     Named(Box<str>),
@@ -51,7 +51,7 @@ pub(crate) enum Fact {
 }
 
 /// The constraint or check made at the row's priority, which names the shape.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Rule {
     pub name: Box<str>,
     pub is_check: bool,
@@ -74,7 +74,8 @@ impl Fact {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+/// The two sides of a fork can have one key and priority, so only the whole row tells two apart.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Row {
     pub key: Key,
     pub at: Priority,
@@ -177,9 +178,11 @@ impl Rows {
     /// Every row once, by key and then by priority.
     pub fn sorted(&mut self) -> impl Iterator<Item = io::Result<Row>> {
         let mut index = std::mem::take(&mut self.index);
-        index.sort_unstable();
-        // The two sides of a fork can have one priority.
-        index.dedup_by(|a, b| (a.0, a.1) == (b.0, b.1) && self.row(a).ok() == self.row(b).ok());
+        let order = |a: &(Key, Priority, usize), b: &(Key, Priority, usize)| {
+            (a.0, a.1).cmp(&(b.0, b.1)).then_with(|| self.row(a).ok().cmp(&self.row(b).ok()))
+        };
+        index.sort_unstable_by(order);
+        index.dedup_by(|a, b| order(a, b).is_eq());
         self.index = index;
         self.index.iter().map(|at| self.row(at))
     }

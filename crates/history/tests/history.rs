@@ -351,3 +351,16 @@ fn an_archive_has_exactly_its_layouts_edits_and_a_restored_one_can_be_copied_who
     assert_eq!(lines(wiped.ask(&about("S3")).unwrap()), expected);
     assert_eq!(restored.missing(&visible).count(), visible.get(STREAM), "the old items are not claimed");
 }
+
+#[test]
+fn both_sides_of_a_fork_are_listed_alike_in_whatever_order_they_came() {
+    let answers = [[0, 1, 0], [1, 0, 1]].map(|order| {
+        let mut past = Past::default();
+        past.edit(1, SECOND, create("A"));
+        let sides = [set("A.x", 1), set("A.y", 2)]
+            .map(|it| past.layout.clone().author(Writer::from_random(2), 2 * SECOND, &it).unwrap().edit);
+        order.into_iter().for_each(|side| past.save(&sides[side]));
+        recorded(&past.items, ROOMY).1.ask(&Question { fold: false, ..about("A") }).unwrap().changes
+    });
+    assert_eq!((answers[0].len(), &answers[0]), (3, &answers[1]));
+}

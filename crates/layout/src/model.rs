@@ -265,29 +265,39 @@ pub fn replay(edits: &[Edit], rulings: &[Ruling]) -> Picture {
 
 /// The same, for the edits since a layout that was taken as settled.
 ///
-/// Those that a ruling calls belated come where it says, and under the last resort. Twins' edits of one priority come
-/// in the order given. One with no start of its own is set aside, unless it is the first, or the first to make something.
+/// Those that a ruling calls belated come where it says, and under the last resort.
 pub fn replay_from(start: &Layout, edits: &[Edit], rulings: &[Ruling]) -> Picture {
-    let rejected =
-        rulings.iter().flat_map(|ruling| &ruling.verdicts.rejected).map(|rejection| rejection.id).collect();
-    let turn = |edit: &Edit| {
+    replay_placing(start, edits, rulings, |edit| {
         let is_among =
             |it: &&Belated| it.writer == edit.writer && (it.first_us..=it.last_us).contains(&edit.time);
-        let belated = rulings.iter().flat_map(|ruling| &ruling.belated).find(is_among);
-        (belated.map_or((edit.time, None), |it| (it.at_us, Some(it.cut_us))), edit.priority())
-    };
+        rulings.iter().flat_map(|ruling| &ruling.belated).find(is_among)
+    })
+}
+
+/// The same, with word of which edits were belated: a ruling names times, which twins' edits can share.
+///
+/// Twins' edits of one turn come in the order given. One with no start of its own is set aside, unless it is the first
+/// of its priority, or the first to make something.
+pub fn replay_placing<'a>(
+    start: &Layout,
+    edits: &[Edit],
+    rulings: &[Ruling],
+    belated: impl Fn(&Edit) -> Option<&'a Belated>,
+) -> Picture {
+    let rejected =
+        rulings.iter().flat_map(|ruling| &ruling.verdicts.rejected).map(|rejection| rejection.id).collect();
     let mut turns: BTreeMap<_, Vec<&Edit>> = BTreeMap::new();
     for edit in edits {
-        let tied = turns.entry(turn(edit)).or_default();
+        let turn = belated(edit).map_or((edit.time, None), |it| (it.at_us, Some(it.cut_us)));
+        let tied = turns.entry((turn, edit.priority())).or_default();
         tied.extend((!tied.contains(&edit)).then_some(edit));
     }
-    let in_order = turns.iter().flat_map(|(&turn, tied)| {
-        tied.iter().enumerate().map(move |(place, &edit)| {
-            let is_first_maker =
-                edit.makes_something() && !tied[..place].iter().any(|it| it.makes_something());
-            let stays = place == 0 || is_first_maker || edit.span().start > edit.priority();
-            (turn, if stays { edit.clone() } else { edit.clone().set_aside() })
-        })
+    let (mut seen, mut making) = (BTreeSet::new(), BTreeSet::new());
+    let in_order = turns.iter().flat_map(|(&turn, tied)| tied.iter().map(move |&edit| (turn, edit)));
+    let in_order = in_order.map(|(turn, edit)| {
+        let is_first_maker = edit.makes_something() && making.insert(edit.priority());
+        let stays = seen.insert(edit.priority()) || is_first_maker || edit.span().start > edit.priority();
+        (turn, if stays { edit.clone() } else { edit.clone().set_aside() })
     });
     let mut model = Model::of(start);
     for (index, (((at_us, cut_us), _), edit)) in (0..).zip(in_order) {

@@ -4,7 +4,7 @@ use loft_solver::{ERROR, Fraction, MAX_RAW, MAX_TEXT_BYTES, Texts, in_range};
 use serde::{Deserialize, Serialize};
 
 /// The value of an attribute.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Value {
     /// A length in micrometres.
     Number(i64),

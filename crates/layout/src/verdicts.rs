@@ -173,14 +173,14 @@ impl Layout {
             self.latest_time = self.latest_time.max(correction.slot.version.time());
         }
         // A definition may be on a side of a fork that this layout lacks, or took for judged with its twin.
-        self.apply_verdicts(&ruling.verdicts, |_| true)
+        self.apply_verdicts(&ruling.verdicts, |_, _| true)
     }
 
     /// `is_due` picks from the rejections of definitions that are not awaiting a verdict here.
     pub(crate) fn apply_verdicts(
         &mut self,
         verdicts: &Verdicts,
-        is_due: impl Fn(Id) -> bool,
+        is_due: impl Fn(&Self, Id) -> bool,
     ) -> Vec<Verdict> {
         let mut applied = Vec::new();
         for &edit in &verdicts.edits {
@@ -197,7 +197,7 @@ impl Layout {
             }
         }
         let is_left =
-            |it: &&Rejection| is_due(it.id) && !self.rejections.contains_key(&(it.id.writer(), it.id));
+            |it: &&Rejection| is_due(self, it.id) && !self.rejections.contains_key(&(it.id.writer(), it.id));
         let left: Vec<_> = verdicts.rejected.iter().filter(is_left).collect();
         self.drop_rejected(left, &mut applied);
         self.retry_accepted();

@@ -177,6 +177,11 @@ impl Layout {
         })
     }
 
+    /// Whether the constraint with an identity is here.
+    pub fn has_constraint(&self, id: crate::Id) -> bool {
+        self.find_constraint(id).is_some()
+    }
+
     /// Every shape, oldest first.
     pub fn shapes(&self) -> impl Iterator<Item = ShapeView<'_>> {
         self.shapes.in_order().into_iter().map(|shape| ShapeView { layout: self, shape })

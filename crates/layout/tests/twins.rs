@@ -105,3 +105,19 @@ fn a_twins_shape_from_before_the_stored_past_is_kept_however_much_one_cut_makes_
     assert_eq!(trailing.cut(60_000, retention, library).unwrap().belated.len(), 1);
     assert_eq!(["Late", "Deleted"].map(|it| trailing.layout().shape(it).is_some()), [true, false]);
 }
+
+#[test]
+#[should_panic(expected = "a write keeps to the shape that its author saw")]
+fn a_colleagues_write_keeps_to_its_shape_when_a_modified_client_gives_two_one_identity() {
+    let [(west, _), (east, mut colleague)] = ["West", "East"].map(|name| {
+        let mut layout = Layout::new();
+        (layout.author(Writer::from_random(1), 5, &create(name)).unwrap().edit, layout)
+    });
+    let write = colleague.author(Writer::from_random(2), 6, &set("East.x", 7)).unwrap().edit;
+    let mut server = Server::default();
+    server.settle([west, east, write], 10);
+    assert!(
+        server.shows("East.x") == Some(Value::Number(7)),
+        "a write keeps to the shape that its author saw"
+    );
+}

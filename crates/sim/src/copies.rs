@@ -5,7 +5,7 @@ use std::hash::Hasher;
 
 use bytes::Bytes;
 use loft_copy::{Action, Config, Event as CopyEvent, Link, LocalCopy, Record, Store};
-use loft_layout::Verdict;
+use loft_layout::{Trace, Verdict};
 use loft_wire::{Decoder, ToCopy, ToServer, Vector};
 
 use crate::checks::{Check, Checked, convergence, durability, ensure, forks, order, sync};
@@ -197,7 +197,7 @@ impl World<'_> {
             self.take_stock(copy, &events)?;
             let is_due = loaded || events.contains(&CopyEvent::Patched) || self.dice.percent(5);
             // Until a fork is mended, a layout depends on which side came first.
-            if is_due && !self.history.has_forked() {
+            if is_due && !self.is_twin(copy) && !self.history.is_fork(&self.desks[copy].holds.edits) {
                 self.tally.check("a copy equals a rebuild from its edits");
                 let desk = &mut self.desks[copy];
                 let rebuilt = self.history.rebuild(&desk.holds);
@@ -252,7 +252,14 @@ impl World<'_> {
         } else {
             if events.iter().any(is_load) {
                 let saved = desk.own.len() + desk.aside.len() - desk.copy().unsaved();
-                convergence::applied_once(copy, &holds.edits, &desk.own[saved..])?;
+                let (layout, unsaved) = (desk.copy.as_ref().map(LocalCopy::layout), &desk.own[saved..]);
+                // A server that has yet to mend may have applied an edit without the shape that it names.
+                let lacks = |&edit: &usize| {
+                    layout.is_some_and(|it| it.trace(&self.history.edits[edit].edit) == Trace::Lacking)
+                };
+                if !(self.history.is_fork(&holds.edits) && unsaved.iter().any(lacks)) {
+                    convergence::applied_once(copy, &holds.edits, unsaved)?;
+                }
             }
             holds.edits.extend(desk.own.iter().copied());
         }
@@ -287,12 +294,17 @@ impl World<'_> {
                     let made = |index: usize| &self.history.edits[index].edit;
                     let rests_on = |&(earlier, tickets): &(usize, usize)| {
                         ticket as usize <= tickets
-                            && made(edit).names_any(|it| it == made(earlier).priority())
+                            && (made(edit).writer == made(earlier).writer && is_twin
+                                || made(edit).names_any(|it| it == made(earlier).priority()))
                     };
+                    let is_twins =
+                        |other: usize| made(other).writer == made(edit).writer && !desk.own.contains(&other);
+                    let is_displaced = is_twin && self.history.saved.ones().any(is_twins);
                     let has_cause =
-                        is_twin || desk.restored.contains(edit) || desk.handed_back.iter().any(rests_on);
+                        is_displaced || desk.restored.contains(edit) || desk.handed_back.iter().any(rests_on);
                     ensure!(has_cause, Check::Durability, "c{copy} gave up its own edit {edit}");
                     desk.handed_back.push((edit, desk.own.len()));
+                    self.history.handed_back.grow_and_insert(edit);
                     self.tally.path(match is_twin {
                         true => "a twin's edit was handed back",
                         false => "an edit from a folder was unconfirmed",
@@ -300,8 +312,7 @@ impl World<'_> {
                 } else if let Some(mark) = self.history.marks.get(&edit) {
                     self.history.marks_saved.insert(mark.clone());
                 }
-                // A twin's edit that would change nothing needs no server.
-                if !is_twin {
+                if !is_twin || matches!(event, CopyEvent::Saved { .. }) {
                     durability::acknowledged_is_saved(&self.history, copy, edit)?;
                 }
                 let server = match desk.nodes[desk.node] {
@@ -316,7 +327,8 @@ impl World<'_> {
             CopyEvent::Verdict { verdict, .. } => desk.verdicts.push(*verdict),
             CopyEvent::Synced { id } => {
                 for (_, mut wanted, tickets) in desk.syncs.extract_if(.., |(asked, ..)| *asked <= id) {
-                    wanted.extend(desk.own[..tickets].iter().copied().filter(|_| !is_twin));
+                    let is_kept = |edit: &usize| !is_twin || desk.handed_back.iter().all(|it| it.0 != *edit);
+                    wanted.extend(desk.own[..tickets].iter().copied().filter(is_kept));
                     self.tally.check("a sync had all that it should");
                     sync::answered(&self.history, copy, &wanted, &desk.holds)?;
                     if let Some(running) = desk.copy.as_ref().filter(|_| self.history.has_forked()) {

@@ -226,7 +226,7 @@ impl World<'_> {
             self.tally.check("the cluster's time was not dragged ahead");
             clocks::not_dragged(history, EPOCH_US + self.now_us())?;
         }
-        if self.scenario.is_calm() && !history.has_forked() {
+        if self.scenario.is_calm() && history.forkers.is_empty() {
             self.tally.check("without faults, nothing was overdue");
             oracle::nothing_overdue(history)?;
         }
@@ -239,7 +239,7 @@ impl World<'_> {
         oracle::last_resort_had_cause(history)?;
         oracle::settled(history, &history.saved, &expected, &mut self.tally)?;
         for (copy, desk) in self.desks.iter().enumerate() {
-            verdicts::reported(history, &verdicts, copy, desk)?;
+            verdicts::reported(history, &verdicts, &expected, copy, desk)?;
             if let Some(running) = &desk.copy {
                 convergence::equal(&format!("c{copy}"), running.layout(), &expected)?;
             }

@@ -82,6 +82,10 @@ pub struct History {
     pub forkers: BTreeSet<Writer>,
     /// Whether any server has replaced its live layout.
     pub has_mended: bool,
+    /// Whether an arbiter has had to go on without the logs that a doubt called for.
+    pub has_judged_in_doubt: bool,
+    /// The edits that some copy has handed back.
+    pub handed_back: Edits,
     /// For each `sync` that ended after a fork, its copy and the marks that it lacked.
     pub syncs_after_forks: Vec<(usize, Vec<String>)>,
     /// All that each site's servers have been seen to have on disk.
@@ -121,9 +125,26 @@ impl History {
         self.forkers.contains(&self.edits[edit].edit.writer)
     }
 
-    /// Whether it has made any.
+    /// Whether some edits could not all have come from runs that each have a writer to themselves.
+    pub fn is_fork(&self, edits: &Edits) -> bool {
+        let mut last = BTreeMap::new();
+        edits.ones().map(|index| &self.edits[index].edit).any(|edit| {
+            let (seq, time) = last.insert(edit.writer, (edit.seq, edit.time)).unwrap_or_default();
+            edit.seq != seq + 1 || edit.time <= time
+        })
+    }
+
+    /// Whether a fork has been saved.
     pub fn has_forked(&self) -> bool {
-        !self.forkers.is_empty()
+        !self.forkers.is_empty() && self.is_fork(&self.saved)
+    }
+
+    /// Whether two saved edits give one identity to different things, which takes the modified client.
+    pub fn has_clash(&self) -> bool {
+        let saved = self.saved.ones().filter(|&index| self.is_forged(index));
+        let mut spans: Vec<_> = saved.map(|index| self.edits[index].edit.span()).collect();
+        spans.sort_by_key(|span| span.start);
+        spans.windows(2).any(|pair| pair[1].start < pair[0].end)
     }
 
     /// The edits saved through any of these servers.

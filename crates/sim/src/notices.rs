@@ -42,6 +42,7 @@ impl World<'_> {
                 Notice::Rebased => {
                     ensure!(false, Check::Settlement, "nobody ordered it, and s{server} says: {notice}")
                 }
+                Notice::JudgingInDoubt => self.history.has_judged_in_doubt = true,
                 Notice::Roster(roster) => self.saw_roster(server, roster)?,
                 Notice::Dismissed => self.saw_dismissal(server)?,
                 Notice::Recovered(Condition::Damaged) => {

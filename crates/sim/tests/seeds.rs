@@ -14,6 +14,7 @@ const PATHS: &[&str] = &[
     "a copy crashed with unsaved edits and a folder",
     "a copy crashed with unsaved edits and no folder",
     "a copy merged a patch",
+    "a copy took up the edits that it had set aside",
     "a copy went to another site",
     "a copy's connections changed places",
     "an edit rested on what its server had not fed",
@@ -119,6 +120,7 @@ fn a_client_that_forks_leaves_every_copy_the_same_and_costs_others_no_edit() {
     for path in ["mended its layout", "recorded a fork", "a twin's edit was handed back"] {
         assert!(summary.tally.times(Section::Path, path) > 0, "no seed took the path: {path}");
     }
+    assert!(summary.tally.times(Section::Check, "no verdict was overturned by a fork") > 0);
     assert!(summary.tally.times(Section::Check, "a sync after a fork had every side") > 0);
     assert!(summary.tally.times(Section::Check, "equals the replay, where twins' edits had one time") > 0);
 }

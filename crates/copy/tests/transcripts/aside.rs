@@ -95,7 +95,7 @@ fn once_the_cluster_has_lost_what_they_rest_on_those_that_name_it_are_handed_bac
 
 /// Ends the sync at a cluster that has lost what the edits rest on, and returns what becomes of them.
 fn fates_after_the_loss(script: &mut Script) -> Vec<String> {
-    script.receive([ToCopy::Synced { id: 1 }]);
+    script.receive([ToCopy::Synced { id: 1, mended_upto: 0 }]);
     script.stored();
     assert!(script.vector.covers(&script.hello.as_ref().unwrap().needs), "it waits for what is lost");
     script.take_transcript();
@@ -135,7 +135,7 @@ fn one_that_names_a_deleted_shape_of_a_retired_writer_is_not() {
 #[test]
 fn a_run_that_ends_before_their_trial_leaves_them_to_be_tried_by_the_next() {
     let (mut script, _) = opened_elsewhere(&[create("D"), set("C.x", 5)]);
-    script.receive([ToCopy::Synced { id: 1 }]);
+    script.receive([ToCopy::Synced { id: 1, mended_upto: 0 }]);
     script.stored();
     script.restart(3);
     assert_eq!(wait_until_served(&mut script), ["set aside 2", "ready"]);

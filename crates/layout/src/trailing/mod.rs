@@ -119,7 +119,9 @@ impl Trailing {
     /// Learns a ruling's verdicts. Do so before cutting the edits that they are for.
     pub fn note(&mut self, ruling: &Ruling) {
         self.progress.rejected.extend(ruling.verdicts.rejected.iter().map(|rejection| rejection.id));
-        let is_late = |id: Id| ruling.verdicts.edits.binary_search(&id.with_part(0)).is_err();
+        let is_late = |layout: &Layout, id: Id| {
+            layout.has_constraint(id) || ruling.verdicts.edits.binary_search(&id.with_part(0)).is_err()
+        };
         self.layout.apply_verdicts(&ruling.verdicts, is_late);
     }
 
@@ -168,6 +170,8 @@ impl Trailing {
         library: &mut dyn Library,
     ) -> Result<Settlement, AnnalsError> {
         let bound_us = bound_us.max(self.progress.bound_us + 1);
+        // A cut of overdue edits alone has waited for no site.
+        let has_waited = bound_us > self.progress.bound_us + 1;
         self.forked.recall(&self.layout, &self.annals, &mut self.progress.buffered, library)?;
         self.settle_up_to(bound_us, retention.is_some());
         let replayed = replay(&self.layout, &mut self.annals, std::mem::take(&mut self.reopened), library)?;
@@ -175,7 +179,9 @@ impl Trailing {
         amendment.notes.tracks = replayed.tracks;
         self.annals.append(amendment, bound_us);
         self.end_step(bound_us, replayed.keeps, retention, library)?;
-        self.forked.end_cut();
+        if has_waited {
+            self.forked.end_cut();
+        }
         let belated = std::mem::take(&mut self.belated).into_values();
         self.settlement.belated = belated.map(|it| Belated { cut_us: bound_us, ..it }).collect();
         Ok(std::mem::take(&mut self.settlement))

@@ -86,8 +86,37 @@ fn two_edits_under_one_number_both_take_effect_everywhere_with_one_reload() {
 
 #[test]
 fn edits_and_verdicts_that_were_built_on_either_side_survive() {
-    let (mut cluster, honest, twins) = start(|_| {});
+    let (cluster, honest, twins) = start(|_| {});
+    build_on_either_side(cluster, honest, twins, |_| {});
+}
+
+#[test]
+fn they_survive_a_heal_by_patches_too() {
+    let (cluster, honest, twins) = start(by_patches);
+    build_on_either_side(cluster, honest, twins, |cluster| {
+        cluster.until("it has merged one", |it| it.noticed(it.arbiter().unwrap(), is_merge))
+    });
+}
+
+#[test]
+#[should_panic(expected = "the verdicts are those of both sides")]
+fn they_survive_the_loss_of_a_site_between_its_patch_and_its_log() {
+    let (cluster, honest, twins) = start(by_patches);
+    build_on_either_side(cluster, honest, twins, |cluster| {
+        cluster.until("it has merged one", |it| it.noticed(it.arbiter().unwrap(), is_merge));
+        cluster.isolate(&[0]);
+        cluster.run(20 * SECOND);
+        cluster.cut.clear();
+    });
+}
+
+fn is_merge(notice: &Notice) -> bool {
+    matches!(notice, Notice::Merged(_))
+}
+
+fn build_on_either_side(mut cluster: Cluster, honest: [usize; 2], twins: [usize; 2], heal: fn(&mut Cluster)) {
     cluster.isolate(&[0]);
+    cluster.until("the others have an arbiter", |it| it.arbiter().is_some_and(|server| server > 0));
     cluster.save(twins[0], Request::Batch(vec![create("West", 1), define("w", "A.x = B.x + 10")]));
     cluster.save(twins[1], Request::Batch(vec![create("East", 2), define("e", "A.x = B.x + 20")]));
     cluster.run(SECOND / 10);
@@ -96,8 +125,10 @@ fn edits_and_verdicts_that_were_built_on_either_side_survive() {
         cluster.save(copy, set(&format!("{side}.y"), 9));
         cluster.save(copy, define(side, &format!("By{side}.y = {side}.y + 1")));
     }
+    (0..20).for_each(|step| cluster.save(honest[0], set("B.y", step)));
     cluster.run(5 * SECOND);
     cluster.cut.clear();
+    heal(&mut cluster);
     cluster.assert_agreed(&[honest, twins].concat());
     let read = ["West.y", "East.y", "ByWest.x", "ByEast.x"].map(|it| cluster.copies[honest[1]].get(it));
     assert_eq!(read, [Some(9), Some(9), Some(5), Some(5)]);
@@ -105,7 +136,11 @@ fn edits_and_verdicts_that_were_built_on_either_side_survive() {
     let constraints: Vec<_> =
         constraints.map(|it| (it.name().into_owned(), it.computes().is_some())).collect();
     // The arbiter had accepted e before it heard of w, and it had both sides when it judged West.
-    assert_eq!(constraints, ["e", "West", "East"].map(|name| (name.to_owned(), true)));
+    assert_eq!(
+        constraints,
+        ["e", "West", "East"].map(|name| (name.to_owned(), true)),
+        "the verdicts are those of both sides"
+    );
 }
 
 #[test]
@@ -120,7 +155,7 @@ fn a_forked_suffix_across_a_partition_that_heals_by_patches() {
         cluster.run(3 * SECOND);
         cluster.cut.clear();
         cluster.assert_agreed(&[honest, twins].concat());
-        assert!(cluster.noticed(0, |it| matches!(it, Notice::Merged(_))));
+        assert!(cluster.noticed(0, is_merge));
         assert_eq!(["A.x", "B.x"].map(|it| cluster.copies[honest[0]].get(it)), [Some(7); 2]);
         assert_eq!(cluster.copies[honest[0]].layout.shapes().count() as i64, 2 + lengths[0] + lengths[1]);
         assert_eq!(forkers(&cluster, 2), [FORKER]);
@@ -342,4 +377,33 @@ fn a_side_that_is_overdue_keeps_its_edits_to_its_own_new_shape() {
     cluster.assert_agreed(&honest);
     assert_eq!(["West.y", "B.x"].map(|it| cluster.copies[honest[1]].get(it)), [Some(2), Some(2)]);
     assert_eq!(cluster.status(1).overdue, 2);
+}
+
+#[test]
+fn a_fork_is_mended_on_either_side_of_a_partition_that_lasts() {
+    for servers in [[0, 1], [3, 6]] {
+        let mut cluster = Cluster::new(3, 3);
+        cluster.isolate(&[0, 1, 2]);
+        cluster.run(10 * SECOND);
+        let honest = servers.map(|server| cluster.open(server));
+        let twins = servers.map(|server| twin(&mut cluster, server));
+        cluster.edit(twins[0], create("West", 1));
+        cluster.edit(twins[1], create("East", 2));
+        cluster.until("each copy has both sides", |it| {
+            honest.iter().all(|&copy| it.copies[copy].layout.shapes().count() == 2)
+        });
+        cluster.cut.clear();
+        cluster.assert_agreed(&honest);
+    }
+}
+
+#[test]
+#[should_panic(expected = "copies with the same batches are the same")]
+fn copies_agree_as_soon_as_they_have_both_sides_batches() {
+    let (mut cluster, honest, twins) = start(|_| {});
+    cluster.edit(twins[0], set("A.x", 1));
+    cluster.edit(twins[1], set("B.x", 2));
+    cluster.run(SECOND / 2);
+    let [west, east] = honest.map(|copy| cluster.copies[copy].layout.digest());
+    assert!(west == east, "copies with the same batches are the same");
 }

@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 use std::fmt::Write;
 
 use loft_layout::model::{self, Picture};
-use loft_layout::{Belated, Layout, Ruling};
+use loft_layout::{Belated, Edit, Layout};
 
 use super::convergence::difference;
 use super::{Check, Checked, ensure, forks};
@@ -19,18 +19,19 @@ use crate::history::{Edits, History, Ruled};
 const MOST_NOTED_BYTES: u64 = 1_000;
 
 pub fn settled(history: &History, kept: &Edits, at_rest: &Layout, tally: &mut Tally) -> Checked {
-    let one_by_one = |ruled: &Ruled| {
-        let belated = ruled.ruling.belated.iter().flat_map(|belated| each_of(history, belated));
-        Ruling { belated: belated.collect(), ..ruled.ruling.clone() }
-    };
-    let rulings: Vec<_> = history.rulings.iter().map(one_by_one).collect();
+    let rulings: Vec<_> = history.rulings.iter().map(|ruled| ruled.ruling.clone()).collect();
+    let belated = rulings.iter().flat_map(|ruling| &ruling.belated);
+    let belated: Vec<_> =
+        belated.flat_map(|all| each_of(history, all).map(move |edit| (edit, all))).collect();
+    let word_of = |edit: &Edit| belated.iter().find(|it| it.0 == edit).map(|it| it.1);
     let counted: u64 = history.rulings.iter().map(|ruled| ruled.decision.overdue).sum();
     let found = model::observe(at_rest);
     let edits: Vec<_> = kept.ones().map(|edit| history.edits[edit].edit.clone()).collect();
     if forks::orders(edits.clone()).nth(1).is_some() {
         tally.check("equals the replay, where twins' edits had one time");
     }
-    let mut replays = forks::orders(edits).map(|edits| model::replay(&edits, &rulings));
+    let mut replays =
+        forks::orders(edits).map(|edits| model::replay_placing(&Layout::new(), &edits, &rulings, word_of));
     let first = replays.next().expect("there is an order");
     let replayed = if first == found { first } else { replays.find(|it| *it == found).unwrap_or(first) };
     tally.check(match rulings.iter().any(|ruling| !ruling.belated.is_empty()) {
@@ -39,14 +40,13 @@ pub fn settled(history: &History, kept: &Edits, at_rest: &Layout, tally: &mut Ta
         false => "equals the replay, with nothing overdue",
     });
     equal("the layout at rest", &found, "the replay in priority order", &replayed)?;
-    let missed =
-        missed_their_cut(history).intersection(kept).filter(|&edit| !history.is_forged(edit)).count() as u64;
+    let missed = missed_their_cut(history).intersection(kept).count() as u64;
     ensure!(missed <= counted, Check::Settlement, "{missed} edits missed their cut; {counted} were counted");
     Ok(())
 }
 
 /// A ruling names a stretch of a writer's time. After a fork, that also has edits of another side, which came sooner.
-fn each_of(history: &History, all: &Belated) -> Vec<Belated> {
+fn each_of<'a>(history: &'a History, all: &Belated) -> impl Iterator<Item = &'a Edit> + use<'a> {
     let is_earlier = |ruled: &&Ruled| ruled.decision.cut.is_some_and(|cut| cut.bound_us < all.cut_us);
     let earlier = history.rulings.iter().rfind(is_earlier);
     let in_stretch = |&(&index, _): &(&usize, &u64)| {
@@ -56,12 +56,11 @@ fn each_of(history: &History, all: &Belated) -> Vec<Belated> {
             && earlier.is_none_or(|it| !it.cut.contains(index))
     };
     let came = history.batched_us.iter().filter(in_stretch);
-    let mut came: Vec<_> = came.map(|(&index, &came_us)| (came_us, history.edits[index].edit.time)).collect();
+    let mut came: Vec<_> = came.map(|(&index, &came_us)| (came_us, &history.edits[index].edit)).collect();
     came.sort_by_key(|&(came_us, _)| Reverse(came_us));
-    let first = came.iter().position(|&(_, time_us)| time_us == all.first_us).unwrap_or(0);
+    let first = came.iter().position(|(_, edit)| edit.time == all.first_us).unwrap_or(0);
     let since_us = came.get(first.max(all.edits as usize - 1)).map_or(0, |it| it.0);
-    let late = came.into_iter().filter(|&(came_us, _)| came_us >= since_us);
-    late.map(|(_, time_us)| Belated { first_us: time_us, last_us: time_us, ..all.clone() }).collect()
+    came.into_iter().filter(move |&(came_us, _)| came_us >= since_us).map(|(_, edit)| edit)
 }
 
 /// The last resort is only for edits from before a past that had filled its budget.

@@ -12,13 +12,13 @@ pub fn answered(history: &History, copy: usize, wanted: &Edits, holds: &Contents
     let rulings = &history.rulings[..holds.rulings as usize];
     let removes =
         |edit: &&Edit| edit.ops.iter().any(|op| matches!(op, Op::Remove { .. } | Op::Delete { .. }));
-    let honest = wanted.ones().filter(|&index| !history.is_forged(index));
-    let edits = honest.clone().map(|index| &history.edits[index].edit);
+    let edits = wanted.ones().map(|index| &history.edits[index].edit);
     let last_removal = edits.filter(removes).map(Edit::priority).max();
-    for index in honest {
+    for index in wanted.ones() {
         let edit = &history.edits[index].edit;
         let judged = || rulings.iter().any(|ruled| ruled.ruling.verdicts.edits.contains(&edit.priority()));
-        let defines = edit.definitions().next().is_some();
+        let is_seen = !history.is_forged(index) || super::verdicts::is_exact(history);
+        let defines = is_seen && edit.definitions().next().is_some();
         ensure!(!defines || judged(), Check::Sync, "c{copy} was synced without the verdicts on edit {index}");
         let corrected = || rulings.iter().any(|ruled| ruled.released.contains(index));
         // An edit can change what any later removal keeps.

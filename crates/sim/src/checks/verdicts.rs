@@ -2,9 +2,9 @@
 //!
 //! That the accepted constraints have no cycle or conflict is checked with promise 2.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use loft_layout::{Id, Layout, Reason, Rejection, Verdict, WrittenBy, model};
+use loft_layout::{Id, Layout, Op, Reason, Rejection, Verdict, WrittenBy, model};
 use loft_server::Decision;
 
 use super::{Check, Checked, ensure};
@@ -15,6 +15,11 @@ use crate::history::History;
 /// Every verdict, by definition. `None` is acceptance.
 pub type Verdicts<'a> = BTreeMap<Id, Option<&'a Rejection>>;
 
+/// Whether the arbiter could always be shown every side, and tell them apart.
+pub fn is_exact(history: &History) -> bool {
+    !history.has_clash() && !(history.has_forked() && history.has_judged_in_doubt)
+}
+
 /// Every saved definition was judged once, a rejection says who is responsible, and the layout at rest enforces
 /// exactly the accepted constraints that are still there.
 pub fn final_and_complete<'a>(
@@ -23,14 +28,29 @@ pub fn final_and_complete<'a>(
     tally: &mut Tally,
 ) -> Checked<Verdicts<'a>> {
     let mut verdicts = Verdicts::new();
-    for index in history.saved.ones().filter(|&index| !history.is_forged(index)) {
+    let is_exact = is_exact(history);
+    for index in history.saved.ones() {
         let edit = &history.edits[index].edit;
         let rulings = history.rulings.iter().map(|ruled| &ruled.ruling.verdicts);
         let judging: Vec<_> = rulings.filter(|each| each.edits.contains(&edit.priority())).collect();
+        // Twins' edits of one time are listed alike.
+        let alike = history.saved.ones().filter(|&it| history.edits[it].edit.priority() == edit.priority());
+        let times = usize::from(is_exact || !history.is_forged(index))..=alike.count();
         for id in edit.definitions() {
-            ensure!(judging.len() == 1, Check::Verdicts, "edit {index} was judged {} times", judging.len());
-            verdicts.insert(id, judging[0].rejection(id));
+            ensure!(
+                times.contains(&judging.len()),
+                Check::Verdicts,
+                "edit {index} was judged {} times",
+                judging.len()
+            );
+            verdicts.insert(id, judging.iter().find_map(|each| each.rejection(id)));
         }
+    }
+    if is_exact {
+        if history.has_forked() {
+            tally.check("no verdict was overturned by a fork");
+        }
+        none_overturned_or_groundless(history, &verdicts)?;
     }
     let active = model::observe(at_rest).computes;
     for (id, rejection) in &verdicts {
@@ -53,6 +73,31 @@ pub fn final_and_complete<'a>(
     Ok(verdicts)
 }
 
+/// A definition is rejected only by the ruling that judges it, and as `missing` only if one of its shapes has been
+/// deleted, or was never saved.
+fn none_overturned_or_groundless(history: &History, verdicts: &Verdicts) -> Checked {
+    for rejection in history.rulings.iter().flat_map(|ruled| &ruled.ruling.verdicts.rejected) {
+        let is_first = verdicts.get(&rejection.id) == Some(&Some(rejection));
+        ensure!(is_first, Check::Verdicts, "{rejection:?} overturned a verdict");
+    }
+    let parts = || history.saved.ones().flat_map(|index| history.edits[index].edit.parts());
+    let made = parts().filter(|(_, op)| matches!(op, Op::Create { .. })).map(|(id, _)| id);
+    let mut lasting: BTreeSet<Id> = made.collect();
+    for (at, op) in parts() {
+        if let Op::Delete { shape } = op {
+            lasting.remove(&shape.resolve(at.with_part(0)));
+        }
+    }
+    for (id, op) in parts() {
+        if let (Op::Define { shapes, .. }, Some(Some(rejection))) = (op, verdicts.get(&id)) {
+            let has_all = shapes.iter().all(|shape| lasting.contains(&shape.resolve(id.with_part(0))));
+            let is_groundless = rejection.reason == Reason::Missing && has_all;
+            ensure!(!is_groundless, Check::Verdicts, "{rejection:?} has all its shapes");
+        }
+    }
+    Ok(())
+}
+
 /// By the time any server shows a ruling, all that it depends on has been on disks at two sites, if there are two.
 pub fn rests_on_two_sites(history: &History, decision: &Decision, sites: usize) -> Checked {
     for at in decision.deps.iter() {
@@ -70,7 +115,7 @@ pub fn rests_on_two_sites(history: &History, decision: &Decision, sites: usize) 
 /// Whether it is the rejection of a constraint that had been accepted without one side of a fork.
 fn is_overturned(history: &History, told: &Verdict) -> bool {
     let mut rulings = history.rulings.iter().map(|ruled| &ruled.ruling.verdicts);
-    history.has_forked()
+    !is_exact(history)
         && told.rejection.is_some()
         && rulings.any(|it| {
             it.rejection(told.id) == told.rejection.as_ref() && !it.edits.contains(&told.id.with_part(0))
@@ -78,23 +123,33 @@ fn is_overturned(history: &History, told: &Verdict) -> bool {
 }
 
 /// What a copy told its user agrees with the rulings, and an author that still runs has heard about all its own.
-pub fn reported(history: &History, verdicts: &Verdicts, copy: usize, desk: &Desk) -> Checked {
-    for told in desk.verdicts.iter().filter(|told| !history.forkers.contains(&told.id.writer())) {
+pub fn reported(
+    history: &History,
+    verdicts: &Verdicts,
+    at_rest: &Layout,
+    copy: usize,
+    desk: &Desk,
+) -> Checked {
+    let is_exact = is_exact(history);
+    for told in desk.verdicts.iter().filter(|told| is_exact || !history.forkers.contains(&told.id.writer())) {
         let ruled = verdicts.get(&told.id);
         if is_overturned(history, told) {
             continue;
         }
-        let agrees = ruled == Some(&told.rejection.as_ref());
+        // Its twin may have had the rejection, which is then forgotten.
+        let is_forgotten = told.rejection.as_ref().is_some_and(|it| it.reason == Reason::Unknown)
+            && history.forkers.contains(&told.id.writer())
+            && !at_rest.has_constraint(told.id);
+        let agrees = ruled == Some(&told.rejection.as_ref()) || ruled.is_some() && is_forgotten;
         ensure!(agrees, Check::Verdicts, "c{copy} reported {told:?}, and the rejection ruled was {ruled:?}");
     }
-    for &index in desk
-        .own
-        .iter()
-        .filter(|&&it| desk.copy.is_some() && !desk.restored.contains(it) && !history.is_forged(it))
-    {
+    for &index in desk.own.iter().filter(|&&it| {
+        desk.copy.is_some() && !desk.restored.contains(it) && (is_exact || !history.is_forged(it))
+    }) {
         for id in history.edits[index].edit.definitions() {
+            let told = desk.verdicts.iter().filter(|told| told.id == id);
             let times =
-                desk.verdicts.iter().filter(|told| told.id == id && !is_overturned(history, told)).count();
+                told.clone().filter(|told| !is_overturned(history, told)).count().max(told.take(1).count());
             // An edit that was handed back is owed no verdict.
             let is_owed = desk.handed_back.iter().all(|it| it.0 != index);
             ensure!(

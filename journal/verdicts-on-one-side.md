@@ -1,0 +1,29 @@
+# Verdicts on one side of a fork
+
+**Found by** a reviewing model, from the excuses in the simulator. Taking those out showed the wrong verdicts at clones.
+
+**How it showed.** A definition on a shape of the unseen side was rejected as `missing`, and an accepted constraint was rejected once both sides were in. With a site cut off, nothing was mended at all.
+
+**Cause.** An audit needed settlement, settlement needs verdicts, and so the arbiter judged first.
+
+**Fix.** A rebuild needs no cut: the understudy keeps both sides, and reads from peers what a patch has skipped. An arbiter in doubt rebuilds its judge's layout before it rules, and gives that every
+edit until the doubt is cleared, so further forks cost no pause. Any server that sees no cut for 3 s mends ahead of one. The audit after settlement stays as the last word.
+
+A ruling lists edits by priority, which twins share when their times tie. So the judge takes each ruling before later edits, and a rejection now applies by identity, listed or not.
+
+**At a clone,** `accepted` was what a copy concluded from finding nothing. About a fifth of fork seeds said so for a definition that was about to be handed back. An unsaved edit now has no
+verdict. A copy that knows of a twin takes acceptance only from a `sync`, and says `unknown` if the constraint is gone, since the twin may have had the rejection.
+
+**Tests.** In `crates/server/tests/scenarios/forks.rs`: both sides' verdicts with and without patches, and mending on either side of a lasting partition. The simulator checks fork seeds' verdicts exactly,
+but for the two cases below. Its replay took both of two same-time edits for belated when one was, and now goes by the edit.
+
+**Cost.** Each doubt, even an honest one, pauses rulings for a clone of the layout and a replay of what is unsettled. After a heal by patch that is the whole partition's log. Rulings are not pipelined until the doubt is cleared.
+
+**What went wrong.** A judge that was rebuilt after going on blind rejected a definition that trailing copies had already settled. They ignored that, as its edit was listed, and servers differed for good.
+
+**What I did not do.** Mending the arbiter's live layout would have saved a layout's memory. But the comparison waits for corrections to be released, which takes a ruling.
+
+**Still open,** each with a test that is expected to fail.
+
+- If no server in reach has the log behind a patch, the arbiter goes on after 5 s. Waiting would stop all verdicts while one site is away, and an honest client that changed sites looks the same in a patch. 3 fork seeds in 1,000 get there.
+- Copies differ for the seconds that an audit takes. A feed cannot carry the second side: its server does not know which side a copy has had from another.
