@@ -7,7 +7,7 @@
 **Cause.** An audit needed settlement, settlement needs verdicts, and so the arbiter judged first.
 
 **Fix.** A rebuild needs no cut: the understudy keeps both sides, and reads from peers what a patch has skipped. An arbiter in doubt rebuilds its judge's layout before it rules, and gives that every
-edit until the doubt is cleared, so further forks cost no pause. Any server that sees no cut for 3 s mends ahead of one. The audit after settlement stays as the last word.
+edit until the doubt is cleared, so further forks cost no pause. A server that sees no cut for 3 s, with a site out of reach, mends ahead of one. The audit after settlement stays as the last word.
 
 A ruling lists edits by priority, which twins share when their times tie. So the judge takes each ruling before later edits, and a rejection now applies by identity, listed or not.
 
@@ -20,6 +20,7 @@ but for the two cases below. Its replay took both of two same-time edits for bel
 **Cost.** Each doubt, even an honest one, pauses rulings for a clone of the layout and a replay of what is unsettled. After a heal by patch that is the whole partition's log. Rulings are not pipelined until the doubt is cleared.
 
 **What went wrong.** A judge that was rebuilt after going on blind rejected a definition that trailing copies had already settled. They ignored that, as its edit was listed, and servers differed for good.
+The first reader dropped items that waited for another log, and took a minute over one simulated heal. It now keeps a window of each stream.
 
 **What I did not do.** Mending the arbiter's live layout would have saved a layout's memory. But the comparison waits for corrections to be released, which takes a ruling.
 

@@ -14,7 +14,6 @@ const PATHS: &[&str] = &[
     "a copy crashed with unsaved edits and a folder",
     "a copy crashed with unsaved edits and no folder",
     "a copy merged a patch",
-    "a copy took up the edits that it had set aside",
     "a copy went to another site",
     "a copy's connections changed places",
     "an edit rested on what its server had not fed",

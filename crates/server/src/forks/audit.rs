@@ -7,7 +7,7 @@
 //! - Only a writer that is proven to have forked is recorded.
 //! - Servers wait a while for each other, so that one reload does for all.
 //! - The doubt stays open until then, and a `Sync` waits.
-//! - If no cut comes, as while a site is cut off, the layout is mended *ahead* of settlement too.
+//! - If no cut comes while a site is out of reach, the layout is mended *ahead* of settlement too.
 //!
 //! A **checkup** is the same comparison, asked for by an operator. It holds up nothing unless it mends the layout.
 
@@ -234,7 +234,9 @@ impl Audit {
     fn is_due_ahead(&self, cx: &Context, since_us: u64) -> bool {
         let ledger = cx.replica.ledger();
         let doubted = Reach { batches: self.span.vector.iter().collect(), time_us: self.span.time_us };
+        let is_in_reach = |server| (server == cx.config.me || cx.reaches(server)).into();
         cx.since(since_us) >= AHEAD_SILENCES * cx.config.silence_us
+            && cx.members.serving_sites.iter().any(|&site| cx.majority_at(site, is_in_reach) == 0)
             && self.ahead_of.as_ref() != Some(&ledger.doubts.raised)
             && !ledger.rulings.last_cut().covers(&doubted)
     }

@@ -2,14 +2,14 @@
 //!
 //! What a patch has kept out of this server's log is read from its peers', so no cut is needed.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use loft_layout::Understudy;
 use loft_wire::Vector;
 
 use crate::context::Context;
-use crate::item::{BySource, Item};
+use crate::item::{BySource, Item, Source};
 use crate::message::{Message, Purpose};
 use crate::record::Place;
 use crate::request::Request;
@@ -42,12 +42,13 @@ struct Replay {
     /// Where the trailing copy was.
     place: Place,
     given: Vector,
+    /// What has been read, and those of it that wait for another source. No more is read of a source while any wait.
+    loaded: Vector,
+    waiting: BTreeMap<Source, VecDeque<Arc<Item>>>,
     is_reading: bool,
     request: Request,
-    /// The server that was last asked, and those whose logs have had nothing that comes next.
-    asked: usize,
+    /// The servers that have been asked since anything last came.
     tried: BTreeSet<usize>,
-    has_moved: bool,
     next_round_us: u64,
 }
 
@@ -71,31 +72,30 @@ impl Rebuild {
     pub fn understudy_made(&mut self, cx: &mut Context, place: Place, understudy: Box<Understudy>) {
         if matches!(self.stage, Stage::Asked) {
             self.work(cx, RebuildTask::Begin(understudy));
-            self.stage =
-                Stage::Replaying(Box::new(Replay { given: place.done.clone(), place, ..Replay::default() }));
+            self.stage = Stage::Replaying(Box::new(Replay {
+                given: place.done.clone(),
+                loaded: place.done.clone(),
+                place,
+                ..Replay::default()
+            }));
         }
     }
 
-    /// Takes the answer to a read of a server's log, and goes on with the items that come next.
-    pub fn read(&mut self, cx: &mut Context, server: usize, id: u64, mut items: Vec<Arc<Item>>) {
+    /// Takes the answer to a read of a server's log.
+    pub fn read(&mut self, cx: &Context, server: usize, id: u64, items: Vec<Arc<Item>>) {
         let Stage::Replaying(replay) = &mut self.stage else { return };
         if server == cx.config.me {
             replay.is_reading = false;
         } else {
             replay.request.answered(server, Some(id));
         }
-        let (goal, are_judged) = (replay.goal(cx), !replay.given.covers(&replay.place.judged));
-        items.retain(|item| {
-            let is_next = item.is_in(&goal) && item.follows(&replay.given);
-            if is_next {
-                replay.given.raise(item.source(), item.seq());
+        for item in items {
+            if item.extends(&replay.loaded) {
+                replay.loaded.raise(item.source(), item.seq());
+                replay.waiting.entry(item.source()).or_default().push_back(item);
+                replay.tried.clear();
+                self.moved_us = cx.now_us();
             }
-            is_next
-        });
-        if !items.is_empty() {
-            replay.tried.remove(&server);
-            (replay.has_moved, self.moved_us) = (true, cx.now_us());
-            self.work(cx, RebuildTask::Replay { items, are_judged });
         }
     }
 
@@ -128,19 +128,21 @@ impl Rebuild {
             } else if replay.given.covers(visible) {
                 return Some(replay.place.done.rulings);
             }
+            let are_judged = !replay.given.covers(&replay.place.judged);
+            let items = replay.take_next(cx);
+            if !items.is_empty() {
+                self.work(cx, RebuildTask::Replay { items, are_judged });
+                continue;
+            }
             let Some((server, upto)) = replay.next_read(cx) else {
                 replay.tried.clear();
-                if std::mem::take(&mut replay.has_moved) {
-                    continue;
-                }
                 replay.next_round_us = cx.now_us() + cx.config.request_timeout_us;
                 if !replay.given.covers(&settlement.place().done) {
                     self.stage = Stage::Due;
                 }
                 return None;
             };
-            let (purpose, after) = (self.purpose, replay.given.clone());
-            replay.asked = server;
+            let (purpose, after) = (self.purpose, replay.loaded.clone());
             replay.tried.insert(server);
             if server != cx.config.me {
                 let id = replay.request.open(cx, server, 1);
@@ -173,6 +175,21 @@ impl Replay {
         goals.into_iter().find(|goal| !self.given.covers(goal)).unwrap_or(&ledger.vector).clone()
     }
 
+    /// The items of the goal that need wait no longer, in causal order.
+    fn take_next(&mut self, cx: &Context) -> Vec<Arc<Item>> {
+        let (goal, mut items) = (self.goal(cx), Vec::new());
+        while let Some(item) = self
+            .waiting
+            .values_mut()
+            .find_map(|queue| queue.pop_front_if(|item| item.is_in(&goal) && item.follows(&self.given)))
+        {
+            self.given.raise(item.source(), item.seq());
+            items.push(item);
+        }
+        self.waiting.retain(|_, queue| !queue.is_empty());
+        items
+    }
+
     /// A server that has yet to be tried, and what its log may have of the goal.
     fn next_read(&self, cx: &Context) -> Option<(usize, Vector)> {
         let (goal, me) = (self.goal(cx), cx.config.me);
@@ -181,13 +198,14 @@ impl Replay {
                 true => (cx.replica.floor(), cx.replica.visible()),
                 false => (&cx.peers[server].floor, cx.offer_of(server)),
             };
-            let mut part = goal.only(|source, _| self.given.at(source) >= floor.at(source));
+            let mut part = goal.only(|source, _| {
+                !self.waiting.contains_key(&source) && self.given.at(source) >= floor.at(source)
+            });
             part.meet(offer);
             part
         };
         let may_help = |server: &usize| !self.tried.contains(server) && !self.given.covers(&supply(*server));
-        let last = cx.reachable().find(|&peer| peer == self.asked).filter(|_| self.has_moved);
-        let server = last.into_iter().chain([me]).find(may_help);
+        let server = Some(me).filter(may_help);
         let server = server.or_else(|| self.request.choose(cx, cx.reachable().filter(may_help)))?;
         Some((server, supply(server)))
     }

@@ -68,10 +68,12 @@ impl Server {
             self.cx.replica.doubts_mut().convict(writer.get(), seq);
         }
         self.with_rebuild(purpose, |rebuild, cx| rebuild.understudy_made(cx, place, understudy));
+        self.is_rebuild_due = true;
     }
 
     pub(super) fn rebuild_read(&mut self, Reader { server, purpose, id }: Reader, items: Vec<Arc<Item>>) {
         self.with_rebuild(purpose, |rebuild, cx| rebuild.read(cx, server, id, items));
+        self.is_rebuild_due = true;
     }
 
     pub(super) fn compared(&mut self, differed: bool) {
@@ -87,6 +89,7 @@ impl Server {
     }
 
     pub(super) fn tick_audit(&mut self) {
+        self.is_rebuild_due = false;
         let ledger = self.cx.replica.ledger();
         if self.cx.since(self.checked_us) >= self.cx.config.checkup_interval_us
             && ledger.latest_us <= ledger.rulings.released.time_us + MAX_REPLAYED_US

@@ -82,6 +82,8 @@ pub struct Server {
     reports_made: usize,
     /// Whether a request has been answered since the last poll.
     is_answered: bool,
+    /// The same, for a rebuild's.
+    is_rebuild_due: bool,
 }
 
 impl Server {
@@ -129,6 +131,7 @@ impl Server {
             checked_us: cx.now_us(),
             reports_made: 0,
             is_answered: false,
+            is_rebuild_due: false,
             cx,
         }
     }

@@ -79,6 +79,8 @@ impl Server {
         self.drain_chain()?;
         if is_tick {
             self.tick();
+        } else if self.is_rebuild_due {
+            self.tick_audit();
         }
         self.write_log();
         Ok(())

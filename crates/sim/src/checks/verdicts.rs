@@ -17,7 +17,7 @@ pub type Verdicts<'a> = BTreeMap<Id, Option<&'a Rejection>>;
 
 /// Whether the arbiter could always be shown every side, and tell them apart.
 pub fn is_exact(history: &History) -> bool {
-    !history.has_clash() && !(history.has_forked() && history.has_judged_in_doubt)
+    !(history.has_clash() || history.has_forked() && history.has_judged_in_doubt)
 }
 
 /// Every saved definition was judged once, a rejection says who is responsible, and the layout at rest enforces
