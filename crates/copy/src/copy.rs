@@ -88,7 +88,15 @@ impl LocalCopy {
         for record in restored {
             needs.join(&record.needs);
             for bytes in record.edits {
-                edits.push((Edit::decode(&bytes)?, bytes));
+                // An earlier release may have stored it in a form that nodes no longer take.
+                edits.push(match Edit::decode_new(&bytes) {
+                    Ok(edit) => (edit, bytes),
+                    Err(_) => {
+                        let edit = Edit::decode(&bytes)?;
+                        let bytes = edit.encode().into();
+                        (edit, bytes)
+                    }
+                });
             }
         }
         let outbox = Outbox::new(config.journal, edits);

@@ -1,6 +1,9 @@
 //! Unsaved edits across restarts.
 
-use loft_layout::Ruling;
+use std::io::Write;
+
+use loft_layout::{Edit, Op, Ruling};
+use rand::{Rng, SeedableRng};
 
 use crate::script::{STREAM, Script, define, set};
 
@@ -15,6 +18,24 @@ fn edits_are_stored_in_groups_before_they_are_sent() {
     script.expect(&["stored #1", "append journal w2 w3", "send w1"]);
     script.stored();
     script.expect(&["stored #3", "send w2 w3"]);
+}
+
+#[test]
+fn an_edit_that_an_earlier_release_deflated_too_far_is_sent_in_a_form_that_nodes_take() {
+    let mut script = Script::open(|config| config.journal = true);
+    script.set("A.x", 7);
+    let mut edit = Edit::decode(&script.journal[0].edits[0]).unwrap();
+    let heading = Edit { ops: Vec::new(), ..edit }.encode();
+    let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+    edit.ops.extend((0..3_000_000).map(|_| Op::Saw { age_us: 1, tag: random.random_range(0..8) }));
+    let mut encoder = flate2::write::ZlibEncoder::new(heading, flate2::Compression::new(3));
+    encoder.write_all(&postcard::to_stdvec(&edit.ops).unwrap()).unwrap();
+    script.journal[0].edits[0] = encoder.finish().unwrap().into();
+    assert!(Edit::decode_new(&script.journal[0].edits[0]).is_err());
+
+    script.restart(2);
+    script.serve();
+    assert!(Edit::decode_new(&script.sent[0]) == Ok(edit));
 }
 
 fn sending_unstored() -> Script {

@@ -24,6 +24,7 @@ pub struct Script {
     /// The node that the copy last dialled.
     pub node: usize,
     link: Link,
+    decoder: Decoder,
     servers: Vec<usize>,
     writers: Vec<u64>,
     transcript: Vec<String>,
@@ -47,6 +48,7 @@ impl Script {
             sent: Vec::new(),
             node: 0,
             link: Link(0),
+            decoder: Decoder::default(),
             servers: Vec::new(),
             writers: Vec::new(),
             transcript: Vec::new(),
@@ -262,7 +264,7 @@ impl Script {
                 (self.link, self.hello, self.sent) = (link, Some(hello), Vec::new());
                 format!("dial {server} for {writers}{wish}")
             }
-            Action::Send { frame, .. } => match Decoder::default().push(&frame).unwrap().unwrap() {
+            Action::Send { frame, .. } => match self.decoder.push(&frame).unwrap()? {
                 ToServer::Relay(message) => panic!("a copy sent {message:?}"),
                 ToServer::After(vector) => format!("send after {}", vector.get(STREAM)),
                 ToServer::Become { second } => format!("become {}", if second { "second" } else { "first" }),
