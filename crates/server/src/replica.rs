@@ -53,6 +53,8 @@ pub(crate) struct Replica {
     pending_bytes: usize,
     /// Accepted and not yet given to the log worker.
     unlogged: Vec<Record>,
+    /// Whether it has merged a [seed](crate::seed) before any ruling. Only the log records that.
+    pub has_merged_seed: bool,
 }
 
 impl Replica {
@@ -163,6 +165,8 @@ impl Replica {
         let suits_copies = self.ledger.rulings.retirement <= patch.base.rulings;
         let retires = patch.ledger.rulings.retirement > self.ledger.rulings.count;
         let vector = patch.ledger.vector.beyond(&self.ledger.vector);
+        let rulings = &patch.ledger.rulings;
+        self.has_merged_seed |= rulings.count == 0 && !self.ledger.rulings.judged.covers(&rulings.judged);
         self.ledger.merge(&patch.ledger);
         let tally =
             Box::new(Tally { vector, seals: self.ledger.rulings.seals.clone(), ..patch.ledger.tally() });

@@ -168,7 +168,15 @@ impl Settlement {
     fn may_lack_seed(&self, cx: &Context) -> bool {
         let is_empty = |done: &Vector| *done == Vector::default();
         let has_none = |peer: usize| cx.peers[peer].trailing.as_ref().is_some_and(|it| is_empty(&it.done));
-        is_empty(&self.place().done) && cx.replica.floor().rulings > 0 && !cx.config.peers().all(has_none)
+        self.lacks_seed(cx)
+            || is_empty(&self.place().done)
+                && cx.replica.floor().rulings > 0
+                && !cx.config.peers().all(has_none)
+    }
+
+    /// Whether only the live layout has had the seed. A checkpoint would forget that.
+    pub fn lacks_seed(&self, cx: &Context) -> bool {
+        cx.replica.has_merged_seed && self.place().done == Vector::default()
     }
 
     /// Whether a checkpoint of the trailing copy would free some of the disk, or make up for a hole in the log.

@@ -249,7 +249,10 @@ impl Server {
             cx.kept.clone_from(cx.replica.held());
         }
         self.shelf.watch_room(cx, settled);
-        if !self.audit.is_comparing() && self.shelf.wants_checkpoint(cx, settled) {
+        if !self.audit.is_comparing()
+            && !self.settlement.lacks_seed(cx)
+            && self.shelf.wants_checkpoint(cx, settled)
+        {
             cx.work(LiveTask::Checkpoint(
                 Box::new(cx.replica.ledger().clone()),
                 cx.replica.pending().to_vec(),

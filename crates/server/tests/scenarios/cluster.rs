@@ -175,8 +175,16 @@ impl Cluster {
 
     /// Makes a server's folder from a seed, and starts it.
     pub fn restore(&mut self, server: usize, seed: &Seed) {
+        self.start_filled(server, |store| seed.plant(store));
+    }
+
+    pub fn start_filled(
+        &mut self,
+        server: usize,
+        fill: impl FnOnce(&Store) -> Result<(), loft_store::Error>,
+    ) {
         let folder = Folder::lock(self.nodes[server].dir.path()).unwrap();
-        Store::create_with(folder, &identity(server), |store| seed.plant(store)).unwrap();
+        Store::create_with(folder, &identity(server), fill).unwrap();
         self.start(server);
     }
 

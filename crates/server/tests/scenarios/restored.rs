@@ -3,7 +3,7 @@
 use loft_layout::{Layout, Writer};
 use loft_server::{Lane, Notice, Seed};
 
-use crate::cluster::{Cluster, SECOND};
+use crate::cluster::{Cluster, SECOND, STEP_US};
 use crate::copy::{create, set};
 
 fn seed(id: u64) -> Seed {
@@ -56,6 +56,37 @@ fn an_empty_trailing_copy_is_not_given_the_first_rulings_after_a_patch() {
     cluster.start(0);
     cluster.until("it has caught up", |it| it.status(0).unfinished.is_none());
     assert!(cluster.noticed(0, |notice| matches!(notice, Notice::FetchedTrailing(_))));
+}
+
+/// The two checkpoints are those that `loft restore` of 0.2.0 makes for a layout of one box, A.
+#[test]
+fn nor_is_it_after_a_seed_of_an_earlier_release_even_if_it_restarts() {
+    for crash_after_steps in [None, Some(0), Some(4), Some(8)] {
+        let mut cluster = Cluster::unstarted(1, 3, |config| config.checkpoint_bytes = 1);
+        for at in 0..2 {
+            cluster.start_filled(at, |store| {
+                store.handle().write_blob("trailing", include_bytes!("seed-0.2.0/trailing"))?;
+                store.handle().write_blob("live", include_bytes!("seed-0.2.0/live"))
+            });
+        }
+        cluster.start(2);
+        cluster.until("all serve", |it| it.servers().all(|at| it.status(at).serving));
+        assert_eq!(cluster.status(2).visible.rulings, 0);
+        cluster.is_lost = |message| format!("{message:?}").starts_with("PeerMessage(Trailing");
+        let copy = cluster.open(0);
+        cluster.save(copy, set("A.x", 2));
+        cluster.sync(copy);
+        if let Some(steps) = crash_after_steps {
+            cluster.run(steps * STEP_US);
+            cluster.crash(2);
+            cluster.start(2);
+        }
+        cluster.is_lost = |_| false;
+        cluster.run(20 * SECOND);
+        let mut settled = cluster.parts(2).1[Lane::Trailing as usize].layout().unwrap().clone();
+        settled.solve();
+        assert_eq!(settled.digest(), cluster.copies[copy].layout.digest());
+    }
 }
 
 #[test]
