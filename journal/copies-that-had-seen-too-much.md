@@ -7,7 +7,7 @@
 **Cause.** Another site's batch, or a ruling, was shown as soon as it arrived. A copy then built on something that no disk of its site had.
 
 **Fix.** While a server serves, it shows nothing that a majority of its own site does not hold. A server that does not serve has no copies, and goes on showing, so that a site with no majority cannot stall an arbiter.
-A patch is visible as soon as it is merged, so there the frames for copies are kept back until a majority has written it, for 1 s at most. Copies may move to another server meanwhile.
+A patch is visible as soon as it is merged, so there the frames for copies are kept back until a majority has written it. Copies may move to another server meanwhile.
 
 **What went wrong on the way.** Peers leave sealed streams out of what they say they hold, so a server that had yet to show the sealing ruling waited for ever. Holding a ruling now counts as holding what it depends on.
 

@@ -80,9 +80,13 @@ impl Gaps {
             overdue.iter().partition(|&&peer| log_will_do(cx, peer, most_batches));
         let (near, mut far): (Vec<usize>, Vec<usize>) =
             by_log.iter().partition(|&&peer| cx.config.is_near(peer));
+        // Another site is spared only what this one is seen to supply.
         far.retain(|&peer| {
             let debt = self.debts[peer].as_ref().map(|debt| &debt.offer);
-            !near.iter().any(|&near| debt.is_some_and(|debt| cx.offer_of(near).covers(debt)))
+            let supplies = |&near: &usize| {
+                !cx.peers[near].is_hung && debt.is_some_and(|debt| cx.offer_of(near).covers(debt))
+            };
+            self.near.has_failed() || !near.iter().any(supplies)
         });
         for (request, peers) in [(&mut self.near, near), (&mut self.far, far)] {
             if !request.is_open(cx)
@@ -137,11 +141,13 @@ fn log_will_do(cx: &Context, peer: usize, most_batches: u64) -> bool {
     accepted.covers(&peer.floor) && peer.visible.lead_over(accepted) <= most_batches
 }
 
-/// Whether some other peer's log reaches to where this one's starts.
+/// Whether some other peer's log reaches to where this one's starts, and can be read.
 fn another_log_will_do(cx: &Context, peer: usize, most_batches: u64) -> bool {
     let floor = &cx.peers[peer].floor;
     !cx.replica.accepted().covers(floor)
-        && cx
-            .reachable()
-            .any(|other| log_will_do(cx, other, most_batches) && cx.offer_of(other).covers(floor))
+        && cx.reachable().any(|other| {
+            !cx.peers[other].is_hung
+                && log_will_do(cx, other, most_batches)
+                && cx.offer_of(other).covers(floor)
+        })
 }

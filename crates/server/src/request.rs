@@ -32,6 +32,11 @@ impl Request {
         self.deadline_us.is_some()
     }
 
+    /// Whether a request has failed since the last answer.
+    pub fn has_failed(&self) -> bool {
+        self.has_failed
+    }
+
     /// The best peer to ask: not one whose disk hangs or that just failed, then one of this site, then the last heard from.
     pub fn choose(&self, cx: &Context, candidates: impl Iterator<Item = usize>) -> Option<usize> {
         let failed = self.peer.filter(|_| self.has_failed);

@@ -165,6 +165,7 @@ impl Server {
     /// Forgets a connection that the copy or the driver has closed.
     pub fn handle_copy_closed(&mut self, copy: CopyId) {
         self.copies.forget(copy);
+        self.discard_embargoed(copy);
     }
 
     /// Asks for a change to the register. One [`Notice::Changed`] answers it, unless the server stops.

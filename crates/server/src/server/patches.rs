@@ -8,11 +8,13 @@
 //! - A patch is merged only where all of its base is visible.
 //! - A site's servers merge the same patch at nearly the same time, so none waits for another before it can save,
 //!   and a copy that moves between them is not sent a second.
-//! - Copies hear nothing more until a majority of the site has the patch on disk, as for any item. But they are kept
-//!   waiting for one silence at most.
+//! - Copies hear nothing more until a majority of the site has the patch on disk, as for any item. One that is sent
+//!   away meanwhile hears only why.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use loft_wire::Vector;
 
 use super::Server;
@@ -20,13 +22,13 @@ use crate::item::{BySource, Item};
 use crate::message::Message;
 use crate::record::Patch;
 use crate::workers::LiveTask;
-use crate::{Action, Notice};
+use crate::{Action, CopyId, Notice};
 
 /// What copies would have been sent since a patch was merged.
+#[derive(Default)]
 pub(super) struct Embargo {
     patched: Vector,
-    since_us: u64,
-    actions: Vec<Action>,
+    frames: BTreeMap<CopyId, Vec<Bytes>>,
 }
 
 impl Server {
@@ -35,16 +37,31 @@ impl Server {
         let Some(mut embargo) = self.embargo.take() else { return };
         let cx = &mut self.cx;
         let is_for_copy = |action: &mut Action| matches!(action, Action::ToCopy { .. } | Action::Close(_));
-        embargo.actions.extend(cx.actions.extract_if(.., is_for_copy));
-        let holds = |server| cx.held_by(server).is_some_and(|held| held.covers(&embargo.patched));
-        let is_held = cx.majority_at(cx.config.site(), |server| holds(server).into()) > 0;
-        if is_held || cx.since(embargo.since_us) >= cx.config.silence_us {
-            cx.actions.append(&mut embargo.actions);
-        } else if self.failure.is_some() {
-            cx.actions.extend(embargo.actions.into_iter().filter(|it| matches!(it, Action::Close(_))));
-        } else {
-            self.embargo = Some(embargo);
+        for action in Vec::from_iter(cx.actions.extract_if(.., is_for_copy)) {
+            match action {
+                Action::ToCopy { copy, frame } => embargo.frames.entry(copy).or_default().push(frame),
+                Action::Close(copy) => {
+                    let cause = embargo.frames.remove(&copy).and_then(|mut frames| frames.pop());
+                    cx.actions.extend(
+                        cause.map(|frame| Action::ToCopy { copy, frame }).into_iter().chain([action]),
+                    );
+                }
+                _ => unreachable!("it is not for a copy"),
+            }
         }
+        let holds = |server| cx.held_by(server).is_some_and(|held| held.covers(&embargo.patched));
+        if cx.majority_at(cx.config.site(), |server| holds(server).into()) == 0 {
+            self.embargo = Some(embargo);
+            return;
+        }
+        for (copy, frames) in embargo.frames {
+            cx.actions.extend(frames.into_iter().map(|frame| Action::ToCopy { copy, frame }));
+        }
+    }
+
+    /// Drops what was kept back for a connection that has ended.
+    pub(super) fn discard_embargoed(&mut self, copy: CopyId) {
+        self.embargo.iter_mut().for_each(|embargo| drop(embargo.frames.remove(&copy)));
     }
 
     pub(super) fn take_patch(&mut self, from: usize, patch: Arc<Patch>, pending: Vec<Arc<Item>>) {
@@ -63,10 +80,7 @@ impl Server {
             for peer in near.filter(|&peer| is_long(&cx.peers[peer].accepted)).collect::<Vec<_>>() {
                 cx.send(peer, Message::Patch { patch: patch.clone(), pending: Vec::new() });
             }
-            let (since_us, actions) =
-                self.embargo.take().map_or((cx.now_us(), Vec::new()), |it| (it.since_us, it.actions));
-            let embargo = Embargo { patched: patch.ledger.vector.clone(), since_us, actions };
-            self.embargo = cx.is_member().then_some(embargo);
+            self.embargo.get_or_insert_default().patched.join(&patch.ledger.vector);
             let merged = cx.replica.merge(&cx.config, patch);
             let shown = vec![merged.shown.clone()];
             self.office.iter_mut().for_each(|office| office.docket.show_patch(&merged.shown));

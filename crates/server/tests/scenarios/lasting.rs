@@ -1,7 +1,7 @@
 //! Faults that last, and must hold up nobody else.
 
 use loft_layout::Request;
-use loft_server::{Lane, Notice};
+use loft_server::{Config, Lane, Notice};
 use loft_wire::ToServer;
 
 use crate::arbiter::link;
@@ -40,8 +40,8 @@ fn a_copy_is_shown_nothing_that_its_site_could_lose() {
     cluster.save(west, set("A.y", 1));
 }
 
-#[test]
-fn nor_is_it_shown_a_patch_that_its_site_could_lose() {
+/// The first site has merged a patch, and for seconds has been unable to write it. Its copy is at server 0.
+fn with_an_unwritten_patch() -> (Cluster, usize) {
     let mut cluster = Cluster::tuned(3, 3, |config| config.merge_after_batches = 10);
     let (west, east) = link(&mut cluster, 0, 6);
     cluster.isolate(&[0, 1, 2]);
@@ -49,12 +49,30 @@ fn nor_is_it_shown_a_patch_that_its_site_could_lose() {
     (0..3).for_each(|server| cluster.nodes[server].stalled = Some(Lane::Log));
     cluster.cut.clear();
     cluster.until("it has a patch", |it| it.noticed(0, |notice| matches!(notice, Notice::Merged(_))));
-    cluster.run(SECOND / 2);
+    cluster.run(5 * SECOND);
+    (cluster, west)
+}
+
+#[test]
+fn nor_is_it_shown_a_patch_that_its_site_could_lose() {
+    let (mut cluster, west) = with_an_unwritten_patch();
     cluster.servers().for_each(|server| cluster.crash(server));
     (0..3).for_each(|server| cluster.start(server));
     cluster.until("it serves", |it| it.status(0).serving);
     cluster.connect(west, 0);
     cluster.save(west, set("A.y", 1));
+}
+
+#[test]
+fn a_copy_that_waits_for_a_patch_to_be_written_gets_it_then_or_is_sent_away_without_it() {
+    let (mut cluster, west) = with_an_unwritten_patch();
+    (0..3).for_each(|server| cluster.nodes[server].stalled = None);
+    cluster.until("it has the patch", |it| it.copies[west].get("A.x") == Some(29));
+
+    let (mut cluster, west) = with_an_unwritten_patch();
+    cluster.parts(0).0.set_disk_wait(10 * SECOND);
+    cluster.until("it is sent away", |it| it.copies[west].connection.is_none());
+    assert_eq!(cluster.copies[west].get("A.x"), Some(0));
 }
 
 #[test]
@@ -94,6 +112,34 @@ fn servers_whose_disks_hang_say_so_and_do_not_count_for_their_site() {
     assert_eq!(cluster.arbiter(), None);
     (0..2).for_each(|server| cluster.parts(server).0.set_disk_wait(0));
     cluster.until("all serve", |it| it.servers().all(|server| it.status(server).serving));
+}
+
+#[test]
+fn servers_catch_up_from_other_sites_when_their_neighbour_cannot_read_its_log() {
+    let plain: fn(&mut Config) = |config| config.recent_bytes = 0;
+    // Only the neighbour's log goes back far enough, so the others must give a patch.
+    let trimmed: fn(&mut Config) = |config| {
+        config.recent_bytes = 0;
+        if config.me != 6 {
+            crate::history::small_disk(config);
+            config.keep_for_absent_us = 0;
+        }
+    };
+    for (tune, wait_us) in [(plain, 0), (plain, 10 * SECOND), (trimmed, 10 * SECOND)] {
+        let mut cluster = Cluster::tuned(3, 3, tune);
+        let (west, _) = link(&mut cluster, 0, 3);
+        cluster.isolate(&[7]);
+        (0..300).for_each(|step| cluster.save(west, set("A.x", step)));
+        cluster.run(5 * SECOND);
+        cluster.isolate(&[8]);
+        cluster.save(west, set("A.y", 1));
+        cluster.run(SECOND);
+        cluster.nodes[6].stalled = Some(Lane::Archive);
+        cluster.parts(6).0.set_disk_wait(wait_us);
+        cluster.cut.retain(|&(from, to)| from == 8 || to == 8);
+        let all = cluster.status(0).visible.rulings;
+        cluster.until("it has caught up", |it| it.status(7).visible.rulings >= all);
+    }
 }
 
 #[test]
