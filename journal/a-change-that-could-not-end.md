@@ -16,7 +16,8 @@ the hand-over, so the revert then comes first.
 whose administrator now also reverts. With every last change cancelled or reverted, 3,000 seeds pass.
 
 **Cost.** One election. Edits that only an abandoned site had are lost, as its command says. If the dead new servers were most of
-the voters there is no arbiter, and only starting them again helps: a group that has lost its majority cannot decide to shrink.
+the voters there is no arbiter, and only starting them again helps: a group that has lost its majority cannot decide to shrink. Empty folders will do for that, after which the change
+ends or can be cancelled: `a_change_whose_new_servers_alone_vote_and_lose_their_disks_ends_once_they_start_on_empty_folders`.
 
 **Rejected.** Retiring first and handing over afterwards. It failed 4 of 3,000 seeds: a restart in between waits to hear from a
 voter that has been retired.

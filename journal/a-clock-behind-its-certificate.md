@@ -12,6 +12,7 @@ existing certificates, and Apple's systems limit the whole span. The cluster's d
 connects. Status, a metric and an alert report the last 14 days. A renewal keeps the hosts of the certificate that it replaces.
 
 **Left.** A clock that is past a certificate's end still refuses it. To take it would be to give up expiry, which is the only end that a
-stolen certificate has.
+stolen certificate has. Checking as of the end of the node's own certificate, if that is earlier, was considered: a node that missed a renewal would
+then take the old certificates for ever, and a client has none to go by. `a_clock_that_is_years_ahead_takes_a_new_certificate` is expected to fail.
 
 **Tests.** `a_clock_that_is_behind_refuses_only_what_a_right_one_would`, and the unit test of `days_left`.

@@ -237,6 +237,19 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "a wrong clock shuts its machine out")]
+    fn a_clock_that_is_years_ahead_takes_a_new_certificate() {
+        let folder = tempfile::tempdir().unwrap();
+        let authority = Authority::create(&folder.path().join("c"), "1").unwrap();
+        let certificate = issue(&authority, "a-1", "host");
+        let now = UnixTime::since_unix_epoch(Duration::from_secs(certificate.expires_s().unwrap() + 1));
+        assert!(
+            is_trusted(&authority.certificate, &certificate, "host", now),
+            "a wrong clock shuts its machine out"
+        );
+    }
+
+    #[test]
     fn browsers_trust_the_key_only_for_the_clusters_hosts_and_a_renewal_keeps_those() {
         let folder = tempfile::tempdir().unwrap();
         let authority = Authority::create(&folder.path().join("cluster.json"), "1").unwrap();

@@ -195,6 +195,36 @@ fn new_servers_that_alone_vote_hand_back_before_a_revert_retires_them() {
 }
 
 #[test]
+fn a_change_whose_new_servers_alone_vote_and_lose_their_disks_ends_once_they_start_on_empty_folders() {
+    for (lost, is_reverted) in [(3..5, false), (3..6, false), (3..5, true), (3..6, true)] {
+        let mut cluster = Cluster::new(1, 3);
+        let copy = cluster.open(0);
+        cluster.save(copy, create("A", 1));
+        begin(&mut cluster, &[0, 0, 0], &[0, 1, 2]);
+        cluster.until("the sets overlap", |it| it.server(3).roster().is_overlapping);
+        (3..6).for_each(|at| cluster.parts(at).0.set_files(Files::Unchecked));
+        cluster.until("a new server is the arbiter", |it| it.arbiter() >= Some(3));
+        lost.clone().for_each(|server| cluster.wipe(server));
+        cluster.run(10 * SECOND);
+        assert_eq!(cluster.arbiter(), None);
+        lost.clone().for_each(|server| cluster.start(server));
+        if is_reverted {
+            (3..6).for_each(|at| cluster.parts(at).0.set_files(Files::Unchecked));
+            order(&mut cluster, Roster::revert);
+        } else {
+            let all = Files::Held(cluster.server(0).extent().0);
+            cluster.parts(5).0.set_files(all);
+        }
+        let stays = if is_reverted { 0 } else { 3 };
+        finish(&mut cluster, stays);
+        cluster.connect(copy, stays);
+        cluster.save(copy, define("c", "A.y = A.x"));
+        cluster.sync(copy);
+        assert_eq!(cluster.copies[copy].get("A.y"), Some(1));
+    }
+}
+
+#[test]
 fn once_a_dead_site_is_abandoned_nothing_waits_for_it_and_it_stops_if_it_returns() {
     let mut cluster = Cluster::new(3, 3);
     let (copy, far) = (cluster.open(0), cluster.open(6));

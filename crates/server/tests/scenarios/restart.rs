@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use loft_roster::{Node, Request};
-use loft_server::{Notice, Role};
+use loft_server::{Lane, Notice, Role};
 use loft_wire::{ErrorKind, ToServer};
 use tempfile::TempDir;
 
@@ -132,8 +132,8 @@ fn when_a_power_cut_kills_a_server_at_each_site_empty_ones_in_their_place_end_th
     assert_eq!(cluster.copies[copy].verdicts.len(), 1);
 }
 
-#[test]
-fn a_lone_servers_old_folder_does_not_rule_beside_the_cluster_that_it_has_grown_into() {
+/// A cluster has grown from one server to three. The first is cut off, and starts on its folder and roster from before.
+fn with_a_lone_servers_old_folder() -> Cluster {
     let mut cluster = Cluster::new(1, 1);
     let backup = copy_of(cluster.nodes[0].dir.path());
     let node = |name: &str| Node { name: name.into(), site: "0".into(), address: name.into() };
@@ -147,11 +147,26 @@ fn a_lone_servers_old_folder_does_not_rule_beside_the_cluster_that_it_has_grown_
     cluster.nodes[0].dir = backup;
     cluster.isolate(&[0]);
     cluster.start(0);
+    cluster
+}
+
+#[test]
+fn a_lone_servers_old_folder_does_not_rule_beside_the_cluster_that_it_has_grown_into() {
+    let mut cluster = with_a_lone_servers_old_folder();
+    let grown = cluster.status(1).roster;
     cluster.run(4 * SECOND);
     assert_eq!(cluster.status(0).role, Role::CatchingUp);
     cluster.cut.clear();
     cluster.until("it serves", |it| it.status(0).serving);
-    assert_eq!(cluster.status(0).roster, next.version + 2);
+    assert_eq!(cluster.status(0).roster, grown);
+}
+
+#[test]
+#[should_panic(expected = "it rules alone")]
+fn nor_does_it_if_it_stays_cut_off() {
+    let mut cluster = with_a_lone_servers_old_folder();
+    cluster.run(30 * SECOND);
+    assert_ne!(cluster.status(0).role, Role::Arbiter, "it rules alone");
 }
 
 #[test]
@@ -222,4 +237,18 @@ fn a_disk_error_stops_the_server_and_not_its_site() {
     assert_eq!(cluster.copies[copy].error, Some(ErrorKind::Unavailable));
     cluster.connect(copy, 1);
     cluster.save(copy, set("A.x", 2));
+}
+
+#[test]
+#[should_panic(expected = "a copy has synced to a value that nobody wrote")]
+fn a_live_layout_that_is_damaged_in_memory_feeds_no_export() {
+    let mut cluster = Cluster::new(1, 3);
+    let author = cluster.open(1);
+    cluster.save(author, create("A", 1));
+    cluster.sync(author);
+    let live = cluster.parts(0).1[Lane::Live as usize].live_layout().unwrap();
+    live.author(loft_layout::Writer::from_random(5), 0, &set("A.x", 666)).unwrap();
+    let reader = cluster.open(0);
+    cluster.sync(reader);
+    assert_eq!(cluster.copies[reader].get("A.x"), Some(1), "a copy has synced to a value that nobody wrote");
 }

@@ -79,6 +79,24 @@ fn edits_are_refused_while_the_disk_still_has_room_to_settle() {
 }
 
 #[test]
+#[should_panic(expected = "the log of a server that is out of room still grows")]
+fn a_server_that_is_out_of_room_is_not_filled_by_a_site_with_larger_disks() {
+    let (mut cluster, west, _) = linked(|config| {
+        small_disk(config);
+        config.disk_margin_bytes = if config.me == 1 { u64::MAX } else { 0 };
+    });
+    cluster.isolate(&[2]);
+    drag(&mut cluster, &[west], 200);
+    assert!(cluster.status(1).problem.unwrap().contains("room") && cluster.status(0).serving);
+    let before_bytes = cluster.status(1).disk_bytes;
+    drag(&mut cluster, &[west], 200);
+    assert!(
+        cluster.status(1).disk_bytes < before_bytes * 5 / 4,
+        "the log of a server that is out of room still grows"
+    );
+}
+
+#[test]
 fn a_partition_may_heal_one_link_at_a_time() {
     let (mut cluster, west, east) = with_the_east_cut_off();
     let home = cluster.arbiter().unwrap() / 3;
