@@ -19,6 +19,9 @@ use crate::workload::{Edit, EditId};
 /// One run of one client, numbered from 0.
 pub type Run = usize;
 
+/// The site of a run that sends each request to any node.
+pub const ANY_SITE: &str = "any site";
+
 /// The most changes that a server lists of one shape.
 pub const MAX_TRACED: usize = 10_000;
 
@@ -63,8 +66,8 @@ pub enum Event {
     /// Unless it `is_owed`, the import was not acknowledged.
     Counted { source: String, made: usize, found: usize, right: usize, is_owed: bool },
     /// A server listed the history of a run's counter: its values, the newest first, and the users who are named.
-    /// Unless it `is_whole`, the server says that it has thinned or forgotten some.
-    Traced { run: Run, server: String, numbers: Vec<usize>, users: BTreeSet<String>, is_whole: bool },
+    /// If it says that it has thinned or forgotten edits up to some date, `recent` counts those that it dates later.
+    Traced { run: Run, server: String, numbers: Vec<usize>, users: BTreeSet<String>, recent: Option<usize> },
     /// From here on, the test edits with this user's token.
     SignedIn { user: String },
     /// A node let a user's token in, or did not, when it had had time to hear of any revocation.
@@ -113,8 +116,10 @@ pub enum Request {
     Edit(Edit),
     /// `get`. Its answer names the attributes.
     Get,
-    /// `sync`.
+    /// `sync`, with no limit.
     Sync,
+    /// `sync`, with this `timeout_ms`.
+    SyncWithin(u64),
     /// `digest`.
     Digest,
     /// `export`.

@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -24,6 +25,8 @@ pub struct Http {
     patience: Duration,
     client: Client,
     runtime: Runtime,
+    /// The nodes that are stopped for as long as the test waits for an answer, and so are not asked.
+    pub frozen: Mutex<Vec<String>>,
 }
 
 /// A request. It is a `POST` if it has a body.
@@ -70,12 +73,15 @@ impl Http {
             builder = builder.add_root_certificate(Certificate::from_pem(authority.as_bytes())?);
         }
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
-        Ok(Http { cluster_file: cluster_file.into(), roster, patience, client: builder.build()?, runtime })
+        let (client, frozen) = (builder.build()?, Mutex::default());
+        Ok(Http { cluster_file: cluster_file.into(), roster, patience, client, runtime, frozen })
     }
 
     /// Any of the nodes that the cluster file lists now.
     pub fn any_node(&self, rng: &mut impl Rng) -> Result<Node> {
-        Ok(Roster::read(&self.cluster_file)?.nodes.choose(rng).expect("there is a node").clone())
+        let mut nodes = Roster::read(&self.cluster_file)?.nodes;
+        nodes.retain(|node| !self.frozen.lock().unwrap().contains(&node.name));
+        Ok(nodes.choose(rng).expect("there is a node").clone())
     }
 
     /// Calls a node once. The error is a cause to try again.

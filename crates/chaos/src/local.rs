@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
+use serde_json::{Value, json};
 
 use crate::roster::{Node, Roster};
 
@@ -201,8 +202,14 @@ impl LocalCluster {
     /// Loses whatever the first of each pair sends to the second, in place of any earlier cuts. Each name is a
     /// node's or a site's. Nodes notice within some tens of milliseconds.
     pub fn cut(&self, links: &[(&str, &str)]) -> Result<()> {
+        self.impair(links, &[])
+    }
+
+    /// The same, and delays each `fsync` of these servers by so many milliseconds.
+    pub(crate) fn impair(&self, links: &[(&str, &str)], disks: &[(&str, u64)]) -> Result<()> {
+        let entries = links.iter().map(|it| json!(it)).chain(disks.iter().map(|it| json!(it)));
         let draft = self.dir.join("cuts.new");
-        fs::write(&draft, serde_json::to_string(links)?)?;
+        fs::write(&draft, Value::from_iter(entries).to_string())?;
         Ok(fs::rename(draft, self.dir.join("cuts.json"))?)
     }
 

@@ -1,12 +1,12 @@
 //! A client whose every request and answer goes into the history.
 
 use std::fs::{self, File};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::Command;
 use std::sync::atomic::Ordering::SeqCst;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 
 use crate::client::Client;
@@ -55,30 +55,38 @@ impl<'a> Session<'a> {
         if let Some(folder) = &seat.folder {
             command.arg("--dir").arg(folder);
         }
-        let log = stage.dir.join(format!("run-{run}.log"));
-        let deadline = Instant::now() + stage.patience;
-        loop {
-            command.stderr(File::create(&log)?);
-            let recorder = stage.recorder.clone();
-            let record = move |line: &Value| recorder.record(Event::Got { run, line: line.clone() });
-            let mut client = Client::start(&mut command, stage.patience, record)?;
-            match client.wait_for(|line| line["event"] == "ready") {
-                Ok(_) if Instant::now() > deadline => {
-                    bail!("run {run} took over {:?} to open", stage.patience)
-                }
-                Ok(_) => {
-                    return Ok(Session { stage, client, run, edits: 0, seen: Vec::new(), busy: Vec::new() });
-                }
-                Err(_) if Instant::now() < deadline && has_given_up(&mut client, &log)? => {}
-                Err(error) => return Err(error.context(format!("run {run} did not open"))),
-            }
-        }
+        command.stderr(File::create(stage.dir.join(format!("run-{run}.log")))?);
+        let recorder = stage.recorder.clone();
+        let record = move |line: &Value| recorder.record(Event::Got { run, line: line.clone() });
+        let mut client = Client::start(&mut command, stage.patience, record)?;
+        client
+            .wait_for(|line| line["event"] == "ready")
+            .with_context(|| format!("run {run} did not open"))?;
+        Ok(Session { stage, client, run, edits: 0, seen: Vec::new(), busy: Vec::new() })
     }
 
     pub fn edit(&mut self, action: Action) -> Result<()> {
         let (request, json) = self.next_edit(action);
         self.edits += usize::from(self.ask(request, json)?["event"] == "applied");
         Ok(())
+    }
+
+    /// Makes an edit, waits until it is saved, and says whether that was at its own site.
+    pub fn save(&mut self, action: Action) -> Result<bool> {
+        let (request, json) = self.next_edit(action);
+        let answer = self.ask(request, json)?;
+        ensure!(answer["event"] == "applied", "run {} answered {answer}", self.run);
+        self.edits += 1;
+        let saved = self.client.wait_for(|line| line["event"] == "saved" && line["id"] == answer["id"]);
+        Ok(saved.with_context(|| format!("run {} saved nothing", self.run))?["elsewhere"] != true)
+    }
+
+    /// Defines a constraint, and waits for its verdict.
+    pub fn have_judged(&mut self) -> Result<()> {
+        self.save(Action::Lock)?;
+        let id = self.stage.names.lock((self.run, self.edits));
+        let verdict = self.client.wait_for(|line| line["event"] == "verdict" && line["constraint"] == id);
+        verdict.map(drop).with_context(|| format!("run {} had no verdict", self.run))
     }
 
     /// Sends an edit and kills the client `delay` later, answered or not.
@@ -117,7 +125,7 @@ impl<'a> Session<'a> {
         if let Some(timeout_ms) = timeout_ms {
             json["timeout_ms"] = timeout_ms.into();
         }
-        self.ask(Request::Sync, json)?;
+        self.ask(timeout_ms.map_or(Request::Sync, Request::SyncWithin), json)?;
         self.read()
     }
 
@@ -161,67 +169,5 @@ impl<'a> Session<'a> {
         let json = self.announce(request, json);
         self.client.unclaimed.clear();
         self.client.ask(&json).with_context(|| format!("run {}", self.run))
-    }
-}
-
-/// Whether a client ended in good order because no server could open the layout for it, as when its folder rests on
-/// edits from a site that is cut off. Only then is it started again, as its user would.
-fn has_given_up(client: &mut Client, log: &Path) -> Result<bool> {
-    let is_giving_up = |line: &str| line.starts_with("loft: no server of site ");
-    let log = fs::read_to_string(log)?;
-    Ok(client.ending()?.is_some_and(|status| status.code() == Some(1))
-        && log.lines().last().is_some_and(is_giving_up)
-        && !log.contains("panicked"))
-}
-
-#[cfg(test)]
-mod tests {
-    use std::os::unix::fs::PermissionsExt;
-
-    use super::*;
-    use crate::history::Recorder;
-    use crate::http::Http;
-    use crate::workload::Names;
-
-    const GIVE_UP: &str = "echo 'loft: no server of site a opened the layout in 60s' >&2";
-
-    /// Opens a client that does this the first time, and would open the second time.
-    fn open_after(first_run: &str) -> Result<()> {
-        let folder = tempfile::tempdir()?;
-        let (dir, patience) = (folder.path().to_owned(), Duration::from_secs(60));
-        let (loft, cluster_file) = (dir.join("loft"), dir.join("cluster.json"));
-        let ready = json!({"event": "ready"});
-        fs::write(&loft, format!("#!/bin/sh\nif mkdir \"$0.ran\"; then {first_run}; fi\necho '{ready}'\n"))?;
-        fs::set_permissions(&loft, fs::Permissions::from_mode(0o700))?;
-        let node = json!({"name": "a-1", "site": "a", "role": "server", "address": "127.0.0.1:1"});
-        fs::write(&cluster_file, json!({"layout": "main", "secret": "s", "nodes": [node]}).to_string())?;
-        let stage = Stage {
-            http: Http::new(&cluster_file, patience)?,
-            recorder: Recorder::create(&dir.join("history.jsonl"))?.into(),
-            names: Names { prefix: "z".into() },
-            token: Default::default(),
-            runs: 0.into(),
-            serial: 0.into(),
-            final_exports: Default::default(),
-            loft,
-            cluster_file,
-            dir,
-            patience,
-        };
-        Session::open(&stage, &Seat::at("a")).map(drop)
-    }
-
-    #[test]
-    fn only_a_client_that_gave_up_in_good_order_is_started_again() {
-        open_after(&format!("{GIVE_UP}; exit 1")).unwrap();
-        for crash in [
-            format!("{GIVE_UP}; kill -KILL $$"),
-            format!("{GIVE_UP}; exit 101"),
-            format!("echo 'thread 1 panicked' >&2; {GIVE_UP}; exit 1"),
-            "echo 'loft: the client folder holds an unreadable edit' >&2; exit 1".into(),
-        ] {
-            let error = format!("{:#}", open_after(&crash).expect_err(&crash));
-            assert!(error.contains("did not open: the client ended"), "{error}");
-        }
     }
 }

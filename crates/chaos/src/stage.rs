@@ -85,9 +85,10 @@ impl Stage {
         let status = insist(self.patience, || Ok(process.try_wait()?.ok_or_else(|| what.clone())));
         _ = process.kill();
         process.wait()?;
-        // A backup that says what it lacks is judged by the rest.
-        let status = status?;
-        let outcome = if status.success() || words[0] == "backup" && status.code() == Some(3) {
+        // A backup that says what it lacks is judged by the rest, and so is a status that finds fault.
+        let outcome = if let (_, Some(0)) | ("backup", Some(3)) | ("status", Some(3 | 4)) =
+            (words[0], status?.code())
+        {
             Ok(fs::read_to_string(&output)?)
         } else {
             Err(fs::read_to_string(&errors)?)

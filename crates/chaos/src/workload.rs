@@ -48,6 +48,8 @@ pub enum Action {
     Delete { mark: EditId },
     /// Writes to another edit's mark, which must not bring it back if someone has deleted it.
     Touch { mark: EditId },
+    /// Makes a shape and locks it with a constraint of the same id, which nothing clashes with.
+    Lock,
     /// Plays one role in a duel.
     Duel { duel: Duel, role: usize },
 }
@@ -67,6 +69,10 @@ impl Names {
 
     pub fn mark(&self, (run, number): EditId) -> String {
         format!("{}m{run}_{number}", self.prefix)
+    }
+
+    pub fn lock(&self, (run, number): EditId) -> String {
+        format!("{}l{run}_{number}", self.prefix)
     }
 
     pub fn chain(&self, chain: usize, member: usize) -> String {
@@ -113,6 +119,10 @@ impl Names {
             }
             Action::Delete { mark } => edits.push(json!({"op": "delete", "shape": self.mark(mark)})),
             Action::Touch { mark } => edits.push(set(&self.mark(mark), "y", number as i64)),
+            Action::Lock => {
+                let id = self.lock((run, number));
+                edits.extend([create(&id, 0), define(&id, format!("{id}.x := {GAP}"))]);
+            }
             Action::Duel { duel, role } => edits.extend(duel.play(role, self)),
         }
         json!({"op": "batch", "edits": edits})

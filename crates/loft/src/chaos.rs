@@ -32,7 +32,7 @@ pub struct Args {
     /// The least time to go on. Each kind of fault on servers and links gets at least one turn
     #[arg(long, default_value_t = 60, value_parser = value_parser!(u64).range(1..=7200))]
     seconds: u64,
-    /// The kinds of fault, separated by commas [default: all but long-partition, replace, resize and add-site]
+    /// The kinds of fault, separated by commas [default: all but long-partition, replace, resize, add-site and the lasting ones]
     #[arg(long, value_delimiter = ',', value_name = "KINDS")]
     faults: Option<Vec<Fault>>,
     /// Every kind of fault

@@ -27,7 +27,33 @@ fn assert_holds(arguments: &[&str], faults: &str, evidence: &[&str]) {
     for kind in evidence {
         assert!(report["judged"][kind].as_u64() >= Some(1), "no {kind} in {report:#}");
     }
+    let has_room = !arguments.contains(&"--disk-budget-mb");
+    assert!(!has_room || report["judged"]["thinned_histories"].is_null(), "{report:#}");
     dir.disable_cleanup(false);
+}
+
+/// Gives a turn to every third lasting fault, from this one on.
+fn assert_outlasts(first: usize) {
+    let lasting = Fault::all().into_iter().filter(|fault| fault.is_lasting());
+    let faults = Vec::from_iter(lasting.skip(first).step_by(3).map(|fault| fault.to_string())).join(",");
+    let options =
+        ["--seconds", "20", "--clients", "1", "--rate", "10", "--patience", "600", "--faults", &faults];
+    assert_holds(&options, &faults, &["verdicts", "releases", "http_syncs"]);
+}
+
+#[test]
+fn what_need_not_wait_goes_on_under_the_first_third_of_the_lasting_faults() {
+    assert_outlasts(0);
+}
+
+#[test]
+fn what_need_not_wait_goes_on_under_the_second_third_of_the_lasting_faults() {
+    assert_outlasts(1);
+}
+
+#[test]
+fn what_need_not_wait_goes_on_under_the_last_third_of_the_lasting_faults() {
+    assert_outlasts(2);
 }
 
 #[test]
@@ -41,7 +67,7 @@ fn every_promise_holds_under_every_kind_of_fault() {
     for fault in Fault::brief().into_iter().filter(|fault| !fault.hits_relays()) {
         assert!(report["faults"][fault.to_string()]["count"].as_u64() >= Some(1), "no {fault} in {report:#}");
     }
-    for evidence in ["acknowledgements", "reads", "syncs", "verdicts", "clashes", "exports"] {
+    for evidence in ["acknowledgements", "reads", "syncs", "verdicts", "clashes", "exports", "losses"] {
         assert!(report["judged"][evidence].as_u64() >= Some(1), "no {evidence} in {report:#}");
     }
 

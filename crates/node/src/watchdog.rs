@@ -6,11 +6,20 @@ use std::time::{Duration, Instant};
 
 use loft_store::{Disk, DiskFile, Stamp};
 
-/// When each call that has yet to return began.
-#[derive(Clone, Default)]
-pub struct Watchdog(Arc<Mutex<Vec<Instant>>>);
+use crate::cuts::DiskDelay;
+
+#[derive(Clone)]
+pub struct Watchdog {
+    /// When each call that has yet to return began.
+    calls: Arc<Mutex<Vec<Instant>>>,
+    delay: DiskDelay,
+}
 
 impl Watchdog {
+    pub fn new(delay: DiskDelay) -> Self {
+        Self { calls: Arc::default(), delay }
+    }
+
     pub fn watch(&self, disk: Arc<dyn Disk>) -> Arc<dyn Disk> {
         Arc::new(Watched(disk, self.clone()))
     }
@@ -21,15 +30,23 @@ impl Watchdog {
     }
 
     fn calls(&self) -> MutexGuard<'_, Vec<Instant>> {
-        self.0.lock().expect("nothing panics under this lock")
+        self.calls.lock().expect("nothing panics under this lock")
     }
 
     fn time<T>(&self, call: impl FnOnce() -> T) -> T {
         let began = Instant::now();
         self.calls().push(began);
+        self.delay.wait_if_hung();
         let result = call();
         self.calls().extract_if(.., |other| *other == began).next();
         result
+    }
+
+    fn sync(&self, call: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+        self.time(|| {
+            self.delay.wait();
+            call()
+        })
     }
 
     fn file(&self, open: impl FnOnce() -> io::Result<Box<dyn DiskFile>>) -> io::Result<Box<dyn DiskFile>> {
@@ -61,7 +78,7 @@ impl Disk for Watched<Arc<dyn Disk>> {
     }
 
     fn sync_names(&self) -> io::Result<()> {
-        self.1.time(|| self.0.sync_names())
+        self.1.sync(|| self.0.sync_names())
     }
 
     fn stamp(&self, name: &str) -> io::Result<Stamp> {
@@ -91,7 +108,7 @@ impl DiskFile for Watched<Box<dyn DiskFile>> {
     }
 
     fn sync(&mut self) -> io::Result<()> {
-        self.1.time(|| self.0.sync())
+        self.1.sync(|| self.0.sync())
     }
 }
 
@@ -101,7 +118,7 @@ mod tests {
 
     #[test]
     fn a_call_is_waited_for_until_it_returns_whatever_others_do() {
-        let watchdog = Watchdog::default();
+        let watchdog = Watchdog::new(DiskDelay::default());
         watchdog.time(|| {
             let began = watchdog.calls()[0];
             watchdog.time(|| assert_eq!(watchdog.calls().len(), 2));

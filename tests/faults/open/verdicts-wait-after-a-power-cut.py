@@ -1,6 +1,7 @@
 """After a power cut that leaves one server of each site dead, verdicts wait, though six intact disks are up.
 
-The six cannot tell this from a loss that they must not decide without: see journal/. --control brings eight back.
+The six cannot tell this from a loss that they must not decide without: see journal/six-servers-that-cannot-rule.md.
+--control brings eight back.
 """
 
 import sys

@@ -13,7 +13,7 @@ use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
 
 use super::{Errands, ask, repeat, success};
-use crate::history::{Event, Owed, Request};
+use crate::history::{ANY_SITE, Event, Owed, Request};
 use crate::http::{Answer, Call};
 use crate::roster::Node;
 use crate::session::Seat;
@@ -32,7 +32,7 @@ const SYNC: &str = "sync=true";
 impl Errands<'_> {
     pub(super) fn edit_over_http(&self, shift: &Shift, rng: &mut ChaCha8Rng) -> Result<()> {
         let (stage, mut number) = (self.stage, 0);
-        let run = stage.open_run(&Seat::at("any site"));
+        let run = stage.open_run(&Seat::at(ANY_SITE));
         let mut after = SYNC.to_owned();
         repeat(shift, 50, rng, |rng| {
             number += 1;
@@ -58,10 +58,11 @@ impl Errands<'_> {
             }
             let marks = marks_around((run, number)).map(|mark| format!("&attr={}.x", stage.names.mark(mark)));
             self.read(&format!("{after}{}", String::from_iter(marks)), Owed::Edit((run, number)), rng)
+                .map(drop)
         })
     }
 
-    pub(super) fn sync_over_http(&self, rng: &mut ChaCha8Rng) -> Result<()> {
+    pub(super) fn sync_over_http(&self, rng: &mut ChaCha8Rng) -> Result<Result<(), String>> {
         self.read(SYNC, Owed::Saved, rng)
     }
 
@@ -91,13 +92,11 @@ impl Errands<'_> {
     }
 
     /// Tries one node only, so that editing goes on while a site is out of reach.
-    fn read(&self, parameters: &str, owes: Owed, rng: &mut ChaCha8Rng) -> Result<()> {
+    fn read(&self, parameters: &str, owes: Owed, rng: &mut ChaCha8Rng) -> Result<Result<(), String>> {
         let route = format!("{}&{parameters}", values_route(self.stage));
         let (call, ticket) = (self.call(route, None), ask(self.stage));
-        if let Ok(answer) = self.stage.http.try_at(&self.stage.http.any_node(rng)?, &call) {
-            show(self.stage, ticket, owes, &call, answer);
-        }
-        Ok(())
+        let answer = self.stage.http.try_at(&self.stage.http.any_node(rng)?, &call);
+        Ok(answer.map(|answer| show(self.stage, ticket, owes, &call, answer)))
     }
 
     fn call(&self, route: String, body: Option<Value>) -> Call<'_> {

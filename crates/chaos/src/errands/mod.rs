@@ -1,7 +1,8 @@
 //! What people do with a cluster besides editing through a copy. Each errand goes on amid the faults, and is
 //! checked once more at every server when they are over.
 //!
-//! During faults an errand may be put off for any cause that invites another try. In the end it must succeed.
+//! Amid brief faults an errand may be put off for any cause that invites another try. It must succeed under each lasting
+//! fault that it need not wait for, and in the end.
 
 mod api;
 mod backups;
@@ -16,7 +17,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::ValueEnum;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -99,12 +100,14 @@ impl<'a> Errands<'a> {
                 scope.spawn(move || {
                     self.stage.recorder.unless_stuck(match kind {
                         Errand::Api if turn == 0 => {
-                            repeat(shift, 50, &mut rng, |rng| self.sync_over_http(rng))
+                            repeat(shift, 50, &mut rng, |rng| self.sync_over_http(rng).map(drop))
                         }
                         Errand::Api => self.edit_over_http(shift, &mut rng),
                         Errand::Releases => repeat(shift, 1_000, &mut rng, |rng| self.release_and_fetch(rng)),
                         Errand::Backups => repeat(shift, 5_000, &mut rng, |rng| self.back_up(rng).map(drop)),
-                        Errand::Users => repeat(shift, 2_000, &mut rng, |rng| self.grant_or_revoke(rng)),
+                        Errand::Users => {
+                            repeat(shift, 2_000, &mut rng, |rng| self.grant_or_revoke(rng).map(drop))
+                        }
                         Errand::History => Ok(()),
                         Errand::Deletions => {
                             repeat(shift, 3_000, &mut rng, |rng| self.release_and_delete(rng))
@@ -114,6 +117,23 @@ impl<'a> Errands<'a> {
                 });
             }
         });
+    }
+
+    /// Gets each errand done that needs no more than the arbiter, and with `can_sync` those that need every site too.
+    pub fn insist_on_each(&self, can_sync: bool, seed: u64) -> Result<()> {
+        let patience = self.stage.patience;
+        let done = in_parallel(self.kinds, |&kind| {
+            let rng = &mut ChaCha8Rng::seed_from_u64(seed ^ kind as u64);
+            match kind {
+                Errand::Users => insist(patience, || self.grant_or_revoke(rng)),
+                Errand::Api if can_sync => insist(patience, || self.sync_over_http(rng)),
+                Errand::Releases if can_sync => insist(patience, || self.release(rng)),
+                Errand::Backups if can_sync => insist(patience, || self.back_up(rng)),
+                _ => Ok(()),
+            }
+            .with_context(|| format!("the errand {kind:?} was not done"))
+        });
+        done.map(drop)
     }
 
     /// The last checks, on a cluster that is whole and quiet.
@@ -150,6 +170,15 @@ impl<'a> Errands<'a> {
         self.stage.recorder.record(event);
     }
 
+    /// Runs `loft export` at a site, and judges it as a read after `sync`.
+    pub fn export(&self, site: &str) -> Result<()> {
+        let ticket = ask(self.stage);
+        let layout = insist(self.stage.patience, || self.stage.command(&["export", "--site", site]))?;
+        let path = self.stage.dir.join(format!("export-{ticket}.jsonl"));
+        fs::write(&path, layout)?;
+        self.show_file(ticket, format!("an export at site {site}"), Owed::Saved, &path)
+    }
+
     /// Records a layout file as a state that was asked for under this ticket. It is kept only if it is unsound.
     fn show_file(&self, ticket: u64, source: String, owes: Owed, path: &Path) -> Result<()> {
         let values = read_of(path, &self.stage.names, self.stage.runs.load(SeqCst))?;
@@ -181,12 +210,13 @@ impl<'a> Errands<'a> {
         })?;
         let Some(history) = history else { return Ok(()) };
         let changes = || history["changes"].as_array().into_iter().flatten();
+        let until = history["thinned_until"].as_str().max(history["forgotten_until"].as_str());
         self.record(Event::Traced {
             run,
             server: server.name.clone(),
             numbers: changes().map(|it| it["values"]["x"].as_f64().unwrap_or(0.0) as usize).collect(),
             users: changes().map(|it| it["user"].as_str().unwrap_or_default().into()).collect(),
-            is_whole: history["thinned_until"].is_null() && history["forgotten_until"].is_null(),
+            recent: until.map(|until| changes().filter(|it| it["time"].as_str() > Some(until)).count()),
         });
         Ok(())
     }

@@ -34,18 +34,21 @@ impl Errands<'_> {
     }
 
     /// Adds a user, and usually takes their token away again, in one of two ways.
-    pub(super) fn grant_or_revoke(&self, rng: &mut ChaCha8Rng) -> Result<()> {
+    pub(super) fn grant_or_revoke(&self, rng: &mut ChaCha8Rng) -> Result<Result<(), String>> {
         let user = format!("{}user{}", self.stage.names.prefix, self.stage.next_serial());
-        let Ok(text) = self.add_user(&user)? else { return Ok(()) };
+        let text = match self.add_user(&user)? {
+            Ok(text) => text,
+            Err(cause) => return Ok(Err(cause)),
+        };
         let revocation = match rng.random_range(0..3) {
             0 => None,
             1 => Some(self.stage.command(&["token", "revoke", "--user", &user])?),
             _ => Some(self.stage.command(&["user", "remove", &user])?),
         };
-        if revocation.as_ref().is_none_or(Outcome::is_ok) {
-            self.tokens.lock().unwrap().push(Token { user, text, is_revoked: revocation.is_some() });
-        }
-        Ok(())
+        let note = |said: Option<String>| {
+            self.tokens.lock().unwrap().push(Token { user, text, is_revoked: said.is_some() })
+        };
+        Ok(revocation.transpose().map(note))
     }
 
     /// Tries every token at one node.

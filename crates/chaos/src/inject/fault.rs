@@ -5,7 +5,7 @@ use std::fmt;
 use clap::ValueEnum;
 
 /// A kind of fault. Those on disks strike only a minority of each site's servers at a time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, ValueEnum)]
 pub enum Fault {
     /// SIGKILL a minority of servers at some sites, then start them again
     Kill,
@@ -49,6 +49,34 @@ pub enum Fault {
     CloneClient,
     /// SIGSTOP a client
     PauseClient,
+    /// One server at each site is down, until all that should go on has. So it is with each lasting kind
+    LastingKill,
+    /// One server at each site is stopped with SIGSTOP
+    LastingPause,
+    /// One server at each site has a disk that does not answer
+    LastingHungDisks,
+    /// Two servers of a site take over a second for each fsync
+    LastingSlowDisks,
+    /// One server at each site is cut off from its neighbours
+    LastingIsolation,
+    /// One server of a site is down, and another starts again
+    LastingRestart,
+    /// Two servers of a site are down
+    LastingKillTwo,
+    /// One server of a site is down, and another is wiped
+    LastingWipe,
+    /// A site is cut off
+    LastingPartition,
+    /// Two sites reach each other only through the third, and one server at each site is down
+    LastingDetour,
+    /// Two sites are down
+    LastingKillSites,
+    /// A site is down, and a server at each other site starts again
+    LastingSiteAndRestarts,
+    /// Every server is killed, and eight come back
+    LastingEightBack,
+    /// Every server is killed, and two of each site come back
+    LastingSixBack,
 }
 
 impl Fault {
@@ -59,8 +87,14 @@ impl Fault {
 
     /// Every kind that is over in a few seconds.
     pub fn brief() -> Vec<Fault> {
-        let is_brief = |fault: &Fault| *fault != Fault::LongPartition && !fault.changes_servers();
+        let is_brief =
+            |fault: &Fault| *fault != Fault::LongPartition && !fault.changes_servers() && !fault.is_lasting();
         Fault::all().into_iter().filter(is_brief).collect()
+    }
+
+    /// Whether it stays until the cluster has shown progress under it. That takes three sites of three servers.
+    pub fn is_lasting(self) -> bool {
+        self >= Fault::LastingKill
     }
 
     pub(crate) fn changes_servers(self) -> bool {

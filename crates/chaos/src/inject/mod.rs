@@ -1,4 +1,5 @@
-//! Injects seeded faults into a local cluster. Faults on servers, on relays and on links overlap.
+//! Injects seeded faults into a local cluster. Lasting ones come first, and alone. Then faults on servers, on relays
+//! and on links overlap.
 //!
 //! No site ever has more than a minority of disks that lack something: after each fault on servers, a client that
 //! can reach only a returned server must open and sync there before the next one begins.
@@ -6,6 +7,8 @@
 mod changes;
 mod fault;
 mod folders;
+mod lasting;
+mod outage;
 mod victims;
 
 use std::fs;
@@ -22,7 +25,7 @@ pub use fault::Fault;
 pub use folders::copy_folder;
 use victims::names;
 
-use crate::errands::look_at_returned;
+use crate::errands::{Errands, look_at_returned};
 use crate::history::Event;
 use crate::local::LocalCluster;
 use crate::roster::{Node, Roster};
@@ -34,12 +37,14 @@ use crate::worker::visit;
 pub struct Injector<'a> {
     pub stage: &'a Stage,
     pub cluster: &'a LocalCluster,
+    pub errands: &'a Errands<'a>,
 }
 
 impl Injector<'_> {
     /// Injects faults until `end`, and until each kind has had a turn. Leaves the cluster whole.
     pub fn run(&self, faults: &[Fault], seed: u64, end: Instant, interrupted: &AtomicBool) {
-        let on_cluster = faults.iter().copied().filter(|fault| !fault.hits_a_client());
+        self.stage.recorder.unless_stuck(self.outlast_each(faults, seed, interrupted));
+        let on_cluster = faults.iter().copied().filter(|fault| !fault.hits_a_client() && !fault.is_lasting());
         let (mut on_relays, others): (Vec<_>, Vec<_>) = on_cluster.partition(|fault| fault.hits_relays());
         on_relays.retain(|_| !self.cluster.roster.relays().is_empty());
         let (on_links, on_servers): (Vec<_>, Vec<_>) =

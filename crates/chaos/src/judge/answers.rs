@@ -9,7 +9,7 @@ use super::ledger::raise;
 use super::reads::State;
 use super::{Judge, Rule};
 use crate::duel::Game;
-use crate::history::{Request, Run};
+use crate::history::{ANY_SITE, Request, Run};
 use crate::workload::{Action, Edit};
 
 impl Judge {
@@ -19,7 +19,9 @@ impl Judge {
             None => self.report.flag(Rule::WrongAnswer, format!("run {run} printed {line}")),
             Some("saved") => self.saved(run, id, line["elsewhere"] == true),
             Some("verdict") => self.verdict(run, line),
-            Some("belated") => self.ledger.author(run).was_belated = true,
+            Some("belated") => self.ledger.note_belated(run, line["edits"].as_u64().unwrap_or(0) as usize),
+            Some("unconfirmed") => self.unconfirmed(run, line),
+            Some("overridden" | "overwrote") => self.loss(run, line),
             Some("mismatch") => self.report.flag(Rule::Diverged, format!("run {run} printed {line}")),
             Some(event) => {
                 if let Some((id, request)) = self.reader(run).asked.take_if(|(asked, _)| Some(*asked) == id) {
@@ -40,8 +42,12 @@ impl Judge {
                 }
             }
             (Request::Get, "values", Value::Object(values)) => self.read(run, values),
-            (Request::Sync, "synced", _) => self.synced(run),
-            (Request::Sync, "timeout", _) => self.report.count("sync_timeouts"),
+            (Request::Sync | Request::SyncWithin(_), "synced", _) => self.synced(run),
+            (Request::SyncWithin(limit_ms), "timeout", _)
+                if self.now_ms >= self.readers[&run].sync_asked_ms + limit_ms =>
+            {
+                self.report.count("sync_timeouts")
+            }
             (Request::Digest, "digest", _) if line["digest"].is_string() => {
                 self.compare_final("digest", format!("run {run}"), line["digest"].to_string());
             }
@@ -70,6 +76,7 @@ impl Judge {
         {
             reader.unjudged.insert(self.names.duel(duel, role));
         }
+        reader.unjudged.extend((action == Action::Lock).then(|| self.names.lock((run, number))));
     }
 
     /// Whether some other edit gives a client cause to refuse `action` as it did.
@@ -94,10 +101,10 @@ impl Judge {
         self.report.count("acknowledgements");
         raise(&mut self.ledger.saved, (run, number));
         let author = self.ledger.author(run);
-        if number > author.taken_away && !is_elsewhere {
-            author.saved_here = author.saved_here.max(number);
-        }
-        let Some(made) = author.edits.get(number - 1) else { return };
+        author.acknowledged = author.acknowledged.max(number);
+        let Some(made) = author.edits.get_mut(number - 1) else { return };
+        let is_anywhere = is_elsewhere || author.site == ANY_SITE;
+        made.savers = if is_anywhere { self.sites.clone() } else { [author.site.clone()].into() };
         for kind in faults {
             let slowest_ms = &mut self.report.faults.entry(kind).or_default().slowest_save_ms;
             *slowest_ms = self.now_ms.saturating_sub(made.sent_ms).max(*slowest_ms);
@@ -140,6 +147,7 @@ impl Judge {
         for edit in reader.saved_when_asked.iter().copied().enumerate() {
             raise(&mut reader.floor, edit);
         }
+        self.ledger.author(run).settled = reader.applied;
         for &edit in &self.ledger.authors[&run].inherited {
             raise(&mut reader.floor, edit);
             raise(&mut self.ledger.saved, edit);
@@ -162,6 +170,9 @@ impl Judge {
             flag(if self.quiet { Rule::Lost } else { Rule::Stale }, format!("lacks the saved edit {edit:?}"));
         }
         state.judge(&self.ledger, &mut self.outranks, &mut self.report);
+        if let Some(returned) = reader.returned.take() {
+            returned.judge(&state, &mut self.ledger, &mut self.report);
+        }
         self.ledger.note_shown(run, &state.vector);
         reader.seen = Rc::new(state.vector);
     }

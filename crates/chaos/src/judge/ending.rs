@@ -8,7 +8,7 @@ use super::ledger::{Ledger, includes};
 use super::reads::State;
 use super::report::{Report, Rule};
 use crate::duel::{Duel, Game, TARGET};
-use crate::workload::{CHAIN_LENGTH, CHAINS, EditId, GAP, Names};
+use crate::workload::{Action, CHAIN_LENGTH, CHAINS, EditId, GAP, Names};
 
 /// The `x` and `y` of the shapes in `lines`, with `null` for each counter and mark that is not among them.
 pub fn values_in(lines: &[Value], names: &Names, ledger: &Ledger) -> Map<String, Value> {
@@ -30,12 +30,14 @@ pub struct Ending<'a> {
     pub ledger: &'a Ledger,
     pub verdicts: &'a HashMap<String, Value>,
     pub lines: &'a [Value],
+    /// For each notice of belated edits, those that have been put down to it.
+    pub excused: Vec<Vec<EditId>>,
 }
 
 type Judged = Result<(), (Rule, String)>;
 
-impl Ending<'_> {
-    pub fn judge(&self, report: &mut Report) {
+impl<'a> Ending<'a> {
+    pub fn judge(&mut self, report: &mut Report) {
         let names = self.state.names;
         let mut shapes = self.ids("shape");
         let mut constraints = self.ids("constraint");
@@ -43,6 +45,14 @@ impl Ending<'_> {
             shapes.remove(&*names.counter(run));
             for number in 1..=author.edits.len() {
                 shapes.remove(&*names.mark((run, number)));
+                if author.edits[number - 1].action == Action::Lock
+                    && includes(&self.state.vector, (run, number))
+                {
+                    let id = names.lock((run, number));
+                    if !(shapes.remove(&*id) & constraints.remove(&*id)) {
+                        report.flag(Rule::Torn, format!("the layout lacks the shape or the constraint {id}"));
+                    }
+                }
             }
         }
         for id in
@@ -65,7 +75,7 @@ impl Ending<'_> {
         }
     }
 
-    fn ids(&self, field: &str) -> HashSet<&str> {
+    fn ids(&self, field: &str) -> HashSet<&'a str> {
         self.lines.iter().filter_map(|line| line[field].as_str()).collect()
     }
 
@@ -81,7 +91,7 @@ impl Ending<'_> {
         self.verdicts.get(&self.state.names.duel(duel, role))
     }
 
-    fn judge_duel(&self, duel: Duel, active: &[bool], linked: bool, report: &mut Report) -> Judged {
+    fn judge_duel(&mut self, duel: Duel, active: &[bool], linked: bool, report: &mut Report) -> Judged {
         let played: Vec<_> = (0..duel.roles()).map(|role| self.play(duel, role).is_some()).collect();
         if let Some(role) = (0..duel.roles())
             .find(|&role| !played[role] && (active[role] || self.verdict(duel, role).is_some()))
@@ -155,33 +165,47 @@ impl Ending<'_> {
         Ok(())
     }
 
-    /// A drag and a removal give the result of their order of priority, unless an author was told that its edits were belated.
-    fn judge_unlink(&self, duel: Duel, dragged: usize, report: &mut Report) -> Judged {
+    /// A drag and a removal give the result of their order of priority, unless the earlier of the two was belated.
+    fn judge_unlink(&mut self, duel: Duel, dragged: usize, report: &mut Report) -> Judged {
         let start = [0.0, GAP as f64];
         let together = start.map(|x| x + TARGET as f64 - start[dragged]);
         let mut apart = start;
         apart[dragged] = TARGET as f64;
         let removal_is_later = self.number(duel, 0, "y") == Some(1.0);
-        let allowed = match (self.play(duel, 0), self.play(duel, 1)) {
-            (_, None) => vec![start],
-            (None, Some(_)) => vec![together],
-            (Some(removal), Some(drag)) if self.ledger.follows(removal, drag) => vec![together],
-            (Some(removal), Some(drag)) if self.ledger.follows(drag, removal) => vec![apart],
-            (Some(removal), Some(drag))
-                if [removal, drag].iter().any(|&it| self.ledger.may_be_belated(it)) =>
-            {
-                vec![together, apart]
-            }
-            _ => {
+        let actual = [0, 1].map(|role| self.number(duel, role, "x").unwrap_or(f64::NAN));
+        let right = match (self.play(duel, 0), self.play(duel, 1)) {
+            (_, None) => start,
+            (None, Some(_)) => together,
+            (Some(removal), Some(drag)) if self.ledger.follows(removal, drag) => together,
+            (Some(removal), Some(drag)) if self.ledger.follows(drag, removal) => apart,
+            (Some(removal), Some(drag)) => {
+                let (right, other, earlier) =
+                    if removal_is_later { (together, apart, drag) } else { (apart, together, removal) };
+                if actual == other && self.excuse(earlier) {
+                    report.count("belated_removals");
+                    return Ok(());
+                }
                 report.count("settled_removals");
-                vec![if removal_is_later { together } else { apart }]
+                right
             }
         };
-        let actual = [0, 1].map(|role| self.number(duel, role, "x").unwrap_or(f64::NAN));
-        if allowed.contains(&actual) {
+        if actual == right {
             return Ok(());
         }
-        Err((Rule::Unsettled, format!("its shapes are at {actual:?}, and should be at one of {allowed:?}")))
+        Err((Rule::Unsettled, format!("its shapes are at {actual:?}, and should be at {right:?}")))
+    }
+
+    /// Puts an edit down to a notice of belated edits, if one can be about it too. A run's belated edits are in a row.
+    fn excuse(&mut self, (run, number): EditId) -> bool {
+        self.ledger.belated.iter().zip(&mut self.excused).any(|(notice, excused)| {
+            let is_near = |other: &EditId| other.0 != run || other.1.abs_diff(number) < notice.count;
+            let fits =
+                notice.among.iter().any(|(author, numbers)| *author == run && numbers.contains(&number))
+                    && excused.len() < notice.count
+                    && excused.iter().all(is_near);
+            excused.extend(fits.then_some((run, number)));
+            fits
+        })
     }
 }
 

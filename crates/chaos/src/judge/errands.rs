@@ -26,14 +26,17 @@ impl Judge {
         let Some(saved) = self.saved_when_asked.remove(&ticket) else {
             return self.report.flag(Rule::Phantom, format!("{source} was never asked for"));
         };
-        let mut floor = Vector::new();
+        let (mut floor, state) = (Vector::new(), State::new(source.clone(), values, &self.names));
         match owes {
             Owed::Nothing => {}
             Owed::Edit(edit) => raise(&mut floor, *edit),
             Owed::Saved => floor = saved,
-            Owed::ByServer(server) => floor = self.owed_by_server.get(server).cloned().unwrap_or_default(),
+            Owed::ByServer(server) => {
+                if let Some(returned) = self.returns.get(server) {
+                    returned.judge(&state, &mut self.ledger, &mut self.report);
+                }
+            }
         }
-        let state = State::new(source.clone(), values, &self.names);
         if let Some(edit) = state.lacks(&floor) {
             self.report.flag(Rule::Stale, format!("{source} lacks the saved edit {edit:?}"));
         }
@@ -96,23 +99,21 @@ impl Judge {
         }
     }
 
-    /// A counter's history is each of its values once, from the last down.
+    /// A counter's history is each of its values once, from the last down. Only those from before a date that it states may be missing.
     pub(super) fn traced(
         &mut self,
         run: Run,
         server: &str,
         numbers: &[usize],
         users: &BTreeSet<String>,
-        is_whole: bool,
+        recent: Option<usize>,
     ) {
-        self.report.count(if is_whole { "histories" } else { "thinned_histories" });
+        self.report.count(if recent.is_none() { "histories" } else { "thinned_histories" });
         let count = self.final_vector.get(run).copied().unwrap_or(0);
         let mut expected = (1..=count).rev();
-        let is_right = if is_whole {
-            expected.take(MAX_TRACED).eq(numbers.iter().copied().take(MAX_TRACED))
-        } else {
-            numbers.iter().all(|number| expected.any(|other| other == *number))
-        };
+        let whole = recent.unwrap_or(count).min(MAX_TRACED);
+        let is_right = expected.by_ref().take(whole).eq(numbers.iter().copied().take(whole))
+            && numbers.iter().skip(whole).all(|number| expected.any(|other| other == *number));
         let mut wrong = |message| self.report.flag(Rule::WrongHistory, format!("{server} {message}"));
         if !is_right {
             wrong(format!(

@@ -1,6 +1,7 @@
 //! What is known about each run's edits from the requests and acknowledgements alone.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::ops::RangeInclusive;
 use std::rc::Rc;
 
 use crate::duel::Duel;
@@ -26,6 +27,15 @@ pub struct Made {
     /// What its author had read before making it.
     pub after: Rc<Vector>,
     pub sent_ms: u64,
+    /// Once it is acknowledged, the sites of which one has saved it, less those that have been seen to lack it.
+    pub savers: BTreeSet<String>,
+}
+
+/// A notice of belated edits. It gives their count, and the order of events gives the rest.
+pub struct Belated {
+    pub count: usize,
+    /// For each run, the numbers that it can be about.
+    pub among: Vec<(Run, RangeInclusive<usize>)>,
 }
 
 #[derive(Default)]
@@ -35,14 +45,12 @@ pub struct Author {
     pub edits: Vec<Made>,
     /// For each chain, the numbers of the edits that drag it.
     pub drags: [Vec<usize>; CHAINS],
-    /// The highest number acknowledged to it that only its own site can have saved.
-    pub saved_here: usize,
-    /// The highest number that a copy of its folder took to another site, which may be the one that saved it.
-    pub taken_away: usize,
+    /// The highest number that was acknowledged to it.
+    pub acknowledged: usize,
+    /// The highest number that it had made when it asked for a `sync` that has ended.
+    pub settled: usize,
     /// The edits of earlier runs that its folder may hold unsaved.
     pub inherited: Vec<EditId>,
-    /// Whether it was told that some of its edits were older than the servers' reach.
-    pub was_belated: bool,
 }
 
 #[derive(Default)]
@@ -54,6 +62,7 @@ pub struct Ledger {
     pub tokens: HashMap<i64, EditId>,
     pub plays: BTreeMap<(Duel, usize), EditId>,
     pub duels: usize,
+    pub belated: Vec<Belated>,
 }
 
 impl Ledger {
@@ -70,9 +79,13 @@ impl Ledger {
         reader == run || self.authors[&reader].inherited.iter().any(|(ancestor, _)| *ancestor == run)
     }
 
-    /// Whether the run that made an edit, or one that took it over, was told that it may be belated.
-    pub fn may_be_belated(&self, (run, _): EditId) -> bool {
-        self.authors.iter().any(|(&told, author)| author.was_belated && self.is_own(told, run))
+    /// Takes a run's word that `count` edits were belated: its own that it has not seen settled, or inherited ones.
+    pub fn note_belated(&mut self, told: Run, count: usize) {
+        let author = &self.authors[&told];
+        let own = (told, author.settled + 1..=author.edits.len());
+        let inherited =
+            author.inherited.iter().map(|&(run, last)| (run, self.authors[&run].settled + 1..=last + 1));
+        self.belated.push(Belated { count, among: inherited.chain([own]).collect() });
     }
 
     /// Whether the author of `later` had seen `earlier`.
@@ -83,7 +96,7 @@ impl Ledger {
 
     pub fn add(&mut self, run: Run, Edit { number, action }: Edit, after: Rc<Vector>, sent_ms: u64) {
         let id = (run, number);
-        self.author(run).edits.push(Made { action, after, sent_ms });
+        self.author(run).edits.push(Made { action, after, sent_ms, savers: BTreeSet::new() });
         match action {
             Action::SetUp { duels } => self.duels = duels,
             Action::Drag { chain, token, .. } => {
@@ -92,7 +105,7 @@ impl Ledger {
             }
             Action::Delete { mark } => self.deleters.entry(mark).or_default().push(id),
             Action::Duel { duel, role } => drop(self.plays.insert((duel, role), id)),
-            Action::Mark | Action::Touch { .. } => {}
+            Action::Mark | Action::Lock | Action::Touch { .. } => {}
         }
     }
 

@@ -7,22 +7,25 @@ mod answers;
 mod ending;
 mod errands;
 mod ledger;
+mod losses;
 mod reads;
 mod report;
+mod returns;
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::path::Path;
 use std::rc::Rc;
 
 use anyhow::Result;
 use serde_json::Value;
 
-use crate::history::{self, Event, Record, Request, Run};
+use crate::history::{self, ANY_SITE, Event, Record, Request, Run};
 use crate::workload::{EditId, Names};
 use ending::Ending;
-use ledger::{Ledger, Vector, raise};
+use ledger::{Ledger, Vector};
 use reads::State;
 pub use report::{FaultCost, Report, Rule, Violation};
+use returns::Return;
 
 /// Judges the history in a file.
 pub fn judge_file(path: &Path) -> Result<Report> {
@@ -38,8 +41,11 @@ pub fn judge_file(path: &Path) -> Result<Report> {
 struct Reader {
     /// The request that has had no answer yet.
     asked: Option<(u64, Request)>,
-    /// What was saved when it last asked to sync.
+    /// What was saved when it last asked to sync, and when that was.
     saved_when_asked: Vector,
+    sync_asked_ms: u64,
+    /// The server that it opened at, if that had just started and it has yet to show a state.
+    returned: Option<Return>,
     /// What it must show from now on.
     floor: Vector,
     /// Its latest read.
@@ -65,8 +71,9 @@ pub struct Judge {
     outranks: HashSet<(EditId, EditId)>,
     /// The first verdict that any copy printed on each constraint.
     verdicts: HashMap<String, Value>,
-    /// For each server, what its site had saved and acknowledged when it was last started again.
-    owed_by_server: HashMap<String, Vector>,
+    sites: BTreeSet<String>,
+    /// Each server's last start.
+    returns: HashMap<String, Return>,
     faults_in_force: Vec<String>,
     /// By ticket, what was saved when a server was asked for a state that has not come yet.
     saved_when_asked: HashMap<u64, Vector>,
@@ -109,13 +116,7 @@ impl Judge {
                     self.faults_in_force.remove(index);
                 }
             }
-            Event::Restarted { server, site } => {
-                let mut owed = Vector::new();
-                for (&run, author) in self.ledger.authors.iter().filter(|(_, author)| author.site == site) {
-                    raise(&mut owed, (run, author.saved_here));
-                }
-                self.owed_by_server.insert(server, owed);
-            }
+            Event::Restarted { server, site } => self.restarted(server, site),
             Event::Asked { ticket } => drop(self.saved_when_asked.insert(ticket, self.ledger.saved.clone())),
             Event::Shown { ticket, source, owes, values, hash } => {
                 self.shown(ticket, source, &owes, &values, hash)
@@ -128,8 +129,8 @@ impl Judge {
                 self.counted(&source, made, found, right, is_owed)
             }
             Event::Audited { passed, mended, blamed } => self.audited(passed, mended, blamed),
-            Event::Traced { run, server, numbers, users, is_whole } => {
-                self.traced(run, &server, &numbers, &users, is_whole)
+            Event::Traced { run, server, numbers, users, recent } => {
+                self.traced(run, &server, &numbers, &users, recent)
             }
             Event::SignedIn { user } => self.user = Some(user),
             Event::Knocked { user, node, is_revoked, is_let_in } => {
@@ -160,17 +161,13 @@ impl Judge {
     fn opened(&mut self, run: Run, site: String, inherits: Option<EditId>, only_server: Option<String>) {
         self.report.count("client_runs");
         let mut inherited = Vec::from_iter(inherits);
-        if let Some((parent, edits)) = inherits {
-            let parent = self.ledger.author(parent);
-            inherited.extend(&parent.inherited);
-            if parent.site != site {
-                parent.taken_away = parent.taken_away.max(edits);
-            }
+        if let Some((parent, _)) = inherits {
+            inherited.extend(&self.ledger.author(parent).inherited);
         }
+        self.sites.extend((site != ANY_SITE).then(|| site.clone()));
         let author = self.ledger.author(run);
         (author.site, author.inherited) = (site, inherited);
-        let owed = only_server.and_then(|server| self.owed_by_server.get(&server));
-        self.reader(run).floor = owed.cloned().unwrap_or_default();
+        self.reader(run).returned = only_server.and_then(|server| self.returns.get(&server).cloned());
     }
 
     fn sent(&mut self, run: Run, id: u64, request: Request) {
@@ -179,7 +176,10 @@ impl Judge {
                 let after = self.reader(run).seen.clone();
                 self.ledger.add(run, edit, after, self.now_ms);
             }
-            Request::Sync => self.reader(run).saved_when_asked = self.ledger.saved.clone(),
+            Request::Sync | Request::SyncWithin(_) => {
+                self.reader(run).saved_when_asked = self.ledger.saved.clone();
+                self.reader(run).sync_asked_ms = self.now_ms;
+            }
             _ => {}
         }
         self.reader(run).asked = Some((id, request));
@@ -199,7 +199,8 @@ impl Judge {
             self.report.flag(Rule::Lost, format!("the export of run {run} lacks the saved edit {lost:?}"));
         }
         state.judge(&self.ledger, &mut self.outranks, &mut self.report);
-        Ending { state: &state, ledger: &self.ledger, verdicts: &self.verdicts, lines: &lines }
+        let excused = vec![Vec::new(); self.ledger.belated.len()];
+        Ending { state: &state, ledger: &self.ledger, verdicts: &self.verdicts, lines: &lines, excused }
             .judge(&mut self.report);
         self.final_vector = state.vector;
     }

@@ -65,18 +65,20 @@ fn a_release_changes_or_is_gone() {
 
 #[test]
 fn a_history_lacks_an_edit_or_repeats_one_or_blames_another_user() {
-    let traced = |numbers: &[usize], user: &str, is_whole| {
+    let traced = |numbers: &[usize], user: &str, recent| {
         let (numbers, users) = (numbers.to_vec(), [user.to_owned()].into());
-        let traced = Event::Traced { run: 1, server: "a1".into(), numbers, users, is_whole };
+        let traced = Event::Traced { run: 1, server: "a1".into(), numbers, users, recent };
         broken_by("export", |_| vec![Event::SignedIn { user: "ann".into() }, traced])
     };
-    assert_eq!(traced(&[4, 3, 2, 1], "ann", true), []);
-    assert_eq!(traced(&[4, 1], "ann", false), []);
-    assert_eq!(traced(&[4, 1], "ann", true), [Rule::WrongHistory]);
-    assert_eq!(traced(&[4, 3, 2, 1], "bob", true), [Rule::WrongHistory]);
-    for is_whole in [true, false] {
-        assert_eq!(traced(&[4, 3, 3, 2, 1], "ann", is_whole), [Rule::WrongHistory]);
-        assert_eq!(traced(&[4, 2, 3, 1], "ann", is_whole), [Rule::WrongHistory]);
+    assert_eq!(traced(&[4, 3, 2, 1], "ann", None), []);
+    assert_eq!(traced(&[4, 1], "ann", Some(1)), []);
+    assert_eq!(traced(&[4, 2, 1], "ann", Some(2)), [Rule::WrongHistory]);
+    assert_eq!(traced(&[3, 1], "ann", Some(1)), [Rule::WrongHistory]);
+    assert_eq!(traced(&[4, 1], "ann", None), [Rule::WrongHistory]);
+    assert_eq!(traced(&[4, 3, 2, 1], "bob", None), [Rule::WrongHistory]);
+    for recent in [None, Some(0), Some(2)] {
+        assert_eq!(traced(&[4, 3, 3, 2, 1], "ann", recent), [Rule::WrongHistory]);
+        assert_eq!(traced(&[4, 2, 3, 1], "ann", recent), [Rule::WrongHistory]);
     }
 }
 

@@ -4,7 +4,7 @@ mod errands;
 mod story;
 
 use loft_chaos::Rule;
-use loft_chaos::history::{Event, Run};
+use loft_chaos::history::{Event, Request, Run};
 use loft_chaos::workload::{Action, Names};
 use serde_json::{Value, json};
 
@@ -85,39 +85,38 @@ fn a_stale_read_after_sync_or_at_a_returned_server() {
     assert_breaks(Rule::Stale, |story| story.reread("at a returned server", [1, 4, 5, 1, 0], 300));
 }
 
+/// Run 1 works at site a, and hears that an edit is saved. Then servers at these sites return without it.
+fn is_stale_at(sites: &[&str], is_elsewhere: bool, is_cloned: bool) -> bool {
+    let mut story = Story { names: Names { prefix: "z".into() }, ..Story::default() };
+    story.push("", Event::Began { prefix: "z".into() });
+    story.open(1, "a", None, None);
+    let id = story.edit("", 1, Action::Mark);
+    story.open(2, "b", is_cloned.then_some((1, 1)), None);
+    story.push(
+        "",
+        Event::Got { run: 1, line: json!({"event": "saved", "id": id, "elsewhere": is_elsewhere}) },
+    );
+    for (run, &site) in (3..).zip(sites) {
+        story.push("", Event::Restarted { server: site.into(), site: site.into() });
+        story.open(run, site, None, Some(site));
+        story.read("", run, [0; 5], 0);
+    }
+    story.broken().contains(&Rule::Stale)
+}
+
 #[test]
-fn a_returned_server_owes_what_was_acknowledged_before_a_clone_could_deliver_it_elsewhere() {
-    for (shown, is_stale) in [(0, true), (1, false)] {
-        let mut story = Story { names: Names { prefix: "z".into() }, ..Story::default() };
-        story.push("", Event::Began { prefix: "z".into() });
-        story.open(1, "a", None, None);
-        story.save("", 1, Action::Mark);
-        let id = story.edit("", 1, Action::Mark);
-        story.open(2, "b", Some((1, 2)), None);
-        story.push("", Event::Got { run: 1, line: json!({"event": "saved", "id": id}) });
-        story.push("", Event::Restarted { server: "a1".into(), site: "a".into() });
-        story.open(3, "a", None, Some("a1"));
-        story.read("", 3, [0, shown, 0, 0, 0], 0);
-        assert_eq!(story.broken().contains(&Rule::Stale), is_stale);
+fn a_returned_server_owes_what_its_site_acknowledged_though_a_clone_could_deliver_it_elsewhere() {
+    for is_cloned in [false, true] {
+        assert!(is_stale_at(&["a"], false, is_cloned));
+        assert!(!is_stale_at(&["b"], false, is_cloned));
     }
 }
 
 #[test]
-fn a_returned_server_does_not_owe_what_its_client_saved_at_another_site() {
-    for is_elsewhere in [false, true] {
-        let mut story = Story { names: Names { prefix: "z".into() }, ..Story::default() };
-        story.push("", Event::Began { prefix: "z".into() });
-        story.open(1, "a", None, None);
-        let id = story.edit("", 1, Action::Mark);
-        story.push(
-            "",
-            Event::Got { run: 1, line: json!({"event": "saved", "id": id, "elsewhere": is_elsewhere}) },
-        );
-        story.push("", Event::Restarted { server: "a1".into(), site: "a".into() });
-        story.open(3, "a", None, Some("a1"));
-        story.read("", 3, [0; 5], 0);
-        assert_eq!(story.broken().contains(&Rule::Stale), !is_elsewhere);
-    }
+fn an_edit_that_was_saved_elsewhere_is_owed_by_the_last_site_that_can_have_saved_it() {
+    assert!(!is_stale_at(&["a", "a"], true, false));
+    assert!(!is_stale_at(&["b"], true, false));
+    assert!(is_stale_at(&["a", "b"], true, false));
 }
 
 #[test]
@@ -159,15 +158,52 @@ fn a_removal_that_was_not_settled() {
 }
 
 #[test]
-fn only_an_author_who_was_told_may_have_had_the_other_order_and_nothing_else() {
-    for (told, x, broken) in [(1, 10, vec![]), (1, 11, vec![Rule::Unsettled]), (0, 10, vec![Rule::Unsettled])]
+fn only_an_edit_that_a_notice_can_be_about_may_have_had_the_other_order_and_nothing_else() {
+    // In duel 1, run 2 made the earlier edit.
+    for (told, when, edits, x, is_right) in [
+        (2, "offline edit", 1, 10, true),
+        (2, "offline edit", 1, 11, false),
+        (2, "offline edit", 0, 10, false),
+        (1, "offline edit", 1, 10, false),
+        (0, "offline edit", 1, 10, false),
+        (2, "acknowledgement", 9, 10, false),
+        (2, "digest", 9, 10, false),
+    ] {
+        let mut story = story();
+        story.insert(when, Event::Got { run: told, line: json!({"event": "belated", "edits": edits}) });
+        story.shape("zd1_1")["x"] = x.into();
+        assert_eq!(story.broken(), Vec::from_iter((!is_right).then_some(Rule::Unsettled)), "{told} {when}");
+    }
+}
+
+#[test]
+fn a_sync_times_out_with_no_limit_or_before_it() {
+    for (request, is_right) in
+        [(Request::Sync, false), (Request::SyncWithin(1), false), (Request::SyncWithin(0), true)]
     {
         let mut story = story();
-        let notice = Event::Got { run: told, line: json!({"event": "belated", "edits": 1}) };
-        let at = story.events.iter().position(|(label, _)| *label == "acknowledgement").unwrap();
-        story.events.insert(at, ("", notice));
-        story.shape("zd1_1")["x"] = x.into();
-        assert_eq!(story.broken(), broken);
+        story.ask("", 1, request, json!({"event": "timeout"}));
+        assert_eq!(story.broken(), Vec::from_iter((!is_right).then_some(Rule::WrongAnswer)));
+    }
+}
+
+#[test]
+fn a_notice_without_cause() {
+    let loss = |event, token| json!({"event": event, "lost": {"zk0_0.y": token}, "sure": true});
+    for (run, line, is_right) in [
+        (1, loss("overridden", 100), true),
+        (2, loss("overwrote", 100), true),
+        (2, loss("overridden", 100), false),
+        (3, loss("overwrote", 100), false),
+        (1, loss("overridden", 300), false),
+        (1, loss("overridden", 7), false),
+        (4, json!({"event": "unconfirmed"}), true),
+        (4, json!({"event": "unconfirmed", "id": 5}), false),
+        (1, json!({"event": "unconfirmed"}), false),
+    ] {
+        let mut story = story();
+        story.insert("digest", Event::Got { run, line: line.clone() });
+        assert_eq!(story.broken(), Vec::from_iter((!is_right).then_some(Rule::WrongAnswer)), "{run} {line}");
     }
 }
 

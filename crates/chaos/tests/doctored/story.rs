@@ -19,6 +19,12 @@ impl Story {
         self.events.push((label, event));
     }
 
+    /// Puts an event before the one with this label.
+    pub fn insert(&mut self, label: &str, event: Event) {
+        let at = self.events.iter().position(|(other, _)| *other == label).expect(label);
+        self.events.insert(at, ("", event));
+    }
+
     pub fn open(&mut self, run: Run, site: &str, inherits: Option<(Run, usize)>, only_server: Option<&str>) {
         self.push(
             "",

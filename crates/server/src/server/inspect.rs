@@ -80,7 +80,7 @@ impl Server {
                 since_us => ledger.latest_us.saturating_sub(since_us),
             },
             settled: ledger.rulings.released.covers(&ledger.reach()) && !ledger.doubts.is_open,
-            awaits: self.awaited_by_probation().or_else(|| self.awaits()),
+            awaits: self.awaited_by_vote().or_else(|| self.awaited_by_probation()).or_else(|| self.awaits()),
             trailing_rulings: self.settlement.place().done.rulings,
             overdue: ledger.rulings.overdue,
             reach_us: Some(self.settlement.reach_us())

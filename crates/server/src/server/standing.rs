@@ -54,6 +54,20 @@ impl Server {
         }
     }
 
+    /// What verdicts wait for because this server has restarted, if anything. Replacing a server needs an arbiter.
+    pub(super) fn awaited_by_vote(&self) -> Option<String> {
+        let cx = &self.cx;
+        let is_stalled =
+            self.chain.consensus().is_some_and(|it| !it.is_voting()) && self.chain.arbiter().is_none();
+        let silent = cx.names(cx.config.peers().filter(|&peer| !cx.reaches(peer)));
+        (is_stalled && !silent.is_empty()).then(|| {
+            format!(
+                "verdicts, sync and settlement wait for {silent}, without which this server cannot tell that it has \
+                 forgotten no vote: start them, if need be on empty folders"
+            )
+        })
+    }
+
     /// What a `Sync` waits for because this server has restarted, if anything.
     pub(super) fn awaited_by_probation(&self) -> Option<String> {
         let cx = &self.cx;

@@ -1,0 +1,168 @@
+//! Progress while a fault lasts. The fault stays until all that should go on under it has, so a stall cannot be healed
+//! away. No step has a shorter limit than the test's patience, so a slow machine only makes the fault last longer.
+
+use std::fs;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+use anyhow::{Context, Result};
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use serde_json::Value;
+
+use super::outage::{Grid, Outage};
+use super::{Fault, Injector, names, wait_ms};
+use crate::history::Event;
+use crate::roster::Roster;
+use crate::session::{Seat, Session};
+use crate::stage::insist;
+use crate::trial::in_parallel;
+use crate::workload::Action;
+
+/// Progress counts only after this long: once servers have noticed the fault, and what was under way has drained.
+const ONSET_MS: u64 = 3000;
+
+impl Injector<'_> {
+    /// Gives each lasting kind of fault one turn, if the cluster has three sites of three servers.
+    pub(super) fn outlast_each(&self, faults: &[Fault], seed: u64, interrupted: &AtomicBool) -> Result<()> {
+        let (roster, mut rng) = (self.cluster.present(), ChaCha8Rng::seed_from_u64(seed));
+        rng.set_stream(3);
+        let mut deck = Vec::from_iter(faults.iter().copied().filter(|fault| fault.is_lasting()));
+        deck.shuffle(&mut rng);
+        for fault in deck.into_iter().take_while(|_| !interrupted.load(SeqCst)) {
+            let Some(mut grid) = shuffled_grid(&roster, &mut rng) else { break };
+            let arbiter = self.wait_until_whole()?;
+            // Two times in three, the arbiter is among the victims.
+            if rng.random_ratio(2, 3) {
+                grid.iter_mut().for_each(|servers| servers.sort_by_key(|node| node.name != arbiter));
+                grid.sort_by_key(|servers| servers[0].name != arbiter);
+            }
+            let order = names(&grid.concat()).join(" ");
+            let open = |site: &String| Ok((site.clone(), Session::open(self.stage, &Seat::at(site))?));
+            let mut copies = in_parallel(&roster.sites(), open)?;
+            let outage = Outage::of(fault, grid);
+            self.announce(fault, format!("in the order {order}, with {arbiter} as the arbiter"));
+            self.bring_about(&outage)?;
+            wait_ms(ONSET_MS);
+            let progress = self.see_progress(&outage, &mut copies, rng.random());
+            self.stage.recorder.unless_stuck(progress.with_context(|| format!("under {fault}")));
+            self.end(&outage)?;
+            self.stage.recorder.record(Event::Healed { kind: fault.to_string() });
+            in_parallel(&mut copies, |(_, copy)| copy.have_judged().and_then(|()| copy.sync(None)))
+                .with_context(|| format!("after {fault}"))?;
+        }
+        Ok(())
+    }
+
+    fn bring_about(&self, outage: &Outage) -> Result<()> {
+        *self.stage.http.frozen.lock().unwrap() =
+            outage.frozen.iter().map(|node| node.name.clone()).collect();
+        self.cluster.set_paused(&outage.frozen, true)?;
+        self.cluster.impair(&outage.links, &outage.disks)?;
+        self.cluster.kill(&[&outage.down[..], &outage.restarted].concat())?;
+        outage.wiped.iter().try_for_each(|node| fs::remove_dir_all(&node.dir))?;
+        self.restart(&outage.restarted)
+    }
+
+    fn end(&self, outage: &Outage) -> Result<()> {
+        self.cluster.cut(&[])?;
+        self.cluster.set_paused(&outage.frozen, false)?;
+        self.stage.http.frozen.lock().unwrap().clear();
+        if outage.ends_on_empty_folders {
+            outage.down.iter().try_for_each(|node| fs::remove_dir_all(&node.dir))?;
+        }
+        self.restart(&outage.down)?;
+        self.visit_each(&[&outage.down[..], &outage.wiped].concat())
+    }
+
+    fn see_progress(&self, outage: &Outage, copies: &mut [(String, Session)], seed: u64) -> Result<()> {
+        self.see_status(outage)?;
+        // At each site, a copy that has been running and one that opens now.
+        let jobs = copies.iter_mut().flat_map(|(site, copy)| [(&*site, Some(copy)), (&*site, None)]);
+        in_parallel(jobs, |(site, running)| {
+            match running {
+                Some(copy) => self.work_on(outage, site, copy),
+                None => self
+                    .work_on(outage, site, &mut Session::open(self.stage, &Seat::at(site))?)
+                    .and_then(|()| if outage.can_sync { self.errands.export(site) } else { Ok(()) }),
+            }
+            .with_context(|| format!("at site {site}"))
+        })?;
+        if outage.without_verdicts.is_empty() {
+            self.errands.insist_on_each(outage.can_sync, seed)
+        } else {
+            Ok(())
+        }
+    }
+
+    fn work_on(&self, outage: &Outage, site: &str, copy: &mut Session) -> Result<()> {
+        insist(self.stage.patience, || {
+            let is_enough = copy.save(Action::Mark)? || outage.not_saving.contains(&site);
+            Ok(if is_enough { Ok(()) } else { Err(format!("run {} saves only at another site", copy.run)) })
+        })?;
+        if !outage.without_verdicts.contains(&site) {
+            copy.have_judged()?;
+        }
+        copy.sync((!outage.can_sync).then_some(500))
+    }
+
+    /// Waits until `loft status` tells the truth.
+    fn see_status(&self, outage: &Outage) -> Result<()> {
+        let ailing = [names(&outage.down), names(&outage.frozen), outage.ailing.clone()].concat();
+        self.wait_for_status(|status| {
+            let problems =
+                || servers(status).filter_map(|it| Some((it["name"].as_str()?, it["problem"].as_str()?)));
+            let is_advised = |name: &str, wait: &str| {
+                let is_advice = |part: &str| [name, wait, "empty folder"].iter().all(|it| part.contains(it));
+                problems().any(|(_, problem)| problem.split("; ").any(is_advice))
+            };
+            let wait = if outage.without_verdicts.is_empty() { "sync" } else { "verdicts" };
+            let mut not_saving = outage.not_saving.clone();
+            not_saving.sort_unstable();
+            ailing.iter().all(|name| problems().any(|(other, _)| other == *name))
+                && status["sites_not_saving"] == Value::from(not_saving)
+                && (!outage.ends_on_empty_folders
+                    || names(&outage.down).iter().all(|it| is_advised(it, wait)))
+        })
+        .map(drop)
+        .context("`loft status` does not tell of it rightly")
+    }
+
+    /// Waits until no server counts as a fault of its site any more, and returns the arbiter's name.
+    fn wait_until_whole(&self) -> Result<String> {
+        let is_arbiter = |node: &&Value| node["server"]["role"] == "arbiter";
+        let status = self.wait_for_status(|status| {
+            let is_sound = |it: &Value| {
+                it["problem"].is_null() && it["server"]["witness"] == true && it["server"]["voting"] == true
+            };
+            servers(status).all(is_sound) && servers(status).any(|it| is_arbiter(&it))
+        });
+        let status = status.context("the cluster is not whole")?;
+        Ok(servers(&status).find(is_arbiter).and_then(|it| it["name"].as_str()).unwrap_or_default().into())
+    }
+
+    fn wait_for_status(&self, is_wanted: impl Fn(&Value) -> bool) -> Result<Value> {
+        insist(self.stage.patience, || {
+            let said =
+                self.stage.command(&["status", "--json", "--no-digests"])?.map_err(anyhow::Error::msg)?;
+            let status: Value = serde_json::from_str(&said)?;
+            if is_wanted(&status) {
+                return Ok(Ok(status));
+            }
+            wait_ms(200);
+            Ok(Err(servers(&status).map(|it| format!("{}: {}. ", it["name"], it["problem"])).collect()))
+        })
+    }
+}
+
+fn servers(status: &Value) -> impl Iterator<Item = &Value> {
+    status["nodes"].as_array().into_iter().flatten().filter(|node| node["role"] == "server")
+}
+
+fn shuffled_grid<'a>(roster: &'a Roster, rng: &mut ChaCha8Rng) -> Option<Grid<'a>> {
+    let sites = roster.sites().into_iter().map(|site| roster.servers_at(&site).try_into().ok());
+    let mut grid: Grid = sites.collect::<Option<Vec<_>>>()?.try_into().ok()?;
+    grid.iter_mut().for_each(|servers| servers.shuffle(rng));
+    grid.shuffle(rng);
+    Some(grid)
+}
