@@ -20,6 +20,6 @@
 **Disks.** Slow and hung disks come from the file that cuts links. Attaching `strace` was considered: it stops a server at every system call, so on a busy machine it is a second fault, and it needs
 rights that users of `loft chaos` may lack. The price is that the history's and the releases' files are not delayed.
 
-**What it found.** `loft status` gave [advice that could not be followed](six-servers-that-cannot-rule.md). It did not find [the hung neighbour](a-hung-neighbour.md), which takes 8 MiB of lag beforehand.
+**What it found.** [Releases stalled](a-release-through-the-third-site.md) when two sites met only through the third, and `loft status` gave [advice that could not be followed](six-servers-that-cannot-rule.md). It did not find [the hung neighbour](a-hung-neighbour.md), which takes 8 MiB of lag beforehand.
 
 **Tests.** Three in `crates/loft/tests/chaos.rs`, and a doctored history for each new rule.

@@ -66,6 +66,12 @@ impl Peer {
         Ok(serde_json::from_slice(&read(self.ask(node, request).await?).await?)?)
     }
 
+    /// The findings of another server, which this peer may reach though this node does not.
+    pub async fn findings_of(&self, node: &Node, other: &Peer, point: u64) -> Result<Vec<Finding>> {
+        let request = node.connector.at(&self.address).get(&format!("peer/points/{point}/{}", other.index));
+        Ok(serde_json::from_slice(&read(self.ask(node, request).await?).await?)?)
+    }
+
     /// `None` if it answers that it has no sound one.
     pub async fn release_file(&self, node: &Node, state: Digest) -> Result<Option<Bytes>> {
         let request = node.connector.at(&self.address).get(&format!("peer/releases/{state}"));
@@ -102,6 +108,7 @@ async fn read(answer: Response) -> Result<Bytes> {
 pub(super) fn routes() -> Router<Arc<Node>> {
     Router::new()
         .route("/layouts/{layout}/peer/points/{id}", get(findings))
+        .route("/layouts/{layout}/peer/points/{id}/{server}", get(findings_of))
         .route("/layouts/{layout}/peer/releases/{state}", get(release_file))
         .route("/layouts/{layout}/peer/history", post(offers))
         .route("/layouts/{layout}/peer/history/{number}", get(segment))
@@ -142,6 +149,16 @@ async fn release_file(
         _ if loft_store::is_bad_sector(&error) => unknown(error.to_string()),
         _ => disk_problem(error),
     })
+}
+
+async fn findings_of(
+    _: FromNode,
+    State(node): Asked,
+    Path((_, id, server)): Path<(String, u64, usize)>,
+) -> Result<Json<Vec<Finding>>, Problem> {
+    let peer = others(&node).into_iter().find(|peer| peer.index == server);
+    let findings = peer.ok_or_else(|| unknown("there is no such server".into()))?.findings(&node, id).await;
+    findings.map(Json).map_err(|error| Problem::unavailable(error.to_string()))
 }
 
 async fn offers(

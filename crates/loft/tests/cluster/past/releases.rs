@@ -181,6 +181,19 @@ fn a_server_that_is_cut_off_does_not_deny_a_release_that_it_has_not_heard_of() {
 }
 
 #[test]
+fn a_release_is_made_at_a_site_that_reaches_another_only_through_the_third() {
+    let cluster = Cluster::start(&["--servers", "1", "--allow-faults"]);
+    cluster.copy("a").save_box("A", 7);
+    cluster.cut(&[("a", "b"), ("b", "a")]);
+    eventually("the link is cut", || cluster.status_of("a-1")["server"]["reachable"] == json!([2]));
+    eventually("there is a release", || {
+        _ = command(&cluster, "release create r1 --site a").output().unwrap();
+        Api::at(&cluster, "c-1").get("releases")["releases"] != json!([])
+    });
+    assert_eq!(run(&cluster, "release show r1 A.x --site b").trim(), r#"{"A.x":7}"#);
+}
+
+#[test]
 fn an_administrator_deletes_a_release_whose_name_stays_taken_and_whose_twin_stays_whole() {
     let cluster = Cluster::start(&["--sites", "1", "--relays", "1"]);
     let mut copy = cluster.copy("a");
