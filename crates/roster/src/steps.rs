@@ -107,6 +107,10 @@ impl Roster {
             2 * self.set(site, Stage::is_old).count() < self.present().count(),
             "site {name} has half of the servers or more, so the others could not choose an arbiter"
         );
+        require!(
+            self.serving_sites().count() > 2,
+            "one site alone cannot rule, not even on this: start site {name}'s servers again, if need be on empty folders"
+        );
         let relays = self.relays.iter().filter(|relay| relay.site == name).map(|relay| relay.name.clone());
         let mut next = self.begin(&Request { remove: relays.collect(), ..Request::default() })?;
         next.seats.iter_mut().filter(|seat| seat.site == site).for_each(|seat| seat.stage = Stage::Retired);
@@ -220,5 +224,7 @@ mod tests {
         let roster = Roster::founding(nodes("a1 b1 c1"), nodes("ar cr")).abandon("c").unwrap();
         assert_eq!((Vec::from_iter(roster.present()), &roster.relays), (vec![0, 1], &nodes("ar")));
         assert!(roster.abandon("b").is_err() && roster.abandon("c").is_err());
+        let two_sites = Roster::founding(nodes("a1 a2 a3 b1"), Vec::new());
+        assert!(two_sites.abandon("b").unwrap_err().to_string().contains("empty folders"));
     }
 }
