@@ -15,6 +15,8 @@ use crate::workers::LiveTask;
 
 /// How long a server leaves it to each one before it to get a patch from another site, in request timeouts.
 const TURN: u64 = 4;
+/// A log that has missed this many deadlines in a row does not stand in for a patch.
+const MISSES_BEFORE_A_PATCH: u32 = 3;
 /// Each window takes a round trip.
 const MAX_WINDOWS: u64 = 128;
 /// A gap is filled from a log only if the disk budget has this much for each of its edits.
@@ -86,7 +88,7 @@ impl Gaps {
             let supplies = |&near: &usize| {
                 !cx.peers[near].is_hung && debt.is_some_and(|debt| cx.offer_of(near).covers(debt))
             };
-            self.near.has_failed() || !near.iter().any(supplies)
+            self.near.missed() > 0 || !near.iter().any(supplies)
         });
         for (request, peers) in [(&mut self.near, near), (&mut self.far, far)] {
             if !request.is_open(cx)
@@ -97,7 +99,8 @@ impl Gaps {
             }
         }
         let mut needed = by_patch;
-        needed.retain(|&peer| !another_log_will_do(cx, peer, most_batches));
+        let are_logs_read = self.near.missed().max(self.far.missed()) < MISSES_BEFORE_A_PATCH;
+        needed.retain(|&peer| !(are_logs_read && another_log_will_do(cx, peer, most_batches)));
         self.patch_needed_us = (!needed.is_empty()).then(|| needed_us.unwrap_or(cx.now_us()));
         needed.retain(|&peer| cx.config.is_near(peer) || self.has_turn(cx));
         if !self.patch.is_open(cx)

@@ -32,9 +32,9 @@ impl Request {
         self.deadline_us.is_some()
     }
 
-    /// Whether a request has failed since the last answer.
-    pub fn has_failed(&self) -> bool {
-        self.has_failed
+    /// How many deadlines have passed since the last answer.
+    pub fn missed(&self) -> u32 {
+        self.missed
     }
 
     /// The best peer to ask: not one whose disk hangs or that just failed, then one of this site, then the last heard from.

@@ -148,7 +148,9 @@ impl Settlement {
                     self.read_here(cx, items.into_iter().collect());
                 }
             }
-            if !self.request.is_open(cx) {
+            // The only log that has it may be on a disk that does not answer.
+            let can_take_over = is_stuck && self.is_stuck && self.working == 0;
+            if !(self.request.is_open(cx) || can_take_over && self.request.missed() > 0 && self.fetch(cx)) {
                 let elsewhere = cx.replica.missing().lack(&need.after, &need.upto);
                 ask_for_past(cx, &mut self.request, Purpose::Trailing, need.after, &elsewhere);
             }

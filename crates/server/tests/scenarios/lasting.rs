@@ -125,7 +125,7 @@ fn servers_catch_up_from_other_sites_when_their_neighbour_cannot_read_its_log() 
             config.keep_for_absent_us = 0;
         }
     };
-    for (tune, wait_us) in [(plain, 0), (plain, 10 * SECOND), (trimmed, 10 * SECOND)] {
+    for (tune, wait_us) in [(plain, 0), (plain, 10 * SECOND), (trimmed, 0), (trimmed, 10 * SECOND)] {
         let mut cluster = Cluster::tuned(3, 3, tune);
         let (west, _) = link(&mut cluster, 0, 3);
         cluster.isolate(&[7]);
@@ -139,6 +139,7 @@ fn servers_catch_up_from_other_sites_when_their_neighbour_cannot_read_its_log() 
         cluster.cut.retain(|&(from, to)| from == 8 || to == 8);
         let all = cluster.status(0).visible.rulings;
         cluster.until("it has caught up", |it| it.status(7).visible.rulings >= all);
+        cluster.until("it has settled that", |it| it.status(7).trailing_rulings >= all);
     }
 }
 
