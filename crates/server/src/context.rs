@@ -25,6 +25,8 @@ pub(crate) struct Context {
     pub is_witness: bool,
     /// Whether its disk has stopped answering.
     pub is_hung: bool,
+    /// How often it has heard of a new run at its site.
+    pub starts_heard: u64,
     /// When an arbiter was last known.
     pub arbiter_known_us: u64,
     pub members: Members,
@@ -126,12 +128,24 @@ impl Context {
         if self.config.is_near(peer) { self.replica.accepted() } else { self.replica.visible() }
     }
 
+    /// Whether a peer is a member whose word on its disk still stands.
+    ///
+    /// It may have lost that disk, and started again with the help of neighbours that lacked something. Each of those has
+    /// heard of a start. So its word counts beside a neighbour's only if it has answered since that neighbour last told of one.
+    fn counts(&self, server: usize) -> bool {
+        let peer = &self.peers[server];
+        let neighbours = self.members.sets[self.config.roster.seats[server].site].iter().flatten();
+        let others = neighbours.filter(|&&other| other != server).map(|&other| &self.peers[other]);
+        let told_us = others.filter(|other| other.is_member()).map(|other| other.told_of_start_us);
+        peer.is_member() && peer.answered_us >= Some(told_us.fold(peer.met_us, u64::max))
+    }
+
     /// What `server` holds, if it is a member. Only members' disks count towards a majority.
     pub fn held_by(&self, server: usize) -> Option<&Vector> {
         if server == self.config.me {
             self.is_member().then(|| self.replica.held())
         } else {
-            self.peers[server].is_member().then(|| &self.peers[server].held)
+            self.counts(server).then(|| &self.peers[server].held)
         }
     }
 
@@ -140,7 +154,7 @@ impl Context {
         if server == self.config.me {
             self.is_member().then_some(&self.kept)
         } else {
-            self.peers[server].is_member().then(|| &self.peers[server].kept)
+            self.counts(server).then(|| &self.peers[server].kept)
         }
     }
 

@@ -62,6 +62,7 @@ pub(crate) enum Message {
     Held {
         run: u64,
         edition: Edition,
+        starts_heard: u64,
         held: Vector,
     },
     Report(Box<Report>),
@@ -156,6 +157,8 @@ pub(crate) struct Report {
     pub standing: Standing,
     pub is_witness: bool,
     pub is_hung: bool,
+    /// How often it has heard of a new run at its site.
+    pub starts_heard: u64,
     /// The peers that it does not reach.
     pub unreached: Vec<usize>,
     /// How good its consensus log is, if it could stand.

@@ -16,6 +16,11 @@ use crate::message::{Extent, Report, Standing, Stock};
 #[derive(Clone, Default)]
 pub(crate) struct Peer {
     pub run: Option<u64>,
+    /// When this run was first heard of. A late report can bring up one that has ended.
+    pub met_us: u64,
+    /// How often it has heard of a new run at its site, and when it was first known to have.
+    pub starts_heard: u64,
+    pub told_of_start_us: u64,
     pub standing: Standing,
     pub is_witness: bool,
     pub is_hung: bool,
@@ -75,7 +80,14 @@ impl Peer {
 
     pub fn take_report(&mut self, report: &Report, my_run: u64, ledger: &Ledger, now_us: u64) {
         if self.run != Some(report.run) {
-            *self = Peer { run: Some(report.run), seen: std::mem::take(&mut self.seen), ..Peer::default() };
+            let seen = std::mem::take(&mut self.seen);
+            *self = Peer {
+                run: Some(report.run),
+                met_us: now_us,
+                told_of_start_us: now_us,
+                seen,
+                ..Peer::default()
+            };
         }
         if report.sent_us >= self.sent_us {
             (self.sent_us, self.edition) = (report.sent_us, report.edition);
@@ -112,10 +124,13 @@ impl Peer {
         if !report.lacks_past {
             self.kept.join(&ledger.expand(&report.held));
         }
-        self.take_held(&report.held, ledger, now_us);
+        self.take_held(&report.held, report.starts_heard, ledger, now_us);
     }
 
-    pub fn take_held(&mut self, held: &Vector, ledger: &Ledger, now_us: u64) {
+    pub fn take_held(&mut self, held: &Vector, starts_heard: u64, ledger: &Ledger, now_us: u64) {
+        if starts_heard > self.starts_heard {
+            (self.starts_heard, self.told_of_start_us) = (starts_heard, now_us);
+        }
         self.heard_us = now_us;
         self.held.join(&ledger.expand(held));
         self.accepted.join(&self.held);

@@ -223,10 +223,10 @@ impl Server {
                 }
                 cx.replica.offer(&cx.config, items);
             }
-            Message::Held { run, held, .. } => {
+            Message::Held { run, starts_heard, held, .. } => {
                 let peer = &mut cx.peers[from];
                 if peer.run == Some(run) {
-                    peer.take_held(&held, cx.replica.ledger(), now.monotonic_us);
+                    peer.take_held(&held, starts_heard, cx.replica.ledger(), now.monotonic_us);
                 }
             }
             Message::Report(report) => self.take_report(from, &report),

@@ -156,6 +156,7 @@ impl Server {
             let message = Message::Held {
                 run: cx.stream.run,
                 edition: cx.edition(),
+                starts_heard: cx.starts_heard,
                 held: cx.replica.ledger().compact(held),
             };
             cx.send_each(

@@ -21,6 +21,7 @@ impl Server {
             standing: cx.standing,
             is_witness: cx.is_witness,
             is_hung: cx.is_hung,
+            starts_heard: cx.starts_heard,
             last_entry: self.chain.last_entry(),
             unreached: cx.config.peers().filter(|&peer| !cx.reaches(peer)).collect(),
             edition: cx.edition(),
@@ -72,6 +73,7 @@ impl Server {
     pub(super) fn take_report(&mut self, from: usize, report: &Report) {
         let cx = &mut self.cx;
         let (run, now_us) = (cx.stream.run, cx.now_us());
+        cx.starts_heard += u64::from(cx.config.is_near(from) && cx.peers[from].run != Some(report.run));
         cx.peers[from].take_report(report, run, cx.replica.ledger(), now_us);
         cx.replica.learn_saved(&cx.peers[from].visible);
         if report.awaits_bulk {

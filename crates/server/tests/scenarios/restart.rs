@@ -170,6 +170,38 @@ fn nor_does_it_if_it_stays_cut_off() {
 }
 
 #[test]
+fn what_a_peer_held_before_it_was_wiped_does_not_count_at_a_server_that_has_not_heard_of_that() {
+    for does_voucher_restart in [false, true] {
+        let mut cluster = Cluster::new(1, 5);
+        let copy = cluster.open(1);
+        cluster.save(copy, create("A", 1));
+        cluster.sync(copy);
+        cluster.isolate(&[0, 1]);
+        cluster.edit(copy, set("A.x", 7));
+        cluster.run(SECOND / 2);
+        cluster.wipe(0);
+        cluster.cut.clear();
+        cluster.isolate(&[1]);
+        cluster.start(0);
+        cluster.until("it has caught up", |it| it.status(0).witness && it.status(0).unfinished.is_none());
+        if does_voucher_restart {
+            cluster.crash(2);
+            cluster.cut.extend([(0, 2), (2, 0)]);
+            cluster.start(2);
+            cluster.until("it serves", |it| it.status(2).serving);
+        }
+        [0, 3, 4].into_iter().for_each(|server| cluster.nodes[server].stalled = Some(Lane::Log));
+        cluster.cut.retain(|&(from, to)| from == 0 || to == 0);
+        cluster.until("it serves again", |it| it.status(1).serving);
+        cluster.connect(copy, 1);
+        cluster.run(3 * SECOND);
+        assert!(!cluster.copies[copy].unsaved.is_empty(), "two disks of five have saved it");
+        cluster.nodes[3].stalled = None;
+        cluster.until("it is saved", |it| it.copies[copy].unsaved.is_empty());
+    }
+}
+
+#[test]
 fn losing_power_everywhere_loses_nothing_saved() {
     let mut cluster = Cluster::new(3, 3);
     let author = cluster.open(0);
