@@ -1,7 +1,7 @@
 //! The changes to the register that were asked of this server, until each has an outcome.
 //!
 //! A change is sent to the arbiter again and again. Its outcome is read from this server's own register, so
-//! whoever hears of it can also see its effect here.
+//! whoever hears of it can also see its effect here. With no arbiter in reach, every peer is asked to hand it on.
 
 use super::{Change, RegisterError};
 use crate::context::Context;
@@ -13,8 +13,8 @@ const MAX_WAITING: usize = 64;
 struct Waiting {
     change: Change,
     since_us: u64,
-    /// Whom it was last sent to, and when.
-    sent: Option<(usize, u64)>,
+    /// The arbiter that was in reach when it was last sent, and when that was.
+    sent: Option<(Option<usize>, u64)>,
 }
 
 #[derive(Default)]
@@ -36,7 +36,7 @@ impl Requests {
 
     /// Returns the changes for this server's own office, if it is the arbiter.
     pub fn poll(&mut self, cx: &mut Context, arbiter: Option<usize>) -> Vec<Change> {
-        let mut own = Vec::new();
+        let (mut own, arbiter) = (Vec::new(), arbiter.filter(|&it| it == cx.config.me || cx.reaches(it)));
         self.0.retain_mut(|Waiting { change, since_us, sent }| {
             let is_late = cx.since(*since_us) >= cx.config.change_timeout_us;
             let outcome = cx.replica.ledger().rulings.register.outcome(change.id);
@@ -44,16 +44,13 @@ impl Requests {
                 answer(cx, change.id, outcome);
                 return false;
             }
-            if let Some(arbiter) = arbiter
-                && sent.is_none_or(|(to, at_us)| {
-                    to != arbiter || cx.since(at_us) >= cx.config.request_timeout_us
-                })
+            if sent.is_none_or(|(to, at_us)| to != arbiter || cx.since(at_us) >= cx.config.request_timeout_us)
             {
                 *sent = Some((arbiter, cx.now_us()));
-                if arbiter == cx.config.me {
-                    own.push(change.clone());
-                } else {
-                    cx.send(arbiter, Message::Change(change.clone()));
+                match arbiter {
+                    Some(arbiter) if arbiter == cx.config.me => own.push(change.clone()),
+                    Some(arbiter) => cx.send(arbiter, Message::Change(change.clone())),
+                    None => cx.send_each(|_, _| true, &Message::Forward(change.clone())),
                 }
             }
             true

@@ -1,7 +1,7 @@
 //! Faults that last, and must hold up nobody else.
 
 use loft_layout::Request;
-use loft_server::{Config, Lane, Notice};
+use loft_server::{Config, Lane, Notice, Write};
 use loft_wire::ToServer;
 
 use crate::arbiter::link;
@@ -89,6 +89,18 @@ fn an_arbiter_is_elected_though_the_best_log_reaches_a_majority_only_through_ano
     cluster.save(bob, Request::Batch(vec![create("D", 0), define("d", "D.y = D.x")]));
     cluster.assert_agreed(&[ann, bob]);
     assert_eq!(cluster.copies[bob].verdicts.len(), 3);
+}
+
+#[test]
+fn the_register_is_changed_from_a_site_that_reaches_the_arbiter_only_through_the_third() {
+    let mut cluster = Cluster::new(3, 1);
+    let arbiter = cluster.arbiter().unwrap();
+    let far = (arbiter + 1) % 3;
+    cluster.cut.extend([(arbiter, far), (far, arbiter)]);
+    cluster.run(5 * SECOND);
+    assert_eq!(cluster.arbiter(), Some(arbiter));
+    let change = cluster.ask(far, vec![Write { key: "a/b".into(), expected: None, value: Some("c".into()) }]);
+    cluster.outcome(change).unwrap();
 }
 
 #[test]
