@@ -27,6 +27,8 @@ pub(crate) struct Context {
     pub is_hung: bool,
     /// How often it has heard of a new run at its site.
     pub starts_heard: u64,
+    /// Whether a majority of its site has counted at once. Until then it may hold saved edits that it does not show.
+    pub has_counted: bool,
     /// When an arbiter was last known.
     pub arbiter_known_us: u64,
     pub members: Members,

@@ -96,6 +96,7 @@ pub fn start(
         is_witness: false,
         is_hung: false,
         starts_heard: 0,
+        has_counted: false,
         arbiter_known_us: now.monotonic_us,
         lacks_past: false,
         kept: Vector::default(),

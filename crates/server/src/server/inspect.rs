@@ -133,6 +133,9 @@ impl Server {
             .or_else(|| self.join.as_ref().map(|join| join.problem(cx)))
             .or_else(|| is(Stage::Joining).then(|| "the server has caught up, and is being added".into()))
             .or_else(|| is_cut_off.then(|| "the server cannot reach a majority of its site".into()))
+            .or_else(|| {
+                (!cx.has_counted).then(|| "the server has yet to hear what its site has saved".into())
+            })
             .or_else(|| self.shelf.is_out_of_room().then(|| OUT_OF_ROOM.into()))
     }
 

@@ -118,6 +118,10 @@ impl Server {
                 site_holds.join(item.deps());
             }
         }
+        let has_counted =
+            cx.has_counted || cx.majority_at(cx.config.site(), |it| cx.held_by(it).is_some().into()) > 0;
+        self.cx.has_counted = has_counted && self.cx.is_member();
+        let cx = &self.cx;
         let is_bound = !cx.replica.pending().is_empty() && self.is_serving();
         let cx = &mut self.cx;
         cx.replica.learn_saved(&site_holds);

@@ -8,7 +8,7 @@ use loft_server::{Lane, Notice, Role};
 use loft_wire::{ErrorKind, ToServer};
 use tempfile::TempDir;
 
-use crate::cluster::{Cluster, SECOND};
+use crate::cluster::{Cluster, SECOND, STEP_US};
 use crate::copy::{create, define, set};
 
 fn copy_of(folder: &Path) -> TempDir {
@@ -198,6 +198,25 @@ fn what_a_peer_held_before_it_was_wiped_does_not_count_at_a_server_that_has_not_
         assert!(!cluster.copies[copy].unsaved.is_empty(), "two disks of five have saved it");
         cluster.nodes[3].stalled = None;
         cluster.until("it is saved", |it| it.copies[copy].unsaved.is_empty());
+    }
+}
+
+#[test]
+fn after_a_power_cut_a_server_shows_the_last_saved_edit_from_the_moment_that_it_serves() {
+    for lead_steps in 0..12 {
+        let mut cluster = Cluster::new(1, 3);
+        let copy = cluster.open(0);
+        cluster.save(copy, create("A", 1));
+        let saved = cluster.status(0).visible;
+        cluster.servers().for_each(|server| cluster.crash(server));
+        for server in cluster.servers() {
+            cluster.start(server);
+            cluster.run(lead_steps * STEP_US * u64::from(server < 2));
+        }
+        cluster.until("all serve", |it| {
+            let serving = it.servers().filter(|&server| it.status(server).serving);
+            serving.inspect(|&server| assert!(it.server(server).extent().0.covers(&saved))).count() == 3
+        });
     }
 }
 
