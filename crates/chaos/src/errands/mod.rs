@@ -10,6 +10,7 @@ mod bulk;
 mod releases;
 mod users;
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
 use std::sync::Mutex;
@@ -74,6 +75,8 @@ pub struct Errands<'a> {
     releases: Mutex<Vec<(String, String)>>,
     /// The names of those whose deletion was acknowledged.
     deleted: Mutex<Vec<String>>,
+    /// The problems that releases accept.
+    accepted: Mutex<BTreeSet<String>>,
     tokens: Mutex<Vec<users::Token>>,
     heaps: Mutex<Vec<bulk::Heap>>,
 }
@@ -81,8 +84,8 @@ pub struct Errands<'a> {
 impl<'a> Errands<'a> {
     /// Does what must come before the first edit.
     pub fn prepare(stage: &'a Stage, kinds: &'a [Errand], seed: u64) -> Result<Self> {
-        let (drafts, releases, deleted, tokens, heaps) = Default::default();
-        let errands = Errands { stage, kinds, seed, drafts, releases, deleted, tokens, heaps };
+        let (drafts, releases, deleted, accepted, tokens, heaps) = Default::default();
+        let errands = Errands { stage, kinds, seed, drafts, releases, deleted, accepted, tokens, heaps };
         if kinds.contains(&Errand::Users) {
             errands.sign_in()?;
         }

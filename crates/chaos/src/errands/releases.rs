@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::{Errands, ask, success};
 use crate::history::{Event, Owed};
@@ -88,13 +88,27 @@ impl Errands<'_> {
         Ok(())
     }
 
+    /// Whether a refusal names problems, none of them on the test's shapes. A load may well cause some, and they are
+    /// accepted from then on.
+    fn accept_problems_of_others(&self, refusal: &Value) -> bool {
+        let names = refusal["problems"].as_array().into_iter().flatten().filter_map(|it| it["name"].as_str());
+        let is_others =
+            refusal["reason"] == "problems" && !refusal.to_string().contains(&self.stage.names.prefix);
+        self.accepted.lock().unwrap().extend(names.filter(|_| is_others).map(String::from));
+        is_others
+    }
+
     /// Returns the digest.
     fn create(&self, name: &str, rng: &mut ChaCha8Rng) -> Result<Result<String, String>> {
-        let (body, token) = (Some(json!({"name": name})), self.stage.token.get());
+        let accept = self.accepted.lock().unwrap().clone();
+        let (body, token) = (Some(json!({"name": name, "accept": accept})), self.stage.token.get());
         let call = Call { route: "releases".into(), body, token, timeout: Some(self.stage.patience) };
         let is_taken = self.releases.lock().unwrap().iter().any(|(taken, _)| taken == name);
         let answer = match self.stage.http.try_at(&self.stage.http.any_node(rng)?, &call) {
             Ok(answer) if is_taken && answer.json()["reason"] == "exists" => {
+                return Ok(Err(answer.to_string()));
+            }
+            Ok(answer) if self.accept_problems_of_others(&answer.json()) => {
                 return Ok(Err(answer.to_string()));
             }
             Ok(answer) => answer,

@@ -97,7 +97,8 @@ impl Injector<'_> {
 
     fn work_on(&self, outage: &Outage, site: &str, copy: &mut Session) -> Result<()> {
         insist(self.stage.patience, || {
-            let is_enough = copy.save(Action::Mark)? || outage.not_saving.contains(&site);
+            let is_enough =
+                copy.save(Action::Mark)? || outage.not_saving.contains(&site) || outage.slow == Some(site);
             Ok(if is_enough { Ok(()) } else { Err(format!("run {} saves only at another site", copy.run)) })
         })?;
         if !outage.without_verdicts.contains(&site) {

@@ -23,6 +23,8 @@ pub struct Outage<'a> {
 
     /// The sites that cannot save, so that their copies must save at another.
     pub not_saving: Vec<&'a str>,
+    /// A site that saves so slowly that its copies may prefer another.
+    pub slow: Option<&'a str>,
     pub without_verdicts: Vec<&'a str>,
     pub can_sync: bool,
     /// The servers that `loft status` must find fault with, besides those that are down or frozen.
@@ -47,7 +49,9 @@ impl<'a> Outage<'a> {
             Fault::LastingHungDisks => {
                 Self { disks: delayed(&firsts, HUNG_MS), ailing: names(&firsts), ..harmless }
             }
-            Fault::LastingSlowDisks => Self { disks: delayed(&a[..2], SLOW_MS), ..harmless },
+            Fault::LastingSlowDisks => {
+                Self { disks: delayed(&a[..2], SLOW_MS), slow: Some(site_a), ..harmless }
+            }
             Fault::LastingIsolation => {
                 let pairs = names(&firsts).into_iter().zip(sites);
                 Self { links: both_ways(&Vec::from_iter(pairs)), ailing: names(&firsts), ..harmless }
