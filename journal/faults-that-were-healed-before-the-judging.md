@@ -4,7 +4,7 @@
 
 **Cause.** Every fault ended within seconds, so a stall that lasts as long as its fault could not fail a run. And the judge had gathered excuses, each added after a failure.
 
-**Fix.** Fourteen lasting faults cover each row of "What waits, and for what". Each stays until the work that should go on under it is done, so the only limit is the test's patience.
+**Fix.** Fifteen lasting faults cover each row of "What waits, and for what". Each stays until the work that should go on under it is done, so the only limit is the test's patience.
 
 | excuse | now |
 |---|---|

@@ -33,7 +33,7 @@ pub enum Standing {
 /// and `virgin` says that all of them are still in term 0.
 ///
 /// It assumes that at any one time, at most a minority of each site has lost state unnoticed and not yet
-/// rejoined; but always reckons with its own disk being one of those.
+/// rejoined; but reckons with its own disk even at a site that has no minority.
 pub fn enough(sites: &[usize], me: usize, heard: &[Option<Standing>], virgin: bool) -> bool {
     let unheard = heard.iter().filter(|standing| standing.is_none()).count();
     if unheard == 0 {
@@ -52,7 +52,7 @@ pub fn enough(sites: &[usize], me: usize, heard: &[Option<Standing>], virgin: bo
         let unconfirmed = members().filter(is_unconfirmed).count();
         let minority = (members().count() - 1) / 2;
         let own = usize::from(sites[me] == site && is_unconfirmed(&me));
-        (lost + unconfirmed).min(minority).max(lost + own)
+        (lost + unconfirmed).min(minority).max(lost).max(own)
     };
     let first_of_each_site = (0..sites.len()).filter(|&server| !sites[..server].contains(&sites[server]));
     let doubtful: usize = first_of_each_site.map(|server| doubtful_at(sites[server])).sum();
@@ -136,6 +136,7 @@ mod tests {
             ("sc- cc- cc-", true, "a wiped disk while a server of each site is down"),
             ("ucc ucc ---", false, "two restarts while a site is cut off"),
             ("uuu uuu uu-", true, "power returns to all but one"),
+            ("uus uus uu-", true, "an empty neighbour is its site's one loss"),
             ("uuu uu- uu-", false, "three older disks and two silent servers make a majority"),
             ("ssu uuu uu-", false, "known losses count beyond a minority"),
             ("nc-", false, "a new server in a cluster with a history is as good as empty"),

@@ -75,6 +75,8 @@ pub enum Fault {
     LastingSiteAndRestarts,
     /// Every server is killed, and eight come back
     LastingEightBack,
+    /// The same, with two of the eight on empty folders
+    LastingEightTwoEmpty,
     /// Every server is killed, and two of each site come back
     LastingSixBack,
 }

@@ -98,6 +98,13 @@ impl<'a> Outage<'a> {
             Fault::LastingEightBack => {
                 Self { down: vec![a[0]], restarted: all[1..].into(), ends_on_empty_folders: true, ..waiting }
             }
+            Fault::LastingEightTwoEmpty => Self {
+                down: vec![c[2]],
+                restarted: all[..8].into(),
+                wiped: vec![a[1], b[1]],
+                ends_on_empty_folders: true,
+                ..waiting
+            },
             Fault::LastingSixBack => Self {
                 down: firsts,
                 restarted: grid.iter().flat_map(|servers| &servers[1..]).copied().collect(),

@@ -221,6 +221,24 @@ fn after_a_power_cut_a_server_shows_the_last_saved_edit_from_the_moment_that_it_
 }
 
 #[test]
+fn eight_servers_rule_though_the_best_log_is_beside_an_empty_folder() {
+    let mut cluster = Cluster::new(3, 3);
+    let arbiter = cluster.arbiter().unwrap();
+    let (home, dead) = (arbiter / 3 * 3, (arbiter + 3) % 9);
+    let copy = cluster.open(arbiter);
+    cluster.save(copy, create("A", 1));
+    cluster.sync(copy);
+    cluster.isolate(&[home, home + 1, home + 2]);
+    cluster.save(copy, define("c", "A.y = A.x"));
+    cluster.run(SECOND / 10);
+    cluster.servers().for_each(|server| cluster.crash(server));
+    cluster.cut.clear();
+    cluster.wipe(home + (arbiter + 1) % 3);
+    cluster.servers().filter(|&server| server != dead).for_each(|server| cluster.start(server));
+    cluster.until("there is an arbiter", |it| it.arbiter().is_some());
+}
+
+#[test]
 fn losing_power_everywhere_loses_nothing_saved() {
     let mut cluster = Cluster::new(3, 3);
     let author = cluster.open(0);
