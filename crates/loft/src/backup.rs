@@ -104,7 +104,7 @@ fn reason_to_keep(path: &Path, new: &Manifest, layout: &Layout) -> Result<Option
         return Ok(None);
     }
     Ok(match Backup::open(path) {
-        Ok(old) => old.advantage_over(new, layout),
+        Ok(old) => old.advantage_over(new, layout, loft_access::Directory::USERS),
         Err(_) if new.is_whole() && Backup::is_one(path)? => None,
         Err(error) => Some(error.root_cause().to_string()),
     })

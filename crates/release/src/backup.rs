@@ -20,7 +20,7 @@ use bytes::Bytes;
 use loft_layout::Layout;
 use serde::{Deserialize, Serialize};
 
-use crate::{AREA, Digest, Release, key_of};
+use crate::{AREA, Digest, Release};
 
 const MAGIC: &[u8; 12] = b"LOFT BACKUP\n";
 const VERSION: u32 = 3;
@@ -68,6 +68,22 @@ impl Manifest {
     /// The releases whose snapshots no server could give.
     pub fn lost_releases(&self) -> impl Iterator<Item = Release> {
         self.releases().filter(|release| self.files.iter().all(|(state, _)| *state != release.contents.state))
+    }
+
+    /// A release or user that a later backup knows nothing of. A deleted release keeps its name and digest, and a removed
+    /// user their name. But a cluster that has lost one may have given its key to another.
+    fn name_lacked_by(&self, later: &Manifest, prefix: &str) -> Option<String> {
+        #[derive(PartialEq, Deserialize)]
+        struct Identity {
+            name: String,
+            digest: Option<Digest>,
+        }
+        let read = |record: &Bytes| serde_json::from_slice::<Identity>(record).ok();
+        let later: BTreeMap<_, _> = later.register.iter().map(|(key, record)| (key, record)).collect();
+        self.register.iter().filter(|(key, _)| key.starts_with(prefix)).find_map(|(key, record)| {
+            let own = read(record)?;
+            (later.get(key).and_then(|it| read(it)).as_ref() != Some(&own)).then_some(own.name)
+        })
     }
 
     /// Its releases.
@@ -186,23 +202,22 @@ impl Backup {
         u64::from_le_bytes(*self.checksum.0.first_chunk().expect("32 bytes"))
     }
 
-    /// What it has that a later backup, with this layout, lacks.
-    pub fn advantage_over(&self, later: &Manifest, layout: &Layout) -> Option<String> {
+    /// What it has that a later backup, with this layout, lacks. The keys of users' records start with `users`.
+    pub fn advantage_over(&self, later: &Manifest, layout: &Layout, users: &str) -> Option<String> {
         let own = &self.manifest;
         let is_origin = |(_, value): &(String, Bytes)| **value == self.id().to_le_bytes();
         let has_file =
             |release: &Release| own.files.iter().any(|(state, _)| *state == release.contents.state);
-        // A deleted release keeps its key.
-        let is_recorded =
-            |release: &Release| later.register.iter().any(|(key, _)| *key == key_of(&release.name));
         if later.cluster != own.cluster && !later.register.iter().any(is_origin) {
             Some("it is of another cluster".into())
         } else if let Some(release) = later.lost_releases().find(has_file) {
             Some(format!("it has the snapshot of release {}", release.name))
         } else if later.history_missing > own.history_missing {
             Some("it has history that the server lacks".into())
-        } else if let Some(release) = own.releases().find(|it| !is_recorded(it)) {
-            Some(format!("it has release {}", release.name))
+        } else if let Some(release) = own.name_lacked_by(later, AREA) {
+            Some(format!("it has release {release}"))
+        } else if let Some(user) = own.name_lacked_by(later, users) {
+            Some(format!("it has user {user}"))
         } else if !later.has_every_site && own.has_every_site {
             Some("it has every site's edits, settled".into())
         } else {

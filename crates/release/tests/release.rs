@@ -200,10 +200,11 @@ fn a_backup_says_what_it_has_that_a_later_one_lacks() {
     let mut record: serde_json::Map<_, _> = serde_json::from_value(record).unwrap();
     record.extend(serde_json::from_value::<serde_json::Map<_, _>>(json!(contents)).unwrap());
     old.manifest.register.push((loft_release::key_of("r"), serde_json::to_vec(&record).unwrap().into()));
+    old.manifest.register.push(("users/1".into(), r#"{"name":"kari","role":"editor"}"#.into()));
     let advantage = |change: &dyn Fn(&mut Manifest)| {
         let mut later = old.manifest.clone();
         change(&mut later);
-        old.advantage_over(&later, &sample()).unwrap_or_default()
+        old.advantage_over(&later, &sample(), "users/").unwrap_or_default()
     };
     assert_eq!(advantage(&|it| it.server = "south-1".into()), "");
     assert_eq!(advantage(&|it| it.files.clear()), "it has the snapshot of release r");
@@ -211,12 +212,22 @@ fn a_backup_says_what_it_has_that_a_later_one_lacks() {
     assert!(advantage(&|it| it.has_every_site = false).contains("edits"));
     assert!(advantage(&|it| it.cluster = "new".into()).contains("another cluster"));
     assert_eq!(advantage(&|it| it.register.clear()), "it has release r");
+    let with_record = |key: &str, record: serde_json::Value| {
+        advantage(&|it| it.register.iter_mut().find(|it| it.0 == key).unwrap().1 = record.to_string().into())
+    };
+    assert_eq!(with_record("releases/r", json!({"name": "r", "digest": contents.digest})), "");
+    assert_eq!(
+        with_record("releases/r", json!({"name": "r", "digest": Digest([2; 32])})),
+        "it has release r"
+    );
+    assert_eq!(with_record("users/1", json!({"name": "kari", "role": null})), "");
+    assert_eq!(with_record("users/1", json!({"name": "ola", "role": "editor"})), "it has user kari");
     let edited = edited(sample(), r#"{"op":"set","values":{"V1.x":11}}"#);
-    assert_eq!(old.advantage_over(&old.manifest, &edited), None);
+    assert_eq!(old.advantage_over(&old.manifest, &edited, "users/"), None);
     assert!(
         opened(&backup_of(&edited))
             .unwrap()
-            .advantage_over(&old.manifest, &sample())
+            .advantage_over(&old.manifest, &sample(), "users/")
             .unwrap()
             .contains("edits")
     );
