@@ -40,6 +40,13 @@ impl Clock {
         let offsets = offsets_us(cx);
         // Of two middle clocks the earlier is taken: being behind does no lasting harm.
         self.median_us = offsets[(offsets.len() - 1) / 2];
+        if !are_enough(cx, &offsets) {
+            // Most of the few that it has heard may be the wrong ones, so its own site must bear them out.
+            let site_us = cx.majority_at(cx.config.site(), |server| wall_us(cx, server));
+            if site_us > 0 {
+                self.median_us = self.median_us.min(i128::from(site_us) - now_us);
+            }
+        }
         let latest_us = i128::from(cx.replica.ledger().latest_us);
         self.least_us = self.least_us.max(latest_us - i128::from(MAX_AHEAD_US) - now_us);
         let agreed_us = agreed_date_us(cx);
@@ -51,12 +58,9 @@ impl Clock {
     /// Whether a server that has just started may tell copies the time. The median of the first few clocks that it
     /// hears could be a wrong minority's, so most of all the clocks must agree, unless the rest cannot be heard.
     pub fn is_set(cx: &Context, waited_us: u64) -> bool {
-        let (offsets, servers) = (offsets_us(cx), cx.config.peers().count() + 1);
-        let agree = |offsets: &[i128]| offsets[offsets.len() - 1] - offsets[0] <= MAX_AHEAD_US.into();
+        let offsets = offsets_us(cx);
         let waits = if agree(&offsets) { 1 } else { DISAGREEING_WAITS };
-        offsets.len() >= servers
-            || offsets.windows(servers / 2 + 1).any(agree)
-            || waited_us >= waits * cx.config.join_wait_us
+        are_enough(cx, &offsets) || waited_us >= waits * cx.config.join_wait_us
     }
 
     pub fn date_us(&self, cx: &Context) -> u64 {
@@ -80,15 +84,29 @@ fn offsets_us(cx: &Context) -> Vec<i128> {
     offsets
 }
 
-/// The date, once a majority of the servers at a majority of the sites have told theirs.
-pub(crate) fn agreed_date_us(cx: &Context) -> Option<u64> {
-    let wall_us = |server: usize| match cx.peers[server].offset_us {
+fn agree(offsets: &[i128]) -> bool {
+    offsets[offsets.len() - 1] - offsets[0] <= MAX_AHEAD_US.into()
+}
+
+/// Whether the clocks that it has not heard could not change the median.
+fn are_enough(cx: &Context, offsets: &[i128]) -> bool {
+    let servers = cx.config.peers().count() + 1;
+    offsets.len() >= servers || offsets.windows(servers / 2 + 1).any(agree)
+}
+
+/// What a server's clock shows, or 0 if it has not been heard.
+fn wall_us(cx: &Context, server: usize) -> u64 {
+    match cx.peers[server].offset_us {
         _ if server == cx.config.me => cx.now.wall_us,
         Some(offset_us) => (i128::from(cx.now_us()) + offset_us).clamp(0, MAX_TIME_US.into()) as u64,
         None => 0,
-    };
-    let mut dates_us: Vec<u64> =
-        cx.members.serving_sites.iter().map(|&site| cx.majority_at(site, wall_us)).collect();
+    }
+}
+
+/// The date, once a majority of the servers at a majority of the sites have told theirs.
+pub(crate) fn agreed_date_us(cx: &Context) -> Option<u64> {
+    let at_site = |&site: &usize| cx.majority_at(site, |server| wall_us(cx, server));
+    let mut dates_us: Vec<u64> = cx.members.serving_sites.iter().map(at_site).collect();
     dates_us.sort_unstable();
     dates_us.get(dates_us.len().checked_sub(1)? / 2).copied().filter(|&date_us| date_us > 0)
 }

@@ -99,3 +99,19 @@ fn a_server_tells_no_time_that_only_a_minority_of_clocks_have() {
         assert!(cluster.status(0).time_us.abs_diff(cluster.time_us()) < SECOND);
     }
 }
+
+#[test]
+fn nor_when_the_wrong_ones_are_most_of_those_that_have_come_back() {
+    let mut cluster = Cluster::new(3, 3);
+    cluster.servers().for_each(|server| cluster.crash(server));
+    [1, 2].into_iter().for_each(|server| cluster.start(server));
+    cluster.until("the site serves", |it| it.status(1).serving);
+    for server in [0, 3, 6] {
+        cluster.nodes[server].clock_error_us = YEAR;
+        cluster.start(server);
+    }
+    cluster.until("a wrong one serves", |it| it.status(0).serving);
+    for server in 0..3 {
+        assert!(cluster.status(server).time_us.abs_diff(cluster.time_us()) < SECOND, "at {server}");
+    }
+}
