@@ -61,7 +61,7 @@ impl Editor {
     }
 
     /// Makes the edit that a server has worked out from a file, as one step of the history. It has seen no more than
-    /// this editor had when it sent the file, and is not made if a value that it writes has been written since.
+    /// this editor had when it sent the file, and is not made if a value that it writes, or what that follows, has been written since.
     pub(crate) fn import(&mut self, host: &mut impl Host, text: &str) -> bool {
         let (Ok(batch), layout) = (loft_formats::parse_edit(text), host.layout()) else { return false };
         let sight = self.history.importing.take();
@@ -71,9 +71,10 @@ impl Editor {
         });
         let changed = writes.filter(|(name, value)| {
             let (attribute, sight) = (layout.attribute(name), sight.as_ref());
-            attribute
-                .zip(sight)
-                .is_some_and(|(it, sight)| it.value() != *value && !sight.includes(layout, it.written()))
+            attribute.zip(sight).is_some_and(|(it, sight)| {
+                let mut displaced = layout.sources_behind([it].into_iter()).into_iter().chain([it]);
+                it.value() != *value && displaced.any(|it| !sight.includes(layout, it.written()))
+            })
         });
         if let Some((name, _)) = { changed }.next() {
             let message =

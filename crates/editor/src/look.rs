@@ -26,6 +26,11 @@ pub fn light_colour(name: &str) -> Option<[u8; 3]> {
     parse(COLOURS.get(name)?.light)
 }
 
+/// The name of the symbol that shapes of a kind are drawn with.
+pub fn symbol_of(kind: &str) -> &'static str {
+    Symbol::of(kind).catalogue().0
+}
+
 /// Whether shapes of a kind are drawn as something other than a box.
 pub fn has_symbol(kind: &str) -> bool {
     Symbol::of(kind) != Symbol::Box

@@ -114,6 +114,11 @@ fn an_import_is_not_made_over_what_a_colleague_wrote_since_the_file_was_sent() {
     ana.run("beginImport");
     ben.set("C", "x", "77");
     ana.exchange(&mut ben);
+    assert_eq!(ana.call("import", list.clone()), false);
+
+    ana.run("beginImport");
+    ben.set("C", "x", "78");
+    ana.host.now_us = ben.host.now_us + 1_000_000;
     assert_eq!(ana.call("import", list), true);
     ana.exchange(&mut ben);
     assert_eq!([ana.told(), ben.told()], [["Overwrote C.x"], ["Overridden C.x"]]);

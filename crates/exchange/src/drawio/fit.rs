@@ -7,13 +7,16 @@ use std::cell::RefCell;
 use loft_editor::print::prints;
 use loft_formats::{FormatError, read_layout};
 use loft_layout::{
-    Layout, MAX_LENGTH, MAX_NAME_BYTES, Request, Value, Writer, attribute_name, format_mm, rename_shapes,
+    Field, Layout, MAX_LENGTH, MAX_NAME_BYTES, Request, Value, Writer, attribute_name, format_mm,
+    rename_shapes,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::piece::Piece;
 use super::sketch::Sketch;
 use super::ties::{ENDS, OFFSETS, SIDES, Tie};
+use crate::export::drawio::holders;
+use crate::export::sheet::Sheet;
 use crate::text::cut;
 use crate::{Area, ImportOptions, Report};
 
@@ -120,6 +123,7 @@ fn requests(
         edits.push(create(&piece, &name, shift));
         names.push(name);
     }
+    edits.iter_mut().for_each(|shape| rename_mounts(shape, &renamed));
     let mut checks = Vec::new();
     let mut named = |mut edit: Request| {
         if let Request::Define { constraint, .. } = &mut edit {
@@ -144,7 +148,10 @@ fn requests(
         let added = page.ties.iter().filter(is_new).map(|tie| define(tie, &names));
         let essential = carried.as_ref().map(|carried| names.len() + carried.len());
         edits.extend(carried.into_iter().flatten().chain(added).map(&mut named));
-        if essential.is_some_and(|essential| all_hold(&mut edits, essential)) {
+        if let Some(tried) = essential.and_then(|essential| all_hold(&mut edits, essential)) {
+            for pipe in disconnected(&page.connections, &names, &tried) {
+                report.note("pipes that were disconnected in draw.io, and stay tied", &names[pipe]);
+            }
             edits.append(&mut checks);
             return edits;
         }
@@ -154,6 +161,32 @@ fn requests(
     edits.extend(page.ties.iter().map(|tie| named(define(tie, &names))));
     edits.append(&mut checks);
     edits
+}
+
+fn rename_mounts(shape: &mut Request, renamed: &FxHashMap<String, String>) {
+    let Request::Create { values, .. } = shape else { return };
+    for (_, value) in values.iter_mut().filter(|(field, _)| Field::MOUNTS.contains(&&**field)) {
+        if let Value::Text(host) = value
+            && let Some(name) = renamed.get(host)
+        {
+            host.clone_from(name);
+        }
+    }
+}
+
+/// Those of a page's pipes that have fewer connections than an export of its shapes from `layout` would give them.
+fn disconnected(connections: &[[usize; 2]], names: &[String], layout: &Layout) -> Vec<usize> {
+    let pieces: FxHashMap<&str, usize> = names.iter().map(|name| &**name).zip(0..).collect();
+    let (mut sheet, mut counts) = (Sheet::new(layout, None), vec![0; names.len()]);
+    sheet.prints.retain(|print| pieces.contains_key(&*print.shape.name()));
+    connections.iter().for_each(|&[pipe, _]| counts[pipe] += 1);
+    let slots = sheet.by_slot();
+    let held = sheet
+        .prints
+        .iter()
+        .filter(|print| print.symbol() == "pipe")
+        .map(|pipe| (pieces[&*pipe.shape.name()], holders(pipe, &slots).into_iter().flatten().count()));
+    held.filter(|&(pipe, ends)| ends > counts[pipe]).map(|(pipe, _)| pipe).collect()
 }
 
 /// Leaves out the checks that name something which a page's shapes no longer have.
@@ -231,11 +264,14 @@ fn revised<'a>(page: &'a Sketch, layout: &Layout) -> impl Iterator<Item = &'a Pi
             .flat_map(|it| it.terms());
         !terms.any(|term| term.shape().name() == page.pieces[shape].id)
     };
-    let connected: FxHashSet<usize> = page.connections.iter().filter(is_untied).map(|it| it[0]).collect();
+    let names: Vec<String> = page.pieces.iter().map(|piece| piece.id.clone()).collect();
+    let connected = page.connections.iter().filter(is_untied).map(|it| it[0]);
+    let reconnected: FxHashSet<usize> =
+        connected.chain(disconnected(&page.connections, &names, layout)).collect();
     let is_revised = move |(index, piece): &(usize, &Piece)| {
         let has =
             |name| layout.shape(&piece.id).and_then(|it| it.value(name)) != Some(Value::Text(String::new()));
-        connected.contains(index)
+        reconnected.contains(index)
             || ["label", "part"].into_iter().any(|name| piece.value(name).is_none() && has(name))
             || !is_made(layout, &create(piece, &piece.id, [0; 2]))
     };
@@ -286,9 +322,9 @@ fn carried(lines: &str, renamed: &FxHashMap<String, String>) -> Option<Vec<Reque
     Some(edits)
 }
 
-/// Whether some edits are accepted on their own and move nothing. A few after the essential ones may be dropped:
+/// The layout that some edits give, if they are accepted on their own and move nothing. A few after the essential ones may be dropped:
 /// the ties of a newly drawn pipe can say what the carried constraints say already.
-fn all_hold(edits: &mut Vec<Request>, essential: usize) -> bool {
+fn all_hold(edits: &mut Vec<Request>, essential: usize) -> Option<Layout> {
     for _ in 0..(MOST_TRIED_EDITS / edits.len()).clamp(1, MOST_TRIALS) {
         let trial = Request::Batch(std::mem::take(edits));
         let mut layout = Layout::new();
@@ -298,10 +334,13 @@ fn all_hold(edits: &mut Vec<Request>, essential: usize) -> bool {
         }
         match outcome.map_err(|refusal| refusal.item) {
             // A constraint on an error value counts as not holding, though it may move nothing.
-            Ok(authored) => return authored.moved == 0 || edits.iter().all(|edit| is_made(&layout, edit)),
+            Ok(authored) => {
+                return (authored.moved == 0 || edits.iter().all(|edit| is_made(&layout, edit)))
+                    .then_some(layout);
+            }
             Err(Some(item)) if item >= essential => _ = edits.remove(item),
-            Err(_) => return false,
+            Err(_) => return None,
         }
     }
-    false
+    None
 }

@@ -5,6 +5,7 @@
 use std::ops::Range;
 
 use loft_editor::length::read_length;
+use loft_editor::look::symbol_of;
 use loft_editor::print::{FONT, LABEL_AT, LABEL_SHIFTS};
 use loft_formats::FormatError;
 use loft_layout::{MAX_LENGTH, MAX_NAME_BYTES, MAX_TEXT_BYTES, Value};
@@ -20,7 +21,7 @@ use super::route::NEARLY;
 use super::stance::{mark_enclosures, orient};
 use super::ties::{Tie, ties};
 use crate::Report;
-use crate::export::drawio::{CONSTRAINTS, DATA};
+use crate::export::drawio::{CONSTRAINTS, DATA, drawn_as};
 use crate::export::sheet::{NO_SYSTEM, PIPE_WIDTH};
 use crate::export::xml::escaped;
 use crate::text::cut;
@@ -28,7 +29,6 @@ use crate::text::cut;
 /// What the shapes of a file may come to. A layer's name, or an edge's part, is repeated on many of them.
 const MAX_SHAPES: usize = 500_000;
 const MAX_SHAPES_BYTES: usize = 128 << 20;
-const STENCILS: [&str; 3] = ["valve", "pump", "exchanger"];
 const USUAL_FONT: f64 = 12.0;
 /// The least bore, in draw.io's units. It is about that of a line of three.
 const LEAST_BORE: f64 = 5.0;
@@ -59,8 +59,7 @@ impl Sketcher<'_> {
         let (mut pieces, mut ranges, mut systems) = (Vec::new(), Vec::<Range<usize>>::new(), Vec::new());
         for it in &placed {
             let cell = &page.cells[it.cell];
-            let is_named_layer =
-                cell.role == Role::Holder && !["", "Background", NO_SYSTEM].contains(&&*cell.label);
+            let is_named_layer = cell.role == Role::Holder && !["", "Background"].contains(&&*cell.label);
             let system: &str =
                 it.parent.map_or("", |parent| if is_named_layer { &cell.label } else { systems[parent] });
             systems.push(system);
@@ -99,7 +98,7 @@ impl Sketcher<'_> {
                 self.carry_data(cell, piece, index == 0);
                 if piece.is_own {
                     self.note_revisions(&page, cell, piece, system);
-                } else {
+                } else if system != NO_SYSTEM {
                     piece.set_text("system", system);
                 }
                 if let Place::Body(body) = &it.place
@@ -130,12 +129,12 @@ impl Sketcher<'_> {
 
     /// Reports what was changed in draw.io about a shape of Loft's own, where its data decides.
     fn note_revisions(&mut self, page: &Page, cell: &Cell, piece: &Piece, layer: &str) {
-        if !layer.is_empty() && escaped(layer) != escaped(piece.text("system")) {
+        let exported = Some(piece.text("system")).filter(|it| !it.is_empty()).unwrap_or(NO_SYSTEM);
+        if !layer.is_empty() && escaped(layer) != escaped(exported) {
             self.report
                 .note("shapes that were moved to another layer, and keep their system", name(page, cell));
         }
-        let stencil = |kind: &str| STENCILS.into_iter().find(|&it| it == kind);
-        if piece.kind != "pipe" && kind_of(&cell.style).and_then(stencil) != stencil(&piece.kind) {
+        if piece.kind != "pipe" && kind_of(&cell.style) != Some(drawn_as(symbol_of(&piece.kind))) {
             self.report.note("shapes that were given another stencil, and keep their kind", name(page, cell));
         }
     }
@@ -255,9 +254,8 @@ impl Sketcher<'_> {
             style.is("curved", "1") && points.len() > 2 || style.is("edgeStyle", "isometricEdgeStyle");
         let has_arrow =
             !style.is("endArrow", "none") || style.get("startArrow").is_some_and(|it| it != "none");
-        let is_own = cell.datum(DATA).is_some();
         let notes = [
-            (style.is("dashed", "1") && !is_own, "dashed lines, which became pipes like any other"),
+            (style.is("dashed", "1"), "dashed lines, which became pipes like any other"),
             (is_broken(0) || is_broken(1), "edges connected to something that is missing or damaged"),
             (is_curved, "curved or isometric edges, which became straight pipes"),
             (has_arrow, "arrowheads, which pipes do not have"),

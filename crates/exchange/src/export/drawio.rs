@@ -91,6 +91,15 @@ fn open_object(print: &Print, constraints: String, output: &mut impl Write) -> i
     write!(output, r#" {DATA}="{}">"#, escaped(&json_safe(data.finish())))
 }
 
+/// The kind that a drawing would give to the [style] of a symbol, without Loft's data.
+pub fn drawn_as(symbol: &str) -> &str {
+    match symbol {
+        "frame" | "tank" | "flange" => "box",
+        "tee" => "ellipse",
+        _ => symbol,
+    }
+}
+
 /// Labels are plain text, since `html` is off.
 fn style(print: &Print, layer: &Layer, weight: f64) -> String {
     let (pose, ink) = (print.pose(), layer.ink);
@@ -151,9 +160,9 @@ fn vertex(print: &Print, output: &mut impl Write) -> io::Result<()> {
 
 fn edge(pipe: &Print, slots: &[Option<&Print>], output: &mut impl Write) -> io::Result<()> {
     let mut terminals = String::new();
-    let ends = [("source", "exit", [Field::X1, Field::Y1]), ("target", "entry", [Field::X2, Field::Y2])];
-    for ((terminal, side, fields), at) in ends.into_iter().zip(pipe.ends()) {
-        let Some(shape) = holder(pipe, &fields, at, slots) else { continue };
+    let ends = [("source", "exit"), ("target", "entry")].into_iter().zip(pipe.ends());
+    for (((terminal, side), at), shape) in ends.zip(holders(pipe, slots)) {
+        let Some(shape) = shape else { continue };
         let area = Area::of(shape);
         for (axis, (fraction, offset)) in [("X", "Dx"), ("Y", "Dy")].into_iter().enumerate() {
             let (from, size) = (at[axis] - area.min[axis], area.size()[axis]);
@@ -178,6 +187,12 @@ fn edge(pipe: &Print, slots: &[Option<&Print>], output: &mut impl Write) -> io::
         write!(output, r#"<mxPoint x="{x}" y="{y}" as="offset"/>"#)?;
     }
     write!(output, "</mxGeometry>")
+}
+
+/// The shapes that a pipe's start and end are connected to.
+pub fn holders<'a>(pipe: &Print, slots: &[Option<&'a Print<'a>>]) -> [Option<&'a Print<'a>>; 2] {
+    let ends = [[Field::X1, Field::Y1], [Field::X2, Field::Y2]];
+    [0, 1].map(|end| holder(pipe, &ends[end], pipe.ends()[end], slots))
 }
 
 /// The shape that a pipe's end lies on, and that a two-way constraint ties it to.

@@ -112,7 +112,11 @@ fn a_layout_file_may_be_utf_16() {
 #[test]
 fn a_revised_export_is_not_taken_for_the_layouts_own() {
     let (mut layout, _) = open("ship.jsonl", SHIP);
-    for (from, to, shape) in [("Inlet", "", "V1"), (r#" source="V1""#, r#" source="V1" target="T1""#, "P1")] {
+    for (from, to, shape) in [
+        ("Inlet", "", "V1"),
+        (r#" source="V1""#, "", "P1"),
+        (r#" source="V1""#, r#" source="V1" target="T1""#, "P1"),
+    ] {
         let report = import(&mut layout, "a.drawio", revised(from, to)).unwrap();
         assert!(note(&report, "shapes that differ").ends_with(shape), "{report:?}");
     }
@@ -136,11 +140,29 @@ fn an_end_that_is_connected_in_draw_io_is_tied_and_pasted_cells_keep_their_const
 }
 
 #[test]
+fn an_export_that_is_added_beside_its_original_is_mounted_on_its_own_shapes() {
+    let (mut layout, _) = open("ship.jsonl", SHIP.replace(r#""bore":50"#, r#""bore":50,"start_on":"V1""#));
+    let file = export(&layout, Format::Drawio, None);
+    import_with(
+        &mut layout,
+        "a.drawio",
+        file.as_bytes(),
+        ImportOptions { again: true, ..Default::default() },
+    )
+    .unwrap();
+    assert_eq!(text(&layout, "P1_2.start_on"), "V1_2");
+}
+
+#[test]
 fn other_changes_to_an_export_are_reported() {
     for (from, to, said) in [
         (r#"<object id="P1""#, r#"<object id="P1" bore="80""#, "data that a shape cannot hold"),
         (r#"<object id="P1""#, r#"<object id="P1" system="bilge""#, "data that a shape cannot hold"),
         (r#"value="fresh""#, r#"value="sea""#, "shapes that were moved to another layer"),
+        (r#"value="fresh""#, r#"value="no system""#, "shapes that were moved to another layer"),
+        ("rounded=1", "ellipse", "shapes that were given another stencil"),
+        ("endArrow=none", "endArrow=none;dashed=1", "dashed lines"),
+        (r#" source="V1""#, "", "pipes that were disconnected"),
         ("pid2valves.valve", "pid.pumps.pump", "shapes that were given another stencil"),
     ] {
         let (_, report) = open("a.drawio", revised(from, to));
