@@ -29,6 +29,8 @@ pub struct Imported {
     pub rejected: Vec<Rejection>,
     /// Colleagues' values that it replaced, though they were saved while it ran. Each is an attribute, with that value.
     pub overwritten: Vec<(String, Value)>,
+    /// Its own values that lost to ones which colleagues saved while it ran.
+    pub overridden: Vec<(String, Value)>,
     /// Whether some site did not answer, so that a part list may have replaced values that were saved there.
     pub is_unchecked: bool,
 }
@@ -39,10 +41,15 @@ impl std::fmt::Display for Imported {
         if !self.rejected.is_empty() {
             write!(formatter, "; {} were rejected", self.rejected.len())?;
         }
-        for (attribute, value) in &self.overwritten {
-            let lost =
-                loft_formats::edit_json(&Request::Set { values: vec![(attribute.clone(), value.clone())] });
-            write!(formatter, "\n- replaced what a colleague saved meanwhile; to put it back: {lost}")?;
+        let losses = [
+            (&self.overwritten, "replaced what a colleague saved meanwhile; to put it back"),
+            (&self.overridden, "lost to what a colleague saved meanwhile; to write it again"),
+        ];
+        for (values, what) in losses {
+            for value in values {
+                let lost = loft_formats::edit_json(&Request::Set { values: vec![value.clone()] });
+                write!(formatter, "\n- {what}: {lost}")?;
+            }
         }
         self.report.notes.iter().try_for_each(|note| write!(formatter, "\n- {note}"))
     }
@@ -50,10 +57,10 @@ impl std::fmt::Display for Imported {
 
 impl Imported {
     fn hear(&mut self, event: &Event) {
-        if let Event::Lost(loss) = event
-            && loss.cause == Cause::Overwrote
-        {
-            self.overwritten.extend(loss.attributes());
+        let Event::Lost(loss) = event else { return };
+        match loss.cause {
+            Cause::Overwrote => self.overwritten.extend(loss.attributes()),
+            Cause::Overridden => self.overridden.extend(loss.attributes()),
         }
     }
 

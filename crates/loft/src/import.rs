@@ -91,8 +91,10 @@ pub fn run(args: Args) -> Result<ExitCode> {
         eprintln!("loft: {}", rejection.message());
     }
     print(&imported)?;
-    let has_clashed =
-        !imported.rejected.is_empty() || !imported.overwritten.is_empty() || imported.report.clashed > 0;
+    let has_clashed = !imported.rejected.is_empty()
+        || !imported.overwritten.is_empty()
+        || !imported.overridden.is_empty()
+        || imported.report.clashed > 0;
     Ok(if has_clashed { ExitCode::FAILURE } else { written })
 }
 

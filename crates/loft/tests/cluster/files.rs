@@ -1,6 +1,7 @@
 //! Importing and exporting other programs' files, by the commands and by the API.
 
 use std::process::Command;
+use std::time::Duration;
 
 use serde_json::Value;
 
@@ -125,21 +126,32 @@ fn an_imported_shape_is_not_taken_for_a_deleted_one_that_had_its_id() {
 }
 
 #[test]
-fn a_part_list_names_a_value_that_a_colleague_saved_while_it_ran() {
+fn a_part_list_names_whichever_value_lost_if_a_colleague_saved_one_while_it_ran() {
     let (cluster, folder) =
         (Cluster::start(&["--sites", "1", "--servers", "1"]), tempfile::tempdir().unwrap());
     let (mut colleague, list) = (cluster.copy("a"), folder.path().join("parts.csv"));
-    colleague.save_box("V", 0);
-    std::fs::write(&list, "id;part\nV;K-1\n").unwrap();
-    let meanwhile = |stage: &str| {
-        if stage.starts_with("solving") {
-            colleague.save(serde_json::json!({"op": "set", "values": {"V.part": "K-9"}}));
-        }
-    };
     let file = loft_client::ClusterFile::read(&cluster.path()).unwrap();
-    let sending = loft_client::Import::read(&list).unwrap().send(&file, "a", meanwhile);
-    let imported = tokio::runtime::Runtime::new().unwrap().block_on(sending).unwrap();
-    assert!(imported.to_string().contains(r#"{"op":"set","values":{"V.part":"K-9"}}"#), "{imported}");
+    // The colleague edits before the list's edit is made, or after. Which is stamped later depends on two clocks.
+    for (shape, at) in [("V", "solving"), ("W", "saving")] {
+        let part = format!("{shape}.part");
+        colleague.save_box(shape, 0);
+        std::fs::write(&list, format!("id;part\n{shape};K-1\n")).unwrap();
+        let meanwhile = |stage: &str| {
+            if stage.starts_with(at) {
+                std::thread::sleep(Duration::from_millis(500));
+                colleague.save(serde_json::json!({"op": "set", "values": {&part: "K-9"}}));
+                std::thread::sleep(Duration::from_millis(500));
+            }
+        };
+        let sending = loft_client::Import::read(&list).unwrap().send(&file, "a", meanwhile);
+        let imported = tokio::runtime::Runtime::new().unwrap().block_on(sending).unwrap();
+        let (advice, lost) = match colleague.sync().get(&part) == "K-1" {
+            true => ("put it back", "K-9"),
+            false => ("write it again", "K-1"),
+        };
+        let told = format!(r#"to {advice}: {{"op":"set","values":{{"{part}":"{lost}"}}}}"#);
+        assert!(imported.to_string().contains(&told), "{imported}");
+    }
 }
 
 #[test]
