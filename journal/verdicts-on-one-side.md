@@ -10,6 +10,7 @@
 edit until the doubt is cleared, so further forks cost no pause. A server that sees no cut for 3 s, with a site out of reach, mends ahead of one. The audit after settlement stays as the last word.
 
 A ruling lists edits by priority, which twins share when their times tie. So the judge takes each ruling before later edits, and a rejection now applies by identity, listed or not.
+A definition is pending by its own identity too, or a late twin's would displace the accepted one of its time.
 
 **At a clone,** `accepted` was what a copy concluded from finding nothing. About a fifth of fork seeds said so for a definition that was about to be handed back. An unsaved edit now has no
 verdict. A copy that knows of a twin takes acceptance only from a `sync`, and says `unknown` if the constraint is gone, since the twin may have had the rejection.
@@ -21,10 +22,11 @@ but for the two cases below. Its replay took both of two same-time edits for bel
 
 **What went wrong.** A judge that was rebuilt after going on blind rejected a definition that trailing copies had already settled. They ignored that, as its edit was listed, and servers differed for good.
 The first reader dropped items that waited for another log, and took a minute over one simulated heal. It now keeps a window of each stream.
+It also took a ruling that the trailing copy had passed for proof that it had the streams which that sealed, and so could apply an edit before its shape. One fresh seed in 8,000 showed it.
 
 **What I did not do.** Mending the arbiter's live layout would have saved a layout's memory. But the comparison waits for corrections to be released, which takes a ruling.
 
 **Still open,** each with a test that is expected to fail.
 
-- If no server in reach has the log behind a patch, the arbiter goes on after 5 s. Waiting would stop all verdicts while one site is away, and an honest client that changed sites looks the same in a patch. 3 fork seeds in 1,000 get there.
+- If no server in reach has the log behind a patch, the arbiter goes on after 5 s. Waiting would stop all verdicts while one site is away, and an honest client that changed sites looks the same in a patch. The commands that end such a wait are rulings too. 3 fork seeds in 1,000 get there.
 - Copies differ for the seconds that an audit takes. A feed cannot carry the second side: its server does not know which side a copy has had from another.

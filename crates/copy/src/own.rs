@@ -18,6 +18,8 @@ pub(crate) struct Own {
     /// Writers that a twin shares. A layout that has yet to be mended may lack their definitions, and a ruling on the twin's
     /// edit of the same time seems to accept them. So only a sync shows one to be accepted.
     pub(crate) twinned: BTreeSet<Writer>,
+    /// Their definitions that have been reported as rejected, which a reload could bring again.
+    told: BTreeSet<Id>,
     /// The number and time of the last edit of each of this run's writers.
     lasts: BTreeMap<Writer, (u64, u64)>,
 }
@@ -33,7 +35,9 @@ impl Own {
             self.lasts.insert(edit.writer, (edit.seq, edit.time));
         }
         for (id, op) in edit.parts() {
-            if let Op::Define { name, .. } = op {
+            if let Op::Define { name, .. } = op
+                && !self.told.contains(&id)
+            {
                 self.definitions.insert(id, name.to_string());
             }
         }
@@ -58,11 +62,16 @@ impl Own {
 
     /// Passes on a verdict from the feed.
     pub(crate) fn report(&mut self, verdict: Verdict, events: &mut VecDeque<Event>) {
-        let is_doubtful = verdict.rejection.is_none() && self.twinned.contains(&verdict.id.writer());
-        if !(is_doubtful && self.definitions.contains_key(&verdict.id)) {
-            let own = self.forget(verdict.id);
-            events.push_back(Event::Verdict { verdict: Box::new(verdict), own });
+        if self.twinned.contains(&verdict.id.writer()) {
+            let is_awaited = self.definitions.contains_key(&verdict.id);
+            if verdict.rejection.is_none() && is_awaited
+                || verdict.rejection.is_some() && !self.told.insert(verdict.id)
+            {
+                return;
+            }
         }
+        let own = self.forget(verdict.id);
+        events.push_back(Event::Verdict { verdict: Box::new(verdict), own });
     }
 
     /// Returns whether the definition was an own one.
@@ -86,7 +95,9 @@ impl Own {
             return;
         }
         for (&writer, &(seq, time_us)) in &self.lasts {
-            let has_twin = layout.last_seq(writer) > seq || layout.last_time(writer) > time_us;
+            let (by_seq, by_time) =
+                (layout.last_seq(writer).cmp(&seq), layout.last_time(writer).cmp(&time_us));
+            let has_twin = by_seq.is_gt() || by_seq != by_time;
             self.twinned.extend(has_twin.then_some(writer));
         }
         let unsaved = outbox.edits().iter().filter(|edit| edit.fate != Fate::Saved).map(Unsaved::decode);
@@ -113,6 +124,7 @@ impl Own {
                 Standing::Gone => Some(Rejection::forgotten(id, name.clone())),
                 Standing::Rejected(rejection) => Some(rejection),
             };
+            self.told.extend((is_twinned && rejection.is_some()).then_some(id));
             let verdict = Box::new(Verdict { id, constraint: std::mem::take(name), rejection });
             events.push_back(Event::Verdict { verdict, own: true });
             false

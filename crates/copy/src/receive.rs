@@ -140,10 +140,7 @@ impl LocalCopy {
                 self.wants_snapshot = true;
                 return Err(Failure::own("the copy may lack one side of a fork"));
             }
-            ToCopy::Synced { id: PARTING_SYNC, .. } => {
-                self.connection().has_asked_to_part = false;
-                self.trust_verdicts();
-            }
+            ToCopy::Synced { id: PARTING_SYNC, .. } => self.trust_verdicts(),
             ToCopy::Synced { .. } if !self.outbox.aside().is_empty() => return Err(self.take_up_aside()),
             ToCopy::Synced { id, .. } if self.syncs.answer(id) => {
                 self.trust_verdicts();

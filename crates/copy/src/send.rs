@@ -62,7 +62,7 @@ impl LocalCopy {
             connection.progress_us = now_us;
         }
         let is_parting = self.parting == Parting::Waiting;
-        if (is_parting || self.own.needs_sync(&self.outbox))
+        if (is_parting || self.own.needs_sync(&self.outbox) && self.syncs.is_empty())
             && !std::mem::replace(&mut connection.has_asked_to_part, true)
         {
             self.actions.extend(connection.sends(&ToServer::Sync { id: PARTING_SYNC }));

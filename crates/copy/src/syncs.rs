@@ -23,6 +23,10 @@ impl Syncs {
         self.last_id
     }
 
+    pub(crate) fn is_empty(&self) -> bool {
+        self.waiting.is_empty()
+    }
+
     /// Every unanswered request now waits for this ticket too.
     pub(crate) fn put_off(&mut self, last_ticket: u64) {
         self.waiting = [(self.last_id, last_ticket)].into();

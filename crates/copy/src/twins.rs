@@ -92,6 +92,8 @@ impl LocalCopy {
     /// Call it when a sync has ended on a mended layout.
     pub(crate) fn trust_verdicts(&mut self) {
         if !self.own.twinned.is_empty() {
+            // A node may answer a later request in place of the one that was made for this.
+            self.connection().has_asked_to_part = false;
             self.own.recover_verdicts(&self.layout, &self.outbox, true, &mut self.events);
         }
     }

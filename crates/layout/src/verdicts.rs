@@ -31,7 +31,9 @@ pub(crate) struct Definition {
 
 impl Layout {
     pub(crate) fn is_unjudged(&self, id: Id) -> bool {
-        self.unjudged.contains_key(&id.with_part(0))
+        // A twin's edit of the same time may have been judged already.
+        let definitions = self.unjudged.get(&id.with_part(0));
+        definitions.is_some_and(|all| all.binary_search_by_key(&id.part(), |it| it.part).is_ok())
     }
 
     pub(crate) fn unjudged_definition(&mut self, id: Id) -> Option<&mut Definition> {

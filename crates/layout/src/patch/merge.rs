@@ -86,7 +86,7 @@ impl Layout {
         let unheard: Vec<_> = other.rejections.iter().filter(|(key, _)| is_news(key.1)).collect();
         self.rejections.extend(unheard.into_iter().map(|(&key, rejection)| (key, rejection.clone())));
 
-        self.unjudged.retain(|&edit, _| !judged_by(other, edit));
+        self.unjudged.retain(|&edit, _| !other.has_seen(edit) || other.unjudged.contains_key(&edit));
         self.retry_accepted();
         for (&edit, definitions) in &other.unjudged {
             if !self.has_seen(edit) {

@@ -178,10 +178,16 @@ impl Replay {
     /// The items of the goal that need wait no longer, in causal order.
     fn take_next(&mut self, cx: &Context) -> Vec<Arc<Item>> {
         let (goal, mut items) = (self.goal(cx), Vec::new());
-        while let Some(item) = self
-            .waiting
-            .values_mut()
-            .find_map(|queue| queue.pop_front_if(|item| item.is_in(&goal) && item.follows(&self.given)))
+        // An item names a ruling in place of the streams that it has sealed. The trailing copy may have passed
+        // that ruling without their batches.
+        let lacks_judged = !self.given.covers(&self.place.judged);
+        let is_next = |item: &Item, given: &Vector| {
+            item.is_in(&goal)
+                && item.follows(given)
+                && (!lacks_judged || given.covers(&cx.replica.ledger().expand(item.deps())))
+        };
+        while let Some(item) =
+            self.waiting.values_mut().find_map(|queue| queue.pop_front_if(|item| is_next(item, &self.given)))
         {
             self.given.raise(item.source(), item.seq());
             items.push(item);

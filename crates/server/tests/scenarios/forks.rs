@@ -407,3 +407,24 @@ fn copies_agree_as_soon_as_they_have_both_sides_batches() {
     let [west, east] = honest.map(|copy| cluster.copies[copy].layout.digest());
     assert!(west == east, "copies with the same batches are the same");
 }
+
+#[test]
+fn a_rebuild_takes_a_sealed_stream_before_the_batches_that_rest_on_it() {
+    let mut cluster = Cluster::new(3, 3);
+    cluster.isolate(&[6, 7, 8]);
+    cluster.run(10 * SECOND);
+    let (maker, honest) = (cluster.open(4), cluster.open(0));
+    cluster.save(maker, create("A", 1));
+    cluster.crash(4);
+    cluster.start(4);
+    cluster.until("its stream is sealed", |it| it.noticed(0, |it| matches!(it, Notice::Sealed(_))));
+    cluster.run(SECOND);
+    cluster.save(honest, set("A.x", 2));
+    cluster.save(honest, define("a", "A.y = A.x"));
+    cluster.run(SECOND);
+    let twins = [0, 3].map(|server| twin(&mut cluster, server));
+    cluster.edit(twins[0], create("West", 1));
+    cluster.edit(twins[1], create("East", 2));
+    cluster.until("it has both sides", |it| it.copies[honest].layout.shapes().count() == 3);
+    assert_eq!(cluster.copies[honest].get("A.y"), Some(2));
+}
