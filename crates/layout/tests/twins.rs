@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use loft_layout::{Edit, Layout, Request, Retention, Trailing, Value, Watch, Writer};
+use loft_layout::{Edit, Layout, Request, Retention, Ruling, Trailing, Value, Watch, Writer};
 
 #[derive(Clone, Default)]
 struct Copy(Layout, Watch);
@@ -120,4 +120,22 @@ fn a_colleagues_write_keeps_to_its_shape_when_a_modified_client_gives_two_one_id
         server.shows("East.x") == Some(Value::Number(7)),
         "a write keeps to the shape that its author saw"
     );
+}
+
+#[test]
+fn a_late_twins_definition_of_the_same_time_does_not_displace_an_accepted_one() {
+    let mut copy = Copy::default();
+    let base = copy.edit(1, create("A"));
+    let sides = ["A.x := 1", "A.x := 2"].map(|eq| {
+        let request = Request::Define { constraint: "c".into(), eq: eq.into(), adjust: None, computes: None };
+        copy.clone().edit(5, request)
+    });
+    for [first, second] in [[0, 1], [1, 0]].map(|order| order.map(|side| sides[side].clone())) {
+        let (mut judge, late) = (Trailing::new().understudy(), Vec::from_iter(second.definitions()));
+        [base.clone(), first].into_iter().for_each(|edit| judge.apply(edit));
+        let verdicts = judge.layout_mut().judge_after(&[]);
+        judge.layout_mut().apply_ruling(&Ruling { verdicts, ..Ruling::default() });
+        judge.apply(second);
+        assert_eq!(Vec::from_iter(judge.layout_mut().judge_after(&[]).rejected.iter().map(|it| it.id)), late);
+    }
 }

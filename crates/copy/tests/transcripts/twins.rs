@@ -258,3 +258,21 @@ fn edits_that_never_left_are_saved_if_a_copy_of_the_folder_has_delivered_them() 
     script.advance();
     assert_eq!(serve_until_saved(&mut script), ["saved #1", "saved #2"]);
 }
+
+#[test]
+fn a_definition_whose_number_the_clone_took_has_no_verdict() {
+    let mut script = Script::open(|_| {});
+    script.edit(&define("c", "A.x = B.x"));
+    script.wait_ms(1);
+    let twins = script.saved_by(script.copy.writer(), &set("B.x", 7));
+    script.receive([twins]);
+    script.serve();
+    script.serve();
+    script.receive([ToCopy::Synced { id: 0, mended_upto: 0 }]);
+    script.serve();
+    let told = script.take_transcript();
+    assert!(
+        told.contains(&"unconfirmed #1".into()) && told.iter().all(|it| !it.starts_with("own c")),
+        "{told:?}"
+    );
+}
