@@ -23,6 +23,7 @@ but for the two cases below. Its replay took both of two same-time edits for bel
 **What went wrong.** A judge that was rebuilt after going on blind rejected a definition that trailing copies had already settled. They ignored that, as its edit was listed, and servers differed for good.
 The first reader dropped items that waited for another log, and took a minute over one simulated heal. It now keeps a window of each stream.
 It also took a ruling that the trailing copy had passed for proof that it had the streams which that sealed, and so could apply an edit before its shape. One fresh seed in 8,000 showed it.
+Another had a clone answer a rejection that was later than anything in its layout, with an edit that named the future.
 
 **What I did not do.** Mending the arbiter's live layout would have saved a layout's memory. But the comparison waits for corrections to be released, which takes a ruling.
 

@@ -20,6 +20,8 @@ impl Layout {
         applied: &mut Vec<Verdict>,
     ) {
         for rejection in rejected {
+            // Its writer's next edit names it.
+            self.latest_time = self.latest_time.max(rejection.id.time());
             self.find_constraint(rejection.id).into_iter().for_each(|con| self.drop_constraint(con, None));
             self.rejections.insert((rejection.id.writer(), rejection.id), rejection.clone());
             applied.push(verdict(rejection));

@@ -21,6 +21,10 @@ fn set(name: &str, value: i64) -> Request {
     Request::Set { values: vec![(name.into(), Value::Number(value))] }
 }
 
+fn lock(eq: &str) -> Request {
+    Request::Define { constraint: "c".into(), eq: eq.into(), adjust: None, computes: None }
+}
+
 #[derive(Default)]
 struct Server(Trailing, BTreeMap<String, Vec<u8>>);
 
@@ -126,10 +130,7 @@ fn a_colleagues_write_keeps_to_its_shape_when_a_modified_client_gives_two_one_id
 fn a_late_twins_definition_of_the_same_time_does_not_displace_an_accepted_one() {
     let mut copy = Copy::default();
     let base = copy.edit(1, create("A"));
-    let sides = ["A.x := 1", "A.x := 2"].map(|eq| {
-        let request = Request::Define { constraint: "c".into(), eq: eq.into(), adjust: None, computes: None };
-        copy.clone().edit(5, request)
-    });
+    let sides = ["A.x := 1", "A.x := 2"].map(|eq| copy.clone().edit(5, lock(eq)));
     for [first, second] in [[0, 1], [1, 0]].map(|order| order.map(|side| sides[side].clone())) {
         let (mut judge, late) = (Trailing::new().understudy(), Vec::from_iter(second.definitions()));
         [base.clone(), first].into_iter().for_each(|edit| judge.apply(edit));
@@ -138,4 +139,17 @@ fn a_late_twins_definition_of_the_same_time_does_not_displace_an_accepted_one() 
         judge.apply(second);
         assert_eq!(Vec::from_iter(judge.layout_mut().judge_after(&[]).rejected.iter().map(|it| it.id)), late);
     }
+}
+
+#[test]
+fn a_twin_that_holds_the_rejection_of_a_definition_which_it_lacks_makes_valid_edits() {
+    let (mut first, mut second) = (Copy::default(), Copy::default());
+    first.edit(40, create("A"));
+    let deletion = first.0.clone().author(Writer::from_random(2), 45, &Request::Delete { shape: "A".into() });
+    first.edit(50, lock("A.x := 1"));
+    first.0.apply(&deletion.unwrap().edit);
+    let verdicts = first.0.judge_after(&[]);
+    assert_eq!(verdicts.rejected.len(), 1);
+    second.0.apply_ruling(&Ruling { verdicts, ..Ruling::default() });
+    second.edit(5, create("B")).validate().unwrap();
 }
