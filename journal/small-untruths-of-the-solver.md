@@ -10,4 +10,4 @@
 **Tests.** `a_refusal_names_a_short_loop_...` in `crates/layout/tests/unenforced.rs`, and `the_longest_equation_...` in `limits.rs`.
 
 **Not fixed.** A linear equation carries a value exactly only up to 2^62 micrometres. Values are 64-bit, so some bound must exist, and the manual now states it.
-An export has `null` for a value out of range, so what is computed from that is `null` after an import. I did not try to mend that; it needs a field in the file.
+What an export lost of such values is in [a number behind a null](a-number-behind-a-null.md).

@@ -10,5 +10,4 @@
 
 **Tests** count work, not time: the groups that are moved, in `groups.rs`, and the table's entries, in `strings.rs`.
 
-**Not fixed.** A grid of one-way links in a shuffled order still moves all that lies on one side of each link that reads against the order. That needs orders with
-room between them and searches that stop early. `a_grid_of_one_way_links_in_any_order_takes_time_in_proportion` is expected to fail.
+A grid of one-way links in a shuffled order needed [room in the order](room-in-the-order.md).

@@ -20,6 +20,6 @@ early by the whole outage, and lose to older ones from other sites.
 ## What no fix removes
 
 - **A site that starts while it is cut off, with all its clocks ahead.** It sees just what it would after an outage of that length, and must save without the other sites.
-- **An offline copy whose clock runs fast, or that sleeps.** It has no other clock, and an edit's time never changes once it is made. At 100 parts in a million, a day offline is 9 s.
-  Believing the clock through a sleep would put edits ahead by any jump of that clock, and that does lasting harm where being behind does not. Restamping the unsent edits on return
+- **An offline copy whose clock runs fast.** A sleep [is now counted](a-laptop-that-slept.md). It has no other clock, and an edit's time never changes once it is made. At 100 parts in a million, a day offline is 9 s.
+  Restamping the unsent edits on return
   would give one edit two identities, since a copy of the folder may have delivered it.

@@ -89,7 +89,8 @@ impl Design for Streams {
                 secret: String::new(),
                 layout: "main".into(),
                 writers,
-                makers: Vec::new(), have,
+                makers: Vec::new(),
+                have,
                 needs: Vector::default(),
                 is_second: false,
             };
