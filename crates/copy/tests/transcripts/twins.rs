@@ -276,3 +276,17 @@ fn a_definition_whose_number_the_clone_took_has_no_verdict() {
         "{told:?}"
     );
 }
+
+#[test]
+#[should_panic(expected = "no ruling has accepted it")]
+fn a_saved_definition_stays_pending_at_a_server_that_has_the_clones_edit_in_its_place() {
+    let mut script = Script::open(|_| {});
+    let (mut unmended, writer) = (script.saved.clone(), script.copy.writer());
+    script.edit(&define("c", "A.x = B.x"));
+    script.save_and_feed();
+    let twins = loft_formats::parse_edit(&set("B.y", 7)).unwrap();
+    unmended.author(writer, script.saved.last_time(writer), &twins).unwrap();
+    script.saved = unmended;
+    script.receive([script.snapshot(), ToCopy::CaughtUp]);
+    assert!(!script.take_transcript().contains(&"own c: accepted".into()), "no ruling has accepted it");
+}
