@@ -53,6 +53,16 @@ impl Own {
         all.filter(|it| !self.definitions.contains_key(&it.id)).map(|it| (it.id, it)).collect()
     }
 
+    /// Takes a reload that has brought no ruling. A definition that was pending and is so no more has been displaced.
+    pub(crate) fn note_displaced(&mut self, old: &Layout, new: &Layout) {
+        let is_displaced = |&&id: &&Id| {
+            self.lasts.contains_key(&id.writer())
+                && old.standing(id) == Standing::Pending
+                && new.standing(id) == Standing::Accepted
+        };
+        self.twinned.extend(self.definitions.keys().filter(is_displaced).map(|id| id.writer()));
+    }
+
     /// Whether some verdict can be learned only by a sync.
     pub(crate) fn needs_sync(&self, outbox: &Outbox) -> bool {
         !self.twinned.is_empty()

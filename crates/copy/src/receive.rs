@@ -260,6 +260,9 @@ impl LocalCopy {
         let mut overturned = reload.layout.rejected_since(&self.layout);
         overturned.retain(|late| verdicts.iter().all(|verdict| verdict.id != late.id));
         verdicts.append(&mut overturned);
+        if reload.vector.rulings == self.vector.rulings {
+            self.own.note_displaced(&self.layout, &reload.layout);
+        }
         self.watch.lose_track(&mut self.layout);
         (self.layout, self.vector) = (reload.layout, reload.vector);
         self.syncs.mended_upto = reload.mended_upto;

@@ -153,3 +153,15 @@ fn a_twin_that_holds_the_rejection_of_a_definition_which_it_lacks_makes_valid_ed
     second.0.apply_ruling(&Ruling { verdicts, ..Ruling::default() });
     second.edit(5, create("B")).validate().unwrap();
 }
+
+#[test]
+fn a_belated_edit_takes_back_nothing_of_its_twins_of_the_same_time() {
+    let (mut first, mut server) = (Copy::default(), Server::default());
+    server.0.add(first.edit(1, create("A")));
+    let late = first.clone().edit(5, create("Late"));
+    server.0.add(first.edit(5, lock("A.x := 7")));
+    server.0.cut(10, Some(Retention { total_bytes: 0, volume_bytes: 1 }), &mut server.1).unwrap();
+    server.settle([first.edit(20, Request::Remove { constraint: "c".into() })], 30);
+    server.settle([late], 40);
+    assert_eq!(["A.x", "Late.x"].map(|it| server.shows(it)), [7_000, 0].map(|x| Some(Value::Number(x))));
+}

@@ -278,8 +278,17 @@ fn a_definition_whose_number_the_clone_took_has_no_verdict() {
 }
 
 #[test]
-#[should_panic(expected = "no ruling has accepted it")]
 fn a_saved_definition_stays_pending_at_a_server_that_has_the_clones_edit_in_its_place() {
+    reload_without_own_definition(|_| {});
+}
+
+#[test]
+#[should_panic(expected = "no ruling has accepted it")]
+fn it_does_so_even_if_the_server_has_had_some_other_ruling() {
+    reload_without_own_definition(|script| _ = script.rule(Ruling::default()));
+}
+
+fn reload_without_own_definition(meanwhile: fn(&mut Script)) {
     let mut script = Script::open(|_| {});
     let (mut unmended, writer) = (script.saved.clone(), script.copy.writer());
     script.edit(&define("c", "A.x = B.x"));
@@ -287,6 +296,7 @@ fn a_saved_definition_stays_pending_at_a_server_that_has_the_clones_edit_in_its_
     let twins = loft_formats::parse_edit(&set("B.y", 7)).unwrap();
     unmended.author(writer, script.saved.last_time(writer), &twins).unwrap();
     script.saved = unmended;
+    meanwhile(&mut script);
     script.receive([script.snapshot(), ToCopy::CaughtUp]);
     assert!(!script.take_transcript().contains(&"own c: accepted".into()), "no ruling has accepted it");
 }

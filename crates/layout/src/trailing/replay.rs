@@ -27,14 +27,17 @@ pub(super) struct Reopened {
     pub is_certain: bool,
     written: BTreeSet<Place>,
     /// Those that are older than the horizon.
-    belated: BTreeSet<Priority>,
+    belated: Spans,
 }
+
+/// The [spans](Edit::span) of some edits, each end by its start. A priority would stand for a twin's edit of that time too.
+type Spans = BTreeMap<Priority, Priority>;
 
 impl Reopened {
     pub fn add(&mut self, edit: &Edit, is_belated: bool) {
         self.from_us = Some(self.from_us.map_or(edit.time, |from_us| from_us.min(edit.time)));
         self.is_certain |= is_belated || edit.needs_settling();
-        self.belated.extend(is_belated.then(|| edit.priority()));
+        self.belated.extend(is_belated.then(|| (edit.span().start, edit.span().end)));
         for op in edit.ops.iter().filter(|_| !self.is_certain) {
             if let Op::Write { shape, field, .. } = op {
                 self.written.insert((shape.resolve(edit.priority()), field.clone()));
@@ -56,7 +59,7 @@ pub(super) struct Replayed {
 #[derive(Default)]
 struct Past {
     start_us: Option<u64>,
-    belated: BTreeSet<Priority>,
+    belated: Spans,
     /// Each attribute's highest displaced write from before the start.
     writes: FxHashMap<Place, (Priority, Value)>,
     /// What existed at the start and has ended since.
@@ -65,8 +68,9 @@ struct Past {
     freed: BTreeSet<Id>,
     rejected: BTreeSet<Id>,
     tracks: BTreeMap<u64, Track>,
-    /// They stay encoded until their turn, since a site that was given up on brings millions.
-    overdue: Vec<(Priority, Box<[u8]>)>,
+    /// They stay encoded until their turn, since a site that was given up on brings millions. Each says
+    /// whether it is belated.
+    overdue: Vec<(Priority, Box<[u8]>, bool)>,
 }
 
 /// Works out the keeps that the overdue edits change. All that the layout has taken must be in the annals.
@@ -85,17 +89,17 @@ pub(super) fn replay(
         return Ok(Replayed::default());
     }
     let (start_us, mut overdue) = (past.start_us.unwrap_or(0), std::mem::take(&mut past.overdue));
-    overdue.sort_by_key(|(priority, _)| *priority);
+    overdue.sort_by_key(|(priority, ..)| *priority);
     let (earlier, later) = overdue.split_at(overdue.partition_point(|it| it.0.time() <= start_us));
-    let (belated, earlier): (Vec<_>, Vec<_>) = earlier.iter().partition(|it| past.belated.contains(&it.0));
+    let (belated, earlier): (Vec<_>, Vec<_>) = earlier.iter().partition(|it| it.2);
 
     let mut stage = Stage { layout: layout.clone(), deferred: Deferred::default(), past };
     stage.take_back_structure();
-    stage.play(Rule::Bare, earlier.into_iter().map(|(_, bytes)| decode(bytes)))?;
+    stage.play(Rule::Bare, earlier.into_iter().map(|(_, bytes, _)| decode(bytes)))?;
     let mut places = stage.take_back_keeps();
     stage.deferred.make_all(&mut stage.layout);
     let rule = Rule::Placed { at_us: start_us, count: &mut annals.lifts, is_last_resort: true };
-    places.extend(stage.play(rule, belated.into_iter().map(|(_, bytes)| decode(bytes)))?.into_keys());
+    places.extend(stage.play(rule, belated.into_iter().map(|(_, bytes, _)| decode(bytes)))?.into_keys());
 
     let (mut later, mut tracks) = (later.iter().peekable(), Vec::new());
     annals.read_from(from_us, library, |mut chapter| {
@@ -106,7 +110,7 @@ pub(super) fn replay(
                 None => priority.time() <= chapter.upto_us,
             };
             match later.next_if(|it| is_first(it.0)) {
-                Some((_, bytes)) => Some(decode(bytes)),
+                Some((_, bytes, _)) => Some(decode(bytes)),
                 None => chapter
                     .on_time
                     .take()
@@ -133,7 +137,8 @@ fn decode(bytes: &[u8]) -> Result<Edit, DecodeError> {
 impl Past {
     /// Whether the layout at the start lacks what has this priority.
     fn is_later(&self, priority: Priority) -> bool {
-        Some(priority.time()) > self.start_us || self.belated.contains(&priority.with_part(0))
+        Some(priority.time()) > self.start_us
+            || self.belated.range(..=priority).next_back().is_some_and(|(_, &end)| priority < end)
     }
 
     fn gather(&mut self, chapter: &Chapter) -> Result<(), DecodeError> {
@@ -157,7 +162,7 @@ impl Past {
         }
         let mut overdue: Edits = chapter.overdue;
         while let Some((edit, bytes)) = overdue.take()? {
-            self.overdue.push((edit.priority(), bytes.into()));
+            self.overdue.push((edit.priority(), bytes.into(), self.belated.contains_key(&edit.span().start)));
         }
         Ok(())
     }
