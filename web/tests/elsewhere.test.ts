@@ -16,4 +16,6 @@ scenario("a tab saves at another site while its own cannot", setup, async ({ ann
   await becomes(isAtHome, true);
   await ann.move("A", [50, 0]);
   await bob.has({ "A.x": 550 });
+  // A restarted server vouches for no sync until it has heard from its whole site.
+  await cluster.restart("a-2");
 });

@@ -94,5 +94,9 @@ scenario(
     await later.says("why-source", /Set by cat at/);
     await later.enter("attr-label", "<i>Tank</i>");
     await later.says("history", /^History\s+Set label to “<i>Tank<\/i>”/);
+    await later.select("C");
+    await later.press("Delete");
+    await later.undo();
+    await later.says("history", /Created this box[\s\S]*Earlier under this id: Set y to 420/);
   },
 );

@@ -217,3 +217,24 @@ scenario(
     await bob.has({ "A.x": 500 });
   },
 );
+
+scenario(
+  "a constraint that was pending at a reload is not rejected in silence",
+  { layout },
+  async (scene) => {
+    const { ann, bob, cluster } = scene;
+    cluster.isolate(0);
+    await ann.is("cut-off");
+    await bob.constrain("align-top", "B", "A");
+    await ann.constrain("align-top", "A", "B");
+    await becomes(() => ann.page.evaluate(() => /watched/.test(Object.keys(localStorage).join())), true);
+    await becomes(() => ann.the("status").getAttribute("data-unsaved"), "0");
+    await bob.select("B");
+    await becomes(() => bob.the("constraint").getAttribute("data-pending"), "false");
+    await ann.page.reload();
+    await ann.opened();
+    await ann.is("cut-off");
+    cluster.isolate();
+    await ann.says("problem", /rejected: it closes a loop/);
+  },
+);

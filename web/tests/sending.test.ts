@@ -8,21 +8,31 @@ import { becomes, eventually } from "./harness/wait";
 const layout = [box("A", 450, 150), box("B", 700, 300)];
 
 /** Holds a transaction open in another page, so that no write of this browser's tabs can begin. Returns that page. */
-async function stallStorage(tab: Tab) {
+async function stallStorage(tab: Tab, table = "unsaved") {
   const holder = await tab.page.context().newPage();
   await holder.goto(new URL("icon.svg", tab.page.url()).href);
-  await holder.evaluate(async () => {
+  await holder.evaluate(async (table) => {
     const names = (await indexedDB.databases()).map(({ name }) => name as string);
     for (const name of names) {
       const request = indexedDB.open(name);
       await new Promise((resolve) => request.addEventListener("success", resolve));
-      if (!request.result.objectStoreNames.contains("unsaved")) continue;
-      const store = request.result.transaction("unsaved", "readwrite").objectStore("unsaved");
+      if (!request.result.objectStoreNames.contains(table)) continue;
+      const store = request.result.transaction(table, "readwrite").objectStore(table);
       const spin = () => store.count().addEventListener("success", spin);
       spin();
     }
-  });
+  }, table);
   return holder;
+}
+
+function flushedValues(tab: Tab): Promise<string> {
+  return tab.page.evaluate(async () => {
+    const opening = indexedDB.open("values-of-loft");
+    await new Promise((resolve) => opening.addEventListener("success", resolve));
+    const reading = opening.result.transaction("values").objectStore("values").getAll();
+    await new Promise((resolve) => reading.addEventListener("success", resolve));
+    return JSON.stringify(reading.result);
+  });
 }
 
 async function crash(tab: Tab): Promise<void> {
@@ -59,15 +69,11 @@ scenario(
     assert.equal(await next.digest(), digest);
     assert.equal(await native.digest(), digest);
     await next.is("saved");
-    // The new tab cannot tell a shape that was deleted since from one that was never made, and says so.
-    await next.page.getByRole("heading", { name: /may not have been saved/ }).waitFor();
-    const [made, ...later] = await next.page.getByTestId("left-out").getByRole("listitem").allInnerTexts();
-    assert.match(made, /^{"op":"create","shape":"B/);
-    for (const line of later) assert.match(line, /^{"op":"set","values":{"A.x":\d+}}$/);
-    await next.press("Escape");
     await next.move("A", [50, 0]);
     await bob.has({ "A.x": 500, "A.y": 250 });
     assert.equal((await next.latest("status")).shapes, 2);
+    assert.doesNotMatch(await flushedValues(next), /"lines"/);
+    assert.equal(await next.the("left-out").count(), 0);
   },
 );
 
@@ -86,6 +92,58 @@ scenario(
     await crash(ann);
     await openTab(0);
     await bob.has({ "A.x": 500, "B.x": 750 });
+  },
+);
+
+scenario(
+  "edits that are handed back stay stored until their list is",
+  { layout },
+  async ({ ann, bob, cluster, openTab }) => {
+    await bob.page.close();
+    const goBack = await cluster.keepState();
+    const native = await cluster.native(2);
+    await native.ask({ op: "create", ...box("Lost", 450, 400) }, "saved");
+    await ann.sync();
+    await ann.setOnline(false);
+    await ann.select("Lost");
+    await ann.enter("attr-label", "On a lost shape");
+    await ann.stored();
+    await goBack();
+    const holder = await stallStorage(ann, "values");
+    await ann.page.reload();
+    await ann.opened();
+    await ann.sync();
+    // The store is tidied a second after all is saved.
+    await ann.page.waitForTimeout(2000);
+    await crash(ann);
+    await holder.close().catch(() => {});
+
+    const next = await openTab(0);
+    await next.says("left-out", /^1 change may not have been saved[\s\S]*On a lost shape/);
+  },
+);
+
+scenario(
+  "a tab hears of saved work that was deleted unseen, though a crash has emptied localStorage",
+  { layout },
+  async ({ ann, bob, openTab }) => {
+    await bob.setOnline(false);
+    await ann.select("A");
+    await ann.enter("attr-label", "Inlet");
+    await ann.is("saved");
+    await eventually(async () => assert.match(await flushedValues(ann), /Inlet/));
+    const holder = await ann.page.context().newPage();
+    await holder.goto(new URL("icon.svg", ann.page.url()).href);
+    await ann.page.close();
+    await holder.evaluate(() => {
+      for (const key of Object.keys(localStorage))
+        if (key.includes("/watched/")) localStorage.removeItem(key);
+    });
+    await bob.select("A");
+    await bob.press("Delete");
+    await bob.setOnline(true);
+    await bob.sync();
+    await (await openTab(0)).wasTold(/deleted A/);
   },
 );
 

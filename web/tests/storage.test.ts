@@ -60,3 +60,11 @@ scenario(
     await ann.says("status", /^Saved/);
   },
 );
+
+scenario("a reload asks first while a value is half typed", { layout }, async ({ ann }) => {
+  await ann.select("A");
+  await ann.the("attr-label").fill("Half typ");
+  const [dialog] = await Promise.all([ann.page.waitForEvent("dialog"), ann.page.reload()]);
+  assert.equal(dialog.type(), "beforeunload");
+  await ann.opened();
+});

@@ -12,7 +12,7 @@ use std::time::Duration;
 use anyhow::{Context as _, Result, bail};
 use futures_util::FutureExt;
 use loft_cluster::{ClusterFile, Node};
-use loft_copy::{Action, Applied, Config, Event, LocalCopy, Witness};
+use loft_copy::{Action, Applied, Config, Event, LocalCopy, Store, Witness};
 use loft_layout::{Layout, Refusal, Request, Writer};
 use loft_link::Connector;
 use rustix::time::{ClockId, clock_gettime};
@@ -23,6 +23,7 @@ use crate::journal::Journal;
 use crate::nodes::Nodes;
 use crate::notes::Notes;
 use crate::socket::Socket;
+use crate::watched::Watched;
 use crate::{free_core, heavy};
 
 /// The most frames that are merged before a solve.
@@ -62,6 +63,7 @@ pub struct Client {
     journal: Option<Journal>,
     storing: Option<JoinHandle<Result<Journal>>>,
     notes: Option<Notes>,
+    watched: Option<Watched>,
     epoch: Instant,
     timer: Pin<Box<Sleep>>,
     /// The copy has input that it has not advanced past.
@@ -95,11 +97,13 @@ impl Client {
             journal,
             storing: None,
             notes: options.dir.as_deref().map(Notes::open).transpose()?,
+            watched: None,
             epoch,
             timer: Box::pin(tokio::time::sleep_until(epoch)),
             has_input: true,
         };
         client.wait_until_ready(site, options.open_timeout).await?;
+        client.watched = options.dir.map(|dir| Watched::inherit(&dir, &mut client.copy)).transpose()?;
         Ok(client)
     }
 
@@ -177,13 +181,18 @@ impl Client {
 
     /// Disconnects, and leaves the client folder with every unsaved edit, or empty if there is none.
     pub async fn close(mut self) -> Result<()> {
+        // Nobody hears of a loss that is found from here on, so it is left for the next run.
+        let renewal = self.watched.as_ref().map(|it| it.renewal(&self.copy));
         self.copy.set_online(false);
         self.copy.tidy_journal();
         self.has_input = true;
         while self.has_input || self.storing.is_some() {
             self.step().await?;
         }
-        Ok(())
+        match renewal {
+            Some(write) => tokio::task::spawn_blocking(write).await?,
+            None => Ok(()),
+        }
     }
 
     /// The layout, solved.
@@ -323,7 +332,10 @@ impl Client {
                 Action::Store(store) => {
                     let mut journal = self.journal.take().expect("the copy makes one change at a time");
                     let note = self.notes.as_mut().map(|notes| notes.beside(&store, &self.copy));
+                    let watched = self.watched.as_ref().filter(|_| matches!(store, Store::Replace(_)));
+                    let renewal = watched.map(|it| it.renewal(&self.copy));
                     self.storing = Some(tokio::task::spawn_blocking(move || {
+                        renewal.map(|write| write()).transpose()?;
                         note.map(|write| write()).transpose()?;
                         journal.store(store).map(|()| journal)
                     }));

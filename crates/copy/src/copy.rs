@@ -43,6 +43,7 @@ pub struct LocalCopy {
     pub(crate) watch: Watch,
     /// When losses were last looked for.
     pub(crate) reviewed_us: u64,
+    pub(crate) in_touch_us: u64,
     pub(crate) syncs: Syncs,
     pub(crate) parting: Parting,
     pub(crate) trial: Trial,
@@ -112,6 +113,7 @@ impl LocalCopy {
             outbox,
             watch: Watch::default(),
             reviewed_us: now_us,
+            in_touch_us: 0,
             syncs: Syncs::default(),
             parting: Parting::No,
             trial: Trial::default(),

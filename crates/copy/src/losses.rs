@@ -15,7 +15,18 @@ impl LocalCopy {
         &self.watch
     }
 
-    /// Goes on watching the edits in an earlier copy's [keepsake](Watch::keepsake). The layout must be open.
+    /// When it last had every site's edits coming in, in the time of edits, or 0.
+    pub fn in_touch_us(&self) -> u64 {
+        self.in_touch_us
+    }
+
+    /// What a later copy of the same person needs in order to go on watching its edits.
+    pub fn keepsake(&self) -> String {
+        let writers = self.own.writers().iter().map(|&it| (it, self.layout.last_time(it)));
+        self.watch.keepsake(self.in_touch_us, &Vec::from_iter(writers))
+    }
+
+    /// Goes on watching the edits in an earlier copy's [keepsake](Self::keepsake). The layout must be open.
     pub fn inherit(&mut self, keepsake: &str) -> Result<(), impl std::error::Error + use<>> {
         self.watch.inherit(&self.layout, keepsake)
     }
@@ -27,6 +38,10 @@ impl LocalCopy {
 
     /// Reports losses if that is due. The layout must be solved.
     pub(crate) fn look_for_losses(&mut self, now_us: u64) {
+        if self.is_live() && (!self.cut_off || self.in_touch_us == 0) {
+            // An edit is dated after all that its author had, so it may be ahead of the clock.
+            self.in_touch_us = self.server_time(now_us).max(self.watch.latest_time());
+        }
         self.watch.check_late(&mut self.layout);
         let pause_us = REVIEW_EVERY_US.max(self.watch.claims() as u64 * REVIEW_US_PER_CLAIM);
         if now_us.saturating_sub(self.reviewed_us) >= pause_us {

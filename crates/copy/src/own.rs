@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use loft_layout::{Edit, Id, Layout, Op, Rejection, Standing, Verdict, Writer, WrittenBy};
+use loft_layout::{Edit, Id, Layout, Op, Rejection, Standing, Standings, Verdict, Writer, WrittenBy};
 
 use crate::Event;
 use crate::outbox::{Fate, Outbox, Unsaved};
@@ -47,10 +47,11 @@ impl Own {
         &self.writers
     }
 
-    /// The rejections that a layout holds of own definitions which await no verdict.
-    pub(crate) fn unawaited_rejections(&self, layout: &Layout) -> BTreeMap<Id, Verdict> {
-        let all = self.writers.iter().flat_map(|&writer| layout.rejections_of(writer));
-        all.filter(|it| !self.definitions.contains_key(&it.id)).map(|it| (it.id, it)).collect()
+    /// The verdicts that came inside a snapshot or a patch, but for those that [`recover_verdicts`](Self::recover_verdicts) finds.
+    pub(crate) fn unawaited_verdicts(&self, layout: &Layout, earlier: &Standings) -> Vec<Verdict> {
+        let mut verdicts = layout.verdicts_since(earlier);
+        verdicts.retain(|it| !self.definitions.contains_key(&it.id));
+        verdicts
     }
 
     /// Takes a reload that has brought no ruling. A definition that was pending and is so no more has been displaced.

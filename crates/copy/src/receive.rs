@@ -4,6 +4,8 @@
 //! place only when it is whole. Whatever goes wrong before then, the old layout and the unsaved
 //! edits are untouched.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use loft_layout::{Edit, Layout, Ruling, Trace, Verdict, Watch, Writer};
 use loft_wire::{FeedItem, Last, Position, Tally, ToCopy, Vector};
@@ -208,7 +210,7 @@ impl LocalCopy {
 
     /// Merges a patch in place, beside the unsaved edits.
     fn patch(&mut self, now_us: u64, item: &FeedItem, tally: &Tally) -> Result<(), Failure> {
-        let told = self.own.unawaited_rejections(&self.layout);
+        let standings = self.layout.standings();
         // It takes a side of a fork that its maker lacked for deleted.
         self.syncs.mended_upto = 0;
         merge(&mut self.layout, &mut self.watch, &mut self.vector, item, &[], |_| {})
@@ -218,9 +220,9 @@ impl LocalCopy {
         let reached =
             writers.iter().try_for_each(|(it, _)| self.reach(now_us, *it, tally.writers.last(it.get())));
         self.events.push_back(Event::Patched);
-        // The review after a fork may have rejected what had been accepted.
-        let late = self.own.unawaited_rejections(&self.layout).into_values();
-        late.filter(|it| !told.contains_key(&it.id)).for_each(|it| self.own.report(it, &mut self.events));
+        for verdict in self.own.unawaited_verdicts(&self.layout, &standings) {
+            self.own.report(verdict, &mut self.events);
+        }
         self.own.recover_verdicts(&self.layout, &self.outbox, false, &mut self.events);
         self.report_losses(now_us);
         reached
@@ -257,9 +259,11 @@ impl LocalCopy {
     /// Replaces the layout, and puts the unsaved edits back on top of it.
     fn take_over(&mut self, now_us: u64, reload: Reload) -> Result<(), Failure> {
         let mut verdicts = reload.verdicts;
-        let mut overturned = reload.layout.rejected_since(&self.layout);
-        overturned.retain(|late| verdicts.iter().all(|verdict| verdict.id != late.id));
-        verdicts.append(&mut overturned);
+        if self.ready {
+            let fed = BTreeSet::from_iter(verdicts.iter().map(|it| it.id));
+            let inside = self.own.unawaited_verdicts(&reload.layout, &self.layout.standings());
+            verdicts.splice(..0, inside.into_iter().filter(|it| !fed.contains(&it.id)));
+        }
         if reload.vector.rulings == self.vector.rulings {
             self.own.note_displaced(&self.layout, &reload.layout);
         }

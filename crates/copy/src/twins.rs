@@ -7,7 +7,7 @@
 //! |---|---|
 //! | a sign of a twin: an edit that the layout lacks or the feed has displaced, or a last edit that does not fit | unconfirmed, from after the last that the layout shows, with all later ones of that writer |
 //! | none, and the layout shows the edit or a later one, or would not change by it | saved |
-//! | none, and what it makes is gone | unconfirmed, with those after it |
+//! | none, and what it makes is gone, and not among the latest removals | unconfirmed, with those after it |
 //!
 //! No node saves an edit without those that its copy made before it, and servers keep both sides of a fork. Even an edit
 //! that never left may have been sent by a twin. So one is handed back only if it is still lacking after a sync, and
@@ -101,7 +101,11 @@ impl LocalCopy {
     fn findings(&self, writer: Writer, last: Last) -> Findings {
         let covered: Vec<&Unsaved> = self.outbox.open_up_to(writer, last.seq).collect();
         let Some(newest) = covered.last() else { return Findings::default() };
-        let traces: Vec<Trace> = covered.iter().map(|edit| self.layout.trace(&edit.decode())).collect();
+        let trace = |edit: Edit| match self.layout.trace(&edit) {
+            Trace::Gone if self.layout.has_had(&edit) => Trace::Found,
+            trace => trace,
+        };
+        let traces: Vec<Trace> = covered.iter().map(|edit| trace(edit.decode())).collect();
         let has_twin = newest.as_last().clashes_with(last)
             || self.outbox.last_made(writer).is_some_and(|seq| seq < last.seq)
             || covered.iter().any(|edit| edit.fate == Fate::Displaced)

@@ -1,9 +1,12 @@
 //! Applying edits. Every op commutes with every concurrent one, and an op that names something gone does nothing.
 
+use std::cell::LazyCell;
+
 use loft_solver::{Attr, Keep, RelationId};
 use smallvec::SmallVec;
 
 use crate::checks::CheckRecord;
+use crate::losses::Seen;
 use crate::verdicts::{Definition, Fate};
 use crate::writers::Progress;
 use crate::{Edit, Id, Layout, Op, Priority, Ref, WrittenBy};
@@ -44,7 +47,10 @@ impl Layout {
             return false;
         }
         let mut context = Context::new(edit.priority());
+        self.note_strays(edit);
+        let seen = LazyCell::new(|| Seen::by(edit));
         for (priority, op) in edit.parts() {
+            self.note_casualties((priority, op), &seen);
             self.apply_op(&mut context, priority, op);
         }
         self.release_templates(context);

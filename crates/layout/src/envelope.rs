@@ -1,5 +1,6 @@
 //! What surrounds columns: four bytes that name the format, a version byte, and a byte that says whether the rest
-//! is a zlib stream. The rest is a header, and then each column after its length.
+//! is a zlib stream. The rest is a header, and then each column after its length. Version 3 ends with a list of
+//! casualties, and is written only if there are some.
 
 use std::borrow::Cow;
 use std::io::{ErrorKind, Read, Write};
@@ -9,8 +10,10 @@ use serde::{Deserialize, Serialize};
 use crate::checks::stored::CHECK_COLUMNS;
 use crate::columns::{Column, Reader};
 use crate::edit::require;
+use crate::losses::StoredCasualties;
 use crate::{DecodeError, SNAPSHOT_VERSION};
 
+const WITHOUT_CASUALTIES: u8 = 2;
 /// Setting up the compressor costs more than it can save on less than this.
 const COMPRESS_FROM_BYTES: usize = 16 << 10;
 pub(crate) const TOO_LARGE: &str = "the layout is larger than this program can hold";
@@ -22,13 +25,16 @@ pub(crate) fn seal(
     magic: &[u8],
     header: &impl Serialize,
     columns: impl IntoIterator<Item = Column>,
+    casualties: &StoredCasualties,
 ) -> Vec<u8> {
     let mut pieces = vec![encoded(header)];
     for column in columns {
         pieces.extend([encoded(&column.bytes.len()), column.bytes]);
     }
+    pieces.extend((!casualties.is_empty()).then(|| encoded(casualties)));
+    let version = if casualties.is_empty() { WITHOUT_CASUALTIES } else { SNAPSHOT_VERSION };
     let compress = pieces.iter().map(Vec::len).sum::<usize>() >= COMPRESS_FROM_BYTES;
-    let start = [magic, &[SNAPSHOT_VERSION, compress.into()]].concat();
+    let start = [magic, &[version, compress.into()]].concat();
     if !compress {
         return [start, pieces.concat()].concat();
     }
@@ -62,16 +68,17 @@ pub(crate) fn inflate<'a>(magic: &[u8], bytes: &'a [u8]) -> Result<(Cow<'a, [u8]
     }
 }
 
-/// The header, and `count` columns followed by those of the checks, which version 1 lacks.
+/// The header, `count` columns followed by those of the checks, which version 1 lacks, and the casualties.
 pub(crate) fn split<'a, H: Deserialize<'a>>(
     plain: &'a [u8],
     version: u8,
     count: usize,
-) -> Result<(H, Vec<Reader<'a>>), DecodeError> {
+) -> Result<(H, Vec<Reader<'a>>, StoredCasualties), DecodeError> {
     let mut whole = Reader::new(plain);
     let header = whole.take()?;
     let stored = if version == 1 { count } else { count + CHECK_COLUMNS };
     let mut columns: Vec<_> = (0..stored).map(|_| whole.take().map(Reader::new)).collect::<Result<_, _>>()?;
     columns.resize_with(count + CHECK_COLUMNS, Reader::default);
-    require(whole.rest.is_empty(), "bytes follow the snapshot").map(|()| (header, columns))
+    let casualties = if version > WITHOUT_CASUALTIES { whole.take()? } else { Default::default() };
+    require(whole.rest.is_empty(), "bytes follow the snapshot").map(|()| (header, columns, casualties))
 }

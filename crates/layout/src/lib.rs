@@ -50,6 +50,7 @@ mod shapes;
 mod size;
 mod slices;
 mod snapshot;
+mod standings;
 mod trailing;
 mod twins;
 mod unwritten;
@@ -83,6 +84,7 @@ pub use shapes::outline::Outline;
 pub use size::MAX_LAYOUT_BYTES;
 pub use slices::SLICES;
 pub use snapshot::SNAPSHOT_VERSION;
+pub use standings::Standings;
 pub use trailing::{AnnalsError, Library, Retention, Settlement, Trailing, Understudy, Volume};
 pub use twins::Trace;
 pub use value::{Value, parse_held_mm, parse_mm};
@@ -110,6 +112,7 @@ pub struct Layout {
     slot_versions: rustc_hash::FxHashMap<loft_solver::Attr, Priority>,
     writers: rustc_hash::FxHashMap<Writer, writers::Progress>,
     latest_time: u64,
+    casualties: losses::Casualties,
 }
 
 impl Layout {

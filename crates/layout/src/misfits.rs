@@ -1,7 +1,7 @@
 //! Constraints that count as accepted and do not fit. Only a fork leaves any, where the arbiter could not be shown
 //! both sides in time. It then rejects them, though their edits are judged already.
 
-use crate::{Id, Layout, Rejection, Verdict, Verdicts, Writer, WrittenBy};
+use crate::{Layout, Rejection, Verdict, Verdicts, WrittenBy};
 
 impl Layout {
     /// Adds their rejections to `verdicts`, but for those in flight. The layout must have every side of every fork.
@@ -24,24 +24,7 @@ impl Layout {
             self.latest_time = self.latest_time.max(rejection.id.time());
             self.find_constraint(rejection.id).into_iter().for_each(|con| self.drop_constraint(con, None));
             self.rejections.insert((rejection.id.writer(), rejection.id), rejection.clone());
-            applied.push(verdict(rejection));
+            applied.push(rejection.verdict());
         }
     }
-
-    /// The rejections that it holds of one writer's definitions.
-    pub fn rejections_of(&self, writer: Writer) -> impl Iterator<Item = Verdict> {
-        let from_first = self.rejections.range((writer, Id::default())..);
-        from_first.take_while(move |(key, _)| key.0 == writer).map(|(_, rejection)| verdict(rejection))
-    }
-
-    /// The rejections here of constraints that an earlier state of the same copy held as accepted.
-    pub fn rejected_since(&self, earlier: &Layout) -> Vec<Verdict> {
-        let was_accepted =
-            |it: &&Rejection| earlier.find_constraint(it.id).is_some() && !earlier.is_unjudged(it.id);
-        self.rejections.values().filter(was_accepted).map(verdict).collect()
-    }
-}
-
-fn verdict(rejection: &Rejection) -> Verdict {
-    Verdict { id: rejection.id, constraint: rejection.constraint.clone(), rejection: Some(rejection.clone()) }
 }

@@ -45,7 +45,7 @@ impl Request {
 }
 
 impl Op {
-    fn makes_something(&self) -> bool {
+    pub(crate) fn makes_something(&self) -> bool {
         matches!(self, Self::Create { .. } | Self::Define { .. } | Self::Check { .. })
     }
 }

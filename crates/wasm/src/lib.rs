@@ -149,6 +149,7 @@ impl Session {
             log_error(&format!("an earlier tab's edits cannot be watched: {error}"));
         }
         self.editor.inherit(&self.copy);
+        self.editor.await_verdicts(&self.copy);
         self.bequest.hurry();
     }
 
@@ -171,10 +172,12 @@ impl Session {
         }
     }
 
-    /// How many shapes and constraints there are, and how many own edits are unsaved.
+    /// How many shapes and constraints there are, and how many own edits are unsaved, and set aside.
     pub fn counts(&self) -> Vec<u32> {
         let (copy, layout) = (&self.copy.copy, self.copy.layout());
-        [layout.shape_count(), layout.constraint_count(), copy.unsaved()].map(|count| count as u32).into()
+        [layout.shape_count(), layout.constraint_count(), copy.unsaved(), copy.edits_aside()]
+            .map(|count| count as u32)
+            .into()
     }
 
     /// The number of the writer of own edits, in hexadecimal.

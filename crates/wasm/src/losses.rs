@@ -24,14 +24,11 @@ pub fn describe(layout: &Layout, loss: &Loss) -> Json {
 /// When the page was last given a keepsake of the claims, for a later tab.
 #[derive(Default)]
 pub struct Bequest {
-    /// The number of claims, the time of the latest own edit and the last word of belated edits, when last looked at.
-    claims: (usize, u64, Option<Id>),
+    /// The number of claims, the time of the latest own edit and what was last told, when last looked at.
+    claims: (usize, u64, [Option<Id>; 2]),
     changed_us: u64,
     due_us: Option<u64>,
-    pub is_cut_off: bool,
-    /// When the copy last had every site's edits coming in, in the time of edits.
-    in_touch_us: u64,
-    /// The last keepsake had edits that are later than that.
+    /// The last keepsake had edits that are later than the copy's last contact with every site.
     was_apart: bool,
 }
 
@@ -44,26 +41,23 @@ impl Bequest {
     pub fn news(&mut self, copy: &LocalCopy, now_us: u64) -> Option<Json> {
         let watch = copy.watch();
         let claims = (watch.claims(), watch.latest_time(), watch.last_told());
-        if copy.is_live() && (!self.is_cut_off || self.in_touch_us == 0) {
-            if std::mem::take(&mut self.was_apart) {
-                self.hurry();
-            }
-            // An edit is dated after all that its author had, so it may be ahead of the clock.
-            self.in_touch_us = copy.server_time(now_us).max(claims.1);
+        let is_apart = claims.1 > copy.in_touch_us();
+        if self.was_apart && !is_apart {
+            self.hurry();
         }
         if std::mem::replace(&mut self.claims, claims) != claims {
             let was_still = now_us >= std::mem::replace(&mut self.changed_us, now_us) + STILL_US;
             self.due_us = Some(if was_still { now_us } else { now_us + STILL_US });
         }
-        self.due_us.take_if(|due_us| *due_us <= now_us && self.in_touch_us > 0)?;
-        self.was_apart = claims.1 > self.in_touch_us;
+        self.due_us.take_if(|due_us| *due_us <= now_us && copy.in_touch_us() > 0)?;
+        self.was_apart = is_apart;
         self.due_us = (claims.0 > 0).then_some(now_us + RENEW_US);
-        Some(json!({"type": "watched", "keepsake": watch.keepsake(self.in_touch_us)}))
+        Some(json!({"type": "watched", "keepsake": copy.keepsake()}))
     }
 }
 
 /// While edits cannot be saved, the shapes that they have newly changed.
-pub fn notes(noted: &mut Noted, copy: &LocalCopy, bequest: &Bequest) -> Option<Json> {
+pub fn notes(noted: &mut Noted, copy: &LocalCopy) -> Option<Json> {
     if copy.unsaved() == 0 {
         noted.forget();
     }
@@ -72,7 +66,7 @@ pub fn notes(noted: &mut Noted, copy: &LocalCopy, bequest: &Bequest) -> Option<J
     }
     let describe = |Note { identity, shape, remake }| {
         let remake = parsed(&loft_formats::edit_json(&Request::Batch(remake)));
-        json!({"identity": format!("{identity:?}"), "shape": shape, "remake": remake, "asOfUs": bequest.in_touch_us})
+        json!({"identity": format!("{identity:?}"), "shape": shape, "remake": remake, "asOfUs": copy.in_touch_us()})
     };
     let notes: Vec<_> = noted.news(copy.watch(), copy.layout()).into_iter().map(describe).collect();
     (!notes.is_empty()).then(|| json!({"type": "noted", "notes": notes}))

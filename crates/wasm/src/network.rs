@@ -85,7 +85,7 @@ impl Session {
         let doubles = self.editor.remove_doubles(&mut self.copy);
         let remarks = doubles.into_iter().chain(self.editor.survivor(&self.copy));
         events.extend(remarks.map(|text| json!({"type": "doubles", "text": text})));
-        events.extend(losses::notes(&mut self.noted, &self.copy.copy, &self.bequest));
+        events.extend(losses::notes(&mut self.noted, &self.copy.copy));
         events.extend(self.bequest.news(&self.copy.copy, now_us));
         Json::from(events).to_string()
     }
@@ -124,7 +124,7 @@ impl Session {
                 }
                 json!({"type": if event == Event::Ready { "ready" } else { "changed" }})
             }
-            Event::Verdict { verdict, own: true } => {
+            Event::Verdict { verdict, own } if own || self.copy.watch().is_own(verdict.id) => {
                 self.editor.hear(layout, &verdict);
                 return None;
             }
@@ -142,7 +142,8 @@ impl Session {
             Event::Unconfirmed { edit, .. } => {
                 let restated = layout.restate(&edit, &mut Default::default()).into_iter();
                 let lines = restated.map(|it| it.map_or_else(|gone| gone, |it| loft_formats::edit_json(&it)));
-                json!({"type": "unconfirmed", "lines": Vec::from_iter(lines)})
+                let edit = json!({"id": format!("{:?}", edit.priority()), "lines": Vec::from_iter(lines)});
+                json!({"type": "unconfirmed", "edit": edit})
             }
             Event::SetAside { edits } => {
                 json!({"type": "aside", "text": loft_copy::set_aside_message(edits)})
@@ -151,10 +152,7 @@ impl Session {
             Event::Nodes(list) => {
                 json!({"type": "nodes", "list": {"version": list.version, "ways": list.ways_in(&self.site)}})
             }
-            Event::CutOff(cut_off) => {
-                self.bequest.is_cut_off = cut_off;
-                json!({"type": "cutOff", "cutOff": cut_off})
-            }
+            Event::CutOff(cut_off) => json!({"type": "cutOff", "cutOff": cut_off}),
             _ => return None,
         })
     }

@@ -43,6 +43,8 @@ export type Start = {
 export type Status = {
   state: "opening" | "saved" | "saving" | "offline" | "cut-off" | "refused" | "stranded";
   unsaved: number;
+  /** How many of those are set aside until every site has been heard from. */
+  aside: number;
   /** How many more wait in this browser, from tabs that are offline or closed. */
   elsewhere: number;
   /** Whether the user has chosen to be offline. */
@@ -93,9 +95,12 @@ export type News = {
   /** The edits that this tab watches, for a later one to `inherit`. */
   watched: string;
   /** Stored changes that are not in the layout, and may never have been saved. */
-  unconfirmed: string[];
+  unconfirmed: HandedBack[];
   crash: string;
 };
+
+/** An edit that the copy has handed back, with a line for each of its changes. */
+export type HandedBack = { id: string; lines: string[] };
 
 /** What the page asks of the worker. */
 export type Requests = {
@@ -106,7 +111,9 @@ export type Requests = {
   setTheme(theme: Theme): void;
   setTool(tool: Tool, system: string): void;
   setOnline(online: boolean): void;
-  inherit(keepsake: string): void;
+  inherit(keepsakes: string[]): void;
+  /** Says whether so many more `unconfirmed` edits are now on disk in their list. */
+  listed(edits: number, isStored: boolean): void;
   /** Answers once the page has a status that counts every edit so far. */
   report(): void;
   /** Answers once every edit is saved, or stored in this browser. */

@@ -1,6 +1,7 @@
 /** The list of losses, which the browser keeps for each user and layout, and all their tabs share. */
 
 import { addLoss, type Entry, type Loss, type Note, recognised } from "../model/losses";
+import { Flushed, Kept } from "./kept";
 import { SharedValue } from "./shared-value";
 
 /** Past these, the oldest entries are only counted, and the oldest notes are dropped. */
@@ -11,38 +12,11 @@ const MOST_KEEPSAKES = 4;
 
 type Stored = { entries: Entry[]; dropped: number };
 
-/** A value in the browser's storage. While that fails, the value lasts as long as the tab. */
-export class Kept<Value> {
-  private unstored: Value | null = null;
-
-  constructor(
-    readonly key: string,
-    private readonly empty: Value,
-  ) {}
-
-  read(): Value {
-    try {
-      return this.unstored ?? JSON.parse(localStorage.getItem(this.key) ?? "null") ?? this.empty;
-    } catch {
-      return this.empty;
-    }
-  }
-
-  write(value: Value): void {
-    try {
-      localStorage.setItem(this.key, JSON.stringify(value));
-      this.unstored = null;
-    } catch {
-      this.unstored = value;
-    }
-  }
-}
-
 export class Losses {
   onChange = () => {};
   private readonly list: SharedValue<Stored>;
-  private readonly notes: Kept<Note[]>;
-  private readonly keepsakes: Kept<string[]>;
+  private readonly notes: Flushed<Note[]>;
+  private readonly keepsakes: Flushed<string[]>;
   /** The keepsakes that this tab's next one takes the place of. */
   private covered: string[] = [];
 
@@ -50,8 +24,8 @@ export class Losses {
     // Earlier releases kept the list in `localStorage`.
     const earlier = new Kept<Stored>(`${scope}/losses/1`, { entries: [], dropped: 0 });
     this.list = new SharedValue(earlier.key, earlier.read());
-    this.notes = new Kept<Note[]>(`${scope}/shapes/1`, []);
-    this.keepsakes = new Kept<string[]>(`${scope}/watched/1`, []);
+    this.notes = new Flushed<Note[]>(`${scope}/shapes/1`, []);
+    this.keepsakes = new Flushed<string[]>(`${scope}/watched/1`, []);
     this.list.onChange = () => this.onChange();
   }
 
@@ -61,7 +35,8 @@ export class Losses {
   }
 
   /** Returns the losses as they are listed. */
-  add(losses: Loss[]): Loss[] {
+  async add(losses: Loss[]): Promise<Loss[]> {
+    await this.notes.ready;
     const notes = losses.some(({ restore }) => !restore) ? this.notes.read() : [];
     const byIdentity = new Map(notes.map((note) => [note.identity, note]));
     const known = losses.map((loss) => recognised(loss, byIdentity.get(loss.identity)));
@@ -83,19 +58,22 @@ export class Losses {
     });
   }
 
-  note(notes: Note[]): void {
+  async note(notes: Note[]): Promise<void> {
+    await this.notes.ready;
     const renewed = new Set(notes.map(({ identity }) => identity));
     const earlier = this.notes.read().filter(({ identity }) => !renewed.has(identity));
     this.notes.write([...earlier, ...notes].slice(-MOST_NOTES));
   }
 
   /** What earlier tabs were watching. */
-  inherit(): string[] {
+  async inherit(): Promise<string[]> {
+    await this.keepsakes.ready;
     this.covered = this.keepsakes.read();
     return this.covered;
   }
 
-  bequeath(keepsake: string): void {
+  async bequeath(keepsake: string): Promise<void> {
+    await this.keepsakes.ready;
     const others = this.keepsakes.read().filter((it) => !this.covered.includes(it));
     this.keepsakes.write([...others, keepsake].slice(-MOST_KEEPSAKES));
     this.covered = [keepsake];

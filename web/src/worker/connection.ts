@@ -2,9 +2,10 @@
 
 import type { Session, Task } from "loft-wasm";
 import type { Loss, Note } from "../model/losses";
-import type { Start, Status } from "../model/messages";
+import type { HandedBack, Start, Status } from "../model/messages";
 import { Socket } from "../model/socket";
 import { Alarm } from "./alarm";
+import { Handover } from "./handover";
 import { type NodeList, Nodes } from "./nodes";
 import { publish, tell } from "./page";
 import type { Store } from "./store";
@@ -18,7 +19,7 @@ export type CopyEvent =
   | { type: "synced"; id: number }
   | { type: "connected"; server: number }
   | { type: "disconnected"; cause: string; permanent: boolean }
-  | { type: "unconfirmed"; lines: string[] }
+  | { type: "unconfirmed"; edit: HandedBack }
   | { type: "nodes"; list: NodeList }
   | { type: "cutOff"; cutOff: boolean };
 
@@ -44,6 +45,7 @@ export class Connection {
   isStreaming = () => false;
   /** How many edits of other tabs wait in this browser. */
   elsewhere = 0;
+  readonly handover = new Handover();
 
   private readonly nodes: Nodes;
   private readonly sockets = new Map<number, Socket>();
@@ -171,7 +173,7 @@ export class Connection {
   private async keep(entry: Uint8Array, replace: boolean): Promise<void> {
     this.storing = true;
     try {
-      await this.store?.write(entry, replace);
+      await this.store?.write(entry, replace && (await this.handover.isComplete()));
       if (replace) this.storeFailed = false;
     } catch (error) {
       this.storeFailed = true;
@@ -198,6 +200,8 @@ export class Connection {
   private note(event: CopyEvent): void {
     if (event.type === "ready") {
       this.ready = true;
+    } else if (event.type === "unconfirmed") {
+      this.handover.begin();
     } else if (event.type === "nodes") {
       this.follow(event.list);
     } else if (event.type === "cutOff") {
@@ -229,6 +233,7 @@ export class Connection {
       status.volatile,
       status.canStore,
       status.elsewhere,
+      status.aside,
       status.node,
       status.cause,
       streaming || status.unsaved,
@@ -239,7 +244,7 @@ export class Connection {
   }
 
   private status(): Status {
-    const [shapes, constraints, unsaved] = this.session.counts();
+    const [shapes, constraints, unsaved, aside] = this.session.counts();
     const lost = this.server === null && performance.now() - this.lostAt > OFFLINE_AFTER_MS;
     if (unsaved > 0) this.unsavedAt = performance.now();
     let state: Status["state"] = performance.now() - this.unsavedAt < SAVING_MS ? "saving" : "saved";
@@ -255,6 +260,7 @@ export class Connection {
     return {
       state,
       unsaved,
+      aside,
       elsewhere,
       paused,
       volatile,

@@ -1,17 +1,17 @@
 /** What to say about the copy's events. */
 
 import type { Loss } from "../model/losses";
+import type { HandedBack } from "../model/messages";
 import type { CopyEvent } from "./connection";
 import { tell } from "./page";
 
 /** The losses of one advance go to the page together. */
 const losses: Loss[] = [];
-const unconfirmed: string[] = [];
+const unconfirmed: HandedBack[] = [];
 
 export function announce(event: CopyEvent): void {
   if (event.type === "unconfirmed") {
-    if (unconfirmed.length === 0) queueMicrotask(() => tell("unconfirmed", unconfirmed.splice(0)));
-    for (const line of event.lines) unconfirmed.push(line);
+    if (unconfirmed.push(event.edit) === 1) queueMicrotask(() => tell("unconfirmed", unconfirmed.splice(0)));
   } else if (event.type === "lost") {
     if (losses.push(event.loss) === 1) queueMicrotask(() => tell("losses", losses.splice(0)));
   } else if (event.type === "noted") {

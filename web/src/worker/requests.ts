@@ -94,7 +94,10 @@ export function requests({ stage, frames, connection, minimap, memory }: Parts):
       stage.rest(tool);
     },
     setOnline: (online) => connection.setOnline(online),
-    inherit: (keepsake) => stage.session.inherit(keepsake),
+    inherit(keepsakes) {
+      for (const keepsake of keepsakes) stage.session.inherit(keepsake);
+    },
+    listed: (edits, isStored) => connection.handover.end(edits, isStored),
     report: () => connection.advance(),
     kept: () => connection.kept(),
     layoutFile() {

@@ -3,6 +3,7 @@
 use std::io::Write;
 
 use loft_layout::{Edit, Op, Ruling};
+use loft_wire::ToCopy;
 use rand::{Rng, SeedableRng};
 
 use crate::script::{STREAM, Script, define, set};
@@ -180,8 +181,27 @@ fn a_clone_is_not_told_accepted_for_a_rejection_that_only_the_original_heard() {
     script.hang_up();
     script.take_transcript();
     script.serve();
-    script.expect(&["unconfirmed #1", "reloaded", "connected"]);
+    script.expect(&["unconfirmed #1", "reloaded", "theirs: accepted", "connected"]);
     assert_eq!(script.journal.len(), 1, "it is kept until its user has been told");
     script.advance();
     script.expect(&["rewrite journal"]);
+}
+
+#[test]
+fn a_saved_edit_in_an_old_journal_is_not_handed_back_because_what_it_made_has_been_removed() {
+    let mut script = Script::open(|config| config.journal = true);
+    script.edit(&define("c", "B.x = A.x"));
+    script.stored();
+    let writer = script.copy.writer();
+    script.save();
+    let removal = loft_formats::parse_edit(r#"{"op":"remove","constraint":"c"}"#).unwrap();
+    let later = script.saved.clone().author(writer, 0, &removal).unwrap().edit;
+    script.saved.apply(&later);
+    script.restart(2);
+    script.take_transcript();
+    let ToCopy::Snapshot { vector, mended_upto, .. } = script.snapshot() else { unreachable!() };
+    let layout = script.saved.live_snapshot().into();
+    script.receive([script.welcome(), ToCopy::Snapshot { vector, layout, mended_upto }, ToCopy::CaughtUp]);
+    let transcript = script.take_transcript();
+    assert!(transcript.contains(&"saved #1".into()), "{transcript:?}");
 }

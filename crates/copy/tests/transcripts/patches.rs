@@ -32,6 +32,26 @@ fn a_patch_brings_edits_acknowledgements_and_verdicts_beside_an_unsaved_edit() {
 }
 
 #[test]
+fn colleagues_verdicts_inside_a_patch_or_a_snapshot_are_reported_once() {
+    for is_patch in [true, false] {
+        let mut script = Script::open(|_| {});
+        let pending = script.colleague(&define("c", "B.x = A.x"));
+        script.receive([pending]);
+        let base = script.saved.base();
+        script.colleague(&define("d", "B.y = A.y"));
+        script.judge();
+        for expected in [&["c: accepted", "d: accepted"][..], &[]] {
+            script.take_transcript();
+            match is_patch {
+                true => script.receive([patch(&script, script.saved.patch(base.clone()))]),
+                false => script.receive([script.snapshot(), ToCopy::CaughtUp]),
+            }
+            assert_eq!(script.take_transcript()[1..], *expected);
+        }
+    }
+}
+
+#[test]
 fn edits_are_sent_and_saved_while_a_patch_waits_and_nothing_else_shows() {
     let mut script = Script::open(|_| {});
     let base = script.saved.base();

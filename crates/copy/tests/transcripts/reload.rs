@@ -65,6 +65,7 @@ fn verdicts_that_come_inside_a_snapshot_reach_their_author_even_after_retirement
         "saved #1",
         "saved #2",
         "reloaded",
+        "theirs: accepted",
         "own clashing: cycle",
         "own fine: accepted",
         "connected",

@@ -154,14 +154,14 @@ fn an_author_who_misses_the_ruling_is_told_once_even_in_a_later_copy() {
     let mut script = Script::open(|_| {});
     script.set("A.x", 1);
     script.save_and_feed();
-    let (writer, before) = (script.copy.writer(), script.copy.watch().keepsake(0));
+    let (writer, before) = (script.copy.writer(), script.copy.keepsake());
     script.hang_up();
     let belated = vec![Belated { writer, edits: 1, first_us: 1, last_us: 1, at_us: 2, cut_us: 3 }];
     script.rule(Ruling { belated, ..Ruling::default() });
     script.serve();
     assert!(is_told(&mut script));
 
-    for (keepsake, is_news) in [(script.copy.watch().keepsake(0), false), (before, true)] {
+    for (keepsake, is_news) in [(script.copy.keepsake(), false), (before, true)] {
         script.restart(7);
         script.serve();
         script.copy.inherit(&keepsake).unwrap();

@@ -281,7 +281,7 @@ pub(super) fn capitalised(message: &str) -> String {
 }
 
 impl Editor {
-    /// Learns the definitions among an earlier copy's unsaved edits, so that a rejection can name its equation.
+    /// Learns the definitions that earlier copies have left pending, so that a rejection can name its equation.
     pub fn await_verdicts(&mut self, host: &impl Host) {
         let pending =
             host.layout().constraints().filter(|it| host.watch().is_own(it.id()) && it.is_pending());

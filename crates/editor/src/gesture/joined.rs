@@ -1,9 +1,9 @@
 //! What a pipe that exists already is joined to, and the checks that came with that.
 
-use loft_layout::{CheckView, Layout, ShapeView, attributes_in};
+use loft_layout::{CheckView, Field, Layout, ShapeView, Value, attributes_in};
 
 use crate::figure::{Figure, Symbol, end_field};
-use crate::geometry::AXES;
+use crate::geometry::{AXES, Axis};
 use crate::rules::{Rule, watches_a_joint};
 
 const MOST_PIPES: usize = 64;
@@ -50,5 +50,21 @@ pub fn checks_on_end<'a>(layout: &'a Layout, pipe: ShapeView<'a>, last: bool) ->
             None => watches_a_joint(&rule) && AXES.iter().any(|&axis| end_field(axis, last) == field),
         })
     };
-    pipe.checks().filter(is_about_it).collect()
+    pipe.checks().filter(is_about_it).chain(clearances(layout, pipe, last)).collect()
+}
+
+/// The checks that keep the rest of a run out of what an end was mounted on, unless the run is mounted there too.
+fn clearances<'a>(layout: &'a Layout, pipe: ShapeView<'a>, last: bool) -> Vec<CheckView<'a>> {
+    let Some(host @ Value::Text(name)) = &pipe.value(Field::MOUNTS[usize::from(last)]) else {
+        return Vec::new();
+    };
+    let run = run_behind(layout, pipe, last);
+    if run.iter().any(|it| Field::MOUNTS.iter().any(|mount| it.value(mount).as_ref() == Some(host))) {
+        return Vec::new();
+    }
+    let clearance = |pipe: ShapeView<'a>| {
+        let rule = Rule::Clear.text(Axis::X, &[&pipe.name(), name]);
+        pipe.checks().find(|check| check.rule() == rule)
+    };
+    run.into_iter().filter_map(clearance).collect()
 }

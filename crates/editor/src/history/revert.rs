@@ -14,7 +14,7 @@
 use loft_layout::{AttributeView, Field, Id, Layout, Request, ShapeView, Value, Watch, Writer, WrittenBy};
 use rustc_hash::FxHashSet;
 
-use super::step::{Change, Removed, Step};
+use super::step::{Change, Removed, Step, is_typed};
 use super::{Origins, in_deleting_order};
 
 /// What a colleague has done to something.
@@ -36,6 +36,8 @@ pub struct Reversal {
     pub left: Vec<(String, Deed)>,
     /// The shapes that it brings back.
     pub shapes: Vec<String>,
+    /// Those that it deletes, and does not.
+    pub gone: FxHashSet<String>,
 }
 
 /// What trials have shown must be left as it is.
@@ -198,6 +200,7 @@ impl Planner<'_> {
 
     fn swap_shapes(&mut self) {
         let doomed = self.doomed.iter().filter_map(|name| self.layout.shape(name));
+        self.reversal.gone.extend(self.doomed.difference(&self.restored).map(|&name| name.into()));
         self.reversal.requests.extend(in_deleting_order(doomed.collect()));
         for (name, request) in self.step.deleted.iter().filter(|(name, _)| self.restored.contains(&***name)) {
             self.reversal.shapes.push(name.clone());
@@ -278,10 +281,7 @@ impl Planner<'_> {
     fn is_set_by_colleague(&self, name: &str) -> bool {
         let Some(attribute) = self.layout.attribute(name) else { return false };
         let source = attribute.derivation().last().map_or(Some(attribute), |(_, input)| input);
-        source.is_some_and(|it| {
-            !self.case.own.contains(&it.written().writer())
-                && it.written().with_part(0) != it.shape().id().with_part(0)
-        })
+        source.is_some_and(|it| !self.case.own.contains(&it.written().writer()) && is_typed(it))
     }
 
     /// Whether a removed constraint can come back without moving anything that has been moved since.

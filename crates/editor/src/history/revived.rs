@@ -4,7 +4,7 @@
 //! Their constraints compete, and either's may be the ones that are accepted. So that waits for the verdicts, and
 //! hands over whatever only the later shape has.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use loft_layout::{Id, Layout, Request, ShapeView};
 
@@ -12,6 +12,7 @@ use super::in_deleting_order;
 use crate::{Editor, Host};
 
 const MOST_SHAPES: usize = super::MOST_RECORDS;
+const MOST_INHERITED: usize = 5_000;
 /// So many are looked at in one call.
 const SLICE_SHAPES: usize = 64;
 
@@ -83,10 +84,15 @@ fn merging(doubles: Vec<Double>) -> (Request, Option<[String; 2]>) {
 }
 
 impl Editor {
-    /// Takes over the doubles that earlier copies of the same person have left.
+    /// Takes over the doubles that earlier copies of the same person have left, and their newest shapes, whose doubles
+    /// may have yet to arrive.
     pub fn inherit(&mut self, host: &impl Host) {
         let own = host.layout().shapes().filter(|shape| host.watch().is_own(shape.id()));
-        self.history.revived.add(own.filter(|it| it.name() != it.given_name()).map(|it| it.id()));
+        let (doubles, single): (Vec<_>, Vec<_>) = own.partition(|it| it.name() != it.given_name());
+        let single = BTreeSet::from_iter(single.iter().map(|it| it.id()));
+        let mut all = BTreeSet::from_iter(std::mem::take(&mut self.history.revived.0));
+        all.extend(doubles.iter().map(|it| it.id()).chain(single.into_iter().rev().take(MOST_INHERITED)));
+        self.history.revived.add(all.into_iter());
     }
 
     /// Removes shapes that this editor and a colleague both brought back, and returns what there is to say.

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use loft_layout::{
-    CheckView, ConstraintView, Id, Layout, Request, ShapeView, Sight, Value, Writer, WrittenBy,
-    attribute_name, attributes_in, free_id, rename_shapes,
+    AttributeView, CheckView, ConstraintView, Id, Layout, Request, ShapeView, Sight, Value, Writer,
+    WrittenBy, attribute_name, attributes_in, free_id, rename_shapes,
 };
 
 use crate::figure::axis_of;
@@ -59,6 +59,8 @@ pub struct Step {
     pub(super) deleted: BTreeMap<String, Request>,
     /// For each of those, the mounts that it lacked, which say what its ends were on.
     pub(super) mounts: BTreeMap<String, Vec<(String, Value)>>,
+    /// For each of those too, the attributes that showed a value which somebody had set.
+    pub(super) typed: BTreeMap<String, Vec<String>>,
     /// The constraints that it defined, with their identities and equations.
     pub(super) defined: BTreeMap<String, (Id, String)>,
     pub(super) removed: BTreeMap<String, Removed>,
@@ -75,6 +77,11 @@ pub fn shape_request(shape: ShapeView) -> Request {
 /// The request that would define a constraint as it is, with the same follower.
 pub fn definition_of(constraint: &ConstraintView) -> Request {
     constraint.request_for(None)
+}
+
+/// Whether an attribute has been written since its shape was made.
+pub(super) fn is_typed(attribute: AttributeView) -> bool {
+    attribute.written().with_part(0) != attribute.shape().id().with_part(0)
 }
 
 impl Step {
@@ -109,6 +116,9 @@ impl Step {
                     step.deleted.insert(shape.name().into(), shape.request());
                     let mounts = Some(unwritten_mounts(layout, shape, |_| true)).filter(|it| !it.is_empty());
                     step.mounts.extend(mounts.map(|mounts| (shape.name().into(), mounts)));
+                    let typed = shape.attributes().filter(|it| is_typed(*it) && it.shows_its_write());
+                    let typed = Some(Vec::from_iter(typed.map(|it| it.name()))).filter(|it| !it.is_empty());
+                    step.typed.extend(typed.map(|typed| (shape.name().into(), typed)));
                     shape.checks().for_each(|check| step.note_unchecking(check));
                     shape.constraints().for_each(|constraint| step.note_removal(layout, constraint));
                 }
@@ -198,6 +208,7 @@ impl Step {
             self.fallen.clear();
         }
         self.mounts.extend(edit.mounts);
+        self.typed.extend(edit.typed);
         self.absorb_removals(edit.deleted, edit.removed, edit.unchecked);
         for (name, mut change) in edit.values {
             let attribute = layout.attribute(&name);

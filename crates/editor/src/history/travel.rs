@@ -1,6 +1,6 @@
 //! Undoing, redoing, and taking back a drag that is still going on.
 
-use loft_layout::{Layout, Refusal, WrittenBy};
+use loft_layout::{Layout, Refusal, Request, WrittenBy};
 
 use super::revert::{Deed, Reversal};
 use super::{MOST_RECORDS, Step, Way};
@@ -83,6 +83,13 @@ impl Editor {
         let (request, reversal) = planned?;
         if !items(&request).is_empty() {
             self.edit(host, &request)?;
+        }
+        // A new shape's first values are not watched. Writing a source's own value again moves nothing.
+        let typed = reversal.shapes.iter().filter_map(|shape| step.typed.get(shape)).flatten();
+        let sources = typed.filter_map(|name| host.layout().attribute(name)).filter(|it| it.is_source());
+        let values = Vec::from_iter(sources.map(|it| (it.name(), it.value())));
+        if !values.is_empty() && host.edit(&Request::Set { values }).is_ok() {
+            self.layout_changed(host.layout());
         }
         Ok(reversal)
     }

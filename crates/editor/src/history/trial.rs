@@ -7,10 +7,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use loft_layout::{AttributeView, Layout, Refusal, Request, Value, WrittenBy};
+use loft_layout::{AttributeView, Layout, Refusal, Request, Value, WrittenBy, split_attribute};
 
 use super::Step;
 use super::revert::{Case, Deed, Held, Reversal};
+use super::step::is_typed;
 use crate::{Editor, Host};
 
 /// Undoing gives up when this many of its parts have been refused.
@@ -87,11 +88,10 @@ impl Case<'_> {
         let turned = BTreeSet::from_iter(turned.map(|it| it.written()));
         for attribute in near {
             let is_source = attribute.is_source();
-            let is_typed = attribute.written().with_part(0) != attribute.shape().id().with_part(0);
             let is_turned = !is_source
                 && attribute.shows_its_write()
                 && (turned.contains(&attribute.written())
-                    || (!is_exact && is_typed && !self.is_own(attribute)));
+                    || (is_typed(attribute) && !self.is_own(attribute)));
             if ((is_source && !may_move(attribute)) || is_turned || self.is_colleagues(attribute, None))
                 && !self.step.deleted.contains_key(&*attribute.shape().name())
             {
@@ -162,7 +162,11 @@ impl Editor {
             let mut reversal = case.reversal(&held);
             let exact = std::mem::take(&mut may_be_exact).then(|| case.exact_aims(&reversal)).flatten();
             let is_exact = exact.is_some();
-            let aims = exact.unwrap_or_else(|| case.loose_aims(&reversal));
+            let mut aims = exact.unwrap_or_else(|| case.loose_aims(&reversal));
+            // The id of a shape that goes may pass to a colleague's.
+            aims.retain(|name, _| {
+                split_attribute(name).is_ok_and(|(shape, _)| !reversal.gone.contains(&*shape))
+            });
             let restored = || reversal.values.iter().map(|(name, ..)| name);
             let blamed: Vec<&String> = match try_out(host, &reversal.requests, aims) {
                 Ok(Outcome::Works(request)) => return Ok((request, reversal)),

@@ -1,6 +1,6 @@
 //! Undo never destroys a colleague's work.
 
-use loft_layout::{AttributeView, Cause, Id, Layout, Loss, Value, attribute_name};
+use loft_layout::{AttributeView, Cause, ConstraintView, Id, Layout, Loss, Value, attribute_name};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -231,6 +231,8 @@ struct Work {
     identity: Id,
     edit: Id,
     what: What,
+    /// How its constraint's equation ends. One with the other's gap is theirs, though it has the same id.
+    gap: Option<String>,
     /// The other has replaced it by a gesture, which they may redo. If undo brings it back, that is their edit.
     replaced: bool,
     /// It has ceased to show at some time, so a constraint can give its value again only by chance.
@@ -243,25 +245,37 @@ enum What {
     Tie(String),
 }
 
+impl What {
+    fn constraint<'a>(&self, layout: &'a Layout) -> Option<ConstraintView<'a>> {
+        if let Self::Tie(name) = self { layout.constraint(name) } else { None }
+    }
+
+    fn gap(&self, layout: &Layout) -> Option<String> {
+        Some(self.constraint(layout)?.eq().rsplit(' ').next()?.into())
+    }
+}
+
 impl Work {
-    /// Its attribute on the shape that it was done to, and on the one that has that id now.
+    /// Its attribute on the shape that it was done to, or once that is deleted, on those that were made again with its id.
     fn attributes<'a>(&self, layout: &'a Layout) -> Vec<AttributeView<'a>> {
         let What::Value(name, _) = &self.what else { return Vec::new() };
-        let shapes = [layout.shape_with(self.identity), layout.shape(&self.shape)];
-        shapes.into_iter().filter_map(|it| it?.attribute(name.rsplit('.').next()?)).collect()
+        let given = self.shape.split('~').next().unwrap();
+        let remade = || Vec::from_iter(layout.shapes().filter(|it| it.given_name() == given));
+        let shapes = layout.shape_with(self.identity).map_or_else(remade, |it| vec![it]);
+        shapes.into_iter().filter_map(|it| it.attribute(name.rsplit('.').next()?)).collect()
     }
 
     fn shows(&self, layout: &Layout) -> bool {
         match &self.what {
             What::Value(_, value) => self.attributes(layout).iter().any(|it| it.value() == *value),
+            What::Tie(_) if self.replaced && self.gap != self.what.gap(layout) => false,
             What::Tie(name) => layout.constraint(name).is_some() || layout.check(name).is_some(),
         }
     }
 
-    /// Whether it is only among the first values of a shape that undo has made again. A new shape's ties may move it.
-    fn is_remade(&self, layout: &Layout) -> bool {
-        let What::Value(name, _) = &self.what else { return false };
-        layout.attribute(name).is_some_and(|it| it.written().with_part(0) == it.shape().id().with_part(0))
+    /// If it shows, its constraint's identity, which a new gap changes, or else its own.
+    fn showing(&self, layout: &Layout) -> Option<Id> {
+        self.shows(layout).then(|| self.what.constraint(layout).map_or(self.edit, |it| it.id()))
     }
 
     /// A value that follows a constraint is no longer anybody's choice.
@@ -344,6 +358,7 @@ impl Yard {
             shape: shape.clone(),
             identity,
             edit: desk.host.edits.last().unwrap().priority(),
+            gap: what.gap(&desk.host.layout),
             what,
             replaced: false,
             faded: false,
@@ -353,6 +368,7 @@ impl Yard {
     /// Returns how often an undo wiped something and both were told.
     fn play(&mut self, seed: u64) -> usize {
         let (mut random, mut online, mut told) = (ChaCha8Rng::seed_from_u64(seed), true, 0);
+        let mut has_parted = false;
         for serial in 1..60 {
             let by = random.random_range(0..2);
             // With one seed in three, the clocks say nothing.
@@ -365,12 +381,13 @@ impl Yard {
                 .map(|(at, it)| {
                     (
                         at,
-                        it.stands(&self.whole) && !it.is_remade(&self.whole) && it.shows(other),
+                        it.stands(&self.whole) && it.shows(other),
                         it.stands(own) || (it.shows(own) && !it.faded && own.sight().includes(own, it.edit)),
-                        it.shows(own),
+                        it.showing(own),
                     )
                 })
                 .collect();
+            let gone = Vec::from_iter((0..self.works.len()).filter(|&at| !self.works[at].shows(own)));
             match op {
                 "" => self.gesture(by, &mut random, serial),
                 _ => drop(self.desks[by].run(op)),
@@ -380,7 +397,7 @@ impl Yard {
             for (at, stood, stood_in_sight, showed) in before {
                 let work = &mut self.works[at];
                 if op.is_empty() {
-                    work.replaced |= showed && !work.shows(own);
+                    work.replaced |= showed.is_some() && showed != work.showing(own);
                 } else if !(work.replaced && op == "redo") {
                     assert!(
                         !stood_in_sight || work.shows(own),
@@ -389,13 +406,25 @@ impl Yard {
                     wiped.extend((stood && !work.replaced && !work.shows(&self.whole)).then(|| work.clone()));
                 }
             }
+            for &at in gone.iter().rev().filter(|_| op.is_empty()) {
+                if self.works[at].shows(own) {
+                    // Only undo and redo bring work back. A new constraint has given the same value by chance.
+                    self.works.remove(at);
+                }
+            }
             for work in &mut self.works {
                 work.faded |= !(work.shows(&self.whole) && work.shows(&self.desks[work.by].host.layout));
             }
+            has_parted |= !online;
             online ^= random.random_bool(0.15);
             if online || !wiped.is_empty() {
                 self.meet();
                 let losses = self.desks.each_mut().map(Desk::losses);
+                let is_quiet = losses.iter().all(Vec::is_empty);
+                assert!(
+                    has_parted || is_quiet,
+                    "seed {seed}: they took turns until {serial}, and heard {losses:?}"
+                );
                 for work in wiped.iter().filter(|work| !work.shows(&self.whole)) {
                     let is_about = |loss: &Loss| match &work.what {
                         What::Value(name, _) => {
@@ -428,14 +457,20 @@ fn no_undo_removes_the_others_work_without_both_being_told() {
         3001, 3776, 5121, 5270, 7298, 7329, 9381, 10056, 12377, 15323, 15463, 15779, 16004, 19878, 19948,
         37988, 44842, 48678, 13653, 25013, 25664, 27220, 27670, 28568, 39516, 39837, 40422, 53090, 54158,
         57014, 57483, 59120, 59197, 7430, 22866, 40544, 44203, 1014081, 1044138, 1048284, 190435, 2052664,
+        2290, 3011896, 3059950, 188829, 212887, 2023919, 163054, 141725, 1007223, 192092, 4003950, 4021701,
+        4059401, 5040577, 5042217, 5042507, 5051111, 5097381, 5101638, 5104299, 5114022, 5163078, 5165370,
+        6020538, 9489, 10907, 3664, 7276, 7042785, 8047172, 8102484, 9104538, 9007058, 9124662,
     ];
     let told: usize = seeds(2_500).chain(once_failed).map(play).sum();
     assert!(told >= 20, "only {told} undos wiped anything");
 }
 
-/// Both add and remove constraints on one group while apart, and only the winner hears of the value that moves.
+/// In each, a typed value that is only held or moved by way of constraints goes, and at most one of the two hears.
+/// In the second, one hears of a loss that is none.
 #[test]
-#[should_panic(expected = "seed 141725, redo 55 wiped")]
-fn a_value_that_two_changes_of_constraints_move_is_not_always_told_to_both() {
-    play(141_725);
+#[should_panic(expected = "all of them still fail")]
+fn a_few_joint_losses_are_not_told_to_both() {
+    let seeds = [7023665, 10109528, 7138148, 8088118, 8109648, 9114939, 9148329, 9177258];
+    let fails = |&seed: &u64| std::panic::catch_unwind(|| play(seed)).is_err();
+    assert!(!seeds.iter().all(fails), "all of them still fail");
 }

@@ -132,3 +132,14 @@ fn a_copy_is_on_the_copies_of_its_shapes() {
     delete(&mut desk, &[&copies[0]]);
     assert_eq!(desk.wrongs(), [open(&copies[1], &copies[0])]);
 }
+
+#[test]
+fn an_end_that_is_said_to_be_open_no_longer_keeps_its_run_out_of_the_tank() {
+    let (mut desk, pipes) = run(false);
+    let watch_b = |desk: &Desk| desk.host.layout.shape("B").unwrap().checks().count();
+    let joints =
+        Vec::from_iter(desk.host.layout.shape("B").unwrap().constraints().map(|it| it.name().into_owned()));
+    joints.iter().for_each(|name| drop(desk.call("remove", serde_json::json!({"constraint": name}))));
+    assert!(watch_b(&desk) > 0 && desk.set(&pipes[2], "end_on", ""));
+    assert_eq!(watch_b(&desk), 0);
+}

@@ -148,6 +148,26 @@ fn both_hear_when_the_edits_meet_in_patches() {
 }
 
 #[test]
+fn the_winner_hears_of_work_that_had_lost_before_a_patch_or_snapshot_was_made() {
+    for is_patch in [true, false] {
+        let (mut ana, mut ben) = pair(&[]);
+        let base = ben.host.layout.base();
+        assert!(ana.set("A", "x", "1") && ana.set("B", "label", "Ana’s") && ben.set("A", "x", "2"));
+        ben.select(&["B"]);
+        ben.run("delete");
+        ben.host.edits.iter().for_each(|edit| assert!(ana.host.layout.apply(edit)));
+        if is_patch {
+            ben.host.watch.merge(&mut ben.host.layout, &ana.host.layout.patch(base)).unwrap();
+            ben.host.layout.solve();
+        } else {
+            ben.host.watch.lose_track(&mut ben.host.layout);
+            ben.host.layout = loft_layout::Layout::load(&ana.host.layout.live_snapshot()).unwrap();
+        }
+        assert_eq!(ben.told(), ["Overwrote A.x", "Overwrote B.label (deleted)"]);
+    }
+}
+
+#[test]
 fn only_the_step_that_takes_over_from_a_colleague_is_a_few_bytes_longer() {
     let (mut ana, mut ben) = pair(&[]);
     let extra_bytes = |edit: &Edit| {
@@ -236,7 +256,7 @@ fn a_later_copy_goes_on_watching_saved_work() {
     for name in ["A.label", "A.part", "B.label", "B.part", "C.label", "C.part"] {
         ana.set(&name[..1], &name[2..], "Ana’s");
     }
-    let keepsake = ana.host.watch.keepsake(5_000);
+    let keepsake = ana.host.watch.keepsake(5_000, &[]);
     ana.exchange(&mut ben);
     assert!(away.set("A", "label", "Unseen") && away.set("B", "label", "Unseen"));
     ben.host.now_us = 9_000;
@@ -251,7 +271,7 @@ fn a_later_copy_goes_on_watching_saved_work() {
     later.host.watch.inherit(&later.host.layout, &keepsake).unwrap();
     assert_eq!(
         later.losses().iter().map(|it| (it.attributes(), it.sure)).collect::<Vec<_>>(),
-        [(vec![("A.label".into(), loft_layout::Value::Text("Ana’s".into()))], false)]
+        [(vec![("A.label".into(), loft_layout::Value::Text("Ana’s".into()))], true)]
     );
     assert!(later.set("C", "part", "Again"));
     for edit in after.into_iter().chain(&ana.host.edits) {

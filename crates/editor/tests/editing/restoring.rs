@@ -26,7 +26,7 @@ fn receive(desk: &mut Desk, from: &Desk) {
 /// A later copy of somebody, which has loaded a layout.
 fn reopened(layout: &Layout) -> Desk {
     let mut desk = Desk { host: Solo::new(9), editor: Editor::new(9) };
-    desk.host.layout = Layout::load(&layout.snapshot()).unwrap();
+    desk.host.layout = Layout::load(&layout.live_snapshot()).unwrap();
     desk
 }
 
@@ -42,7 +42,7 @@ fn reopened_with(unsaved: &Desk, layout: &Layout) -> Desk {
 /// The same, with the keepsake of an earlier copy that was in touch until some time.
 fn heir_of(earlier: &Desk, until_us: u64, layout: &Layout) -> Desk {
     let mut desk = reopened(layout);
-    desk.host.watch.inherit(&desk.host.layout, &earlier.host.watch.keepsake(until_us)).unwrap();
+    desk.host.watch.inherit(&desk.host.layout, &earlier.host.watch.keepsake(until_us, &[])).unwrap();
     desk
 }
 
@@ -285,15 +285,58 @@ fn whoever_removes_a_constraint_hears_that_a_colleagues_new_gap_keeps_it() {
     assert_eq!([(); 2].map(|()| ana.editor.survivor(&ana.host)), [Some(said.into()), None]);
 }
 
-/// A snapshot does not say whether the deletion had seen the work.
+/// A server's layout, once it has had some people's edits in turn.
+fn server_after(start: &Layout, desks: [&Desk; 2]) -> Layout {
+    let mut server = start.clone();
+    desks.iter().flat_map(|it| &it.host.edits).for_each(|edit| assert!(server.apply(edit)));
+    Layout::load(&server.live_checkpoint()).unwrap()
+}
+
+#[test]
+fn work_that_is_wiped_while_its_author_is_away_is_told_once_and_only_if_it_was_unseen() {
+    for is_seen in [false, true] {
+        let (mut ana, mut ben) = pair(&[]);
+        let start = ana.host.layout.clone();
+        assert!(ana.set("A", "label", "Inlet") && ana.set("B", "label", "Ana’s") && ana.define("C.y = A.y"));
+        if is_seen {
+            receive(&mut ben, &ana);
+        }
+        edit(&mut ben, json!({"op": "delete", "shape": "A"}));
+        assert!(ben.set("B", "label", "Ben’s"));
+        let server = server_after(&start, [&ana, &ben]);
+        let mut heir = heir_of(&ana, 500, &server);
+        assert!(heir_of(&ana, 500, &server).losses().iter().all(|it| it.sure && it.colleague.is_some()));
+        let lost = ["Overridden C.y = A.y (deleted)", "Overridden A.label (deleted)", "Overridden B.label"];
+        assert_eq!(heir.told(), if is_seen { &[][..] } else { &lost });
+        assert_eq!(heir_of(&heir, 2_000, &server).told(), [""; 0]);
+    }
+}
+
+#[test]
+fn a_winner_who_was_away_when_the_lost_work_arrived_is_told_once() {
+    let (mut ana, mut ben) = pair(&[]);
+    let start = ana.host.layout.clone();
+    assert!(
+        ana.set("A", "label", "Ana’s") && ana.set("B", "label", "Ana’s") && ben.set("A", "label", "Ben’s")
+    );
+    assert!(ana.define("C.y = B.y"));
+    edit(&mut ben, json!({"op": "delete", "shape": "B"}));
+    for order in [[&ana, &ben], [&ben, &ana]] {
+        let server = server_after(&start, order);
+        let mut heir = heir_of(&ben, 2_000, &server);
+        assert_eq!(heir.told(), ["Overwrote A.label", "Overwrote B.label, C.y = B.y (deleted)"]);
+        assert_eq!(heir_of(&heir, 3_000, &server).told(), [""; 0]);
+    }
+}
+
+/// Only solving after each edit would show a server that the value has moved.
 #[test]
 #[should_panic(expected = "the author hears")]
-fn work_that_is_deleted_unseen_while_its_author_is_away_is_told_only_to_the_winner() {
-    let (mut ana, mut ben) = pair(&[]);
-    assert!(ana.set("A", "label", "Inlet"));
-    edit(&mut ben, json!({"op": "delete", "shape": "A"}));
+fn a_value_that_a_tie_moves_unseen_while_its_author_is_away_is_told_only_to_the_winner() {
+    let (mut ana, mut ben) = pair(&["B.x = A.right + 200"]);
+    assert!(ana.set("A", "x", "5") && ben.set("B", "x", "900"));
     receive(&mut ben, &ana);
-    assert_eq!(ben.told(), ["Overwrote A.label (deleted)"]);
+    assert_eq!(ben.told(), ["Overwrote A.x"]);
     assert!(!heir_of(&ana, 500, &ben.host.layout).told().is_empty(), "the author hears");
 }
 
@@ -357,4 +400,55 @@ fn each_colleagues_number_is_listed() {
     [ana, cat].iter().for_each(|other| receive(&mut ben, other));
     let losses = ben.losses();
     assert_eq!(ben.editor.sift(&ben.host, 0, losses).len(), 2);
+}
+
+#[test]
+fn work_that_has_yet_to_arrive_or_was_knowingly_replaced_is_not_lost_though_it_was_saved_apart() {
+    let (mut ana, mut ben) = pair(&[]);
+    ana.host.now_us = 500;
+    edit(&mut ana, json!({"op": "create", "shape": "N", "kind": "box"}));
+    assert!(ana.set("N", "label", "Ana’s") && ana.set("A", "label", "Ana’s"));
+    assert_eq!(heir_of(&ana, 100, &ben.host.layout).told(), [""; 0]);
+    receive(&mut ben, &ana);
+    assert!(ben.set("A", "label", "Ben’s"));
+    edit(&mut ben, json!({"op": "delete", "shape": "N"}));
+    assert_eq!(heir_of(&ana, 100, &ben.host.layout).told(), [""; 0]);
+}
+
+#[test]
+fn a_later_copy_removes_a_double_whose_twin_arrives_after_it_has_opened() {
+    let (mut ana, mut ben) = pair(&[]);
+    for desk in [&mut ana, &mut ben] {
+        desk.select(&["A"]);
+        ["delete", "undo"].into_iter().for_each(|op| drop(desk.run(op)));
+    }
+    let mut later = heir_of(&ben, 2_000, &ben.host.layout);
+    (0..2).for_each(|_| later.editor.inherit(&later.host));
+    receive(&mut later, &ana);
+    assert!(later.editor.remove_doubles(&mut later.host).is_some());
+    assert_eq!(later.host.layout.shape_count(), 3);
+}
+
+#[test]
+fn a_number_and_a_text_with_one_name_each_have_their_box() {
+    let (mut ana, mut ben) = pair(&[]);
+    edit(&mut ana, json!({"op": "set", "values": {"A.dn": 50}}));
+    edit(&mut ben, json!({"op": "set", "values": {"A.dn": "DN50"}}));
+    ana.exchange(&mut ben);
+    ben.select(&["A"]);
+    let rows = ben.run("panel")["shape"]["attributes"].take();
+    let text = rows.as_array().unwrap().iter().find(|it| it["value"] == "DN50").unwrap();
+    assert!(ben.set("A", text["field"].as_str().unwrap(), "DN65"));
+    assert_eq!((ben.mm(["A.dn"]), ben.text("A.'dn~text'")), ([50.0], "DN65".into()));
+}
+
+#[test]
+fn edits_that_were_set_aside_do_not_wipe_their_own_users_later_work_untold() {
+    let (mut ana, mut later) = pair(&[]);
+    edit(&mut ana, json!({"op": "delete", "shape": "C"}));
+    assert!(ana.define("B.w := A.h") && later.set("C", "label", "Later") && later.set("B", "w", "77"));
+    for (edit, ticket) in ana.host.edits.iter().zip(1..) {
+        later.host.watch.reapply(&mut later.host.layout, edit, ticket);
+    }
+    assert_eq!(later.told(), ["Overridden B.w", "Overridden C.label (deleted)"]);
 }

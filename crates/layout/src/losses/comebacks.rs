@@ -2,6 +2,7 @@
 //!
 //! Most kept values are nobody's work, since a constraint gave them. One that the remover had once written is theirs.
 //! An edit that brings its writer's resting write back by way of a constraint names it, as one that it only ties.
+//! In the same way it names each of its own removals whose keep is work.
 
 use std::hash::BuildHasher;
 
@@ -9,20 +10,22 @@ use loft_solver::Attr;
 use rustc_hash::FxBuildHasher;
 
 use super::seen::only_ties;
-use super::stakes::Stake;
+use super::stakes::{Stake, names_for};
 use super::watch::{Claim, Latest, Watch};
-use crate::{Edit, Layout, Priority, Writer, WrittenBy};
+use crate::{Edit, Layout, MAX_NEW_OPS, Op, Priority, Writer, WrittenBy};
 
 /// So many of the newest claims, and of colleagues' writes that have been moved, are looked at for a return.
 const MOST_AWAITED: usize = 32;
 
-/// The newest own writes, and the colleagues' writes that own edits replaced after they had ceased to show.
+/// The first write by which a writer gave an attribute a value, for own writes and those that own edits displaced.
 #[derive(Clone, Default)]
 pub(super) struct Former(Latest<u64, Priority>);
 
 impl Former {
     pub fn note(&mut self, write: &Stake) {
-        self.0.insert(Self::key(write), write.priority);
+        if self.behind(write).is_none() {
+            self.0.insert(Self::key(write), write.priority);
+        }
     }
 
     /// The write that gave an attribute the value which a keep gives it, if it is by the same writer.
@@ -30,8 +33,17 @@ impl Former {
         self.0.entries.get(&Self::key(keep)).copied()
     }
 
+    /// The first write by which some writer gave an attribute this value.
+    fn first_by(&self, writer: Writer, write: &Stake) -> Option<Priority> {
+        self.0.entries.get(&Self::key_for(writer, write)).copied()
+    }
+
     fn key(write: &Stake) -> u64 {
-        FxBuildHasher.hash_one((write.shape, &write.field, &write.value, write.priority.writer()))
+        Self::key_for(write.priority.writer(), write)
+    }
+
+    fn key_for(writer: Writer, write: &Stake) -> u64 {
+        FxBuildHasher.hash_one((write.shape, &write.field, &write.value, writer))
     }
 }
 
@@ -46,6 +58,33 @@ impl Layout {
 }
 
 impl Watch {
+    /// The first own write that gave an attribute this value.
+    pub(super) fn first_own(&self, write: &Stake) -> Option<Priority> {
+        self.writers.iter().filter_map(|&writer| self.former.first_by(writer, write)).min()
+    }
+
+    /// Undo may write a value back and forth between two people. It is the work of whoever wrote it first.
+    pub(super) fn was_first(&self, write: &Stake, theirs: Priority) -> bool {
+        let theirs = self.former.first_by(theirs.writer(), write).unwrap_or(theirs);
+        self.first_own(write).is_none_or(|own| own < theirs)
+    }
+
+    /// Has an own edit name those of its removals whose keeps bring back own values.
+    pub(super) fn name_keeps(&self, layout: &Layout, edit: &mut Edit) {
+        let (here, mut names) = (edit.priority(), Vec::new());
+        for (priority, op) in edit.parts() {
+            let Op::Remove { keep: Some(keep), .. } = op else { continue };
+            let kept =
+                layout.attr_of(keep.shape.resolve(here), &keep.field).and_then(|it| layout.keep_at_stake(it));
+            let [name, _] = names_for(here, priority, true);
+            if kept.is_some_and(|it| self.first_own(&it).is_some()) && !names.contains(&name) {
+                names.push(name);
+            }
+        }
+        names.truncate(MAX_NEW_OPS - edit.ops.len());
+        edit.ops.extend(names);
+    }
+
     /// The writes that a writer's next edit may bring back.
     pub(super) fn resting(&self, writer: Writer) -> Vec<Stake> {
         let newest = self.claims.values().rev().take(MOST_AWAITED);
@@ -67,13 +106,16 @@ impl Watch {
         }
     }
 
-    /// Claims an own keep that has brought back an own value. Solve first.
+    /// Claims a keep, whoever made it, that has brought back an own value. Solve first.
     pub(super) fn claim_keep(&mut self, layout: &Layout, attr: Attr, ticket: u64) {
         let Some(write) = layout.keep_at_stake(attr) else { return };
-        if self.is_own(write.priority) && self.former.behind(&write).is_some() {
+        if self.first_own(&write).is_some()
+            && (self.is_own(write.priority) || self.was_first(&write, write.priority))
+        {
             let name = layout.shape_with(write.shape).map(|shape| shape.name().into());
-            let mut claim = Claim::new(write, name, ticket);
-            if claim.still_shows(layout) {
+            let mut claim =
+                Claim { is_lent: !self.is_own(write.priority), ..Claim::new(write, name, ticket) };
+            if claim.still_shows(layout) && !claim.follows {
                 self.claims.entry(claim.write.priority).or_insert(claim);
             }
         }

@@ -1,12 +1,13 @@
 //! Handing saved work on to a later copy of the same person, which goes on watching it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use super::casualties::Work;
 use super::stakes::{Fate, Remains, Stake};
 use super::watch::{Claim, Grave};
-use super::{Note, Watch};
+use super::{Casualty, Cause, Note, Watch, with_name};
 use crate::{Id, Layout, Writer, WrittenBy};
 
 const MOST_KEPT: usize = 1_000;
@@ -26,16 +27,40 @@ struct Keepsake {
     writers: Vec<(Writer, u64)>,
     deleted: Vec<Note>,
     told: Vec<Id>,
+    reported: Vec<Id>,
+}
+
+/// The writes, constraints and checks whose loss has been found.
+#[derive(Clone, Default)]
+pub(super) struct Reported {
+    newest: BTreeSet<Id>,
+    pub last: Option<Id>,
+}
+
+impl Reported {
+    pub fn insert(&mut self, id: Id) {
+        if self.newest.insert(id) {
+            self.last = Some(id);
+        }
+        if self.newest.len() > MOST_KEPT {
+            self.newest.pop_first();
+        }
+    }
+
+    pub fn may_contain(&self, id: Id) -> bool {
+        self.newest.contains(&id) || (self.newest.len() == MOST_KEPT && self.newest.first() > Some(&id))
+    }
 }
 
 impl Watch {
     /// The newest claims and deletions, as text for [`inherit`](Self::inherit). `until_us` is when the copy was last in
-    /// touch with every site, in the time of edits.
-    pub fn keepsake(&self, until_us: u64) -> String {
+    /// touch with every site, in the time of edits. `others` are more of the person's writers, with their last edits' times.
+    pub fn keepsake(&self, until_us: u64, others: &[(Writer, u64)]) -> String {
         let claims = || self.claims.values().rev().filter(|it| !it.rests).take(MOST_KEPT);
         let apart = claims().filter(|it| it.write.priority.time() > until_us);
         let mut writers = Vec::from_iter(self.forebears.clone());
         writers.extend(self.writers.iter().map(|&writer| (writer, self.latest_time)));
+        writers.extend(others.iter().filter(|(it, _)| !self.writers.contains(it)));
         writers.sort_unstable_by_key(|&(_, time)| std::cmp::Reverse(time));
         writers.truncate(FEW_KEPT);
         let note = |(identity, Grave { remains, .. }): (Id, &Grave)| Note {
@@ -56,15 +81,20 @@ impl Watch {
                 .map(note)
                 .collect(),
             told: self.told.iter().copied().collect(),
+            reported: self.reported.newest.iter().copied().collect(),
         };
         serde_json::to_string(&keepsake).expect("it is plain data")
     }
 
-    /// Takes over an earlier copy's claims, and its part in whatever has yet to arrive. The layout does not say whether a
-    /// claim that has fallen meanwhile was seen. It counts as lost if it was made out of touch, or fell to an edit that was. Solve first.
+    /// Takes over an earlier copy's claims, and its part in whatever has yet to arrive. A claim that has fallen meanwhile
+    /// is lost if it is among the casualties. One that a constraint has moved may be, if it was made out of touch, or the
+    /// move was. Solve first.
     pub fn inherit(&mut self, layout: &Layout, keepsake: &str) -> serde_json::Result<()> {
-        let Keepsake { until_us, writes, names, writers, deleted, told } = serde_json::from_str(keepsake)?;
+        let Keepsake { until_us, writes, names, writers, deleted, told, reported } =
+            serde_json::from_str(keepsake)?;
         self.told.extend(told);
+        reported.into_iter().for_each(|id| self.reported.insert(id));
+        self.was_absent = true;
         for (writer, time) in writers {
             let known = self.forebears.entry(writer).or_default();
             (*known, self.latest_time) = (time.max(*known), time.max(self.latest_time));
@@ -80,15 +110,18 @@ impl Watch {
         let names = BTreeMap::from_iter(names);
         for (write, follows) in writes {
             let (priority, fate) = (write.priority, layout.fate(&write));
-            let rival = || if follows { layout.rewriter(&write) } else { layout.latest_behind(&write) };
-            let was_apart = names.contains_key(&write.shape) && priority.time() > until_us;
-            let is_lost = || match rival() {
-                Some(it) => {
+            let was_apart = priority.time() > until_us;
+            let is_moved = !follows && layout.rewriter(&write) == Some(priority);
+            let is_lost = || {
+                layout.latest_behind(&write).filter(|_| is_moved).is_some_and(|it| {
                     it > priority && (was_apart || it.time() <= until_us) && it.writer() != priority.writer()
-                }
-                None => was_apart && layout.shapes.find(write.shape).is_none(),
+                })
             };
-            if fate != Fate::Fallen || is_lost() {
+            let casualty = layout.casualties.get(priority);
+            if fate != Fate::Fallen
+                || (!self.reported.may_contain(priority) && (casualty.is_some() || is_lost()))
+            {
+                casualty.into_iter().for_each(|it| self.dig_grave(it));
                 let name = layout.shape_with(write.shape).map(|shape| shape.name().into());
                 let name = name.or_else(|| names.get(&write.shape).cloned());
                 let claim = Claim { sure: fate != Fate::Fallen, follows, ..Claim::new(write, name, 0) };
@@ -96,6 +129,47 @@ impl Watch {
             }
         }
         Ok(())
+    }
+
+    /// Finds the casualties that earlier copies had a part in and never heard of, but for their claims.
+    pub(super) fn look_into_absence(&mut self, layout: &Layout) {
+        if !std::mem::take(&mut self.was_absent) {
+            return;
+        }
+        let news = Vec::from_iter(layout.casualties.all().filter(|it| !self.reported.may_contain(it.id)));
+        for casualty @ &Casualty { id, shape, by, .. } in news {
+            let has_won = by.map_or(self.deleted.entries.contains_key(&shape), |it| self.is_own(it));
+            let (cause, colleague) = match (self.is_own(id), has_won) {
+                (true, false) => (Cause::Overridden, by.map(WrittenBy::writer)),
+                (false, true) => (Cause::Overwrote, Some(id.writer())),
+                _ => continue,
+            };
+            self.dig_grave(casualty);
+            match (&casualty.work, casualty.write().filter(|_| has_won)) {
+                (Work::Tie(text), _) => self.note_listed_tie(cause, casualty, colleague, text),
+                (_, Some(write)) => self.note_overwritten(layout, write, None),
+                _ => {}
+            }
+        }
+    }
+
+    pub(super) fn note_listed_tie(
+        &mut self,
+        cause: Cause,
+        tie: &Casualty,
+        colleague: Option<Writer>,
+        text: &str,
+    ) {
+        let name = self.deleted.entries.get(&tie.shape).map(|it| &it.remains.name);
+        let text = name.map_or_else(|| text.into(), |name| with_name(text, name));
+        self.note_tie(cause, tie.shape, colleague, (tie.id, text));
+    }
+
+    fn dig_grave(&mut self, casualty: &Casualty) {
+        let Some(name) = &casualty.name else { return };
+        let remains = Remains { name: name.to_string(), remake: Vec::new() };
+        let by = casualty.by.map(WrittenBy::writer);
+        self.graves.entry(casualty.shape).or_insert(Grave { remains, by, ticket: None });
     }
 }
 

@@ -12,9 +12,10 @@
 //!   deleted, the own edit overwrote it. So it did if it tied that write to something that had been moved unseen.
 //! - Nobody writes what they know to be locked, so a write that arrives for what an own constraint locks is overwritten too.
 //!
-//! Nothing here is part of the layout's state, and every table has a bound.
+//! Nothing here is part of the layout's digest, and every table has a bound.
 
 mod behind;
+mod casualties;
 mod comebacks;
 mod keepsake;
 mod notes;
@@ -27,15 +28,23 @@ mod stakes;
 mod surprises;
 mod watch;
 
+pub(crate) use self::casualties::{Casualties, Casualty, StoredCasualties};
 pub use self::notes::{Note, Noted};
 pub use self::refit::{Refit, free_id};
+pub(crate) use self::seen::Seen;
 pub use self::stakes::Sight;
 pub(crate) use self::stakes::Stakes;
 pub use self::watch::Watch;
-use crate::{Id, Request, Value, Writer, attribute_name};
+use crate::{Id, Request, Value, Writer, attribute_name, rename_shapes};
 
 /// What stands in an equation for a shape that was deleted before this copy opened.
 const UNNAMED: &str = "(deleted)";
+
+/// An equation with the id of the shape that it lacked.
+fn with_name(text: &str, name: &str) -> String {
+    let rename = |id: &str| Some(if id == UNNAMED { name.into() } else { id.into() });
+    rename_shapes(text, rename).unwrap_or_else(|| text.into())
+}
 
 /// Whose work was lost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

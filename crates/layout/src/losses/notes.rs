@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Loss, UNNAMED, Watch};
-use crate::{Id, Layout, Request, rename_shapes};
+use super::{Loss, Watch, with_name};
+use crate::{Id, Layout, Request};
 
 /// Of the shapes that one stretch of unsaved edits changes, so many are noted.
 const MOST_NOTED: usize = 1_000;
@@ -65,9 +65,8 @@ impl Noted {
 impl Loss {
     /// Fills in a shape that was deleted before this copy opened.
     pub fn recognise(&mut self, note: &Note) {
-        let rename = |id: &str| Some(if id == UNNAMED { note.shape.clone() } else { id.into() });
         for text in &mut self.constraints {
-            *text = rename_shapes(text, rename).unwrap_or_else(|| text.clone());
+            *text = with_name(text, &note.shape);
         }
         (self.shape, self.remake) = (Some(note.shape.clone()), note.remake.clone());
     }

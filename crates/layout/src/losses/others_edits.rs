@@ -33,10 +33,13 @@ impl Watch {
             }
             self.late.extend(self.tied.iter().filter(|write| layout.is_followed_to(write)).cloned());
         }
+        let rewritten =
+            if edit.ops.iter().all(is_plain) { Vec::new() } else { self.rewritten_by(layout, edit) };
         if !layout.apply(edit) {
             return false;
         }
         self.forget_superseded(layout, edit);
+        rewritten.iter().for_each(|claim| self.lend(layout, claim));
         stakes.into_iter().for_each(|stakes| self.suspect(edit, stakes));
         if edit.time <= self.latest_time || !self.deleted.entries.is_empty() || self.defined_time > 0 {
             for (priority, op) in edit.parts() {
@@ -46,7 +49,12 @@ impl Watch {
                     }
                     Op::Remove { keep: Some(keep), .. } if edit.time <= self.latest_time => {
                         let (shape, field) = (keep.shape.resolve(edit.priority()), keep.field.clone());
-                        self.note_keep(layout, Stake { shape, field, priority, value: keep.value.clone() })
+                        let keep = Stake { shape, field, priority, value: keep.value.clone() };
+                        if only_ties(edit, priority) {
+                            self.late.push(keep)
+                        } else {
+                            self.note_keep(layout, keep)
+                        }
                     }
                     _ => {}
                 }
@@ -64,6 +72,21 @@ impl Watch {
             self.notice_sources(layout);
         }
         true
+    }
+
+    /// The lent claims whose values an edit writes again. It does not name its own writer's.
+    fn rewritten_by(&self, layout: &Layout, edit: &Edit) -> Vec<Priority> {
+        let claim = |op: &Op| {
+            let Op::Write { shape, field, value } = op else { return None };
+            let held = layout.solver.written(layout.attr_of(shape.resolve(edit.priority()), field)?).1;
+            self.claims.get(&held).filter(|it| it.is_lent && it.write.value == *value).map(|_| held)
+        };
+        edit.ops.iter().filter_map(claim).collect()
+    }
+
+    fn lend(&mut self, layout: &mut Layout, claim: &Priority) {
+        layout.solve();
+        self.release(layout, claim);
     }
 
     /// A colleague's late write is no longer at stake once they have moved it themselves.
@@ -109,8 +132,10 @@ impl Watch {
         priority: Priority,
     ) {
         let is_late = priority.time() <= self.latest_time && shape.with_part(0) != priority.with_part(0);
-        let is_locked = || layout.attr_of(shape, field).is_some_and(|attr| layout.solver.is_locked(attr));
-        if is_late || self.deleted.entries.contains_key(&shape) || (self.defined_time > 0 && is_locked()) {
+        let is_locked = self.defined_time > 0
+            && layout.attr_of(shape, field).is_some_and(|attr| layout.solver.is_locked(attr));
+        self.locked_out.extend(is_locked.then_some(priority));
+        if is_late || self.deleted.entries.contains_key(&shape) || is_locked {
             self.late.push(Stake { shape, field: field.clone(), priority, value: value.clone() });
         }
     }
@@ -187,9 +212,8 @@ impl Watch {
 
     /// Returns the claims on other shapes that it frees from own constraints.
     fn before_deletion(&mut self, layout: &mut Layout, shape: u32, seen: &Seen) -> Vec<Priority> {
-        let (id, by, mut ties) =
-            (layout.shapes.id(shape), seen.edit.writer(), seen.other_ties(layout, shape));
-        ties.retain(|(tie, _)| self.is_own(*tie));
+        let (id, by) = (layout.shapes.id(shape), seen.edit.writer());
+        let ties = layout.ties_unseen(shape, |it| seen.includes(it) || !self.is_own(it));
         let terms = ties
             .iter()
             .filter_map(|(tie, _)| layout.find_constraint(*tie))
@@ -203,7 +227,7 @@ impl Watch {
             layout.solve();
             let grave = Grave { remains: layout.remains(shape), by: Some(by), ticket: None };
             self.graves.insert(id, grave);
-            ties.into_iter().for_each(|(_, eq)| self.note_tie(Cause::Overridden, id, Some(by), eq));
+            ties.into_iter().for_each(|tie| self.note_tie(Cause::Overridden, id, Some(by), tie));
         }
         freed
     }
@@ -238,11 +262,11 @@ impl Watch {
     /// A colleague's definitions and checks that name a shape which an own edit deleted.
     fn note_ties_to_deleted(&mut self, layout: &Layout, edit: &Edit) {
         let mut ties = Vec::new();
-        for op in &edit.ops {
+        for (tie, op) in edit.parts() {
             if let Op::Define { name, shapes, .. } | Op::Check { name, shapes, .. } = op {
                 let shapes = shapes.iter().map(|shape| shape.resolve(edit.priority()));
                 ties.extend(
-                    shapes.filter(|id| self.deleted.entries.contains_key(id)).map(|id| (id, &**name)),
+                    shapes.filter(|id| self.deleted.entries.contains_key(id)).map(|id| (id, tie, &**name)),
                 );
             }
         }
@@ -252,12 +276,12 @@ impl Watch {
         let mut names = self.deleted.entries.iter().map(|(&id, it)| (id, it.remains.name.clone())).collect();
         for request in layout.restate(edit, &mut names).into_iter().flatten() {
             let Some((constraint, eq)) = tie_in(&request) else { continue };
-            for &(shape, _) in ties.iter().filter(|(_, name)| name == constraint) {
+            for &(shape, tie, _) in ties.iter().filter(|(.., name)| name == constraint) {
                 if let Some(Grave { remains, .. }) = self.deleted.entries.get_mut(&shape) {
                     remains.remake.retain(|other| tie_in(other).is_none_or(|(other, _)| other != constraint));
                     remains.remake.push(request.clone());
                 }
-                self.note_tie(Cause::Overwrote, shape, Some(edit.writer), eq.clone());
+                self.note_tie(Cause::Overwrote, shape, Some(edit.writer), (tie, eq.clone()));
             }
         }
     }

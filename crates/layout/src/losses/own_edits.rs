@@ -1,16 +1,22 @@
 //! Making own edits through a watch, and noting what they put at stake.
 
-use std::collections::BTreeMap;
-
-use super::others_edits::tie_in;
 use super::seen::{Seen, only_ties};
 use super::stakes::{Fate, Stake};
-use super::watch::{Claim, Grave, MOST_TIED, Stray, Watch, restructures};
-use super::{Cause, Sight, Stakes, UNNAMED};
+use super::watch::{Claim, Grave, MOST_TIED, Watch, restructures};
+use super::{Cause, Sight, Stakes};
 use crate::{Authored, Edit, Layout, Op, Refusal, Request, Writer, WrittenBy};
 
 /// The oldest claims are given up beyond this many.
 const MOST_CLAIMS: usize = 100_000;
+
+impl Request {
+    fn deletes(&self) -> bool {
+        match self {
+            Self::Batch(items) => items.iter().any(Self::deletes),
+            _ => matches!(self, Self::Delete { .. }),
+        }
+    }
+}
 
 impl Watch {
     /// Makes an own edit, as [`Layout::author`] does. A later step of a gesture is worked out from how things were
@@ -25,7 +31,12 @@ impl Watch {
         let mut stakes = Stakes::with_remains(sight.cloned());
         stakes.resting = self.resting(writer);
         let start = self.lineage.start(layout, writer, now_us, request);
-        let (authored, stakes) = layout.author_staking((writer, now_us, start), request, stakes)?;
+        if request.deletes() {
+            // What has been lost on a shape is not given up by deleting it.
+            self.review_all(layout);
+        }
+        let (mut authored, stakes) = layout.author_staking((writer, now_us, start), request, stakes)?;
+        self.name_keeps(layout, &mut authored.edit);
         self.note_own(layout, &authored.edit, ticket, stakes, false);
         Ok(authored)
     }
@@ -52,9 +63,8 @@ impl Watch {
                 Op::Delete { shape: id } => match find(id) {
                     Some(shape) => {
                         stakes.add_deleted(layout, here, shape);
-                        let ties = seen.other_ties(layout, shape).into_iter();
-                        let ties = ties.filter(|(tie, _)| !self.is_own(*tie));
-                        unseen.extend(ties.map(|(tie, eq)| (id.resolve(here), tie, eq)));
+                        let ties = layout.ties_unseen(shape, |it| seen.includes(it) || self.is_own(it));
+                        unseen.extend(ties.into_iter().map(|(tie, eq)| (id.resolve(here), tie, eq)));
                     }
                     None => {
                         self.claims.retain(|_, claim| claim.write.shape != id.resolve(here));
@@ -67,7 +77,7 @@ impl Watch {
                 _ => {}
             }
         }
-        self.note_strays(layout, edit);
+        self.strays.extend(layout.strays_in(edit));
         layout.apply(edit);
         layout.solve();
         stakes.settle(layout);
@@ -76,32 +86,7 @@ impl Watch {
         let moved = self.named_by(edit).into_iter().filter(|&claim| !only_ties(edit, claim));
         moved.collect::<Vec<_>>().iter().for_each(|claim| self.release(layout, claim));
         for (shape, tie, eq) in unseen {
-            self.note_tie(Cause::Overwrote, shape, Some(tie.writer()), eq);
-        }
-    }
-
-    /// Notes an edit's definitions and checks that name a shape which is gone. Call it before the edit is applied.
-    fn note_strays(&mut self, layout: &Layout, edit: &Edit) {
-        let (here, mut strays) = (edit.priority(), BTreeMap::new());
-        for (id, op) in edit.parts() {
-            let (Op::Define { name, shapes, .. } | Op::Check { name, shapes, .. }) = op else { continue };
-            let gone = shapes.iter().map(|it| it.resolve(here));
-            let gone = Vec::from_iter(
-                gone.filter(|&it| it.with_part(0) != here && layout.shapes.find(it).is_none()),
-            );
-            strays.extend((!gone.is_empty()).then_some((&**name, (id, gone))));
-        }
-        if strays.is_empty() {
-            return;
-        }
-        let mut names = strays.values().flat_map(|(_, gone)| gone).map(|&it| (it, UNNAMED.into())).collect();
-        for request in layout.restate(edit, &mut names).into_iter().flatten() {
-            let Some(((id, gone), text)) =
-                tie_in(&request).and_then(|(name, text)| Some((strays.get(&**name)?, text)))
-            else {
-                continue;
-            };
-            self.strays.extend(gone.iter().map(|&shape| Stray { id: *id, shape, text: text.clone() }));
+            self.note_tie(Cause::Overwrote, shape, Some(tie.writer()), (tie, eq));
         }
     }
 
@@ -125,6 +110,11 @@ impl Watch {
         self.restructured_time = self.restructured_time.max(restructures(edit).then_some(edit.time));
         for write in stakes.writes {
             let other = write.priority;
+            self.former.note(&write);
+            if again && self.is_own(other) && !seen.includes(other) {
+                // Edits that were set aside have not seen what their own user did meanwhile.
+                self.note_overridden(layout, &write, edit.writer);
+            }
             self.release(layout, &other);
             if self.is_own(other) {
                 // An own write may only have repeated a colleague's value, which this edit now ties.

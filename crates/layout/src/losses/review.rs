@@ -6,10 +6,11 @@ use loft_solver::Attr;
 use rustc_hash::FxHashMap;
 
 use super::behind::Behind;
+use super::casualties::Work;
 use super::stakes::Stake;
 use super::surprises::CROSSING_US;
 use super::watch::Stray;
-use super::{Cause, Loss, Watch};
+use super::{Casualty, Cause, Loss, Watch};
 use crate::{Id, Layout, Priority, Writer, WrittenBy};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -73,7 +74,10 @@ impl Watch {
         let owns: Vec<_> = late
             .iter()
             .zip(displacers)
-            .map(|(write, it)| self.own_part_in(&mut own_edits, write, it?))
+            .map(|(write, it)| {
+                let rewriter = layout.rewriter(write).filter(|&it| it > write.priority && self.is_own(it));
+                it.and_then(|it| self.own_part_in(&mut own_edits, write, it)).or(rewriter)
+            })
             .collect();
         drop(own_edits);
         for (write, own) in late.drain(..).zip(owns) {
@@ -95,6 +99,7 @@ impl Watch {
                 self.note_tied(write);
             }
         }
+        self.locked_out = Default::default();
         late.shrink_to(1024);
         self.late = late;
     }
@@ -124,8 +129,10 @@ impl Watch {
             // Had its author moved it knowingly, their edit would have named it.
             let is_surprise = displacer.writer() == write.priority.writer();
             return is_surprise.then(|| own_edits.newest(write)).flatten().filter(|&edit| {
-                // Only a lock outranks a write that is later than itself.
-                edit > write.priority || displacer < write.priority
+                // Nobody writes what they know to be locked.
+                edit > write.priority
+                    || displacer < write.priority
+                    || self.locked_out.contains(&write.priority)
             });
         }
         // A write that falls to its own edit has surprised its author, who may have missed an earlier own edit.
@@ -143,8 +150,9 @@ impl Watch {
     /// Looks at every claim, and returns what has been lost since this was last called. Solve first.
     pub fn take_losses(&mut self, layout: &mut Layout) -> Vec<Loss> {
         self.look_into_snapshot(layout);
-        for Stray { shape, text, .. } in std::mem::take(&mut self.strays) {
-            self.note_tie(Cause::Overridden, shape, None, text);
+        self.look_into_absence(layout);
+        for Stray { id, shape, text } in std::mem::take(&mut self.strays) {
+            self.note_tie(Cause::Overridden, shape, None, (id, text));
         }
         self.check_late(layout);
         (self.rippled, self.suspects) = (0, Vec::new());
@@ -175,6 +183,7 @@ impl Watch {
     /// Notes the colleagues' writes that came inside a snapshot and are older than an own edit.
     fn look_into_snapshot(&mut self, layout: &Layout) {
         let Some(sight) = self.before_snapshot.take().filter(|_| self.has_edited()) else { return };
+        self.note_unseen_casualties(layout, |write| sight.includes(layout, write));
         for (_, attr) in layout.shapes().flat_map(|shape| layout.shapes.attrs(shape.slot())) {
             let (written, priority) = layout.solver.written(attr);
             if written != layout.solver.value(attr)
@@ -183,6 +192,23 @@ impl Watch {
                 && !sight.includes(layout, priority)
             {
                 self.late.extend(layout.latest_write(attr));
+            }
+        }
+    }
+
+    /// Notes the colleagues' work that a snapshot or a patch has only in its list of casualties.
+    pub(super) fn note_unseen_casualties(&mut self, layout: &Layout, was_seen: impl Fn(Priority) -> bool) {
+        let unseen = layout
+            .casualties
+            .all()
+            .filter(|it| !self.is_own(it.id) && !was_seen(it.id) && !self.reported.may_contain(it.id));
+        for casualty @ &Casualty { id, shape, .. } in Vec::from_iter(unseen) {
+            match &casualty.work {
+                Work::Value(field, value) => self.note_write(layout, shape, field, value, id),
+                Work::Tie(text) if self.deleted.entries.contains_key(&shape) => {
+                    self.note_listed_tie(Cause::Overwrote, casualty, Some(id.writer()), text)
+                }
+                Work::Tie(_) => {}
             }
         }
     }
@@ -217,7 +243,7 @@ impl Watch {
                             return it.writer() != priority.writer()
                                 || (claim.is_lent
                                     && !claim.follows
-                                    && layout.rewriter(&claim.write) == Some(priority));
+                                    && layout.rewriter(&claim.write).is_some_and(|it| it <= priority));
                         }
                         !claim.follows
                             && (claim.showed || *it == priority || it.with_part(0) != priority.with_part(0))
@@ -230,7 +256,11 @@ impl Watch {
             let lost = is_lost.then(|| claim.clone());
             self.give_up(layout, &priority);
             if let Some(claim) = lost.filter(|claim| !self.is_noted(&claim.write)) {
-                let is_same = |it: &&Stake| it.is_like(&claim.write);
+                self.reported.insert(priority);
+                if let Some(attr) = layout.attr_of(shape, &claim.write.field) {
+                    self.claim_keep(layout, attr, claim.ticket);
+                }
+                let is_same = |it: &&Stake| it.is_like(&claim.write) && !self.was_first(it, it.priority);
                 if let Some(theirs) = self.tied.iter().find(is_same).filter(|_| !claim.is_lent).cloned() {
                     // The own write only repeated a colleague's value.
                     self.note_overwritten(layout, theirs, Some(claim.ticket));
@@ -239,7 +269,7 @@ impl Watch {
                 let key = Key { shape, cause: Cause::Overridden, colleague, ticket: Some(claim.ticket) };
                 let loss = self.note_value(key, claim.write);
                 loss.shape = claim.name.map(Into::into);
-                loss.sure &= claim.sure;
+                loss.sure &= claim.sure || layout.casualties.get(priority).is_some();
             }
         }
     }
@@ -257,6 +287,7 @@ impl Watch {
     /// Notes a colleague's write that an own edit has displaced unseen, unless its value still shows.
     pub(super) fn note_overwritten(&mut self, layout: &Layout, write: Stake, ticket: Option<u64>) {
         let Stake { shape, priority, .. } = write;
+        self.reported.insert(priority);
         if layout.attr_of(shape, &write.field).is_none_or(|attr| layout.shown(attr) != write.value)
             && !self
                 .claims
@@ -269,8 +300,25 @@ impl Watch {
         }
     }
 
+    /// Notes an own write that an edit of another own writer has displaced unseen, unless its value still shows.
+    pub(super) fn note_overridden(&mut self, layout: &Layout, write: &Stake, by: Writer) {
+        if layout.attr_of(write.shape, &write.field).is_none_or(|attr| layout.shown(attr) != write.value) {
+            self.reported.insert(write.priority);
+            let ticket = self.claims.get(&write.priority).map(|claim| claim.ticket);
+            let key = Key { shape: write.shape, cause: Cause::Overridden, colleague: Some(by), ticket };
+            self.note_value(key, write.clone());
+        }
+    }
+
     /// Notes a constraint that went with a deleted shape.
-    pub(super) fn note_tie(&mut self, cause: Cause, shape: Id, colleague: Option<Writer>, eq: String) {
+    pub(super) fn note_tie(
+        &mut self,
+        cause: Cause,
+        shape: Id,
+        colleague: Option<Writer>,
+        (id, eq): (Id, String),
+    ) {
+        self.reported.insert(id);
         let ticket = self.deleted.entries.get(&shape).and_then(|grave| grave.ticket);
         let constraints = &mut self.loss(Key { shape, cause, colleague, ticket }).constraints;
         if !constraints.contains(&eq) {

@@ -12,7 +12,7 @@ pub(super) fn only_ties(edit: &Edit, write: Priority) -> bool {
 }
 
 /// What an edit shows its author to have seen.
-pub(super) struct Seen {
+pub(crate) struct Seen {
     pub edit: Priority,
     names: FxHashSet<(u64, u8)>,
     removed: FxHashSet<Id>,
@@ -44,15 +44,15 @@ impl Seen {
         let is_among = |op| matches!(op, Op::Saw { age_us, tag } if self.names.contains(&(age_us, tag)));
         names_for(self.edit, other, only_tied).into_iter().any(is_among)
     }
+}
 
+impl Layout {
     /// The constraints and checks that deleting a shape would take with it unseen, each with its text.
-    pub fn other_ties(&self, layout: &Layout, shape: u32) -> Vec<(Id, String)> {
-        let constraints =
-            layout.constraints_on(shape).into_iter().map(|con| (layout.solver.priority(con), con));
-        let constraints = constraints.filter(|&(id, _)| !self.includes(id));
-        let checks = layout.shape_at(shape).into_iter().flat_map(|shape| shape.checks());
-        let checks =
-            checks.filter(|check| !self.includes(check.id())).map(|check| (check.id(), check.rule()));
-        constraints.map(|(id, con)| (id, layout.equation_of(con))).chain(checks).collect()
+    pub(super) fn ties_unseen(&self, shape: u32, was_seen: impl Fn(Id) -> bool) -> Vec<(Id, String)> {
+        let constraints = self.constraints_on(shape).into_iter().map(|con| (self.solver.priority(con), con));
+        let constraints = constraints.filter(|&(id, _)| !was_seen(id));
+        let checks = self.shape_at(shape).into_iter().flat_map(|shape| shape.checks());
+        let checks = checks.filter(|check| !was_seen(check.id())).map(|check| (check.id(), check.rule()));
+        constraints.map(|(id, con)| (id, self.equation_of(con))).chain(checks).collect()
     }
 }

@@ -16,11 +16,11 @@ pub struct Sight {
 }
 
 impl Sight {
-    /// Whether it had an edit that `layout` has now. One whose writer is retired and forgotten is long past.
+    /// Whether it had an edit that `layout` has now. One whose writer is retired, and so may have been forgotten, is long past.
     pub fn includes(&self, layout: &Layout, priority: Priority) -> bool {
         match self.times.get(&priority.writer()) {
             Some(&time) => priority.time() <= time,
-            None => !layout.writers.contains_key(&priority.writer()),
+            None => layout.writers.get(&priority.writer()).is_none_or(|it| it.retired),
         }
     }
 }

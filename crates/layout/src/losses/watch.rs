@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::hash::Hash;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Sight;
 use super::comebacks::Former;
+use super::keepsake::Reported;
 use super::review::Found;
 use super::stakes::{Fate, Remains, Stake};
 use super::surprises::Suspect;
@@ -104,6 +105,8 @@ pub struct Watch {
     pub(super) graves: FxHashMap<Id, Grave>,
     /// Others' writes, merged since the last solve, that an own edit may outrank.
     pub(super) late: Vec<Stake>,
+    /// Those of them that were locked when they arrived.
+    pub(super) locked_out: FxHashSet<Priority>,
     pub(super) suspects: Vec<Suspect>,
     /// The values changed by the solves that finding suspects has taken since the last review.
     pub(super) rippled: usize,
@@ -116,6 +119,9 @@ pub struct Watch {
     pub(super) shared: Latest<Priority, ()>,
     /// What the layout held that a snapshot has replaced, until the next review.
     pub(super) before_snapshot: Option<Sight>,
+    pub(super) reported: Reported,
+    /// It has inherited since the last review.
+    pub(super) was_absent: bool,
     pub(super) lineage: Lineage,
     /// The words of own belated edits that have been passed on, while the layout has them.
     pub(super) told: BTreeSet<Id>,
@@ -133,9 +139,9 @@ impl Watch {
         new.map(|(.., edits)| edits).sum()
     }
 
-    /// The newest word of belated edits that has been passed on.
-    pub fn last_told(&self) -> Option<Id> {
-        self.told.last().copied()
+    /// Changes whenever something is passed on that a later copy must not pass on again.
+    pub fn last_told(&self) -> [Option<Id>; 2] {
+        [self.told.last().copied(), self.reported.last]
     }
 
     /// Whether something was made by this copy, or by an earlier one that it has [inherited](Self::inherit) from.
@@ -153,7 +159,7 @@ impl Watch {
         let mut writes = Vec::new();
         self.lose_track(layout);
         self.before_snapshot = None;
-        let is_idle = !self.has_edited();
+        let (is_idle, sight) = (!self.has_edited(), layout.sight());
         layout.merge_noting(patch, &mut |shape, field, value, priority| {
             if !is_idle && !self.is_own(priority) {
                 writes.push((shape, field.clone(), value.clone(), priority));
@@ -162,15 +168,16 @@ impl Watch {
         writes.iter().for_each(|(shape, field, value, priority)| {
             self.note_write(layout, *shape, field, value, *priority)
         });
+        if !is_idle {
+            self.note_unseen_casualties(layout, |write| sight.includes(layout, write));
+        }
         Ok(())
     }
 
     /// Says that edits are about to arrive in a form that does not tell what their authors had seen, such as a
     /// snapshot that replaces `layout`. Take the losses once they have.
     pub fn lose_track(&mut self, layout: &mut Layout) {
-        layout.solve();
-        self.check_late(layout);
-        self.review(layout, self.claims.keys().copied().collect());
+        self.review_all(layout);
         self.before_snapshot = Some(layout.sight());
         for claim in self.claims.values_mut() {
             claim.sure = false;
@@ -179,6 +186,12 @@ impl Watch {
                 self.graves.entry(claim.write.shape).or_insert_with(grave);
             }
         }
+    }
+
+    pub(super) fn review_all(&mut self, layout: &mut Layout) {
+        layout.solve();
+        self.check_late(layout);
+        self.review(layout, self.claims.keys().copied().collect());
     }
 
     /// Whether a colleague has written the value that an own write gave an attribute, while that value stood.
@@ -234,10 +247,11 @@ impl Watch {
         } else if let Some(keep) = keep.filter(|it| layout.fate(it) != Fate::Fallen) {
             (claim.write, claim.is_lent) = (keep, false);
             claim.still_shows(layout);
-        } else if claim.rests
+        } else if (claim.rests || layout.shown(attr) != claim.write.value)
             && layout.latest_write(attr).is_some_and(|it| !is_own(&it) && it.is_like(&claim.write))
+            && self.was_first(&claim.write, latest)
         {
-            // A colleague has moved it, and then put it back.
+            // A colleague has put it back, or has tried to.
             (claim.write.priority, claim.is_lent, claim.follows, claim.rests) = (latest, true, false, false);
             claim.still_shows(layout);
         } else if layout.shown(attr) == claim.write.value && !claim.rests && !self.is_own(latest) {

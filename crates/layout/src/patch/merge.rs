@@ -40,7 +40,7 @@ impl Layout {
     /// The same, and tells of each write in it that this layout had not seen.
     pub(crate) fn merge_noting(&mut self, patch: &[u8], on_write: OnWrite) -> Result<(), DecodeError> {
         let (plain, version) = envelope::inflate(MAGIC, patch)?;
-        let (header, columns): (Header, _) = envelope::split(&plain, version, COLUMNS)?;
+        let (header, columns, casualties): (Header, _, _) = envelope::split(&plain, version, COLUMNS)?;
         let Header { base, writers, latest_time, unjudged, rejections, shapes, constraints } = header;
         let in_range =
             |table: &Base, time| table.0.iter().all(|(_, last)| last.time <= time && last.seq < 1 << 62);
@@ -60,6 +60,7 @@ impl Layout {
         self.latest_time = base_times.fold(self.latest_time.max(latest_time), u64::max);
         self.merge_writers(&base);
         self.merge_verdicts(&other);
+        self.casualties.merge(casualties);
         let mut merger =
             Merger { on_write, layout: self, other, columns, writers: Vec::new(), relations: Vec::new() };
         let outcome = merger.merge(shapes, constraints);
@@ -124,6 +125,7 @@ impl<'a> Merger<'a> {
         }
         let held = self.layout.shapes.in_order();
         for shape in self.removed(held, |layout, shape| layout.shapes.id(shape), shapes.0)? {
+            self.layout.note_doomed(shape, None, |it| self.other.has_seen(it));
             self.layout.delete(self.layout.shapes.id(shape));
         }
         let (mut kinds, mut fields) = (Vec::new(), Vec::new());
@@ -172,6 +174,7 @@ impl<'a> Merger<'a> {
                 let (priority, value) = (self.priority(Col::Priorities)?, self.column(Col::Values).take()?);
                 if !self.layout.has_seen(priority) {
                     (self.on_write)(id, field, &value, priority);
+                    self.layout.note_rivals(id, field, &value, priority, |it| self.other.has_seen(it));
                 }
                 shape.into_iter().for_each(|shape| self.layout.merge_write(shape, field, &value, priority));
             }

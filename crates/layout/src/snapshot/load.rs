@@ -24,7 +24,7 @@ impl Layout {
     /// Reads a snapshot or checkpoint, and solves it.
     pub fn load(bytes: &[u8]) -> Result<Self, DecodeError> {
         let (plain, version) = envelope::inflate(MAGIC, bytes)?;
-        let (Bookkeeping { latest_time, writers, rejections }, columns) =
+        let (Bookkeeping { latest_time, writers, rejections }, columns, casualties) =
             envelope::split(&plain, version, COLUMNS)?;
         let in_range = |progress: &Progress| progress.time <= latest_time && progress.seq < 1 << 62;
         require(
@@ -35,6 +35,7 @@ impl Layout {
         loader.layout.latest_time = latest_time;
         loader.layout.writers = writers.into_iter().collect();
         loader.layout.rejections = rejections.into_iter().map(|r| ((r.id.writer(), r.id), r)).collect();
+        loader.layout.casualties.merge(casualties);
         loader.load()?;
         let mut layout = loader.finish()?;
         drop(plain);

@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 
-use crate::harness::{User, Yard, converge};
+use crate::harness::{User, Yard, converge, json_lines, success};
 
 fn loss(user: &mut User, event: &str, shape: &str) -> Value {
     user.client.wait_for(|line| line["event"] == event && line["shape"] == shape).unwrap()
@@ -66,4 +66,34 @@ fn a_restarted_client_can_name_and_restore_a_shape_that_was_deleted_meanwhile() 
     converge(&mut [&mut ana, &mut ben]);
     ben.sees(json!({"A.label": "Inlet"}));
     assert_eq!(ben.constraints(), ["link"]);
+}
+
+#[test]
+fn a_later_run_hears_once_of_saved_work_that_was_deleted_unseen() {
+    let yard = Yard::small();
+    let (mut ana, mut ben) = (yard.user_with(0, &["--dir", "folder"]), yard.user(0));
+    ben.boxes("A B");
+    converge(&mut [&mut ana, &mut ben]);
+    ben.go("offline");
+    ana.set(json!({"A.label": "Inlet"}));
+    ana.sync();
+    let journal = yard.dir.path().join("folder/journal");
+    while std::fs::read(&journal).unwrap().windows(5).any(|it| it == b"Inlet") {
+        ana.sync();
+    }
+    drop(ana);
+    ben.delete("A");
+    ben.go("online");
+    ben.sync();
+
+    yard.write("sync", "{\"op\":\"sync\"}\n");
+    let run = || {
+        let input = std::fs::File::open(yard.dir.path().join("sync")).unwrap();
+        let arguments = ["client", "--site", &yard.site(0), "--dir", "folder"];
+        let lines = json_lines(&success(yard.command(&arguments).stdin(input).output().unwrap()));
+        Vec::from_iter(
+            lines.into_iter().filter(|it| it["event"] == "overridden").map(|it| it["lost"].clone()),
+        )
+    };
+    assert_eq!([run(), run()], [vec![json!({"A.label": "Inlet"})], vec![]]);
 }

@@ -111,12 +111,12 @@ impl Live {
                 Some(Finished::Patch { peer, patch: Arc::new(patch), pending })
             }
             LiveTask::Snapshot { vector, compact, mended_upto } => {
-                let layout = self.solved().snapshot().into();
+                let layout = self.solved().live_snapshot().into();
                 let message = ToCopy::Snapshot { vector: compact, layout, mended_upto };
                 Some(Finished::Snapshot { vector, mended_upto, frames: loft_wire::encode(&message) })
             }
             LiveTask::Checkpoint(ledger, pending) => {
-                let layout = self.solved().checkpoint().into();
+                let layout = self.solved().live_checkpoint().into();
                 Some(Finished::Checkpoint(Arc::new(Checkpoint { ledger: *ledger, layout, pending })))
             }
             LiveTask::Digest { id, slice } => {

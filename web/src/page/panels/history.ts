@@ -39,11 +39,18 @@ function fates(change: Change): string[] {
   return [...new Set(words)];
 }
 
-function row(change: Change): HTMLElement {
+/** `changes` has the newest first. Undo makes a deleted shape anew, so an earlier shape with the id may be the same to its user. */
+function row(change: Change, index: number, changes: Change[]): HTMLElement {
+  const hasEnded = () => changes.some((it, at) => at <= index && it.other_shape && it.did === "delete");
+  const whose = !change.other_shape
+    ? ""
+    : hasEnded()
+      ? "Earlier under this id: "
+      : "Another shape with this id: ";
   return h(
     "li",
     { testid: "change" },
-    h("span", {}, change.other_shape ? `Another shape with this id: ${deed(change)}` : deed(change)),
+    h("span", {}, whose + deed(change)),
     h("p", { title: change.time }, `${nameOf(change)} ${when(Date.parse(change.time))}`),
     ...fates(change).map((fate) => h("em", { testid: "change-fate" }, fate)),
   );

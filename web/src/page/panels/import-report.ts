@@ -17,7 +17,13 @@ export type Report = {
   bounds: [Point, Point] | null;
   notes: { text: string; count: number; examples: string[] }[];
 };
-export type Answer = { report: Report; fingerprint?: string; batch?: unknown; rejected?: string[] };
+export type Answer = {
+  report: Report;
+  fingerprint?: string;
+  batch?: unknown;
+  rejected?: string[];
+  isUnchecked?: boolean;
+};
 
 function summary({ shapes, constraints, checks, moved, updated }: Report): string {
   if (updated !== null) return `Updated ${count(updated, "value")}.`;

@@ -59,6 +59,7 @@ async function importFile(file: File, options: Record<string, string>): Promise<
   const limits = { return_up_to: MOST_PARTS_UNDONE, timeout_ms: LONGEST_WAIT_MS };
   const query = new URLSearchParams({ name: file.name, sync, ...options, ...limits });
   const answer = await requestJson<Answer>(`import?${query}`, { method: "POST", body: file });
+  answer.isUnchecked = sync === "false";
   if (answer.batch && !(await call("import", { text: JSON.stringify(answer.batch) })))
     throw new Error("the import was refused, and nothing has changed; close this to see why");
   const [min, max] = answer.report.bounds ?? [];
@@ -145,7 +146,7 @@ export function showImport(dropped?: FileList): void {
     else offer(answer, asked.overwrite ?? "false");
   }
 
-  function offer({ report, fingerprint = "" }: Answer, overwrite: string): void {
+  function offer({ report, fingerprint = "", isUnchecked }: Answer, overwrite: string): void {
     const apply = () => run({ overwrite, expect: fingerprint });
     const replace = () => run({ overwrite: "true", preview: "true" });
     const buttons = [
@@ -155,7 +156,12 @@ export function showImport(dropped?: FileList): void {
         ? button("Make the changes", apply, { class: "primary", testid: "import-apply" })
         : done(),
     ];
-    show(...previewOf(report), h("footer", {}, ...buttons));
+    const caution = "Not every site has answered, so the list may replace values that were saved there.";
+    show(
+      ...previewOf(report),
+      isUnchecked && h("p", { class: "caution" }, caution),
+      h("footer", {}, ...buttons),
+    );
   }
 
   const submit = (event: Event) => {

@@ -201,11 +201,9 @@ export function lossList(scope: string): HTMLElement[] {
   losses.onChange = render;
   on("notes", (notes) => losses.note(notes));
   on("watched", (keepsake) => losses.bequeath(keepsake));
-  on("ready", () => {
-    for (const keepsake of losses.inherit()) send("inherit", keepsake);
-  });
-  on("losses", (news) => {
-    const [first, ...rest] = losses.add(news);
+  on("ready", async () => send("inherit", await losses.inherit()));
+  on("losses", async (news) => {
+    const [first, ...rest] = await losses.add(news);
     const others = new Set(rest.map(({ identity }) => identity).filter((it) => it !== first.identity)).size;
     const text =
       sentence(first) + (others > 0 ? ` Work on ${count(others, "other shape")} was lost too.` : "");

@@ -113,7 +113,7 @@ export function status(here: Node, nodes: Node[]): HTMLElement[] {
   const [showLabel, showToggle] = [label, toggle].map((it) => whenChanged(it, (text: string) => [text]));
   on("status", (status) => {
     const { state, unsaved } = status;
-    const waiting = unsaved > 0 && UNSAVED_STATES.includes(state);
+    const waiting = status.aside > 0 || (unsaved > 0 && UNSAVED_STATES.includes(state));
     save.hidden = !UNSAVED_STATES.includes(state) || state === "stranded";
     advice.hidden = state !== "stranded";
     if (button.dataset.state !== state) button.dataset.state = state;

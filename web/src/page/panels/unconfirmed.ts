@@ -1,25 +1,32 @@
 /** Edits that the copy has handed back. The browser keeps their list until its user dismisses it. */
 
+import type { HandedBack } from "../../model/messages";
 import { count } from "../../model/words";
 import { layout } from "../address";
 import { h } from "../dom";
 import { download } from "../download";
-import { Kept } from "../losses";
-import { on } from "../worker";
+import { SharedValue } from "../shared-value";
+import { on, send } from "../worker";
 import { button, openSheet } from "./dialog";
 
 const MOST_LISTED = 8;
 
+function without(edits: HandedBack[], others: HandedBack[]): HandedBack[] {
+  const ids = new Set(others.map(({ id }) => id));
+  return edits.filter(({ id }) => !ids.has(id));
+}
+
 /** `prefix` stands for the layout and the user. */
 export function watchUnconfirmed(prefix: string): void {
-  const kept = new Kept<string[]>(`${prefix}/unconfirmed/1`, []);
+  const list = new SharedValue<HandedBack[]>(`${prefix}/unconfirmed/1`, []);
   let dialog: HTMLDialogElement | undefined;
   const show = () => {
-    const lines = kept.read();
+    const shown = list.value;
+    const lines = shown.flatMap((edit) => edit.lines);
     if (lines.length === 0) return;
     const save = () => download(`${layout}-left-out.txt`, new Blob([`${lines.join("\n")}\n`]));
-    const dismiss = () => {
-      kept.write(kept.read().slice(lines.length));
+    const dismiss = async () => {
+      await list.change((edits) => without(edits, shown));
       dialog?.close();
     };
     dialog?.close();
@@ -41,9 +48,11 @@ export function watchUnconfirmed(prefix: string): void {
       ),
     );
   };
-  on("ready", show);
-  on("unconfirmed", (lines) => {
-    kept.write(kept.read().concat(lines));
+  on("ready", () => list.change().then(show));
+  on("unconfirmed", async (news) => {
+    // A tab that was killed may have listed them already.
+    await list.change((edits) => without(edits, news).concat(news));
+    send("listed", news.length, list.isStored);
     show();
   });
 }

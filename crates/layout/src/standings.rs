@@ -1,0 +1,57 @@
+//! Finding the verdicts that came inside a snapshot or a patch, by comparing a copy's layout with what it was before.
+
+use rustc_hash::FxHashMap;
+
+use crate::{Id, Layout, Rejection, Sight, Verdict};
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Stage {
+    Pending,
+    Accepted,
+    /// A review after a fork may reject what was accepted.
+    Rejected,
+}
+
+/// Where a layout's definitions stood at some moment.
+pub struct Standings {
+    stages: FxHashMap<Id, Stage>,
+    sight: Sight,
+}
+
+impl Rejection {
+    pub(crate) fn verdict(&self) -> Verdict {
+        Verdict { id: self.id, constraint: self.constraint.clone(), rejection: Some(self.clone()) }
+    }
+}
+
+impl Layout {
+    /// Where its definitions stand now.
+    pub fn standings(&self) -> Standings {
+        let live =
+            self.constraints_in_order().into_iter().map(|con| (self.solver.priority(con), Stage::Accepted));
+        let unjudged =
+            self.unjudged.iter().flat_map(|(edit, all)| all.iter().map(|it| edit.with_part(it.part)));
+        let rejected = self.rejections.keys().map(|&(_, id)| (id, Stage::Rejected));
+        let stages = live.chain(unjudged.map(|id| (id, Stage::Pending))).chain(rejected).collect();
+        Standings { stages, sight: self.sight() }
+    }
+
+    /// The verdicts since then, in the order of their definitions. Nothing is left of a constraint that has been
+    /// removed, or of a rejection that its author has had.
+    pub fn verdicts_since(&self, earlier: &Standings) -> Vec<Verdict> {
+        let is_news = |id, now| match earlier.stages.get(&id) {
+            Some(&then) => then < now,
+            None => !earlier.sight.includes(self, id),
+        };
+        let accepted = self.constraints_in_order().into_iter().filter_map(|con| {
+            let id = self.solver.priority(con);
+            let verdict =
+                || Verdict { id, constraint: self.constraints.given_name(con.0).into(), rejection: None };
+            (is_news(id, Stage::Accepted) && !self.is_unjudged(id)).then(verdict)
+        });
+        let rejected = self.rejections.values().filter(|it| is_news(it.id, Stage::Rejected));
+        let mut verdicts = Vec::from_iter(accepted.chain(rejected.map(Rejection::verdict)));
+        verdicts.sort_unstable_by_key(|verdict| verdict.id);
+        verdicts
+    }
+}
