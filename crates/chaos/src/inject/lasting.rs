@@ -121,6 +121,7 @@ impl Injector<'_> {
             let mut not_saving = outage.not_saving.clone();
             not_saving.sort_unstable();
             ailing.iter().all(|name| problems().any(|(other, _)| other == *name))
+                && !(outage.can_sync && problems().any(|(_, problem)| problem.contains("verdicts")))
                 && status["sites_not_saving"] == Value::from(not_saving)
                 && (!outage.ends_on_empty_folders
                     || names(&outage.down).iter().all(|it| is_advised(it, wait)))
