@@ -452,3 +452,22 @@ fn edits_that_were_set_aside_do_not_wipe_their_own_users_later_work_untold() {
     }
     assert_eq!(later.told(), ["Overridden B.w", "Overridden C.label (deleted)"]);
 }
+
+#[test]
+fn a_later_copy_is_not_blamed_for_losses_that_its_user_had_seen() {
+    let (mut ana, mut ben) = pair(&[]);
+    let (start, mut cat) = (ana.host.layout.clone(), reopened(&ana.host.layout));
+    assert!(cat.set("A", "x", "1") && ben.set("A", "x", "2"));
+    [&cat, &ben].into_iter().for_each(|other| receive(&mut ana, other));
+    assert!(ana.set("A", "x", "3"));
+
+    let mut opening = reopened(&Layout::new());
+    opening.host.watch.lose_track(&mut opening.host.layout);
+    opening.host.layout = server_after(&start, [&cat, &ben]);
+    opening.host.watch.reapply(&mut opening.host.layout, &ana.host.edits[0], 1);
+    assert_eq!(opening.told(), [""; 0]);
+
+    let mut behind = heir_of(&ana, 2_000, &start);
+    [&cat, &ben, &ana].into_iter().for_each(|other| receive(&mut behind, other));
+    assert_eq!(behind.told(), [""; 0]);
+}

@@ -89,7 +89,7 @@ impl Watch {
             }
             if self.deleted.entries.contains_key(&write.shape) {
                 self.note_overwritten(layout, write, None);
-            } else if let Some(own) = own {
+            } else if let Some(own) = own.filter(|&own| self.was_blind(layout, own, &write)) {
                 let ticket = self.claims.get(&own).map(|claim| claim.ticket);
                 self.note_overwritten(layout, write, ticket);
             } else if (write.priority.time() <= self.tied_time || self.is_rewritten(layout, &write))
@@ -102,6 +102,13 @@ impl Watch {
         self.locked_out = Default::default();
         late.shrink_to(1024);
         self.late = late;
+    }
+
+    /// An earlier copy's edit may arrive after a write that it had seen. Only the casualties say that it had not.
+    fn was_blind(&self, layout: &Layout, own: Priority, write: &Stake) -> bool {
+        self.writers.contains(&own.writer())
+            || layout.rewriter(write) == Some(write.priority)
+            || layout.casualties.get(write.priority).is_some_and(|it| it.by.is_some_and(|by| self.is_own(by)))
     }
 
     /// Whether a later own edit has written the same attribute. With the same value, that counts only before an own tie.
@@ -183,7 +190,10 @@ impl Watch {
     /// Notes the colleagues' writes that came inside a snapshot and are older than an own edit.
     fn look_into_snapshot(&mut self, layout: &Layout) {
         let Some(sight) = self.before_snapshot.take().filter(|_| self.has_edited()) else { return };
-        self.note_unseen_casualties(layout, |write| sight.includes(layout, write));
+        if !sight.is_empty() {
+            // At the first opening nothing says which of them an earlier copy had seen.
+            self.note_unseen_casualties(layout, |write| sight.includes(layout, write));
+        }
         for (_, attr) in layout.shapes().flat_map(|shape| layout.shapes.attrs(shape.slot())) {
             let (written, priority) = layout.solver.written(attr);
             if written != layout.solver.value(attr)
@@ -202,6 +212,7 @@ impl Watch {
             .casualties
             .all()
             .filter(|it| !self.is_own(it.id) && !was_seen(it.id) && !self.reported.may_contain(it.id));
+        let unseen = unseen.filter(|it| it.by.is_none_or(|by| self.is_own(by)));
         for casualty @ &Casualty { id, shape, .. } in Vec::from_iter(unseen) {
             match &casualty.work {
                 Work::Value(field, value) => self.note_write(layout, shape, field, value, id),

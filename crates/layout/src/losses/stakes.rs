@@ -16,6 +16,10 @@ pub struct Sight {
 }
 
 impl Sight {
+    pub(super) fn is_empty(&self) -> bool {
+        self.times.is_empty()
+    }
+
     /// Whether it had an edit that `layout` has now. One whose writer is retired, and so may have been forgotten, is long past.
     pub fn includes(&self, layout: &Layout, priority: Priority) -> bool {
         match self.times.get(&priority.writer()) {
