@@ -5,6 +5,8 @@
 **How it shows.** A modified client sends two edits with one writer, time and start. What they make shares identities. The trailing copy renames one side, and a colleague's write, constraint or deletion
 that meant it lands on the other. The seed's own symptom, an accepted constraint that nothing enforced, is gone: the simulator demands at rest that every constraint is enforced.
 
+A constraint that lands on a shape of another kind can also make an export that `loft check` refuses, as in seed 2000402493.
+
 **Why there is no fix in this format.** The colleague's edit holds only the identity, so no server can tell which shape was meant. The identities must differ from the start, and a priority has 22 bits for that.
 
 | idea | why not |

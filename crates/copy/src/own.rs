@@ -54,14 +54,17 @@ impl Own {
         verdicts
     }
 
-    /// Takes a reload that has brought no ruling. A definition that was pending and is so no more has been displaced.
-    pub(crate) fn note_displaced(&mut self, old: &Layout, new: &Layout) {
-        let is_displaced = |&&id: &&Id| {
-            self.lasts.contains_key(&id.writer())
-                && old.standing(id) == Standing::Pending
-                && new.standing(id) == Standing::Accepted
-        };
-        self.twinned.extend(self.definitions.keys().filter(is_displaced).map(|id| id.writer()));
+    /// This run's definitions that a layout holds as pending.
+    pub(crate) fn pending(&self, layout: &Layout) -> Vec<Id> {
+        let is_pending =
+            |&id: &Id| self.lasts.contains_key(&id.writer()) && layout.standing(id) == Standing::Pending;
+        self.definitions.keys().copied().filter(is_pending).collect()
+    }
+
+    /// Takes a reload or patch that has brought no ruling. What was pending and is so no more has been displaced.
+    pub(crate) fn note_displaced(&mut self, pending: Vec<Id>, layout: &Layout) {
+        let displaced = pending.into_iter().filter(|&id| layout.standing(id) == Standing::Accepted);
+        self.twinned.extend(displaced.map(|id| id.writer()));
     }
 
     /// Whether some verdict can be learned only by a sync.

@@ -211,10 +211,14 @@ impl LocalCopy {
     /// Merges a patch in place, beside the unsaved edits.
     fn patch(&mut self, now_us: u64, item: &FeedItem, tally: &Tally) -> Result<(), Failure> {
         let standings = self.layout.standings();
+        let (pending, rulings) = (self.own.pending(&self.layout), self.vector.rulings);
         // It takes a side of a fork that its maker lacked for deleted.
         self.syncs.mended_upto = 0;
         merge(&mut self.layout, &mut self.watch, &mut self.vector, item, &[], |_| {})
             .inspect_err(|_| self.wants_snapshot = true)?;
+        if self.vector.rulings == rulings {
+            self.own.note_displaced(pending, &self.layout);
+        }
         self.has_retired = true;
         let writers = self.connection().writers.clone();
         let reached =
@@ -265,7 +269,7 @@ impl LocalCopy {
             verdicts.splice(..0, inside.into_iter().filter(|it| !fed.contains(&it.id)));
         }
         if reload.vector.rulings == self.vector.rulings {
-            self.own.note_displaced(&self.layout, &reload.layout);
+            self.own.note_displaced(self.own.pending(&self.layout), &reload.layout);
         }
         self.watch.lose_track(&mut self.layout);
         (self.layout, self.vector) = (reload.layout, reload.vector);
