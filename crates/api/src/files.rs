@@ -20,7 +20,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::sync::Semaphore;
 use tokio_util::io::ReaderStream;
 
-use crate::attempts::{Import, SAVING};
+use crate::attempts::{Import, Repeats, SAVING};
 use crate::call::{Answer, Call};
 use crate::problem::Json;
 use crate::reads::catch_up;
@@ -93,10 +93,11 @@ pub async fn import(State(live): State<Live>, mut call: Call, headers: HeaderMap
     let encoding = take(&mut call, "encoding")?.unwrap_or_default();
     let options = ImportOptions { scale, at, again, encoding, overwrite };
     let (is_preview, expected) = (call.take_flag("preview")?, call.take_text("expect")?);
+    let key = call.take("key", "text that is not empty", |it| (!it.is_empty()).then(|| it.to_owned()))?;
     let most_returned = call.take_number("return_up_to", 0..=MOST_PARTS_RETURNED)?.unwrap_or(0);
     catch_up(&live, &mut call).await?;
     let mut request = blake3::Hasher::new();
-    request.update(format!("{:?}", (call.user.author, &name, options)).as_bytes());
+    request.update(format!("{:?}", (call.user.author, &name, &key, options)).as_bytes());
     let (file, size_bytes) =
         call.in_time("the request's body", receive(&headers, body, &mut request)).await?;
 
@@ -130,9 +131,15 @@ pub async fn import(State(live): State<Live>, mut call: Call, headers: HeaderMap
         return Ok(Json(answer("planned").raw("batch", &edit_json(&plan.request))));
     }
     let answer = answer("imported");
-    // Values that are written twice are no different.
     let adds = plan.report.shapes + plan.report.constraints + plan.report.checks > 0;
-    let import = adds.then(|| Import { request: request.finalize(), seen, again });
+    let repeats = match (key, again) {
+        (Some(_), _) => Some(Repeats::Always),
+        // Values that are written twice are no different.
+        _ if !adds => None,
+        (None, true) => Some(Repeats::UntilAnswered),
+        (None, false) => Some(Repeats::UntilSeen),
+    };
+    let import = repeats.map(|repeats| Import { request: request.finalize(), seen, repeats });
     tokio::task::spawn_blocking(move || drop(plan));
     let draft = match &import {
         Some(import) => import.save(&live, &call, draft).await?,

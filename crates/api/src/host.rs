@@ -28,6 +28,10 @@ pub trait Host: Send + Sync {
     fn connect(&self, writer: Option<Writer>, needs: Vector)
     -> BoxFuture<'_, Result<Box<dyn Link>, Problem>>;
 
+    /// Whether every server of the cluster answers that it [is not sending](crate::Live::is_sending) an edit of this
+    /// writer, and then that it has none, saved or not.
+    fn is_nowhere(&self, writer: Writer) -> BoxFuture<'_, bool>;
+
     /// Replaces one record of the register for an editor. `update` is called again after a conflict.
     fn update_record<'a>(
         &'a self,

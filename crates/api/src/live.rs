@@ -5,8 +5,7 @@
 //! - No wait here has a time limit. Dropping the future gives up.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use axum::http::StatusCode;
@@ -22,11 +21,15 @@ use crate::{Draft, Host, Link, Moment, Problem, Update};
 /// How often the layout is looked at while something is awaited in it.
 const LOOK_INTERVAL: Duration = Duration::from_millis(10);
 
+/// Says, until it is dropped, that a request may give this server an edit of the writer.
+pub(crate) type Sending = Arc<Writer>;
+
 /// A server's layout.
 #[derive(Clone)]
 pub struct Live {
     host: Arc<dyn Host>,
     writers: Arc<std::sync::Mutex<Writers>>,
+    sending: Arc<std::sync::Mutex<Vec<Weak<Writer>>>>,
     visit_turn: Arc<Mutex<()>>,
     clone_turn: Arc<Mutex<()>>,
 }
@@ -34,8 +37,8 @@ pub struct Live {
 impl Live {
     /// Make one for a server, and clone it for each user.
     pub fn new(host: impl Host + 'static) -> Self {
-        let (writers, visit_turn, clone_turn) = Default::default();
-        Self { host: Arc::new(host), writers, visit_turn, clone_turn }
+        let (writers, sending, visit_turn, clone_turn) = Default::default();
+        Self { host: Arc::new(host), writers, sending, visit_turn, clone_turn }
     }
 
     /// Reads from one state that holds every edit that this server has called saved. Be quick: snapshots wait.
@@ -106,20 +109,31 @@ impl Live {
         self.host.update_record(user, key, &mut |stored| update(stored)).await
     }
 
-    /// Returns once the edit is saved. After a failure it may be saved or not, and can be sent again.
-    pub async fn save(&self, draft: &Draft) -> Result<(), Problem> {
-        self.save_noting(draft, &AtomicBool::new(false)).await
+    pub(crate) fn note_sending(&self, writer: Writer) -> Sending {
+        let (note, mut all) = (Arc::new(writer), self.sending.lock().expect("a panic ends the process"));
+        all.retain(|other| other.strong_count() > 0);
+        all.push(Arc::downgrade(&note));
+        note
     }
 
-    /// The same, setting a flag once the server may have been given the edit.
-    pub(crate) async fn save_noting(&self, draft: &Draft, has_sent: &AtomicBool) -> Result<(), Problem> {
+    /// Whether an import that is under way here may yet give the server an edit of this writer.
+    pub fn is_sending(&self, writer: Writer) -> bool {
+        let all = self.sending.lock().expect("a panic ends the process");
+        all.iter().filter_map(Weak::upgrade).any(|other| *other == writer)
+    }
+
+    pub(crate) async fn is_nowhere(&self, writer: Writer) -> bool {
+        self.host.is_nowhere(writer).await
+    }
+
+    /// Returns once the edit is saved. After a failure it may be saved or not, and can be sent again.
+    pub async fn save(&self, draft: &Draft) -> Result<(), Problem> {
         let mut link = self.host.connect(Some(draft.id.writer), draft.needs.clone()).await?;
         let (mut unpacker, sent) = (Unpacker::default(), draft.sent());
         loop {
             let proof = match next(&mut *link).await? {
                 // A server that has the edit already answers with how far its writer has got.
                 ToCopy::CaughtUp => {
-                    has_sent.store(true, Ordering::Relaxed);
                     link.send(ToServer::Edits(vec![draft.edit.clone()]));
                     continue;
                 }

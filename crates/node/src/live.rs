@@ -64,6 +64,10 @@ impl Host for Server {
         })
     }
 
+    fn is_nowhere(&self, writer: Writer) -> BoxFuture<'_, bool> {
+        Box::pin(crate::past::is_nowhere(&self.0, writer))
+    }
+
     fn visit(&self, visit: Visit) {
         if let Some(outage) = self.0.outage() {
             return visit(Err(Problem::unavailable(outage)));

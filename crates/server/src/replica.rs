@@ -17,7 +17,7 @@ use loft_wire::{FeedItem, Tally, Vector};
 use crate::Config;
 use crate::forks::{Doubts, Prints};
 use crate::holes::{Holes, Stretch};
-use crate::item::{BySource, Item, Source};
+use crate::item::{BySource, Entry, Item, Source};
 use crate::ledger::Ledger;
 use crate::recent::Recent;
 use crate::record::{Patch, Record};
@@ -118,6 +118,15 @@ impl Replica {
 
     pub fn pending(&self) -> &[Arc<Item>] {
         &self.pending
+    }
+
+    /// The edits that have come and are not yet visible, even those that wait for another item.
+    pub fn unshown_edits(&self) -> impl Iterator<Item = &Entry> {
+        let items = self.pending.iter().chain(self.early.values().flat_map(BTreeMap::values));
+        items.flat_map(|item| match &**item {
+            Item::Batch(batch) => &batch.edits[..],
+            Item::Ruling(_) => &[],
+        })
     }
 
     pub fn pending_bytes(&self) -> usize {

@@ -36,7 +36,7 @@ async fn a_second_try_that_would_differ_sends_nothing() {
     let second = first.peer();
     assert_eq!(import(&first, false, "", DRAWING).await, "503 unavailable");
     assert_eq!(import(&second, true, "", r#"{"shape":"V","kind":"box"}"#).await, "200 imported");
-    assert_eq!(import(&second, true, "timeout_ms=300", DRAWING).await, "504 timeout");
+    assert_eq!(import(&second, true, "timeout_ms=2000", DRAWING).await, "504 timeout");
     assert_eq!(second.script().sent.len(), 1);
     assert_eq!(import(&second, true, "name=regardless", DRAWING).await, "200 imported");
 }
@@ -91,4 +91,54 @@ async fn an_import_that_displaces_a_write_is_made_again_exactly() {
     let sent = &server.script().sent;
     assert!(sent[0].ops.iter().any(|op| matches!(op, Op::Saw { .. })));
     assert_eq!(sent[0], sent[1]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_try_that_died_with_its_server_holds_up_no_other() {
+    let first = Scripted::default();
+    let second = first.peer();
+    assert_eq!(import(&first, false, "", DRAWING).await, "503 unavailable");
+    assert_eq!(import(&second, true, "", r#"{"shape":"V","kind":"box"}"#).await, "200 imported");
+    first.lose_power();
+    assert_eq!(import(&second, true, "timeout_ms=60000", DRAWING).await, "200 imported");
+    assert_eq!(second.script().layout.shapes().count(), 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_drawing_is_added_again_once_for_each_key() {
+    let server = Scripted::default();
+    for query in ["again=true&key=1", "again=true&key=2"] {
+        assert_eq!(import(&server, true, query, DRAWING).await, "200 imported");
+        assert_eq!(import(&server, true, query, DRAWING).await, "409 duplicate");
+    }
+    assert_eq!(server.script().layout.shapes().count(), 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_repeat_with_a_key_undoes_nothing_that_a_colleague_did_since() {
+    let relabel = r#"{"op":"set","values":{"V1.label":"theirs"}}"#;
+    let list = ("key=1&name=list.csv", "id,label\nV1,listed\n", relabel);
+    for (query, file, edit) in [list, ("key=1", FILE, r#"{"op":"delete","shape":"V1"}"#)] {
+        let server = Scripted::default();
+        if file != FILE {
+            assert_eq!(import(&server, true, "", FILE).await, "200 imported");
+        }
+        assert_eq!(import(&server, true, query, file).await, "200 imported");
+        let request = loft_formats::parse_edit(edit).unwrap();
+        server.script().layout.author(Writer::from_random(5), 1, &request).unwrap();
+        let before = server.script().sent.len();
+        assert_eq!(import(&server, true, query, file).await, "409 duplicate");
+        assert_eq!(server.script().sent.len(), before);
+    }
+}
+
+/// A known issue. These are the very requests of a program that wants two copies.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the repeat was added too")]
+async fn a_repeat_without_a_key_adds_nothing_after_its_answer_was_lost() {
+    let server = Scripted::default();
+    for _ in 0..2 {
+        import(&server, true, "again=true", DRAWING).await;
+    }
+    assert_eq!(server.script().layout.shapes().count(), 1, "the repeat was added too");
 }

@@ -24,6 +24,8 @@ pub const SECRET: &str = "secret";
 pub struct Scripted {
     script: Arc<Mutex<Script>>,
     record: Arc<Mutex<Option<Bytes>>>,
+    /// The writers of the edits that its cluster has been sent.
+    held: Arc<Mutex<Vec<Writer>>>,
 }
 
 #[derive(Default)]
@@ -47,7 +49,12 @@ impl Scripted {
 
     /// Another server with the same register.
     pub fn peer(&self) -> Self {
-        Self { record: self.record.clone(), ..Self::default() }
+        Self { record: self.record.clone(), held: self.held.clone(), ..Self::default() }
+    }
+
+    /// Has the cluster lose the edits that it did not save.
+    pub fn lose_power(&self) {
+        self.held.lock().unwrap().clear();
     }
 
     pub fn routes(&self, others: Router) -> Routes {
@@ -93,6 +100,10 @@ impl Host for Scripted {
         Box::pin(async { Ok(Box::new(self.clone()) as Box<dyn Link>) })
     }
 
+    fn is_nowhere(&self, writer: Writer) -> BoxFuture<'_, bool> {
+        Box::pin(async move { !self.held.lock().unwrap().contains(&writer) })
+    }
+
     fn update_record<'a>(
         &'a self,
         _: &'a User,
@@ -113,6 +124,7 @@ impl Link for Scripted {
             script.layout.apply(&edit);
             script.lines.push_back(reached(&edit));
         }
+        self.held.lock().unwrap().push(edit.writer);
         script.sent.push(edit);
     }
 

@@ -3,9 +3,10 @@
 use std::process::Command;
 
 use loft_cluster::ClusterFile;
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::harness::{Api, Cluster, assert_converged, eventually, loft};
+use crate::harness::{Api, Cluster, assert_converged, eventually, loft, signal};
 
 const ONE_SERVER: [&str; 4] = ["--sites", "1", "--servers", "1"];
 
@@ -61,6 +62,38 @@ fn a_draft_is_applied_once_wherever_and_whenever_it_is_sent() {
     }
     let digest = assert_converged(&mut [cluster.copy("a"), cluster.copy("b")]);
     assert!([a1, a2, b1].iter().all(|server| server.get("digest?sync=true")["digest"] == digest));
+}
+
+/// Only `a-1` gets the first try, and it dies. A colleague then takes the id that the import would have used.
+fn assert_a_repeated_import_is_made_once(keeps_folder: bool) {
+    let drawing = r#"<mxGraphModel><root>
+        <mxCell id="V" vertex="1"><mxGeometry width="100" height="60"/></mxCell></root></mxGraphModel>"#;
+    let mut cluster = Cluster::start(&[]);
+    let [a1, b1] = ["a-1", "b-1"].map(|node| Api::at(&cluster, node));
+    let import = |api: &Api| api.text("import?again=true&key=1&timeout_ms=3000", Some(drawing.into())).0;
+    ["a-2", "a-3"].into_iter().for_each(|node| signal(cluster.pid(node), Signal::STOP));
+    assert_ne!(import(&a1), 200);
+    let site = ["a-1", "a-2", "a-3"];
+    site.into_iter().for_each(|node| cluster.kill(node));
+    if !keeps_folder {
+        std::fs::remove_dir_all(cluster.folder("a-1")).unwrap();
+    }
+    cluster.copy("b").save_box("V", 0);
+    import(&b1);
+    site.into_iter().for_each(|node| cluster.restart(node));
+    eventually("a repeat ends", || matches!(import(&b1), 200 | 409));
+    cluster.wait_until_healthy();
+    assert_eq!(b1.get("shapes?sync=true&timeout_ms=60000")["shapes"].as_array().unwrap().len(), 2);
+}
+
+#[test]
+fn an_import_that_only_a_dead_server_has_is_not_made_twice() {
+    assert_a_repeated_import_is_made_once(true);
+}
+
+#[test]
+fn an_import_that_died_with_its_server_can_be_repeated() {
+    assert_a_repeated_import_is_made_once(false);
 }
 
 #[test]

@@ -28,6 +28,7 @@ use tokio::sync::{Semaphore, oneshot, watch};
 
 pub use self::backup::Restore;
 pub(crate) use self::mending::Findings;
+pub(crate) use self::peers::is_nowhere;
 use crate::in_use::once_released;
 use crate::inbox::Input;
 use crate::process::Node;

@@ -1,4 +1,5 @@
-//! What servers ask of each other: findings, releases' files and the history's segments. Only nodes may ask.
+//! What servers ask of each other: findings, releases' files, the history's segments, and whether they have an edit.
+//! Only nodes may ask.
 
 use std::io::ErrorKind;
 use std::sync::Arc;
@@ -12,8 +13,10 @@ use axum::http::request::Parts;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use bytes::Bytes;
+use futures_util::future::join_all;
 use loft_api::Problem;
 use loft_history::{Coverage, Offer};
+use loft_layout::Writer;
 use loft_link::Caller;
 use loft_link::reqwest::{RequestBuilder, Response};
 use loft_release::Digest;
@@ -21,7 +24,7 @@ use loft_roster::Stage;
 use tokio::time::timeout;
 
 use super::witness::Finding;
-use super::{disk_problem, unknown};
+use super::{disk_problem, inspect, unknown};
 use crate::listing::Listing;
 use crate::process::Node;
 
@@ -57,7 +60,25 @@ pub(super) fn others(node: &Node) -> Vec<Peer> {
     peers
 }
 
+/// See [`loft_api::Host::is_nowhere`].
+pub(crate) async fn is_nowhere(node: &Arc<Node>, writer: Writer) -> bool {
+    let lacks = async |peer: Peer| peer.may_have(node, writer).await.is_ok_and(|may_have| !may_have);
+    let (here, there) = tokio::join!(may_have(node, writer), join_all(others(node).into_iter().map(lacks)));
+    matches!(here, Ok(false)) && !there.contains(&false)
+}
+
+/// A request closes its connection before it stops sending, and the server takes its inputs in order.
+async fn may_have(node: &Arc<Node>, writer: Writer) -> Result<bool, Problem> {
+    Ok(crate::live::of(node).is_sending(writer)
+        || inspect(node, move |server| server.has_edit_by(writer.get())).await?)
+}
+
 impl Peer {
+    async fn may_have(&self, node: &Node, writer: Writer) -> Result<bool> {
+        let request = node.connector.at(&self.address).get(&format!("peer/writers/{}", writer.get()));
+        Ok(serde_json::from_slice(&read(self.ask(node, request).await?).await?)?)
+    }
+
     pub async fn findings(&self, node: &Node, point: u64) -> Result<Vec<Finding>> {
         if self.name == node.name() {
             return Ok(node.past.points.findings(point));
@@ -112,6 +133,7 @@ pub(super) fn routes() -> Router<Arc<Node>> {
         .route("/layouts/{layout}/peer/releases/{state}", get(release_file))
         .route("/layouts/{layout}/peer/history", post(offers))
         .route("/layouts/{layout}/peer/history/{number}", get(segment))
+        .route("/layouts/{layout}/peer/writers/{writer}", get(writer))
 }
 
 /// Shows that the caller is a server of this cluster.
@@ -136,6 +158,14 @@ type Asked = State<Arc<Node>>;
 
 async fn findings(_: FromNode, State(node): Asked, Path((_, id)): Path<(String, u64)>) -> Json<Vec<Finding>> {
     Json(node.past.points.findings(id))
+}
+
+async fn writer(
+    _: FromNode,
+    State(node): Asked,
+    Path((_, writer)): Path<(String, u64)>,
+) -> Result<Json<bool>, Problem> {
+    may_have(&node, Writer::from_random(writer)).await.map(Json)
 }
 
 async fn release_file(

@@ -66,6 +66,10 @@ impl Intake {
         self.pace.interval_us(cx.now_us(), cx.config.batch_interval_us, cx.config.peers().count() + 1)
     }
 
+    pub fn unbatched(&self) -> &[Entry] {
+        &self.open
+    }
+
     pub fn deadline_us(&self) -> Option<u64> {
         (!self.open.is_empty()).then_some(self.next_us)
     }

@@ -27,11 +27,11 @@ pub use self::host::{Host, Limits, News};
 pub use self::intake::{Vetted, vet};
 pub use self::spread::Spread;
 pub(crate) use self::sync::Inquiry;
-use crate::CopyId;
 use crate::context::Context;
 use crate::item::Item;
 use crate::replica::Merged;
 use crate::workers::LiveTask;
+use crate::{CopyId, Entry};
 
 /// A batch this large may hold thousands of definitions.
 pub const LARGE_BATCH_BYTES: usize = 256 << 10;
@@ -84,6 +84,10 @@ impl Copies {
 
     pub fn feed_bytes(&self) -> usize {
         self.audience.feed_bytes()
+    }
+
+    pub fn unbatched(&self) -> &[Entry] {
+        self.duties.intake.unbatched()
     }
 
     pub fn deadline_us(&self) -> Option<u64> {

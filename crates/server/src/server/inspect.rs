@@ -35,6 +35,17 @@ impl Server {
         self.cx.replica.ledger().rulings.last_cut().covers(&edits)
     }
 
+    /// Whether it has taken in any edit of a writer, saved or not.
+    pub fn has_edit_by(&self, writer: u64) -> bool {
+        self.cx.replica.ledger().writers.last(writer).seq > 0
+            || self
+                .cx
+                .replica
+                .unshown_edits()
+                .chain(self.copies.unbatched())
+                .any(|edit| edit.writer == writer)
+    }
+
     /// What to date and expire things by, in microseconds since 1970. No one site or client can push it ahead.
     pub fn date_us(&self) -> u64 {
         self.clock.date_us(&self.cx)

@@ -125,13 +125,16 @@ export function showImport(dropped?: FileList): void {
   };
   const done = () => button("Done", () => dialog.close(), { class: "primary", testid: "import-done" });
 
+  /** With it, trying again in this dialog after a lost answer adds no further copy. */
+  const key = crypto.getRandomValues(new Uint32Array(4)).join("-");
+
   async function run(asked: Record<string, string>): Promise<void> {
     fill(form, ...choices);
     go.disabled = chooser.disabled = true;
     say(asked.preview ? "Comparing…" : "Importing…", "note busy");
     const options = {
       scale: drawing.hidden ? "1" : scale.value,
-      again: String(!drawing.hidden && again.checked),
+      ...(!drawing.hidden && again.checked && { again: "true", key }),
       encoding: encoding.value,
       ...asked,
     };
