@@ -266,7 +266,10 @@ paths:
           description: Only the shapes that reach into this rectangle, given as `X1,Y1,X2,Y2` in millimetres.
           schema: { type: string }
         - $ref: "#/components/parameters/after"
-        - $ref: "#/components/parameters/sync"
+        - name: sync
+          in: query
+          description: If false, give what this server has now, without waiting for other sites, verdicts or settlement.
+          schema: { type: boolean, default: true }
         - $ref: "#/components/parameters/timeout"
       responses:
         "200":
@@ -284,8 +287,15 @@ paths:
     post:
       operationId: importFile
       summary: Import a layout file, a draw.io drawing or a CSV part list as one edit. For editors
-      description: After a 502, 503, 504 or a lost connection, repeat the same request at any node. It takes effect once.
+      description: |
+        After a 502, 503, 504 or a lost connection, repeat the same request at any node. With a `key`, it takes effect once.
+        Without one, a repeat of a request that was carried out is a new import of whatever the layout then lacks, and
+        with `again` it adds another copy.
       parameters:
+        - name: key
+          in: query
+          description: Any text that is new for each import, and the same for its repeats.
+          schema: { type: string, minLength: 1 }
         - { name: name, in: query, description: "The file's name, whose extension may tell its kind.", schema: { type: string } }
         - { name: scale, in: query, description: "For a drawing, millimetres to a pixel.", schema: { type: number, default: 1 } }
         - { name: at, in: query, description: "For a drawing, where its origin goes, as `X,Y`.", schema: { type: string } }
@@ -346,6 +356,8 @@ paths:
       operationId: listReleases
       summary: Every release, the newest first
       parameters:
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/sync"
         - $ref: "#/components/parameters/timeout"
       responses:
         "200":
@@ -394,6 +406,8 @@ paths:
       summary: One release's record
       parameters:
         - $ref: "#/components/parameters/release"
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/sync"
         - $ref: "#/components/parameters/timeout"
       responses:
         "200":
@@ -428,6 +442,8 @@ paths:
         - $ref: "#/components/parameters/release"
         - { name: format, in: query, schema: { enum: [jsonl, svg, dxf, drawio, csv], default: jsonl } }
         - { name: region, in: query, description: "Two opposite corners, as `X1,Y1,X2,Y2`.", schema: { type: string } }
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/sync"
         - $ref: "#/components/parameters/timeout"
       responses:
         "200":
@@ -441,6 +457,8 @@ paths:
       summary: A release in Loft's own compact form, for a copy to load
       parameters:
         - $ref: "#/components/parameters/release"
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/sync"
         - $ref: "#/components/parameters/timeout"
       responses:
         "200":
@@ -455,6 +473,8 @@ paths:
       parameters:
         - $ref: "#/components/parameters/release"
         - $ref: "#/components/parameters/problemLimit"
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/sync"
         - $ref: "#/components/parameters/timeout"
       responses:
         "200": { $ref: "#/components/responses/Problems" }
@@ -512,6 +532,8 @@ paths:
       summary: The user whose edits a writer makes
       parameters:
         - { name: writer, in: path, required: true, schema: { type: string, pattern: "^[0-9a-f]{1,12}$" } }
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/sync"
         - $ref: "#/components/parameters/timeout"
       responses:
         "200":
@@ -527,6 +549,8 @@ paths:
       summary: A backup of the layout, the releases and the users
       description: Needs the administrator role. Check the file with `loft backup verify`.
       parameters:
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/sync"
         - $ref: "#/components/parameters/timeout"
       responses:
         "200":
@@ -592,9 +616,9 @@ components:
               count: { type: integer }
     Refused:
       description: |
-        400 `malformed` or `limit`; 401 `sign_in`; 403 `forbidden`; 404 `unknown`; 409 an edit that does not fit the
-        layout; 413 `limit`; 429 `busy`; 502 or 503 `unavailable`; 504 `timeout`. After the last three, send the same request again,
-        here or to another node.
+        400 `malformed` or `limit`; 401 `sign_in`; 403 `forbidden`; 404 `unknown`; 405 `malformed`; 409 a request that does
+        not fit the layout or the releases; 410 `deleted`; 413, 414 or 431 `limit`; 429 `busy`; 500 `mismatch` or `unusable`;
+        502 or 503 `unavailable`; 504 `timeout`. After the last three, send the same request again, here or to another node.
       content:
         application/json:
           schema:

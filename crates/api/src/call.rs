@@ -72,9 +72,14 @@ impl Call {
         self.take(name, "text", |text| Some(text.into()))
     }
 
+    /// Takes a parameter that is `true` or `false`.
+    pub(crate) fn take_choice(&mut self, name: &str) -> Result<Option<bool>, Problem> {
+        self.take(name, "true or false", |text| text.to_lowercase().parse().ok())
+    }
+
     /// Takes a parameter that is `true` or `false`, and false if it is left out.
     pub fn take_flag(&mut self, name: &str) -> Result<bool, Problem> {
-        Ok(self.take(name, "true or false", |text| text.to_lowercase().parse().ok())?.unwrap_or(false))
+        Ok(self.take_choice(name)?.unwrap_or(false))
     }
 
     /// Takes a parameter that is a whole number in a range.

@@ -23,7 +23,7 @@ use tokio_util::io::ReaderStream;
 use crate::attempts::{Import, Repeats, SAVING};
 use crate::call::{Answer, Call};
 use crate::problem::Json;
-use crate::reads::catch_up;
+use crate::reads::{catch_up, catch_up_by_default};
 use crate::{Live, Problem};
 
 const MAX_UPLOAD_BYTES: usize = 128 << 20;
@@ -80,7 +80,7 @@ impl Download {
 
 pub async fn export(State(live): State<Live>, mut call: Call) -> Result<Response, Problem> {
     let (format, region) = (take(&mut call, "format")?.unwrap_or(Format::Jsonl), take(&mut call, "region")?);
-    catch_up(&live, &mut call).await?;
+    catch_up_by_default(&live, &mut call, true).await?;
     let writing = live.with_copy(move |layout| Download::of(layout, format, region));
     Ok(call.in_time("the file to be written", writing).await??.send("layout"))
 }

@@ -22,15 +22,21 @@ type Named = Result<Path<(String, String)>, PathRejection>;
 
 /// Waits for what `after` and `sync` ask for. It takes the last of the query.
 pub async fn catch_up(live: &Live, call: &mut Call) -> Result<(), Problem> {
+    catch_up_by_default(live, call, false).await
+}
+
+/// The same, for a route that `syncs` unless it is told not to.
+pub(crate) async fn catch_up_by_default(live: &Live, call: &mut Call, syncs: bool) -> Result<(), Problem> {
     let after = call.take("after", "the `edit` of a `saved` answer", EditId::read)?;
-    let sync = call.take_flag("sync")?;
+    let sync = call.take_choice("sync")?.unwrap_or(syncs);
     call.finish_query()?;
     if let Some(EditId { writer, seq }) = after {
         let arrival = live.wait_until(move |layout| layout.last_seq(writer) >= seq);
         call.in_time("the edit in `after` to reach this server", arrival).await?;
     }
     if sync {
-        call.in_time("every site to answer and for settlement", live.sync()).await?;
+        let awaited = "every site to answer and for settlement. `sync=false` goes by what this server has";
+        call.in_time(awaited, live.sync()).await?;
     }
     Ok(())
 }

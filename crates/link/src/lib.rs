@@ -15,6 +15,7 @@ mod scope;
 mod sparing;
 mod tcp;
 mod tls;
+mod unread;
 mod window;
 
 pub use authority::{Authority, certificate_path};

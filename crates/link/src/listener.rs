@@ -23,8 +23,9 @@ use crate::places::{Place, Places};
 use crate::prompt::make_prompt;
 use crate::sparing::warn_sparingly;
 use crate::tls::Acceptor;
+use crate::unread::Explained;
 
-const MAX_HEADER_BYTES: usize = 32 << 10;
+pub(crate) const MAX_HEADER_BYTES: usize = 32 << 10;
 /// For the TLS handshake, and again for each request's headers.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(5);
 /// A caller that takes nothing for this long is hung up on, which frees all that waits to be sent to it.
@@ -138,7 +139,7 @@ async fn converse(
         .header_read_timeout(HEADER_TIMEOUT)
         .max_header_size(MAX_HEADER_BYTES)
         .max_buf_size(MAX_HEADER_BYTES)
-        .serve_connection(TokioIo::new(Box::pin(stream)), service);
+        .serve_connection(TokioIo::new(Explained::new(Box::pin(stream))), service);
     _ = connection.with_upgrades().await;
     Ok(())
 }
@@ -151,6 +152,26 @@ mod tests {
     use tokio::sync::mpsc;
 
     use super::*;
+
+    #[tokio::test]
+    async fn a_request_that_cannot_be_read_is_refused_in_json() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        tokio::spawn(serve(listener, Router::new(), Acceptor(None), 9));
+        let long = format!("GET /{}", "x".repeat(MAX_HEADER_BYTES - 5));
+        let many = format!("GET / HTTP/1.1\r\n{}\r\n", "a: b\r\n".repeat(101));
+        let bad = "GET /a b c\r\n\r\n".into();
+        for (request, status, reason) in [(long, 431, "limit"), (many, 431, "limit"), (bad, 400, "malformed")]
+        {
+            let (mut caller, mut answer) = (TcpStream::connect(address).await.unwrap(), String::new());
+            caller.write_all(request.as_bytes()).await.unwrap();
+            caller.read_to_string(&mut answer).await.unwrap();
+            let (head, body) = answer.split_once("\r\n\r\n").unwrap();
+            assert!(head.starts_with(&format!("HTTP/1.1 {status} ")), "{head}");
+            assert!(head.ends_with(&format!("application/json\r\ncontent-length: {}", body.len())), "{head}");
+            assert!(body.starts_with(&format!(r#"{{"event":"refused","reason":"{reason}","#)), "{body}");
+        }
+    }
 
     #[tokio::test]
     async fn an_answer_that_is_not_read_is_dropped() {

@@ -118,6 +118,31 @@ fn of_two_definitions_that_clash_the_later_is_told_why() {
 }
 
 #[test]
+fn every_read_can_wait_and_an_export_does_unless_it_is_told_not_to() {
+    let cluster = Cluster::start(&["--sites", "2", "--servers", "1", "--allow-faults"]);
+    let [here, there] = ["a-1", "b-1"].map(|node| Api::at(&cluster, node));
+    let made = here.edit(boxes(&["A"]));
+    here.post("releases", &json!({"name": "r"}));
+    let release = ["", "/export", "/snapshot", "/problems", "/compare"].map(|it| format!("releases/r{it}"));
+    let others = ["releases", "writers/1", "backup", "export"].map(String::from);
+    for path in release.iter().chain(&others) {
+        let (status, text) = there.text(&format!("{path}?after={made}&sync=true&timeout_ms=60000"), None);
+        assert_eq!(status, 200, "{path}: {text}");
+    }
+
+    cluster.cut(&[("a", "b"), ("b", "a")]);
+    eventually("the cut is in place", || {
+        ["a-1", "b-1"].iter().all(|node| cluster.status_of(node)["server"]["reachable"] == json!([]))
+    });
+    let unheard = here.edit(boxes(&["B"]));
+    for path in release.iter().chain(&others) {
+        there.expect(504, &format!("{path}?after={unheard}&timeout_ms=50"), None);
+    }
+    there.expect(504, "export?timeout_ms=500", None);
+    assert_eq!(there.get("export?sync=false")["shape"], "A");
+}
+
+#[test]
 fn pages_miss_nothing_while_shapes_are_deleted() {
     let cluster = Cluster::start(&ONE_SERVER);
     let api = Api::at(&cluster, "a-1");

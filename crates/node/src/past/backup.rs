@@ -28,7 +28,7 @@ use loft_wire::Vector;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
-use super::{aside, disk_problem, inspect, inspect_until, mending, releases};
+use super::{aside, catch_up, disk_problem, inspect, inspect_until, mending, releases};
 use crate::inbox::Input;
 use crate::members::identity;
 use crate::process::Node;
@@ -41,9 +41,9 @@ pub(super) fn routes() -> Router<Arc<Node>> {
     Router::new().route("/layouts/{layout}/backup", get(backup))
 }
 
-async fn backup(call: Call, State(node): State<Arc<Node>>) -> Result<Response, Problem> {
+async fn backup(mut call: Call, State(node): State<Arc<Node>>) -> Result<Response, Problem> {
     call.user.require(Role::Administrator)?;
-    call.finish_query()?;
+    catch_up(&node, &mut call).await?;
     let (live, stores) = (crate::live::of(&node), node.past.stores()?);
     // Another server may have a disk that answers.
     let (here, there) = (node.clone(), stores.clone());

@@ -13,7 +13,7 @@ use loft_layout::{AttributeView, Field, Id, Layout, MAX_NAME_BYTES, Priority, Va
 use loft_release::utc;
 use loft_server::{Calendar, Server};
 
-use super::{disk_problem, inspect, unknown};
+use super::{catch_up, disk_problem, inspect, unknown};
 use crate::process::Node;
 
 const DEFAULT_CHANGES: u64 = 100;
@@ -55,10 +55,9 @@ async fn history(mut call: Call, State(node): State<Arc<Node>>) -> Result<Json, 
     let before_date_us = call.take_number("before_date_us", 0..=u64::MAX)?;
     let limit = call.take_number("limit", 1..=MAX_CHANGES as u64)?.unwrap_or(DEFAULT_CHANGES) as usize;
     let fold = call.take_flag("fold")?;
-    let live = crate::live::of(&node);
-    loft_api::catch_up(&live, &mut call).await?;
+    catch_up(&node, &mut call).await?;
 
-    let looked_for = name.clone();
+    let (live, looked_for) = (crate::live::of(&node), name.clone());
     let (shape, followers) = live.read(move |layout| followers(layout, &looked_for)).await?.unzip();
     let (visible, _) = inspect(&node, Server::extent).await?;
     let calendar = node.register.read().map(|register| Calendar::of(&register)).unwrap_or_default();
@@ -169,11 +168,11 @@ impl Stamper<'_> {
 }
 
 async fn writer(
-    call: Call,
+    mut call: Call,
     State(node): State<Arc<Node>>,
     Path((_, writer)): Named,
 ) -> Result<Json, Problem> {
-    call.finish_query()?;
+    catch_up(&node, &mut call).await?;
     let number = u64::from_str_radix(&writer, 16).ok().filter(|&number| number <= Priority::MAX_WRITER);
     let number = number.ok_or_else(|| Problem::malformed("a writer is up to 12 hexadecimal digits"))?;
     Ok(Json(ObjectWriter::default().field("user", &node.gate.name_of_writer(number))))

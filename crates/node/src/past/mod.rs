@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::http::StatusCode;
-use loft_api::Problem;
+use loft_api::{Call, Problem};
 use loft_history::{History, Limits};
 use loft_release::Vault;
 use loft_server::{Config, Server};
@@ -145,6 +145,11 @@ pub(crate) fn start(node: &Arc<Node>) -> Router {
     tokio::spawn(mending::mend_releases(node.clone()));
     let routes = history::routes().merge(releases::routes()).merge(backup::routes()).merge(peers::routes());
     routes.with_state(node.clone())
+}
+
+/// Waits for what a read's `after` and `sync` ask for.
+async fn catch_up(node: &Arc<Node>, call: &mut Call) -> Result<(), Problem> {
+    loft_api::catch_up(&crate::live::of(node), call).await
 }
 
 /// Reads something from a server that has caught up.

@@ -22,7 +22,7 @@ use serde_json::json;
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::making::{make, register_problem};
-use super::{aside, mending, unknown};
+use super::{aside, catch_up, mending, unknown};
 use crate::process::Node;
 
 /// Room for the names of some 300,000 problems.
@@ -130,13 +130,13 @@ pub(super) async fn problems_in(node: &Node, state: Digest) -> Result<Vec<loft_l
 
 async fn problems(mut call: Call, State(node): Asked, Path((_, name)): Named) -> Result<Response, Problem> {
     let listing = ProblemListing::asked_in(&mut call)?;
-    call.finish_query()?;
+    catch_up(&node, &mut call).await?;
     let found = problems_in(&node, find(&node, &name).await?.contents.state).await?;
     Ok(aside::light(move || listing.of(&found)).await)
 }
 
-async fn list(call: Call, State(node): Asked) -> Result<Response, Problem> {
-    call.finish_query()?;
+async fn list(mut call: Call, State(node): Asked) -> Result<Response, Problem> {
+    catch_up(&node, &mut call).await?;
     let (register, is_current) = freshest(&node).await?;
     Ok(Json(json!({"releases": all(&register), "complete": is_current})).into_response())
 }
@@ -161,8 +161,12 @@ async fn create(call: Call, State(node): Asked, body: Body) -> Result<Json<Relea
     make(&node, name, note, &accept, &call.user).await.map(Json)
 }
 
-async fn record(call: Call, State(node): Asked, Path((_, name)): Named) -> Result<Json<Release>, Problem> {
-    call.finish_query()?;
+async fn record(
+    mut call: Call,
+    State(node): Asked,
+    Path((_, name)): Named,
+) -> Result<Json<Release>, Problem> {
+    catch_up(&node, &mut call).await?;
     find(&node, &name).await.map(Json)
 }
 
@@ -190,8 +194,8 @@ async fn delete(call: Call, State(node): Asked, Path((_, name)): Named) -> Resul
     }
 }
 
-async fn snapshot(call: Call, State(node): Asked, Path((_, name)): Named) -> Result<Bytes, Problem> {
-    call.finish_query()?;
+async fn snapshot(mut call: Call, State(node): Asked, Path((_, name)): Named) -> Result<Bytes, Problem> {
+    catch_up(&node, &mut call).await?;
     Ok(Snapshot::of(&node, find(&node, &name).await?.contents.state).await?.0)
 }
 
@@ -200,7 +204,7 @@ async fn export(mut call: Call, State(node): Asked, Path((_, name)): Named) -> R
         call.take_text("format")?.map_or(Ok(Format::Jsonl), |it| it.parse()).map_err(Problem::malformed)?;
     let region =
         call.take_text("region")?.map(|it| it.parse::<Area>()).transpose().map_err(Problem::malformed)?;
-    call.finish_query()?;
+    catch_up(&node, &mut call).await?;
     let release = find(&node, &name).await?;
     let turn = layout_turn(&node).await;
     let snapshot = Snapshot::of(&node, release.contents.state).await?;
@@ -217,7 +221,7 @@ async fn export(mut call: Call, State(node): Asked, Path((_, name)): Named) -> R
 async fn compare(mut call: Call, State(node): Asked, Path((_, name)): Named) -> Result<Response, Problem> {
     let to = call.take_text("to")?;
     let limit = call.take_number("limit", 0..=MAX_DIFFERENCES)?.unwrap_or(DEFAULT_DIFFERENCES) as usize;
-    loft_api::catch_up(&crate::live::of(&node), &mut call).await?;
+    catch_up(&node, &mut call).await?;
     let from = find(&node, &name).await?.contents.state;
     let turn = layout_turn(&node).await;
     let from = Snapshot::of(&node, from).await?;

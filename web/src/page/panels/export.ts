@@ -72,7 +72,7 @@ export function showExport(path = "export", name = layout): void {
       [waits, go.textContent] = [false, "Export anyway"];
       throw new Error("not every site has answered, so the file may lack recent edits, yours among them");
     }
-    if (waits) query.set("sync", "true");
+    query.set("sync", String(waits));
     const answer = await request(`${path}?${query}`);
     if (answer.headers.get("loft-shapes") === "0") throw new Error("there are no shapes there");
     download(`${name}.${format.value}`, await answer.blob());
