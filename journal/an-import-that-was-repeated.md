@@ -23,11 +23,9 @@ waits for the first. With `again=true` a repeat looks just like a new request, s
 **My first version hung.** The model tester `gate` showed that a try which was recorded and never sent held up every repeat for good.
 An import that displaces a write names that by its age, which I had not shifted with the time, so the hash never matched. And nothing
 closed such a try. Ages are now shifted, and a try that sent nothing takes itself out of the record, which goes when no try is left.
-One wait remains: if the server dies with the edit, and the layout then changes so that the edit would differ, repeats get 504 until the
-file has another name. Nothing shows that the dead server's disk lacks the edit.
+That still left a try whose server died: see [the next entry](an-import-that-died-with-its-server.md), which replaced the withdrawal.
 
 **Cost.** Two round trips to the arbiter. A cut-off site refuses such imports over HTTP, and so the editor's that are too large to
-undo. The register has a new key of up to 50 KB. An `again=true` whose 200 is lost on the way is still added a second time: no
-server can tell that from a wish for another copy.
+undo. The register has a new key of up to 50 KB.
 
 **Tests.** `crates/api/tests/api/importing.rs`.

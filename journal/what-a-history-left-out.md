@@ -16,4 +16,4 @@ kind and texts are equal. Two rows with one key and priority, from a fork, are b
 **Test.** Four tests in `crates/history/tests/history.rs`, and `a_shape_that_takes_the_id_of_a_deleted_one_…`.
 
 **Cost.** The history's format is 2 and the backup's 3. A constraint's rows are about twice the size, and stay for as long as it
-does. Rules that 0.2.0 recorded do not name their other shapes, so a deletion of one of those is still not listed for them.
+does. [Records from 0.2.0](a-history-that-claimed-too-much.md) needed more.

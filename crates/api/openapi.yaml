@@ -880,7 +880,8 @@ components:
 
     History:
       type: object
-      required: [shape, exists, changes, more, follows, retention_days, forgotten_until, thinned_until, missing_batches]
+      required: [shape, exists, changes, more, follows, retention_days, forgotten_until, thinned_until, missing_batches,
+                 may_lack_ends]
       properties:
         shape: { type: string }
         exists: { type: boolean }
@@ -898,12 +899,13 @@ components:
               from_us: { type: integer, description: The `time_us` of a drag's first frame. }
               overridden:
                 type: array
-                description: The edits by other writers that replaced its values.
+                description: The edits by other writers that replaced its values without having seen them.
                 items:
                   $ref: "#/components/schemas/Stamp"
                   properties:
                     attribute: { type: string }
                     through: { type: string, description: "What that edit set, if it acted through constraints." }
+                    may_be_seen: { const: true, description: The records are too coarse to show that it was unseen. }
               constraint: { type: [string, "null"] }
               check: { type: string }
               rejected: { type: string, description: Why the definition was rejected. }
@@ -921,3 +923,6 @@ components:
         forgotten_until: { type: [string, "null"], description: Edits up to this time may have been forgotten. }
         thinned_until: { type: [string, "null"], description: Drags up to this time may have only their last frames. }
         missing_batches: { type: integer, description: "If it is not 0, this server's history has a gap." }
+        may_lack_ends:
+          type: boolean
+          description: Whether Loft before 0.3.0 may have left out the removal or rejection of a constraint or check.

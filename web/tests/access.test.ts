@@ -282,6 +282,23 @@ scenario("a tab stays its user's, and all tabs sign out together", { layout }, a
   for (const tab of [eve, third]) await tab.page.close();
 });
 
+/** A known issue: a browser keeps each address's storage apart, and the token may be in use elsewhere. */
+scenario("signing out is expected to miss a tab at another address", { layout }, async (scene) => {
+  const { ann, cluster, openTab } = scene;
+  const token = await addUser(cluster, "Ann", "editor");
+  await openAs(ann, pageAt(cluster, 0), token);
+  const elsewhere = await openTab(0, cluster.urlAt(1));
+  await openAs(elsewhere, pageAt(cluster, 1), token);
+  await ann.choose("sign-out");
+  await ann.says("cover", /Sign in to main/);
+  await elsewhere.page.reload();
+  await elsewhere.opened();
+  await elsewhere.says("me", /\w/);
+  const name = await elsewhere.the("me").innerText();
+  assert.throws(() => assert.doesNotMatch(name, /Ann/, "it is still signed in"), /still signed in/);
+  await ann.page.close();
+});
+
 scenario("a sign-in link works wherever it is put", { layout }, async ({ ann, cluster }) => {
   const page = pageAt(cluster, 0);
   const linkOf = async (name: string) => `${page}#secret=${await addUser(cluster, name, "editor")}`;

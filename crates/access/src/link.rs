@@ -195,6 +195,14 @@ mod tests {
         assert_eq!(with_kari().enrol(&newcomer, Some(Role::Viewer)).unwrap(), "ola@yard.example");
     }
 
+    /// A known issue. The provider says just what it would say of Kari herself.
+    #[test]
+    #[should_panic(expected = "the heir got the user")]
+    fn whoever_inherits_an_address_before_its_users_first_sign_in_claims_nothing() {
+        let heir = person("2", KARI, Some(true), None);
+        assert!(with_kari().enrol(&heir, None).is_err(), "the heir got the user");
+    }
+
     #[test]
     fn an_address_that_only_looks_like_a_users_claims_nothing() {
         let kelvin = person("1", "\u{212a}ari@yard.example", Some(true), None);

@@ -113,7 +113,9 @@ impl Provider {
         let claims =
             id_token.claims(&client.id_token_verifier(), &nonce).context("the ID token is no good")?;
         let mut name = self.name_in(claims.preferred_username(), claims.email(), claims.email_verified());
-        if !matches!(name, Name::Vouched(_))
+        let is_final =
+            if self.by_username { name != Name::Unusable } else { matches!(name, Name::Vouched(_)) };
+        if !is_final
             && claims.email_verified() != Some(false)
             && let Ok(request) =
                 client.user_info(answer.access_token().clone(), Some(claims.subject().clone()))
@@ -138,7 +140,7 @@ impl Provider {
     ) -> Name {
         let username = username.map(|name| name.as_str());
         match self.by_username {
-            true => username.map_or(Name::Unusable, |name| Name::Vouched(name.into())),
+            true => username.map_or(Name::Unusable, |name| Name::Implied(name.into())),
             false => Name::of_address(email.map(|email| email.as_str()), is_verified, username),
         }
     }
@@ -178,4 +180,30 @@ fn nonce_of(verifier: &str) -> Nonce {
     Nonce::new(
         blake3::Hash::from(blake3::derive_key("loft 2027-01-05 nonces", verifier.as_bytes())).to_string(),
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Directory;
+
+    #[test]
+    fn a_user_name_claims_no_administrator() {
+        let (issuer, client_id) = ("https://id".into(), "loft".into());
+        let provider = Provider {
+            issuer,
+            client_id,
+            client_secret: None,
+            by_username: true,
+            new_users: None,
+            lifetime_s: 1,
+        };
+        let name = provider.name_in(Some(&openidconnect::EndUserUsername::new("kari".into())), None, None);
+        let identity = Identity { subject: Subject { issuer: provider.issuer, sub: "1".into() }, name };
+        for (role, is_let_in) in [(Role::Editor, true), (Role::Administrator, false)] {
+            let mut directory = Directory::default();
+            directory.add("kari", role).unwrap();
+            assert_eq!(directory.enrol(&identity, None).is_ok(), is_let_in);
+        }
+    }
 }

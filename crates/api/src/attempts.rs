@@ -5,7 +5,7 @@
 //! register before it is sent, and a later one sends the very same edit. If it cannot make that edit again, it waits
 //! until the edit arrives, or until every server has said that it neither has it nor is about to send it.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use axum::http::StatusCode;
@@ -39,6 +39,7 @@ struct Attempt {
     writer: Writer,
     time_us: u64,
     edit: Hash,
+    shapes: usize,
     /// How many tries have set out to send it.
     tries: u64,
 }
@@ -56,8 +57,8 @@ enum Claim {
 /// Until when a request that is just like an earlier one is taken for a repeat of it.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Repeats {
-    /// From then on, the layout shows whether it has the file.
-    UntilSeen,
+    /// It adds what the layout lacks, but never the whole file beside what is left of an earlier try.
+    UntilDeleted,
     /// It adds the file even if the layout has it, so only an answer tells a new request from a repeated one.
     UntilAnswered,
     /// The caller gives each new request a new key.
@@ -67,8 +68,11 @@ pub(crate) enum Repeats {
 /// A request to import a file.
 pub(crate) struct Import {
     pub request: blake3::Hash,
-    /// The user's writers that had edits in the layout which the file was fitted to.
-    pub seen: BTreeSet<Writer>,
+    /// The user's writers that had edits in the layout which the file was fitted to, and whether it had a shape
+    /// of each.
+    pub seen: BTreeMap<Writer, bool>,
+    /// How many shapes it would add.
+    pub shapes: usize,
     pub repeats: Repeats,
 }
 
@@ -76,7 +80,7 @@ impl Import {
     /// Saves this draft, or the same edit as an earlier try's, and returns the one that it saved.
     pub async fn save(&self, live: &Live, call: &Call, draft: Draft) -> Result<Draft, Problem> {
         let awaited = "an earlier try of this import, which may yet be saved. Repeat the request when all \
-                       servers are running, or use another `name` to import the file whatever becomes of that try";
+                       servers are running, or use a new `key` to import the file whatever becomes of that try";
         let mut claim =
             call.in_time("the arbiter. Nothing has changed", self.claim(live, call, &draft, None)).await?;
         loop {
@@ -95,7 +99,8 @@ impl Import {
             };
             if !call.in_time(awaited, is_lost).await? {
                 self.close(live, call).await?;
-                let message = "an earlier try of this import has been saved";
+                let message =
+                    "an earlier try of this import has been saved; a new `key` makes it a new import";
                 return Err(Problem::new(StatusCode::CONFLICT, Reason::Duplicate.as_str(), message));
             }
             claim = call.in_time(awaited, self.claim(live, call, &draft, Some(earlier))).await?;
@@ -112,16 +117,19 @@ impl Import {
     ) -> Result<Claim, Problem> {
         let (sent, request) = (draft.sent(), shortened(self.request));
         let edit = block_in_place(|| shortened(blake3::hash(sent.bytes)));
-        let own = Attempt { request, writer: draft.id.writer, time_us: sent.time_us, edit, tries: 0 };
+        let (writer, time_us) = (draft.id.writer, sent.time_us);
+        let own = Attempt { request, writer, time_us, edit, shapes: self.shapes, tries: 0 };
         let is_over = |earlier: &Attempt| {
+            let is_deleted = |&has_shapes: &bool| !has_shapes || self.shapes < earlier.shapes;
             Some(earlier) == lost.as_ref()
-                || self.repeats == Repeats::UntilSeen && self.seen.contains(&earlier.writer)
+                || self.repeats == Repeats::UntilDeleted
+                    && self.seen.get(&earlier.writer).is_some_and(is_deleted)
         };
         let mut claim = None;
         let mut record = |stored: Option<&[u8]>| {
             update(stored, request, |earlier| {
                 let mut first = earlier.filter(|it| !is_over(it)).unwrap_or_else(|| own.clone());
-                let is_here = self.seen.contains(&first.writer);
+                let is_here = self.seen.contains_key(&first.writer);
                 claim = Some(match block_in_place(|| if is_here { None } else { first.as_draft(draft) }) {
                     Some(draft) => {
                         first.tries += 1;

@@ -134,12 +134,13 @@ pub async fn import(State(live): State<Live>, mut call: Call, headers: HeaderMap
     let adds = plan.report.shapes + plan.report.constraints + plan.report.checks > 0;
     let repeats = match (key, again) {
         (Some(_), _) => Some(Repeats::Always),
-        // Values that are written twice are no different.
+        // Without a key, a part list needs no arbiter.
         _ if !adds => None,
         (None, true) => Some(Repeats::UntilAnswered),
-        (None, false) => Some(Repeats::UntilSeen),
+        (None, false) => Some(Repeats::UntilDeleted),
     };
-    let import = repeats.map(|repeats| Import { request: request.finalize(), seen, repeats });
+    let (request, shapes) = (request.finalize(), plan.report.shapes);
+    let import = repeats.map(|repeats| Import { request, seen, shapes, repeats });
     tokio::task::spawn_blocking(move || drop(plan));
     let draft = match &import {
         Some(import) => import.save(&live, &call, draft).await?,

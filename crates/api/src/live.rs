@@ -4,7 +4,7 @@
 //! - At most one clone of the layout exists.
 //! - No wait here has a time limit. Dropping the future gives up.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -81,16 +81,19 @@ impl Live {
     }
 
     /// Fits a file to a clone of the layout, and works out its edit there, if it makes one. Also gives the author's
-    /// writers that had edits in that layout.
+    /// writers that had edits in that layout, and whether it had a shape of each.
     pub(crate) async fn draft_import(
         &self,
         author: Author,
         file: Incoming,
-    ) -> Result<(Plan, Option<Draft>, BTreeSet<Writer>), Problem> {
+    ) -> Result<(Plan, Option<Draft>, BTreeMap<Writer, bool>), Problem> {
         self.visit_clone(move |layout, Moment { visible, time_us }| {
             let plan = file.plan(layout)?;
             let writers = layout.last_edits().map(|(writer, ..)| writer);
-            let seen = writers.filter(|writer| Author::of_writer(writer.get()) == Some(author)).collect();
+            let own = writers.filter(|writer| Author::of_writer(writer.get()) == Some(author));
+            let mut makers = BTreeSet::new();
+            makers.extend(layout.shapes().map(|shape| shape.id().writer_number()));
+            let seen = own.map(|writer| (writer, makers.contains(&writer.get()))).collect();
             let writer = new_writer(author, layout);
             let authored = (!plan.is_empty()).then(|| layout.author(writer, time_us, &plan.request));
             let explain = |refusal| Refusal { message: plan.explain(&refusal).to_string(), ..refusal };

@@ -21,11 +21,6 @@ impl Problem {
         Self { status, event }
     }
 
-    /// Whether the same request may do better later.
-    pub(crate) fn may_pass(&self) -> bool {
-        self.status.is_server_error()
-    }
-
     /// The same with further fields.
     pub fn with(self, fields: impl FnOnce(ObjectWriter) -> ObjectWriter) -> Self {
         Self { event: fields(self.event), ..self }

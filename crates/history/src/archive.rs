@@ -90,7 +90,7 @@ impl History {
 /// A segment without the rows that are after each writer's last edit.
 fn trim(segment: &Segment, last_us: &BTreeMap<u64, u64>) -> io::Result<Vec<u8>> {
     let mut rows = Rows::default();
-    rows.cover(&segment.footer.coverage, segment.footer.newest_us);
+    rows.replace(&segment.footer);
     segment.each(|row| {
         if last_us.get(&row.at.writer_number()).is_some_and(|&time_us| row.at.time() <= time_us) {
             rows.push(row.key, row.at, &row.fact);

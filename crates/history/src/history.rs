@@ -98,6 +98,13 @@ impl History {
                 Err(error) => state.discard_if_damaged(number, error)?,
             }
         }
+        if state.journal.has_format_1 {
+            let mut rows = std::mem::take(&mut state.recent);
+            if !rows.coverage.is_empty() {
+                state.add(&segment::pack_in_format_1(&mut rows)?)?;
+            }
+            state.journal.upgrade()?;
+        }
         Ok(Self { limits, state: Mutex::new(state), upkeep: Mutex::default() })
     }
 

@@ -15,7 +15,7 @@ use loft_store::is_bad_sector;
 use crate::rows::Rows;
 use crate::{encode, invalid};
 
-/// Format 2 has another kind of row, also in the segments beside it.
+/// Format 2 has further kinds of row, also in the segments beside it.
 const VERSION: u32 = 2;
 const MAGIC: &[u8] = b"loft history journal";
 /// The size of the file's header, and of each record's.
@@ -24,6 +24,8 @@ const HEADER_BYTES: usize = 8;
 pub(crate) struct Journal {
     file: File,
     pub size_bytes: u64,
+    /// Until it is [upgraded](Self::upgrade).
+    pub has_format_1: bool,
     is_synced: bool,
     /// A later fsync may succeed without having written what a failed one dropped.
     has_failed: bool,
@@ -38,9 +40,9 @@ impl Journal {
         // What was read before a bad sector stands.
         file.read_to_end(&mut bytes)
             .or_else(|error| if is_bad_sector(&error) { Ok(0) } else { Err(error) })?;
-        match bytes.first_chunk().and_then(version_in) {
-            Some(VERSION) => {}
-            Some(1) => file.write_all_at(&file_header(VERSION), 0)?,
+        let version = bytes.first_chunk().and_then(version_in);
+        match version {
+            Some(1 | VERSION) => {}
             Some(found) => {
                 let path = path.display();
                 return Err(invalid(format!(
@@ -60,7 +62,10 @@ impl Journal {
         let size_bytes = (bytes.len() - rest.len()) as u64;
         file.set_len(size_bytes)?;
         // What a killed process wrote may still be only in the system's cache.
-        Ok((Self { file, size_bytes, is_synced: false, has_failed: false }, rows))
+        Ok((
+            Self { file, size_bytes, has_format_1: version == Some(1), is_synced: false, has_failed: false },
+            rows,
+        ))
     }
 
     pub fn append(&mut self, rows: &Rows) -> io::Result<()> {
@@ -82,6 +87,14 @@ impl Journal {
             self.file.sync_data().inspect_err(|_| self.has_failed = true)?;
         }
         Ok(())
+    }
+
+    /// Empties it, and gives it the present format.
+    pub fn upgrade(&mut self) -> io::Result<()> {
+        self.clear()?;
+        self.has_format_1 = false;
+        self.file.write_all_at(&file_header(VERSION), 0)?;
+        self.file.sync_data()
     }
 
     pub fn clear(&mut self) -> io::Result<()> {

@@ -21,7 +21,7 @@ mod upkeep;
 pub use archive::Archive;
 pub use coverage::Coverage;
 pub use history::{History, Limits, Offer, RETENTION_DAYS, RETENTION_US};
-pub use query::{Answer, Change, Event, MAX_CHANGES, Override, Question};
+pub use query::{Answer, Change, Event, MAX_CHANGES, Override, Question, Sighting};
 
 fn invalid(cause: impl ToString) -> std::io::Error {
     std::io::Error::new(std::io::ErrorKind::InvalidData, cause.to_string())

@@ -6,15 +6,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
-use loft_layout::{Field, Id, Priority, Value, identity_in};
+use loft_layout::{Field, Id, Op, Priority, Value, identity_in};
 
 use crate::History;
 use crate::history::State;
-use crate::rows::{Fact, Key, Row, Rule, take_in};
+use crate::rows::{Fact, Key, Legacy, Row, Rule, take_in};
 use crate::segment::Detail;
 
 /// The most changes in one answer.
 pub const MAX_CHANGES: usize = 10_000;
+
+/// Pairs of a shape and one of its constraints or checks.
+type Unended = Vec<(Id, Id)>;
 
 /// Which changes to list.
 #[derive(Clone, Debug)]
@@ -44,6 +47,12 @@ pub struct Answer {
     pub forgotten_us: Option<u64>,
     /// Drags up to this time may have only their last frames.
     pub thinned_us: Option<u64>,
+    /// Whether a shape is from before edits that format 1 forgot, so the ends of its constraints and checks from then
+    /// may not be listed.
+    pub may_lack_ends: bool,
+    /// The constraints and checks that format 1 recorded, of which it knows no end or rejection. Format 1 could lose
+    /// those, so only the layout can say whether they stand.
+    pub unended: Unended,
 }
 
 /// What one edit did to a shape.
@@ -79,13 +88,26 @@ pub enum Event {
     Deleted,
 }
 
-/// A write whose value another writer's edit replaced.
+/// A write whose value another writer's edit replaced, without having seen it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Override {
     /// The attribute.
     pub field: Field,
     /// The next write of it, or the deletion that beat it.
     pub by: Priority,
+    /// Whether the records are too coarse to show that it had not been seen.
+    pub may_be_seen: bool,
+}
+
+/// Whether a write that has given way was seen by whoever displaced it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Sighting {
+    /// An edit says so.
+    Seen,
+    /// No edit says so.
+    Unseen,
+    /// Format 1 did not record it.
+    Unknown,
 }
 
 impl History {
@@ -100,7 +122,12 @@ impl History {
             let is_shape = rows.iter().any(|row| matches!(row.fact, Fact::Created { .. } | Fact::Deleted));
             shapes.extend(is_shape.then_some(twin));
         }
-        let mut changes = state.structure(&shapes)?;
+        let legacy = state.legacy();
+        let (mut changes, mut unended) = state.structure(&shapes)?;
+        unended.retain(|(_, rule)| rule.time() <= legacy.until_us);
+        let may_lack_ends = shapes.iter().any(|shape| shape.time() <= legacy.forgot_us);
+        let newest_us = |detail| state.with_detail(detail).map(|(_, it)| it.footer.newest_us).max();
+        let (forgotten_us, thinned_us) = (newest_us(Detail::Remains), newest_us(Detail::Thinned));
         let deletions = changes.iter().filter(|change| change.event == Event::Deleted);
         let deletions = deletions.map(|change| (change.shape, change.at)).collect();
         changes.retain(|change| change.at.time() < question.before_us);
@@ -111,7 +138,9 @@ impl History {
         let keys: Vec<Key> = shapes.iter().copied().map(Key::Writes).collect();
         state.search(&keys, &mut writes)?;
         let cut_us = writes.cut_us;
-        changes.extend(writes.into_changes(&deletions, question.fold));
+        let mut sightings = Sightings { legacy, thinned_us, rows: Vec::new() };
+        sightings.rows = state.find_all(writes.rows.keys().map(|at| Key::Seen(at.time())).collect())?;
+        changes.extend(writes.into_changes(&deletions, &sightings, question.fold));
         changes.sort_by_key(|change| std::cmp::Reverse(change.at));
 
         let last_us =
@@ -119,10 +148,51 @@ impl History {
         let kept = changes.partition_point(|it| it.at.time() >= last_us && Some(it.at.time()) > cut_us);
         let has_more = cut_us.is_some() || kept < changes.len();
         changes.truncate(kept);
-        let newest_us = |detail| state.with_detail(detail).map(|(_, it)| it.footer.newest_us).max();
-        let (forgotten_us, thinned_us) = (newest_us(Detail::Remains), newest_us(Detail::Thinned));
-        Ok(Answer { is_known: !shapes.is_empty(), changes, has_more, forgotten_us, thinned_us })
+        let is_known = !shapes.is_empty();
+        Ok(Answer { is_known, changes, has_more, forgotten_us, thinned_us, may_lack_ends, unended })
     }
+
+    /// For the last write of an attribute that now follows a constraint.
+    pub fn sighting_of(&self, write: Priority) -> io::Result<Sighting> {
+        let mut state = self.lock();
+        let rows = state.find_all(vec![Key::Seen(write.time())])?;
+        Ok(
+            match rows.iter().any(|row| matches!(row.fact, Fact::Saw(tag) if Op::is_tag_of_write(tag, write)))
+            {
+                true => Sighting::Seen,
+                false if write.time() <= state.legacy().until_us => Sighting::Unknown,
+                false => Sighting::Unseen,
+            },
+        )
+    }
+}
+
+/// What later edits say that they had seen of some writes.
+struct Sightings {
+    /// In order.
+    rows: Vec<Row>,
+    legacy: Legacy,
+    thinned_us: Option<u64>,
+}
+
+impl Sightings {
+    /// How the next write of an attribute overrode this one, if it did.
+    fn overriding(&self, write: Priority, field: &Field, by: Priority, is_alone: bool) -> Option<Override> {
+        // Thinning may have left a later frame in place of the one that says so.
+        let is_seen = under(&self.rows, Key::Seen(write.time())).any(|row| {
+            let is_theirs = row.at.writer_number() == by.writer_number() && row.at.time() <= by.time();
+            is_theirs && matches!(row.fact, Fact::Saw(tag) if Op::is_tag_of_edit(tag, write))
+        });
+        // It may also have moved this value here from the frame that was seen.
+        let is_merged = !is_alone && Some(write.time()) <= self.thinned_us;
+        let may_be_seen = is_merged || by.time() <= self.legacy.until_us;
+        (!is_seen).then(|| Override { field: field.clone(), by, may_be_seen })
+    }
+}
+
+/// The rows that have a key, of some that are in order.
+fn under(rows: &[Row], key: Key) -> impl Iterator<Item = &Row> {
+    rows[rows.partition_point(|row| row.key < key)..].iter().take_while(move |row| row.key == key)
 }
 
 trait Collector {
@@ -142,6 +212,10 @@ impl Collector for Vec<Row> {
 }
 
 impl State {
+    fn legacy(&self) -> Legacy {
+        self.segments.iter().map(|(_, it)| it.footer.legacy()).fold(Legacy::default(), Legacy::join)
+    }
+
     /// Collects the rows under some keys, which are in order, from the newest segment back.
     fn search(&mut self, keys: &[Key], into: &mut impl Collector) -> io::Result<()> {
         into.take(self.recent.find(keys)?);
@@ -167,8 +241,8 @@ impl State {
         Ok(rows)
     }
 
-    /// Every change to some shapes that is not a write.
-    fn structure(&mut self, shapes: &BTreeSet<Id>) -> io::Result<Vec<Change>> {
+    /// Every change to some shapes that is not a write, and the listed rules that still stand by those.
+    fn structure(&mut self, shapes: &BTreeSet<Id>) -> io::Result<(Vec<Change>, Unended)> {
         let rows = self.find_all(shapes.iter().copied().map(Key::Structure).collect())?;
         let rules: Vec<_> = rows.iter().filter_map(|row| Some((row.key, row.at, row.fact.rule()?))).collect();
         let related = rules.iter().flat_map(|(_, id, rule)| rule.others.iter().chain([id]));
@@ -199,16 +273,20 @@ impl State {
             shape,
             event,
         };
-        Ok(events.into_iter().rev().map(change).collect())
+        let mut unended = BTreeSet::new();
+        let mut ended = BTreeSet::new();
+        for (&(_, shape, id), event) in &events {
+            let is_start = matches!(event, Event::Defined { rejected: None, .. } | Event::Checked { .. });
+            if is_start { &mut unended } else { &mut ended }.insert((shape, id));
+        }
+        let unended = unended.difference(&ended).copied().collect();
+        Ok((events.into_iter().rev().map(change).collect(), unended))
     }
 }
 
 /// The definition and the ends of a shape's constraint or check. `rows` has those of all that it names, in order.
 fn life_of(id: Id, rule: Rule, shape: Id, rows: &[Row]) -> impl Iterator<Item = (Priority, Event)> {
-    let under = |id| {
-        let key = Key::Structure(id);
-        rows[rows.partition_point(|row| row.key < key)..].iter().take_while(move |row| row.key == key)
-    };
+    let under = |id| under(rows, Key::Structure(id));
     let deletion = |&shape: &Id| under(shape).find(|row| row.fact == Fact::Deleted).map(|row| row.at);
     let (mut rejected, mut ends) = (None, Vec::new());
     for row in under(id) {
@@ -268,7 +346,12 @@ impl Collector for Writes {
 }
 
 impl Writes {
-    fn into_changes(mut self, deletions: &BTreeMap<Id, Priority>, fold: bool) -> Vec<Change> {
+    fn into_changes(
+        mut self,
+        deletions: &BTreeMap<Id, Priority>,
+        sightings: &Sightings,
+        fold: bool,
+    ) -> Vec<Change> {
         let (mut changes, mut later) = (Vec::<Change>::new(), None::<Row>);
         for row in self.rows.into_values().flatten().rev() {
             let (Key::Writes(shape), Fact::Wrote(values)) = (row.key, &row.fact) else { continue };
@@ -279,7 +362,10 @@ impl Writes {
             let overriding = |(field, _): &(Field, Value)| {
                 let next = self.next.insert((row.key, field.clone()), row.at);
                 let by = deletion.or(next).filter(|by| by.writer_number() != row.at.writer_number())?;
-                Some(Override { field: field.clone(), by })
+                match deletion {
+                    Some(_) => Some(Override { field: field.clone(), by, may_be_seen: false }),
+                    None => sightings.overriding(row.at, field, by, values.len() == 1),
+                }
             };
             let overridden: Vec<_> = values.iter().filter_map(overriding).collect();
             match changes.last_mut() {

@@ -7,6 +7,7 @@ use loft_layout::{Edit, Field, Id, Op, Priority, Ruling, Value, Verdicts};
 use loft_server::Item;
 use serde::{Deserialize, Serialize};
 
+use crate::segment::Footer;
 use crate::{Coverage, encode, invalid};
 
 /// Writes of numbers to a shape by one writer, at most this far apart, are frames of one drag.
@@ -20,6 +21,8 @@ pub(crate) enum Key {
     /// All but the writes to a shape or constraint.
     Structure(Id),
     Writes(Id),
+    /// The time of a write that later edits say they had seen.
+    Seen(u64),
 }
 
 impl Key {
@@ -48,6 +51,8 @@ pub(crate) enum Fact {
     Checked(Box<str>),
     Unchecked,
     Rule(Rule),
+    /// The edit at the row's priority knowingly displaced a write with this tag.
+    Saw(u8),
 }
 
 /// The constraint or check made at the row's priority, which names the shape.
@@ -59,6 +64,16 @@ pub(crate) struct Rule {
     pub others: Box<[Id]>,
     /// Whether its definition is past the retention, so that only its end is listed.
     pub is_old: bool,
+}
+
+impl Rule {
+    /// Its row under each of its shapes.
+    pub fn rows(self, at: Priority, shapes: BTreeSet<Id>) -> impl Iterator<Item = Row> {
+        shapes.clone().into_iter().map(move |shape| {
+            let others = shapes.iter().copied().filter(|&other| other != shape).collect();
+            Row { key: Key::Structure(shape), at, fact: Fact::Rule(Rule { others, ..self.clone() }) }
+        })
+    }
 }
 
 impl Fact {
@@ -99,6 +114,21 @@ pub(crate) fn take_in(last: &mut Vec<(Field, Value)>, earlier: &[(Field, Value)]
     last.extend(all);
 }
 
+/// What format 1 did not record, and nothing can add.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Legacy {
+    /// It recorded edits up to this time, without what their authors had seen.
+    pub until_us: u64,
+    /// It forgot edits up to this time, without keeping the names of their constraints and checks.
+    pub forgot_us: u64,
+}
+
+impl Legacy {
+    pub fn join(self, other: Self) -> Self {
+        Self { until_us: self.until_us.max(other.until_us), forgot_us: self.forgot_us.max(other.forgot_us) }
+    }
+}
+
 /// Rows in any order, packed so that an import's million take little memory.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Rows {
@@ -106,6 +136,8 @@ pub(crate) struct Rows {
     pub coverage: Coverage,
     /// The time of the newest edit among those, or that they reject.
     pub newest_us: u64,
+    #[serde(skip)]
+    pub legacy: Legacy,
     /// Each row's key and priority, and where its fact starts.
     index: Vec<(Key, Priority, usize)>,
     facts: Vec<u8>,
@@ -144,6 +176,12 @@ impl Rows {
         self.newest_us = self.newest_us.max(newest_us);
     }
 
+    /// Stands for a segment's items too.
+    pub fn replace(&mut self, footer: &Footer) {
+        self.cover(&footer.coverage, footer.newest_us);
+        self.legacy = self.legacy.join(footer.legacy());
+    }
+
     pub fn retain(&mut self, keep: impl Fn(&Row) -> bool) {
         let mut index = std::mem::take(&mut self.index);
         index.retain(|at| self.row(at).is_ok_and(|row| keep(&row)));
@@ -159,15 +197,8 @@ impl Rows {
         is_check: bool,
         is_old: bool,
     ) {
-        let shapes = BTreeSet::from_iter(shapes);
-        for &shape in &shapes {
-            let others = shapes.iter().copied().filter(|&other| other != shape).collect();
-            self.push(
-                Key::Structure(shape),
-                at,
-                &Fact::Rule(Rule { name: name.into(), is_check, others, is_old }),
-            );
-        }
+        let rule = Rule { name: name.into(), is_check, others: [].into(), is_old };
+        rule.rows(at, shapes.collect()).for_each(|row| self.push(row.key, row.at, &row.fact));
     }
 
     /// The rows under some keys, which are in order.
@@ -249,7 +280,10 @@ impl Rows {
                 }
                 Op::Uncheck { check } => self.push(Key::Structure(check.resolve(here)), at, &Fact::Unchecked),
                 Op::Delete { shape } => self.push(Key::Structure(shape.resolve(here)), at, &Fact::Deleted),
-                Op::Template(_) | Op::Heard { .. } | Op::Saw { .. } | Op::Start { .. } => {}
+                Op::Saw { age_us, tag } => {
+                    self.push(Key::Seen(edit.time.saturating_sub(*age_us)), here, &Fact::Saw(*tag));
+                }
+                Op::Template(_) | Op::Heard { .. } | Op::Start { .. } => {}
             }
         }
         for (shape, (at, values)) in writes {

@@ -3,6 +3,7 @@
 //! It is compressed blocks, then a footer that lists them, its size, and a checksum of the footer and the format.
 //! Each block has a checksum in the footer. One key's rows are found by reading only the blocks that hold them.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{self, Read, Write};
 use std::os::unix::fs::FileExt;
@@ -14,7 +15,7 @@ use flate2::write::DeflateEncoder;
 use loft_layout::{MAX_EDIT_BYTES, Priority};
 use serde::{Deserialize, Serialize};
 
-use crate::rows::{Fact, Key, Row, Rows};
+use crate::rows::{Fact, Key, Legacy, Row, Rows};
 use crate::{Coverage, encode, invalid};
 
 const FORMAT: &[u8] = b"loft history 1";
@@ -46,6 +47,9 @@ pub(crate) struct Footer {
     pub coverage: Coverage,
     pub newest_us: u64,
     blocks: Vec<Block>,
+    /// It follows the rest, but for in format 1.
+    #[serde(skip)]
+    legacy: Option<Legacy>,
 }
 
 /// A row as it is stored: its key if that is new, the time since the row before, its writer, its part and its fact.
@@ -58,8 +62,17 @@ pub(crate) struct Segment {
 }
 
 pub(crate) fn pack(rows: &mut Rows, detail: Detail) -> io::Result<Vec<u8>> {
-    let mut footer =
-        Footer { detail, coverage: rows.coverage.clone(), newest_us: rows.newest_us, blocks: Vec::new() };
+    pack_with(Some(rows.legacy), rows, detail)
+}
+
+/// For the rows of a journal in format 1.
+pub(crate) fn pack_in_format_1(rows: &mut Rows) -> io::Result<Vec<u8>> {
+    pack_with(None, rows, Detail::Whole)
+}
+
+fn pack_with(legacy: Option<Legacy>, rows: &mut Rows, detail: Detail) -> io::Result<Vec<u8>> {
+    let (coverage, newest_us) = (rows.coverage.clone(), rows.newest_us);
+    let mut footer = Footer { detail, coverage, newest_us, blocks: Vec::new(), legacy };
     let (mut file, mut plain) = (Vec::new(), Vec::new());
     let (mut keys, mut time_us) = (None::<(Key, Key)>, 0);
     let mut rows = rows.sorted().peekable();
@@ -92,9 +105,19 @@ pub(crate) fn with_coverage(mut file: Vec<u8>, coverage: Coverage) -> io::Result
 }
 
 impl Footer {
+    pub fn has_format_1(&self) -> bool {
+        self.legacy.is_none()
+    }
+
+    pub fn legacy(&self) -> Legacy {
+        let forgot_us = if self.detail == Detail::Remains { self.newest_us } else { 0 };
+        self.legacy.unwrap_or(Legacy { until_us: self.newest_us, forgot_us })
+    }
+
     fn after(&self, mut blocks: Vec<u8>) -> Vec<u8> {
         let mut plain = Vec::new();
         encode(self, &mut plain);
+        self.legacy.iter().for_each(|legacy| encode(legacy, &mut plain));
         blocks.extend([&plain[..], &(plain.len() as u32).to_le_bytes(), &footer_checksum(&plain)].concat());
         blocks
     }
@@ -110,7 +133,9 @@ impl Footer {
         if footer_checksum(&footer) != trailer[1] {
             return Err(invalid("its footer's checksum is wrong"));
         }
-        Ok((start, postcard::from_bytes(&footer).map_err(invalid)?))
+        let (footer, rest) = postcard::take_from_bytes(&footer).map_err(invalid)?;
+        let legacy = (!rest.is_empty()).then(|| postcard::from_bytes(rest)).transpose().map_err(invalid)?;
+        Ok((start, Self { legacy, ..footer }))
     }
 }
 
@@ -156,9 +181,22 @@ impl Segment {
         Ok(found)
     }
 
-    /// Visits every row in order, which also checks the whole file.
-    pub fn each(&self, visit: impl FnMut(Row)) -> io::Result<()> {
-        self.read(self.footer.blocks.iter(), visit)
+    /// Visits every row in order, which also checks the whole file. Rules in format 1 come last, once their rows have
+    /// shown which shapes they name.
+    pub fn each(&self, mut visit: impl FnMut(Row)) -> io::Result<()> {
+        let mut rules = BTreeMap::new();
+        self.read(self.footer.blocks.iter(), |row| match (row.key, &row.fact) {
+            (Key::Structure(shape), Fact::Defined(_) | Fact::Checked(_)) => {
+                rules.entry(row.at).or_insert_with(|| (row.fact.rule(), BTreeSet::new())).1.insert(shape);
+            }
+            _ => visit(row),
+        })?;
+        rules
+            .into_iter()
+            .filter_map(|(at, (rule, shapes))| Some(rule?.rows(at, shapes)))
+            .flatten()
+            .for_each(visit);
+        Ok(())
     }
 
     fn read<'a>(

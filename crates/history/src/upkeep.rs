@@ -33,7 +33,12 @@ impl History {
         {
             state.flush()?;
         }
-        while let Some((detail, sources)) = self.next_chore(&state, now_us) {
+        // One a call, so that an upgrade holds nothing up.
+        let is_outdated =
+            |(_, it): &&Numbered| it.footer.has_format_1() && it.footer.detail != Detail::Remains;
+        let mut upgrade =
+            state.segments.iter().rfind(is_outdated).map(|it| (it.1.footer.detail, vec![it.clone()]));
+        while let Some((detail, sources)) = upgrade.take().or_else(|| self.next_chore(&state, now_us)) {
             drop(state);
             let mut rewrite = Rewrite::default();
             let failure = sources.iter().find_map(|(number, segment)| {
@@ -43,7 +48,7 @@ impl History {
                 }
                 rewrite.take(*number, segment, detail).err().map(|error| (*number, error))
             });
-            if detail == Detail::Whole {
+            if detail == Detail::Whole && rewrite.rows.newest_us == 0 {
                 rewrite.rows.newest_us = now_us.max(1);
             }
             let file = rewrite.finish(detail)?;
@@ -97,14 +102,15 @@ impl Rewrite {
             if detail == Detail::Remains {
                 return self.keep_remains(row);
             }
-            let frame = last.take_if(|last| last.leads_to(&row)).map(|last| last.fact);
+            let frame =
+                last.take_if(|last| detail == Detail::Thinned && last.leads_to(&row)).map(|last| last.fact);
             if let (Some(Fact::Wrote(earlier)), Fact::Wrote(values)) = (frame, &mut row.fact) {
                 take_in(values, &earlier);
             }
             last.replace(row).into_iter().for_each(|it| self.keep(&it));
         })?;
         last.into_iter().for_each(|last| self.keep(&last));
-        self.rows.cover(&segment.footer.coverage, segment.footer.newest_us);
+        self.rows.replace(&segment.footer);
         self.taken.push(number);
         Ok(())
     }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use loft_history::{Answer, Event, History, Limits, Question};
+use loft_history::{Answer, Event, History, Limits, Question, Sighting};
 use loft_layout::{Edit, Layout, Request, Ruling, Value, Writer};
 use loft_server::{Batch, Decision, Entry, Item};
 use loft_wire::{StreamId, Vector};
@@ -135,6 +135,37 @@ fn edits_that_lost_are_listed_in_their_place_and_marked() {
     assert_eq!(lines(history.ask(&about("A")).unwrap()), expected);
     assert_eq!(lines(history.ask(&about("B")).unwrap())[0], "3 removed c");
     assert!(!history.ask(&about("C")).unwrap().is_known);
+}
+
+#[test]
+fn a_write_is_overridden_only_by_an_edit_that_had_not_seen_it() {
+    let mut past = Past::default();
+    past.edit(1, SECOND, Request::Batch(vec![create("A"), create("B"), define("c", "B.y = A.y")]));
+    past.edit(1, 2 * SECOND, Request::Batch(vec![set("A.x", 1), set("A.y", 1)]));
+    past.edit(2, 3 * SECOND, set("A.x", 2));
+    past.edit(3, 4 * SECOND, set("A.x", 2));
+    let mut laptop = past.layout.clone();
+    past.edit(2, 5 * SECOND, set("A.x", 3));
+    let written = |past: &Past| past.layout.shape("A").unwrap().attribute("y").unwrap().written();
+    let seen = written(&past);
+    past.edit(2, 6 * SECOND, set("B.y", 4));
+    past.edit(1, 7 * SECOND, set("A.y", 5));
+    let late = Request::Batch(vec![set("A.x", 6), set("B.y", 7)]);
+    past.save(&laptop.author(Writer::from_random(3), 8 * SECOND, &late).unwrap().edit);
+
+    let (_folder, history) = recorded(&past.items, ROOMY);
+    let marked = lines(history.ask(&about("A")).unwrap()).into_iter().filter(|it| it.contains("overridden"));
+    assert_eq!(Vec::from_iter(marked), ["2 set Number(3), overridden by 3"]);
+    let sightings = [seen, written(&past)].map(|write| history.sighting_of(write).unwrap());
+    assert_eq!(sightings, [Sighting::Seen, Sighting::Unseen]);
+}
+
+#[test]
+fn thinning_makes_no_drag_look_overridden() {
+    let (_folder, history) = recorded(&Past::of_drags(500).items, 1 << 16);
+    let answer = history.ask(&about("S3")).unwrap();
+    assert!(answer.thinned_us.is_some());
+    assert!(lines(answer).iter().all(|line| !line.contains("overridden")));
 }
 
 #[test]

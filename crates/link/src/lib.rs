@@ -13,6 +13,7 @@ mod prompt;
 mod quic;
 mod scope;
 mod sparing;
+mod strangers;
 mod tcp;
 mod tls;
 mod unread;

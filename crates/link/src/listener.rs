@@ -1,8 +1,10 @@
 //! A node's one port. Before it signs in, a caller gets a few kilobytes, a few seconds and a share of the
 //! connections.
 
-use std::net::{IpAddr, SocketAddr};
+use std::future::poll_fn;
+use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
+use std::task::Poll;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
@@ -19,9 +21,9 @@ use tokio::time::timeout;
 use tokio_io_timeout::TimeoutWriter;
 use tokio_util::either::Either;
 
-use crate::places::{Place, Places};
 use crate::prompt::make_prompt;
 use crate::sparing::warn_sparingly;
+use crate::strangers::{Evictable, Eviction, MAX_STRANGERS, Stranger, Strangers};
 use crate::tls::Acceptor;
 use crate::unread::Explained;
 
@@ -31,8 +33,8 @@ const HEADER_TIMEOUT: Duration = Duration::from_secs(5);
 /// A caller that takes nothing for this long is hung up on, which frees all that waits to be sent to it.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
-/// Connections from one address that have not signed in.
-const MAX_STRANGERS: usize = 512;
+/// How long an evicted connection may take to give up its place.
+const EVICTION_TIMEOUT: Duration = Duration::from_secs(1);
 const TLS_HANDSHAKE: u8 = 22;
 const USE_TLS: &[u8] = b"HTTP/1.1 400 Bad Request\r\nContent-Type: text/plain\r\nConnection: close\r\n\r\n\
                          This node uses TLS: use https://, or a cluster file that has its authority.\n";
@@ -49,7 +51,7 @@ pub struct Caller {
 
 struct Seat {
     _place: OwnedSemaphorePermit,
-    as_stranger: Mutex<Option<Place<IpAddr>>>,
+    as_stranger: Mutex<Option<Stranger>>,
 }
 
 impl Caller {
@@ -69,8 +71,8 @@ impl Caller {
 
 /// Serves `router` for ever. Each request carries its [`Caller`] as an extension.
 pub async fn serve(listener: TcpListener, router: Router, acceptor: Acceptor, max_connections: usize) {
-    let (places, strangers) = (Arc::new(Semaphore::new(max_connections)), Places::new(MAX_STRANGERS));
-    loop {
+    let (places, strangers) = (Arc::new(Semaphore::new(max_connections)), Strangers::default());
+    for number in 0.. {
         let (stream, address) = match listener.accept().await {
             Ok(accepted) => accepted,
             Err(error) => {
@@ -79,20 +81,29 @@ pub async fn serve(listener: TcpListener, router: Router, acceptor: Acceptor, ma
                 continue;
             }
         };
-        let Ok(place) = places.clone().try_acquire_owned() else {
+        let mut place = places.clone().try_acquire_owned().ok();
+        if place.is_none() && strangers.evict_for(address.ip()) {
+            place = timeout(EVICTION_TIMEOUT, places.clone().acquire_owned()).await.ok().and_then(Result::ok);
+        }
+        let Some(place) = place else {
             warn_sparingly(format_args!("refused {address}: {max_connections} connections are open"));
             continue;
         };
-        let Some(as_stranger) = strangers.take(address.ip()) else {
+        let eviction = Arc::<Eviction>::default();
+        let Some(as_stranger) = strangers.admit(address.ip(), number, eviction.clone()) else {
             warn_sparingly(format_args!("refused {address}: {MAX_STRANGERS} from there have yet to sign in"));
             continue;
         };
         let seat = Arc::new(Seat { _place: place, as_stranger: Mutex::new(Some(as_stranger)) });
         let caller = Caller { address, node: None, seat };
-        let connection = converse(stream, caller, acceptor.clone(), router.clone());
+        let connection = converse(stream, caller, eviction.clone(), acceptor.clone(), router.clone());
+        let evicted = poll_fn(move |cx| eviction.check(cx).map_or(Poll::Ready(()), |()| Poll::Pending));
         tokio::spawn(async move {
-            if let Err(error) = connection.await {
-                warn_sparingly(format_args!("no TLS with {address}: {error:#}"));
+            tokio::select! {
+                ended = connection => if let Err(error) = ended {
+                    warn_sparingly(format_args!("no TLS with {address}: {error:#}"));
+                },
+                () = evicted => warn_sparingly(format_args!("hung up on {address}, to make room")),
             }
         });
     }
@@ -102,6 +113,7 @@ pub async fn serve(listener: TcpListener, router: Router, acceptor: Acceptor, ma
 async fn converse(
     mut stream: TcpStream,
     mut caller: Caller,
+    eviction: Arc<Eviction>,
     acceptor: Acceptor,
     router: Router,
 ) -> Result<()> {
@@ -127,7 +139,8 @@ async fn converse(
         }
         None => Either::Left(stream),
     };
-    let mut stream = TimeoutWriter::new(stream);
+    // A WebSocket outlives this task.
+    let mut stream = TimeoutWriter::new(Evictable(stream, eviction));
     stream.set_timeout(Some(WRITE_TIMEOUT));
     let router = TowerToHyperService::new(router);
     let service = service_fn(move |mut request: Request<_>| {
@@ -147,8 +160,10 @@ async fn converse(
 #[cfg(test)]
 mod tests {
     use axum::body::{Body, Bytes};
+    use axum::http::StatusCode;
     use axum::routing::get;
     use futures_util::stream;
+    use tokio::net::TcpSocket;
     use tokio::sync::mpsc;
 
     use super::*;
@@ -171,6 +186,59 @@ mod tests {
             assert!(head.ends_with(&format!("application/json\r\ncontent-length: {}", body.len())), "{head}");
             assert!(body.starts_with(&format!(r#"{{"event":"refused","reason":"{reason}","#)), "{body}");
         }
+    }
+
+    /// A node whose one route signs its caller in if the query says so, answers, and then keeps the connection as a
+    /// WebSocket does.
+    async fn node(max_connections: usize) -> SocketAddr {
+        let keep = async |mut request: Request<Body>| {
+            let caller: Caller = request.extensions_mut().remove().unwrap();
+            request.uri().query().inspect(|_| caller.has_signed_in());
+            tokio::spawn(async move {
+                let mut socket = TokioIo::new(hyper::upgrade::on(request).await.unwrap());
+                _ = tokio::io::copy(&mut socket, &mut tokio::io::sink()).await;
+                drop(caller);
+            });
+            StatusCode::SWITCHING_PROTOCOLS
+        };
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        tokio::spawn(serve(listener, Router::new().route("/", get(keep)), Acceptor(None), max_connections));
+        address
+    }
+
+    /// The connection, if it is answered.
+    async fn call(node: SocketAddr, from: u8, path: &str) -> Option<TcpStream> {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, from], 0).into()).unwrap();
+        let mut stream = socket.connect(node).await.ok()?;
+        let request = format!("GET {path} HTTP/1.1\r\nconnection: upgrade\r\nupgrade: test\r\n\r\n");
+        stream.write_all(request.as_bytes()).await.ok()?;
+        stream.read_u8().await.ok().map(|_| stream)
+    }
+
+    #[tokio::test]
+    async fn strangers_make_room_for_a_caller_from_another_address() {
+        let (node, mut open) = (node(3).await, Vec::new());
+        for path in ["/?user", "/", "/"] {
+            open.push(call(node, 2, path).await.unwrap());
+        }
+        assert!(call(node, 2, "/").await.is_none());
+        for _ in 0..2 {
+            open.push(call(node, 3, "/?user").await.expect("strangers keep it out"));
+        }
+        assert!(call(node, 4, "/").await.is_none(), "a user was evicted");
+    }
+
+    /// A known issue. Nothing tells the user from the strangers before it has been let in.
+    #[tokio::test]
+    #[should_panic(expected = "strangers keep a user out")]
+    async fn strangers_keep_out_no_user_who_shares_their_address() {
+        let (node, mut open) = (node(3).await, Vec::new());
+        for _ in 0..3 {
+            open.push(call(node, 2, "/").await.unwrap());
+        }
+        call(node, 2, "/?user").await.expect("strangers keep a user out");
     }
 
     #[tokio::test]

@@ -57,7 +57,7 @@ pub async fn run(Args { target, shape, limit, before, fold, sync, no_sync, json 
     let answer = remote.call(|node| node.get("history").query(&query)).await?.text().await?;
     let history: Value = serde_json::from_str(&answer)?;
     print(if json { answer } else { describe(&history) })?;
-    Ok(exit_status(history["missing_batches"] == 0 && (sync || no_sync)))
+    Ok(exit_status(history["missing_batches"] == 0 && history["may_lack_ends"] != true && (sync || no_sync)))
 }
 
 fn describe(history: &Value) -> String {
@@ -93,6 +93,10 @@ fn describe(history: &Value) -> String {
             history["missing_batches"]
         ));
     }
+    if history["may_lack_ends"] == true {
+        notes
+            .push("INCOMPLETE: Loft before 0.3.0 did not record how every constraint and check ended".into());
+    }
     let listed = match changes {
         [] => "no change to it is remembered".into(),
         _ => table(["when (UTC)", "who", "what", ""], changes.iter().map(row)),
@@ -127,7 +131,8 @@ fn deed(change: &Value) -> String {
 fn fate(change: &Value) -> String {
     let overridden = each(&change["overridden"]).iter().map(|by| {
         let through = by["through"].as_str().map(|source| format!(" through {source}")).unwrap_or_default();
-        format!("{} overridden by {}{through}", text(&by["attribute"]), text(&by["user"]))
+        let doubt = if by["may_be_seen"] == true { " (perhaps knowingly)" } else { "" };
+        format!("{} overridden by {}{through}{doubt}", text(&by["attribute"]), text(&by["user"]))
     });
     let rejected = change["rejected"].as_str().map(|reason| format!("rejected: {reason}"));
     overridden.chain(rejected).collect::<Vec<_>>().join("; ")

@@ -50,6 +50,9 @@ pub struct NodeStatus {
     /// The releases whose snapshots no server has.
     #[serde(default)]
     pub lost_releases: Vec<String>,
+    /// How many batches' history no server has.
+    #[serde(default)]
+    pub lost_history: u64,
     /// Only if `digest_at_us` asked for it.
     pub settled_digest: Option<SettledDigest>,
     /// Only if an administrator's `checkup` asked for it.
@@ -125,6 +128,7 @@ async fn of(node: &Node) -> NodeStatus {
         forks: server.iter().flat_map(|server| recent_forks(node, server)).collect(),
         layout_bytes: server.as_ref().map(|_| crate::size::layout_bytes()),
         lost_releases: node.past.lost_releases(),
+        lost_history: node.past.lost_history(),
         server,
         relay,
         settled_digest: None,

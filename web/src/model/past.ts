@@ -53,7 +53,7 @@ export type Change = Stamp & { other_shape?: true } & (
     | {
         did: "set";
         values: Record<string, Value>;
-        overridden: (Stamp & { attribute: string; through?: string })[];
+        overridden: (Stamp & { attribute: string; through?: string; may_be_seen?: true })[];
       }
     | { did: "define"; constraint: string; rejected?: string }
     | { did: "remove"; constraint: string | null }
@@ -67,4 +67,5 @@ export type History = {
   retention_days: number;
   forgotten_until: string | null;
   missing_batches: number;
+  may_lack_ends: boolean;
 };

@@ -132,6 +132,22 @@ async fn a_repeat_with_a_key_undoes_nothing_that_a_colleague_did_since() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn an_export_is_not_added_beside_what_is_left_of_its_first_try() {
+    let (source, server) = (Scripted::default(), Scripted::default());
+    let pumps = "{\"shape\":\"P1\",\"kind\":\"pump\"}\n{\"shape\":\"P2\",\"kind\":\"pump\"}";
+    assert_eq!(import(&source, true, "", pumps).await, "200 imported");
+    let export = source.routes(Router::new()).ask(SECRET, "GET export?format=drawio&sync=false", "").await;
+    let export = axum::body::to_bytes(export.into_body(), usize::MAX).await.unwrap();
+    let export = String::from_utf8(export.into()).unwrap().leak();
+    assert_eq!(import(&server, true, "", export).await, "200 imported");
+    for (shape, answer) in [("P1", "409 duplicate"), ("P2", "200 imported")] {
+        let delete = loft_layout::Request::Delete { shape: shape.into() };
+        server.script().layout.author(Writer::from_random(5), 1, &delete).unwrap();
+        assert_eq!(import(&server, true, "", export).await, answer);
+    }
+}
+
 /// A known issue. These are the very requests of a program that wants two copies.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "the repeat was added too")]

@@ -207,12 +207,18 @@ impl Survey<'_> {
         self.answers.iter().flatten().flat_map(|status| &status.lost_releases).map(String::as_str).collect()
     }
 
+    /// How many batches' history no server has.
+    pub fn lost_history(&self) -> u64 {
+        self.answers.iter().flatten().map(|status| status.lost_history).max().unwrap_or(0)
+    }
+
     pub fn health(&self) -> Health {
         if self.digests() == Digests::Different || !self.sites_not_saving().is_empty() {
             Health::Failing
         } else if self.nodes().any(|(node, answer)| self.problem(node, answer).is_some())
             || !self.forks().is_empty()
             || !self.lost_releases().is_empty()
+            || self.lost_history() > 0
         {
             Health::Degraded
         } else {

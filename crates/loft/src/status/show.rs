@@ -27,6 +27,7 @@ pub fn json(survey: &Survey) -> Value {
         },
         "forks": survey.forks(),
         "lost_releases": survey.lost_releases(),
+        "lost_history": survey.lost_history(),
         "nodes": Vec::from_iter(survey.nodes().map(|(node, answer)| node_json(survey, node, answer))),
     })
 }
@@ -55,6 +56,11 @@ fn summary(survey: &Survey) -> Vec<String> {
     sentences.extend(survey.lost_releases().iter().map(|name| {
         format!(
             "No server has the snapshot of release {name}: only a backup may. Deleting the release ends this."
+        )
+    }));
+    sentences.extend(Some(survey.lost_history()).filter(|&count| count > 0).map(|count| {
+        format!(
+            "No server has the history of {count} batches of edits. This ends when they pass the retention."
         )
     }));
     for (user, last) in BTreeMap::from_iter(survey.forks().iter().map(|fork| (&fork.user, fork))) {

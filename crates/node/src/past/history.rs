@@ -1,5 +1,6 @@
 //! The routes for history: a shape's changes, and whose a writer is.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use axum::Router;
@@ -8,7 +9,7 @@ use axum::routing::get;
 use loft_access::Gate;
 use loft_api::{Call, Json, Problem};
 use loft_formats::ObjectWriter;
-use loft_history::{Answer, Change, Event, MAX_CHANGES, Question, RETENTION_DAYS};
+use loft_history::{Answer, Change, Event, MAX_CHANGES, Question, RETENTION_DAYS, Sighting};
 use loft_layout::{AttributeView, Field, Id, Layout, MAX_NAME_BYTES, Priority, Value};
 use loft_release::utc;
 use loft_server::{Calendar, Server};
@@ -33,18 +34,32 @@ struct Follower {
     value: Value,
     source: String,
     at: Priority,
+    /// Its own last write, and whether that was seen before it gave way.
+    written: Priority,
+    sighting: Sighting,
 }
 
-fn followers(layout: &Layout, name: &str) -> Option<(Id, Vec<Follower>)> {
+/// A shape as the layout has it now.
+struct Present {
+    id: Id,
+    followers: Vec<Follower>,
+    /// Its constraints and checks.
+    rules: BTreeSet<Id>,
+}
+
+fn present(layout: &Layout, name: &str) -> Option<Present> {
     let follower = |attribute: AttributeView| {
         let (source, at) = match attribute.derivation().last()? {
             (lock, None) => (lock.name().into(), lock.id()),
             (_, Some(source)) => (source.name(), source.kept().unwrap_or(source.written())),
         };
         let (field, value) = (attribute.field().clone(), attribute.value());
-        Some(Follower { name: field.name().into(), field, value, source, at })
+        let (written, sighting) = (attribute.written(), Sighting::Unknown);
+        Some(Follower { name: field.name().into(), field, value, source, at, written, sighting })
     };
-    layout.shape(name).map(|shape| (shape.id(), shape.attributes().filter_map(follower).collect()))
+    let shape = layout.shape(name)?;
+    let rules = shape.constraints().map(|it| it.id()).chain(shape.checks().map(|it| it.id())).collect();
+    Some(Present { id: shape.id(), followers: shape.attributes().filter_map(follower).collect(), rules })
 }
 
 async fn history(mut call: Call, State(node): State<Arc<Node>>) -> Result<Json, Problem> {
@@ -58,7 +73,8 @@ async fn history(mut call: Call, State(node): State<Arc<Node>>) -> Result<Json, 
     catch_up(&node, &mut call).await?;
 
     let (live, looked_for) = (crate::live::of(&node), name.clone());
-    let (shape, followers) = live.read(move |layout| followers(layout, &looked_for)).await?.unzip();
+    let mut now = live.read(move |layout| present(layout, &looked_for)).await?;
+    let shape = now.as_ref().map(|it| it.id);
     let (visible, _) = inspect(&node, Server::extent).await?;
     let calendar = node.register.read().map(|register| Calendar::of(&register)).unwrap_or_default();
     let before_us = before_date_us.map_or(before_us, |date_us| before_us.min(calendar.time_us(date_us)));
@@ -67,28 +83,29 @@ async fn history(mut call: Call, State(node): State<Arc<Node>>) -> Result<Json, 
     let asked = node.past.with_history(move || {
         // What cannot be written shows as a gap.
         _ = here.past.shown.empty_into(&stores.history);
-        stores.history.ask(&question).map(|answer| (answer, stores.history.missing(&visible).count()))
+        for follower in now.iter_mut().flat_map(|it| &mut it.followers) {
+            follower.sighting = stores.history.sighting_of(follower.written)?;
+        }
+        stores.history.ask(&question).map(|answer| (now, answer, stores.history.missing(&visible).count()))
     });
-    let (answer, missing) = asked.await.map_err(disk_problem)?;
+    let (now, answer, missing) = asked.await.map_err(disk_problem)?;
     if !answer.is_known && missing == 0 {
         return Err(unknown(format!("there is no shape {name:.80}, and the history knows of none")));
     }
-    Ok(Json(describe(
-        &Stamper { gate: &node.gate, calendar },
-        &name,
-        (shape, &followers.unwrap_or_default()),
-        answer,
-        missing,
-    )))
+    Ok(Json(describe(&Stamper { gate: &node.gate, calendar }, &name, now.as_ref(), answer, missing)))
 }
 
 fn describe(
     stamper: &Stamper,
     name: &str,
-    (shape, followers): (Option<Id>, &[Follower]),
+    now: Option<&Present>,
     answer: Answer,
     missing: u64,
 ) -> ObjectWriter {
+    let (shape, followers) = (now.map(|it| it.id), now.map_or(&[][..], |it| &it.followers));
+    let has_lost_an_end = now.is_some_and(|now| {
+        answer.unended.iter().any(|(shape, rule)| *shape == now.id && !now.rules.contains(rule))
+    });
     let list = |items: Vec<ObjectWriter>| {
         format!("[{}]", items.into_iter().map(ObjectWriter::finish).collect::<Vec<_>>().join(","))
     };
@@ -105,15 +122,25 @@ fn describe(
                 object.field("did", "create").field("kind", kind).raw("values", &named(values))
             }
             Event::Set { values, edits, overridden, standing } => {
-                let direct =
-                    overridden.iter().map(|it| stamper.stamp(it.by).field("attribute", it.field.name()));
+                let mark = |by, attribute: &str, may_be_seen: bool| {
+                    stamper
+                        .stamp(by)
+                        .field("attribute", attribute)
+                        .optional("may_be_seen", may_be_seen.then_some(true))
+                };
+                let direct = overridden.iter().map(|it| mark(it.by, it.field.name(), it.may_be_seen));
                 let pulled = followers.iter().filter(|it| {
                     let is_other = it.at > *at && it.at.writer_number() != at.writer_number();
                     let is_elsewhere = !values.contains(&(it.field.clone(), it.value.clone()));
-                    shape == Some(*changed) && standing.contains(&it.field) && is_other && is_elsewhere
+                    shape == Some(*changed)
+                        && standing.contains(&it.field)
+                        && is_other
+                        && is_elsewhere
+                        && it.sighting != Sighting::Seen
                 });
-                let pulled = pulled
-                    .map(|it| stamper.stamp(it.at).field("attribute", &it.name).field("through", &it.source));
+                let pulled = pulled.map(|it| {
+                    mark(it.at, &it.name, it.sighting == Sighting::Unknown).field("through", &it.source)
+                });
                 let object = object.field("did", "set").raw("values", &named(values)).field("edits", edits);
                 let object = object.optional("from_us", (*edits > 1).then_some(from_us));
                 object.raw("overridden", &list(direct.chain(pulled).collect()))
@@ -145,6 +172,7 @@ fn describe(
         .field("forgotten_until", &answer.forgotten_us.map(|it| stamper.date(it)))
         .field("thinned_until", &answer.thinned_us.map(|it| stamper.date(it)))
         .field("missing_batches", &missing)
+        .field("may_lack_ends", &(answer.may_lack_ends || has_lost_an_end))
 }
 
 /// Says who made an edit, and when.

@@ -31,6 +31,8 @@ pub(crate) struct Findings {
     releases: Files,
     history: Files,
     pub(super) lost_releases: Vec<String>,
+    /// The batches whose history no peer has either.
+    pub(super) lost_history: u64,
 }
 
 impl Findings {
@@ -101,6 +103,9 @@ pub(super) async fn mend_history(node: Arc<Node>) {
         size.set(size_bytes as f64);
         let is_whole = missing.without(&lost).is_empty();
         let what = format!("the history of {} batches", missing.count());
+        let lost_history =
+            if silent.0.is_empty() { missing.count() - missing.without(&lost).count() } else { 0 };
+        node.past.findings.send_modify(|findings| findings.lost_history = lost_history);
         note(if is_whole { Files::Held(visible) } else { silent.lacking(&what) });
         if missing.is_empty() || tried.elapsed() < if is_whole { LOST_INTERVAL } else { LOOK_INTERVAL } {
             continue;

@@ -109,6 +109,11 @@ impl Past {
         self.findings.borrow().lost_releases.clone()
     }
 
+    /// How many batches' history no server has.
+    pub fn lost_history(&self) -> u64 {
+        self.findings.borrow().lost_history
+    }
+
     /// Makes the history of all that has been shown durable, blocking.
     pub fn sync_history(&self) -> io::Result<()> {
         let Ok(stores) = self.stores() else { return Ok(()) };

@@ -32,10 +32,11 @@ function fates(change: Change): string[] {
     return [`Rejected, as ${change.rejected.replace(change.constraint, "it")}`];
   if (change.did !== "set") return [];
   const isWhole = change.overridden.length === Object.keys(change.values).length;
-  const words = change.overridden.map(
-    (by) =>
-      `${isWhole ? "Overridden" : `${by.attribute} overridden`} by ${nameOf(by)}${by.through ? ` through ${by.through}` : ""}`,
-  );
+  const words = change.overridden.map((by) => {
+    const what = isWhole ? "Overridden" : `${by.attribute} overridden`;
+    const through = by.through ? ` through ${by.through}` : "";
+    return `${what} by ${nameOf(by)}${through}${by.may_be_seen ? ", perhaps knowingly" : ""}`;
+  });
   return [...new Set(words)];
 }
 
@@ -76,11 +77,12 @@ export function historySection(): HTMLElement {
   const show = whenChanged(body, (history: History | string | null): Child[] => {
     if (history === null) return [h("p", { class: "note busy" }, "Loading…")];
     if (typeof history === "string") return [h("p", { class: "note" }, history)];
-    const { changes, more, forgotten_until, missing_batches } = history;
+    const { changes, more, forgotten_until, missing_batches, may_lack_ends } = history;
     const note = (text: string, tone = "note") => h("p", { class: tone, testid: "history-note" }, text);
     return [
       missing_batches > 0 &&
         note("Some changes may be missing. The server is asking the others for them.", "caution"),
+      may_lack_ends && note("Loft before 0.3.0 did not record how every constraint ended.", "caution"),
       h("ol", {}, ...changes.map(row)),
       more && h("button", { type: "button", class: "link", on: { click: earlier } }, "Earlier changes"),
       !more &&

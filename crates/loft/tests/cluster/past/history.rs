@@ -21,11 +21,13 @@ fn history_names_users_and_marks_the_edits_that_were_overridden() {
     ann.save_box("A", 0);
     ann.save_box("B", 0);
     ann.save(json!({"op": "define", "constraint": "c", "eq": "B.y = A.y + 10"}));
-    ann.save(json!({"op": "set", "values": {"A.y": 3}}));
     admin.sync();
     ann.ask(json!({"op": "offline"}), "offline");
+    ann.edit(json!({"op": "set", "values": {"A.y": 3}}));
     ann.edit(json!({"op": "set", "values": {"A.x": 1.5}}));
-    admin.save(json!({"op": "set", "values": {"A.x": 2, "B.y": 50}}));
+    // Each copy has its own reading of the time.
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    admin.sync().save(json!({"op": "set", "values": {"A.x": 2, "B.y": 50}}));
     ann.ask(json!({"op": "online"}), "online");
     ann.sync();
 
@@ -45,6 +47,11 @@ fn history_names_users_and_marks_the_edits_that_were_overridden() {
     assert_eq!(history, json_of(&cluster, "history A --sync --site a"));
     let text = run(&cluster, "history A");
     assert!(text.contains("x overridden by admin") && text.contains("y is now 40: it follows B.y"), "{text}");
+
+    ann.save(json!({"op": "set", "values": {"A.x": 5, "A.y": 6}}));
+    admin.sync().save(json!({"op": "set", "values": {"A.x": 7, "B.y": 80}}));
+    let changes = &json_of(&cluster, "history A --sync")["changes"];
+    assert_eq!([&changes[1]["overridden"], &changes[2]["overridden"]], [&json!([]); 2], "they were seen");
 
     admin.save(json!({"op": "delete", "shape": "A"}));
     let history = json_of(&cluster, "history A --site b --limit 1");
@@ -92,6 +99,7 @@ fn a_gap_that_no_peer_can_fill_is_reported() {
     cluster.kill("a-1");
     files(&cluster, "a-1", "history.").into_iter().try_for_each(std::fs::remove_file).unwrap();
     cluster.restart("a-1");
-    cluster.wait_until_healthy();
+    eventually("the status tells of the gap", || cluster.status()["lost_history"].as_u64() > Some(0));
+    assert!(run_incomplete(&cluster, "status").contains("No server has the history of"));
     assert!(run_incomplete(&cluster, "history A").contains("INCOMPLETE: this server lacks"));
 }

@@ -3,10 +3,10 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use serde_json::json;
+use serde_json::{Value, json};
 
-use super::{beside, json_of, offline, output_of, run};
-use crate::harness::{Cluster, Copy, assert_converged, eventually, free_address};
+use super::{beside, offline, output_of, run, run_incomplete};
+use crate::harness::{Api, Cluster, Copy, assert_converged, eventually, free_address};
 
 const REV_A: &str = "f51c71bc52300ab06bea64fb25ecbb2446ad3693cce23ea27b40c647bf778ce7";
 
@@ -70,9 +70,57 @@ impl Sample {
         }
         assert!(run(cluster, "release show rev-A").contains("For the pipe shop"));
         assert!(run(cluster, "user list").contains("kari"));
-        assert_eq!(json_of(cluster, "history Valve")["follows"][0]["user"], "kari");
-        eventually("the history is whole", || json_of(cluster, "history Valve")["missing_batches"] == 0);
+        assert_eq!(history(cluster)["follows"][0]["user"], "kari");
+        eventually("the history is whole", || history(cluster)["missing_batches"] == 0);
     }
+}
+
+fn history(cluster: &Cluster) -> Value {
+    Api::at(cluster, "a-1").get("history?shape=Valve&sync=true&timeout_ms=60000")
+}
+
+/// Whether the valve's history has the end of its constraint with the pump.
+fn lists_the_end(history: &Value) -> bool {
+    history["changes"].as_array().unwrap().iter().any(|it| it["did"] == "remove" && it["constraint"] == "gap")
+}
+
+fn without_the_pump(cluster: Cluster) -> Cluster {
+    cluster.copy("a").save(json!({"op": "delete", "shape": "Pump"}));
+    cluster
+}
+
+#[test]
+fn a_stored_history_lists_a_constraint_that_goes_with_another_shape() {
+    let sample = &SAMPLES[1];
+    for cluster in
+        [sample.cluster(), sample.new_cluster("--restore", "main.loftbackup")].map(without_the_pump)
+    {
+        eventually("its segments are upgraded", || {
+            let history = history(&cluster);
+            assert!(
+                lists_the_end(&history)
+                    || history["may_lack_ends"] == true
+                    || history["missing_batches"] != 0
+            );
+            lists_the_end(&history) && history["may_lack_ends"] == false
+        });
+    }
+}
+
+/// This folder was restored from a backup without a history, so it has no record of its constraints.
+#[test]
+fn a_stored_history_that_forgot_its_constraints_says_so() {
+    let cluster = SAMPLES[0].cluster();
+    assert!(run_incomplete(&cluster, "history Valve").contains("did not record how every constraint"));
+    cluster.copy("a").save_box("New", 0);
+    run(&cluster, "history New");
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the end is not listed")]
+fn a_stored_history_that_forgot_a_constraint_lists_its_end() {
+    assert!(lists_the_end(&history(&without_the_pump(SAMPLES[0].cluster()))), "the end is not listed");
 }
 
 #[test]
