@@ -98,7 +98,7 @@ impl Import {
                 }
             };
             if !call.in_time(awaited, is_lost).await? {
-                self.close(live, call).await?;
+                self.close(live, call).await;
                 let message =
                     "an earlier try of this import has been saved; a new `key` makes it a new import";
                 return Err(Problem::new(StatusCode::CONFLICT, Reason::Duplicate.as_str(), message));
@@ -144,14 +144,13 @@ impl Import {
         Ok(claim.expect("the record has been worked out"))
     }
 
-    /// Notes that the caller is about to learn that it is saved.
-    pub async fn close(&self, live: &Live, call: &Call) -> Result<(), Problem> {
-        if self.repeats != Repeats::UntilAnswered {
-            return Ok(());
+    /// Notes that the caller is about to learn that it is saved. It must learn that whatever happens here, since a
+    /// write that times out may still take effect, and a repeat would then be a new import.
+    pub async fn close(&self, live: &Live, call: &Call) {
+        if self.repeats == Repeats::UntilAnswered {
+            let mut forget = |stored: Option<&[u8]>| update(stored, shortened(self.request), |_| None);
+            _ = call.in_time("the arbiter", live.update_record(&call.user, KEY, &mut forget)).await;
         }
-        let mut forget = |stored: Option<&[u8]>| update(stored, shortened(self.request), |_| None);
-        call.in_time("the arbiter. The import is saved", live.update_record(&call.user, KEY, &mut forget))
-            .await
     }
 }
 

@@ -150,7 +150,7 @@ pub async fn import(State(live): State<Live>, mut call: Call, headers: HeaderMap
     let rejected: Vec<String> =
         verdicts.iter().filter_map(|it| Some(it.rejection.as_ref()?.message())).collect();
     if let Some(import) = import {
-        import.close(&live, &call).await?;
+        import.close(&live, &call).await;
     }
     Ok(Json(answer.field("rejected", &rejected)))
 }

@@ -148,6 +148,13 @@ async fn an_export_is_not_added_beside_what_is_left_of_its_first_try() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_try_that_may_have_been_forgotten_is_not_to_be_repeated() {
+    let server = Scripted::default();
+    server.script().has_late_arbiter = true;
+    assert_eq!(import(&server, true, "again=true", DRAWING).await, "200 imported");
+}
+
 /// A known issue. These are the very requests of a program that wants two copies.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "the repeat was added too")]

@@ -36,6 +36,8 @@ pub struct Script {
     /// Whether it applies and acknowledges what it is sent.
     pub saves: bool,
     pub time_us: u64,
+    /// Whether, once it has been sent an edit, the arbiter makes changes and its answers come too late.
+    pub has_late_arbiter: bool,
 }
 
 pub fn reached(edit: &Edit) -> ToCopy {
@@ -112,7 +114,9 @@ impl Host for Scripted {
     ) -> BoxFuture<'a, Result<(), Problem>> {
         let mut record = self.record.lock().unwrap();
         *record = Some(update(record.as_deref()));
-        Box::pin(async { Ok(()) })
+        let script = self.script();
+        let is_late = script.has_late_arbiter && !script.sent.is_empty();
+        Box::pin(async move { if is_late { Err(Problem::late("timed out")) } else { Ok(()) } })
     }
 }
 
