@@ -23,7 +23,8 @@ but for the first case below and for [shared identities](two-shapes-with-one-ide
 **What went wrong.** A judge that was rebuilt after going on blind rejected a definition that trailing copies had already settled. They ignored that, as its edit was listed, and servers differed for good.
 The first reader dropped items that waited for another log, and took a minute over one simulated heal. It now keeps a window of each stream.
 It also took a ruling that the trailing copy had passed for proof that it had the streams which that sealed, and so could apply an edit before its shape. One fresh seed in 8,000 showed it.
-Another had a clone answer a rejection that was later than anything in its layout, with an edit that named the future.
+Another had a clone answer a rejection that was later than anything in its layout, with an edit that named the future. In a third, a patch had taken a clone's shape for deleted,
+so a folder's unsaved write to it seemed to change nothing, and was called saved. Such a rejection could do the same. The write is now handed back.
 
 **What I did not do.** Mending the arbiter's live layout would have saved a layout's memory. But the comparison waits for corrections to be released, which takes a ruling.
 

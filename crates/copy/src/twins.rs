@@ -15,7 +15,7 @@
 
 use std::collections::BTreeSet;
 
-use loft_layout::{Edit, Priority, Trace, Writer};
+use loft_layout::{Edit, Op, Priority, Standing, Trace, Writer};
 use loft_wire::{Evidence, Last};
 
 use crate::LocalCopy;
@@ -116,7 +116,12 @@ impl LocalCopy {
         // A journal has saved edits too. After a fork, only a mended layout shows that one would change nothing.
         let may_be_old =
             |edit: &Unsaved| !has_twin || matches!(self.parting, Parting::Settled { .. }) && edit.is_restored;
-        let is_moot = |&index: &usize| traces[index] == Trace::Outranked && may_be_old(covered[index]);
+        let unshown = self.unshown(&covered[..found]);
+        let is_moot = |&index: &usize| {
+            traces[index] == Trace::Outranked
+                && may_be_old(covered[index])
+                && (unshown.is_empty() || !covered[index].decode().names_any(|it| unshown.contains(&it)))
+        };
         let saved = confirmed + (confirmed..covered.len()).take_while(is_moot).count();
         let rest = if has_twin { Fate::Displaced } else { Fate::Unconfirmed };
         let fate = |index: usize| if index < saved { Fate::Saved } else { rest };
@@ -124,6 +129,24 @@ impl LocalCopy {
             has_twin,
             fates: (0..covered.len()).map(|index| (covered[index].ticket, fate(index))).collect(),
         }
+    }
+
+    /// Those of some saved edits whose shapes a layout may have yet to get. One that has the twin's side in their place
+    /// still holds the rejections of their definitions, and a patch from such a one takes their shapes for deleted.
+    fn unshown(&self, saved: &[&Unsaved]) -> BTreeSet<Priority> {
+        let edits: Vec<Edit> = saved.iter().map(|edit| edit.decode()).collect();
+        let is_rejected = |id| matches!(self.layout.standing(id), Standing::Rejected(_));
+        let may_be_patched = self.syncs.mended_upto == 0;
+        if !may_be_patched && !edits.iter().flat_map(Edit::definitions).any(is_rejected) {
+            return BTreeSet::new();
+        }
+        let is_absent = |(id, op): (Priority, &Op)| {
+            matches!(op, Op::Create { .. }) && self.layout.shape_with(id).is_none()
+        };
+        let unshown = edits
+            .iter()
+            .filter(|edit| edit.parts().any(is_absent) && (may_be_patched || !self.layout.has_had(edit)));
+        unshown.map(Edit::priority).collect()
     }
 
     /// A writer's edits that follow one which neither the servers nor this copy have.

@@ -1,6 +1,6 @@
 //! A clone of the copy's memory makes other edits under the same writer and numbers.
 
-use loft_layout::Ruling;
+use loft_layout::{Reason, Rejection, Ruling, Verdicts};
 use loft_wire::{Position, ToCopy};
 
 use crate::script::{STREAM, Script, define, set};
@@ -299,4 +299,24 @@ fn reload_without_own_definition(meanwhile: fn(&mut Script)) {
     meanwhile(&mut script);
     script.receive([script.snapshot(), ToCopy::CaughtUp]);
     assert!(!script.take_transcript().contains(&"own c: accepted".into()), "no ruling has accepted it");
+}
+
+#[test]
+fn a_folders_write_to_a_shape_that_an_unmended_server_lacks_is_not_taken_for_saved() {
+    let mut script = Script::open(|config| config.journal = true);
+    let writer = script.copy.writer();
+    script.copy.set_online(false);
+    for edit in [create("C"), define("c", "A.x = B.x"), set("C.x", 5)] {
+        script.edit(&edit);
+        script.stored();
+    }
+    let id = script.copy.layout().constraint("c").unwrap().id();
+    script.wait_ms(10);
+    (0..4).for_each(|mm| _ = script.saved_by(writer, &set("B.y", mm)));
+    let rejected = vec![Rejection { reason: Reason::Missing, ..Rejection::forgotten(id, "c".into()) }];
+    script
+        .rule(Ruling { verdicts: Verdicts { edits: vec![id.with_part(0)], rejected }, ..Ruling::default() });
+    script.take_transcript();
+    script.restart(2);
+    assert_eq!(serve_until_saved(&mut script), ["saved #1", "saved #2", "unconfirmed #3"]);
 }
