@@ -22,3 +22,6 @@ would fill the disk.
 **What the first fix missed.** It compared only what each backup said of itself. The model tester `gate` showed that a cluster which has lost
 an edit makes a backup that is whole, and that this replaced the edit's last copy. Each writer's last edit and the releases' names are now compared too,
 which costs loading the earlier layout.
+
+**What the second missed.** A whole backup replaced any that could not be read, on the guess that it was damaged. The model tester `watch` saw, by reading, that this
+takes in a sound one of a later format, or a passing read error. Now only an empty file is replaced unread. A damaged one must be removed by hand, and the command says which.

@@ -105,7 +105,7 @@ fn reason_to_keep(path: &Path, new: &Manifest, layout: &Layout) -> Result<Option
     }
     Ok(match Backup::open(path) {
         Ok(old) => old.advantage_over(new, layout, loft_access::Directory::USERS),
-        Err(_) if new.is_whole() && Backup::is_one(path)? => None,
+        Err(_) if path.metadata()?.len() == 0 => None,
         Err(error) => Some(error.root_cause().to_string()),
     })
 }
