@@ -63,6 +63,14 @@ async fn a_file_with_an_error_value_is_not_handed_back_as_an_edit() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the editor gets no edit to undo")]
+async fn a_small_file_with_an_error_value_can_be_undone() {
+    let with_error = r#"{"shape":"V1","kind":"valve","x":null}"#;
+    let answer = import(&Scripted::default(), true, "return_up_to=9", with_error).await;
+    assert_eq!(answer, "200 planned", "the editor gets no edit to undo");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_try_that_sent_nothing_holds_up_no_other() {
     let first = Scripted::default();
     let second = first.peer();

@@ -143,3 +143,18 @@ fn an_end_that_is_said_to_be_open_no_longer_keeps_its_run_out_of_the_tank() {
     assert!(watch_b(&desk) > 0 && desk.set(&pipes[2], "end_on", ""));
     assert_eq!(watch_b(&desk), 0);
 }
+
+#[test]
+#[should_panic(expected = "the first go is not watched")]
+fn a_run_that_is_drawn_in_two_goes_is_kept_out_of_its_tank() {
+    let keeps_out = |desk: &Desk, pipe: &str| {
+        desk.host.layout.shape("B").unwrap().checks().any(|check| check.rule().contains(pipe))
+    };
+    let (desk, pipes) = run(false);
+    assert!(keeps_out(&desk, &pipes[0]));
+
+    let mut desk = Desk::boxes(&[(0, 0), (2000, 900)], &[]);
+    let first = desk.pipe(&[[99, 30], [1000, 30]]).remove(0);
+    assert_eq!(desk.pipe(&[[1000, 30], [1000, 930], [2001, 930]]).len(), 2);
+    assert!(keeps_out(&desk, &first), "the first go is not watched");
+}
