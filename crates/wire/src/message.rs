@@ -31,6 +31,8 @@ pub struct Hello {
     /// The writers whose edits the copy may send on this connection: earlier ones, then its own.
     pub writers: Vec<u64>,
     /// Other writers, whose last edits the copy is to be told with a snapshot, since that leaves out the retired.
+    /// They end the frame, if there are any.
+    #[serde(skip)]
     pub makers: Vec<u64>,
     /// What the copy has applied (compact). `None` asks for a snapshot.
     pub have: Option<Vector>,
@@ -44,7 +46,12 @@ pub struct Hello {
 impl Hello {
     /// The frame.
     pub fn encode(&self) -> Bytes {
-        postcard::to_stdvec(&(VERSION, self)).expect("a hello is plain data").into()
+        match &self.makers[..] {
+            [] => postcard::to_stdvec(&(VERSION, self)),
+            makers => postcard::to_stdvec(&(VERSION, self, makers)),
+        }
+        .expect("a hello is plain data")
+        .into()
     }
 
     /// Reads a first frame, checking its length and version before anything else.
@@ -53,7 +60,10 @@ impl Hello {
             return Err(WireError::TooLong(MAX_HELLO_BYTES));
         }
         let hello: Hello = match postcard::take_from_bytes::<u32>(frame) {
-            Ok((VERSION, body)) => decode_whole(body)?,
+            Ok((VERSION, body)) => match decode_whole::<(Hello, Vec<u64>)>(body) {
+                Ok((hello, makers)) if !makers.is_empty() => Hello { makers, ..hello },
+                _ => decode_whole(body)?,
+            },
             Ok((version, _)) => return Err(WireError::Version(version)),
             Err(error) => return Err(WireError::Malformed(error.to_string())),
         };

@@ -104,7 +104,9 @@ fn a_segment_with_right_checksums_and_wrong_contents() {
     let (body, trailer) = segment.split_last_chunk::<8>().unwrap();
     let (block, footer) =
         body.split_at(body.len() - u32::from_le_bytes(*trailer.first_chunk().unwrap()) as usize);
-    let ending = |block: &[u8]| postcard::to_stdvec(&(block.len(), crc32fast::hash(block))).unwrap();
+    // The last block's size and checksum, and two times that say how much is from format 1: none.
+    let ending =
+        |block: &[u8]| postcard::to_stdvec(&(block.len(), crc32fast::hash(block), [0u64; 2])).unwrap();
     let mut rows = Vec::new();
     DeflateDecoder::new(block).read_to_end(&mut rows).unwrap();
     let example = vec![footer.strip_suffix(&ending(block)[..]).unwrap().into(), rows];
