@@ -64,6 +64,8 @@ impl Record {
         } else if fields.contains_key("check") {
             Ok(Record::Check { id: take_text(&mut fields, "check")?, rule: take_text(&mut fields, "rule")? })
         } else if fields.contains_key("out_of_range") {
+            take_text(&mut fields, "out_of_range")?;
+            take::<f64>(&mut fields, "value")?.ok_or("\"value\" is missing")?;
             Ok(Record::OutOfRange)
         } else {
             Err("not a shape, a constraint or a check".into())

@@ -257,9 +257,8 @@ impl World<'_> {
                 let lacks = |&edit: &usize| {
                     layout.is_some_and(|it| it.trace(&self.history.edits[edit].edit) == Trace::Lacking)
                 };
-                if !(self.history.is_fork(&holds.edits) && unsaved.iter().any(lacks)) {
-                    convergence::applied_once(copy, &holds.edits, unsaved)?;
-                }
+                let excused = unsaved.iter().position(lacks).filter(|_| self.history.is_fork(&holds.edits));
+                convergence::applied_once(copy, &holds.edits, &unsaved[..excused.unwrap_or(unsaved.len())])?;
             }
             holds.edits.extend(desk.own.iter().copied());
         }

@@ -128,15 +128,16 @@ impl History {
     /// Whether some edits could not all have come from runs that each have a writer to themselves.
     pub fn is_fork(&self, edits: &Edits) -> bool {
         let mut last = BTreeMap::new();
-        edits.ones().map(|index| &self.edits[index].edit).any(|edit| {
-            let (seq, time) = last.insert(edit.writer, (edit.seq, edit.time)).unwrap_or_default();
-            edit.seq != seq + 1 || edit.time <= time
-        })
+        !self.forkers.is_empty()
+            && edits.ones().map(|index| &self.edits[index].edit).any(|edit| {
+                let (seq, time) = last.insert(edit.writer, (edit.seq, edit.time)).unwrap_or_default();
+                edit.seq != seq + 1 || edit.time <= time
+            })
     }
 
     /// Whether a fork has been saved.
     pub fn has_forked(&self) -> bool {
-        !self.forkers.is_empty() && self.is_fork(&self.saved)
+        self.is_fork(&self.saved)
     }
 
     /// Whether two saved edits give one identity to different things, which takes the modified client.

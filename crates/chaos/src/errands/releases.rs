@@ -88,12 +88,14 @@ impl Errands<'_> {
         Ok(())
     }
 
-    /// Whether a refusal names problems, none of them on the test's shapes. A load may well cause some, and they are
-    /// accepted from then on.
-    fn accept_problems_of_others(&self, refusal: &Value) -> bool {
+    /// Whether a refusal names problems that were not accepted, none of them on the test's shapes. A load may well cause
+    /// some, and they are accepted from then on.
+    fn accept_problems_of_others(&self, refusal: &Value, accepted: &Value) -> bool {
+        let accepted = accepted.as_array().map_or(&[][..], Vec::as_slice);
         let names = refusal["problems"].as_array().into_iter().flatten().filter_map(|it| it["name"].as_str());
-        let is_others =
-            refusal["reason"] == "problems" && !refusal.to_string().contains(&self.stage.names.prefix);
+        let is_others = refusal["reason"] == "problems"
+            && names.clone().any(|name| accepted.iter().all(|it| it != name))
+            && !refusal.to_string().contains(&self.stage.names.prefix);
         self.accepted.lock().unwrap().extend(names.filter(|_| is_others).map(String::from));
         is_others
     }
@@ -108,7 +110,7 @@ impl Errands<'_> {
             Ok(answer) if is_taken && answer.json()["reason"] == "exists" => {
                 return Ok(Err(answer.to_string()));
             }
-            Ok(answer) if self.accept_problems_of_others(&answer.json()) => {
+            Ok(answer) if self.accept_problems_of_others(&answer.json(), &json!(accept)) => {
                 return Ok(Err(answer.to_string()));
             }
             Ok(answer) => answer,

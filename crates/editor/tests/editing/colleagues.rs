@@ -471,6 +471,10 @@ fn no_undo_removes_the_others_work_without_both_being_told() {
 #[should_panic(expected = "all of them still fail")]
 fn a_few_joint_losses_are_not_told_to_both() {
     let seeds = [7023665, 10109528, 7138148, 8088118, 8109648, 9114939, 9148329, 9177258];
-    let fails = |&seed: &u64| std::panic::catch_unwind(|| play(seed)).is_err();
+    let fails = |&seed: &u64| {
+        let message =
+            std::panic::catch_unwind(|| play(seed)).err().and_then(|it| it.downcast::<String>().ok());
+        message.is_some_and(|it| it.contains("wiped") || it.contains("took turns"))
+    };
     assert!(!seeds.iter().all(fails), "all of them still fail");
 }

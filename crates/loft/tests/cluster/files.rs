@@ -131,8 +131,10 @@ fn a_part_list_names_whichever_value_lost_if_a_colleague_saved_one_while_it_ran(
         (Cluster::start(&["--sites", "1", "--servers", "1"]), tempfile::tempdir().unwrap());
     let (mut colleague, list) = (cluster.copy("a"), folder.path().join("parts.csv"));
     let file = loft_client::ClusterFile::read(&cluster.path()).unwrap();
-    // The colleague edits before the list's edit is made, or after. Which is stamped later depends on two clocks.
-    for (shape, at) in [("V", "solving"), ("W", "saving")] {
+    // The colleague edits before the list's edit is made, or after. The pauses outlast the difference of their clocks.
+    for (shape, at, advice, [won, lost]) in
+        [("V", "solving", "put it back", ["K-1", "K-9"]), ("W", "saving", "write it again", ["K-9", "K-1"])]
+    {
         let part = format!("{shape}.part");
         colleague.save_box(shape, 0);
         std::fs::write(&list, format!("id;part\n{shape};K-1\n")).unwrap();
@@ -145,10 +147,7 @@ fn a_part_list_names_whichever_value_lost_if_a_colleague_saved_one_while_it_ran(
         };
         let sending = loft_client::Import::read(&list).unwrap().send(&file, "a", meanwhile);
         let imported = tokio::runtime::Runtime::new().unwrap().block_on(sending).unwrap();
-        let (advice, lost) = match colleague.sync().get(&part) == "K-1" {
-            true => ("put it back", "K-9"),
-            false => ("write it again", "K-1"),
-        };
+        assert_eq!(colleague.sync().get(&part), won);
         let told = format!(r#"to {advice}: {{"op":"set","values":{{"{part}":"{lost}"}}}}"#);
         assert!(imported.to_string().contains(&told), "{imported}");
     }

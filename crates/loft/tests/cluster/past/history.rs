@@ -99,7 +99,10 @@ fn a_gap_that_no_peer_can_fill_is_reported() {
     cluster.kill("a-1");
     files(&cluster, "a-1", "history.").into_iter().try_for_each(std::fs::remove_file).unwrap();
     cluster.restart("a-1");
-    eventually("the status tells of the gap", || cluster.status()["lost_history"].as_u64() > Some(0));
+    eventually("the server serves, and the status tells of the gap", || {
+        let status = cluster.status();
+        status["lost_history"].as_u64() > Some(0) && status["sites_not_saving"] == json!([])
+    });
     assert!(run_incomplete(&cluster, "status").contains("No server has the history of"));
     assert!(run_incomplete(&cluster, "history A").contains("INCOMPLETE: this server lacks"));
 }

@@ -190,6 +190,7 @@ fn a_release_is_made_at_a_site_that_reaches_another_only_through_the_third() {
         _ = command(&cluster, "release create r1 --site a").output().unwrap();
         Api::at(&cluster, "c-1").get("releases")["releases"] != json!([])
     });
+    eventually("site b has it", || Api::at(&cluster, "b-1").get("releases")["releases"] != json!([]));
     assert_eq!(run(&cluster, "release show r1 A.x --site b").trim(), r#"{"A.x":7}"#);
 }
 
