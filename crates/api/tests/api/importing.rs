@@ -173,3 +173,37 @@ async fn a_repeat_without_a_key_adds_nothing_after_its_answer_was_lost() {
     }
     assert_eq!(server.script().layout.shapes().count(), 1, "the repeat was added too");
 }
+
+const LIST: &str = "id,label\nV1,listed\n";
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the repeat is taken for new")]
+async fn a_key_is_remembered_though_its_first_try_changed_nothing() {
+    let server = Scripted::default();
+    let listed = r#"{"shape":"V1","kind":"valve","label":"listed"}"#;
+    assert_eq!(import(&server, true, "", listed).await, "200 imported");
+    assert_eq!(import(&server, true, "key=1&name=list.csv", LIST).await, "200 imported");
+    let request = loft_formats::parse_edit(r#"{"op":"set","values":{"V1.label":"theirs"}}"#).unwrap();
+    server.script().layout.author(Writer::from_random(5), 1, &request).unwrap();
+    let before = server.script().sent.len();
+    import(&server, true, "key=1&name=list.csv", LIST).await;
+    assert_eq!(server.script().sent.len(), before, "the repeat is taken for new");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "it is told that nothing was imported")]
+async fn a_repeat_with_a_key_is_known_before_its_preview_is_compared() {
+    let server = Scripted::default();
+    assert_eq!(import(&server, true, "", FILE).await, "200 imported");
+    let preview =
+        server.routes(Router::new()).ask(SECRET, "POST import?name=list.csv&preview=true", LIST).await;
+    let preview = axum::body::to_bytes(preview.into_body(), usize::MAX).await.unwrap();
+    let preview: serde_json::Value = serde_json::from_slice(&preview).unwrap();
+    let query = format!("key=1&name=list.csv&expect={}", preview["fingerprint"].as_str().unwrap());
+    assert_eq!(import(&server, true, &query, LIST).await, "200 imported");
+    assert_ne!(
+        import(&server, true, &query, LIST).await,
+        "409 changed",
+        "it is told that nothing was imported"
+    );
+}

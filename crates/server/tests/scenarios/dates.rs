@@ -121,12 +121,12 @@ fn nor_when_the_wrong_ones_are_most_of_those_that_have_come_back() {
 fn one_slow_clock_of_five_sets_no_site_back() {
     let mut cluster = Cluster::new(3, 3);
     cluster.servers().for_each(|server| cluster.crash(server));
-    cluster.run(60 * SECOND);
-    cluster.nodes[0].clock_error_us = -YEAR;
+    // A year passes, and the first server's clock stands still.
+    cluster.nodes[1..].iter_mut().for_each(|node| node.clock_error_us = YEAR);
     [0, 1, 3, 4, 5].into_iter().for_each(|server| cluster.start(server));
     cluster.until("the site serves", |it| it.status(1).serving);
     assert!(
-        cluster.status(1).time_us.abs_diff(cluster.time_us()) < SECOND,
+        cluster.status(1).time_us.abs_diff(cluster.time_us() + YEAR) < SECOND,
         "the site follows the slow clock"
     );
 }

@@ -145,3 +145,17 @@ fn a_restore_that_is_killed_leaves_nothing_that_serves() {
         assert!(refusal.contains("was interrupted"), "{words}: {refusal}");
     }
 }
+
+#[test]
+#[should_panic(expected = "the key is forgotten")]
+fn a_restored_cluster_knows_the_keys_of_imports() {
+    let drawing = r#"<mxGraphModel><root>
+        <mxCell id="V" vertex="1"><mxGeometry width="100" height="60"/></mxCell></root></mxGraphModel>"#;
+    let import = |cluster| Api::at(cluster, "a-1").text("import?again=true&key=1", Some(drawing.into())).0;
+    let old = Cluster::start(&["--sites", "1", "--servers", "1"]);
+    assert_eq!([import(&old), import(&old)], [200, 409]);
+    run(&old, "backup create ship");
+    let backup = beside(&old, "ship");
+    let new = Cluster::start(&["--sites", "1", "--servers", "1", "--restore", backup.to_str().unwrap()]);
+    assert_ne!(import(&new), 200, "the key is forgotten");
+}
