@@ -10,5 +10,5 @@
 | 2500006094, 3500001863 | A definition is judged twice. | Forks. Not studied. |
 | 2500015630 | A copy reports the reason `unknown`, and the check expects another verdict. | A fork. Not studied. |
 | 2500006649 | A copy takes an edit that it has loaded for unsaved. | A fork. Not studied. |
-| 500028459, 500048649 | The same, with no fork. | Probably the check. In the first, the folder has unsent edits ahead of a later run's saved ones. Those count as unsaved until their turn comes to be reported, though the copy knows them saved. The second has a folder of several runs too. |
-| 500001202 | A copy does not open at a site that is cut off. | One of its three folders is empty and another may be old, so the site waits for another, as the manual says. We did not find out how both came to be so at once. |
+| 500028459, 500048649 | The same, with no fork. | [The check was wrong](saved-before-its-turn.md). |
+| 500001202 | A copy does not open at a site that is cut off. | [A folder was taken for old twice](a-folder-taken-for-old-twice.md). |

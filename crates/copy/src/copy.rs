@@ -13,7 +13,7 @@ use crate::clock::{Clock, Witness};
 use crate::connection::Connection;
 use crate::dialer::Dialer;
 use crate::holdup::Holdup;
-use crate::outbox::Outbox;
+use crate::outbox::{Fate, Outbox};
 use crate::own::Own;
 use crate::pair::Redial;
 use crate::syncs::Syncs;
@@ -325,6 +325,11 @@ impl LocalCopy {
     /// How many own edits are not yet saved, with any that are set aside.
     pub fn unsaved(&self) -> usize {
         self.outbox.edits().len() + self.edits_aside()
+    }
+
+    /// The tickets of those unsaved edits that are known to be saved, and wait for earlier ones to be reported first.
+    pub fn saved_early(&self) -> impl Iterator<Item = u64> {
+        self.outbox.edits().iter().filter(|edit| edit.fate == Fate::Saved).map(|edit| edit.ticket)
     }
 
     /// How many edits are [set aside](Event::SetAside).

@@ -252,7 +252,14 @@ impl World<'_> {
         } else {
             if events.iter().any(is_load) {
                 let saved = desk.own.len() + desk.aside.len() - desk.copy().unsaved();
-                let (layout, unsaved) = (desk.copy.as_ref().map(LocalCopy::layout), &desk.own[saved..]);
+                let tickets = desk.copy.iter().flat_map(LocalCopy::saved_early);
+                let early = Vec::from_iter(tickets.map(|ticket| desk.own[ticket as usize - 1]));
+                for &edit in &early {
+                    durability::acknowledged_is_saved(&self.history, copy, edit)?;
+                }
+                let unsaved =
+                    Vec::from_iter(desk.own[saved..].iter().copied().filter(|it| !early.contains(it)));
+                let layout = desk.copy.as_ref().map(LocalCopy::layout);
                 // A server that has yet to mend may have applied an edit without the shape that it names.
                 let lacks = |&edit: &usize| {
                     layout.is_some_and(|it| it.trace(&self.history.edits[edit].edit) == Trace::Lacking)

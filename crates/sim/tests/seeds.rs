@@ -155,9 +155,8 @@ fn another_process_replays_a_seed_exactly() {
 #[test]
 #[should_panic(expected = "these still fail")]
 fn the_seeds_that_failed_in_the_last_long_run_pass() {
-    let plain = [500_001_202, 500_028_459, 500_048_649];
     let forking = [2_500_006_094, 2_500_006_100, 2_500_006_649, 2_500_015_630, 3_500_001_863, 3_500_004_482];
     let fails = |&seed: &u64| run(seed, &Options::default()).violation.is_some();
-    let failing = Vec::from_iter(plain.into_iter().chain(forking).filter(fails));
+    let failing = Vec::from_iter(forking.into_iter().filter(fails));
     assert!(failing.is_empty(), "these still fail: {failing:?}");
 }

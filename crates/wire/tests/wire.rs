@@ -40,6 +40,16 @@ fn messages_of_any_size_span_bounded_frames() {
 }
 
 #[test]
+fn makers_end_a_hello_and_take_no_room_if_there_are_none() {
+    let with_makers = Hello { makers: vec![7, 8], ..hello() };
+    assert_eq!(with_makers.encode(), [&hello().encode()[..], &[2, 7, 8]].concat());
+    assert_eq!(Hello::decode(&with_makers.encode()), Ok(with_makers));
+    assert!(Hello::decode(&[&hello().encode()[..], &[0]].concat()).is_err());
+    let too_many = Hello { makers: vec![1; loft_wire::MAX_HELLO_WRITERS + 1], ..hello() };
+    assert!(Hello::decode(&too_many.encode()).is_err());
+}
+
+#[test]
 fn another_version_is_named_whatever_follows_it() {
     assert_eq!(Hello::decode(&hello().encode()), Ok(hello()));
     assert_eq!(Hello::decode(&[VERSION as u8 + 1, 0xff, 0xff]), Err(WireError::Version(VERSION + 1)));

@@ -220,6 +220,32 @@ fn after_a_power_cut_a_server_shows_the_last_saved_edit_from_the_moment_that_it_
     }
 }
 
+/// Another site remembers what a server held before it lost its disk, and tells it so a restart later.
+#[test]
+#[should_panic(expected = "the site serves")]
+fn a_folder_that_has_made_up_for_a_loss_is_not_taken_for_old_again() {
+    let mut cluster = Cluster::new(2, 3);
+    let author = cluster.open(0);
+    cluster.isolate(&[4, 5]);
+    cluster.save(author, create("A", 1));
+    cluster.run(SECOND);
+    cluster.cut.clear();
+    cluster.isolate(&[3, 4, 5]);
+    cluster.wipe(3);
+    cluster.start(3);
+    cluster.until("it has made up for it", |it| it.status(3).witness && it.status(3).unfinished.is_none());
+
+    [3, 4, 5].into_iter().for_each(|server| cluster.crash(server));
+    cluster.cut.clear();
+    cluster.start(3);
+    cluster.run(SECOND);
+    cluster.crash(3);
+    cluster.isolate(&[3, 4, 5]);
+    cluster.wipe(4);
+    [3, 4, 5].into_iter().for_each(|server| cluster.start(server));
+    cluster.until("the site serves", |it| it.status(3).serving);
+}
+
 #[test]
 fn eight_servers_rule_though_the_best_log_is_beside_an_empty_folder() {
     let mut cluster = Cluster::new(3, 3);
