@@ -25,7 +25,7 @@ layout was forgotten, on trust that the file would then add nothing (3).
 | Ask only the dead server, once it is back | A neighbour can hold a batch that its origin never wrote |
 | Store the edit with its record | It can take 90 MB |
 
-**Still open, and no fix is possible.** Without a key, case 2 stays. A program that wants two copies, as 0.2.0's manual allows, sends the
+**Left open,** until [a later entry](an-import-without-a-key.md). Without a key, case 2 stays. A program that wants two copies, as 0.2.0's manual allows, sends the
 same bytes as one that repeats a request. Refusing the second would break the first program. TCP's acknowledgement does not show that
 a caller got its answer, least of all through a proxy.
 

@@ -288,9 +288,10 @@ paths:
       operationId: importFile
       summary: Import a layout file, a draw.io drawing or a CSV part list as one edit. For editors
       description: |
-        After a 502, 503, 504 or a lost connection, repeat the same request at any node. With a `key`, it takes effect once.
-        Without one, a repeat of a request that was carried out is a new import of whatever the layout then lacks, and
-        with `again` it adds another copy.
+        After a 502, 503, 504 or a lost connection, repeat the same request at any node. It takes effect once. A repeat of a
+        request that was carried out gets 200 if the layout matches the file, and otherwise 409 `duplicate` with
+        `"imported":true`. To import a file once more, give a new `key`. Without a key, a page or a layout file is also
+        imported again once all that it added has been deleted.
       parameters:
         - name: key
           in: query

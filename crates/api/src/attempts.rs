@@ -1,9 +1,9 @@
 //! Importing a file once, however often and wherever the request is repeated.
 //!
-//! A server that has an import adds nothing when it is asked again: the ids are taken, or the page is there. But the
-//! first try may be on its way to being saved where this server cannot see it. So each try is recorded in the
-//! register before it is sent, and a later one sends the very same edit. If it cannot make that edit again, it waits
-//! until the edit arrives, or until every server has said that it neither has it nor is about to send it.
+//! The layout cannot tell a repeat from a new request: colleagues may have changed what the first try made, or that
+//! try may be on its way to being saved where this server cannot see it. So each try is recorded in the register
+//! before it is sent, and a later one sends the very same edit. If it cannot make that edit again, it waits until the
+//! edit arrives, or until every server has said that it neither has it nor is about to send it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -19,8 +19,8 @@ use crate::draft::EditId;
 use crate::live::Sending;
 use crate::{Call, Draft, Live, Problem};
 
-pub(crate) const SAVING: &str = "the import to be saved. It may yet be: repeat the request";
-const KEY: &str = "imports";
+/// Where the register has the tries at imports.
+pub const IMPORTS_KEY: &str = "imports";
 /// Most of one value of the register, which is about 1,000 attempts.
 const MAX_RECORD_BYTES: usize = 60 << 10;
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
@@ -31,17 +31,34 @@ fn shortened(hash: blake3::Hash) -> Hash {
     *hash.as_bytes().first_chunk().expect("a hash is longer")
 }
 
-/// The edit of the first try at one request.
+/// The first try at one request.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Attempt {
     /// Of the user, the file and the options.
     request: Hash,
+    /// `None` if the layout matched the file.
+    edit: Option<Outline>,
+}
+
+/// Enough of an edit to make it again.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct Outline {
     writer: Writer,
     time_us: u64,
-    edit: Hash,
+    hash: Hash,
     shapes: usize,
     /// How many tries have set out to send it.
     tries: u64,
+}
+
+/// What a try would do if it were the first.
+#[derive(Clone, Copy)]
+pub(crate) enum Intent<'a> {
+    Save(&'a Draft),
+    /// The layout matches the file.
+    Keep,
+    /// It refuses the request, or hands the edit to the caller.
+    Leave,
 }
 
 /// What a try may do.
@@ -50,8 +67,22 @@ enum Claim {
         draft: Draft,
         _note: Sending,
     },
-    /// An earlier try's edit is here already, or cannot be made again.
-    Await(Attempt),
+    /// There is no earlier try, and nothing to send.
+    Free,
+    /// An earlier try has been carried out.
+    Done,
+    /// An earlier try's edit is not here, and cannot be made again.
+    Await(Outline),
+}
+
+/// How a try ended.
+pub(crate) enum Outcome {
+    /// With its own draft, or the same edit as an earlier try's.
+    Saved(Draft),
+    /// It is the first, and had nothing to save.
+    Unsent,
+    /// An earlier try has been carried out.
+    Repeated,
 }
 
 /// Until when a request that is just like an earlier one is taken for a repeat of it.
@@ -59,35 +90,43 @@ enum Claim {
 pub(crate) enum Repeats {
     /// It adds what the layout lacks, but never the whole file beside what is left of an earlier try.
     UntilDeleted,
-    /// It adds the file even if the layout has it, so only an answer tells a new request from a repeated one.
-    UntilAnswered,
-    /// The caller gives each new request a new key.
     Always,
 }
 
 /// A request to import a file.
 pub(crate) struct Import {
     pub request: blake3::Hash,
-    /// The user's writers that had edits in the layout which the file was fitted to, and whether it had a shape
-    /// of each.
+    /// The user's writers that had edits in the layout which the file was fitted to, and whether it had anything
+    /// that each made.
     pub seen: BTreeMap<Writer, bool>,
-    /// How many shapes it would add.
-    pub shapes: usize,
+    /// How many shapes it would add, if the file fits the layout.
+    pub shapes: Option<usize>,
     pub repeats: Repeats,
 }
 
+/// The answer to a repeat that would have changed something.
+pub(crate) fn repeated() -> Problem {
+    let message = "this very import has been carried out already, and nothing more has changed. To import the \
+                   file once more, give the request a new `key`";
+    Problem::new(StatusCode::CONFLICT, Reason::Duplicate.as_str(), message)
+        .with(|event| event.field("imported", &true))
+}
+
 impl Import {
-    /// Saves this draft, or the same edit as an earlier try's, and returns the one that it saved.
-    pub async fn save(&self, live: &Live, call: &Call, draft: Draft) -> Result<Draft, Problem> {
+    /// Carries out this try, or finishes an earlier one.
+    pub async fn run(&self, live: &Live, call: &Call, intent: Intent<'_>) -> Result<Outcome, Problem> {
         let awaited = "an earlier try of this import, which may yet be saved. Repeat the request when all \
                        servers are running, or use a new `key` to import the file whatever becomes of that try";
         let mut claim =
-            call.in_time("the arbiter. Nothing has changed", self.claim(live, call, &draft, None)).await?;
+            call.in_time("the arbiter. Nothing has changed", self.claim(live, call, intent, None)).await?;
         loop {
             let earlier = match claim {
                 Claim::Send { draft, _note } => {
-                    return call.in_time(SAVING, live.save(&draft)).await.map(|()| draft);
+                    let saving = "the import to be saved. It may yet be: repeat the request";
+                    return call.in_time(saving, live.save(&draft)).await.map(|()| Outcome::Saved(draft));
                 }
+                Claim::Free => return Ok(Outcome::Unsent),
+                Claim::Done => return Ok(Outcome::Repeated),
                 Claim::Await(earlier) => earlier,
             };
             let writer = earlier.writer;
@@ -98,59 +137,55 @@ impl Import {
                 }
             };
             if !call.in_time(awaited, is_lost).await? {
-                self.close(live, call).await;
-                let message =
-                    "an earlier try of this import has been saved; a new `key` makes it a new import";
-                return Err(Problem::new(StatusCode::CONFLICT, Reason::Duplicate.as_str(), message));
+                return Ok(Outcome::Repeated);
             }
-            claim = call.in_time(awaited, self.claim(live, call, &draft, Some(earlier))).await?;
+            claim = call.in_time(awaited, self.claim(live, call, intent, Some(earlier))).await?;
         }
     }
 
-    /// Records this try. It takes the place of a `lost` attempt, unless a further try has set out to send that.
+    /// Records this try. It takes the place of a `lost` edit's, unless a further try has set out to send that.
     async fn claim(
         &self,
         live: &Live,
         call: &Call,
-        draft: &Draft,
-        lost: Option<Attempt>,
+        intent: Intent<'_>,
+        lost: Option<Outline>,
     ) -> Result<Claim, Problem> {
-        let (sent, request) = (draft.sent(), shortened(self.request));
-        let edit = block_in_place(|| shortened(blake3::hash(sent.bytes)));
-        let (writer, time_us) = (draft.id.writer, sent.time_us);
-        let own = Attempt { request, writer, time_us, edit, shapes: self.shapes, tries: 0 };
-        let is_over = |earlier: &Attempt| {
-            let is_deleted = |&has_shapes: &bool| !has_shapes || self.shapes < earlier.shapes;
-            Some(earlier) == lost.as_ref()
-                || self.repeats == Repeats::UntilDeleted
-                    && self.seen.get(&earlier.writer).is_some_and(is_deleted)
-        };
-        let mut claim = None;
+        let request = shortened(self.request);
+        let draft = if let Intent::Save(draft) = intent { Some(draft) } else { None };
+        let own = draft.map(|draft| block_in_place(|| Outline::of(draft, self.shapes.unwrap_or(0))));
+        let is_over = |earlier: Outline| Some(earlier) == lost || self.is_deleted(earlier);
+        let mut claim = Claim::Free;
         let mut record = |stored: Option<&[u8]>| {
             update(stored, request, |earlier| {
-                let mut first = earlier.filter(|it| !is_over(it)).unwrap_or_else(|| own.clone());
-                let is_here = self.seen.contains_key(&first.writer);
-                claim = Some(match block_in_place(|| if is_here { None } else { first.as_draft(draft) }) {
-                    Some(draft) => {
-                        first.tries += 1;
-                        Claim::Send { draft, _note: live.note_sending(first.writer) }
+                let earlier = earlier.filter(|it| !it.edit.is_some_and(is_over));
+                let is_first = earlier.is_none();
+                let mut first = earlier.unwrap_or(Attempt { request, edit: own });
+                claim = match &mut first.edit {
+                    None if is_first => Claim::Free,
+                    Some(edit) if !self.seen.contains_key(&edit.writer) => {
+                        match block_in_place(|| edit.as_draft(draft?)) {
+                            Some(draft) => {
+                                edit.tries += 1;
+                                Claim::Send { draft, _note: live.note_sending(edit.writer) }
+                            }
+                            None => Claim::Await(*edit),
+                        }
                     }
-                    None => Claim::Await(first.clone()),
-                });
-                Some(first)
+                    _ => Claim::Done,
+                };
+                (!is_first || !matches!(intent, Intent::Leave)).then_some(first)
             })
         };
-        live.update_record(&call.user, KEY, &mut record).await?;
-        Ok(claim.expect("the record has been worked out"))
+        live.update_record(&call.user, IMPORTS_KEY, &mut record).await?;
+        Ok(claim)
     }
 
-    /// Notes that the caller is about to learn that it is saved. It must learn that whatever happens here, since a
-    /// write that times out may still take effect, and a repeat would then be a new import.
-    pub async fn close(&self, live: &Live, call: &Call) {
-        if self.repeats == Repeats::UntilAnswered {
-            let mut forget = |stored: Option<&[u8]>| update(stored, shortened(self.request), |_| None);
-            _ = call.in_time("the arbiter", live.update_record(&call.user, KEY, &mut forget)).await;
-        }
+    /// Whether all that an earlier try made has gone, or all of the pages that this one adds.
+    fn is_deleted(&self, earlier: Outline) -> bool {
+        let adds_fewer = self.shapes.is_some_and(|shapes| shapes < earlier.shapes);
+        self.repeats == Repeats::UntilDeleted
+            && self.seen.get(&earlier.writer).is_some_and(|&has_any| !has_any || adds_fewer)
     }
 }
 
@@ -168,7 +203,13 @@ async fn until_nowhere(live: &Live, writer: Writer) {
     }
 }
 
-impl Attempt {
+impl Outline {
+    fn of(draft: &Draft, shapes: usize) -> Self {
+        let sent = draft.sent();
+        let hash = shortened(blake3::hash(sent.bytes));
+        Self { writer: draft.id.writer, time_us: sent.time_us, hash, shapes, tries: 0 }
+    }
+
     /// Its draft, if a new one differs only in its writer and time.
     fn as_draft(&self, new: &Draft) -> Option<Draft> {
         if self.writer == new.id.writer {
@@ -182,7 +223,7 @@ impl Attempt {
         }
         let edit: Bytes = Edit { writer: self.writer, seq, time: self.time_us, ops }.encode().into();
         let id = EditId { writer: self.writer, seq };
-        (shortened(blake3::hash(&edit)) == self.edit).then(|| Draft { id, edit, ..new.clone() })
+        (shortened(blake3::hash(&edit)) == self.hash).then(|| Draft { id, edit, ..new.clone() })
     }
 }
 

@@ -1,7 +1,7 @@
 //! Routes that import and export files.
 //!
-//! A file in transit waits in a temporary file, so a slow caller holds neither memory nor anyone's turn. One import at
-//! a time is in memory.
+//! A file in transit waits in a temporary file, so a slow caller holds neither memory nor anyone's turn. One file at
+//! a time is converted, and only its edit stays in memory while that waits to be saved and judged.
 
 use std::io::{self, Seek};
 use std::str::FromStr;
@@ -13,26 +13,29 @@ use axum::http::{HeaderMap, HeaderName, StatusCode};
 use axum::response::{IntoResponse, Response};
 use futures_util::StreamExt;
 use loft_access::Role;
-use loft_exchange::{Area, Exported, Format, ImportOptions, Incoming};
-use loft_formats::{FormatError, edit_json, event};
+use loft_exchange::{Area, Exported, Format, ImportOptions, Incoming, Plan};
+use loft_formats::{FormatError, ObjectWriter, edit_json, event};
 use loft_layout::Layout;
 use tokio::io::AsyncWriteExt;
 use tokio::sync::Semaphore;
 use tokio_util::io::ReaderStream;
 
-use crate::attempts::{Import, Repeats, SAVING};
+use crate::attempts::{Import, Intent, Outcome, Repeats, repeated};
 use crate::call::{Answer, Call};
 use crate::problem::Json;
 use crate::reads::{catch_up, catch_up_by_default};
-use crate::{Live, Problem};
+use crate::{Draft, Live, Problem};
 
 const MAX_UPLOAD_BYTES: usize = 128 << 20;
 const MOST_PARTS_RETURNED: u64 = 50_000;
 /// The edit of a file that is larger than this is never returned.
 const MOST_BYTES_RETURNED: u64 = 8 << 20;
 const MOST_CHANGES_LISTED: usize = 10_000;
+/// Of all the edits that wait.
+const WAITING_BYTES: usize = 128 << 20;
 
 static IMPORT_TURN: Semaphore = Semaphore::const_new(1);
+static WAITING_ROOM: Semaphore = Semaphore::const_new(WAITING_BYTES);
 
 /// Takes a parameter whose type says what is wrong with a bad one.
 fn take<T: FromStr<Err = String>>(call: &mut Call, name: &str) -> Result<Option<T>, Problem> {
@@ -97,7 +100,9 @@ pub async fn import(State(live): State<Live>, mut call: Call, headers: HeaderMap
     let most_returned = call.take_number("return_up_to", 0..=MOST_PARTS_RETURNED)?.unwrap_or(0);
     catch_up(&live, &mut call).await?;
     let mut request = blake3::Hasher::new();
-    request.update(format!("{:?}", (call.user.author, &name, &key, options)).as_bytes());
+    // Whoever has a new fingerprint has looked at the layout again, so that is a new request too.
+    let mark = key.as_ref().or(expected.as_ref());
+    request.update(format!("{:?}", (call.user.author, &name, mark, options)).as_bytes());
     let (file, size_bytes) =
         call.in_time("the request's body", receive(&headers, body, &mut request)).await?;
 
@@ -106,53 +111,87 @@ pub async fn import(State(live): State<Live>, mut call: Call, headers: HeaderMap
         let read = move || (Incoming::read(name.as_ref(), size_bytes, file, options), turn);
         let failed = |_| Problem::unavailable("the file could not be read");
         let (incoming, turn) = tokio::task::spawn_blocking(read).await.map_err(failed)?;
-        Ok((live.draft_import(call.user.author, incoming?).await?, turn))
+        let is_list = incoming.as_ref().is_ok_and(Incoming::is_list);
+        let (fitted, seen) = live.draft_import(call.user.author, incoming?).await?;
+        let draft = fitted.as_ref().ok().and_then(|(_, draft)| draft.as_ref());
+        let room = WAITING_ROOM.acquire_many(draft.map_or(0, |it| it.edit.len().min(WAITING_BYTES)) as u32);
+        let room = room.await;
+        Ok((fitted, seen, is_list, turn, room))
     };
-    let ((mut plan, draft, seen), _turn) =
+    let (fitted, seen, is_list, turn, _room) =
         call.in_time("the file to be converted. Nothing has changed", drafting).await?;
-    plan.report.moved = draft.as_ref().map_or(0, |draft| draft.moved);
-    let outdated = |error: FormatError| Problem::new(StatusCode::CONFLICT, "changed", error.to_string());
-    plan.report.expect(expected.as_deref()).map_err(outdated)?;
-    let fingerprint = is_preview.then(|| plan.report.fingerprint());
-    plan.report.changes.truncate(MOST_CHANGES_LISTED);
-    plan.report.clashes.truncate(MOST_CHANGES_LISTED);
-    let answer = |kind| event::plain(kind, None).field("report", &plan.report);
-    if let Some(fingerprint) = fingerprint {
-        return Ok(Json(answer("previewed").field("fingerprint", &fingerprint)));
-    }
-    let Some(draft) = draft else { return Ok(Json(answer("imported"))) };
-    let parts =
-        plan.report.shapes + plan.report.constraints + plan.report.checks + plan.report.updated.unwrap_or(0);
-    // An edit in JSON cannot hold the error value.
-    if plan.report.errors == 0
-        && parts as u64 <= most_returned
-        && size_bytes.max(draft.edit.len() as u64) <= MOST_BYTES_RETURNED
-    {
-        return Ok(Json(answer("planned").raw("batch", &edit_json(&plan.request))));
-    }
-    let answer = answer("imported");
-    let adds = plan.report.shapes + plan.report.constraints + plan.report.checks > 0;
-    let repeats = match (key, again) {
-        (Some(_), _) => Some(Repeats::Always),
-        // Without a key, a part list needs no arbiter.
-        _ if !adds => None,
-        (None, true) => Some(Repeats::UntilAnswered),
-        (None, false) => Some(Repeats::UntilDeleted),
+    let shapes = fitted.as_ref().ok().map(|(plan, _)| plan.report.shapes);
+    let first_try = fitted.and_then(|(mut plan, draft)| {
+        let outdated = |error: FormatError| Problem::new(StatusCode::CONFLICT, "changed", error.to_string());
+        plan.report.expect(expected.as_deref()).map_err(outdated)?;
+        let most_returned = if size_bytes <= MOST_BYTES_RETURNED { most_returned } else { 0 };
+        let first_try = FirstTry::of(&mut plan, draft, is_preview, most_returned);
+        tokio::task::spawn_blocking(move || drop(plan));
+        Ok(first_try)
+    });
+    drop(turn);
+
+    let repeats = if key.is_some() || is_list { Repeats::Always } else { Repeats::UntilDeleted };
+    let intent = match &first_try {
+        Ok(FirstTry::Saves(_, draft)) => Some(Intent::Save(draft)),
+        _ if is_preview => None,
+        Ok(FirstTry::Matches(_)) => (repeats == Repeats::Always).then_some(Intent::Keep),
+        // The editor takes its edits back, and must be able to at a site that has no arbiter. A copy of a drawing is
+        // as large at every try, so if this one is handed back, none was saved.
+        _ if most_returned > 0 && (key.is_none() || again && !is_list) => None,
+        Ok(FirstTry::Answers(_)) | Err(_) => Some(Intent::Leave),
     };
-    let (request, shapes) = (request.finalize(), plan.report.shapes);
-    let import = repeats.map(|repeats| Import { request, seen, shapes, repeats });
-    tokio::task::spawn_blocking(move || drop(plan));
-    let draft = match &import {
-        Some(import) => import.save(&live, &call, draft).await?,
-        None => call.in_time(SAVING, live.save(&draft)).await.map(|()| draft)?,
+    let import = Import { request: request.finalize(), seen, shapes, repeats };
+    let outcome = match intent {
+        Some(intent) => import.run(&live, &call, intent).await?,
+        None => Outcome::Unsent,
     };
-    let verdicts = call.in_time("verdicts. The import is saved", live.verdicts(&draft)).await?;
-    let rejected: Vec<String> =
-        verdicts.iter().filter_map(|it| Some(it.rejection.as_ref()?.message())).collect();
-    if let Some(import) = import {
-        import.close(&live, &call).await;
+    match (outcome, first_try) {
+        (Outcome::Saved(draft), Ok(FirstTry::Saves(answer, _))) => {
+            let verdicts = call.in_time("verdicts. The import is saved", live.verdicts(&draft)).await?;
+            let rejected: Vec<String> =
+                verdicts.iter().filter_map(|it| Some(it.rejection.as_ref()?.message())).collect();
+            Ok(Json(answer.field("rejected", &rejected)))
+        }
+        (_, Ok(FirstTry::Matches(answer))) | (Outcome::Unsent, Ok(FirstTry::Answers(answer))) => {
+            Ok(Json(answer))
+        }
+        (Outcome::Unsent, Err(problem)) => Err(problem),
+        _ => Err(repeated()),
     }
-    Ok(Json(answer.field("rejected", &rejected)))
+}
+
+/// What a request to import does and answers, unless it is a repeat.
+enum FirstTry {
+    Saves(ObjectWriter, Draft),
+    /// The layout matches the file.
+    Matches(ObjectWriter),
+    /// With a preview, or with the edit for the caller to make.
+    Answers(ObjectWriter),
+}
+
+impl FirstTry {
+    fn of(plan: &mut Plan, draft: Option<Draft>, is_preview: bool, most_returned: u64) -> Self {
+        let report = &mut plan.report;
+        report.moved = draft.as_ref().map_or(0, |draft| draft.moved);
+        let fingerprint = is_preview.then(|| report.fingerprint());
+        report.changes.truncate(MOST_CHANGES_LISTED);
+        report.clashes.truncate(MOST_CHANGES_LISTED);
+        let answer = |kind| event::plain(kind, None).field("report", &*report);
+        if let Some(fingerprint) = fingerprint {
+            return Self::Answers(answer("previewed").field("fingerprint", &fingerprint));
+        }
+        let Some(draft) = draft else { return Self::Matches(answer("imported")) };
+        let parts = report.shapes + report.constraints + report.checks + report.updated.unwrap_or(0);
+        // An edit in JSON cannot hold the error value.
+        if report.errors == 0
+            && parts as u64 <= most_returned
+            && draft.edit.len() as u64 <= MOST_BYTES_RETURNED
+        {
+            return Self::Answers(answer("planned").raw("batch", &edit_json(&plan.request)));
+        }
+        Self::Saves(answer("imported"), draft)
+    }
 }
 
 async fn receive(

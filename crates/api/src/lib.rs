@@ -16,6 +16,7 @@ mod reads;
 mod routes;
 mod writers;
 
+pub use attempts::IMPORTS_KEY;
 pub use call::Call;
 pub use draft::Draft;
 pub use files::Download;

@@ -24,6 +24,9 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(10);
 /// Says, until it is dropped, that a request may give this server an edit of the writer.
 pub(crate) type Sending = Arc<Writer>;
 
+/// An import's plan and its edit, if it makes one, or why the file does not fit the layout.
+pub(crate) type Fitted = Result<(Plan, Option<Draft>), Problem>;
+
 /// A server's layout.
 #[derive(Clone)]
 pub struct Live {
@@ -81,26 +84,31 @@ impl Live {
     }
 
     /// Fits a file to a clone of the layout, and works out its edit there, if it makes one. Also gives the author's
-    /// writers that had edits in that layout, and whether it had a shape of each.
+    /// writers that had edits in that layout, and whether it had anything that each made.
     pub(crate) async fn draft_import(
         &self,
         author: Author,
         file: Incoming,
-    ) -> Result<(Plan, Option<Draft>, BTreeMap<Writer, bool>), Problem> {
+    ) -> Result<(Fitted, BTreeMap<Writer, bool>), Problem> {
         self.visit_clone(move |layout, Moment { visible, time_us }| {
-            let plan = file.plan(layout)?;
             let writers = layout.last_edits().map(|(writer, ..)| writer);
             let own = writers.filter(|writer| Author::of_writer(writer.get()) == Some(author));
             let mut makers = BTreeSet::new();
             makers.extend(layout.shapes().map(|shape| shape.id().writer_number()));
+            makers.extend(layout.constraints().map(|constraint| constraint.id().writer_number()));
+            makers.extend(layout.checks().map(|check| check.id().writer_number()));
             let seen = own.map(|writer| (writer, makers.contains(&writer.get()))).collect();
-            let writer = new_writer(author, layout);
-            let authored = (!plan.is_empty()).then(|| layout.author(writer, time_us, &plan.request));
-            let explain = |refusal| Refusal { message: plan.explain(&refusal).to_string(), ..refusal };
-            let authored = authored.transpose().map_err(explain)?;
-            Ok((plan, authored.map(|authored| Draft::new(authored, visible)), seen))
+            let fit = || {
+                let plan = file.plan(layout)?;
+                let writer = new_writer(author, layout);
+                let authored = (!plan.is_empty()).then(|| layout.author(writer, time_us, &plan.request));
+                let explain = |refusal| Refusal { message: plan.explain(&refusal).to_string(), ..refusal };
+                let authored = authored.transpose().map_err(explain)?;
+                Ok((plan, authored.map(|authored| Draft::new(authored, visible))))
+            };
+            (fit(), seen)
         })
-        .await?
+        .await
     }
 
     pub(crate) async fn update_record(

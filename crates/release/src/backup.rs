@@ -47,7 +47,7 @@ pub struct Manifest {
     pub constraints: usize,
     /// Whether it is settled, and has every edit, release and user that any site had when it was asked for.
     pub has_every_site: bool,
-    /// The register's records of users and releases, and of the backup that its cluster was restored from.
+    /// The register's records of users, releases and imports, and of the backup that its cluster was restored from.
     pub register: Vec<(String, Bytes)>,
     /// The size of the layout's checkpoint.
     pub layout_bytes: u64,

@@ -42,10 +42,10 @@ async fn a_second_try_that_would_differ_sends_nothing() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_drawing_is_added_again_once_for_each_answer() {
+async fn a_drawing_is_added_again_once_for_each_request() {
     let server = Scripted::default();
-    for _ in 0..2 {
-        assert_eq!(import(&server, true, "again=true", DRAWING).await, "200 imported");
+    for query in ["", "again=true&at=0,500"] {
+        assert_eq!(import(&server, true, query, DRAWING).await, "200 imported");
     }
     assert_eq!(import(&server, false, "again=true", DRAWING).await, "503 unavailable");
     let saved_after_all = server.script().sent.pop().unwrap();
@@ -157,53 +157,140 @@ async fn an_export_is_not_added_beside_what_is_left_of_its_first_try() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_try_that_may_have_been_forgotten_is_not_to_be_repeated() {
-    let server = Scripted::default();
-    server.script().has_late_arbiter = true;
-    assert_eq!(import(&server, true, "again=true", DRAWING).await, "200 imported");
-}
-
-/// A known issue. These are the very requests of a program that wants two copies.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the repeat was added too")]
 async fn a_repeat_without_a_key_adds_nothing_after_its_answer_was_lost() {
     let server = Scripted::default();
-    for _ in 0..2 {
-        import(&server, true, "again=true", DRAWING).await;
+    for answer in ["200 imported", "409 duplicate"] {
+        assert_eq!(import(&server, true, "again=true", DRAWING).await, answer);
     }
-    assert_eq!(server.script().layout.shapes().count(), 1, "the repeat was added too");
+    assert_eq!(server.script().layout.shapes().count(), 1);
+}
+
+/// A known issue. These are the very requests of somebody who deletes an import, and then wants it back.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the deleted shape is back")]
+async fn a_repeat_without_a_key_brings_back_nothing() {
+    let server = Scripted::default();
+    assert_eq!(import(&server, true, "", FILE).await, "200 imported");
+    colleague(&server, r#"{"op":"delete","shape":"V1"}"#);
+    import(&server, true, "", FILE).await;
+    assert_eq!(server.script().layout.shapes().count(), 0, "the deleted shape is back");
 }
 
 const LIST: &str = "id,label\nV1,listed\n";
+const RELABEL: &str = r#"{"op":"set","values":{"V1.label":"theirs"}}"#;
 
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the repeat is taken for new")]
-async fn a_key_is_remembered_though_its_first_try_changed_nothing() {
-    let server = Scripted::default();
-    let listed = r#"{"shape":"V1","kind":"valve","label":"listed"}"#;
-    assert_eq!(import(&server, true, "", listed).await, "200 imported");
-    assert_eq!(import(&server, true, "key=1&name=list.csv", LIST).await, "200 imported");
-    let request = loft_formats::parse_edit(r#"{"op":"set","values":{"V1.label":"theirs"}}"#).unwrap();
-    server.script().layout.author(Writer::from_random(5), 1, &request).unwrap();
-    let before = server.script().sent.len();
-    import(&server, true, "key=1&name=list.csv", LIST).await;
-    assert_eq!(server.script().sent.len(), before, "the repeat is taken for new");
+fn colleague(server: &Scripted, edit: &str) {
+    let (request, mut script) = (loft_formats::parse_edit(edit).unwrap(), server.script());
+    let time_us = script.time_us + 1;
+    script.layout.author(Writer::from_random(5), time_us, &request).unwrap();
+}
+
+async fn answer(server: &Scripted, query: &str, file: &'static str) -> serde_json::Value {
+    let answer = server.routes(Router::new()).ask(SECRET, &format!("POST import?{query}"), file).await;
+    serde_json::from_slice(&axum::body::to_bytes(answer.into_body(), usize::MAX).await.unwrap()).unwrap()
+}
+
+async fn expect_preview(server: &Scripted) -> String {
+    format!("expect={}", answer(server, "preview=true", LIST).await["fingerprint"].as_str().unwrap())
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "it is told that nothing was imported")]
-async fn a_repeat_with_a_key_is_known_before_its_preview_is_compared() {
+async fn a_repeated_list_replaces_no_later_value_whether_or_not_it_first_changed_anything() {
+    for (query, label) in [("", "old"), ("", "listed"), ("key=1", "old"), ("key=1", "listed")] {
+        let server = Scripted::default();
+        colleague(&server, &format!(r#"{{"op":"create","shape":"V1","kind":"valve","label":"{label}"}}"#));
+        for _ in 0..2 {
+            assert_eq!(import(&server, true, query, LIST).await, "200 imported");
+        }
+        colleague(&server, RELABEL);
+        let before = server.script().sent.len();
+        assert_eq!(import(&server, true, query, LIST).await, "409 duplicate", "{query} {label}");
+        assert_eq!(server.script().sent.len(), before);
+        assert_eq!(import(&server, true, "key=2", LIST).await, "200 imported");
+        assert_eq!(server.script().sent.len(), before + 1);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_list_that_is_previewed_again_is_imported_again() {
     let server = Scripted::default();
     assert_eq!(import(&server, true, "", FILE).await, "200 imported");
-    let preview =
-        server.routes(Router::new()).ask(SECRET, "POST import?name=list.csv&preview=true", LIST).await;
-    let preview = axum::body::to_bytes(preview.into_body(), usize::MAX).await.unwrap();
-    let preview: serde_json::Value = serde_json::from_slice(&preview).unwrap();
-    let query = format!("key=1&name=list.csv&expect={}", preview["fingerprint"].as_str().unwrap());
-    assert_eq!(import(&server, true, &query, LIST).await, "200 imported");
-    assert_ne!(
-        import(&server, true, &query, LIST).await,
-        "409 changed",
-        "it is told that nothing was imported"
-    );
+    for _ in 0..2 {
+        assert_eq!(import(&server, true, &expect_preview(&server).await, LIST).await, "200 imported");
+        colleague(&server, RELABEL);
+    }
+    assert_eq!(server.script().sent.len(), 3);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_repeat_is_known_before_its_preview_is_compared() {
+    for key in ["", "key=1&"] {
+        let server = Scripted::default();
+        assert_eq!(import(&server, true, "", FILE).await, "200 imported");
+        let query = format!("{key}{}", expect_preview(&server).await);
+        assert_eq!(import(&server, true, &query, LIST).await, "200 imported");
+        assert_eq!(import(&server, true, &query, LIST).await, "409 duplicate");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_repeat_with_a_key_is_not_handed_what_is_left_to_change() {
+    let (server, list) = (Scripted::default(), "id,label,part\nV1,listed,K-1\n");
+    assert_eq!(import(&server, true, "", FILE).await, "200 imported");
+    assert_eq!(import(&server, true, "key=1&return_up_to=1", list).await, "200 imported");
+    colleague(&server, RELABEL);
+    assert_eq!(import(&server, true, "key=1&return_up_to=1", list).await, "409 duplicate");
+    for _ in 0..2 {
+        assert_eq!(import(&server, true, "key=2&return_up_to=1", list).await, "200 planned");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_refusal_says_whether_the_import_has_been_carried_out() {
+    let server = Scripted::default();
+    colleague(&server, r#"{"op":"create","shape":"V1","kind":"box"}"#);
+    let clash = answer(&server, "", FILE).await;
+    assert!(clash["reason"] == "duplicate" && clash["imported"].is_null(), "{clash}");
+    colleague(&server, r#"{"op":"delete","shape":"V1"}"#);
+    let check = r#"{"check":"k","rule":"V1.x >= 0"}"#;
+    for file in [FILE, check, LIST] {
+        assert_eq!(import(&server, true, "", file).await, "200 imported");
+    }
+    for file in [FILE, check] {
+        assert_eq!(answer(&server, "", file).await["imported"], true);
+    }
+    colleague(&server, r#"{"op":"delete","shape":"V1"}"#);
+    assert_eq!(answer(&server, "", LIST).await["imported"], true);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_editors_imports_need_no_arbiter() {
+    let server = Scripted::default();
+    assert_eq!(import(&server, true, "", FILE).await, "200 imported");
+    server.script().has_late_arbiter = true;
+    let expect = expect_preview(&server).await;
+    for (query, file, answer) in [
+        ("", DRAWING, "200 planned"),
+        ("again=true&key=1", DRAWING, "200 planned"),
+        (&expect, LIST, "200 planned"),
+        ("expect=0", LIST, "409 changed"),
+    ] {
+        assert_eq!(import(&server, true, &format!("return_up_to=99&{query}"), file).await, answer);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_import_that_waits_for_verdicts_holds_up_no_other() {
+    let (server, other) = (Scripted::default(), Scripted::default());
+    let tied = "{\"shape\":\"A\",\"kind\":\"box\"}\n{\"constraint\":\"c\",\"eq\":\"A.y = A.x\"}";
+    let meanwhile = async {
+        while server.script().sent.is_empty() {
+            tokio::task::yield_now().await;
+        }
+        import(&other, true, "timeout_ms=30000", FILE).await
+    };
+    tokio::select! {
+        answer = import(&server, true, "timeout_ms=60000", tied) => panic!("nobody has judged it: {answer}"),
+        answer = meanwhile => assert_eq!(answer, "200 imported"),
+    }
 }

@@ -16,7 +16,7 @@ use axum::extract::State;
 use axum::response::Response;
 use axum::routing::get;
 use loft_access::{Directory, Role};
-use loft_api::{Call, Problem};
+use loft_api::{Call, IMPORTS_KEY, Problem};
 use loft_cluster::ClusterFile;
 use loft_history::{History, Limits};
 use loft_layout::{Layout, Ruling};
@@ -71,8 +71,8 @@ async fn backup(mut call: Call, State(node): State<Arc<Node>>) -> Result<Respons
             Err(_) => tracing::warn!("a backup goes without a release: {}", mending::not_found(state)),
         }
     }
-    let records =
-        [Directory::PREFIX, AREA, Calendar::KEY, Seed::KEY].into_iter().flat_map(|it| register.under(it));
+    let areas = [Directory::PREFIX, AREA, Calendar::KEY, Seed::KEY, IMPORTS_KEY];
+    let records = areas.into_iter().flat_map(|it| register.under(it));
     // Tokens are signed for one cluster, and would only look valid in another.
     let records = records.filter(|(key, _)| !key.starts_with(Directory::TOKENS));
     let register = records.map(|(key, stored)| (key.into(), stored.value.clone())).collect();

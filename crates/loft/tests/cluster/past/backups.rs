@@ -147,7 +147,6 @@ fn a_restore_that_is_killed_leaves_nothing_that_serves() {
 }
 
 #[test]
-#[should_panic(expected = "the key is forgotten")]
 fn a_restored_cluster_knows_the_keys_of_imports() {
     let drawing = r#"<mxGraphModel><root>
         <mxCell id="V" vertex="1"><mxGeometry width="100" height="60"/></mxCell></root></mxGraphModel>"#;
@@ -157,5 +156,5 @@ fn a_restored_cluster_knows_the_keys_of_imports() {
     run(&old, "backup create ship");
     let backup = beside(&old, "ship");
     let new = Cluster::start(&["--sites", "1", "--servers", "1", "--restore", backup.to_str().unwrap()]);
-    assert_ne!(import(&new), 200, "the key is forgotten");
+    assert_eq!(import(&new), 409);
 }
