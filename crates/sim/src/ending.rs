@@ -196,9 +196,11 @@ impl World<'_> {
 
     /// Whether the wrong clocks, if any, were always outvoted, even at a site that was cut off.
     fn time_was_sound(&self) -> bool {
-        let jumped: Vec<_> =
-            (0..self.machines.len()).filter(|&server| self.machines[server].clock_jumped).collect();
-        jumped.len() <= 1 && jumped.iter().all(|&server| self.minority_at(self.scenario.site_of(server)) > 0)
+        (0..self.scenario.sites()).all(|site| {
+            let jumped =
+                self.scenario.servers_at(site).into_iter().filter(|&it| self.machines[it].clock_jumped);
+            jumped.count() <= self.minority_at(site)
+        })
     }
 
     fn why_not_shrunk(&self) -> Option<String> {
