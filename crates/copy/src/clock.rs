@@ -3,11 +3,13 @@
 //! An edit keeps the time that it was made with, and servers take it as it is. So this clock must neither run far
 //! ahead of a time that a server has told it, nor fall behind while the machine sleeps:
 //! - By the monotonic clock it counts only time that it has watched pass. Of longer steps, which a jump cannot be
-//!   told from, it counts [`UNWATCHED_US`] in all until a server next tells the time.
+//!   told from, it counts only as much as keeps it within [`UNWATCHED_US`] of what a server has borne out.
 //! - The rest it takes from a [`Witness`], if the driver has one.
 //! - A message that is read late (after a reload, say) makes the server's clock look behind by as long as it
-//!   waited, and edits stamped by that would miss their cut. So of one connection's recent readings, the one
-//!   that is furthest ahead counts.
+//!   waited, and edits stamped by that would miss their cut. So of the recent readings, the one
+//!   that is furthest ahead counts. They grow old only in time that was watched, since messages wait through a pause.
+//! - No message is older than its connection. So one that is well before the time at which that was dialled shows
+//!   that this clock was ahead, and replaces them all.
 
 use loft_wire::{LAST_TIME_US, MAX_AHEAD_US, MAX_TIME_US};
 
@@ -59,7 +61,8 @@ pub struct Clock {
     credit_us: u64,
     witness: Option<Witness>,
     link: Option<Link>,
-    period_began_us: u64,
+    /// How much of this period has been watched.
+    period_us: u64,
     /// When a server last told the time, and what it told.
     read_us: u64,
     told_us: u64,
@@ -78,6 +81,7 @@ impl Clock {
         let (watched_us, unwatched_us) = self.step_us(now_us);
         self.counted_us += watched_us + unwatched_us;
         self.credit_us -= unwatched_us;
+        self.period_us += watched_us;
         self.looked_us = self.looked_us.max(now_us);
     }
 
@@ -86,14 +90,15 @@ impl Clock {
         self.witness = Some(witness);
     }
 
-    /// Takes the time that a server has told on `link`.
-    pub fn read(&mut self, now_us: u64, link: Link, server_us: u64) {
+    /// Takes the time that a server has told on `link`, which was dialled when this clock showed `dialled_us`.
+    pub fn read(&mut self, now_us: u64, link: Link, dialled_us: u64, server_us: u64) {
         self.watch(now_us);
-        (self.credit_us, self.read_us, self.told_us) = (UNWATCHED_US, now_us, server_us);
-        let is_new_link = self.link.replace(link) != Some(link);
-        let is_new_period = is_new_link || now_us.saturating_sub(self.period_began_us) >= PERIOD_US;
+        (self.read_us, self.told_us) = (now_us, server_us);
+        let was_ahead = server_us.saturating_add(WATCHED_STEP_US) < dialled_us;
+        let starts_afresh = self.link.replace(link).is_none_or(|last| last != link && was_ahead);
+        let is_new_period = starts_afresh || self.period_us >= PERIOD_US;
         if is_new_period {
-            self.period_began_us = now_us;
+            self.period_us = 0;
         }
         let witness_us = self.witness.map_or(0, Witness::us);
         for (Offsets([this_us, last_us]), own_us) in
@@ -101,10 +106,12 @@ impl Clock {
         {
             let offset_us = i128::from(server_us) - i128::from(own_us);
             if is_new_period {
-                (*this_us, *last_us) = (offset_us, if is_new_link { offset_us } else { *this_us });
+                (*this_us, *last_us) = (offset_us, if starts_afresh { offset_us } else { *this_us });
             }
             *this_us = offset_us.max(*this_us);
         }
+        let ahead_us = self.by_count.server_us(self.counted_us) - i128::from(server_us);
+        self.credit_us = (i128::from(UNWATCHED_US) - ahead_us).max(0) as u64;
     }
 
     /// The server's time now.
@@ -142,23 +149,25 @@ mod tests {
     #[test]
     fn a_late_reading_is_ignored_and_a_lasting_change_is_followed() {
         let (mut clock, link) = (Clock::default(), Link(1));
-        clock.read(0, link, 1_000);
+        clock.read(0, link, 0, 1_000);
         watch_until(&mut clock, 3 * PERIOD_US);
-        clock.read(3 * PERIOD_US, link, 1_030);
+        clock.read(3 * PERIOD_US, link, 0, 1_030);
         assert_eq!(clock.time_us(3 * PERIOD_US), 3 * PERIOD_US + 1_000);
         watch_until(&mut clock, 4 * PERIOD_US);
-        clock.read(4 * PERIOD_US, link, 4 * PERIOD_US + 10);
+        clock.read(4 * PERIOD_US, link, 0, 4 * PERIOD_US + 10);
         assert_eq!(clock.time_us(4 * PERIOD_US), 4 * PERIOD_US + 10);
-        clock.read(4 * PERIOD_US, Link(2), 5);
+        clock.read(4 * PERIOD_US, Link(2), 4 * PERIOD_US, 5);
         assert_eq!(clock.time_us(4 * PERIOD_US), 5);
     }
 
     #[test]
     fn a_short_stall_counts_and_any_number_of_jumps_count_for_little() {
         let mut clock = Clock::default();
-        clock.read(0, Link(1), 0);
+        clock.read(0, Link(1), 0, 0);
         assert_eq!(clock.time_us(UNWATCHED_US - 1), UNWATCHED_US - 1);
         (1..100).for_each(|jump| clock.watch(jump * PERIOD_US));
         assert_eq!(clock.time_us(100 * PERIOD_US), UNWATCHED_US);
+        (101..200).for_each(|jump| clock.read(jump * PERIOD_US, Link(1), 0, 0));
+        assert_eq!(clock.time_us(200 * PERIOD_US), UNWATCHED_US);
     }
 }

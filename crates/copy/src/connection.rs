@@ -44,6 +44,8 @@ pub(crate) struct Connection {
     pub(crate) link: Link,
     pub(crate) node: usize,
     pub(crate) dialled_us: u64,
+    /// What the copy took the server's time to be then.
+    pub(crate) dialled_time_us: u64,
     pub(crate) phase: Phase,
     pub(crate) arrears: Arrears,
     /// The writers that the hello named, each with its last saved edit as far as the server has said.
@@ -79,11 +81,12 @@ fn unpacked_bytes(item: &FeedItem) -> usize {
 }
 
 impl Connection {
-    pub(crate) fn new(link: Link, node: usize, writers: &[Writer], now_us: u64) -> Self {
+    pub(crate) fn new(link: Link, node: usize, writers: &[Writer], now_us: u64, time_us: u64) -> Self {
         Connection {
             link,
             node,
             dialled_us: now_us,
+            dialled_time_us: time_us,
             phase: Phase::Greeting,
             arrears: Arrears::default(),
             writers: writers.iter().map(|&writer| (writer, Last::default())).collect(),

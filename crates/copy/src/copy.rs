@@ -220,8 +220,9 @@ impl LocalCopy {
     pub fn handle_frame(&mut self, now_us: u64, link: Link, frame: &[u8]) {
         let is_first = self.connection.as_ref().is_some_and(|it| it.link == link);
         let Some(connection) = self.working_connection(link) else { return };
+        let dialled_us = connection.dialled_time_us;
         match connection.receive(now_us, frame) {
-            Ok(Some(server_us)) if is_first => self.clock.read(now_us, link, server_us),
+            Ok(Some(server_us)) if is_first => self.clock.read(now_us, link, dialled_us, server_us),
             Ok(_) => {}
             Err(failure) => connection.failure = Some(failure),
         }

@@ -46,7 +46,7 @@ impl LocalCopy {
         self.links += 1;
         let link = Link(self.links);
         self.actions.push_back(Action::Connect { link, server, hello: hello.encode() });
-        Connection::new(link, server, &writers, now_us)
+        Connection::new(link, server, &writers, now_us, self.server_time(now_us))
     }
 
     /// The last part of [`advance`](Self::advance) alone: own edits go out, and what has arrived stays queued.

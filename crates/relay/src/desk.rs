@@ -1,7 +1,7 @@
 //! The relay as the [`Host`] of its copies: what it knows, and what it owes its server.
 
 use bytes::Bytes;
-use loft_copy::Clock;
+use loft_copy::{Clock, Witness};
 use loft_server::serving::{Host, Limits, News, Vetted};
 use loft_wire::{Hello, Tally, ToServer, Vector, Writers};
 
@@ -45,6 +45,12 @@ impl Desk {
         self.tally.seals.compact(&self.tally.vector)
     }
 
+    /// A relay trusts its monotonic clock as a server does, so a pause of any length counts.
+    pub fn set_now(&mut self, now_us: u64) {
+        self.now_us = now_us;
+        self.clock.hear(Witness::Uptime(now_us));
+    }
+
     /// Opens a connection, which the server will answer once it shows all that is visible here.
     pub fn dial(&mut self, server: usize, purpose: Purpose, can_resume: bool, is_second: bool) -> Line {
         let visible = self.compact_visible();
@@ -55,7 +61,7 @@ impl Desk {
         self.links += 1;
         let link = Link(self.links);
         self.actions.push(Action::Connect { link, server, purpose, hello });
-        Line::new(link, self.now_us)
+        Line::new(link, self.now_us, self.time_us())
     }
 
     pub fn say(&mut self, line: &Line, messages: impl IntoIterator<Item = ToServer>) {

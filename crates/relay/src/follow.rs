@@ -19,7 +19,7 @@ impl Relay {
         let (now_us, desk) = (self.desk.now_us, &mut self.desk);
         let Some(message) = uplink.line.receive(now_us, frame)? else { return Ok(()) };
         if let ToCopy::Welcome { time_us, .. } | ToCopy::Heartbeat { time_us, .. } = message {
-            desk.clock.read(now_us, uplink.line.link, time_us);
+            desk.clock.read(now_us, uplink.line.link, uplink.line.dialled_time_us, time_us);
         }
         if uplink.phase != Phase::Live && !matches!(message, ToCopy::Heartbeat { .. }) {
             uplink.line.progress_us = now_us;

@@ -7,6 +7,8 @@ use crate::Link;
 
 pub(crate) struct Line {
     pub link: Link,
+    /// What the relay took the server's time to be when it dialled.
+    pub dialled_time_us: u64,
     pub heard_us: u64,
     /// When the server last got on with what the relay is waiting for.
     pub progress_us: u64,
@@ -15,9 +17,9 @@ pub(crate) struct Line {
 }
 
 impl Line {
-    pub fn new(link: Link, now_us: u64) -> Self {
+    pub fn new(link: Link, now_us: u64, dialled_time_us: u64) -> Self {
         let (decoder, unpacker) = (Decoder::from_node(), Unpacker::default());
-        Self { link, heard_us: now_us, progress_us: now_us, decoder, unpacker }
+        Self { link, dialled_time_us, heard_us: now_us, progress_us: now_us, decoder, unpacker }
     }
 
     /// The message that a frame completes. An error is why the connection must end.

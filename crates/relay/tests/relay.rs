@@ -337,3 +337,12 @@ fn sends_are_further_apart_the_more_copies_and_edits_there_are() {
     assert_eq!([sends_in_a_second(25, 3), sends_in_a_second(100, 3)], [500, 125]);
     assert_eq!(sends_in_a_second(40, 30), 50);
 }
+
+#[test]
+fn a_heartbeat_that_waited_through_a_pause_does_not_set_the_time_back() {
+    let mut bench = Bench::serving([]);
+    bench.now_us += 60_000 * MS;
+    bench.hear([ToCopy::Heartbeat { time_us: 100 * MS, cut_off: false }]);
+    bench.hello(1, Some(Vector::default()));
+    assert_eq!(bench.to_copies[&1].1[0], ToCopy::Welcome { time_us: bench.now_us, last_seqs: vec![0] });
+}

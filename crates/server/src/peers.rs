@@ -86,12 +86,13 @@ impl Peer {
                 met_us: now_us,
                 told_of_start_us: now_us,
                 seen,
+                offset_us: self.offset_us,
                 ..Peer::default()
             };
         }
         if report.sent_us >= self.sent_us {
             (self.sent_us, self.edition) = (report.sent_us, report.edition);
-            self.offset_us = Some(i128::from(report.wall_us) - i128::from(now_us));
+            self.read_clock(report, my_run, now_us);
             (self.stuck, self.copies, self.least_relayed) =
                 (report.stuck, report.copies, report.least_relayed);
             (self.lacks_past, self.is_hung) = (report.lacks_past, report.is_hung);
@@ -125,6 +126,15 @@ impl Peer {
             self.kept.join(&ledger.expand(&report.held));
         }
         self.take_held(&report.held, report.starts_heard, ledger, now_us);
+    }
+
+    /// A report was made before now, and after the one that it echoes. It may have waited any part of that time, so the
+    /// offset changes only if it does not fit those bounds.
+    fn read_clock(&mut self, report: &Report, my_run: u64, now_us: u64) {
+        let offset_at = |own_us: u64| i128::from(report.wall_us) - i128::from(own_us);
+        let echoed_us = report.echo.filter(|&(run, _)| run == my_run).map(|(_, sent_us)| sent_us);
+        let bounds = offset_at(now_us)..=echoed_us.map_or(i128::MAX, offset_at);
+        self.offset_us = self.offset_us.filter(|it| bounds.contains(it)).or(Some(*bounds.start()));
     }
 
     pub fn take_held(&mut self, held: &Vector, starts_heard: u64, ledger: &Ledger, now_us: u64) {

@@ -67,6 +67,43 @@ fn a_message_that_waited_through_a_sleep_does_not_undo_it() {
 }
 
 #[test]
+fn nor_does_the_first_message_of_a_new_connection() {
+    let mut script = witnessed(Witness::Uptime);
+    script.hang_up();
+    script.wait_ms(500);
+    let welcome = script.welcome();
+    script.copy.handle_witness(Witness::Uptime(9 * HOUR_US + 1_000_000));
+    script.receive([welcome]);
+    assert_eq!(hours_of_an_edit(&mut script), 8);
+}
+
+#[test]
+fn nor_do_messages_that_waited_through_one_pause_after_another() {
+    let mut script = witnessed(Witness::Uptime);
+    for hours in 1..=8 {
+        let heartbeat = script.heartbeat(false);
+        script.now_us += HOUR_US;
+        script.copy.handle_witness(Witness::Uptime((1 + hours) * HOUR_US));
+        script.receive([heartbeat]);
+    }
+    assert_eq!(hours_of_an_edit(&mut script), 8);
+}
+
+#[test]
+fn a_new_connection_undoes_a_date_that_was_set_ahead() {
+    let mut script = witnessed(Witness::Wall);
+    script.copy.set_online(false);
+    script.wait_ms(1_000);
+    script.copy.handle_witness(Witness::Wall(9 * HOUR_US));
+    script.copy.set_online(true);
+    script.advance();
+    script.receive([script.welcome()]);
+    script.copy.set_online(false);
+    script.wait_ms(1_000);
+    assert_eq!(hours_of_an_edit(&mut script), 0);
+}
+
+#[test]
 fn a_date_that_is_set_online_or_back_or_years_ahead_changes_nothing() {
     for (is_online, wall_us) in [(true, 9 * HOUR_US), (false, 0), (false, 10_000 * HOUR_US)] {
         let mut script = witnessed(Witness::Wall);

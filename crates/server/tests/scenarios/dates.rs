@@ -117,6 +117,27 @@ fn nor_when_the_wrong_ones_are_most_of_those_that_have_come_back() {
 }
 
 #[test]
+fn reports_that_arrive_late_before_a_cut_set_no_site_back() {
+    let mut cluster = Cluster::new(3, 3);
+    cluster.wan_us = 15 * SECOND;
+    cluster.run(20 * SECOND);
+    cluster.isolate(&[0, 1, 2]);
+    cluster.run(20 * SECOND);
+    assert!(cluster.status(0).time_us.abs_diff(cluster.time_us()) < SECOND / 10);
+    assert_dates_are_right(&cluster, SECOND / 10);
+}
+
+#[test]
+fn clocks_that_are_set_back_are_followed() {
+    let mut cluster = Cluster::new(3, 3);
+    for error_us in [YEAR, 0] {
+        cluster.nodes.iter_mut().for_each(|node| node.clock_error_us = error_us);
+        cluster.run(SECOND);
+        assert!(cluster.status(0).date_us.abs_diff(cluster.time_us() + error_us) < SECOND / 10);
+    }
+}
+
+#[test]
 #[should_panic(expected = "the site follows the slow clock")]
 fn one_slow_clock_of_five_sets_no_site_back() {
     let mut cluster = Cluster::new(3, 3);
