@@ -30,6 +30,11 @@ impl User {
         (*role >= needed).then_some(()).ok_or_else(problem)
     }
 
+    /// Notes that a request of this user's came on a connection.
+    pub fn vouch_for(&self, caller: &Caller) {
+        if self.claims.is_some() { caller.has_shown_token() } else { caller.has_signed_in() }
+    }
+
     /// Checks that a hello names nobody else's writer.
     pub fn check_writers(&self, writers: &[u64]) -> Result<(), Denied> {
         let are_own = writers.iter().all(|&writer| Author::of_writer(writer) == Some(self.author));
@@ -54,10 +59,11 @@ impl<S: Sync> FromRequestParts<S> for User {
         let layout = parts.uri.path().strip_prefix("/layouts/").and_then(|rest| rest.split('/').next());
         let admit = if parts.extensions.get::<Diagnosis>().is_some() { Gate::recognise } else { Gate::admit };
         let user = admit(gate, secret.trim(), layout.unwrap_or(gate.layout()))?;
+        if let Some(caller) = parts.extensions.get::<Caller>() {
+            user.vouch_for(caller);
+        }
         if user.claims.is_some() {
             gate.quota(&user).request(&user)?;
-        } else if let Some(caller) = parts.extensions.get::<Caller>() {
-            caller.has_signed_in();
         }
         Ok(user)
     }

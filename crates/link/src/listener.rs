@@ -1,8 +1,9 @@
-//! A node's one port. Before it signs in, a caller gets a few kilobytes, a few seconds and a share of the
-//! connections.
+//! A node's one port. Before it signs in, a caller gets a few kilobytes, a few seconds, a share of the connections
+//! and a share of one thread.
 
 use std::future::poll_fn;
 use std::net::SocketAddr;
+use std::pin::pin;
 use std::sync::{Arc, Mutex};
 use std::task::Poll;
 use std::time::Duration;
@@ -10,6 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use axum::Router;
 use axum::http::Request;
+use futures_util::{pending, poll};
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -52,19 +54,57 @@ pub struct Caller {
 struct Seat {
     _place: OwnedSemaphorePermit,
     as_stranger: Mutex<Option<Stranger>>,
+    eviction: Arc<Eviction>,
+    turn: Mutex<Turn>,
+}
+
+/// Of all the connections that have shown neither a token nor a secret, one is worked on at a time.
+enum Turn {
+    Awaited,
+    Taken { _permit: OwnedSemaphorePermit },
+    Needless,
+}
+
+impl Seat {
+    /// Works on the connection, taking a turn for each step while it needs one.
+    async fn work<T>(&self, turns: Arc<Semaphore>, connection: impl Future<Output = T>) -> T {
+        let (mut connection, turn) =
+            (pin!(connection), || self.turn.lock().expect("a panic ends the process"));
+        let pass = |next: Turn| {
+            let mut turn = turn();
+            if !matches!(*turn, Turn::Needless) {
+                *turn = next;
+            }
+        };
+        while !matches!(*turn(), Turn::Needless) {
+            pass(Turn::Taken { _permit: turns.clone().acquire_owned().await.expect("it is never closed") });
+            let step = poll!(&mut connection);
+            pass(Turn::Awaited);
+            match step {
+                Poll::Ready(ended) => return ended,
+                Poll::Pending => pending!(),
+            }
+        }
+        connection.await
+    }
 }
 
 impl Caller {
     pub(crate) fn of_node(address: SocketAddr, name: String, place: OwnedSemaphorePermit) -> Self {
-        Self {
-            address,
-            node: Some(name.into()),
-            seat: Arc::new(Seat { _place: place, as_stranger: Mutex::new(None) }),
-        }
+        let (as_stranger, eviction) = Default::default();
+        let seat = Seat { _place: place, as_stranger, eviction, turn: Mutex::new(Turn::Needless) };
+        Self { address, node: Some(name.into()), seat: Arc::new(seat) }
+    }
+
+    /// Puts this connection ahead of strangers', though it still counts against its address.
+    pub fn has_shown_token(&self) {
+        self.seat.eviction.note_token();
+        *self.seat.turn.lock().expect("a panic ends the process") = Turn::Needless;
     }
 
     /// Stops counting this connection against its address.
     pub fn has_signed_in(&self) {
+        self.has_shown_token();
         self.seat.as_stranger.lock().expect("a panic ends the process").take();
     }
 }
@@ -72,6 +112,7 @@ impl Caller {
 /// Serves `router` for ever. Each request carries its [`Caller`] as an extension.
 pub async fn serve(listener: TcpListener, router: Router, acceptor: Acceptor, max_connections: usize) {
     let (places, strangers) = (Arc::new(Semaphore::new(max_connections)), Strangers::default());
+    let turns = Arc::new(Semaphore::new(1));
     for number in 0.. {
         let (stream, address) = match listener.accept().await {
             Ok(accepted) => accepted,
@@ -91,16 +132,17 @@ pub async fn serve(listener: TcpListener, router: Router, acceptor: Acceptor, ma
         };
         let eviction = Arc::<Eviction>::default();
         let Some(as_stranger) = strangers.admit(address.ip(), number, eviction.clone()) else {
-            warn_sparingly(format_args!("refused {address}: {MAX_STRANGERS} from there have yet to sign in"));
+            warn_sparingly(format_args!("refused {address}: {MAX_STRANGERS} from there are open"));
             continue;
         };
-        let seat = Arc::new(Seat { _place: place, as_stranger: Mutex::new(Some(as_stranger)) });
-        let caller = Caller { address, node: None, seat };
-        let connection = converse(stream, caller, eviction.clone(), acceptor.clone(), router.clone());
+        let (as_stranger, turn) = (Mutex::new(Some(as_stranger)), Mutex::new(Turn::Awaited));
+        let seat = Arc::new(Seat { _place: place, as_stranger, eviction: eviction.clone(), turn });
+        let caller = Caller { address, node: None, seat: seat.clone() };
+        let (connection, turns) = (converse(stream, caller, acceptor.clone(), router.clone()), turns.clone());
         let evicted = poll_fn(move |cx| eviction.check(cx).map_or(Poll::Ready(()), |()| Poll::Pending));
         tokio::spawn(async move {
             tokio::select! {
-                ended = connection => if let Err(error) = ended {
+                ended = seat.work(turns, connection) => if let Err(error) = ended {
                     warn_sparingly(format_args!("no TLS with {address}: {error:#}"));
                 },
                 () = evicted => warn_sparingly(format_args!("hung up on {address}, to make room")),
@@ -113,7 +155,6 @@ pub async fn serve(listener: TcpListener, router: Router, acceptor: Acceptor, ma
 async fn converse(
     mut stream: TcpStream,
     mut caller: Caller,
-    eviction: Arc<Eviction>,
     acceptor: Acceptor,
     router: Router,
 ) -> Result<()> {
@@ -140,7 +181,7 @@ async fn converse(
         None => Either::Left(stream),
     };
     // A WebSocket outlives this task.
-    let mut stream = TimeoutWriter::new(Evictable(stream, eviction));
+    let mut stream = TimeoutWriter::new(Evictable(stream, caller.seat.eviction.clone()));
     stream.set_timeout(Some(WRITE_TIMEOUT));
     let router = TowerToHyperService::new(router);
     let service = service_fn(move |mut request: Request<_>| {
@@ -159,6 +200,7 @@ async fn converse(
 
 #[cfg(test)]
 mod tests {
+    use axum::Extension;
     use axum::body::{Body, Bytes};
     use axum::http::StatusCode;
     use axum::routing::get;
@@ -193,7 +235,11 @@ mod tests {
     async fn node(max_connections: usize) -> SocketAddr {
         let keep = async |mut request: Request<Body>| {
             let caller: Caller = request.extensions_mut().remove().unwrap();
-            request.uri().query().inspect(|_| caller.has_signed_in());
+            match request.uri().query() {
+                Some("user") => caller.has_signed_in(),
+                Some("token") => caller.has_shown_token(),
+                _ => {}
+            }
             tokio::spawn(async move {
                 let mut socket = TokioIo::new(hyper::upgrade::on(request).await.unwrap());
                 _ = tokio::io::copy(&mut socket, &mut tokio::io::sink()).await;
@@ -220,7 +266,7 @@ mod tests {
     #[tokio::test]
     async fn strangers_make_room_for_a_caller_from_another_address() {
         let (node, mut open) = (node(3).await, Vec::new());
-        for path in ["/?user", "/", "/"] {
+        for path in ["/?user", "/?token", "/?token"] {
             open.push(call(node, 2, path).await.unwrap());
         }
         assert!(call(node, 2, "/").await.is_none());
@@ -230,15 +276,70 @@ mod tests {
         assert!(call(node, 4, "/").await.is_none(), "a user was evicted");
     }
 
-    /// A known issue. Nothing tells the user from the strangers before it has been let in.
     #[tokio::test]
-    #[should_panic(expected = "strangers keep a user out")]
     async fn strangers_keep_out_no_user_who_shares_their_address() {
         let (node, mut open) = (node(3).await, Vec::new());
         for _ in 0..3 {
             open.push(call(node, 2, "/").await.unwrap());
         }
-        call(node, 2, "/?user").await.expect("strangers keep a user out");
+        for path in ["/?user", "/?token", "/?user"] {
+            open.push(call(node, 2, path).await.expect("strangers keep a user out"));
+        }
+        assert!(call(node, 2, "/").await.is_none(), "a user was evicted");
+    }
+
+    /// A known issue. Until it has spoken, nothing tells the user from the strangers.
+    #[tokio::test]
+    #[should_panic(expected = "strangers have pushed the user out")]
+    async fn a_user_who_is_slow_to_sign_in_is_not_pushed_out_by_a_flood_from_its_address() {
+        let (node, mut open) = (node(3).await, Vec::new());
+        let mut user = TcpStream::connect(node).await.unwrap();
+        for _ in 0..3 {
+            open.push(call(node, 1, "/").await);
+        }
+        _ = user.write_all(b"GET /?user HTTP/1.1\r\n\r\n").await;
+        user.read_u8().await.expect("strangers have pushed the user out");
+    }
+
+    #[test]
+    fn an_address_that_has_all_its_places_gives_up_its_oldest_stranger() {
+        let (strangers, address) = (Strangers::default(), [127, 0, 0, 2].into());
+        let evictions = Vec::from_iter((0..MAX_STRANGERS + 2).map(|_| Arc::<Eviction>::default()));
+        let admit = |number: usize| strangers.admit(address, number as u64, evictions[number].clone());
+        evictions[0].note_token();
+        let _open = Vec::from_iter((0..=MAX_STRANGERS).map(|number| admit(number).expect("it is kept out")));
+        let mut context = std::task::Context::from_waker(std::task::Waker::noop());
+        assert!((0..evictions.len()).filter(|&it| evictions[it].check(&mut context).is_err()).eq([1]));
+        evictions.iter().for_each(|it| it.note_token());
+        assert!(admit(MAX_STRANGERS + 1).is_none());
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+    async fn strangers_together_keep_one_thread_busy() {
+        static BUSY: Mutex<()> = Mutex::new(());
+        let work = async || {
+            let _alone = BUSY.try_lock().expect("two threads work for strangers");
+            std::thread::sleep(Duration::from_millis(10));
+        };
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let node = listener.local_addr().unwrap();
+        tokio::spawn(serve(listener, Router::new().route("/", get(work)), Acceptor(None), 99));
+        let answers = futures_util::future::join_all((2..22).map(|from| call(node, from, "/"))).await;
+        assert!(answers.iter().all(Option::is_some));
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_users_long_request_holds_up_no_newcomer() {
+        let meeting = Arc::new(std::sync::Barrier::new(2));
+        let meet = async move |Extension(caller): Extension<Caller>| {
+            caller.has_shown_token();
+            tokio::task::block_in_place(|| _ = meeting.wait());
+        };
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let node = listener.local_addr().unwrap();
+        tokio::spawn(serve(listener, Router::new().route("/", get(meet)), Acceptor(None), 99));
+        let (one, other) = tokio::join!(call(node, 2, "/"), call(node, 2, "/"));
+        assert!(one.is_some() && other.is_some());
     }
 
     #[tokio::test]

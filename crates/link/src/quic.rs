@@ -18,6 +18,8 @@ use crate::window::Windows;
 use crate::{Connector, warn_sparingly};
 
 const MAX_CONNECTIONS: usize = 256;
+/// Only nodes have cause to call, and seldom, so more than this would be work for strangers.
+const HANDSHAKE_INTERVAL: Duration = Duration::from_millis(5);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(3);
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(500);
 /// What may be on its way in streams, or wait to be sent in them.
@@ -94,6 +96,7 @@ impl Quic {
                     Err(error) => warn_sparingly(format_args!("no QUIC with {address}: {error:#}")),
                 }
             });
+            tokio::time::sleep(HANDSHAKE_INTERVAL).await;
         }
     }
 }
@@ -103,4 +106,36 @@ async fn shake_hands(incoming: Incoming) -> Result<(Connection, String)> {
     let chain = connection.peer_identity().and_then(|it| it.downcast::<Vec<CertificateDer>>().ok());
     let name = name_in(chain.as_deref().and_then(|it| it.first()).context("it showed no certificate")?)?;
     Ok((connection, name))
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+    use tokio::time::Instant;
+
+    use super::*;
+    use crate::{Authority, Certificate};
+
+    /// The clock moves only to the next timer, so this does not depend on the machine's speed.
+    #[tokio::test(start_paused = true)]
+    async fn handshakes_are_paced() {
+        let folder = tempfile::tempdir().unwrap();
+        let authority = Authority::create(&folder.path().join("cluster.json"), "1").unwrap();
+        let path = authority.issue("a-1", vec!["host".into()]).unwrap();
+        let own = Certificate::read(&path, &path).unwrap();
+        let node = json!({"name": "a-1", "site": "a", "role": "server", "address": "host:1"});
+        let tls = json!({"authority": authority.certificate});
+        let cluster = json!({"cluster": "1", "layout": "main", "secret": "", "nodes": [node], "tls": tls});
+        let cluster: loft_cluster::ClusterFile = serde_json::from_value(cluster).unwrap();
+        let acceptor = Acceptor::tls(&authority.certificate, &cluster.nodes[0], &own, &own).unwrap();
+        let connector = Connector::showing(&cluster, Some(&own)).unwrap();
+        let start = || Quic::start(&acceptor, &connector, || Ok(UdpSocket::bind("127.0.0.1:0")?));
+        let [node, caller] = [start(), start()].map(|it| it.unwrap().unwrap());
+        let (address, started) = (node.0.local_addr().unwrap(), Instant::now());
+        tokio::spawn(node.serve(async |_, connection| _ = connection.closed().await));
+        for _ in 0..20 {
+            _ = caller.dial("host:1", address).await;
+        }
+        assert!(started.elapsed() >= 19 * HANDSHAKE_INTERVAL, "{:?}", started.elapsed());
+    }
 }

@@ -1,4 +1,5 @@
-//! The connections that have not signed in. Those from one address cannot keep out a caller from another.
+//! The connections that have not signed in. They make room for a newcomer, who may be a user: first those from the address
+//! that has most, and first those that have shown no token.
 
 use std::collections::{BTreeMap, HashMap};
 use std::io::{ErrorKind, IoSlice, Result};
@@ -32,22 +33,30 @@ impl Strangers {
         self.0.lock().expect("a panic ends the process")
     }
 
-    /// `number` rises with each connection. `None` if the address has all its places.
+    /// `number` rises with each connection. If the address has all its places, its oldest connection that has shown no
+    /// token makes room. `None` if there is none.
     pub fn admit(&self, address: IpAddr, number: u64, eviction: Arc<Eviction>) -> Option<Stranger> {
         let mut all = self.lock();
-        Some(all.entry(address).or_default())
-            .filter(|own| own.len() < MAX_STRANGERS)?
-            .insert(number, eviction);
+        let own = all.entry(address).or_default();
+        (own.len() < MAX_STRANGERS || evict_unknown(own)).then(|| own.insert(number, eviction))?;
         Some(Stranger { all: self.clone(), address, number })
     }
 
-    /// Hangs up on the oldest from the address that has most, if that has more than `newcomer`'s.
+    /// Hangs up on one from the address that has most, if that has more than `newcomer`'s. Otherwise it is the oldest
+    /// from `newcomer`'s that has shown no token.
     pub fn evict_for(&self, newcomer: IpAddr) -> bool {
         let mut all = self.lock();
         let own = all.get(&newcomer).map_or(0, BTreeMap::len);
-        let most = all.values_mut().max_by_key(|it| it.len()).filter(|it| it.len() > own);
-        most.and_then(BTreeMap::pop_first).map(|(_, eviction)| eviction.order()).is_some()
+        match all.values_mut().max_by_key(|it| it.len()).filter(|it| it.len() > own) {
+            Some(most) => evict_unknown(most) || most.pop_first().map(|(_, oldest)| oldest.order()).is_some(),
+            None => all.get_mut(&newcomer).is_some_and(evict_unknown),
+        }
     }
+}
+
+fn evict_unknown(own: &mut BTreeMap<u64, Arc<Eviction>>) -> bool {
+    let oldest = own.extract_if(.., |_, it| !it.has_shown_token()).next();
+    oldest.map(|(_, eviction)| eviction.order()).is_some()
 }
 
 impl Drop for Stranger {
@@ -65,10 +74,19 @@ impl Drop for Stranger {
 #[derive(Default)]
 pub(crate) struct Eviction {
     is_ordered: AtomicBool,
+    has_shown_token: AtomicBool,
     waker: AtomicWaker,
 }
 
 impl Eviction {
+    pub fn note_token(&self) {
+        self.has_shown_token.store(true, Ordering::Relaxed);
+    }
+
+    fn has_shown_token(&self) -> bool {
+        self.has_shown_token.load(Ordering::Relaxed)
+    }
+
     fn order(&self) {
         self.is_ordered.store(true, Ordering::Release);
         self.waker.wake();

@@ -70,8 +70,8 @@ async fn forward(
         upstream.borrow().clone().ok_or_else(|| Problem::unavailable("the relay has no server yet"))?;
     let token = request.headers().get(AUTHORIZATION).and_then(|it| it.to_str().ok()?.split_once(' '));
     let user = token.and_then(|(_, token)| node.gate.admit(token.trim(), &node.cluster.layout).ok());
-    if user.as_ref().is_some_and(|user| user.claims.is_none()) {
-        caller.has_signed_in();
+    if let Some(user) = &user {
+        user.vouch_for(&caller);
     }
     let place = places.take(user.as_ref().map(|user| user.author)).ok_or_else(|| match user {
         Some(user) => Denied::TooMany(format!("{} has too many requests under way here", user.name)),
