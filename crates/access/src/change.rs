@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::directory::{Account, Issued};
 use crate::gate::SECRET_NAME;
-use crate::{Directory, Provider};
+use crate::{Directory, Grant, Provider};
 
 const MAX_NAME_CHARS: usize = 100;
 const MAX_TOKENS_PER_USER: usize = 100;
@@ -108,6 +108,20 @@ impl Directory {
         }
     }
 
+    /// Ends the sign-ins that a grant stands for, and no token that an administrator made. Returns their user's name.
+    pub fn end_sign_ins(&mut self, grant: &Grant) -> Result<String> {
+        let account = self.accounts.get_mut(&grant.author).context("there is no such user")?;
+        account.ended_s = account.ended_s.max(Some(grant.until_s));
+        Ok(account.name.clone())
+    }
+
+    /// The claims of a new sign-in, which outlasts those that have been ended.
+    pub fn sign_in(&self, name: &str, now_s: u64, lifetime_s: u64, id: u64) -> Result<Claims> {
+        let claims = self.claims(name, None, now_s, lifetime_s, id)?;
+        let least_s = self.accounts[&claims.author].ended_s.map_or(0, |ended_s| ended_s + 1);
+        Ok(Claims { expires_s: claims.expires_s.max(least_s), ..claims })
+    }
+
     /// Whether an administrator made a token, or it has been signed out.
     pub fn lists(&self, claims: &Claims) -> bool {
         self.tokens.contains_key(&claims.id)
@@ -147,7 +161,13 @@ impl Directory {
                 );
                 self.accounts.insert(
                     author,
-                    Account { name: name.into(), role: Some(role), generation: 0, subject: None },
+                    Account {
+                        name: name.into(),
+                        role: Some(role),
+                        generation: 0,
+                        subject: None,
+                        ended_s: None,
+                    },
                 );
             }
         }

@@ -24,6 +24,9 @@ pub(crate) struct Account {
     /// Who it is at the provider, from the first sign-in on.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub subject: Option<Subject>,
+    /// The provider has ended the sign-ins that would expire by this time.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ended_s: Option<u64>,
 }
 
 /// A token that an administrator made, or one from a sign-in that has been ended.

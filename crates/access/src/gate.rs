@@ -247,6 +247,9 @@ impl Gate {
         {
             return Err(Denied::SignIn("the sign-in has been revoked"));
         }
+        if account.ended_s >= Some(claims.expires_s) && !directory.lists(&claims) {
+            return Err(Denied::SignIn("the provider has ended the sign-in"));
+        }
         let (name, author) = (account.name.clone(), claims.author);
         Ok(User { name, role: role.min(claims.role), author, claims: Some(claims) })
     }

@@ -2,7 +2,7 @@
 //!
 //! An address can pass to another person, and a provider's `sub` never does. So a user is **linked** to an issuer and
 //! a `sub` at the first sign-in, and is known by those alone from then on. Until then the name decides, but only if
-//! the provider vouches for it.
+//! the provider vouches for it, and never for an administrator.
 
 use anyhow::{Context, Result, bail, ensure};
 use loft_wire::{Author, Role};
@@ -88,11 +88,12 @@ impl Directory {
                     differ_only_in_case(name, &account.name),
                     "{name} only looks like a user's name; {remedy}"
                 );
-                let is_vouched = match identity.name {
-                    Name::Implied(_) => account.role < Some(Role::Administrator),
-                    _ => matches!(identity.name, Name::Vouched(_)),
-                };
+                let is_vouched = !matches!(identity.name, Name::Stated(_));
                 ensure!(is_vouched, "the provider does not say that {name} is verified; {remedy}");
+                ensure!(
+                    account.role < Some(Role::Administrator),
+                    "{name} is an administrator, whom a name alone does not prove; {remedy}"
+                );
             }
             (None, Some(role)) => self.add(name, role)?,
             (None, None) => bail!("there is no user {name} here; an administrator can add you"),
@@ -140,7 +141,7 @@ mod tests {
 
     /// As version 0.1.0 stored it.
     fn with_kari() -> Directory {
-        let account = format!(r#"{{"name":"{KARI}","role":"administrator","generation":0}}"#);
+        let account = format!(r#"{{"name":"{KARI}","role":"editor","generation":0}}"#);
         let mut directory = Directory::read([("access/users/1", account.as_bytes())].into_iter()).unwrap();
         let (issuer, client_id) = ("https://id".into(), "loft".into());
         directory.provider = Some(Provider {
@@ -185,14 +186,23 @@ mod tests {
             (Some(false), Some(KARI), false),
         ] {
             let (mut directory, person) = (with_kari(), person("1", KARI, is_verified, username));
-            assert!(directory.enrol(&person, Some(Role::Viewer)).is_err(), "it claimed an administrator");
-            directory.apply(&Change::SetRole { user: KARI.into(), role: Role::Editor }, 0, 0).unwrap();
             let outcome = directory.enrol(&person, Some(Role::Viewer));
             assert_eq!(outcome.is_ok(), is_let_in, "{is_verified:?} {username:?}");
         }
         let newcomer = person("3", "ola@yard.example", None, None);
         assert!(with_kari().enrol(&newcomer, None).is_err());
         assert_eq!(with_kari().enrol(&newcomer, Some(Role::Viewer)).unwrap(), "ola@yard.example");
+    }
+
+    #[test]
+    fn no_address_claims_an_administrator() {
+        for is_verified in [Some(true), None] {
+            let (mut directory, person) = (with_kari(), person("1", KARI, is_verified, Some(KARI)));
+            directory.apply(&Change::SetRole { user: KARI.into(), role: Role::Administrator }, 0, 0).unwrap();
+            assert!(directory.enrol(&person, Some(Role::Viewer)).is_err(), "it claimed an administrator");
+            directory.apply(&Change::Link { user: KARI.into(), subject: "1".into() }, 0, 0).unwrap();
+            assert_eq!(directory.enrol(&person, None).unwrap(), KARI);
+        }
     }
 
     /// A known issue. The provider says just what it would say of Kari herself.

@@ -9,17 +9,18 @@ use anyhow::{Context, Result, ensure};
 use loft_link::reqwest::{self, Url};
 use loft_wire::Role;
 use openidconnect::core::{
-    CoreAuthenticationFlow, CoreClient, CoreClientAuthMethod, CoreGenderClaim, CoreProviderMetadata,
-    CoreUserInfoClaims,
+    CoreAuthenticationFlow, CoreClient, CoreClientAuthMethod, CoreErrorResponseType, CoreGenderClaim,
+    CoreProviderMetadata, CoreTokenResponse, CoreUserInfoClaims,
 };
 use openidconnect::{
     AuthType, AuthorizationCode, ClientId, ClientSecret, CsrfToken, EndpointMaybeSet, EndpointNotSet,
     EndpointSet, IssuerUrl, Nonce, OAuth2TokenResponse, PkceCodeChallenge, PkceCodeVerifier, RedirectUrl,
-    Scope, TokenResponse,
+    RefreshToken, RequestTokenError, Scope, TokenResponse,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::link::{Identity, Name, Subject};
+use crate::{Grant, Renewal};
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -90,21 +91,26 @@ impl Provider {
 
     /// The first step.
     pub async fn begin(&self, Begin { redirect }: Begin) -> Result<Begun> {
-        let client = self.discover().await?.0.set_redirect_uri(RedirectUrl::new(redirect)?);
+        let (client, _, offline) = self.discover().await?;
+        let client = client.set_redirect_uri(RedirectUrl::new(redirect)?);
         let (challenge, verifier) = PkceCodeChallenge::new_random_sha256();
         let nonce = nonce_of(verifier.secret());
         let (url, state, _) = client
             .authorize_url(CoreAuthenticationFlow::AuthorizationCode, CsrfToken::new_random, || nonce)
             .add_scope(Scope::new("profile".into()))
             .add_scopes((!self.by_username).then(|| Scope::new("email".into())))
+            .add_scopes(offline)
             .set_pkce_challenge(challenge)
             .url();
         Ok(Begun { url: url.into(), state: state.into_secret(), verifier: verifier.into_secret() })
     }
 
-    /// The second step. Returns who has signed in.
-    pub async fn finish(&self, Finish { redirect, code, verifier }: Finish) -> Result<Identity> {
-        let (client, http) = self.discover().await?;
+    /// The second step. Returns who has signed in, and the means to ask again if the provider gives any.
+    pub async fn finish(
+        &self,
+        Finish { redirect, code, verifier }: Finish,
+    ) -> Result<(Identity, Option<Renewal>)> {
+        let (client, http, _) = self.discover().await?;
         let (client, nonce) = (client.set_redirect_uri(RedirectUrl::new(redirect)?), nonce_of(&verifier));
         let exchange = client.exchange_code(AuthorizationCode::new(code))?;
         let answer = exchange.set_pkce_verifier(PkceCodeVerifier::new(verifier)).request_async(&http).await;
@@ -126,10 +132,22 @@ impl Provider {
             let is_verified = info.email_verified().filter(|&is_verified| !is_verified || email.is_some());
             name = self.name_in(username, email.or(claims.email()), is_verified);
         }
-        Ok(Identity {
-            subject: Subject { issuer: self.issuer.clone(), sub: claims.subject().to_string() },
-            name,
-        })
+        let subject = Subject { issuer: self.issuer.clone(), sub: claims.subject().to_string() };
+        Ok((Identity { subject, name }, answer.refresh_token().map(|token| renewal(&answer, token))))
+    }
+
+    /// Asks whether a grant's user may still be signed in. `None` is a no, and an error is no answer.
+    pub async fn renew(&self, grant: &Grant) -> Result<Option<Renewal>> {
+        let ((client, http, _), token) = (self.discover().await?, RefreshToken::new(grant.token.clone()));
+        match client.exchange_refresh_token(&token)?.request_async(&http).await {
+            Ok(answer) => Ok(Some(renewal(&answer, answer.refresh_token().unwrap_or(&token)))),
+            Err(RequestTokenError::ServerResponse(refusal))
+                if *refusal.error() == CoreErrorResponseType::InvalidGrant =>
+            {
+                Ok(None)
+            }
+            Err(error) => Err(error).context("the provider did not renew it"),
+        }
     }
 
     fn name_in(
@@ -145,8 +163,9 @@ impl Provider {
         }
     }
 
-    /// Asks afresh each time, so new signing keys need no cache to expire.
-    async fn discover(&self) -> Result<(Client, reqwest::Client)> {
+    /// Asks afresh each time, so new signing keys need no cache to expire. Also gives the scope for a refresh token, if
+    /// the provider has one.
+    async fn discover(&self) -> Result<(Client, reqwest::Client, Option<Scope>)> {
         let issuer = IssuerUrl::new(self.issuer.clone()).context("the issuer is not a URL")?;
         let http = loft_link::outside_client(is_local(issuer.url()), ANSWER_TIMEOUT)?;
         ensure!(
@@ -158,8 +177,14 @@ impl Provider {
         let (id, secret) =
             (ClientId::new(self.client_id.clone()), self.client_secret.clone().map(ClientSecret::new));
         let auth_type = auth_type(&metadata);
-        Ok((CoreClient::from_provider_metadata(metadata, id, secret).set_auth_type(auth_type), http))
+        let mut scopes = metadata.scopes_supported().into_iter().flatten();
+        let offline = scopes.find(|scope| scope.as_str() == "offline_access").cloned();
+        Ok((CoreClient::from_provider_metadata(metadata, id, secret).set_auth_type(auth_type), http, offline))
     }
+}
+
+fn renewal(answer: &CoreTokenResponse, token: &RefreshToken) -> Renewal {
+    Renewal { token: token.secret().clone(), holds_s: answer.expires_in().map(|it| it.as_secs()) }
 }
 
 /// How the provider takes the client's secret. The library would use a header whatever the provider says.

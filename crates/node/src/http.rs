@@ -19,6 +19,7 @@ use crate::{access, changes, copies, live, past, peers, relay, status};
 
 /// A server's routes. A relay forwards requests for those that it lacks.
 pub fn router(node: &Arc<Node>, presence: &Arc<Presence>) -> Router {
+    tokio::spawn(access::renew_all(node.clone()));
     let router = Router::new()
         .route(&peers::peer_path("{layout}"), get(peer))
         .merge(access::routes())

@@ -15,7 +15,7 @@ use crate::harness::{Cluster, Copy, eventually, failure_of, loft};
 
 const WITH_RELAY: [&str; 6] = ["--sites", "1", "--servers", "1", "--relays", "1"];
 
-fn run(file: &Path, args: &[&str]) -> String {
+pub fn run(file: &Path, args: &[&str]) -> String {
     let output = loft().args(args).arg("--cluster").arg(file).output().unwrap();
     assert!(output.status.success(), "{args:?}: {}", String::from_utf8_lossy(&output.stderr));
     String::from_utf8(output.stdout).unwrap().trim().into()

@@ -18,6 +18,7 @@ mod harness;
 mod load;
 mod past;
 mod presence;
+mod provider;
 mod relays;
 mod tls;
 mod watching;

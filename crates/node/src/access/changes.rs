@@ -73,7 +73,7 @@ pub async fn change(
     Ok(Json(claims.map(|claims| node.gate.issue(&claims))))
 }
 
-fn writes_for<T>(
+pub(super) fn writes_for<T>(
     register: &Register,
     change: impl FnOnce(&mut Directory) -> anyhow::Result<T>,
 ) -> anyhow::Result<(T, Vec<Write>)> {

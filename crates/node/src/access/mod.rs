@@ -3,6 +3,7 @@
 mod body;
 mod changes;
 mod forks;
+mod grants;
 mod origin;
 mod pacing;
 mod rights;
@@ -22,6 +23,7 @@ use tokio::sync::watch;
 
 pub use self::body::read_first;
 pub use self::forks::{Bar, NamedFork, recent_forks};
+pub use self::grants::renew_all;
 pub use self::pacing::pass_on;
 use crate::process::Node;
 

@@ -4,11 +4,12 @@
 
 use std::net::IpAddr;
 use std::sync::{Arc, LazyLock};
+use std::time::Duration;
 
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::{Extension, Json};
-use loft_access::{Begin, Begun, Denied, Directory, Finish, NewToken, Provider, User};
+use loft_access::{Begin, Begun, Denied, Directory, Finish, Grant, NewToken, Provider, User};
 use loft_link::{Caller, Place, Places};
 use serde_json::{Value, json};
 
@@ -17,6 +18,8 @@ use crate::process::Node;
 
 /// Each step calls the provider, and a stranger can ask for one.
 const STEPS_PER_ADDRESS: usize = 16;
+/// How long a sign-in waits for the arbiter to record its grant, before that goes on without it.
+const RECORDING_PATIENCE: Duration = Duration::from_secs(2);
 
 fn provider(node: &Node, caller: &Caller) -> Result<(Provider, Place<IpAddr>), Failure> {
     static STEPS: LazyLock<Places<IpAddr>> = LazyLock::new(|| Places::new(STEPS_PER_ADDRESS));
@@ -47,7 +50,7 @@ pub async fn finish(
     Json(request): Json<Finish>,
 ) -> Result<Json<NewToken>, Failure> {
     let (provider, _place) = provider(&node, &caller)?;
-    let identity = provider.finish(request).await?;
+    let (identity, renewal) = provider.finish(request).await?;
     let name = match node.gate.directory().linked(&identity) {
         Some(name) => name,
         None => {
@@ -64,11 +67,16 @@ pub async fn finish(
             update(&node, enrol).await?
         }
     };
-    let claims =
-        node.gate.directory().claims(&name, None, node.gate.now_s(), provider.lifetime_s, rand::random());
-    let token = node.gate.issue(&claims.map_err(|error| Denied::Forbidden(error.to_string()))?);
+    let now_s = node.gate.now_s();
+    let claims = node.gate.directory().sign_in(&name, now_s, provider.lifetime_s, rand::random());
+    let claims = claims.map_err(|error| Denied::Forbidden(error.to_string()))?;
+    if let Some(renewal) = renewal {
+        let grant = Grant::new(&provider, claims.author, claims.expires_s, renewal, now_s);
+        let recording = tokio::spawn(super::grants::keep(node.clone(), grant));
+        _ = tokio::time::timeout(RECORDING_PATIENCE, recording).await;
+    }
     tracing::info!("{name} signed in from {}", caller.address);
-    Ok(Json(token))
+    Ok(Json(node.gate.issue(&claims)))
 }
 
 pub async fn sign_out(State(node): State<Arc<Node>>, user: User) -> Result<(), Failure> {

@@ -1,0 +1,204 @@
+//! Sign-ins, while a mock of an OpenID Connect provider changes its mind.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::routing::{get, post};
+use axum::{Form, Json, Router};
+use base64::Engine;
+use base64::prelude::BASE64_URL_SAFE_NO_PAD;
+use loft_link::reqwest::Url;
+use openidconnect::PrivateSigningKey;
+use openidconnect::core::{CoreHmacKey, CoreJwsSigningAlgorithm};
+use serde_json::{Value, json};
+use tokio::runtime::Runtime;
+
+use crate::access::{self, add, connect, last_words, run};
+use crate::harness::{Cluster, PATIENCE, eventually};
+
+const CLIENT_SECRET: &str = "a-client-secret-of-thirty-two-bytes";
+const ONE_SERVER: [&str; 4] = ["--sites", "1", "--servers", "1"];
+
+#[derive(Default)]
+struct Mind {
+    issuer: String,
+    disabled: BTreeSet<String>,
+    /// How many refresh tokens each person has been given.
+    given: BTreeMap<String, u64>,
+    /// Whether it takes only a person's latest refresh token.
+    rotates: bool,
+    /// How many requests it has failed, while it is out of order.
+    failures: Option<u64>,
+}
+
+struct Provider {
+    mind: Arc<Mutex<Mind>>,
+    runtime: Runtime,
+}
+
+/// A code is a name, a space and the nonce. The name `brief` gets no refresh token.
+async fn token(
+    State(mind): State<Arc<Mutex<Mind>>>,
+    Form(form): Form<HashMap<String, String>>,
+) -> (StatusCode, Json<Value>) {
+    let (code, mut mind) = (form.get("code"), mind.lock().unwrap());
+    let (name, rest) = code.or(form.get("refresh_token")).unwrap().split_once(' ').unwrap();
+    if let Some(failures) = &mut mind.failures {
+        *failures += 1;
+        return (StatusCode::SERVICE_UNAVAILABLE, Json(json!({"error": "temporarily_unavailable"})));
+    }
+    let is_stale = code.is_none() && mind.rotates && rest != mind.given[name].to_string();
+    if is_stale || mind.disabled.contains(name) {
+        return (StatusCode::BAD_REQUEST, Json(json!({"error": "invalid_grant"})));
+    }
+    let mut answer = json!({"access_token": "a", "token_type": "Bearer", "expires_in": 1});
+    if code.is_some() {
+        let claims = json!({
+            "iss": mind.issuer, "aud": "loft", "iat": 0, "exp": u32::MAX, "nonce": rest,
+            "sub": name, "email": name, "email_verified": true,
+        });
+        let parts = [json!({"alg": "HS256"}), claims];
+        let text = parts.map(|part| BASE64_URL_SAFE_NO_PAD.encode(part.to_string())).join(".");
+        let signature =
+            CoreHmacKey::new(CLIENT_SECRET).sign(&CoreJwsSigningAlgorithm::HmacSha256, text.as_bytes());
+        answer["id_token"] = format!("{text}.{}", BASE64_URL_SAFE_NO_PAD.encode(signature.unwrap())).into();
+    }
+    if name != "brief" {
+        let given = mind.given.entry(name.into()).or_default();
+        *given += 1;
+        answer["refresh_token"] = format!("{name} {given}").into();
+    }
+    (StatusCode::OK, Json(answer))
+}
+
+impl Provider {
+    fn of(cluster: &Cluster) -> Self {
+        let runtime = Runtime::new().unwrap();
+        let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+        let issuer = format!("http://{}", listener.local_addr().unwrap());
+        let metadata = json!({
+            "issuer": issuer,
+            "authorization_endpoint": format!("{issuer}/auth"),
+            "token_endpoint": format!("{issuer}/token"),
+            "jwks_uri": format!("{issuer}/keys"),
+            "scopes_supported": ["openid", "offline_access"],
+            "response_types_supported": ["code"],
+            "subject_types_supported": ["public"],
+            "id_token_signing_alg_values_supported": ["HS256"],
+        });
+        let mind = Arc::new(Mutex::new(Mind { issuer: issuer.clone(), ..Mind::default() }));
+        let router = Router::new()
+            .route("/.well-known/openid-configuration", get(Json(metadata)))
+            .route("/keys", get(Json(json!({"keys": []}))))
+            .route("/token", post(token));
+        runtime.spawn(axum::serve(listener, router.with_state(mind.clone())).into_future());
+        let secret = cluster.dir().join("client-secret");
+        std::fs::write(&secret, CLIENT_SECRET).unwrap();
+        let options = ["--client-id", "loft", "--new-users", "viewer", "--client-secret-file"];
+        run(
+            &cluster.path(),
+            &[&["user", "provider", &issuer], &options[..], &[secret.to_str().unwrap()]].concat(),
+        );
+        Self { mind, runtime }
+    }
+
+    fn mind(&self) -> MutexGuard<'_, Mind> {
+        self.mind.lock().unwrap()
+    }
+
+    fn sign_in(&self, address: &str, name: &str) -> String {
+        let client = loft_link::outside_client(true, PATIENCE).unwrap();
+        let step = async |step: &str, body: Value| {
+            let answer = client.post(format!("http://{address}/layouts/main/sign-in/{step}")).json(&body);
+            answer.send().await.ok()?.error_for_status().ok()?.json::<Value>().await.ok()
+        };
+        let (redirect, mut token) = ("http://127.0.0.1/", None);
+        let both_steps = async || {
+            let begun = step("begin", json!({"redirect": redirect})).await?;
+            let url = Url::parse(begun["url"].as_str().unwrap()).unwrap();
+            let query: HashMap<_, _> = url.query_pairs().collect();
+            assert!(query["scope"].contains("offline_access"));
+            let code = format!("{name} {}", query["nonce"]);
+            step("finish", json!({"redirect": redirect, "code": code, "verifier": begun["verifier"]})).await
+        };
+        eventually("the person has signed in", || {
+            token = self.runtime.block_on(both_steps());
+            token.is_some()
+        });
+        token.unwrap()["token"].as_str().unwrap().into()
+    }
+}
+
+fn works(address: &str, token: &str) -> bool {
+    access::get(address, "nodes", token).starts_with("HTTP/1.1 200")
+}
+
+fn is_ended(address: &str, token: &str) -> bool {
+    access::get(address, "nodes", token).contains("the provider has ended the sign-in")
+}
+
+#[test]
+fn the_sign_ins_of_somebody_who_is_disabled_at_the_provider_end_and_nothing_else_does() {
+    let cluster = Cluster::start(&ONE_SERVER);
+    let (provider, address) = (Provider::of(&cluster), &cluster.node("a-1").address);
+    let (_, scripts) = add(&cluster, "kari", "editor");
+    let [earlier, kari, ola] = ["kari", "kari", "ola"].map(|name| provider.sign_in(address, name));
+    let socket = connect(address, &kari, loft_wire::Author::of_secret(&kari).writer(1)).unwrap();
+    provider.mind().disabled.insert("kari".into());
+    assert_eq!(last_words(socket), "the provider has ended the sign-in");
+    assert!(is_ended(address, &earlier) && works(address, &ola) && works(address, &scripts));
+
+    provider.mind().disabled.clear();
+    assert!(works(address, &provider.sign_in(address, "kari")) && is_ended(address, &kari));
+}
+
+#[test]
+fn a_sign_in_outlasts_its_refresh_tokens_and_a_provider_that_is_out_of_order() {
+    let cluster = Cluster::start(&ONE_SERVER);
+    let (provider, address) = (Provider::of(&cluster), &cluster.node("a-1").address);
+    provider.mind().rotates = true;
+    let kari = provider.sign_in(address, "kari");
+    eventually("it has been renewed", || provider.mind().given["kari"] > 2);
+    provider.mind().failures = Some(0);
+    eventually("the provider has failed", || provider.mind().failures > Some(0));
+    provider.mind().failures = None;
+    let given = provider.mind().given["kari"];
+    eventually("it has been renewed again", || provider.mind().given["kari"] > given);
+    assert!(works(address, &kari));
+
+    let backup = cluster.dir().join("backup");
+    run(&cluster.path(), &["backup", "create", backup.to_str().unwrap()]);
+    let records = loft_release::backup::Backup::open(&backup).unwrap().manifest.register;
+    assert!(records.iter().all(|(key, _)| !key.starts_with(loft_access::Grant::PREFIX)));
+}
+
+#[test]
+fn a_sign_in_at_a_site_that_is_cut_off_is_checked_once_the_link_is_back() {
+    let cluster = Cluster::start(&["--sites", "3", "--servers", "1", "--allow-faults"]);
+    let (provider, address) = (Provider::of(&cluster), &cluster.node("c-1").address);
+    run(&cluster.path(), &["user", "add", "kari", "--role", "editor"]);
+    run(&cluster.path(), &["user", "link", "kari", "kari"]);
+    add(&cluster, "later", "viewer");
+    cluster.cut(&[("a", "c"), ("c", "a"), ("b", "c"), ("c", "b")]);
+    eventually("the site has no arbiter", || cluster.status_of("c-1")["server"]["arbiter"].is_null());
+    let kari = provider.sign_in(address, "kari");
+    provider.mind().disabled.insert("kari".into());
+    cluster.cut(&[]);
+    for node in &cluster.file.nodes {
+        eventually("the sign-in has ended", || is_ended(&node.address, &kari));
+    }
+}
+
+/// A known issue. Such a provider can be asked only through the person's browser.
+#[test]
+#[should_panic(expected = "the sign-in outlasts the provider's word")]
+fn a_sign_in_that_came_with_no_refresh_token_ends_too() {
+    let cluster = Cluster::start(&ONE_SERVER);
+    let (provider, address) = (Provider::of(&cluster), &cluster.node("a-1").address);
+    let [brief, kari] = ["brief", "kari"].map(|name| provider.sign_in(address, name));
+    provider.mind().disabled.extend(["brief".into(), "kari".into()]);
+    eventually("the other's sign-in has ended", || is_ended(address, &kari));
+    assert!(!works(address, &brief), "the sign-in outlasts the provider's word");
+}

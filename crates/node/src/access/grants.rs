@@ -1,0 +1,104 @@
+//! Ending the sign-ins of somebody whom the provider no longer vouches for.
+//!
+//! Only the arbiter asks, since a provider may take each refresh token once. A provider that does not answer ends nothing.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::{StreamExt, stream};
+use loft_access::Grant;
+use loft_server::{Register, RegisterError, Write};
+use tokio::time::sleep;
+
+use super::changes::writes_for;
+use crate::process::Node;
+
+const LOOK_INTERVAL: Duration = Duration::from_secs(1);
+const ASKED_AT_ONCE: usize = 8;
+
+fn stored(register: &Register, key: &str) -> Option<Grant> {
+    serde_json::from_slice(&register.get(key)?.value).ok()
+}
+
+fn storing(register: &Register, key: &str, grant: Option<&Grant>) -> Write {
+    register.replacing(key, grant.map(|it| serde_json::to_vec(it).expect("it is plain data").into()))
+}
+
+fn due(register: &Register, now_s: u64) -> Vec<Grant> {
+    let all = register.under(Grant::PREFIX).filter_map(|(key, _)| stored(register, key));
+    all.filter(|grant| grant.due_s <= now_s).collect()
+}
+
+/// Makes a change for a grant, waiting for an arbiter for as long as its sign-in lasts.
+async fn insist(node: &Node, grant: &Grant, decide: impl Fn(&Register) -> Vec<Write>) {
+    loop {
+        match node.register.update(|register| Ok(decide(register))).await {
+            Ok(_) => return,
+            Err(RegisterError::Unavailable | RegisterError::NoArbiter | RegisterError::Conflict)
+                if node.gate.now_s() < grant.until_s =>
+            {
+                sleep(LOOK_INTERVAL).await;
+            }
+            Err(error) => return tracing::warn!("cannot record what the provider says of a user: {error}"),
+        }
+    }
+}
+
+/// Records a new sign-in's grant, unless its user has one that lasts as long.
+pub async fn keep(node: Arc<Node>, grant: Grant) {
+    let key = grant.key();
+    let decide = |register: &Register| {
+        let is_latest = stored(register, &key).is_none_or(|other| other.until_s < grant.until_s);
+        Vec::from_iter(is_latest.then(|| storing(register, &key, Some(&grant))))
+    };
+    insist(&node, &grant, decide).await;
+}
+
+/// Renews each grant when it is due, whenever this server is the arbiter.
+pub async fn renew_all(node: Arc<Node>) {
+    loop {
+        sleep(LOOK_INTERVAL).await;
+        if node.register.read().is_ok_and(|register| !due(&register, node.gate.now_s()).is_empty())
+            && let Ok(status) = crate::status::of_server(&node).await
+            && status.arbiter.is_some_and(|seat| is_own(&node, seat))
+            && let Ok(register) = node.register.latest().await
+        {
+            let grants = stream::iter(due(&register, node.gate.now_s()));
+            grants.for_each_concurrent(ASKED_AT_ONCE, |grant| renew(&node, grant)).await;
+        }
+    }
+}
+
+fn is_own(node: &Node, seat: usize) -> bool {
+    node.listing().roster.seats.get(seat).is_some_and(|seat| seat.name == node.name())
+}
+
+async fn renew(node: &Node, grant: Grant) {
+    let provider = node.gate.directory().provider.clone();
+    let provider = provider.filter(|it| grant.is_from(it) && node.gate.now_s() < grant.until_s);
+    let (next, is_refused) = match provider {
+        None => (None, false),
+        Some(provider) => match provider.renew(&grant).await {
+            Ok(Some(renewal)) => (Some(grant.clone().renewed(renewal, node.gate.now_s())), false),
+            Ok(None) => (None, true),
+            Err(error) => {
+                loft_link::warn_sparingly(format_args!("cannot check a sign-in: {error:#}"));
+                (Some(grant.clone().postponed(node.gate.now_s())), false)
+            }
+        },
+    };
+    let key = grant.key();
+    let decide = |register: &Register| {
+        // The user has signed in again, or another arbiter has used the token.
+        if stored(register, &key).as_ref() != Some(&grant) {
+            return Vec::new();
+        }
+        let ending = is_refused.then(|| writes_for(register, |it| it.end_sign_ins(&grant)).ok()).flatten();
+        let ending = ending.into_iter().flat_map(|(name, writes)| {
+            tracing::info!("the provider no longer vouches for {name}, whose sign-ins end");
+            writes
+        });
+        ending.chain([storing(register, &key, next.as_ref())]).collect()
+    };
+    insist(node, &grant, decide).await;
+}

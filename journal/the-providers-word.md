@@ -1,0 +1,43 @@
+# The provider's word
+
+**Found by** models that read the sign-in code. Both were known issues.
+
+## A sign-in that outlasted it
+
+**How it showed.** Somebody who was disabled at the OpenID provider could read and edit for up to 12 hours. Loft asked only at sign-in.
+
+| option | verdict |
+|---|---|
+| Short sign-ins | Everybody is sent to the provider in the middle of their work, and scripts stop |
+| Back-channel logout | The provider must reach the cluster, and it tells of a logout, which disabling need not be |
+| The tab renews its token | The rule would rest on every client, and a cut-off site that cannot reach the provider would stop |
+| **The cluster keeps the refresh token, and uses it** | Chosen |
+
+**Fix.** The register keeps each user's latest refresh token, outside what a backup takes. The arbiter uses it whenever the provider's last answer has run out,
+and at least every five minutes. `invalid_grant` ends all that user's sign-ins, and no token that an administrator made. Any other failure ends nothing. A
+sign-in at a cut-off site is recorded at the heal.
+
+**Cost.** One call to the provider and one change of the register for each signed-in user every five minutes. A provider that ends a refresh token for another
+reason, such as a logout there or a rotation whose answer was lost, signs its user out too. Unsaved edits are kept. An account has a new optional field.
+
+**Still open.** A provider that gives no refresh token can be asked only through the person's browser. A server that restarts while it is cut off forgets a token
+that it has yet to record, with the same result. `a_sign_in_that_came_with_no_refresh_token_ends_too` is expected to fail.
+
+**Tests.** `crates/loft/tests/cluster/provider.rs`, against a mock. No hosted provider has been tried.
+
+## The first sign-in
+
+**How it showed.** Whoever had a user's verified address before that user first signed in got the user, even an administrator.
+
+**No full fix is possible.** The administrator gave Loft an address and nothing else. Of the heir to that address, the provider says just what it would have said of
+its first owner, with a `sub` that Loft has never seen. So a rule either lets both in or neither.
+
+| option | verdict |
+|---|---|
+| Neither, for everybody | Each of 400 people needs a command, which also shuts out all who were added under an earlier release |
+| Let an address count for 30 days | Stored users have no date, and it shuts out those who start late |
+| **Neither, for an administrator** | Chosen. They are few, and can take everything |
+
+**Fix.** No name claims an administrator. The refusal gives the `sub` for `loft user link`.
+
+**Tests.** `no_address_claims_an_administrator`. For an editor, `whoever_inherits_an_address_…` is expected to fail.
