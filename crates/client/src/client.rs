@@ -104,6 +104,7 @@ impl Client {
         };
         client.wait_until_ready(site, options.open_timeout).await?;
         client.watched = options.dir.map(|dir| Watched::inherit(&dir, &mut client.copy)).transpose()?;
+        client.copy.report_unheard();
         Ok(client)
     }
 

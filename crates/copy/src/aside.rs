@@ -9,9 +9,10 @@
 use std::collections::BTreeMap;
 
 use loft_layout::{Made, Priority, Writer};
-use loft_wire::{Last, MAX_HELLO_WRITERS, Vector};
+use loft_wire::{Last, Vector};
 
 use crate::connection::Failure;
+use crate::outbox::Fate;
 use crate::{Event, LocalCopy};
 
 const STRANDED_AFTER_US: u64 = 10_000_000;
@@ -22,8 +23,8 @@ pub(crate) struct Trial(Option<BTreeMap<Writer, u64>>);
 
 impl Trial {
     /// Those to ask a server about.
-    pub(crate) fn makers(&self) -> Vec<u64> {
-        self.0.iter().flatten().map(|(writer, _)| writer.get()).take(MAX_HELLO_WRITERS).collect()
+    pub(crate) fn makers(&self) -> impl Iterator<Item = Writer> {
+        self.0.iter().flatten().map(|(&writer, _)| writer)
     }
 
     pub(crate) fn hear(&mut self, writer: Writer, last: Last) {
@@ -76,12 +77,16 @@ impl LocalCopy {
     pub(crate) fn end_trial(&mut self, now_us: u64) {
         let Some(makers) = self.trial.0.take() else { return };
         let mut made = Made::default();
+        // An attribute is also absent once the formula that gave it is rejected.
+        let may_lack_inputs = self.outbox.rested_on().is_some_and(|needs| !self.vector.covers(needs))
+            || self.outbox.edits().iter().any(|edit| edit.fate == Fate::Unconfirmed);
         self.give_up(now_us, |copy, edit, is_queued| {
             let is_lost = |(writer, time_us): (Writer, u64)| {
                 makers.get(&writer).is_some_and(|&last_us| time_us > last_us)
                     && !is_queued(Priority::new(time_us, writer.get(), 0))
             };
-            edit.named_edits().into_iter().any(is_lost) || copy.layout.lacks_input_of(edit, &mut made)
+            edit.named_edits().into_iter().any(is_lost)
+                || may_lack_inputs && copy.layout.lacks_input_of(edit, &mut made)
         });
     }
 }

@@ -23,12 +23,19 @@ impl LocalCopy {
     /// What a later copy of the same person needs in order to go on watching its edits.
     pub fn keepsake(&self) -> String {
         let writers = self.own.writers().iter().map(|&it| (it, self.layout.last_time(it)));
-        self.watch.keepsake(self.in_touch_us, &Vec::from_iter(writers))
+        self.watch.keepsake(&self.layout, self.in_touch_us, &Vec::from_iter(writers))
     }
 
     /// Goes on watching the edits in an earlier copy's [keepsake](Self::keepsake). The layout must be open.
     pub fn inherit(&mut self, keepsake: &str) -> Result<(), impl std::error::Error + use<>> {
         self.watch.inherit(&self.layout, keepsake)
+    }
+
+    /// Reports the rejections that came while no earlier copy ran. Call it once, after inheriting from them all.
+    pub fn report_unheard(&mut self) {
+        let unheard = self.watch.unheard_rejections(&self.layout, self.own.writers());
+        let unheard = unheard.into_iter().filter(|it| !self.own.delivers(it.id));
+        self.events.extend(unheard.map(|it| Event::Verdict { verdict: Box::new(it), own: false }));
     }
 
     /// Whether a server is taking its edits.

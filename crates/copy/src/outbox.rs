@@ -145,6 +145,11 @@ impl Outbox {
         edits
     }
 
+    /// What the edits that have been taken up rested on.
+    pub(crate) fn rested_on(&self) -> Option<&Vector> {
+        self.taken_up.as_ref().map(|(_, needs)| needs)
+    }
+
     pub(crate) fn edits(&self) -> &VecDeque<Unsaved> {
         &self.queue
     }

@@ -9,8 +9,11 @@ use crate::outbox::{Fate, Outbox, Unsaved};
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Own {
-    /// The writers of edits from the journal. A clone of the folder may be delivering them too.
-    restored: Vec<Writer>,
+    /// The writers of edits from the journal, each with the times of the first and last that this run delivers. A clone of the folder
+    /// may be delivering them too.
+    restored: BTreeMap<Writer, Option<(u64, u64)>>,
+    /// The times of those writers' last edits, as a server has stated them with a snapshot.
+    reached: BTreeMap<Writer, u64>,
     /// The writers of every own edit, of which there is a new one only after an idle hour or a fork.
     writers: BTreeSet<Writer>,
     /// Own definitions without a verdict, and their names.
@@ -26,20 +29,44 @@ pub(crate) struct Own {
 
 impl Own {
     pub(crate) fn new(restored: Vec<Writer>) -> Self {
-        Own { writers: restored.iter().copied().collect(), restored, ..Own::default() }
+        let writers = BTreeSet::from_iter(restored);
+        Own { restored: writers.iter().map(|&writer| (writer, None)).collect(), writers, ..Own::default() }
     }
 
     pub(crate) fn await_verdicts(&mut self, edit: &Edit) {
         self.writers.insert(edit.writer);
-        if !self.restored.contains(&edit.writer) {
-            self.lasts.insert(edit.writer, (edit.seq, edit.time));
+        match self.restored.get_mut(&edit.writer) {
+            Some(times) => {
+                let (first_us, last_us) = times.unwrap_or((edit.time, edit.time));
+                *times = Some((edit.time.min(first_us), edit.time.max(last_us)));
+            }
+            None => _ = self.lasts.insert(edit.writer, (edit.seq, edit.time)),
         }
         for (id, op) in edit.parts() {
             if let Op::Define { name, .. } = op
                 && !self.told.contains(&id)
             {
                 self.definitions.insert(id, name.to_string());
+            } else if let Op::Heard { constraint } = op {
+                self.forget(constraint.resolve(edit.priority()));
             }
+        }
+    }
+
+    /// The restored writers whose definitions await a verdict. A snapshot leaves them out once they are retired.
+    pub(crate) fn restored_definers(&self) -> impl Iterator<Item = Writer> {
+        self.restored.keys().copied().filter(|&it| self.definitions.keys().any(|id| id.writer() == it))
+    }
+
+    pub(crate) fn hear(&mut self, writer: Writer, last_us: u64) {
+        self.reached.extend(self.restored.contains_key(&writer).then_some((writer, last_us)));
+    }
+
+    /// Whether this run has made or delivered a definition, and so reports its verdict.
+    pub(crate) fn delivers(&self, id: Id) -> bool {
+        match self.restored.get(&id.writer()) {
+            Some(times) => times.is_some_and(|(first_us, last_us)| (first_us..=last_us).contains(&id.time())),
+            None => self.lasts.contains_key(&id.writer()),
         }
     }
 
@@ -96,8 +123,8 @@ impl Own {
     /// Reports the verdicts that came inside a patch or a snapshot. An edit that is not known to be saved has none: a twin's
     /// may have taken its number.
     ///
-    /// A rejection is kept only until its writer has had it. So if a restored definition is gone, it
-    /// may have been rejected as well as removed, and nothing is reported. A twin may have had it too.
+    /// A rejection is kept until its writer's next edit. So if a restored definition is gone and its writer has gone on in
+    /// another copy, it may have been rejected as well as removed, and that copy has the verdict. A twin may have had it too.
     pub(crate) fn recover_verdicts(
         &mut self,
         layout: &Layout,
@@ -105,6 +132,7 @@ impl Own {
         is_synced: bool,
         events: &mut VecDeque<Event>,
     ) {
+        let reached = std::mem::take(&mut self.reached);
         if self.definitions.is_empty() {
             return;
         }
@@ -122,12 +150,15 @@ impl Own {
             }
             let is_gone = || !layout.has_constraint(id);
             let is_twinned = self.twinned.contains(&id.writer());
+            let may_have_gone_on = || {
+                let last_us = layout.last_time(id.writer()).max(*reached.get(&id.writer()).unwrap_or(&0));
+                let times = self.restored.get(&id.writer()).copied().flatten();
+                times.is_some_and(|(_, until_us)| is_twinned || !(id.time()..=until_us).contains(&last_us))
+            };
             let rejection = match layout.standing(id) {
                 Standing::Pending => return true,
                 Standing::Accepted | Standing::Unknown if is_twinned && !is_synced => return true,
-                Standing::Accepted | Standing::Unknown
-                    if self.restored.contains(&id.writer()) && is_gone() =>
-                {
+                Standing::Accepted | Standing::Unknown if is_gone() && may_have_gone_on() => {
                     return false;
                 }
                 Standing::Accepted | Standing::Unknown if is_twinned && is_gone() => {

@@ -102,6 +102,7 @@ impl LocalCopy {
                 let named = self.connection().writers.iter_mut().filter(|(own, _)| own.get() == writer);
                 named.for_each(|(_, known)| _ = known.advance(last));
                 self.trial.hear(Writer::from_random(writer), last);
+                self.own.hear(Writer::from_random(writer), last.time_us);
             }
             (message, Some(reload)) => reload.deferred.push(message),
             (message, None) => self.act(now_us, message)?,

@@ -2,6 +2,7 @@
 //!
 //! Nothing but the hello is sent until the copy has caught up. All that is unsaved is then sent again.
 
+use loft_layout::Writer;
 use loft_wire::{Hello, LACKS_EDITS, MAX_HELLO_WRITERS, ToServer, Vector};
 
 use crate::connection::{Connection, Failure};
@@ -34,11 +35,13 @@ impl LocalCopy {
         writers.retain(|&writer| writer != self.writer);
         writers.truncate(MAX_HELLO_WRITERS - 1);
         writers.push(self.writer);
+        let makers =
+            self.trial.makers().chain(self.own.restored_definers().filter(|it| !writers.contains(it)));
         let hello = Hello {
             secret: self.config.secret.clone(),
             layout: self.config.layout.clone(),
             writers: writers.iter().map(|writer| writer.get()).collect(),
-            makers: self.trial.makers(),
+            makers: makers.map(Writer::get).take(MAX_HELLO_WRITERS).collect(),
             have: (!self.wants_snapshot).then(|| self.vector.clone()),
             needs: if self.wants_snapshot { joined(&self.vector, &self.needs) } else { self.needs.clone() },
             is_second,

@@ -88,6 +88,7 @@ impl Layout {
         // After a fork, the highest number and the latest time may be of different edits.
         *last = Progress { seq: edit.seq.max(last.seq), time: edit.time.max(last.time), retired: false };
         self.latest_time = self.latest_time.max(edit.time);
+        self.casualties.named.note(edit);
     }
 
     pub(crate) fn release_templates(&mut self, context: Context) {

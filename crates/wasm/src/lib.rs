@@ -143,11 +143,14 @@ impl Session {
         copy.postpone_check(now_us + PAUSE_US);
     }
 
-    /// Goes on watching what an earlier tab left in a `watched` event. Text that cannot be read watches nothing.
-    pub fn inherit(&mut self, keepsake: &str) {
-        if let Err(error) = self.copy.copy.inherit(keepsake) {
-            log_error(&format!("an earlier tab's edits cannot be watched: {error}"));
+    /// Goes on watching what earlier tabs left in `watched` events. Text that cannot be read watches nothing.
+    pub fn inherit(&mut self, keepsakes: Vec<String>) {
+        for keepsake in keepsakes {
+            if let Err(error) = self.copy.copy.inherit(&keepsake) {
+                log_error(&format!("an earlier tab's edits cannot be watched: {error}"));
+            }
         }
+        self.copy.copy.report_unheard();
         self.editor.inherit(&self.copy);
         self.editor.await_verdicts(&self.copy);
         self.bequest.hurry();

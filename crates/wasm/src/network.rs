@@ -126,6 +126,9 @@ impl Session {
             }
             Event::Verdict { verdict, own } if own || self.copy.watch().is_own(verdict.id) => {
                 self.editor.hear(layout, &verdict);
+                if verdict.rejection.is_some() {
+                    self.bequest.hurry();
+                }
                 return None;
             }
             Event::Saved { ticket, .. } => {

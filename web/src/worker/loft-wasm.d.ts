@@ -34,7 +34,7 @@ declare module "loft-wasm" {
     get(attribute: string): string;
     counts(): Uint32Array;
     writer(): string;
-    inherit(keepsake: string): void;
+    inherit(keepsakes: string[]): void;
 
     receive(now: number, link: number, message: Uint8Array): void;
     closed(link: number, cause: string): void;

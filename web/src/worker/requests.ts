@@ -95,7 +95,7 @@ export function requests({ stage, frames, connection, minimap, memory }: Parts):
     },
     setOnline: (online) => connection.setOnline(online),
     inherit(keepsakes) {
-      for (const keepsake of keepsakes) stage.session.inherit(keepsake);
+      if (keepsakes.length > 0) stage.session.inherit(keepsakes);
     },
     listed: (edits, isStored) => connection.handover.end(edits, isStored),
     report: () => connection.advance(),

@@ -1,6 +1,6 @@
 //! A journal's edits rest on something that the servers in reach lack.
 
-use loft_layout::{Layout, Ruling, Writer};
+use loft_layout::{Layout, Rejection, Ruling, Writer};
 use loft_wire::{ToCopy, Vector};
 
 use crate::script::{Script, define, set};
@@ -157,4 +157,17 @@ fn edits_behind_one_that_another_tab_saved_at_a_cut_off_site_wait_for_it() {
     script.receive([ToCopy::Synced { id: 1, mended_upto: 0 }]);
     assert_eq!(serve_until_saved(&mut script), ["saved #1", "saved #2"]);
     assert_eq!(script.mm("A.x"), 3);
+}
+
+#[test]
+fn one_that_reads_what_a_rejected_formula_gave_is_delivered_if_nothing_is_lost() {
+    let script = Script::open(|config| config.journal = true);
+    let unsaved = [set("A.y", 1), define("g", "B.w := A.depth"), set("B.x", 1)];
+    let (mut script, ahead) = opened_without(script, &define("f", "A.depth := 1"), &unsaved);
+    (script.saved, script.vector) = ahead;
+    let mut verdicts = script.saved.judge(&[]).unwrap();
+    let formula = script.saved.constraint("f").unwrap().id();
+    verdicts.rejected.push(Rejection::forgotten(formula, "f".into()));
+    script.rule(Ruling { verdicts, ..Ruling::default() });
+    assert_eq!(fates_after_the_loss(&mut script), ["saved #1", "saved #2", "saved #3"]);
 }

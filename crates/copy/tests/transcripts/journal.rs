@@ -205,3 +205,50 @@ fn a_saved_edit_in_an_old_journal_is_not_handed_back_because_what_it_made_has_be
     let transcript = script.take_transcript();
     assert!(transcript.contains(&"saved #1".into()), "{transcript:?}");
 }
+
+#[test]
+fn a_restored_definition_that_is_gone_has_its_verdict_from_a_snapshot_unless_its_writer_has_gone_on() {
+    for (retires, goes_on) in [(false, false), (true, false), (false, true), (true, true)] {
+        let mut script = Script::open(|config| config.journal = true);
+        let original = script.copy.writer();
+        script.edit(&define("c", "B.x = A.x"));
+        script.restart(2);
+        script.serve();
+        script.save_and_feed();
+        script.judge();
+        script.colleague(r#"{"op":"remove","constraint":"c"}"#);
+        if goes_on {
+            script.saved_by(original, &set("A.y", 1));
+        }
+        let retired = Vec::from_iter(retires.then_some((original, script.saved.last_seq(original))));
+        script.rule(loft_layout::Ruling { retired, ..Default::default() });
+        script.hang_up();
+        script.serve();
+        assert_eq!(script.take_transcript().contains(&"own c: accepted".into()), !goes_on, "{retires}");
+    }
+}
+
+#[test]
+fn a_rejection_that_came_while_no_copy_ran_is_told_once() {
+    for is_journal_kept in [false, true] {
+        let mut script = Script::open(|config| config.journal = true);
+        script.colleague(&define("theirs", "A.x = B.x + 1"));
+        script.idle_ms(10);
+        script.edit(&define("clashing", "B.x = A.x + 1"));
+        script.stored();
+        let mut keepsake = if is_journal_kept { "{}".into() } else { script.copy.keepsake() };
+        script.journal.retain(|_| is_journal_kept);
+        script.save();
+        script.judge();
+        for times in [1, 0] {
+            script.restart(7 + times as u64);
+            script.serve();
+            script.copy.inherit(&keepsake).unwrap();
+            script.copy.report_unheard();
+            script.advance();
+            let told = script.take_transcript().into_iter().filter(|it| it.ends_with("clashing: cycle"));
+            assert_eq!(told.count(), times, "{is_journal_kept}");
+            keepsake = script.copy.keepsake();
+        }
+    }
+}

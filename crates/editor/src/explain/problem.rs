@@ -285,7 +285,9 @@ impl Editor {
     pub fn await_verdicts(&mut self, host: &impl Host) {
         let pending =
             host.layout().constraints().filter(|it| host.watch().is_own(it.id()) && it.is_pending());
-        self.trouble.await_verdicts(&Request::Batch(pending.map(|it| it.request_for(None)).collect()));
+        let rejected = host.watch().unheard_definitions(host.layout());
+        let awaited = pending.map(|it| it.request_for(None)).chain(rejected);
+        self.trouble.await_verdicts(&Request::Batch(awaited.collect()));
     }
 
     /// Takes the verdict on one of this person's definitions. A rejection becomes the problem on show.

@@ -256,7 +256,7 @@ fn a_later_copy_goes_on_watching_saved_work() {
     for name in ["A.label", "A.part", "B.label", "B.part", "C.label", "C.part"] {
         ana.set(&name[..1], &name[2..], "Ana’s");
     }
-    let keepsake = ana.host.watch.keepsake(5_000, &[]);
+    let keepsake = ana.host.watch.keepsake(&ana.host.layout, 5_000, &[]);
     ana.exchange(&mut ben);
     assert!(away.set("A", "label", "Unseen") && away.set("B", "label", "Unseen"));
     ben.host.now_us = 9_000;

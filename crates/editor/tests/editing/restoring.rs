@@ -42,7 +42,10 @@ fn reopened_with(unsaved: &Desk, layout: &Layout) -> Desk {
 /// The same, with the keepsake of an earlier copy that was in touch until some time.
 fn heir_of(earlier: &Desk, until_us: u64, layout: &Layout) -> Desk {
     let mut desk = reopened(layout);
-    desk.host.watch.inherit(&desk.host.layout, &earlier.host.watch.keepsake(until_us, &[])).unwrap();
+    desk.host
+        .watch
+        .inherit(&desk.host.layout, &earlier.host.watch.keepsake(&earlier.host.layout, until_us, &[]))
+        .unwrap();
     desk
 }
 
@@ -329,15 +332,114 @@ fn a_winner_who_was_away_when_the_lost_work_arrived_is_told_once() {
     }
 }
 
-/// Only solving after each edit would show a server that the value has moved.
 #[test]
-#[should_panic(expected = "the author hears")]
-fn a_value_that_a_tie_moves_unseen_while_its_author_is_away_is_told_only_to_the_winner() {
+fn a_value_that_a_tie_moves_while_its_author_is_away_is_told_once_and_only_if_it_was_unseen() {
+    for (is_seen, until_us) in [(false, 500), (false, 0), (true, 500), (true, 0)] {
+        let (mut ana, mut ben) = pair(&["B.x = A.right + 200"]);
+        let start = ana.host.layout.clone();
+        ana.host.now_us = 400;
+        assert!(ana.set("A", "x", "5"));
+        if is_seen {
+            receive(&mut ben, &ana);
+        }
+        assert!(ben.set("B", "x", "900"));
+        let server = server_after(&start, [&ana, &ben]);
+        let mut heir = heir_of(&ana, until_us, &server);
+        assert_eq!(heir.told(), if is_seen { &[][..] } else { &["Overridden A.x"] }, "{until_us}");
+        assert_eq!(heir_of(&heir, 2_000, &server).told(), [""; 0]);
+        let mut winner = heir_of(&ben, 2_000, &server);
+        assert_eq!(winner.told(), if is_seen { &[][..] } else { &["Overwrote A.x"] });
+        assert_eq!(heir_of(&winner, 3_000, &server).told(), [""; 0]);
+    }
+}
+
+#[test]
+fn a_layout_that_has_lost_its_lists_does_not_take_a_knowing_move_for_a_loss() {
     let (mut ana, mut ben) = pair(&["B.x = A.right + 200"]);
-    assert!(ana.set("A", "x", "5") && ben.set("B", "x", "900"));
+    assert!(ana.set("A", "x", "5"));
     receive(&mut ben, &ana);
-    assert_eq!(ben.told(), ["Overwrote A.x"]);
-    assert!(!heir_of(&ana, 500, &ben.host.layout).told().is_empty(), "the author hears");
+    assert!(ben.set("B", "x", "900"));
+    let restored = Layout::load(&ben.host.layout.checkpoint()).unwrap();
+    assert_eq!(heir_of(&ana, 500, &restored).told(), [""; 0]);
+}
+
+/// What Ana hears of work that was saved at her site alone, once she has reopened at Ben's and it arrives there.
+fn heard_elsewhere(hers: Json, his: Json, hers_is_later: bool) -> Vec<String> {
+    let mut heard = Vec::new();
+    for (way, reopenings) in
+        ["feed", "patch", "snapshot", "away"].into_iter().flat_map(|it| [(it, 0), (it, 1)])
+    {
+        let (mut ana, mut ben) = pair(&["B.x = A.right + 200"]);
+        let start = ana.host.layout.clone();
+        ana.host.now_us = if hers_is_later { 2_000 } else { 500 };
+        edit(&mut ana, hers.clone());
+        edit(&mut ben, his.clone());
+        let mut heir = heir_of(&ana, 100, &ben.host.layout);
+        for _ in 0..reopenings {
+            assert_eq!(heir.told(), [""; 0]);
+            heir = heir_of(&heir, 3_000, &ben.host.layout);
+        }
+        assert_eq!(heir.told(), [""; 0]);
+        let server = server_after(&start, [&ana, &ben]);
+        let Solo { watch, layout, .. } = &mut heir.host;
+        match way {
+            "feed" => receive(&mut heir, &ana),
+            "patch" => watch.merge(layout, &server.patch(ben.host.layout.base())).unwrap(),
+            "snapshot" => {
+                watch.lose_track(layout);
+                *layout = Layout::load(&server.live_snapshot()).unwrap();
+            }
+            _ => heir = heir_of(&heir, 3_000, &server),
+        }
+        heir.host.layout.solve();
+        heard.push(heir.told().join("; "));
+        assert_eq!(heir_of(&heir, 4_000, &server).told(), [""; 0], "{way}");
+    }
+    heard.dedup();
+    heard
+}
+
+#[test]
+fn whoever_reopens_at_a_site_that_lacks_their_work_hears_what_becomes_of_it() {
+    let set = |name: &str, mm: i64| json!({"op": "set", "values": {name: mm}});
+    let delete = || json!({"op": "delete", "shape": "C"});
+    assert_eq!(heard_elsewhere(set("C.x", 1), set("C.x", 2), false), ["Overridden C.x"]);
+    assert_eq!(heard_elsewhere(set("A.x", 1), set("B.x", 2), false), ["Overridden A.x"]);
+    assert_eq!(heard_elsewhere(set("C.x", 1), set("C.x", 2), true), ["Overwrote C.x"]);
+    assert_eq!(heard_elsewhere(set("A.x", 1), set("B.x", 2), true), ["Overwrote B.x"]);
+    for hers_is_later in [false, true] {
+        assert_eq!(heard_elsewhere(set("C.x", 1), delete(), hers_is_later), ["Overridden C.x (deleted)"]);
+        assert_eq!(heard_elsewhere(delete(), set("C.x", 2), hers_is_later), ["Overwrote C.x (deleted)"]);
+        let tie = json!({"op": "define", "constraint": "c", "eq": "C.y = A.y"});
+        assert_eq!(heard_elsewhere(tie, delete(), hers_is_later), ["Overridden C.y = A.y (deleted)"]);
+        assert_eq!(heard_elsewhere(set("C.x", 1), set("C.y", 2), hers_is_later), [""]);
+    }
+}
+
+#[test]
+fn saved_work_that_went_with_its_shape_while_its_author_was_away_can_be_brought_back() {
+    let (mut ana, mut ben) = pair(&[]);
+    let start = ana.host.layout.clone();
+    assert!(ana.set("A", "label", "Inlet") && ana.define("C.y = B.y"));
+    ["A", "C"].into_iter().for_each(|shape| edit(&mut ben, json!({"op": "delete", "shape": shape})));
+    for order in [[&ana, &ben], [&ben, &ana]] {
+        let mut heir = heir_of(&ana, 500, &server_after(&start, order));
+        heir.losses().iter().for_each(|loss| assert_eq!(heir.take_back(loss), json!([])));
+        assert_eq!((heir.text("A.label"), heir.equations()), ("Inlet".into(), vec!["C.y = B.y".into()]));
+    }
+}
+
+#[test]
+fn a_later_copy_does_not_take_what_an_unsaved_edit_moved_in_sight_for_a_loss() {
+    let (mut ana, mut ben) = pair(&["B.x = A.right + 200"]);
+    assert!(ben.set("A", "x", "5"));
+    receive(&mut ana, &ben);
+    assert!(ana.set("B", "x", "900"));
+    let mut opening = reopened(&Layout::new());
+    opening.host.watch.lose_track(&mut opening.host.layout);
+    opening.host.layout = Layout::load(&ben.host.layout.live_snapshot()).unwrap();
+    opening.host.watch.reapply(&mut opening.host.layout, &ana.host.edits[0], 1);
+    assert_eq!(opening.told(), [""; 0]);
 }
 
 /// Ana has labelled A, and Ben has deleted it and then done something more.

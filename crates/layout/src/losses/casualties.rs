@@ -1,7 +1,7 @@
 //! A list of the work that has been replaced or deleted by an edit which had not seen it.
 //!
 //! The layout's state keeps nothing of such work, so this is how a copy that was sent a snapshot or a patch in place of
-//! the edits hears of it. It takes no solving, and so leaves out values that were only moved by way of a constraint.
+//! the edits hears of it. It takes no solving, and so leaves values that were only moved by way of a constraint to the list of [`Named`] writes.
 //! It depends on the order in which edits arrived, and is in no digest.
 //!
 //! Beside it are the newest identities that have been removed, which show that the edits that made them were saved.
@@ -13,6 +13,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::UNNAMED;
+use super::named::Named;
 use super::others_edits::tie_in;
 use super::seen::Seen;
 use super::stakes::Stake;
@@ -77,24 +78,28 @@ pub(crate) struct Casualties {
     entries: BTreeMap<Priority, Casualty>,
     places: FxHashMap<Place, Priority>,
     bytes: usize,
+    pub named: Named,
 }
 
 /// As snapshots and patches carry them.
 #[derive(Default, Serialize, Deserialize)]
-pub(crate) struct StoredCasualties(Vec<Casualty>, Vec<Id>);
+pub(crate) struct StoredCasualties(Vec<Casualty>, Vec<Id>, Option<Named>);
 
 impl StoredCasualties {
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty() && self.1.is_empty()
+        self.2.is_none()
     }
 }
 
 impl Casualties {
     pub fn stored(&self) -> StoredCasualties {
-        StoredCasualties(self.all().cloned().collect(), self.removed.values().copied().collect())
+        let removed = self.removed.values().copied().collect();
+        StoredCasualties(self.all().cloned().collect(), removed, Some(self.named.clone()))
     }
 
-    pub fn merge(&mut self, StoredCasualties(all, removed): StoredCasualties) {
+    /// Takes in the lists that came with edits up to some time.
+    pub fn merge(&mut self, StoredCasualties(all, removed, named): StoredCasualties, latest_us: u64) {
+        self.named.merge(named.unwrap_or_else(|| Named::after(latest_us)));
         all.into_iter().for_each(|it| self.add(it));
         removed.into_iter().for_each(|it| self.note_removed(it));
     }

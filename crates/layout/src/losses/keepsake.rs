@@ -1,4 +1,6 @@
 //! Handing saved work on to a later copy of the same person, which goes on watching it.
+//!
+//! That copy may open at a site which has yet to get the work. What it inherits of that work is **awaited** until then.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -8,9 +10,11 @@ use super::casualties::Work;
 use super::stakes::{Fate, Remains, Stake};
 use super::watch::{Claim, Grave};
 use super::{Casualty, Cause, Note, Watch, with_name};
-use crate::{Id, Layout, Writer, WrittenBy};
+use crate::{Id, Layout, Priority, Rejection, Request, Verdict, Writer, WrittenBy};
 
 const MOST_KEPT: usize = 1_000;
+/// A writer that has edited this lately is not retired, so a copy that knows nothing of it has not had its edits.
+const UNRETIRED_US: u64 = 3_600_000_000;
 /// Of deleted shapes, and of earlier writers.
 const FEW_KEPT: usize = 100;
 
@@ -25,9 +29,27 @@ struct Keepsake {
     names: Vec<(Id, Box<str>)>,
     /// The person's writers, each with the time up to which its edits are known.
     writers: Vec<(Writer, u64)>,
+    /// The time of each writer's last edit that it had.
+    seen: Vec<(Writer, u64)>,
     deleted: Vec<Note>,
+    /// The shapes of the newest work, each with the time up to which it has colleagues' changes.
+    shapes: Vec<(Note, u64)>,
     told: Vec<Id>,
     reported: Vec<Id>,
+}
+
+/// What earlier copies have left, but for their claims and graves that the layout bears out.
+#[derive(Clone, Default)]
+pub(super) struct Legacy {
+    /// Claims on writes that the layout has yet to get, each with the `until_us` of its keepsake.
+    writes: BTreeMap<Priority, (Claim, u64)>,
+    /// The shapes that they deleted and the layout still has, the oldest deletion first.
+    deleted: Vec<Note>,
+    pub shapes: BTreeMap<Id, (Note, u64)>,
+    /// The time of each writer's last edit that any of them had.
+    seen: BTreeMap<Writer, u64>,
+    /// Some of their work may have arrived since the last look.
+    pub has_news: bool,
 }
 
 /// The writes, constraints and checks whose loss has been found.
@@ -55,9 +77,14 @@ impl Reported {
 impl Watch {
     /// The newest claims and deletions, as text for [`inherit`](Self::inherit). `until_us` is when the copy was last in
     /// touch with every site, in the time of edits. `others` are more of the person's writers, with their last edits' times.
-    pub fn keepsake(&self, until_us: u64, others: &[(Writer, u64)]) -> String {
-        let claims = || self.claims.values().rev().filter(|it| !it.rests).take(MOST_KEPT);
-        let apart = claims().filter(|it| it.write.priority.time() > until_us);
+    pub fn keepsake(&self, layout: &Layout, until_us: u64, others: &[(Writer, u64)]) -> String {
+        let awaited = self.legacy.writes.values().map(|(claim, _)| claim);
+        let mut claims = Vec::from_iter(self.claims.values().rev().filter(|it| !it.rests).take(MOST_KEPT));
+        claims.extend(awaited);
+        claims.sort_unstable_by_key(|it| std::cmp::Reverse(it.write.priority));
+        claims.truncate(MOST_KEPT);
+        let is_apart = |it: Priority| it.time() > until_us || self.legacy.writes.contains_key(&it);
+        let apart = claims.iter().filter(|it| is_apart(it.write.priority));
         let mut writers = Vec::from_iter(self.forebears.clone());
         writers.extend(self.writers.iter().map(|&writer| (writer, self.latest_time)));
         writers.extend(others.iter().filter(|(it, _)| !self.writers.contains(it)));
@@ -68,73 +95,133 @@ impl Watch {
             shape: remains.name.clone(),
             remake: remains.remake.clone(),
         };
+        let deleted =
+            self.deleted.newest().take(FEW_KEPT).filter(|it| it.1.remains.remake.len() <= MOST_KEPT);
+        let deleted = self.legacy.deleted.iter().rev().cloned().chain(deleted.map(note));
+        // Its user has been told of every rejection that the layout holds.
+        let rejected = layout.rejections_of(writers.iter().map(|it| it.0)).map(|it| it.id);
+        let seen = match self.writers.is_empty() {
+            true => Vec::from_iter(self.legacy.seen.clone()),
+            false => layout.last_edits().map(|(writer, _, time)| (writer, time)).collect(),
+        };
         let keepsake = Keepsake {
             until_us,
-            writes: claims().map(|it| (it.write.clone(), it.follows)).collect(),
+            writes: claims.iter().map(|it| (it.write.clone(), it.follows)).collect(),
             names: apart.filter_map(|it| Some((it.write.shape, it.name.clone()?))).collect(),
-            writers,
-            deleted: self
-                .deleted
-                .newest()
-                .take(FEW_KEPT)
-                .filter(|it| it.1.remains.remake.len() <= MOST_KEPT)
-                .map(note)
-                .collect(),
+            deleted: deleted.take(2 * FEW_KEPT).collect(),
+            shapes: self.shapes_worked_on(layout, &claims, until_us),
             told: self.told.iter().copied().collect(),
-            reported: self.reported.newest.iter().copied().collect(),
+            reported: self.reported.newest.iter().copied().chain(rejected).collect(),
+            seen,
+            writers,
         };
         serde_json::to_string(&keepsake).expect("it is plain data")
     }
 
-    /// Takes over an earlier copy's claims, and its part in whatever has yet to arrive. A claim that has fallen meanwhile
-    /// is lost if it is among the casualties. One that a constraint has moved may be, if it was made out of touch, or the
-    /// move was. Solve first.
+    /// The newest of the shapes that own work is on, so that a later copy can bring one back that is deleted meanwhile.
+    fn shapes_worked_on(&self, layout: &Layout, claims: &[&Claim], until_us: u64) -> Vec<(Note, u64)> {
+        let tied = self.named.iter().rev().map(|&(_, shape)| shape);
+        let mut shapes = Vec::from_iter(claims.iter().map(|it| it.write.shape).enumerate());
+        shapes.extend(tied.enumerate());
+        shapes.sort_by_key(|&(age, _)| age);
+        let (mut noted, mut room) = (BTreeSet::new(), MOST_KEPT);
+        let shapes = shapes.into_iter().map(|(_, it)| it).chain(self.legacy.shapes.keys().rev().copied());
+        let notes = shapes.filter(|&it| noted.insert(it)).filter_map(|it| match layout.shape_with(it) {
+            Some(shape) => Some((Note::of(shape), until_us)),
+            None => self.legacy.shapes.get(&it).cloned(),
+        });
+        let notes = notes.filter(|(note, _)| note.remake.len() <= FEW_KEPT);
+        notes
+            .take_while(|(note, _)| room.checked_sub(note.remake.len()).map(|left| room = left).is_some())
+            .collect()
+    }
+
+    /// Takes over an earlier copy's claims, and its part in whatever has yet to arrive. Solve first.
     pub fn inherit(&mut self, layout: &Layout, keepsake: &str) -> serde_json::Result<()> {
-        let Keepsake { until_us, writes, names, writers, deleted, told, reported } =
+        let Keepsake { until_us, writes, names, writers, seen, deleted, shapes, told, reported } =
             serde_json::from_str(keepsake)?;
         self.told.extend(told);
         reported.into_iter().for_each(|id| self.reported.insert(id));
-        self.was_absent = true;
         for (writer, time) in writers {
             let known = self.forebears.entry(writer).or_default();
             (*known, self.latest_time) = (time.max(*known), time.max(self.latest_time));
         }
-        for Note { identity, shape, remake } in deleted.into_iter().rev() {
-            if layout.shapes.find(identity).is_none() && !self.deleted.entries.contains_key(&identity) {
-                self.deleted.insert(
-                    identity,
-                    Grave { remains: Remains { name: shape, remake }, by: None, ticket: None },
-                );
-            }
+        for (writer, time) in seen {
+            self.legacy.seen.entry(writer).and_modify(|it| *it = time.max(*it)).or_insert(time);
         }
+        self.legacy.deleted.extend(deleted.into_iter().rev());
+        self.legacy.shapes.extend(shapes.into_iter().map(|it| (it.0.identity, it)));
         let names = BTreeMap::from_iter(names);
         for (write, follows) in writes {
-            let (priority, fate) = (write.priority, layout.fate(&write));
-            let was_apart = priority.time() > until_us;
-            let is_moved = !follows && layout.rewriter(&write) == Some(priority);
-            let is_lost = || {
-                layout.latest_behind(&write).filter(|_| is_moved).is_some_and(|it| {
-                    it > priority && (was_apart || it.time() <= until_us) && it.writer() != priority.writer()
-                })
-            };
-            let casualty = layout.casualties.get(priority);
-            if fate != Fate::Fallen
-                || (!self.reported.may_contain(priority) && (casualty.is_some() || is_lost()))
-            {
-                casualty.into_iter().for_each(|it| self.dig_grave(it));
-                let name = layout.shape_with(write.shape).map(|shape| shape.name().into());
-                let name = name.or_else(|| names.get(&write.shape).cloned());
-                let claim = Claim { sure: fate != Fate::Fallen, follows, ..Claim::new(write, name, 0) };
-                self.claims.entry(priority).or_insert(claim);
-            }
+            let name = names.get(&write.shape).cloned();
+            let claim = Claim { follows, ..Claim::new(write, name, 0) };
+            self.legacy.writes.insert(claim.write.priority, (claim, until_us));
         }
+        self.legacy.has_news = true;
+        self.take_up_legacy(layout);
         Ok(())
     }
 
-    /// Finds the casualties that earlier copies had a part in and never heard of, but for their claims.
+    /// The rejections of definitions by earlier copies, and by `others`, that none of them had.
+    pub fn unheard_rejections(&self, layout: &Layout, others: &BTreeSet<Writer>) -> Vec<Verdict> {
+        let writers = BTreeSet::from_iter(self.forebears.keys().chain(others).copied());
+        let unheard =
+            layout.rejections_of(writers.into_iter()).filter(|it| !self.reported.may_contain(it.id));
+        unheard.map(Rejection::verdict).collect()
+    }
+
+    /// What earlier copies had asked for in those definitions, where that is known.
+    pub fn unheard_definitions(&self, layout: &Layout) -> Vec<Request> {
+        let unheard = self.unheard_rejections(layout, &BTreeSet::new());
+        let mut names = BTreeSet::from_iter(unheard.iter().map(|it| &it.constraint));
+        let ties = self.legacy.shapes.values().flat_map(|(note, _)| &note.remake);
+        ties.filter(|it| matches!(it, Request::Define { constraint, .. } if names.remove(constraint)))
+            .cloned()
+            .collect()
+    }
+
+    /// Watches the awaited work that the layout has by now. Solve first.
+    pub(super) fn take_up_legacy(&mut self, layout: &Layout) {
+        if !std::mem::take(&mut self.legacy.has_news) {
+            return;
+        }
+        self.was_absent = true;
+        let is_gone = |note: &mut Note| layout.shapes.find(note.identity).is_none();
+        for Note { identity, shape, remake } in self.legacy.deleted.extract_if(.., is_gone) {
+            if !self.deleted.entries.contains_key(&identity) {
+                let remains = Remains { name: shape, remake };
+                self.deleted.insert(identity, Grave { remains, by: None, ticket: None });
+            }
+        }
+        for (priority, (mut claim, until_us)) in std::mem::take(&mut self.legacy.writes) {
+            let (shows, casualty) =
+                (layout.fate(&claim.write) != Fate::Fallen, layout.casualties.get(priority));
+            let is_lost = casualty.is_some() || !shows && layout.was_moved_unseen(&claim, until_us);
+            if shows || is_lost && !self.reported.may_contain(priority) {
+                casualty.into_iter().for_each(|it| self.dig_grave(it));
+                let name = layout.shape_with(claim.write.shape).map(|shape| shape.name().into());
+                (claim.name, claim.sure) = (name.or(claim.name), shows);
+                self.claims.entry(priority).or_insert(claim);
+            } else if !is_lost && !layout.has_seen(priority) {
+                // It may also be by a retired writer that the layout has forgotten, and is then awaited in vain.
+                self.legacy.writes.insert(priority, (claim, until_us));
+            }
+        }
+    }
+
+    /// Finds the losses that earlier copies had a part in and never heard of, but for their claims.
     pub(super) fn look_into_absence(&mut self, layout: &Layout) {
         if !std::mem::take(&mut self.was_absent) {
             return;
+        }
+        if let Some(&latest_us) = self.legacy.seen.values().max() {
+            let until_us = self.forebears.values().copied().max().unwrap_or(0);
+            let is_unseen = |write: Priority| {
+                let seen_us = self.legacy.seen.get(&write.writer()).copied();
+                write.time() > seen_us.unwrap_or(latest_us.saturating_sub(UNRETIRED_US))
+            };
+            let moved = self.moved_by_constraints(layout, until_us, is_unseen);
+            self.late.extend(moved.into_iter().filter(|it| !self.reported.may_contain(it.priority)));
         }
         let news = Vec::from_iter(layout.casualties.all().filter(|it| !self.reported.may_contain(it.id)));
         for casualty @ &Casualty { id, shape, by, .. } in news {
@@ -174,8 +261,32 @@ impl Watch {
 }
 
 impl Layout {
+    fn rejections_of(&self, writers: impl Iterator<Item = Writer>) -> impl Iterator<Item = &Rejection> {
+        let of =
+            |writer| self.rejections.range((writer, Id::default())..).take_while(move |it| it.0.0 == writer);
+        writers.flat_map(of).map(|(_, rejection)| rejection)
+    }
+
+    /// Whether a constraint has moved an earlier copy's write, and nobody meant that. Where no list says, it may be so if
+    /// the write was made out of touch, or the move was.
+    fn was_moved_unseen(&self, Claim { write, follows, .. }: &Claim, until_us: u64) -> bool {
+        let priority = write.priority;
+        if *follows || self.rewriter(write) != Some(priority) {
+            return false;
+        }
+        let may_be_unseen = |mover: Priority| {
+            mover > priority
+                && (priority.time() > until_us || mover.time() <= until_us)
+                && mover.writer() != priority.writer()
+        };
+        match self.casualties.named.was_moved_in_sight(priority) {
+            Some(is_seen) => !is_seen,
+            None => self.latest_behind(write).is_some_and(may_be_unseen),
+        }
+    }
+
     /// The latest write of the source that a write's attribute has its value from.
-    fn latest_behind(&self, write: &Stake) -> Option<crate::Priority> {
+    fn latest_behind(&self, write: &Stake) -> Option<Priority> {
         let attribute = self.attribute_view(self.attr_of(write.shape, &write.field)?);
         Some(attribute.derivation().last().map_or(Some(attribute), |(_, input)| input)?.written())
     }

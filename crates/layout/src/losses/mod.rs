@@ -18,6 +18,7 @@ mod behind;
 mod casualties;
 mod comebacks;
 mod keepsake;
+mod named;
 mod notes;
 mod others_edits;
 mod own_edits;
@@ -78,6 +79,8 @@ pub struct Loss {
     pub sure: bool,
     /// What would make a deleted shape again, and then tie it as it was.
     pub remake: Vec<Request>,
+    /// If that is how an earlier copy last saw the shape, the time up to which it had colleagues' changes.
+    pub as_of_us: Option<u64>,
 }
 
 impl Loss {

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use super::{Loss, Watch, with_name};
-use crate::{Id, Layout, Request};
+use crate::{Id, Layout, Request, ShapeView};
 
 /// Of the shapes that one stretch of unsaved edits changes, so many are noted.
 const MOST_NOTED: usize = 1_000;
@@ -19,6 +19,12 @@ pub struct Note {
     pub shape: String,
     /// What would make it again, and then tie it as it was.
     pub remake: Vec<Request>,
+}
+
+impl Note {
+    pub(super) fn of(shape: ShapeView) -> Self {
+        Self { identity: shape.id(), shape: shape.name().into(), remake: shape.remake() }
+    }
 }
 
 /// Which shapes have been noted.
@@ -55,7 +61,7 @@ impl Noted {
                 && self.shapes.len() < MOST_NOTED
                 && self.shapes.insert(identity)
             {
-                notes.push(Note { identity, shape: shape.name().into(), remake: shape.remake() });
+                notes.push(Note::of(shape));
             }
         }
         notes

@@ -15,6 +15,8 @@ impl Watch {
     /// Applies an edit from the feed, as [`Layout::apply`] does.
     pub fn apply(&mut self, layout: &mut Layout, edit: &Edit) -> bool {
         let is_idle = !self.has_edited() && self.claims.is_empty();
+        self.legacy.has_news |=
+            self.is_own(edit.priority()) && !self.writers.contains(&edit.writer) && layout.is_new(edit);
         if is_idle || edit.ops.is_empty() || self.is_own(edit.priority()) {
             return layout.apply(edit);
         }

@@ -60,6 +60,7 @@ impl Layout {
 impl Watch {
     /// Finds the colleagues' writes that own edits outrank. Call it after each solve, before the next own edit.
     pub fn check_late(&mut self, layout: &mut Layout) {
+        self.take_up_legacy(layout);
         self.check_suspects(layout);
         let mut late = std::mem::take(&mut self.late);
         // Only a writer's last word on an attribute can be lost.
@@ -156,6 +157,7 @@ impl Watch {
 
     /// Looks at every claim, and returns what has been lost since this was last called. Solve first.
     pub fn take_losses(&mut self, layout: &mut Layout) -> Vec<Loss> {
+        self.take_up_legacy(layout);
         self.look_into_snapshot(layout);
         self.look_into_absence(layout);
         for Stray { id, shape, text } in std::mem::take(&mut self.strays) {
@@ -181,6 +183,11 @@ impl Watch {
             if let Some(grave) = grave.filter(|_| loss.deleted) {
                 (loss.shape, loss.remake) = (Some(grave.remains.name.clone()), grave.remains.remake.clone());
             }
+            let note = self.legacy.shapes.get(&key.shape).filter(|_| loss.deleted && loss.remake.is_empty());
+            if let Some((note, as_of_us)) = note {
+                loss.recognise(note);
+                loss.as_of_us = Some(*as_of_us);
+            }
             losses.extend((!loss.values.is_empty() || !loss.constraints.is_empty()).then_some(loss));
         }
         self.graves = Default::default();
@@ -189,21 +196,33 @@ impl Watch {
 
     /// Notes the colleagues' writes that came inside a snapshot and are older than an own edit.
     fn look_into_snapshot(&mut self, layout: &Layout) {
-        let Some(sight) = self.before_snapshot.take().filter(|_| self.has_edited()) else { return };
-        if !sight.is_empty() {
-            // At the first opening nothing says which of them an earlier copy had seen.
-            self.note_unseen_casualties(layout, |write| sight.includes(layout, write));
-        }
-        for (_, attr) in layout.shapes().flat_map(|shape| layout.shapes.attrs(shape.slot())) {
+        // At the first opening nothing says which of them an earlier copy had seen.
+        let Some(sight) = self.before_snapshot.take().filter(|it| self.has_edited() && !it.is_empty()) else {
+            return;
+        };
+        self.note_unseen_casualties(layout, |write| sight.includes(layout, write));
+        let moved =
+            self.moved_by_constraints(layout, self.latest_time, |write| !sight.includes(layout, write));
+        self.late.extend(moved);
+    }
+
+    /// The colleagues' unseen writes up to some time that show another value, and that no edit is known to have named.
+    pub(super) fn moved_by_constraints(
+        &self,
+        layout: &Layout,
+        until_us: u64,
+        is_unseen: impl Fn(Priority) -> bool,
+    ) -> Vec<Stake> {
+        let is_moved = |&attr: &Attr| {
             let (written, priority) = layout.solver.written(attr);
-            if written != layout.solver.value(attr)
-                && priority.time() <= self.latest_time
+            written != layout.solver.value(attr)
+                && priority.time() <= until_us
                 && !self.is_own(priority)
-                && !sight.includes(layout, priority)
-            {
-                self.late.extend(layout.latest_write(attr));
-            }
-        }
+                && is_unseen(priority)
+                && layout.casualties.named.was_moved_in_sight(priority) != Some(true)
+        };
+        let attrs = layout.shapes().flat_map(|shape| layout.shapes.attrs(shape.slot())).map(|(_, attr)| attr);
+        attrs.filter(is_moved).filter_map(|attr| layout.latest_write(attr)).collect()
     }
 
     /// Notes the colleagues' work that a snapshot or a patch has only in its list of casualties.
@@ -365,6 +384,7 @@ impl Watch {
             constraints,
             sure: true,
             remake,
+            as_of_us: None,
         };
         self.found.entry(key).or_insert(loss)
     }

@@ -157,16 +157,17 @@ impl Stakes {
 /// The ops by which an edit may have named an earlier write: by itself, or as stored edits do, with all of its edit.
 /// `only_tied` if it left that write's value as it was, but as a follower.
 pub(super) fn names_for(edit: Priority, other: Priority, only_tied: bool) -> [Op; 2] {
-    [tag(other), whole_tag(other)].map(|tag| Op::Saw {
-        age_us: edit.time().saturating_sub(other.time()),
-        tag: tag | u8::from(only_tied),
-    })
+    tags_of(other, only_tied).map(|tag| Op::Saw { age_us: edit.time().saturating_sub(other.time()), tag })
+}
+
+pub(super) fn tags_of(write: Priority, only_tied: bool) -> [u8; 2] {
+    [tag(write), whole_tag(write)].map(|tag| tag | u8::from(only_tied))
 }
 
 impl Op {
     /// Whether an [`Op::Saw`] with this tag, which points to a write's time, names that write.
     pub fn is_tag_of_write(named: u8, write: Priority) -> bool {
-        [tag(write), whole_tag(write)].contains(&(named & !1))
+        tags_of(write, false).contains(&(named & !1))
     }
 
     /// Whether it names any part of the same edit.

@@ -7,7 +7,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Sight;
 use super::comebacks::Former;
-use super::keepsake::Reported;
+use super::keepsake::{Legacy, Reported};
 use super::review::Found;
 use super::stakes::{Fate, Remains, Stake};
 use super::surprises::Suspect;
@@ -120,7 +120,8 @@ pub struct Watch {
     /// What the layout held that a snapshot has replaced, until the next review.
     pub(super) before_snapshot: Option<Sight>,
     pub(super) reported: Reported,
-    /// It has inherited since the last review.
+    pub(super) legacy: Legacy,
+    /// Earlier copies' work has been taken up since the last review.
     pub(super) was_absent: bool,
     pub(super) lineage: Lineage,
     /// The words of own belated edits that have been passed on, while the layout has them.
@@ -179,6 +180,7 @@ impl Watch {
     pub fn lose_track(&mut self, layout: &mut Layout) {
         self.review_all(layout);
         self.before_snapshot = Some(layout.sight());
+        self.legacy.has_news |= self.forebears.iter().any(|(&writer, &time)| layout.last_time(writer) < time);
         for claim in self.claims.values_mut() {
             claim.sure = false;
             if let Some(shape) = layout.shapes.find(claim.write.shape) {

@@ -60,7 +60,7 @@ impl Layout {
         self.latest_time = base_times.fold(self.latest_time.max(latest_time), u64::max);
         self.merge_writers(&base);
         self.merge_verdicts(&other);
-        self.casualties.merge(casualties);
+        self.casualties.merge(casualties, latest_time);
         let mut merger =
             Merger { on_write, layout: self, other, columns, writers: Vec::new(), relations: Vec::new() };
         let outcome = merger.merge(shapes, constraints);

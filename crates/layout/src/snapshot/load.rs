@@ -35,7 +35,7 @@ impl Layout {
         loader.layout.latest_time = latest_time;
         loader.layout.writers = writers.into_iter().collect();
         loader.layout.rejections = rejections.into_iter().map(|r| ((r.id.writer(), r.id), r)).collect();
-        loader.layout.casualties.merge(casualties);
+        loader.layout.casualties.merge(casualties, latest_time);
         loader.load()?;
         let mut layout = loader.finish()?;
         drop(plain);
