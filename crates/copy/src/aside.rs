@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 
 use loft_layout::{Made, Priority, Writer};
-use loft_wire::{Last, Vector};
+use loft_wire::{Last, ToServer, Vector};
 
 use crate::connection::Failure;
 use crate::outbox::Fate;
@@ -17,18 +17,22 @@ use crate::{Event, LocalCopy};
 
 const STRANDED_AFTER_US: u64 = 10_000_000;
 
-/// While edits are on trial: the writers whom they name and the layout does not know, with the time of each one's last edit.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Trial(Option<BTreeMap<Writer, u64>>);
+pub(crate) struct Trial {
+    /// While edits are on trial: the writers whom they name and the layout does not know, with the time of each one's last edit.
+    makers: Option<BTreeMap<Writer, u64>>,
+    /// The cluster has all that the edits rested on.
+    has_all: bool,
+}
 
 impl Trial {
     /// Those to ask a server about.
     pub(crate) fn makers(&self) -> impl Iterator<Item = Writer> {
-        self.0.iter().flatten().map(|(&writer, _)| writer)
+        self.makers.iter().flatten().map(|(&writer, _)| writer)
     }
 
     pub(crate) fn hear(&mut self, writer: Writer, last: Last) {
-        if let Some(time_us) = self.0.as_mut().and_then(|makers| makers.get_mut(&writer)) {
+        if let Some(time_us) = self.makers.as_mut().and_then(|makers| makers.get_mut(&writer)) {
             *time_us = last.time_us.max(*time_us);
         }
     }
@@ -61,9 +65,17 @@ impl LocalCopy {
         self.syncs.request(0);
     }
 
-    /// Meets the answer to a sync. Every sync is asked again once these edits are saved, and the connection must end.
-    pub(crate) fn take_up_aside(&mut self) -> Failure {
-        let makers = self.trial.0.insert(BTreeMap::new());
+    /// Meets the answer to a sync.
+    pub(crate) fn ask_about_aside(&mut self) {
+        if let Some((connection, needs)) = self.connection.as_mut().zip(self.outbox.aside_needs()) {
+            self.actions.extend(connection.sends(&ToServer::Has(needs.clone())));
+        }
+    }
+
+    /// Every sync is asked again once these edits are saved, and the connection must end.
+    pub(crate) fn take_up_aside(&mut self, has_all: bool) -> Failure {
+        self.trial.has_all = has_all;
+        let makers = self.trial.makers.insert(BTreeMap::new());
         for edit in self.outbox.take_up_aside() {
             makers.extend(self.layout.unknown_makers(&edit).map(|writer| (writer, 0)));
         }
@@ -75,11 +87,11 @@ impl LocalCopy {
 
     /// Call it on a freshly loaded layout. No server would take an edit that names something which the cluster has lost.
     pub(crate) fn end_trial(&mut self, now_us: u64) {
-        let Some(makers) = self.trial.0.take() else { return };
+        let Some(makers) = self.trial.makers.take() else { return };
         let mut made = Made::default();
         // An attribute is also absent once the formula that gave it is rejected.
-        let may_lack_inputs = self.outbox.rested_on().is_some_and(|needs| !self.vector.covers(needs))
-            || self.outbox.edits().iter().any(|edit| edit.fate == Fate::Unconfirmed);
+        let may_lack_inputs =
+            !self.trial.has_all || self.outbox.edits().iter().any(|edit| edit.fate == Fate::Unconfirmed);
         self.give_up(now_us, |copy, edit, is_queued| {
             let is_lost = |(writer, time_us): (Writer, u64)| {
                 makers.get(&writer).is_some_and(|&last_us| time_us > last_us)

@@ -145,9 +145,9 @@ impl Outbox {
         edits
     }
 
-    /// What the edits that have been taken up rested on.
-    pub(crate) fn rested_on(&self) -> Option<&Vector> {
-        self.taken_up.as_ref().map(|(_, needs)| needs)
+    /// What the edits that are aside rest on.
+    pub(crate) fn aside_needs(&self) -> Option<&Vector> {
+        self.aside.as_ref().map(|aside| &aside.needs)
     }
 
     pub(crate) fn edits(&self) -> &VecDeque<Unsaved> {

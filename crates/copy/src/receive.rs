@@ -144,7 +144,10 @@ impl LocalCopy {
                 return Err(Failure::own("the copy may lack one side of a fork"));
             }
             ToCopy::Synced { id: PARTING_SYNC, .. } => self.trust_verdicts(),
-            ToCopy::Synced { .. } if !self.outbox.aside().is_empty() => return Err(self.take_up_aside()),
+            ToCopy::Synced { .. } if !self.outbox.aside().is_empty() => self.ask_about_aside(),
+            ToCopy::Has(has_all) if !self.outbox.aside().is_empty() => {
+                return Err(self.take_up_aside(has_all));
+            }
             ToCopy::Synced { id, .. } if self.syncs.answer(id) => {
                 self.trust_verdicts();
                 self.set_cut_off(false);

@@ -102,6 +102,8 @@ pub enum ToServer {
         /// Whether this one is now the second.
         second: bool,
     },
+    /// Asks whether the node shows all of this (compact). A copy cannot tell a sealed stream from a lost one.
+    Has(Vector),
 }
 
 /// What a server sends.
@@ -191,6 +193,8 @@ pub enum ToCopy {
     },
     /// Another node of the site has clearly fewer copies, so this copy should move.
     Crowded,
+    /// The answer to [`ToServer::Has`].
+    Has(bool),
 }
 
 /// One step of the feed.

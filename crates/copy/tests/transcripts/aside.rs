@@ -3,7 +3,7 @@
 use loft_layout::{Layout, Rejection, Ruling, Writer};
 use loft_wire::{ToCopy, Vector};
 
-use crate::script::{Script, define, set};
+use crate::script::{STREAM, Script, define, set};
 use crate::twins::{create, serve_until_saved};
 
 /// What one site's servers have.
@@ -24,6 +24,15 @@ fn wait_until_served(script: &mut Script) -> Vec<String> {
     let is_news =
         |line: &String| ["set", "ready", "reloaded", "stranded"].iter().any(|it| line.starts_with(it));
     script.take_transcript().into_iter().filter(is_news).collect()
+}
+
+/// Answers a sync, and then whether the servers have what the edits rest on.
+fn end_sync(script: &mut Script, id: u64) {
+    script.receive([ToCopy::Synced { id, mended_upto: 0 }]);
+    let transcript = script.take_transcript();
+    assert!(!transcript.iter().any(|line| line.starts_with("synced")));
+    let needed = transcript.iter().find_map(|line| line.strip_prefix("send has ")?.parse().ok()).unwrap();
+    script.receive([ToCopy::Has(script.vector.get(STREAM) >= needed)]);
 }
 
 /// A run that saw a colleague's C, saved its own D, and left `unsaved`. The next run has opened at a site with neither.
@@ -57,7 +66,7 @@ fn edits_wait_out_of_sight_and_then_take_effect_once_at_their_own_priority() {
     script.idle_ms(10);
     script.colleague(&set("A.x", 7));
     let wanted = script.copy.sync();
-    script.receive([ToCopy::Synced { id: wanted, mended_upto: 0 }]);
+    end_sync(&mut script, wanted);
     assert!(!script.take_transcript().iter().any(|line| line.starts_with("synced")));
     script.stored();
     script.serve();
@@ -78,14 +87,14 @@ fn new_edits_are_saved_meanwhile_and_the_journal_keeps_the_old_ones_once() {
         assert!(script.take_transcript().contains(&format!("saved #{}", mm + 1)));
     }
     assert!(script.journal[0].edits.len() == 2 && script.copy.unsaved() == 2);
-    script.receive([ToCopy::Synced { id: 1, mended_upto: 0 }]);
+    end_sync(&mut script, 1);
     assert_eq!(kept(&script), 2);
 }
 
 #[test]
 fn once_the_cluster_has_lost_what_they_rest_on_those_that_name_it_are_handed_back() {
     let (mut script, _) = opened_elsewhere(&[create("D"), set("D.x", 4), set("C.x", 5), set("A.x", 6)]);
-    script.receive([ToCopy::Synced { id: 1, mended_upto: 0 }]);
+    end_sync(&mut script, 1);
     script.stored();
     assert_eq!(wait_until_served(&mut script), ["reloaded"]);
     script.save_and_feed();
@@ -95,7 +104,7 @@ fn once_the_cluster_has_lost_what_they_rest_on_those_that_name_it_are_handed_bac
 
 /// Ends the sync at a cluster that has lost what the edits rest on, and returns what becomes of them.
 fn fates_after_the_loss(script: &mut Script) -> Vec<String> {
-    script.receive([ToCopy::Synced { id: 1, mended_upto: 0 }]);
+    end_sync(script, 1);
     script.stored();
     assert!(script.vector.covers(&script.hello.as_ref().unwrap().needs), "it waits for what is lost");
     script.take_transcript();
@@ -135,7 +144,7 @@ fn one_that_names_a_deleted_shape_of_a_retired_writer_is_not() {
 #[test]
 fn a_run_that_ends_before_their_trial_leaves_them_to_be_tried_by_the_next() {
     let (mut script, _) = opened_elsewhere(&[create("D"), set("C.x", 5)]);
-    script.receive([ToCopy::Synced { id: 1, mended_upto: 0 }]);
+    end_sync(&mut script, 1);
     script.stored();
     script.restart(3);
     assert_eq!(wait_until_served(&mut script), ["set aside 2", "ready"]);
@@ -154,7 +163,7 @@ fn edits_behind_one_that_another_tab_saved_at_a_cut_off_site_wait_for_it() {
     assert_eq!(wait_until_served(&mut script), ["set aside 2", "ready"]);
     script.sent = first;
     script.save_and_feed();
-    script.receive([ToCopy::Synced { id: 1, mended_upto: 0 }]);
+    end_sync(&mut script, 1);
     assert_eq!(serve_until_saved(&mut script), ["saved #1", "saved #2"]);
     assert_eq!(script.mm("A.x"), 3);
 }

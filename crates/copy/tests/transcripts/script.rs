@@ -268,6 +268,7 @@ impl Script {
                 ToServer::Relay(message) => panic!("a copy sent {message:?}"),
                 ToServer::After(vector) => format!("send after {}", vector.get(STREAM)),
                 ToServer::Become { second } => format!("become {}", if second { "second" } else { "first" }),
+                ToServer::Has(vector) => format!("send has {}", vector.get(STREAM)),
                 ToServer::Sync { id } => format!("send sync {id}"),
                 ToServer::Edits(edits) => {
                     self.sent.extend(edits.clone());

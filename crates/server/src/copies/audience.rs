@@ -168,6 +168,7 @@ impl Audience {
             (None, ToServer::After(vector)) => {
                 (session.awaited, session.held_up) = (Some((vector, host.now_us())), Some(VecDeque::new()));
             }
+            (None, ToServer::Has(vector)) => session.send(host, &ToCopy::Has(host.visible().covers(&vector))),
             (None, ToServer::Sync { id }) => host.ask_sync(copy, id),
             (None, ToServer::Relay(_)) => {
                 self.close(host, copy, ErrorKind::Protocol, "only a relay may send that".into())

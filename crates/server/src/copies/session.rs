@@ -74,7 +74,7 @@ pub(super) fn message_bytes(message: &ToServer) -> usize {
         ToServer::Edits(edits) => {
             ENTRY_BYTES + edits.iter().map(|edit| ENTRY_BYTES + edit.len()).sum::<usize>()
         }
-        ToServer::After(vector) => ENTRY_BYTES * (1 + vector.iter().len()),
+        ToServer::After(vector) | ToServer::Has(vector) => ENTRY_BYTES * (1 + vector.iter().len()),
         _ => ENTRY_BYTES,
     }
 }
