@@ -1,6 +1,6 @@
 # Three faults of the latest fixes
 
-**Found by** the model testers `away` and `mend`, who were asked to break those fixes. All three are open, and no fix was tried for the first two.
+**Found by** the model testers `away` and `mend`, who were asked to break those fixes. The first two have since been fixed: see [work that had yet to arrive](work-that-had-yet-to-arrive.md) and [a sealed stream that looked lost](a-sealed-stream-that-looked-lost.md).
 
 | how it shows | cause | test that is expected to fail | lead |
 |---|---|---|---|

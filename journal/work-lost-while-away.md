@@ -14,8 +14,7 @@ Keeping it in the history would have left out native clients, which do not read 
 
 The first version failed a chaos run with a false `overwrote`: a copy that opened with unsaved edits took the whole list for news. An earlier copy's edit now takes the blame only if the list names it.
 
-**Still open.** A value that is moved by way of a constraint is not listed, since a server would have to solve after each edit. The old guess remains for those.
-`a_value_that_a_tie_moves_unseen_while_its_author_is_away_is_told_only_to_the_winner` shows it. A client with no folder leaves nothing that a later run could know it by.
+A value that is moved by way of a constraint is not listed, since a server would have to solve after each edit. [A list of names](work-that-had-yet-to-arrive.md) covers those. A client with no folder leaves nothing that a later run could know it by.
 
 ## Saved edits that were listed as unconfirmed
 

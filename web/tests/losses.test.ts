@@ -174,7 +174,8 @@ scenario("saved work is still watched after a reload", { layout }, async ({ ann,
   for (const shape of ["A", "B"]) await relabel(ann, shape, "Ann’s");
   await ann.sync();
   const kept = () => ann.page.evaluate(() => Object.values(localStorage).join().split("Ann’s").length - 1);
-  await becomes(kept, 2);
+  // Each is kept as a value to watch, and with its shape.
+  await becomes(kept, 4);
   await reload(ann);
   await bob.select("A");
   await bob.press("Delete");
@@ -225,5 +226,26 @@ scenario(
     await again.the("losses-open").click();
     await again.the("loss-take-back").click();
     await bob.has({ "A.label": "Inlet", "A.part": "P-7" });
+  },
+);
+
+scenario(
+  "saved work that goes with its shape while no tab is open can be brought back",
+  { layout },
+  async ({ ann, bob, openTab }) => {
+    await bob.setOnline(false);
+    await relabel(ann, "A", "Inlet");
+    await ann.sync();
+    await becomes(() => ann.page.evaluate(() => Object.values(localStorage).join().includes("Inlet")), true);
+    await ann.page.close();
+    await bob.select("A");
+    await bob.press("Delete");
+    await bob.has({ "A.x": null });
+    await bob.setOnline(true);
+    await bob.sync();
+    const again = await openTab(0);
+    await again.the("losses-open").click();
+    await again.the("loss-take-back").click();
+    await bob.has({ "A.label": "Inlet", "A.x": 450 });
   },
 );

@@ -21,7 +21,6 @@ pub fn serve_until_saved(script: &mut Script) -> Vec<String> {
                 "send" if let Some(id) = line.strip_prefix("send sync ") => {
                     script.receive([ToCopy::Synced { id: id.parse().unwrap(), mended_upto: 0 }])
                 }
-                ["send", "has", _] => script.receive([ToCopy::Has(true)]),
                 "send" if line.starts_with("send has") => script.receive([ToCopy::Has(true)]),
                 "send" => script.save_and_feed(),
                 "saved" | "unconfirmed" => told.push(line),

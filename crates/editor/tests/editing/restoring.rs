@@ -430,6 +430,22 @@ fn saved_work_that_went_with_its_shape_while_its_author_was_away_can_be_brought_
 }
 
 #[test]
+fn a_later_copy_says_which_equation_was_rejected_and_which_shape_is_gone() {
+    let (mut ana, mut ben) = pair(&[]);
+    assert!(ana.define("B.y = A.y"));
+    edit(&mut ben, json!({"op": "delete", "shape": "B"}));
+    let mut later = reopened_with(&ana, &ben.host.layout);
+    later.host.watch.inherit(&later.host.layout, &ana.host.watch.keepsake(&ana.host.layout, 0, &[])).unwrap();
+    later.editor.await_verdicts(&later.host);
+    later.judge();
+    let problem = later.problem();
+    assert_eq!(
+        [&problem["eq"], &problem["message"]],
+        ["B.y = A.y", "A colleague deleted B at the same time."]
+    );
+}
+
+#[test]
 fn a_later_copy_does_not_take_what_an_unsaved_edit_moved_in_sight_for_a_loss() {
     let (mut ana, mut ben) = pair(&["B.x = A.right + 200"]);
     assert!(ben.set("A", "x", "5"));

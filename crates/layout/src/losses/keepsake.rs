@@ -170,10 +170,14 @@ impl Watch {
         unheard.map(Rejection::verdict).collect()
     }
 
-    /// What earlier copies had asked for in those definitions, where that is known.
+    /// What earlier copies had asked for in those definitions, and in those that lost a shape before their verdict, where
+    /// that is known.
     pub fn unheard_definitions(&self, layout: &Layout) -> Vec<Request> {
         let unheard = self.unheard_rejections(layout, &BTreeSet::new());
         let mut names = BTreeSet::from_iter(unheard.iter().map(|it| &it.constraint));
+        let unjudged =
+            layout.unjudged.iter().filter(|&(&edit, _)| self.is_own(edit)).flat_map(|(_, all)| all);
+        names.extend(unjudged.filter_map(|it| Some(&it.ended.as_ref()?.1)));
         let ties = self.legacy.shapes.values().flat_map(|(note, _)| &note.remake);
         ties.filter(|it| matches!(it, Request::Define { constraint, .. } if names.remove(constraint)))
             .cloned()

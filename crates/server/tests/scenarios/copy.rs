@@ -144,7 +144,9 @@ impl Copy {
             ToCopy::Synced { id, .. } => self.synced = id,
             ToCopy::Relay(loft_wire::ToRelay::Least { .. }) => {}
             ToCopy::Crowded => (self.error, self.connection) = (Some(ErrorKind::Unavailable), None),
-            message @ (ToCopy::Relay(_) | ToCopy::Nodes(_)) => panic!("a copy was sent {message:?}"),
+            message @ (ToCopy::Relay(_) | ToCopy::Nodes(_) | ToCopy::Has(_)) => {
+                panic!("a copy was sent {message:?}")
+            }
             ToCopy::Mark { slice, .. } => {
                 self.marked = self.unsaved.is_empty().then(|| self.layout.digest_of(slice))
             }
