@@ -165,6 +165,7 @@ impl Directory {
                         name: name.into(),
                         role: Some(role),
                         generation: 0,
+                        revision: 0,
                         subject: None,
                         ended_s: None,
                     },
@@ -179,8 +180,11 @@ impl Directory {
         Ok((author, account.role.with_context(|| format!("the user {name} has been removed"))?))
     }
 
+    /// An account that is about to be changed.
     pub(crate) fn account(&mut self, author: Author) -> &mut Account {
-        self.accounts.get_mut(&author).expect("accounts are never dropped")
+        let account = self.accounts.get_mut(&author).expect("accounts are never dropped");
+        account.revision += 1;
+        account
     }
 
     fn has_room_for(&self, author: Author) -> bool {

@@ -21,6 +21,9 @@ pub(crate) struct Account {
     pub role: Option<Role>,
     /// Tokens of an earlier generation are revoked.
     pub generation: u32,
+    /// Rises with each change, so that two backups can be compared.
+    #[serde(default)]
+    pub revision: u64,
     /// Who it is at the provider, from the first sign-in on.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub subject: Option<Subject>,

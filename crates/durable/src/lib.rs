@@ -24,11 +24,21 @@ use tempfile::NamedTempFile;
 
 const PREFIX: &str = ".loft-new-";
 
-/// A file's next contents, beside it. Dropping it leaves the old file as it was.
+/// The file that a path stands for, at the end of any links. It need not exist.
+pub fn target_of(path: &Path) -> io::Result<PathBuf> {
+    let mut path = std::path::absolute(path)?;
+    // The system refuses a loop here, and a link that it does not trust.
+    path.try_exists()?;
+    while let Ok(next) = path.read_link() {
+        path = path.with_file_name("").join(next);
+    }
+    Ok(path)
+}
+
+/// A file's next contents, beside it. A link to the file stays a link. Dropping it leaves the old file as it was.
 pub struct Replacement {
     file: NamedTempFile,
     path: PathBuf,
-    folder: PathBuf,
 }
 
 impl Replacement {
@@ -39,10 +49,12 @@ impl Replacement {
 
     /// Starts a file with these permissions, less the umask.
     pub fn with_permissions(path: &Path, permissions: Permissions) -> io::Result<Self> {
-        let path = std::path::absolute(path)?;
-        let folder = path.parent().ok_or(io::ErrorKind::IsADirectory)?.to_owned();
-        let file = tempfile::Builder::new().prefix(PREFIX).permissions(permissions).tempfile_in(&folder)?;
-        Ok(Self { file, path, folder })
+        let path = target_of(path)?;
+        let file = tempfile::Builder::new()
+            .prefix(PREFIX)
+            .permissions(permissions)
+            .tempfile_in(folder_of(&path)?)?;
+        Ok(Self { file, path })
     }
 
     /// Where to write.
@@ -54,13 +66,13 @@ impl Replacement {
     pub fn commit(self) -> io::Result<File> {
         self.file().sync_all()?;
         let file = self.file.persist(&self.path)?;
-        File::open(&self.folder)?.sync_all()?;
+        File::open(folder_of(&self.path)?)?.sync_all()?;
         Ok(file)
     }
 
     /// The same, under another name in that folder.
     pub fn commit_as(self, path: &Path) -> io::Result<File> {
-        Self { path: path.into(), ..self }.commit()
+        Self { path: target_of(path)?, ..self }.commit()
     }
 
     /// Removes those that a crash left in a folder, which nobody else may be writing in.
@@ -75,11 +87,28 @@ impl Replacement {
     }
 }
 
+fn folder_of(path: &Path) -> io::Result<&Path> {
+    Ok(path.parent().ok_or(io::ErrorKind::IsADirectory)?)
+}
+
 #[cfg(test)]
 mod tests {
     use std::io::Write;
 
     use super::*;
+
+    #[test]
+    fn links_stay_links_and_a_loop_is_refused() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = |name: &str| folder.path().join(name);
+        fs::create_dir(path("far")).unwrap();
+        for (link, target) in [("near", "far/link"), ("far/link", "file"), ("loop", "loop")] {
+            std::os::unix::fs::symlink(target, path(link)).unwrap();
+        }
+        Replacement::private(&path("near")).unwrap().commit().unwrap();
+        assert!(path("near").is_symlink() && path("far/link").is_symlink() && path("far/file").is_file());
+        assert!(Replacement::private(&path("loop")).is_err());
+    }
 
     #[test]
     fn one_that_is_dropped_or_abandoned_leaves_only_the_old_file() {

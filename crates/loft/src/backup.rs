@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use loft_cluster::ClusterFile;
-use loft_durable::Replacement;
+use loft_durable::{Replacement, target_of};
 use loft_layout::Layout;
 use loft_node::Restore;
 use loft_release::backup::{Backup, Manifest};
@@ -76,6 +76,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
 /// Returns the backup, and whether it has the name that was asked for.
 async fn create(target: Target, path: &Path) -> Result<(Backup, bool)> {
     ensure!(!path.exists() || Backup::is_one(path)?, "that file exists, and is not a backup");
+    let path = &if path.is_symlink() { target_of(path)? } else { path.to_owned() };
     let replacement = Replacement::private(path)?;
     let mut answer = target.open().await?.call(|node| node.get("backup")).await?;
     let stopped = "the server stopped sending it";
@@ -92,10 +93,10 @@ async fn create(target: Target, path: &Path) -> Result<(Backup, bool)> {
         place = path.with_added_extension(number.to_string());
     }
     replacement.commit_as(&place)?;
-    if place != path {
+    if place != *path {
         eprintln!("loft: the new backup is {}", place.display());
     }
-    Ok((backup, place == path))
+    Ok((backup, place == *path))
 }
 
 /// Why a file must not be replaced by a new backup, if it must not.

@@ -19,6 +19,8 @@ use crate::relay::RelayInput;
 /// What `GET /layouts/NAME/status` answers.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeStatus {
+    /// Which node this is. Before 0.3.0, none said.
+    pub answered_by: Option<String>,
     /// The program's version.
     pub version: String,
     /// The process.
@@ -114,6 +116,7 @@ async fn of(node: &Node) -> NodeStatus {
         (None, Err(outage)) => (Some(outage), None),
     };
     NodeStatus {
+        answered_by: Some(node.name().into()),
         version: env!("CARGO_PKG_VERSION").into(),
         pid: std::process::id(),
         run: node.run,

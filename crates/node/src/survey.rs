@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::future::join_all;
 use loft_cluster::{ClusterFile, Node, Role};
 use loft_link::Connector;
@@ -95,7 +95,11 @@ impl<'a> StatusClient<'a> {
             }
             None => request.timeout(ANSWER_TIMEOUT),
         };
-        answer_to(request).await
+        let status: NodeStatus = answer_to(request).await?;
+        match &status.answered_by {
+            Some(other) if *other != node.name => bail!("{other} answers at its address"),
+            _ => Ok(status),
+        }
     }
 }
 

@@ -70,19 +70,28 @@ impl Manifest {
         self.releases().filter(|release| self.files.iter().all(|(state, _)| *state != release.contents.state))
     }
 
-    /// A release or user that a later backup knows nothing of. A deleted release keeps its name and digest, and a removed
-    /// user their name. But a cluster that has lost one may have given its key to another.
+    /// A release or user that a later backup knows nothing of, or less. A deleted release keeps its name and digest, and a
+    /// removed user their name. But a cluster that has lost one may have given its key to another.
     fn name_lacked_by(&self, later: &Manifest, prefix: &str) -> Option<String> {
-        #[derive(PartialEq, Deserialize)]
+        #[derive(Deserialize)]
         struct Identity {
             name: String,
             digest: Option<Digest>,
+            #[serde(default)]
+            revision: u64,
+            #[serde(default)]
+            generation: u64,
         }
         let read = |record: &Bytes| serde_json::from_slice::<Identity>(record).ok();
         let later: BTreeMap<_, _> = later.register.iter().map(|(key, record)| (key, record)).collect();
         self.register.iter().filter(|(key, _)| key.starts_with(prefix)).find_map(|(key, record)| {
             let own = read(record)?;
-            (later.get(key).and_then(|it| read(it)).as_ref() != Some(&own)).then_some(own.name)
+            let is_kept = later.get(key).and_then(|it| read(it)).is_some_and(|it| {
+                (&it.name, it.digest) == (&own.name, own.digest)
+                    && it.revision >= own.revision
+                    && it.generation >= own.generation
+            });
+            (!is_kept).then_some(own.name)
         })
     }
 
@@ -217,7 +226,7 @@ impl Backup {
         } else if let Some(release) = own.name_lacked_by(later, AREA) {
             Some(format!("it has release {release}"))
         } else if let Some(user) = own.name_lacked_by(later, users) {
-            Some(format!("it has user {user}"))
+            Some(format!("it has user {user}, or a later change to that user"))
         } else if !later.has_every_site && own.has_every_site {
             Some("it has every site's edits, settled".into())
         } else {

@@ -67,6 +67,18 @@ fn a_server_that_is_up_and_cannot_be_heard_is_named() {
 }
 
 #[test]
+fn a_dead_node_is_not_taken_for_the_one_that_answers_at_its_address() {
+    let mut cluster = Cluster::start(&["--sites", "1", "--servers", "1", "--relays", "2"]);
+    cluster.kill("a-r2");
+    let (mut file, path) = (cluster.file.clone(), cluster.dir().join("stale.json"));
+    let alias = cluster.node("a-r1").address.replace("127.0.0.1", "localhost");
+    file.nodes.iter_mut().find(|node| node.name == "a-r2").unwrap().address = alias;
+    file.write(&path).unwrap();
+    let (code, status) = survey(&path);
+    assert!(code == Some(3) && status.to_string().contains("a-r1 answers at its address"), "{status}");
+}
+
+#[test]
 fn a_relay_shows_its_server_its_copies_and_its_lag() {
     let cluster = Cluster::start(&["--sites", "1", "--servers", "1", "--relays", "1"]);
     let relay = &cluster.file.nodes[1].name;

@@ -92,6 +92,44 @@ fn a_bad_backup_or_the_wrong_place_for_one_is_refused_and_changes_nothing() {
 }
 
 #[test]
+fn a_backup_goes_where_a_link_leads() {
+    let cluster = Cluster::start(&["--sites", "1", "--servers", "1"]);
+    fs::create_dir(beside(&cluster, "tape")).unwrap();
+    std::os::unix::fs::symlink("tape/ship", beside(&cluster, "link")).unwrap();
+    for shapes in 1..=2 {
+        cluster.copy("a").save_box(&format!("S{shapes}"), 1);
+        run(&cluster, "backup create link");
+        assert!(beside(&cluster, "link").is_symlink());
+        assert!(
+            output_of(offline(&cluster, "backup verify tape/ship")).contains(&format!(" {shapes} shapes"))
+        );
+    }
+}
+
+#[test]
+fn a_backup_is_not_replaced_by_one_that_lacks_a_change_to_a_user() {
+    let mut cluster = Cluster::start(&["--sites", "1", "--servers", "1"]);
+    run(&cluster, "user add kari --role administrator");
+    run(&cluster, "backup create ship");
+    cluster.kill("a-1");
+    let (folder, old) = (cluster.folder("a-1"), beside(&cluster, "old"));
+    assert!(Command::new("cp").arg("-a").args([&folder, &old]).status().unwrap().success());
+    cluster.restart("a-1");
+    cluster.wait_until_healthy();
+    run(&cluster, "user role kari viewer");
+    run(&cluster, "backup create ship");
+
+    cluster.kill("a-1");
+    fs::remove_dir_all(&folder).unwrap();
+    fs::rename(old, folder).unwrap();
+    cluster.restart("a-1");
+    cluster.wait_until_healthy();
+    let output = command(&cluster, "backup create ship").output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.code() == Some(3) && said.contains("user kari"), "{said}");
+}
+
+#[test]
 fn the_last_site_left_can_be_backed_up_with_definitions_that_have_no_verdict() {
     let mut old = Cluster::start(&["--servers", "1"]);
     let mut copy = old.copy("c");
