@@ -65,6 +65,11 @@ impl Message {
         matches!(self.body, Body::Raft { call: Call::Canvass { .. }, .. })
     }
 
+    /// Whether it gives or refuses a vote.
+    pub fn is_vote(&self) -> bool {
+        matches!(self.body, Body::Raft { call: Call::Vote { .. }, .. })
+    }
+
     /// Whether it is part of an election, or of coming to vote in one.
     pub fn is_electoral(&self) -> bool {
         match &self.body {

@@ -68,12 +68,21 @@ impl World<'_> {
     /// A site is cut off while people work, and then gets back only one of its links.
     fn cut_a_link_for_good(&mut self) -> Checked {
         let site = self.dice.index(3);
-        note!(self, Story, "SITE {site} CANNOT REACH THE NEXT");
+        let (is_deaf, is_mute) = self.dice.pick(&[(true, true), (true, true), (true, false), (false, true)]);
+        note!(
+            self,
+            Story,
+            "SITE {site} CANNOT REACH THE NEXT: deaf to it {is_deaf}, unheard by it {is_mute}"
+        );
         let (own, until_us) =
             (self.scenario.servers_at(site), self.now_us() + self.dice.within(0..=2 * SECOND));
         self.network.cut(&own, true, until_us);
         for other in self.scenario.servers_at((site + 1) % 3) {
-            own.iter().for_each(|&one| self.network.cut_between(one, other, u64::MAX));
+            for &one in &own {
+                let links =
+                    is_deaf.then_some((other, one)).into_iter().chain(is_mute.then_some((one, other)));
+                links.for_each(|(from, to)| self.network.cut_link(from, to, u64::MAX));
+            }
         }
         self.running_copies().into_iter().try_for_each(|copy| self.edit_at_random(copy))
     }

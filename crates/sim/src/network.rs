@@ -52,7 +52,7 @@ impl Network {
             .for_each(|it| *it = u64::MAX);
     }
 
-    fn cut_link(&mut self, from: usize, to: usize, until_us: u64) {
+    pub fn cut_link(&mut self, from: usize, to: usize, until_us: u64) {
         self.cut_until_us[from][to] = self.cut_until_us[from][to].max(until_us);
     }
 }

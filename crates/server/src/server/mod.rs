@@ -234,7 +234,7 @@ impl Server {
             Message::Consensus { .. } if cx.is_hung => {}
             Message::Consensus { panel, message } => self.chain.handle(cx, from, panel, message),
             Message::Via { from, to, panel, message } if to == cx.config.me => {
-                self.chain.handle(cx, from, panel, message)
+                self.chain.handle_detour(cx, from, panel, message)
             }
             via @ Message::Via { from: sender, to, .. } if sender == from && to < cx.peers.len() => {
                 cx.send(to, via)

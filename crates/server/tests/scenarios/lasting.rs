@@ -92,6 +92,26 @@ fn an_arbiter_is_elected_though_the_best_log_reaches_a_majority_only_through_ano
 }
 
 #[test]
+fn a_site_that_is_heard_by_a_majority_and_hears_none_is_not_elected() {
+    let mut cluster = Cluster::new(3, 3);
+    [0, 3, 6].into_iter().for_each(|server| cluster.crash(server));
+    let copy = cluster.open(7);
+    for (deaf, unheard) in [(0, 1), (1, 0)].repeat(3) {
+        cluster.sync(copy);
+        cluster.run(SECOND);
+        [[0, 1, 2], [3, 4, 5]].iter().for_each(|site| cluster.isolate(site));
+        cluster.run(3 * SECOND);
+        cluster.cut.retain(|(from, to)| (from / 3, to / 3) == (unheard, deaf));
+        cluster.until("there is an arbiter", |it| {
+            assert!(it.status(7).arbiter.is_none_or(|elected| elected / 3 != deaf), "site {deaf} has won");
+            it.arbiter().is_some()
+        });
+        cluster.sync(copy);
+        cluster.cut.clear();
+    }
+}
+
+#[test]
 fn the_register_is_changed_from_a_site_that_reaches_the_arbiter_only_through_the_third() {
     let mut cluster = Cluster::new(3, 1);
     let arbiter = cluster.arbiter().unwrap();
