@@ -18,7 +18,7 @@ recorded those names. A segment did not say which format had made it. A gap that
 - `loft status` exits with 3 once every peer has answered that it lacks a gap too.
 
 **Still open.** What format 1 forgot is gone. The live layout could name the rules that still stand, but not those that ended before the
-upgrade, so the answer would stay in doubt. I did not build that half.
+upgrade, so the answer would stay in doubt. [A later entry](what-an-old-folder-cannot-know.md) has that half.
 
 **Cost.** One row for each edit that displaces a colleague's write. A question reads one more block of each segment. A gap that nobody can fill
 keeps the status at 3 until it passes the retention.

@@ -141,13 +141,21 @@ impl History {
         for shape in layout.shapes() {
             rows.push(Key::name(shape.given_name()), shape.id(), &Fact::Named(shape.given_name().into()));
         }
-        for constraint in layout.constraints() {
-            let shapes = constraint.terms().map(|term| term.shape().id());
-            rows.add_rule(constraint.id(), &constraint.name(), shapes, false, true);
-        }
-        for check in layout.checks() {
-            rows.add_rule(check.id(), &check.name(), check.shapes().map(|shape| shape.id()), true, true);
-        }
+        rows.add_old_rules(layout, u64::MAX);
+        self.adopt(&segment::pack(&mut rows, Detail::Remains)?)
+    }
+
+    /// Whether format 1 forgot constraints and checks that [`recall`](Self::recall) has yet to look for.
+    pub fn needs_recall(&self) -> bool {
+        let legacy = self.lock().legacy();
+        legacy.forgot_us > legacy.recalled_us
+    }
+
+    /// Takes from the layout the constraints and checks that format 1 forgot, so that their ends will be listed.
+    pub fn recall(&self, layout: &Layout) -> io::Result<()> {
+        let (mut rows, forgot_us) = (Rows::default(), self.lock().legacy().forgot_us);
+        (rows.newest_us, rows.legacy.recalled_us) = (forgot_us, forgot_us);
+        rows.add_old_rules(layout, forgot_us);
         self.adopt(&segment::pack(&mut rows, Detail::Remains)?)
     }
 

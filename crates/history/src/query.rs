@@ -212,7 +212,7 @@ impl Collector for Vec<Row> {
 }
 
 impl State {
-    fn legacy(&self) -> Legacy {
+    pub fn legacy(&self) -> Legacy {
         self.segments.iter().map(|(_, it)| it.footer.legacy()).fold(Legacy::default(), Legacy::join)
     }
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
-use loft_layout::{Edit, Field, Id, Op, Priority, Ruling, Value, Verdicts};
+use loft_layout::{Edit, Field, Id, Layout, Op, Priority, Ruling, Value, Verdicts};
 use loft_server::Item;
 use serde::{Deserialize, Serialize};
 
@@ -114,18 +114,24 @@ pub(crate) fn take_in(last: &mut Vec<(Field, Value)>, earlier: &[(Field, Value)]
     last.extend(all);
 }
 
-/// What format 1 did not record, and nothing can add.
+/// What format 1 did not record.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Legacy {
     /// It recorded edits up to this time, without what their authors had seen.
     pub until_us: u64,
     /// It forgot edits up to this time, without keeping the names of their constraints and checks.
     pub forgot_us: u64,
+    /// Of those from up to this time, the ones that still stood have been taken from the layout.
+    pub recalled_us: u64,
 }
 
 impl Legacy {
     pub fn join(self, other: Self) -> Self {
-        Self { until_us: self.until_us.max(other.until_us), forgot_us: self.forgot_us.max(other.forgot_us) }
+        Self {
+            until_us: self.until_us.max(other.until_us),
+            forgot_us: self.forgot_us.max(other.forgot_us),
+            recalled_us: self.recalled_us.max(other.recalled_us),
+        }
     }
 }
 
@@ -199,6 +205,17 @@ impl Rows {
     ) {
         let rule = Rule { name: name.into(), is_check, others: [].into(), is_old };
         rule.rows(at, shapes.collect()).for_each(|row| self.push(row.key, row.at, &row.fact));
+    }
+
+    /// Files a layout's constraints and checks from up to a time, as past the retention.
+    pub fn add_old_rules(&mut self, layout: &Layout, until_us: u64) {
+        for constraint in layout.constraints().filter(|it| it.id().time() <= until_us) {
+            let shapes = constraint.terms().map(|term| term.shape().id());
+            self.add_rule(constraint.id(), &constraint.name(), shapes, false, true);
+        }
+        for check in layout.checks().filter(|it| it.id().time() <= until_us) {
+            self.add_rule(check.id(), &check.name(), check.shapes().map(|shape| shape.id()), true, true);
+        }
     }
 
     /// The rows under some keys, which are in order.

@@ -111,7 +111,7 @@ impl Footer {
 
     pub fn legacy(&self) -> Legacy {
         let forgot_us = if self.detail == Detail::Remains { self.newest_us } else { 0 };
-        self.legacy.unwrap_or(Legacy { until_us: self.newest_us, forgot_us })
+        self.legacy.unwrap_or(Legacy { until_us: self.newest_us, forgot_us, recalled_us: 0 })
     }
 
     fn after(&self, mut blocks: Vec<u8>) -> Vec<u8> {

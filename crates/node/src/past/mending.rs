@@ -89,9 +89,12 @@ pub(super) async fn mend_history(node: Arc<Node>) {
         let (here, there, wanted) = (node.clone(), stores.clone(), visible.clone());
         let look = aside::light(move || {
             here.past.shown.empty_into(&there.history)?;
-            there.history.tidy(now_us).map(|()| (there.history.missing(&wanted), there.history.size_bytes()))
+            let history = &there.history;
+            history
+                .tidy(now_us)
+                .map(|()| (history.missing(&wanted), history.size_bytes(), history.needs_recall()))
         });
-        let (missing, size_bytes) = match look.await {
+        let (missing, size_bytes, needs_recall) = match look.await {
             Ok(found) => found,
             Err(error) => {
                 loft_link::warn_sparingly(format_args!("cannot keep the history in order: {error}"));
@@ -99,6 +102,9 @@ pub(super) async fn mend_history(node: Arc<Node>) {
                 continue;
             }
         };
+        if needs_recall {
+            recall(&node, stores.clone()).await;
+        }
         gap.set(missing.count() as f64);
         size.set(size_bytes as f64);
         let is_whole = missing.without(&lost).is_empty();
@@ -119,6 +125,17 @@ pub(super) async fn mend_history(node: Arc<Node>) {
             lost = left;
         }
         (pause, tried) = (Duration::ZERO, Instant::now());
+    }
+}
+
+/// After a failure, the history still needs it at the next look.
+async fn recall(node: &Arc<Node>, stores: Arc<Stores>) {
+    match crate::live::of(node).with_copy(move |layout| stores.history.recall(layout)).await {
+        Ok(Ok(())) => {
+            tracing::info!("the history has taken its oldest constraints and checks from the layout")
+        }
+        Ok(Err(error)) => loft_link::warn_sparingly(format_args!("cannot write the history: {error}")),
+        Err(_) => {}
     }
 }
 

@@ -116,11 +116,28 @@ fn a_stored_history_that_forgot_its_constraints_says_so() {
     run(&cluster, "history New");
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "the end is not listed")]
 fn a_stored_history_that_forgot_a_constraint_lists_its_end() {
-    assert!(lists_the_end(&history(&without_the_pump(SAMPLES[0].cluster()))), "the end is not listed");
+    let mut cluster = SAMPLES[0].cluster();
+    let recalls = |cluster: &Cluster| cluster.log("a-1").matches("its oldest constraints").count();
+    eventually("the history has looked at the layout", || recalls(&cluster) > 0);
+    cluster = without_the_pump(cluster);
+    assert!(lists_the_end(&history(&cluster)));
+    cluster.kill("a-1");
+    cluster.restart("a-1");
+    cluster.wait_until_healthy();
+    assert!(lists_the_end(&history(&cluster)) && recalls(&cluster) == 1);
+}
+
+/// A known issue. Nothing is left of a constraint that was both forgotten and ended before the upgrade.
+#[test]
+#[should_panic(expected = "ends from before the upgrade may be missing")]
+fn a_stored_history_that_forgot_its_constraints_is_made_whole() {
+    let cluster = SAMPLES[0].cluster();
+    eventually("the history has looked at the layout", || {
+        cluster.log("a-1").contains("its oldest constraints")
+    });
+    assert_eq!(history(&cluster)["may_lack_ends"], false, "ends from before the upgrade may be missing");
 }
 
 #[test]
