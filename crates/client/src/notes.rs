@@ -51,7 +51,7 @@ impl Notes {
         if replaces {
             self.noted.forget();
         }
-        let (path, notes) = (self.path.clone(), self.noted.news(copy.watch(), copy.layout()));
+        let (path, notes) = (self.path.clone(), self.noted.news(copy.watch(), copy.layout(), usize::MAX));
         move || {
             let write = || -> Result<()> {
                 let mut bytes = Vec::new();

@@ -59,6 +59,9 @@ impl Bequest {
     }
 }
 
+/// As many as the page keeps.
+const MOST_NOTED: usize = 1_000;
+
 /// While edits cannot be saved, the shapes that they have newly changed.
 pub fn notes(noted: &mut Noted, copy: &LocalCopy) -> Option<Json> {
     if copy.unsaved() == 0 {
@@ -71,6 +74,7 @@ pub fn notes(noted: &mut Noted, copy: &LocalCopy) -> Option<Json> {
         let remake = parsed(&loft_formats::edit_json(&Request::Batch(remake)));
         json!({"identity": format!("{identity:?}"), "shape": shape, "remake": remake, "asOfUs": copy.in_touch_us()})
     };
-    let notes: Vec<_> = noted.news(copy.watch(), copy.layout()).into_iter().map(describe).collect();
+    let notes: Vec<_> =
+        noted.news(copy.watch(), copy.layout(), MOST_NOTED).into_iter().map(describe).collect();
     (!notes.is_empty()).then(|| json!({"type": "noted", "notes": notes}))
 }

@@ -183,7 +183,7 @@ fn a_later_copy_hears_of_unsaved_ties_to_a_deleted_shape() {
         let stamp = (loft_layout::Writer::from_random(1), ticket, 0);
         ana.host.edits.push(ana.host.watch.author(&mut ana.host.layout, stamp, request, None).unwrap().edit);
     }
-    let notes = Noted::default().news(&ana.host.watch, &ana.host.layout);
+    let notes = Noted::default().news(&ana.host.watch, &ana.host.layout, usize::MAX);
     edit(&mut ben, json!({"op": "delete", "shape": "A"}));
     let mut later = reopened_with(&ana, &ben.host.layout);
     let [mut loss] = <[Loss; 1]>::try_from(later.losses()).unwrap();

@@ -7,9 +7,6 @@ use serde::{Deserialize, Serialize};
 use super::{Loss, Watch, with_name};
 use crate::{Id, Layout, Request, ShapeView};
 
-/// Of the shapes that one stretch of unsaved edits changes, so many are noted.
-const MOST_NOTED: usize = 1_000;
-
 /// A shape that an unsaved edit has changed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Note {
@@ -47,8 +44,8 @@ impl Noted {
         *self = Self { saved: self.saved, ..Self::default() };
     }
 
-    /// The shapes that unsaved edits have newly changed.
-    pub fn news(&mut self, watch: &Watch, layout: &Layout) -> Vec<Note> {
+    /// The shapes that unsaved edits have newly changed, up to `most` for one stretch of such edits.
+    pub fn news(&mut self, watch: &Watch, layout: &Layout, most: usize) -> Vec<Note> {
         let after = self.saved.max(self.noted);
         let is_new = |&(ticket, _): &(u64, Id)| ticket > after;
         let tied = watch.named.iter().rev().copied().take_while(is_new);
@@ -58,7 +55,7 @@ impl Noted {
         for (ticket, identity) in watch.latest_claims().take_while(is_new).chain(tied) {
             self.noted = self.noted.max(ticket);
             if let Some(shape) = layout.shape_with(identity)
-                && self.shapes.len() < MOST_NOTED
+                && self.shapes.len() < most
                 && self.shapes.insert(identity)
             {
                 notes.push(Note::of(shape));

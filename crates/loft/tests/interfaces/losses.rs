@@ -69,6 +69,27 @@ fn a_restarted_client_can_name_and_restore_a_shape_that_was_deleted_meanwhile() 
 }
 
 #[test]
+fn a_restarted_client_can_name_any_of_thousands_of_shapes_that_it_changed() {
+    let yard = Yard::small();
+    let (mut ana, mut ben) = (yard.user_with(0, &["--dir", "folder"]), yard.user(0));
+    let shapes = || (0..2_500).map(|number| format!("S{number}"));
+    let create = |shape| json!({"op": "create", "shape": shape, "kind": "box"});
+    ben.edit(json!({"op": "batch", "edits": Vec::from_iter(shapes().map(create))}));
+    converge(&mut [&mut ana, &mut ben]);
+    ana.go("offline");
+    ana.set(shapes().map(|shape| (format!("{shape}.label"), "Inlet")).collect());
+    drop(ana);
+    ben.delete("S1250");
+    ben.sync();
+
+    let mut ana = yard.user_with(0, &["--dir", "folder"]);
+    ana.sync();
+    let restore = loss(&mut ana, "overridden", "S1250")["restore"].take();
+    ana.edit(restore);
+    ana.sees(json!({"S1250.label": "Inlet"}));
+}
+
+#[test]
 fn a_later_run_hears_once_of_saved_work_that_was_deleted_unseen() {
     let yard = Yard::small();
     let (mut ana, mut ben) = (yard.user_with(0, &["--dir", "folder"]), yard.user(0));

@@ -1,0 +1,34 @@
+# What an old folder cannot know
+
+**Found by** the models that wrote [the history's upgrade](a-history-that-claimed-too-much.md), and the model tester `upkeep`. Both were known issues.
+
+## Rules that a history forgot
+
+**How it showed.** A history from before 0.3.0 had forgotten a constraint's definition. A shape was deleted after the upgrade, and the history of the constraint's other
+shape did not list its end.
+
+**Fix.** A server whose history has such a past takes the rules from then that still stand out of its layout, once, as a restore without a history does. A footer
+says that this has been done.
+
+**Cost.** One clone of the layout at the first start, and a row for each shape of each old rule.
+
+**Still open, and no fix is possible.** A rule that ended before that is in neither the history nor the layout, and nothing shows that there was none. So the answer still
+says `INCOMPLETE`. `a_stored_history_that_forgot_its_constraints_is_made_whole` is expected to fail.
+
+**Test.** `a_stored_history_that_forgot_a_constraint_lists_its_end`.
+
+## A lone server's old folder
+
+Run on real processes, [the old folder](a-lone-servers-old-folder.md) ruled alone after 6 s, saved a shape and accepted a constraint that clashed with one of the real
+cluster's. When the others could reach it, it rejoined by itself. Every server had its shape, the digests were equal, and its constraint was gone.
+
+**No fix is possible by default.** Take a server that never grew and is moved, and one that grew and is put back while cut off. Both read the same folder and the same file, and hear nothing.
+The first must serve, so the second does.
+
+| considered | why not |
+|---|---|
+| Wait for an administrator's word after any copy | Every folder of one server that is moved or put back would stop, though earlier releases open it. A machine's snapshot would still rule |
+| Keep the newest list of nodes beside the folder | A service may write only in its folder, and a snapshot or a new machine has the old one or none |
+| Hear of it from clients | The old server would first rule for any client that has the old file |
+
+`nor_does_it_if_it_stays_cut_off` is still expected to fail.
