@@ -104,9 +104,9 @@ fn a_segment_with_right_checksums_and_wrong_contents() {
     let (body, trailer) = segment.split_last_chunk::<8>().unwrap();
     let (block, footer) =
         body.split_at(body.len() - u32::from_le_bytes(*trailer.first_chunk().unwrap()) as usize);
-    // The last block's size and checksum, and two times that say how much is from format 1: none.
+    // The last block's size and checksum, and three times that say how much is from format 1: none.
     let ending =
-        |block: &[u8]| postcard::to_stdvec(&(block.len(), crc32fast::hash(block), [0u64; 2])).unwrap();
+        |block: &[u8]| postcard::to_stdvec(&(block.len(), crc32fast::hash(block), [0u64; 3])).unwrap();
     let mut rows = Vec::new();
     DeflateDecoder::new(block).read_to_end(&mut rows).unwrap();
     let example = vec![footer.strip_suffix(&ending(block)[..]).unwrap().into(), rows];
