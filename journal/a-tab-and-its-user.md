@@ -18,7 +18,7 @@ open connections never looked at.
 A secret is stored only once the cluster has taken it, so a wrong link signs nobody out.
 
 Storage belongs to an address. A tab that was opened at another site's node with a pasted token is out of reach of signing out, and only the
-cluster could end it, by revoking a token that may be in use elsewhere. That is left as it is.
+cluster could end it, by revoking a token that may be in use elsewhere. [A later entry](signing-out-at-every-address.md) returns to that.
 
 ## The dialog that said all was saved
 

@@ -282,13 +282,44 @@ scenario("a tab stays its user's, and all tabs sign out together", { layout }, a
   for (const tab of [eve, third]) await tab.page.close();
 });
 
-/** A known issue: a browser keeps each address's storage apart, and the token may be in use elsewhere. */
-scenario("signing out is expected to miss a tab at another address", { layout }, async (scene) => {
+scenario(
+  "signing out reaches this browser at other nodes, and no other browser",
+  { layout },
+  async (scene) => {
+    const { ann, bob, cluster, openTab } = scene;
+    const token = await addUser(cluster, "Ann", "editor");
+    const named = (node: number) => pageAt(cluster, node).replace("127.0.0.1", `n${node}.yard.localhost`);
+    await openAs(bob, pageAt(cluster, 1), token);
+    for (const at of [named, (node: number) => pageAt(cluster, node)]) {
+      await openAs(ann, at(0), token);
+      const open = await openTab(0, `${at(1)}#secret=${token}&${VIEW}`);
+      const closed = await openTab(0, `${at(2)}#secret=${token}&${VIEW}`);
+      await closed.page.goto("about:blank");
+      await ann.choose("sign-out");
+      for (const tab of [ann, open]) await tab.says("cover", /Sign in to main/);
+      await closed.page.goto(at(2));
+      await closed.says("cover", /Sign in to main/);
+
+      await openAs(open, at(1), token);
+      await open.page.reload();
+      await open.opened();
+      await open.says("me", /Ann/);
+      for (const tab of [open, closed]) await tab.page.close();
+    }
+    await bob.page.reload();
+    await bob.opened();
+    await bob.says("me", /Ann/);
+    await ann.page.close();
+  },
+);
+
+/** A known issue: a browser lets unrelated hosts share nothing, and the token may be in use elsewhere. */
+scenario("signing out is expected to miss a tab at an unrelated host", { layout }, async (scene) => {
   const { ann, cluster, openTab } = scene;
   const token = await addUser(cluster, "Ann", "editor");
   await openAs(ann, pageAt(cluster, 0), token);
   const elsewhere = await openTab(0, cluster.urlAt(1));
-  await openAs(elsewhere, pageAt(cluster, 1), token);
+  await openAs(elsewhere, pageAt(cluster, 1).replace("127.0.0.1", "localhost"), token);
   await ann.choose("sign-out");
   await ann.says("cover", /Sign in to main/);
   await elsewhere.page.reload();

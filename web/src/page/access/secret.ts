@@ -7,9 +7,13 @@
  */
 
 import { layout } from "../address";
+import { lastSignOut, noteSignOut } from "./sign-outs";
 
 const LATEST = `loft/${layout}/secret`;
 const [USER, OFFERED] = [`loft/${layout}/user`, `loft/${layout}/offered`];
+/** The cluster that the secrets are for, and the last sign-out from it before they were stored. */
+const SINCE = `${LATEST}/since`;
+const LOOK_INTERVAL_MS = 500;
 
 let chosen = "";
 
@@ -30,7 +34,20 @@ export function withdrawOffer(): void {
   sessionStorage.removeItem(OFFERED);
 }
 
+function since(): { cluster?: string; signOut?: number } {
+  return JSON.parse(localStorage.getItem(SINCE) ?? "{}");
+}
+
+/** Forgets the secrets, and says so, if the browser has since signed out at another of the cluster's addresses. */
+function followSignOut(): boolean {
+  const { cluster, signOut = 0 } = since();
+  const isSignedOut = cluster !== undefined && lastSignOut(cluster) > signOut;
+  if (isSignedOut) forgetSecrets();
+  return isSignedOut;
+}
+
 export function chooseSecret(): string {
+  followSignOut();
   chosen =
     sessionStorage.getItem(OFFERED) ??
     localStorage.getItem(keyOfUser()) ??
@@ -40,7 +57,9 @@ export function chooseSecret(): string {
 }
 
 /** The cluster has taken the chosen secret for this user's. */
-export function rememberSecret(user: number): void {
+export function rememberSecret(cluster: string, user: number): void {
+  if (since().cluster !== cluster)
+    localStorage.setItem(SINCE, JSON.stringify({ cluster, signOut: lastSignOut(cluster) }));
   if (sessionStorage.getItem(OFFERED) !== null) localStorage.setItem(LATEST, chosen);
   withdrawOffer();
   sessionStorage.setItem(USER, String(user));
@@ -48,14 +67,22 @@ export function rememberSecret(user: number): void {
 }
 
 /** Every user's, since whoever comes to this browser next must find nobody signed in. */
-export function forgetSecrets(): void {
+function forgetSecrets(): void {
   for (const key of Object.keys(localStorage)) {
     if (key === LATEST || key.startsWith(`${LATEST}/`)) localStorage.removeItem(key);
   }
 }
 
+/** Has every address that can hear of it forget its secrets. */
+export function forgetSecretsEverywhere(): void {
+  const { cluster } = since();
+  forgetSecrets();
+  if (cluster !== undefined) noteSignOut(cluster);
+}
+
 /** Calls back when another tab makes the browser forget this one's secret. */
 export function onForgotten(listener: () => void): void {
+  setInterval(() => followSignOut() && listener(), LOOK_INTERVAL_MS);
   addEventListener("storage", ({ key, newValue }) => {
     if (key === null || (key === keyOfUser() && newValue === null)) listener();
   });

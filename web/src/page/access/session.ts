@@ -6,7 +6,7 @@ import { releaseName } from "../address";
 import { request } from "../server";
 import { keepEdits } from "../unsaved";
 import { latest } from "../worker";
-import { forgetSecrets } from "./secret";
+import { forgetSecretsEverywhere } from "./secret";
 
 const SIGN_OUT_MS = 5000;
 const FAREWELL = "loft/farewell";
@@ -33,7 +33,7 @@ export function canEdit(): boolean {
 
 /** Signs out every tab of this browser, whether or not the cluster can be told to end the token. */
 export function signOut(): Promise<void> {
-  forgetSecrets();
+  forgetSecretsEverywhere();
   return leave();
 }
 

@@ -86,7 +86,7 @@ export async function signIn(): Promise<Welcome | null> {
     if (secret()) {
       const answer = await welcome();
       Object.assign(me, answer.user);
-      rememberSecret(me.number);
+      rememberSecret(answer.cluster, me.number);
       onForgotten(leave);
       return answer;
     }

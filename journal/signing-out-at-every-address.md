@@ -1,0 +1,24 @@
+# Signing out at every address
+
+**Found by** a model, when [tabs were given their own users](a-tab-and-its-user.md). It was a known issue.
+
+**How it showed.** Somebody opened their link at two nodes, and signed out at one. The other stayed signed in for the next person at that browser.
+
+**Cause.** A browser keeps storage for each address, and a pasted token is not revoked, since scripts or another browser may use it.
+
+| option | verdict |
+|---|---|
+| Trade the token for one that the cluster ends at a sign-out | The cluster cannot tell this browser from the user's others, whose link may be long gone. Whoever shared a viewer's link would sign out all the rest |
+| A hidden frame for each node | It misses a node that is down, and browsers give a frame of another site its own storage |
+| Send the tab through every node's page | It misses a node that is down, takes a page load for each, and makes a signed-out page redirect wherever its address says |
+| **A cookie with the time of the sign-out** | Chosen. It needs no node, and waits for a tab that is closed |
+
+**Fix.** Signing out sets the cookie for the host and each domain above it. An address that finds a later one than when it stored its secrets forgets them, as it loads and twice
+a second. A sign-in through the provider at another address ends in the same way.
+
+**Still open.** Browsers let unrelated hosts, such as two IP addresses, share nothing, on purpose. Only the options above reach those, each with its own harm. The scenario
+"signing out is expected to miss a tab at an unrelated host" shows it.
+
+**Cost.** Loft now sets a cookie. It holds a time and no secret.
+
+**Test.** "signing out reaches this browser at other nodes, and no other browser", in `web/tests/access.test.ts`.

@@ -1,0 +1,28 @@
+/**
+ * When this browser last signed out of a cluster. Storage belongs to one address, so this is a cookie, which
+ * other ports of the host can read, and other hosts in its domain.
+ */
+
+import { layout } from "../address";
+
+/** The longest that browsers keep one. */
+const LIFETIME_S = 400 * 24 * 3600;
+
+const nameOf = (cluster: string) => `loft-signed-out-${encodeURIComponent(cluster)}`;
+
+/** It rises with each sign-out, and is 0 before the first. */
+export function lastSignOut(cluster: string): number {
+  const own = document.cookie.split("; ").filter((cookie) => cookie.startsWith(`${nameOf(cluster)}=`));
+  return Math.max(0, ...own.map((cookie) => Number(cookie.split("=")[1]) || 0));
+}
+
+export function noteSignOut(cluster: string): void {
+  const value = Math.max(Date.now(), lastSignOut(cluster) + 1);
+  const cookie = `${nameOf(cluster)}=${value}; path=/layouts/${layout}/; max-age=${LIFETIME_S}; samesite=lax`;
+  // The browser drops those for a public suffix, or for part of an IP address.
+  const domains = location.hostname
+    .split(".")
+    .map((_, start, all) => `; domain=${all.slice(start).join(".")}`);
+  // biome-ignore lint/suspicious/noDocumentCookie: the Cookie Store API needs HTTPS
+  for (const domain of ["", ...domains]) document.cookie = cookie + domain;
+}
