@@ -36,8 +36,9 @@ its first owner, with a `sub` that Loft has never seen. So a rule either lets bo
 |---|---|
 | Neither, for everybody | Each of 400 people needs a command, which also shuts out all who were added under an earlier release |
 | Let an address count for 30 days | Stored users have no date, and it shuts out those who start late |
-| **Neither, for an administrator** | Chosen. They are few, and can take everything |
+| Neither, for an administrator | Built first. It broke the manual's own steps: add an administrator, who then signs in |
+| **The same, from a week after the appointment** | Chosen. They are few, and can take everything |
 
-**Fix.** No name claims an administrator. The refusal gives the `sub` for `loft user link`.
+**Fix.** An address claims an administrator only in the week after another gave the role. Those from earlier releases have no date, so none claims them. The refusal gives the `sub` for `loft user link`.
 
-**Tests.** `no_address_claims_an_administrator`. For an editor, `whoever_inherits_an_address_…` is expected to fail.
+**Tests.** `an_address_claims_an_administrator_only_if_…`. For an editor, `whoever_inherits_an_address_…` is expected to fail.

@@ -95,6 +95,9 @@ impl Directory {
             Change::Link { user, subject } => self.link(user, subject)?,
             Change::SetProvider { provider } => self.provider = provider.clone(),
         }
+        if let Change::AddUser { user, .. } | Change::SetRole { user, .. } = change {
+            self.account(self.present(user)?.0).appointed_s = Some(now_s);
+        }
         Ok(None)
     }
 
@@ -166,6 +169,7 @@ impl Directory {
                         role: Some(role),
                         generation: 0,
                         revision: 0,
+                        appointed_s: None,
                         subject: None,
                         ended_s: None,
                     },

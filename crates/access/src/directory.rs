@@ -24,6 +24,9 @@ pub(crate) struct Account {
     /// Rises with each change, so that two backups can be compared.
     #[serde(default)]
     pub revision: u64,
+    /// When an administrator last gave it a role.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub appointed_s: Option<u64>,
     /// Who it is at the provider, from the first sign-in on.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub subject: Option<Subject>,

@@ -2,7 +2,7 @@
 //!
 //! An address can pass to another person, and a provider's `sub` never does. So a user is **linked** to an issuer and
 //! a `sub` at the first sign-in, and is known by those alone from then on. Until then the name decides, but only if
-//! the provider vouches for it, and never for an administrator.
+//! the provider vouches for it, and for an administrator only just after the appointment.
 
 use anyhow::{Context, Result, bail, ensure};
 use loft_wire::{Author, Role};
@@ -12,6 +12,8 @@ use crate::Directory;
 
 /// The most that OpenID Connect allows.
 const MAX_SUBJECT_BYTES: usize = 255;
+/// Whoever appoints an administrator knows who has the address then, and not for long.
+const INVITATION_S: u64 = 7 * 24 * 3600;
 
 /// One person at one provider.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,7 +70,7 @@ impl Directory {
     }
 
     /// Links somebody to the user of that name, or else to a new user with a role. Returns the user's name.
-    pub fn enrol(&mut self, identity: &Identity, new_users: Option<Role>) -> Result<String> {
+    pub fn enrol(&mut self, identity: &Identity, new_users: Option<Role>, now_s: u64) -> Result<String> {
         if let Some(name) = self.linked(identity) {
             return Ok(name);
         }
@@ -90,8 +92,10 @@ impl Directory {
                 );
                 let is_vouched = !matches!(identity.name, Name::Stated(_));
                 ensure!(is_vouched, "the provider does not say that {name} is verified; {remedy}");
+                let is_invited = matches!(identity.name, Name::Vouched(_))
+                    && account.appointed_s.is_some_and(|at_s| now_s < at_s + INVITATION_S);
                 ensure!(
-                    account.role < Some(Role::Administrator),
+                    account.role < Some(Role::Administrator) || is_invited,
                     "{name} is an administrator, whom a name alone does not prove; {remedy}"
                 );
             }
@@ -163,10 +167,10 @@ mod tests {
     #[test]
     fn a_user_follows_the_subject_and_not_the_address() {
         let mut directory = with_kari();
-        assert_eq!(directory.enrol(&person("1", KARI, Some(true), None), None).unwrap(), KARI);
-        assert_eq!(directory.enrol(&person("1", "married@yard.example", None, None), None).unwrap(), KARI);
+        assert_eq!(directory.enrol(&person("1", KARI, Some(true), None), None, 0).unwrap(), KARI);
+        assert_eq!(directory.enrol(&person("1", "married@yard.example", None, None), None, 0).unwrap(), KARI);
         let heir = person("2", KARI, Some(true), None);
-        let refusal = directory.enrol(&heir, Some(Role::Viewer)).unwrap_err().to_string();
+        let refusal = directory.enrol(&heir, Some(Role::Viewer), 0).unwrap_err().to_string();
         assert!(refusal.contains("another account") && refusal.contains(r#""2""#), "{refusal}");
 
         directory.apply(&Change::Link { user: KARI.into(), subject: "2".into() }, 0, 0).unwrap();
@@ -174,7 +178,7 @@ mod tests {
             (directory.linked(&heir).unwrap(), directory.accounts[&Author(1)].generation),
             (KARI.into(), 1)
         );
-        assert!(directory.enrol(&person("1", KARI, Some(true), None), None).is_err());
+        assert!(directory.enrol(&person("1", KARI, Some(true), None), None, 0).is_err());
     }
 
     #[test]
@@ -186,22 +190,32 @@ mod tests {
             (Some(false), Some(KARI), false),
         ] {
             let (mut directory, person) = (with_kari(), person("1", KARI, is_verified, username));
-            let outcome = directory.enrol(&person, Some(Role::Viewer));
+            let outcome = directory.enrol(&person, Some(Role::Viewer), 0);
             assert_eq!(outcome.is_ok(), is_let_in, "{is_verified:?} {username:?}");
         }
         let newcomer = person("3", "ola@yard.example", None, None);
-        assert!(with_kari().enrol(&newcomer, None).is_err());
-        assert_eq!(with_kari().enrol(&newcomer, Some(Role::Viewer)).unwrap(), "ola@yard.example");
+        assert!(with_kari().enrol(&newcomer, None, 0).is_err());
+        assert_eq!(with_kari().enrol(&newcomer, Some(Role::Viewer), 0).unwrap(), "ola@yard.example");
     }
 
     #[test]
-    fn no_address_claims_an_administrator() {
-        for is_verified in [Some(true), None] {
+    fn an_address_claims_an_administrator_only_if_it_is_verified_and_the_appointment_is_new() {
+        for (is_verified, appointed_s, is_let_in) in [
+            (Some(true), Some(1), true),
+            (Some(true), Some(0), false),
+            (Some(true), None, false),
+            (None, Some(1), false),
+        ] {
             let (mut directory, person) = (with_kari(), person("1", KARI, is_verified, Some(KARI)));
-            directory.apply(&Change::SetRole { user: KARI.into(), role: Role::Administrator }, 0, 0).unwrap();
-            assert!(directory.enrol(&person, Some(Role::Viewer)).is_err(), "it claimed an administrator");
+            directory.account(Author(1)).role = Some(Role::Administrator);
+            if let Some(at_s) = appointed_s {
+                directory
+                    .apply(&Change::SetRole { user: KARI.into(), role: Role::Administrator }, at_s, 0)
+                    .unwrap();
+            }
+            assert_eq!(directory.enrol(&person, None, INVITATION_S).is_ok(), is_let_in, "{appointed_s:?}");
             directory.apply(&Change::Link { user: KARI.into(), subject: "1".into() }, 0, 0).unwrap();
-            assert_eq!(directory.enrol(&person, None).unwrap(), KARI);
+            assert_eq!(directory.enrol(&person, None, INVITATION_S).unwrap(), KARI);
         }
     }
 
@@ -210,35 +224,35 @@ mod tests {
     #[should_panic(expected = "the heir got the user")]
     fn whoever_inherits_an_address_before_its_users_first_sign_in_claims_nothing() {
         let heir = person("2", KARI, Some(true), None);
-        assert!(with_kari().enrol(&heir, None).is_err(), "the heir got the user");
+        assert!(with_kari().enrol(&heir, None, 0).is_err(), "the heir got the user");
     }
 
     #[test]
     fn an_address_that_only_looks_like_a_users_claims_nothing() {
         let kelvin = person("1", "\u{212a}ari@yard.example", Some(true), None);
-        assert!(with_kari().enrol(&kelvin, Some(Role::Viewer)).is_err());
-        assert!(with_kari().enrol(&person("1", "KARI@yard.example", Some(true), None), None).is_ok());
+        assert!(with_kari().enrol(&kelvin, Some(Role::Viewer), 0).is_err());
+        assert!(with_kari().enrol(&person("1", "KARI@yard.example", Some(true), None), None, 0).is_ok());
     }
 
     #[test]
     fn a_user_whose_link_moves_to_another_is_signed_out_and_cannot_be_claimed() {
         let mut directory = with_kari();
-        directory.enrol(&person("1", KARI, Some(true), None), None).unwrap();
+        directory.enrol(&person("1", KARI, Some(true), None), None, 0).unwrap();
         directory.apply(&Change::AddUser { user: "jon".into(), role: Role::Viewer }, 0, 0).unwrap();
         directory.apply(&Change::Link { user: "jon".into(), subject: "1".into() }, 0, 0).unwrap();
         assert_eq!(directory.accounts[&Author(1)].generation, 1);
         for sub in ["2", ""] {
-            assert!(directory.enrol(&person(sub, KARI, Some(true), None), None).is_err());
+            assert!(directory.enrol(&person(sub, KARI, Some(true), None), None, 0).is_err());
         }
     }
 
     #[test]
     fn a_link_outlasts_removal_and_not_another_provider_or_being_added_again() {
         let (mut directory, kari) = (with_kari(), person("1", KARI, Some(true), None));
-        directory.enrol(&kari, None).unwrap();
+        directory.enrol(&kari, None, 0).unwrap();
         let moved =
             Identity { subject: Subject { issuer: "https://new".into(), sub: "9".into() }, ..kari.clone() };
-        assert!(directory.clone().enrol(&moved, None).is_ok());
+        assert!(directory.clone().enrol(&moved, None, 0).is_ok());
         directory.apply(&Change::RemoveUser { user: KARI.into() }, 0, 0).unwrap();
         assert_eq!(directory.linked(&kari).unwrap(), KARI);
         directory.apply(&Change::AddUser { user: KARI.into(), role: Role::Viewer }, 0, 0).unwrap();

@@ -228,7 +228,7 @@ mod tests {
         for (role, is_let_in) in [(Role::Editor, true), (Role::Administrator, false)] {
             let mut directory = Directory::default();
             directory.add("kari", role).unwrap();
-            assert_eq!(directory.enrol(&identity, None).is_ok(), is_let_in);
+            assert_eq!(directory.enrol(&identity, None, 0).is_ok(), is_let_in);
         }
     }
 }

@@ -51,23 +51,23 @@ pub async fn finish(
 ) -> Result<Json<NewToken>, Failure> {
     let (provider, _place) = provider(&node, &caller)?;
     let (identity, renewal) = provider.finish(request).await?;
+    let now_s = node.gate.now_s();
     let name = match node.gate.directory().linked(&identity) {
         Some(name) => name,
         None => {
             // A refusal needs no arbiter.
-            let tried = Directory::clone(&node.gate.directory()).enrol(&identity, provider.new_users);
+            let tried = Directory::clone(&node.gate.directory()).enrol(&identity, provider.new_users, now_s);
             tried.map_err(|error| Denied::Forbidden(error.to_string()))?;
             let enrol = |directory: &mut Directory| {
                 anyhow::ensure!(
                     directory.provider.as_ref() == Some(&provider),
                     "the provider has been changed"
                 );
-                directory.enrol(&identity, provider.new_users)
+                directory.enrol(&identity, provider.new_users, now_s)
             };
             update(&node, enrol).await?
         }
     };
-    let now_s = node.gate.now_s();
     let claims = node.gate.directory().sign_in(&name, now_s, provider.lifetime_s, rand::random());
     let claims = claims.map_err(|error| Denied::Forbidden(error.to_string()))?;
     if let Some(renewal) = renewal {
