@@ -14,9 +14,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::http::StatusCode;
-use futures_util::future::select_ok;
+use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use futures_util::{FutureExt, StreamExt};
 use loft_access::{Role, User};
 use loft_api::Problem;
 use loft_formats::with_problems;
@@ -164,7 +163,7 @@ async fn settle(node: &Arc<Node>) -> Result<(), Problem> {
 async fn agreement(node: &Node, servers: &[Peer], point: u64) -> Result<Contents, Problem> {
     let ask = async |peer: Peer, pause| {
         sleep(pause).await;
-        (findings_of(node, servers, &peer, point).await.unwrap_or_default(), peer)
+        (peer.findings_by_any_way(node, point, true).await.unwrap_or_default(), peer)
     };
     let mut asked = FuturesUnordered::new();
     for peer in servers {
@@ -194,17 +193,6 @@ async fn agreement(node: &Node, servers: &[Peer], point: u64) -> Result<Contents
         .filter_map(|(peer, it)| Some(format!("; {}: {}", peer.name, it.disk_problem.as_ref()?)));
     let disks: String = disks.collect();
     Err(late(format!("too few servers computed and stored it at site {}{disks}", sites.join(" and site "))))
-}
-
-/// Asks a server for its findings. If it is out of reach, the servers that are in reach are asked to ask it too.
-async fn findings_of(node: &Node, servers: &[Peer], peer: &Peer, point: u64) -> Option<Vec<Finding>> {
-    let mut others = inspect(node, |server| server.status().reachable).await.ok()?;
-    if peer.name == node.name() || others.contains(&peer.index) {
-        others.clear();
-    }
-    let others = servers.iter().filter(|other| others.contains(&other.index));
-    let detours = others.map(|other| other.findings_of(node, peer, point).boxed());
-    select_ok(detours.chain([peer.findings(node, point).boxed()])).await.ok().map(|(found, _)| found)
 }
 
 #[derive(Debug, PartialEq, Eq)]

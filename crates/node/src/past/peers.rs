@@ -13,7 +13,8 @@ use axum::http::request::Parts;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use bytes::Bytes;
-use futures_util::future::join_all;
+use futures_util::FutureExt;
+use futures_util::future::{join_all, select_ok};
 use loft_api::Problem;
 use loft_history::{Coverage, Offer};
 use loft_layout::Writer;
@@ -87,9 +88,30 @@ impl Peer {
         Ok(serde_json::from_slice(&read(self.ask(node, request).await?).await?)?)
     }
 
-    /// The findings of another server, which this peer may reach though this node does not.
-    pub async fn findings_of(&self, node: &Node, other: &Peer, point: u64) -> Result<Vec<Finding>> {
-        let request = node.connector.at(&self.address).get(&format!("peer/points/{point}/{}", other.index));
+    /// Its findings. If it is out of reach, the servers that are in reach are asked to ask it too. For the server that
+    /// leads the release, which may reach only its neighbours, those do the same in turn.
+    pub async fn findings_by_any_way(
+        &self,
+        node: &Node,
+        point: u64,
+        is_leading: bool,
+    ) -> Result<Vec<Finding>> {
+        let mut reachable = inspect(node, |server| server.status().reachable).await.unwrap_or_default();
+        if self.name == node.name() || reachable.contains(&self.index) {
+            reachable.clear();
+        }
+        let servers = present(&node.listing());
+        let site = servers.iter().find(|peer| peer.name == node.name()).map(|me| &me.site);
+        let detours = servers.iter().filter(|other| reachable.contains(&other.index)).map(|other| {
+            let onward = is_leading && Some(&other.site) == site;
+            other.findings_of(node, self, point, onward).boxed()
+        });
+        Ok(select_ok(detours.chain([self.findings(node, point).boxed()])).await?.0)
+    }
+
+    async fn findings_of(&self, node: &Node, other: &Peer, point: u64, onward: bool) -> Result<Vec<Finding>> {
+        let path = format!("peer/points/{point}/{}/{onward}", other.index);
+        let request = node.connector.at(&self.address).get(&path);
         Ok(serde_json::from_slice(&read(self.ask(node, request).await?).await?)?)
     }
 
@@ -129,7 +151,7 @@ async fn read(answer: Response) -> Result<Bytes> {
 pub(super) fn routes() -> Router<Arc<Node>> {
     Router::new()
         .route("/layouts/{layout}/peer/points/{id}", get(findings))
-        .route("/layouts/{layout}/peer/points/{id}/{server}", get(findings_of))
+        .route("/layouts/{layout}/peer/points/{id}/{server}/{onward}", get(findings_of))
         .route("/layouts/{layout}/peer/releases/{state}", get(release_file))
         .route("/layouts/{layout}/peer/history", post(offers))
         .route("/layouts/{layout}/peer/history/{number}", get(segment))
@@ -184,10 +206,14 @@ async fn release_file(
 async fn findings_of(
     _: FromNode,
     State(node): Asked,
-    Path((_, id, server)): Path<(String, u64, usize)>,
+    Path((_, id, server, onward)): Path<(String, u64, usize, bool)>,
 ) -> Result<Json<Vec<Finding>>, Problem> {
     let peer = others(&node).into_iter().find(|peer| peer.index == server);
-    let findings = peer.ok_or_else(|| unknown("there is no such server".into()))?.findings(&node, id).await;
+    let peer = peer.ok_or_else(|| unknown("there is no such server".into()))?;
+    let findings = match onward {
+        true => peer.findings_by_any_way(&node, id, false).await,
+        false => peer.findings(&node, id).await,
+    };
     findings.map(Json).map_err(|error| Problem::unavailable(error.to_string()))
 }
 

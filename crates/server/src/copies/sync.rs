@@ -7,7 +7,7 @@
 //! change what a removal keeps. It also waits until any doubt about a fork among those has been audited.
 //!
 //! A server that gets no such reports from some site puts a *question* in its own. Any peer that reaches every
-//! site answers with what it would wait for, had the request come to it, once it shows all that.
+//! site answers with what it would wait for, had the request come to it, once it shows all that. A peer that cannot puts a question in turn.
 
 use loft_wire::{Position, Vector};
 
@@ -52,7 +52,6 @@ impl Syncs {
 
 struct Sync {
     id: u64,
-    asked_us: u64,
     /// The last batch of this server's stream then, by which it has the edits that the copy sent before.
     own_seq: u64,
     stage: Stage,
@@ -61,7 +60,7 @@ struct Sync {
 impl Sync {
     fn new(cx: &Context, id: u64) -> Self {
         let own_seq = cx.replica.accepted().get(cx.stream);
-        Self { id, asked_us: cx.now_us(), own_seq, stage: Stage::Fetching(Inquiry::new(cx.now_us())) }
+        Self { id, own_seq, stage: Stage::Fetching(Inquiry::new(cx.now_us())) }
     }
 
     fn is_done(&mut self, cx: &Context) -> bool {
@@ -69,8 +68,6 @@ impl Sync {
         loop {
             self.stage = match &mut self.stage {
                 Stage::Fetching(inquiry) => {
-                    let hearsay = last_answer(cx).filter(|(question_us, _)| *question_us > self.asked_us);
-                    hearsay.into_iter().for_each(|(_, saved)| inquiry.narrow(saved));
                     if inquiry.shown(cx).is_none() || ledger.vector.get(cx.stream) < self.own_seq {
                         return false;
                     }
@@ -114,9 +111,16 @@ impl Inquiry {
     pub fn shown(&mut self, cx: &Context) -> Option<&Vector> {
         let is_shown = |target: &&Vector| cx.replica.visible().covers(target);
         if self.target.as_ref().filter(is_shown).is_none() {
+            let hearsay = last_answer(cx).filter(|(question_us, _)| *question_us > self.asked_us);
+            hearsay.into_iter().for_each(|(_, saved)| self.narrow(saved));
             saved_by(cx, self.asked_us).iter().for_each(|saved| self.narrow(saved));
         }
         self.target.as_ref().filter(is_shown)
+    }
+
+    fn is_stuck(&self, cx: &Context) -> bool {
+        cx.since(self.asked_us) > cx.config.request_timeout_us
+            && self.target.as_ref().is_none_or(|target| !cx.replica.visible().covers(target))
     }
 
     /// Takes another vector that covers it. Its rulings stand for any stream that it leaves out as sealed.
@@ -142,12 +146,13 @@ pub(super) fn next_question<'a>(
     question_us: Option<u64>,
     mut all: impl Iterator<Item = &'a Syncs>,
 ) -> Option<u64> {
-    let is_stuck = |sync: &Sync| {
-        matches!(sync.stage, Stage::Fetching(_)) && cx.since(sync.asked_us) > cx.config.request_timeout_us
-    };
+    let is_stuck = |sync: &Sync| matches!(&sync.stage, Stage::Fetching(inquiry) if inquiry.is_stuck(cx));
+    let is_asked = |peer: usize| cx.peers[peer].question.as_ref().is_some_and(|(_, it)| it.is_stuck(cx));
     let open_us =
         question_us.filter(|&question_us| last_answer(cx).is_none_or(|answer| answer.0 < question_us));
-    all.any(|syncs| syncs.in_hand.as_ref().is_some_and(is_stuck)).then(|| open_us.unwrap_or(cx.now_us()))
+    let is_needed =
+        all.any(|syncs| syncs.in_hand.as_ref().is_some_and(is_stuck)) || cx.reachable().any(is_asked);
+    is_needed.then(|| open_us.unwrap_or(cx.now_us()))
 }
 
 /// Covers all that any site had saved at `asked_us`, once a majority of each has reported since.

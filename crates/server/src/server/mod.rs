@@ -265,7 +265,12 @@ impl Server {
                     office.request(change);
                 }
             }
-            Message::Forward(change) => _ = self.hand_to_arbiter(&change),
+            Message::Forward(change) => {
+                // A neighbour may reach no other site, while this server reaches the arbiter's only through the third.
+                if !self.hand_to_arbiter(&change) && self.cx.config.is_near(from) {
+                    self.cx.send_each(|config, peer| !config.is_near(peer), &Message::Forward(change));
+                }
+            }
             Message::Coming { to, fills_gap } if to == cx.config.me => {
                 cx.peers[from].arriving = Some(Arriving { moved_us: cx.now_us(), fills_gap });
             }

@@ -111,6 +111,45 @@ fn a_site_that_is_heard_by_a_majority_and_hears_none_is_not_elected() {
     }
 }
 
+/// Sites 0 and 1 are joined only through site 2, which server 0 reaches only through its neighbours.
+fn with_a_server_two_hops_from_a_site() -> (Cluster, usize) {
+    let mut cluster = Cluster::new(3, 3);
+    let copy = cluster.open(0);
+    cluster.isolate(&[0, 1, 2]);
+    cluster.cut.retain(|&(from, to)| from.max(to) < 6 || from.min(to) == 0);
+    cluster.run(5 * SECOND);
+    (cluster, copy)
+}
+
+#[test]
+fn a_sync_is_answered_two_hops_from_a_site() {
+    let (mut cluster, copy) = with_a_server_two_hops_from_a_site();
+    let author = cluster.open(3);
+    for mm in 1..=3 {
+        cluster.save(author, if mm == 1 { create("A", 1) } else { set("A.x", mm) });
+        cluster.sync(copy);
+        assert_eq!(cluster.copies[copy].get("A.x"), Some(mm));
+    }
+}
+
+#[test]
+fn the_register_is_changed_from_there_wherever_the_arbiter_is() {
+    let (mut cluster, _) = with_a_server_two_hops_from_a_site();
+    let mut sites = Vec::new();
+    while !sites.contains(&1) {
+        let arbiter = cluster.arbiter().unwrap();
+        sites.push(arbiter / 3);
+        let write = Write { key: format!("a/{}", sites.len()), expected: None, value: Some("c".into()) };
+        let change = cluster.ask(0, vec![write]);
+        cluster.outcome(change).unwrap();
+        cluster.crash(arbiter);
+        cluster.until("there is another arbiter", |it| it.arbiter().is_some());
+        cluster.start(arbiter);
+        cluster.run(10 * SECOND);
+        assert!(sites.len() < 20, "{sites:?}");
+    }
+}
+
 #[test]
 fn the_register_is_changed_from_a_site_that_reaches_the_arbiter_only_through_the_third() {
     let mut cluster = Cluster::new(3, 1);

@@ -195,6 +195,19 @@ fn a_release_is_made_at_a_site_that_reaches_another_only_through_the_third() {
 }
 
 #[test]
+fn and_at_a_server_there_that_reaches_only_its_neighbours() {
+    let cluster = Cluster::start(&["--allow-faults"]);
+    cluster.copy("a").save_box("A", 7);
+    cluster.cut(&[("a", "b"), ("b", "a"), ("a-2", "c"), ("c", "a-2")]);
+    eventually("the links are cut", || cluster.status_of("a-2")["server"]["reachable"] == json!([0, 2]));
+    eventually("there is a release", || {
+        _ = Api::at(&cluster, "a-2").text("releases", Some(json!({"name": "r1"}).to_string()));
+        Api::at(&cluster, "c-1").get("releases")["releases"] != json!([])
+    });
+    assert_eq!(run(&cluster, "release show r1 A.x --site c").trim(), r#"{"A.x":7}"#);
+}
+
+#[test]
 fn an_administrator_deletes_a_release_whose_name_stays_taken_and_whose_twin_stays_whole() {
     let cluster = Cluster::start(&["--sites", "1", "--relays", "1"]);
     let mut copy = cluster.copy("a");
