@@ -111,6 +111,25 @@ fn parts_fed_by_pipes_merge_into_the_whole_run_and_leave_no_shape_behind() {
 }
 
 #[test]
+fn parts_finish_though_one_had_not_heard_of_a_shape_that_an_earlier_run_left() {
+    let cluster = Cluster::start(&["--sites", "2", "--servers", "1", "--allow-faults"]);
+    let mut watcher = cluster.copy("b");
+    cluster.cut(&[("a", "b"), ("b", "a")]);
+    eventually("the link is cut", || cluster.log("b-1").contains("is cut"));
+    let shape = "loft_load_part_1";
+    cluster.copy("a").save(json!({"op": "create", "shape": shape, "kind": "text", "label": "7 8"}));
+    let line = |client| format!("{}\n", json!({"at": 0, "client": client, "op": "online"}));
+    let script = write_script(&cluster, &(line(0) + &line(1)));
+    let parts = ["0/2", "1/2"].map(|part| Process::start(load(&cluster, &script).args(["--part", part])));
+    eventually("the part has made its own", || watcher.get(&format!("{shape}.label")).is_string());
+    cluster.cut(&[]);
+    for (report, passed) in parts.map(result_of) {
+        assert!(passed, "{report}");
+    }
+    assert!(!output_of(loft().args(["export", "--cluster"]).arg(cluster.path())).contains("loft_load_part"));
+}
+
+#[test]
 fn edits_that_no_server_saves_fail_the_run() {
     let mut cluster = ship(&["--sites", "1", "--servers", "1"]);
     let mut process = Process::start(load(&cluster, Path::new("-")).args(["--timeout-seconds", "1"]));

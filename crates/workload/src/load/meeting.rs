@@ -102,12 +102,11 @@ impl Meeting {
         }
         self.client.set_online(true);
         let deadline = Instant::now() + timeout;
-        let mut has_left = false;
         while Instant::now() < deadline {
             let others_have_left = self.others().all(|part| self.label(part).is_none());
-            if !has_left && (self.share.index > 0 || others_have_left) {
+            // A shape that an earlier run left, and that came too late to be used, shares its id with this part's.
+            while (self.share.index > 0 || others_have_left) && self.label(self.share.index).is_some() {
                 self.edit(Request::Delete { shape: marker(self.share.index) })?;
-                has_left = true;
             }
             if others_have_left && self.client.unsaved() == 0 {
                 return Ok(true);
