@@ -21,6 +21,10 @@ connections, since a proxy keeps its own. So it does the same in both, and is wr
 and the changelog has the step. These still work with no key: a first copy with `again=true`, copies at different places, a list that has changed or that
 matches the layout, and a list that was previewed afresh. Dropping the record on an answer, with its own race, is gone.
 
+**My first version counted shapes.** It took a repeat that would add fewer than the last try for one whose page had been deleted. A model tester showed that wrong both ways: a deleted page was
+refused, and one of Loft's own was added beside what was left of it. The plan now says whether it overlaps the layout, and a drawing that changed nothing is recorded too. The tester also
+showed that a fingerprint recurs when the values do, so it now counts its user's writers. The tests are `each_page_that_…`, `a_repeat_adds_no_page_…` and `a_list_is_imported_again_after_…`.
+
 **Still open.** Once all that a keyless file added has been deleted, the same request adds it again. By the argument above one of the two callers must lose.
 Deleting an import and making it again is ordinary use, and a colleague's deleting all of it between a lost answer and its retry is not. No value is
 replaced either way. `a_repeat_without_a_key_brings_back_nothing` is expected to fail.

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use axum::http::StatusCode;
 use bytes::Bytes;
+use loft_exchange::Overlap;
 use loft_layout::{Edit, Op, Reason, Writer};
 use serde::{Deserialize, Serialize};
 use tokio::task::block_in_place;
@@ -46,7 +47,6 @@ struct Outline {
     writer: Writer,
     time_us: u64,
     hash: Hash,
-    shapes: usize,
     /// How many tries have set out to send it.
     tries: u64,
 }
@@ -88,7 +88,7 @@ pub(crate) enum Outcome {
 /// Until when a request that is just like an earlier one is taken for a repeat of it.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Repeats {
-    /// It adds what the layout lacks, but never the whole file beside what is left of an earlier try.
+    /// It adds what the layout lacks, but never a page beside what is left of an earlier try.
     UntilDeleted,
     Always,
 }
@@ -99,8 +99,7 @@ pub(crate) struct Import {
     /// The user's writers that had edits in the layout which the file was fitted to, and whether it had anything
     /// that each made.
     pub seen: BTreeMap<Writer, bool>,
-    /// How many shapes it would add, if the file fits the layout.
-    pub shapes: Option<usize>,
+    pub overlap: Overlap,
     pub repeats: Repeats,
 }
 
@@ -153,12 +152,12 @@ impl Import {
     ) -> Result<Claim, Problem> {
         let request = shortened(self.request);
         let draft = if let Intent::Save(draft) = intent { Some(draft) } else { None };
-        let own = draft.map(|draft| block_in_place(|| Outline::of(draft, self.shapes.unwrap_or(0))));
-        let is_over = |earlier: Outline| Some(earlier) == lost || self.is_deleted(earlier);
+        let own = draft.map(|draft| block_in_place(|| Outline::of(draft)));
+        let is_over = |edit: Option<Outline>| edit.is_some() && edit == lost || self.is_deleted(edit);
         let mut claim = Claim::Free;
         let mut record = |stored: Option<&[u8]>| {
             update(stored, request, |earlier| {
-                let earlier = earlier.filter(|it| !it.edit.is_some_and(is_over));
+                let earlier = earlier.filter(|it| !is_over(it.edit));
                 let is_first = earlier.is_none();
                 let mut first = earlier.unwrap_or(Attempt { request, edit: own });
                 claim = match &mut first.edit {
@@ -181,11 +180,15 @@ impl Import {
         Ok(claim)
     }
 
-    /// Whether all that an earlier try made has gone, or all of the pages that this one adds.
-    fn is_deleted(&self, earlier: Outline) -> bool {
-        let adds_fewer = self.shapes.is_some_and(|shapes| shapes < earlier.shapes);
+    /// Whether an earlier try is over, and has left nothing of what this one would add.
+    fn is_deleted(&self, earlier: Option<Outline>) -> bool {
+        let has_any = earlier.map_or(Some(&false), |edit| self.seen.get(&edit.writer));
         self.repeats == Repeats::UntilDeleted
-            && self.seen.get(&earlier.writer).is_some_and(|&has_any| !has_any || adds_fewer)
+            && has_any.is_some_and(|&has_any| match self.overlap {
+                Overlap::None => true,
+                Overlap::Unknown => !has_any,
+                Overlap::Likely => false,
+            })
     }
 }
 
@@ -204,10 +207,10 @@ async fn until_nowhere(live: &Live, writer: Writer) {
 }
 
 impl Outline {
-    fn of(draft: &Draft, shapes: usize) -> Self {
+    fn of(draft: &Draft) -> Self {
         let sent = draft.sent();
         let hash = shortened(blake3::hash(sent.bytes));
-        Self { writer: draft.id.writer, time_us: sent.time_us, hash, shapes, tries: 0 }
+        Self { writer: draft.id.writer, time_us: sent.time_us, hash, tries: 0 }
     }
 
     /// Its draft, if a new one differs only in its writer and time.

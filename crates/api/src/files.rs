@@ -13,7 +13,7 @@ use axum::http::{HeaderMap, HeaderName, StatusCode};
 use axum::response::{IntoResponse, Response};
 use futures_util::StreamExt;
 use loft_access::Role;
-use loft_exchange::{Area, Exported, Format, ImportOptions, Incoming, Plan};
+use loft_exchange::{Area, Exported, Format, ImportOptions, Incoming, Overlap, Plan};
 use loft_formats::{FormatError, ObjectWriter, edit_json, event};
 use loft_layout::Layout;
 use tokio::io::AsyncWriteExt;
@@ -120,12 +120,14 @@ pub async fn import(State(live): State<Live>, mut call: Call, headers: HeaderMap
     };
     let (fitted, seen, is_list, turn, _room) =
         call.in_time("the file to be converted. Nothing has changed", drafting).await?;
-    let shapes = fitted.as_ref().ok().map(|(plan, _)| plan.report.shapes);
+    let overlap = fitted.as_ref().map_or(Overlap::Unknown, |(plan, _)| plan.report.overlap);
+    // Each import has a new writer, so a fingerprint does not recur when the values do.
+    let round = is_preview.then_some(seen.len());
     let first_try = fitted.and_then(|(mut plan, draft)| {
         let outdated = |error: FormatError| Problem::new(StatusCode::CONFLICT, "changed", error.to_string());
-        plan.report.expect(expected.as_deref()).map_err(outdated)?;
+        plan.report.expect(expected.as_deref().and_then(|it| it.split('-').next())).map_err(outdated)?;
         let most_returned = if size_bytes <= MOST_BYTES_RETURNED { most_returned } else { 0 };
-        let first_try = FirstTry::of(&mut plan, draft, is_preview, most_returned);
+        let first_try = FirstTry::of(&mut plan, draft, round, most_returned);
         tokio::task::spawn_blocking(move || drop(plan));
         Ok(first_try)
     });
@@ -135,13 +137,13 @@ pub async fn import(State(live): State<Live>, mut call: Call, headers: HeaderMap
     let intent = match &first_try {
         Ok(FirstTry::Saves(_, draft)) => Some(Intent::Save(draft)),
         _ if is_preview => None,
-        Ok(FirstTry::Matches(_)) => (repeats == Repeats::Always).then_some(Intent::Keep),
+        Ok(FirstTry::Matches(_)) if repeats == Repeats::Always || most_returned == 0 => Some(Intent::Keep),
         // The editor takes its edits back, and must be able to at a site that has no arbiter. A copy of a drawing is
         // as large at every try, so if this one is handed back, none was saved.
         _ if most_returned > 0 && (key.is_none() || again && !is_list) => None,
-        Ok(FirstTry::Answers(_)) | Err(_) => Some(Intent::Leave),
+        _ => Some(Intent::Leave),
     };
-    let import = Import { request: request.finalize(), seen, shapes, repeats };
+    let import = Import { request: request.finalize(), seen, overlap, repeats };
     let outcome = match intent {
         Some(intent) => import.run(&live, &call, intent).await?,
         None => Outcome::Unsent,
@@ -171,10 +173,11 @@ enum FirstTry {
 }
 
 impl FirstTry {
-    fn of(plan: &mut Plan, draft: Option<Draft>, is_preview: bool, most_returned: u64) -> Self {
+    /// A preview has a `round`, which goes into its fingerprint.
+    fn of(plan: &mut Plan, draft: Option<Draft>, round: Option<usize>, most_returned: u64) -> Self {
         let report = &mut plan.report;
         report.moved = draft.as_ref().map_or(0, |draft| draft.moved);
-        let fingerprint = is_preview.then(|| report.fingerprint());
+        let fingerprint = round.map(|round| format!("{}-{round}", report.fingerprint()));
         report.changes.truncate(MOST_CHANGES_LISTED);
         report.clashes.truncate(MOST_CHANGES_LISTED);
         let answer = |kind| event::plain(kind, None).field("report", &*report);

@@ -223,6 +223,51 @@ async fn a_list_that_is_previewed_again_is_imported_again() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_list_is_imported_again_after_a_preview_that_shows_the_same_changes() {
+    let server = Scripted::default();
+    assert_eq!(import(&server, true, "", FILE).await, "200 imported");
+    for _ in 0..2 {
+        colleague(&server, RELABEL);
+        assert_eq!(import(&server, true, &expect_preview(&server).await, LIST).await, "200 imported");
+    }
+    assert_eq!(server.script().sent.len(), 3);
+}
+
+fn page(name: &str) -> String {
+    format!(r#"<diagram name="{name}">{}</diagram>"#, DRAWING.replace(r#""V""#, &format!(r#""{name}""#)))
+}
+
+fn delete(server: &Scripted, shape: &str) {
+    colleague(server, &format!(r#"{{"op":"delete","shape":"{shape}"}}"#));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn each_page_that_has_been_deleted_is_imported_again() {
+    let (server, file) = (Scripted::default(), format!("<mxfile>{}{}</mxfile>", page("A"), page("B")).leak());
+    for shape in ["A", "B", "A"] {
+        assert_eq!(import(&server, true, "", file).await, "200 imported");
+        assert_eq!(server.script().layout.shapes().count(), 2);
+        delete(&server, shape);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_repeat_adds_no_page_of_an_export_beside_what_is_left_of_it() {
+    let (source, server) = (Scripted::default(), Scripted::default());
+    let pumps = "{\"shape\":\"P1\",\"kind\":\"pump\"}\n{\"shape\":\"P2\",\"kind\":\"pump\"}";
+    assert_eq!(import(&source, true, "", pumps).await, "200 imported");
+    let export = source.routes(Router::new()).ask(SECRET, "GET export?format=drawio&sync=false", "").await;
+    let export = axum::body::to_bytes(export.into_body(), usize::MAX).await.unwrap();
+    let export = String::from_utf8(export.into()).unwrap();
+    let with_more = export.replace("</mxfile>", &(page("A") + "</mxfile>"));
+    for (server, file) in [(source, &*export.leak()), (server, with_more.leak())] {
+        assert_eq!(import(&server, true, "", file).await, "200 imported");
+        delete(&server, "P1");
+        assert_eq!(import(&server, true, "", file).await, "409 duplicate");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_repeat_is_known_before_its_preview_is_compared() {
     for key in ["", "key=1&"] {
         let server = Scripted::default();
