@@ -23,4 +23,4 @@ It no longer takes for work a value that a gesture gives again by chance, or a c
 Two exemptions stay, since they are the product's rules: a redo may repeat a knowing replacement, and a value that its author has seen follow a constraint goes with it.
 Without the first, 3 of 12,000 seeds failed, each about a value that had been knowingly replaced.
 
-**Still open.** Of 180,000 fresh seeds, 5 still leave somebody untold under this stricter test, and 5 give a false notice. `a_few_joint_losses_are_not_told_to_both` has eight such seeds. The winner has to infer from one merged layout what the loser saw, and each rule that widened this gave false notices.
+**Left open then,** and taken up in [what an undo promises](what-an-undo-promises.md). Of 180,000 fresh seeds, 5 still leave somebody untold under this stricter test, and 5 give a false notice. The winner has to infer from one merged layout what the loser saw, and each rule that widened this gave false notices.

@@ -40,7 +40,7 @@ mod search;
 mod selection;
 mod ties;
 
-use loft_layout::{Refusal, Request, Writer};
+use loft_layout::{Refusal, Request, Sight, Writer};
 
 pub use call::Call;
 pub use geometry::Camera;
@@ -107,8 +107,17 @@ impl Editor {
 
     /// Makes an edit as part of the open step of the history.
     fn edit(&mut self, host: &mut impl Host, request: &Request) -> Result<(), Refusal> {
+        self.edit_from(host, request, self.history.sight().cloned())
+    }
+
+    fn edit_from(
+        &mut self,
+        host: &mut impl Host,
+        request: &Request,
+        sight: Option<Sight>,
+    ) -> Result<(), Refusal> {
         let before = self.history.before(host.layout(), request, &self.writers);
-        let writer = host.edit_from(request, self.history.sight())?;
+        let writer = host.edit_from(request, sight.as_ref())?;
         if !self.writers.contains(&writer) {
             self.writers.push(writer);
         }

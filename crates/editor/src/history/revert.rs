@@ -30,6 +30,8 @@ pub enum Deed {
 pub struct Reversal {
     /// All but the writes.
     pub requests: Vec<Request>,
+    /// The place among those of the request that writes again what had been set on the shapes that come back.
+    pub retyped_at: Option<usize>,
     /// The values that it brings back, each with whether it was a source.
     pub values: Vec<(String, Value, bool)>,
     /// The ids of what is left as it is, for a colleague's sake.
@@ -111,7 +113,9 @@ impl Case<'_> {
                 attribute.shows_its_write() && self.step.is_news(self.layout, self.own, attribute.written())
             }
         };
-        is_chosen || attribute.ties().any(|id| self.is_new_tie(id))
+        let keep =
+            self.watch.meant_keep(attribute).filter(|&it| self.step.is_news(self.layout, self.own, it));
+        is_chosen || keep.is_some() || attribute.ties().any(|id| self.is_new_tie(id))
     }
 }
 
@@ -205,6 +209,12 @@ impl Planner<'_> {
         for (name, request) in self.step.deleted.iter().filter(|(name, _)| self.restored.contains(&***name)) {
             self.reversal.shapes.push(name.clone());
             self.reversal.requests.push(request.clone());
+        }
+        let typed = self.reversal.shapes.iter().filter_map(|shape| self.step.typed.get(shape));
+        let values = Vec::from_iter(typed.flatten().cloned());
+        if !values.is_empty() {
+            self.reversal.retyped_at = Some(self.reversal.requests.len());
+            self.reversal.requests.push(Request::Set { values });
         }
     }
 

@@ -59,8 +59,8 @@ pub struct Step {
     pub(super) deleted: BTreeMap<String, Request>,
     /// For each of those, the mounts that it lacked, which say what its ends were on.
     pub(super) mounts: BTreeMap<String, Vec<(String, Value)>>,
-    /// For each of those too, the attributes that showed a value which somebody had set.
-    pub(super) typed: BTreeMap<String, Vec<String>>,
+    /// For each of those too, the attributes that somebody had set, with the values that they showed.
+    pub(super) typed: BTreeMap<String, Vec<(String, Value)>>,
     /// The constraints that it defined, with their identities and equations.
     pub(super) defined: BTreeMap<String, (Id, String)>,
     pub(super) removed: BTreeMap<String, Removed>,
@@ -116,8 +116,11 @@ impl Step {
                     step.deleted.insert(shape.name().into(), shape.request());
                     let mounts = Some(unwritten_mounts(layout, shape, |_| true)).filter(|it| !it.is_empty());
                     step.mounts.extend(mounts.map(|mounts| (shape.name().into(), mounts)));
-                    let typed = shape.attributes().filter(|it| is_typed(*it) && it.shows_its_write());
-                    let typed = Some(Vec::from_iter(typed.map(|it| it.name()))).filter(|it| !it.is_empty());
+                    let typed = shape.attributes().filter(|it| is_typed(*it));
+                    let typed = Some(Vec::from_iter(
+                        typed.filter(|it| it.value() != Value::Error).map(|it| (it.name(), it.value())),
+                    ))
+                    .filter(|it| !it.is_empty());
                     step.typed.extend(typed.map(|typed| (shape.name().into(), typed)));
                     shape.checks().for_each(|check| step.note_unchecking(check));
                     shape.constraints().for_each(|constraint| step.note_removal(layout, constraint));
@@ -257,6 +260,10 @@ impl Step {
         let id = |id: &str| ids.get(id).map_or(id, |it| it).to_owned();
         let name = |name: &str| rename_shapes(name, |shape| Some(id(shape))).unwrap_or_else(|| name.into());
         self.deleted = self.deleted.iter().map(|(shape, made)| (id(shape), made.with_shapes(id))).collect();
+        let renamed = |values: &Vec<(String, Value)>| {
+            values.iter().map(|(it, value)| (name(it), value.clone())).collect()
+        };
+        self.typed = self.typed.iter().map(|(shape, values)| (id(shape), renamed(values))).collect();
         let values = std::mem::take(&mut self.values).into_iter();
         self.values = values.map(|(key, it)| (name(&key), Change { shape: id(&it.shape), ..it })).collect();
         for Removed { definition, as_it_flowed, terms, .. } in self.removed.values_mut() {

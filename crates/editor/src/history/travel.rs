@@ -81,15 +81,13 @@ impl Editor {
         // A trial may leave a shape in another slot.
         self.layout_changed(host.layout());
         let (request, reversal) = planned?;
-        if !items(&request).is_empty() {
-            self.edit(host, &request)?;
-        }
-        // A new shape's first values are not watched. Writing a source's own value again moves nothing.
-        let typed = reversal.shapes.iter().filter_map(|shape| step.typed.get(shape)).flatten();
-        let sources = typed.filter_map(|name| host.layout().attribute(name)).filter(|it| it.is_source());
-        let values = Vec::from_iter(sources.map(|it| (it.name(), it.value())));
-        if !values.is_empty() && host.edit(&Request::Set { values }).is_ok() {
-            self.layout_changed(host.layout());
+        // A new shape's first values are not watched, so those that somebody had set come back in an edit of their own.
+        let requests = items(&request);
+        let definitions = requests.iter().filter(|it| matches!(it, Request::Define { .. })).count();
+        let first = reversal.retyped_at.filter(|_| definitions <= host.room_for_definitions()).unwrap_or(0);
+        for part in [&requests[..first], &requests[first..]].into_iter().filter(|it| !it.is_empty()) {
+            let sight = host.layout().sight().sparing_followers();
+            self.edit_from(host, &Request::Batch(part.to_vec()), Some(sight))?;
         }
         Ok(reversal)
     }

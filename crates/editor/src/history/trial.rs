@@ -1,4 +1,4 @@
-//! Trying a reversal out before it is made. It is one edit, and is made only if a trial shows that it does as it should.
+//! Trying a reversal out before it is made. It is made only if a trial shows that it does as it should.
 //!
 //! - Which attributes are sources decides all else, rounding included. So if all is as the step left it, the edit makes
 //!   the same ones sources again, with the same values.
@@ -92,6 +92,7 @@ impl Case<'_> {
                 && attribute.shows_its_write()
                 && (turned.contains(&attribute.written())
                     || (is_typed(attribute) && !self.is_own(attribute)));
+            let is_turned = is_turned || (!is_source && self.watch.shows_colleagues_value(attribute));
             if ((is_source && !may_move(attribute)) || is_turned || self.is_colleagues(attribute, None))
                 && !self.step.deleted.contains_key(&*attribute.shape().name())
             {

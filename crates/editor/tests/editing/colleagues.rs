@@ -1,6 +1,6 @@
 //! Undo never destroys a colleague's work.
 
-use loft_layout::{AttributeView, Cause, ConstraintView, Id, Layout, Loss, Value, attribute_name};
+use loft_layout::{AttributeView, Cause, ConstraintView, Id, Layout, Loss, Value, WrittenBy, attribute_name};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -164,6 +164,27 @@ fn a_value_that_was_moved_by_a_tie_and_came_back_is_watched_again() {
 }
 
 #[test]
+fn both_hear_when_an_offline_undo_moves_a_value_that_follows_it() {
+    for is_undo in [true, false] {
+        let (mut ana, mut ben) = pair(&[]);
+        assert!(ana.set("A", "x", "50"));
+        ana.exchange(&mut ben);
+        assert!(ben.set("B", "x", "650") && ben.define("B.x = A.x + 600"));
+        if is_undo {
+            ana.host.now_us = 1_000;
+            ana.run("undo");
+        } else {
+            ana.exchange(&mut ben);
+            assert!(ana.set("A", "x", "0"));
+        }
+        ana.exchange(&mut ben);
+        ana.judge_for(&mut ben);
+        let told = [ana.told(), ben.told()].concat();
+        assert_eq!(told, if is_undo { &["Overwrote B.x", "Overridden B.x"][..] } else { &[] });
+    }
+}
+
+#[test]
 fn two_undos_of_one_deletion_leave_one_shape() {
     let mut ana = Desk::new(&RUN);
     let mut ben = ana.colleague();
@@ -245,13 +266,17 @@ enum What {
     Tie(String),
 }
 
+fn gap_of(constraint: ConstraintView) -> Option<String> {
+    Some(constraint.eq().rsplit(' ').next()?.into())
+}
+
 impl What {
     fn constraint<'a>(&self, layout: &'a Layout) -> Option<ConstraintView<'a>> {
         if let Self::Tie(name) = self { layout.constraint(name) } else { None }
     }
 
     fn gap(&self, layout: &Layout) -> Option<String> {
-        Some(self.constraint(layout)?.eq().rsplit(' ').next()?.into())
+        gap_of(self.constraint(layout)?)
     }
 }
 
@@ -268,7 +293,12 @@ impl Work {
     fn shows(&self, layout: &Layout) -> bool {
         match &self.what {
             What::Value(_, value) => self.attributes(layout).iter().any(|it| it.value() == *value),
-            What::Tie(_) if self.replaced && self.gap != self.what.gap(layout) => false,
+            What::Tie(name) if self.replaced && self.gap.is_some() => {
+                // Two who each make it again while apart leave two with its id.
+                layout
+                    .constraints()
+                    .any(|it| it.name().split('~').next() == Some(name) && gap_of(it) == self.gap)
+            }
             What::Tie(name) => layout.constraint(name).is_some() || layout.check(name).is_some(),
         }
     }
@@ -278,7 +308,17 @@ impl Work {
         self.shows(layout).then(|| self.what.constraint(layout).map_or(self.edit, |it| it.id()))
     }
 
-    /// A value that follows a constraint is no longer anybody's choice.
+    /// Whether the other, who had replaced it, has written it again by an undo. It is then their own value.
+    fn is_written_back(&self, layout: &Layout) -> bool {
+        self.replaced && self.attributes(layout).iter().any(|it| it.written().writer() != self.edit.writer())
+    }
+
+    /// Whether it has shown all along. On a shape that was made again, another value's constraint gives it only by chance.
+    fn lasts(&self, layout: &Layout) -> bool {
+        let is_its = |it: &AttributeView| it.shape().id() == self.identity || it.shows_its_write();
+        !self.faded && self.shows(layout) && self.attributes(layout).iter().all(is_its)
+    }
+
     fn stands(&self, layout: &Layout) -> bool {
         let What::Value(_, value) = &self.what else { return self.shows(layout) };
         self.attributes(layout).iter().any(|it| it.is_source() && it.value() == *value)
@@ -381,13 +421,14 @@ impl Yard {
                 .map(|(at, it)| {
                     (
                         at,
-                        it.stands(&self.whole) && it.shows(other),
-                        it.stands(own) || (it.shows(own) && !it.faded && own.sight().includes(own, it.edit)),
+                        (it.stands(&self.whole) || it.lasts(&self.whole))
+                            && it.shows(other)
+                            && !it.is_written_back(&self.whole),
+                        it.stands(own) || (it.lasts(own) && own.sight().includes(own, it.edit)),
                         it.showing(own),
                     )
                 })
                 .collect();
-            let gone = Vec::from_iter((0..self.works.len()).filter(|&at| !self.works[at].shows(own)));
             match op {
                 "" => self.gesture(by, &mut random, serial),
                 _ => drop(self.desks[by].run(op)),
@@ -398,18 +439,12 @@ impl Yard {
                 let work = &mut self.works[at];
                 if op.is_empty() {
                     work.replaced |= showed.is_some() && showed != work.showing(own);
-                } else if !(work.replaced && op == "redo") {
+                } else if !(work.replaced && op == "redo" && showed.is_some()) {
                     assert!(
                         !stood_in_sight || work.shows(own),
                         "seed {seed}, {op} {serial} wiped {work:?} in plain sight"
                     );
-                    wiped.extend((stood && !work.replaced && !work.shows(&self.whole)).then(|| work.clone()));
-                }
-            }
-            for &at in gone.iter().rev().filter(|_| op.is_empty()) {
-                if self.works[at].shows(own) {
-                    // Only undo and redo bring work back. A new constraint has given the same value by chance.
-                    self.works.remove(at);
+                    wiped.extend((stood && !work.shows(&self.whole)).then(|| work.clone()));
                 }
             }
             for work in &mut self.works {
@@ -427,16 +462,25 @@ impl Yard {
                 );
                 for work in wiped.iter().filter(|work| !work.shows(&self.whole)) {
                     let is_about = |loss: &Loss| match &work.what {
-                        What::Value(name, _) => {
+                        What::Value(name, value) => {
+                            let is_double = loss
+                                .shape
+                                .as_ref()
+                                .is_some_and(|it| it.split('~').next() == work.shape.split('~').next());
                             let is_field = |(field, _): &(String, _)| name.rsplit('.').next() == Some(field);
                             loss.attributes().iter().any(|(lost, _)| lost == name)
                                 || (loss.identity == work.identity && loss.values.iter().any(is_field))
+                                || (is_double && loss.values.iter().any(|it| is_field(it) && it.1 == *value))
                         }
                         What::Tie(_) => loss.constraints.iter().any(|text| text.contains(&work.shape)),
                     };
                     let hears =
                         |who: usize, cause| losses[who].iter().any(|it| it.cause == cause && is_about(it));
-                    let both = hears(work.by, Cause::Overridden) && hears(by, Cause::Overwrote);
+                    // Whoever has knowingly replaced it once need not hear of it again.
+                    let both = match work.replaced {
+                        true => hears(work.by, Cause::Overridden) || hears(work.by, Cause::Overwrote),
+                        false => hears(work.by, Cause::Overridden) && hears(by, Cause::Overwrote),
+                    };
                     assert!(both, "seed {seed}, {op} {serial} wiped {work:?}, and they heard {losses:?}");
                     told += 1;
                 }
@@ -459,22 +503,27 @@ fn no_undo_removes_the_others_work_without_both_being_told() {
         57014, 57483, 59120, 59197, 7430, 22866, 40544, 44203, 1014081, 1044138, 1048284, 190435, 2052664,
         2290, 3011896, 3059950, 188829, 212887, 2023919, 163054, 141725, 1007223, 192092, 4003950, 4021701,
         4059401, 5040577, 5042217, 5042507, 5051111, 5097381, 5101638, 5104299, 5114022, 5163078, 5165370,
-        6020538, 9489, 10907, 3664, 7276, 7042785, 8047172, 8102484, 9104538, 9007058, 9124662,
+        6020538, 9489, 10907, 3664, 7276, 7042785, 8047172, 8102484, 9104538, 9007058, 9124662, 7023665,
+        10109528, 7138148, 8088118, 8109648, 9114939, 9148329, 9177258, 20010375, 20026305, 20027023,
+        20037729, 20054408, 20024366, 21023080, 21040171, 4348, 34684, 53443, 22001904, 22014095, 22033124,
+        22039034, 22039848, 22040045, 22045089, 22048155, 22059629, 22072996, 22126220, 22128071, 22134085,
+        22143178, 22165681, 22170034, 22178802, 22180399, 22180951, 22196956, 23047658, 23062037, 23087242,
+        23157610, 24054118, 24057579, 24069934, 24082234, 24130886, 24152785, 24157419,
     ];
     let told: usize = seeds(2_500).chain(once_failed).map(play).sum();
     assert!(told >= 20, "only {told} undos wiped anything");
 }
 
-/// In each, a typed value that is only held or moved by way of constraints goes, and at most one of the two hears.
-/// In the second, one hears of a loss that is none.
+/// In each, a typed value has gone and come back by way of constraints or undos, and an undo then moves it. In the first
+/// two, both hear that they have wiped the other's. In the rest, at most one hears.
 #[test]
 #[should_panic(expected = "all of them still fail")]
 fn a_few_joint_losses_are_not_told_to_both() {
-    let seeds = [7023665, 10109528, 7138148, 8088118, 8109648, 9114939, 9148329, 9177258];
+    let seeds = [22080100, 24094492, 23176575, 25012166, 25098641, 23126209, 25160025];
     let fails = |&seed: &u64| {
         let message =
             std::panic::catch_unwind(|| play(seed)).err().and_then(|it| it.downcast::<String>().ok());
-        message.is_some_and(|it| it.contains("wiped") || it.contains("took turns"))
+        message.is_some_and(|it| it.contains("wiped"))
     };
     assert!(!seeds.iter().all(fails), "all of them still fail");
 }

@@ -9,10 +9,10 @@ use std::hash::BuildHasher;
 use loft_solver::Attr;
 use rustc_hash::FxBuildHasher;
 
-use super::seen::only_ties;
+use super::seen::{Seen, only_ties};
 use super::stakes::{Stake, names_for};
 use super::watch::{Claim, Latest, Watch};
-use crate::{Edit, Layout, MAX_NEW_OPS, Op, Priority, Writer, WrittenBy};
+use crate::{AttributeView, Edit, Layout, Op, Priority, Writer, WrittenBy};
 
 /// So many of the newest claims, and of colleagues' writes that have been moved, are looked at for a return.
 const MOST_AWAITED: usize = 32;
@@ -69,8 +69,8 @@ impl Watch {
         self.first_own(write).is_none_or(|own| own < theirs)
     }
 
-    /// Has an own edit name those of its removals whose keeps bring back own values.
-    pub(super) fn name_keeps(&self, layout: &Layout, edit: &mut Edit) {
+    /// The names for those of an own edit's removals whose keeps bring back own values.
+    pub(super) fn names_for_keeps(&self, layout: &Layout, edit: &Edit) -> Vec<Op> {
         let (here, mut names) = (edit.priority(), Vec::new());
         for (priority, op) in edit.parts() {
             let Op::Remove { keep: Some(keep), .. } = op else { continue };
@@ -81,8 +81,40 @@ impl Watch {
                 names.push(name);
             }
         }
-        names.truncate(MAX_NEW_OPS - edit.ops.len());
-        edit.ops.extend(names);
+        names
+    }
+
+    /// Claims the keeps of a colleague's edit that bring back own values.
+    pub(super) fn claim_keeps_in(&mut self, layout: &mut Layout, edit: &Edit) {
+        for op in &edit.ops {
+            let Op::Remove { keep: Some(keep), .. } = op else { continue };
+            let Some(attr) = layout.attr_of(keep.shape.resolve(edit.priority()), &keep.field) else {
+                continue;
+            };
+            if layout.keep_at_stake(attr).is_some_and(|it| self.first_own(&it).is_some()) {
+                layout.solve();
+                self.claim_keep(layout, attr, 0);
+            }
+        }
+    }
+
+    pub(super) fn note_meant_keeps(&mut self, edit: &Edit) {
+        let seen = std::cell::LazyCell::new(|| Seen::by(edit));
+        for (priority, op) in edit.parts() {
+            if let Op::Remove { keep: Some(keep), .. } = op
+                && seen.names(priority, true)
+            {
+                self.meant_keeps.insert((edit.priority(), keep.shape.resolve(edit.priority())), ());
+            }
+        }
+    }
+
+    /// The colleague's keep that holds an attribute at a value which they had once written.
+    pub fn meant_keep(&self, attribute: AttributeView) -> Option<Priority> {
+        let is_meant = |keep: &Priority| {
+            self.meant_keeps.entries.contains_key(&(keep.with_part(0), attribute.shape().id()))
+        };
+        attribute.kept().filter(|it| attribute.is_source() && is_meant(it))
     }
 
     /// The writes that a writer's next edit may bring back.

@@ -3,8 +3,10 @@
 //! - An edit names, with [`Op::Saw`](crate::Op::Saw), each edit whose standing write it displaced, but for its own
 //!   writer's write of the same attribute.
 //!   The name says whether its author saw the value change, or only saw it come to follow a constraint.
+//!   It also names those of its own writes that do not show.
 //! - An own write is a *claim* while it is a source. One that falls to an edit which does not name it is overridden.
-//!   Once it follows a constraint, it can be overridden only by a write of that same attribute, or a deletion.
+//!   Once it follows a constraint, it can be overridden only by a write of that same attribute, a deletion, or an undo.
+//!   An undo *spares followers*, and says so. If one moves all the same, its author had not seen it there.
 //!   One that was moved by way of a constraint *rests*, and is a claim again if its value comes back.
 //!   One that a colleague writes again unchanged, as undo may, stays a claim.
 //!   An own keep that brings back an own value is a claim too, and edits name a keep as they do a write.

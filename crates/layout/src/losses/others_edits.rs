@@ -3,9 +3,9 @@
 use rustc_hash::FxHashSet;
 
 use super::Cause;
-use super::seen::{Seen, only_ties};
+use super::seen::{Seen, only_ties, spares_followers};
 use super::stakes::{Fate, Stake, names_for};
-use super::watch::{Grave, Watch, restructures};
+use super::watch::{Claim, Grave, Watch, restructures};
 use crate::{Edit, Id, Layout, Op, Priority, Request, WrittenBy};
 
 /// So many of the newest claims are looked at after each change to the constraints. The others wait for a review.
@@ -37,12 +37,14 @@ impl Watch {
         }
         let rewritten =
             if edit.ops.iter().all(is_plain) { Vec::new() } else { self.rewritten_by(layout, edit) };
+        let spared = self.spared_by(layout, edit);
         if !layout.apply(edit) {
             return false;
         }
         self.forget_superseded(layout, edit);
+        self.note_meant_keeps(edit);
         rewritten.iter().for_each(|claim| self.lend(layout, claim));
-        stakes.into_iter().for_each(|stakes| self.suspect(edit, stakes));
+        stakes.into_iter().for_each(|stakes| self.suspect(layout, edit, stakes));
         if edit.time <= self.latest_time || !self.deleted.entries.is_empty() || self.defined_time > 0 {
             for (priority, op) in edit.parts() {
                 match op {
@@ -69,11 +71,38 @@ impl Watch {
             self.review(layout, tied);
             given_up.iter().for_each(|priority| self.release(layout, priority));
         }
+        self.review_spared(layout, edit, spared);
         self.notice_returns(edit);
         if restructures(edit) {
             self.notice_sources(layout);
+            self.claim_keeps_in(layout, edit);
         }
         true
+    }
+
+    /// The claims that follow a constraint, if an edit says that it leaves all of those alone.
+    fn spared_by(&mut self, layout: &mut Layout, edit: &Edit) -> Vec<Priority> {
+        if !spares_followers(edit) {
+            return Vec::new();
+        }
+        layout.solve();
+        let following = self.claims.values().filter(|it| layout.fate(&it.write) == Fate::Follows);
+        following.map(|it| it.write.priority).collect()
+    }
+
+    /// One that it has moved after all, its author had not seen there.
+    fn review_spared(&mut self, layout: &mut Layout, edit: &Edit, mut spared: Vec<Priority>) {
+        if spared.is_empty() {
+            return;
+        }
+        layout.solve();
+        let seen = Seen::by(edit);
+        spared.retain(|&it| {
+            let is_moved = |claim: &&mut Claim| layout.rewriter(&claim.write) == Some(it);
+            let claim = self.claims.get_mut(&it).filter(is_moved).filter(|_| !seen.names(it, false));
+            claim.map(|claim| (claim.follows, claim.rests) = (false, false)).is_some()
+        });
+        self.review(layout, spared);
     }
 
     /// The lent claims whose values an edit writes again. It does not name its own writer's.
@@ -122,7 +151,9 @@ impl Watch {
                     .and_then(|attr| layout.solver.group_of(attr))
                     .is_some_and(|it| groups.contains(&it))
         };
-        self.late.extract_if(recent, is_superseded).for_each(drop);
+        Vec::from_iter(self.late.extract_if(recent, is_superseded))
+            .into_iter()
+            .for_each(|it| self.note_moved(it));
     }
 
     pub(super) fn note_write(

@@ -1,10 +1,10 @@
 //! Making own edits through a watch, and noting what they put at stake.
 
-use super::seen::{Seen, only_ties};
+use super::seen::{Seen, only_ties, spares_followers, sparing_mark};
 use super::stakes::{Fate, Stake};
 use super::watch::{Claim, Grave, MOST_TIED, Watch, restructures};
 use super::{Cause, Sight, Stakes};
-use crate::{Authored, Edit, Layout, Op, Refusal, Request, Writer, WrittenBy};
+use crate::{Authored, Edit, Layout, MAX_NEW_OPS, Op, Refusal, Request, Writer, WrittenBy};
 
 /// The oldest claims are given up beyond this many.
 const MOST_CLAIMS: usize = 100_000;
@@ -36,7 +36,12 @@ impl Watch {
             self.review_all(layout);
         }
         let (mut authored, stakes) = layout.author_staking((writer, now_us, start), request, stakes)?;
-        self.name_keeps(layout, &mut authored.edit);
+        let edit = &mut authored.edit;
+        let mut names = self.names_for_keeps(layout, edit);
+        names.extend(layout.names_for_stillborn(edit));
+        names.extend(sight.is_some_and(|it| it.spares_followers).then(|| sparing_mark(edit)));
+        names.truncate(MAX_NEW_OPS - edit.ops.len());
+        edit.ops.extend(names);
         self.note_own(layout, &authored.edit, ticket, stakes, false);
         Ok(authored)
     }
@@ -107,6 +112,7 @@ impl Watch {
         let (seen, defines) = (Seen::by(edit), edit.definitions().next().is_some());
         self.defined_time = self.defined_time.max(if defines { edit.time } else { 0 });
         self.tied_time = self.tied_time.max(self.defined_time);
+        self.sparing_time = self.sparing_time.max(if spares_followers(edit) { edit.time } else { 0 });
         self.restructured_time = self.restructured_time.max(restructures(edit).then_some(edit.time));
         for write in stakes.writes {
             let other = write.priority;
@@ -144,6 +150,13 @@ impl Watch {
                     let shape = shape.resolve(here);
                     let write = Stake { shape, field: field.clone(), priority, value: value.clone() };
                     let fate = layout.fate(&write);
+                    // With the same value, it takes the place of a keep.
+                    let keep = layout.attr_of(shape, field).and_then(|attr| layout.slot_versions.get(&attr));
+                    if let Some(keep) =
+                        keep.filter(|it| self.claims.get(it).is_some_and(|it| it.write.is_like(&write)))
+                    {
+                        self.claims.remove(keep);
+                    }
                     if again || fate != Fate::Fallen {
                         let name = layout.shape_with(shape).map(|shape| shape.name().into());
                         let name =

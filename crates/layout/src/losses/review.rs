@@ -77,7 +77,7 @@ impl Watch {
             .zip(displacers)
             .map(|(write, it)| {
                 let rewriter = layout.rewriter(write).filter(|&it| it > write.priority && self.is_own(it));
-                it.and_then(|it| self.own_part_in(&mut own_edits, write, it)).or(rewriter)
+                it.and_then(|it| self.own_part_in(layout, &mut own_edits, write, it)).or(rewriter)
             })
             .collect();
         drop(own_edits);
@@ -126,12 +126,19 @@ impl Watch {
     /// two, or a write that leaves an equation no other term to move.
     fn own_part_in(
         &self,
+        layout: &Layout,
         own_edits: &mut Behind<impl Fn(Priority) -> bool>,
         write: &Stake,
         displacer: Priority,
     ) -> Option<Priority> {
         if self.is_own(displacer) {
             return Some(displacer);
+        }
+        if displacer.writer() == write.priority.writer()
+            && layout.casualties.named.was_moved_in_sight(write.priority) == Some(false)
+        {
+            // Its author did not see it go, and so had missed something on the way.
+            return own_edits.newest(write);
         }
         if displacer.time() > self.latest_time {
             // Had its author moved it knowingly, their edit would have named it.
@@ -261,7 +268,7 @@ impl Watch {
                     (!self.deleted.entries.contains_key(&shape) && by != Some(priority.writer()), by)
                 } else {
                     let other = if claim.follows {
-                        layout.rewriter(&claim.write)
+                        layout.rewriter(&claim.write).filter(|&it| it >= priority)
                     } else {
                         layout.displacer(&claim.write)
                     };

@@ -11,6 +11,16 @@ pub(super) fn only_ties(edit: &Edit, write: Priority) -> bool {
     names.any(|op| names_for(edit.priority(), write, true).contains(op))
 }
 
+/// The op by which an edit says that it [spares followers](super::Sight::sparing_followers). It points to time 0, when
+/// nothing was written.
+pub(super) fn sparing_mark(edit: &Edit) -> Op {
+    Op::Saw { age_us: edit.time, tag: 0 }
+}
+
+pub(super) fn spares_followers(edit: &Edit) -> bool {
+    edit.ops.last() == Some(&sparing_mark(edit))
+}
+
 /// What an edit shows its author to have seen.
 pub(crate) struct Seen {
     pub edit: Priority,

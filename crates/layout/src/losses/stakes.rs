@@ -13,9 +13,16 @@ use crate::{Field, Id, Layout, Op, Priority, Request, ShapeView, Value, Writer, 
 #[derive(Clone, Debug, Default)]
 pub struct Sight {
     times: Arc<FxHashMap<Writer, u64>>,
+    pub(super) spares_followers: bool,
 }
 
 impl Sight {
+    /// For an edit whose author has made sure that it moves no value which a colleague wrote, but for those that it names.
+    /// Any other edit takes along whatever follows it, without looking.
+    pub fn sparing_followers(self) -> Self {
+        Self { spares_followers: true, ..self }
+    }
+
     pub(super) fn is_empty(&self) -> bool {
         self.times.is_empty()
     }
@@ -137,15 +144,25 @@ impl Stakes {
             other.writer() != edit.writer()
                 && self.sight.as_ref().is_none_or(|sight| sight.includes(layout, other))
         };
-        let writes = self.writes.iter().chain(&self.keeps).filter_map(|stake| {
-            let only_tied = layout.fate(stake) == Fate::Follows;
-            let moves_own =
-                || stake.priority.writer() == edit.writer() && layout.rewriter(stake) == Some(stake.priority);
+        // A colleague may be watching a keep of this writer's that has their value.
+        let keeps = self.keeps.iter().filter(|it| it.priority.with_part(0) != edit).map(|it| (it, true));
+        let writes = self.writes.iter().map(|it| (it, false)).chain(keeps).filter_map(|(stake, is_keep)| {
+            let only_tied = layout.fate(stake) == Fate::Follows || layout.is_kept_off(stake);
+            let moves_own = || {
+                stake.priority.writer() == edit.writer()
+                    && (is_keep || layout.rewriter(stake) == Some(stake.priority))
+            };
             (is_seen(stake.priority) || moves_own()).then_some((stake.priority, only_tied))
         });
-        let others = self.others.iter().copied().chain(self.faded.iter().map(|it| it.priority));
-        let returned = self.resting.iter().map(|it| (it.priority, true));
-        let seen = writes.chain(returned).chain(others.filter(|&it| is_seen(it)).map(|other| (other, false)));
+        let others = self.others.iter().filter(|&&it| is_seen(it)).map(|&other| (other, false));
+        // Its author has not changed the value of one that had ceased to show, and that may have come back unseen.
+        let is_replaced = |it: &&Stake| {
+            layout
+                .attr_of(it.shape, &it.field)
+                .is_none_or(|attr| layout.solver.written(attr).1 != it.priority)
+        };
+        let faded = self.faded.iter().filter(is_replaced).filter(|it| is_seen(it.priority));
+        let seen = writes.chain(others).chain(self.resting.iter().chain(faded).map(|it| (it.priority, true)));
         let mut seen =
             Vec::from_iter(seen.map(|(other, only_tied)| ((other.time(), tag(other)), only_tied, other)));
         seen.sort_unstable();
@@ -191,12 +208,18 @@ impl Layout {
     /// The edits that it has applied by now.
     pub fn sight(&self) -> Sight {
         let times = self.writers.iter().map(|(&writer, progress)| (writer, progress.time)).collect();
-        Sight { times: Arc::new(times) }
+        Sight { times: Arc::new(times), spares_followers: false }
     }
 
     /// Whoever can name a shape has seen the edit that made it, so its first values are never at stake.
     fn write_at_stake(&self, edit: Priority, attr: Attr) -> Option<Stake> {
         self.latest_write(attr).filter(|write| write.priority.with_part(0) != edit)
+    }
+
+    /// Whether a stake has the value of a keep, and the write that it stands for is still the latest and has another.
+    pub(super) fn is_kept_off(&self, stake: &Stake) -> bool {
+        let write = self.attr_of(stake.shape, &stake.field).and_then(|attr| self.latest_write(attr));
+        write.is_some_and(|it| it.priority == stake.priority && it.value != stake.value)
     }
 
     /// Solve first.

@@ -3,10 +3,13 @@
 //! An edit names all that it displaced where it was made. If it displaces another write here, its author had not seen
 //! something on the way to that write, and where that is an own edit, this copy's user has a share in the loss.
 
+use loft_solver::Attr;
+
 use super::seen::Seen;
-use super::stakes::{Fate, Stake};
+use super::stakes::{Fate, Stake, names_for};
 use super::watch::restructures;
 use super::{Stakes, Watch};
+use crate::equation::compile;
 use crate::{Edit, Layout, Op, Priority, WrittenBy};
 
 /// An edit that is dated up to so long after an own one may not have seen it.
@@ -31,23 +34,33 @@ impl Watch {
         if since_us > self.latest_time || !layout.is_new(edit) {
             return None;
         }
-        let mut attrs = Vec::new();
+        let (mut attrs, mut freed, mut forms) = (Vec::new(), Vec::new(), Vec::new());
         for op in &edit.ops {
             match op {
                 Op::Write { shape, field, .. } => {
                     let attr = layout.attr_of(shape.resolve(here), field);
-                    let group = attr.and_then(|attr| layout.solver.group_of(attr));
-                    attrs.extend(
-                        attr.filter(|_| group.is_some_and(|it| self.has_worked_on(layout, it, since_us))),
-                    );
+                    let is_near_own = |&attr: &Attr| match layout.solver.group_of(attr) {
+                        Some(group) => self.has_worked_on(layout, group, since_us),
+                        None => {
+                            edit.time <= self.sparing_time
+                                && layout.solver.constraints_at(attr).next().is_some()
+                        }
+                    };
+                    attrs.extend(attr.filter(is_near_own));
                 }
-                Op::Define { shapes, .. } => {
-                    let shapes = shapes.iter().filter_map(|shape| layout.shapes.find(shape.resolve(here)));
-                    attrs.extend(shapes.flat_map(|shape| layout.shapes.attrs(shape)).map(|(_, attr)| attr));
+                Op::Template(template) => forms.push(compile(template).ok()),
+                Op::Define { template, shapes, .. } => {
+                    let Some(Some(form)) = forms.get(*template as usize) else { continue };
+                    let terms = form.terms.iter().take(form.relation.adjustable());
+                    attrs.extend(
+                        terms.filter_map(|(slot, field)| {
+                            layout.attr_of(shapes.get(*slot)?.resolve(here), field)
+                        }),
+                    );
                 }
                 Op::Remove { constraint, keep } => {
                     let con = layout.find_constraint(constraint.resolve(here));
-                    attrs.extend(con.into_iter().flat_map(|con| layout.solver.terms(con)));
+                    freed.extend(con.into_iter().flat_map(|con| layout.solver.terms(con)));
                     attrs.extend(
                         keep.as_ref().and_then(|it| layout.attr_of(it.shape.resolve(here), &it.field)),
                     );
@@ -56,22 +69,54 @@ impl Watch {
             }
         }
         let is_late = edit.time <= self.latest_time;
-        if attrs.is_empty() || (self.rippled > MOST_RIPPLED && !(restructures(edit) && is_late)) {
+        if (attrs.is_empty() && freed.is_empty())
+            || (self.rippled > MOST_RIPPLED && !(restructures(edit) && is_late))
+        {
             return None;
         }
         self.rippled += layout.solve();
+        if edit.time <= self.sparing_time && self.rippled <= MOST_RIPPLED {
+            self.suspect_followers(layout, edit, attrs.iter().chain(&freed));
+        }
         let mut stakes = Stakes::default();
         attrs.into_iter().for_each(|attr| stakes.add(layout, here, attr));
+        for attr in freed {
+            let sources = layout.solver.sources_behind(attr, &mut stakes.visited);
+            sources.into_iter().for_each(|source| stakes.add_write(layout, here, source));
+        }
         self.rippled += stakes.visited.len();
         Some(stakes)
     }
 
+    /// An edit that an own sparing one had not seen may turn that towards a colleague's value which follows a constraint.
+    fn suspect_followers<'a>(
+        &mut self,
+        layout: &Layout,
+        edit: &Edit,
+        changed: impl Iterator<Item = &'a Attr>,
+    ) {
+        let near = layout.all_after(changed.map(|&attr| layout.attribute_view(attr)));
+        self.rippled += near.len();
+        let writes = near
+            .into_iter()
+            .filter_map(|it| layout.latest_write(layout.attr_of(it.shape().id(), it.field())?));
+        let following =
+            Vec::from_iter(writes.filter(|it| !self.is_own(it.priority) && layout.fate(it) == Fate::Follows));
+        self.suspects.extend(following.into_iter().map(|write| Suspect { write, since_us: edit.time }));
+    }
+
     /// Ends that, once it is applied.
-    pub(super) fn suspect(&mut self, edit: &Edit, stakes: Stakes) {
+    pub(super) fn suspect(&mut self, layout: &mut Layout, edit: &Edit, mut stakes: Stakes) {
         let (seen, since_us) = (Seen::by(edit), edit.time.saturating_sub(CROSSING_US));
         let (restructures, is_late) = (restructures(edit), edit.time <= self.latest_time);
+        if edit.ops.iter().filter(|op| matches!(op, Op::Write { .. } | Op::Define { .. })).count() > 1 {
+            // One part of it may displace another.
+            self.rippled += layout.solve();
+            stakes.writes.extend(layout.stillborn(edit).filter(|it| !seen.names(it.priority, false)));
+        }
         for write in stakes.writes {
-            if self.is_own(write.priority) {
+            let was_kept = || seen.names(write.priority, true) && layout.is_kept_off(&write);
+            if self.is_own(write.priority) || was_kept() {
                 continue;
             }
             if seen.names(write.priority, false) {
@@ -119,5 +164,27 @@ impl Watch {
         drop(own_edits);
         self.suspects = suspects;
         lost.into_iter().for_each(|write| self.note_overwritten(layout, write, None));
+    }
+}
+
+impl Layout {
+    /// The writes of the edit that was applied last whose attributes show other values. Solve first.
+    fn stillborn(&self, edit: &Edit) -> impl Iterator<Item = Stake> {
+        edit.parts().filter_map(|(priority, op)| {
+            let Op::Write { shape, field, .. } = op else { return None };
+            let write = self.latest_write(self.attr_of(shape.resolve(edit.priority()), field)?)?;
+            (self.rewriter(&write) == Some(priority)).then_some(write)
+        })
+    }
+
+    /// The ops by which an edit says that its author saw those fall.
+    pub(super) fn names_for_stillborn(&self, edit: &Edit) -> Vec<Op> {
+        let mut names = Vec::new();
+        for [name, _] in self.stillborn(edit).map(|it| names_for(edit.priority(), it.priority, false)) {
+            if !names.contains(&name) {
+                names.push(name);
+            }
+        }
+        names
     }
 }

@@ -87,6 +87,8 @@ pub struct Watch {
     pub(super) latest_time: u64,
     /// The time of the latest own definition, or 0.
     pub(super) defined_time: u64,
+    /// The time of the latest own edit that spared followers, or 0.
+    pub(super) sparing_time: u64,
     /// The time of the latest own edit that added or removed a constraint.
     pub(super) restructured_time: Option<u64>,
     /// The time of the latest own edit that defined, or added to `tied`.
@@ -97,6 +99,8 @@ pub struct Watch {
     pub(super) former: Former,
     /// Colleagues' writes that their own late edits have moved, and may bring back.
     pub(super) moved: VecDeque<Stake>,
+    /// Colleagues' edits whose keeps brought back their own values, each with the shape.
+    pub(super) meant_keeps: Latest<(Priority, Id), ()>,
     /// The shapes that own edits deleted.
     pub(super) deleted: Latest<Id, Grave>,
     /// The constraints and checks that own edits removed, and whether a colleague removed each too.
@@ -202,6 +206,12 @@ impl Watch {
             || (!self.is_own(attribute.written()) && self.claims.get(&own).is_some_and(|claim| !claim.rests))
     }
 
+    /// Whether an attribute shows a colleague's value by way of a constraint, though another has been written to it since.
+    pub fn shows_colleagues_value(&self, attribute: AttributeView) -> bool {
+        let is_it = |it: &Stake| it.shape == attribute.shape().id() && it.field == *attribute.field();
+        self.tied.iter().any(|it| is_it(it) && it.value == attribute.value())
+    }
+
     /// Whether a colleague removed a constraint or a check at the same time as an own edit did.
     pub fn was_removed_by_both(&self, constraint: Id) -> bool {
         self.removed.entries.get(&constraint) == Some(&true)
@@ -258,6 +268,9 @@ impl Watch {
             claim.still_shows(layout);
         } else if layout.shown(attr) == claim.write.value && !claim.rests && !self.is_own(latest) {
             self.shared.insert(*priority, ());
+            if !self.was_first(&claim.write, latest) {
+                return;
+            }
             (claim.write.priority, claim.is_lent) = (latest, true);
             claim.still_shows(layout);
         } else {

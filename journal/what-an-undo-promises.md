@@ -1,0 +1,45 @@
+# What an undo promises
+
+**Found by** the seeded test of undo, in 10 of 180,000 seeds, and by the same test once it had been made stricter. A model read the traces.
+
+Earlier fixes let the winner guess more, and gave false notices. Most of these have the edit say more, so that there is less to guess.
+
+| what happened | fix |
+|---|---|
+| An offline undo moved a value that a colleague had typed and then tied. Only the undoer heard. The test had an exemption for this. | A drag cannot name its followers, which may be 40,000. But an undo is rehearsed, and moves none that it can see. It now says so with one `Saw`, and a follower that it moves all the same is lost. |
+| A false notice, just after a new constraint. | The receiver suspected every attribute of the constraint's shapes, and the author names only its terms. Both now take the terms. |
+| A write fell to another part of its own edit, by way of an unseen constraint. | An edit names its own writes that do not show, so the receiver can suspect the rest. |
+| A write fell to its author's later edit, by way of an older edit of the winner's. | If no edit has named it, its author did not see it go, and any own edit on the way counts. |
+| An edit named a write that had ceased to show for its author, and had come back for the other. | Such a name now says that the value was left alone. |
+| A shape came back with a typed follower as a first value, which nobody watches. | Undo makes the shape, and a second edit writes its typed values and ties it. |
+| A colleague's removal kept a value that somebody had once typed. | It is claimed at once, edits name their writer's own keeps, and undo leaves it alone. |
+| A late write was dropped when its author moved it, and then came back. | It is remembered for its return. |
+| Two false notices about a keep that a write or a removal had taken over. | The claim ends with the keep. |
+
+**Tests.** `both_hear_when_an_offline_undo_moves_a_value_that_follows_it`, and the seeds in `no_undo_removes_the_others_work_without_both_being_told`.
+
+**Cost.** About 10 bytes on each undo, and a few on an edit that moves its writer's own keep. A colleague's undo takes a solve of its own and a look at every claim.
+An edit that arrives after a later own undo has its whole group searched, within the 20,000 values allowed between two reviews. Undo is blocked a little more often.
+
+## The test
+
+It no longer forgets work that a gesture brings back, and has no exemption for followers. Three things that it took for faults were its own, and are corrected:
+a constraint that gives a deleted shape's value to a namesake, a notice that names a double of the shape, and a constraint that two people have made again under one id.
+
+The exemption for work that the undoer had knowingly replaced is narrower. Any redo, and any unseen wipe, of such work was let through. Now its author must hear of an unseen wipe. What is left cannot go:
+
+- A redo may replace it again in plain sight. That is what the gesture did, and the value is older than the gesture, not later. Without this, 13% of seeds fail, and no gesture that replaced a colleague's value could be redone.
+- The undoer need not hear a second time, and a value that their own undo wrote back is their own.
+
+## Results
+
+| seeds | code | fail |
+|---|---|---|
+| 25,000,000 to 25,179,999 | final | 4 |
+FINAL
+
+Each earlier run, of 120,000 to 200,000 seeds, showed new causes, which are in the table above.
+
+**Still open.** `a_few_joint_losses_are_not_told_to_both` has seven seeds. In each, the value had gone and come back before the undo. In two, a stale undo had written back a value that its author had since replaced,
+and each takes it for the other's. Claiming every value that one had once written would mend those, but would also make one the loser of any 0 that a colleague's undo writes.
+Seeds 22087996, 23002092, 23068969, 24146987 and 25025357 fail too. There the undoer's own step gave an attribute the number that the colleague had typed long before, and taking that step back is right.
