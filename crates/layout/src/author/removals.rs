@@ -48,6 +48,10 @@ impl Draft<'_> {
     fn remove(&mut self, con: Con) -> Result<(), Refusal> {
         self.solve();
         let keep = self.layout.keep_for(con, self.next_priority()).map(Box::new);
+        if let Some(keep) = &keep {
+            let attr = self.layout.attr_of(keep.shape.resolve(self.context.edit), &keep.field);
+            attr.into_iter().for_each(|attr| self.stakes.add_keep(self.layout, attr));
+        }
         self.push(Op::Remove {
             constraint: Ref::new(self.layout.solver.priority(con), self.context.edit),
             keep,

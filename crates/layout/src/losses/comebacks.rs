@@ -114,7 +114,9 @@ impl Watch {
         let is_meant = |keep: &Priority| {
             self.meant_keeps.entries.contains_key(&(keep.with_part(0), attribute.shape().id()))
         };
-        attribute.kept().filter(|it| attribute.is_source() && is_meant(it))
+        let is_written =
+            |keep: &Priority| attribute.shows_its_write() && attribute.written().writer() == keep.writer();
+        attribute.kept().filter(|it| attribute.is_source() && (is_meant(it) || is_written(it)))
     }
 
     /// The writes that a writer's next edit may bring back.

@@ -109,8 +109,10 @@ impl Watch {
     fn rewritten_by(&self, layout: &Layout, edit: &Edit) -> Vec<Priority> {
         let claim = |op: &Op| {
             let Op::Write { shape, field, value } = op else { return None };
-            let held = layout.solver.written(layout.attr_of(shape.resolve(edit.priority()), field)?).1;
-            self.claims.get(&held).filter(|it| it.is_lent && it.write.value == *value).map(|_| held)
+            let attr = layout.attr_of(shape.resolve(edit.priority()), field)?;
+            let mut held =
+                [layout.solver.written(attr).1].into_iter().chain(layout.slot_versions.get(&attr).copied());
+            held.find(|it| self.claims.get(it).is_some_and(|it| it.is_lent && it.write.value == *value))
         };
         edit.ops.iter().filter_map(claim).collect()
     }

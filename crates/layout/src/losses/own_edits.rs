@@ -30,6 +30,10 @@ impl Watch {
     ) -> Result<Authored, Refusal> {
         let mut stakes = Stakes::with_remains(sight.cloned());
         stakes.resting = self.resting(writer);
+        if sight.is_none() {
+            // Its author has seen them follow.
+            self.suspects.clear();
+        }
         let start = self.lineage.start(layout, writer, now_us, request);
         if request.deletes() {
             // What has been lost on a shape is not given up by deleting it.
@@ -150,13 +154,6 @@ impl Watch {
                     let shape = shape.resolve(here);
                     let write = Stake { shape, field: field.clone(), priority, value: value.clone() };
                     let fate = layout.fate(&write);
-                    // With the same value, it takes the place of a keep.
-                    let keep = layout.attr_of(shape, field).and_then(|attr| layout.slot_versions.get(&attr));
-                    if let Some(keep) =
-                        keep.filter(|it| self.claims.get(it).is_some_and(|it| it.write.is_like(&write)))
-                    {
-                        self.claims.remove(keep);
-                    }
                     if again || fate != Fate::Fallen {
                         let name = layout.shape_with(shape).map(|shape| shape.name().into());
                         let name =

@@ -118,7 +118,7 @@ impl Stakes {
 
     pub fn add_write(&mut self, layout: &Layout, edit: Priority, attr: Attr) {
         let Some(write) = layout.write_at_stake(edit, attr) else { return };
-        self.keeps.extend(layout.keep_at_stake(attr).filter(|keep| keep.value == layout.shown(attr)));
+        self.add_keep(layout, attr);
         if layout.solver.is_source(attr) || layout.solver.value(attr) == layout.solver.written(attr).0 {
             self.writes.push(Stake { value: layout.shown(attr), ..write });
         } else {
@@ -126,9 +126,17 @@ impl Stakes {
         }
     }
 
+    pub fn add_keep(&mut self, layout: &Layout, attr: Attr) {
+        self.keeps.extend(layout.keep_at_stake(attr).filter(|keep| keep.value == layout.shown(attr)));
+    }
+
     /// Whether the edit can have nothing to name.
     pub fn is_empty(&self) -> bool {
-        self.writes.is_empty() && self.faded.is_empty() && self.resting.is_empty() && self.others.is_empty()
+        self.writes.is_empty()
+            && self.keeps.is_empty()
+            && self.faded.is_empty()
+            && self.resting.is_empty()
+            && self.others.is_empty()
     }
 
     /// Leaves only the writes that have been displaced, or have come back. Solve first.
@@ -224,8 +232,10 @@ impl Layout {
 
     /// Solve first.
     pub(super) fn fate(&self, write: &Stake) -> Fate {
-        let is_kept =
-            |attr| self.solver.keep(attr).is_some() && self.slot_versions.get(&attr) == Some(&write.priority);
+        let is_kept = |attr| {
+            self.attribute_view(attr).kept().is_some()
+                && self.slot_versions.get(&attr) == Some(&write.priority)
+        };
         let shows = |&attr: &Attr| {
             (self.solver.written(attr).1 == write.priority || is_kept(attr))
                 && self.shown(attr) == write.value

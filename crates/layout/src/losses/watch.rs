@@ -247,17 +247,17 @@ impl Watch {
     }
 
     /// A fallen write that is still its attribute's latest may show again, so its claim only rests. One whose value
-    /// shows although a colleague has written the attribute is watched as that write, or as the own keep that holds it.
+    /// shows although a colleague has written the attribute is watched as that write, or as the keep that holds it.
     pub(super) fn give_up(&mut self, layout: &Layout, priority: &Priority) {
         let Some(mut claim) = self.claims.remove(priority) else { return };
         let Some(attr) = layout.attr_of(claim.write.shape, &claim.write.field) else { return };
         let latest = layout.solver.written(attr).1;
         let is_own = |it: &Stake| self.is_own(it.priority);
-        let keep = layout.keep_at_stake(attr).filter(|it| is_own(it) && it.is_like(&claim.write));
+        let keep = layout.keep_at_stake(attr).filter(|it| it.is_like(&claim.write));
         if latest == *priority {
             (claim.follows, claim.rests) = (true, true);
         } else if let Some(keep) = keep.filter(|it| layout.fate(it) != Fate::Fallen) {
-            (claim.write, claim.is_lent) = (keep, false);
+            (claim.is_lent, claim.write) = (!is_own(&keep), keep);
             claim.still_shows(layout);
         } else if (claim.rests || layout.shown(attr) != claim.write.value)
             && layout.latest_write(attr).is_some_and(|it| !is_own(&it) && it.is_like(&claim.write))
