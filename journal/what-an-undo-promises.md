@@ -14,7 +14,9 @@ Earlier fixes let the winner guess more, and gave false notices. Most of these h
 | A shape came back with a typed follower as a first value, which nobody watches. | Undo makes the shape, and a second edit writes its typed values and ties it. |
 | A colleague's removal kept a value that somebody had once typed. | It is claimed at once, edits name their writer's own keeps, and undo leaves it alone. |
 | A late write was dropped when its author moved it, and then came back. | It is remembered for its return. |
-| Two false notices about a keep that a write or a removal had taken over. | The claim ends with the keep. |
+| False notices about a keep that a write or a removal had taken over. | The claim ends with the keep, and a removal names the keep that it replaces. |
+| A stale undo wrote back a value that its author had since replaced, and each took it for the other's. | Its author claims it again, if the undo names their write. |
+| A false notice to whoever moved a follower just after its tie had arrived. | An own edit ends the suspicion. |
 
 **Tests.** `both_hear_when_an_offline_undo_moves_a_value_that_follows_it`, and the seeds in `no_undo_removes_the_others_work_without_both_being_told`.
 
@@ -33,13 +35,13 @@ The exemption for work that the undoer had knowingly replaced is narrower. Any r
 
 ## Results
 
-| seeds | code | fail |
+| test | seeds | fail |
 |---|---|---|
-| 25,000,000 to 25,179,999 | final | 4 |
-FINAL
+| as it was before this change | OLD |
+| the stricter one | 29,000,000 to 29,179,999 | 6, and none is a false notice |
 
-Each earlier run, of 120,000 to 200,000 seeds, showed new causes, which are in the table above.
+Neither range played a part in the work. About 1.7 million earlier seeds did: each run showed a few new causes, and took two minutes on eight cores.
 
-**Still open.** `a_few_joint_losses_are_not_told_to_both` has seven seeds. In each, the value had gone and come back before the undo. In two, a stale undo had written back a value that its author had since replaced,
-and each takes it for the other's. Claiming every value that one had once written would mend those, but would also make one the loser of any 0 that a colleague's undo writes.
-Seeds 22087996, 23002092, 23068969, 24146987 and 25025357 fail too. There the undoer's own step gave an attribute the number that the colleague had typed long before, and taking that step back is right.
+**Still open.** The stricter test does not pass 60,000 fresh seeds reliably. `a_few_joint_losses_are_not_told_to_both` has ten that fail. In most, the undo only removes a constraint, and so is on no path to the value afterwards:
+the loser hears, and the undoer does not. Blaming any removal in the same group would also blame the undoer for each follower that a colleague's late drag takes along, and was not tried.
+In some others, such as 22087996, 23002092, 28127049 and 29103433, the undoer's own step gave an attribute a number that the colleague had typed long before. Taking that step back is right, but the test no longer lets it through.

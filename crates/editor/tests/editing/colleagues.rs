@@ -508,18 +508,19 @@ fn no_undo_removes_the_others_work_without_both_being_told() {
         20037729, 20054408, 20024366, 21023080, 21040171, 4348, 34684, 53443, 22001904, 22014095, 22033124,
         22039034, 22039848, 22040045, 22045089, 22048155, 22059629, 22072996, 22126220, 22128071, 22134085,
         22143178, 22165681, 22170034, 22178802, 22180399, 22180951, 22196956, 23047658, 23062037, 23087242,
-        23157610, 24054118, 24057579, 24069934, 24082234, 24130886, 24152785, 24157419,
+        23157610, 24054118, 24057579, 24069934, 24082234, 24130886, 24152785, 24157419, 22080100, 24094492,
+        23176575, 23126209, 26167376, 26251572, 27009995, 27129355, 28059582, 28093498,
     ];
     let told: usize = seeds(2_500).chain(once_failed).map(play).sum();
     assert!(told >= 20, "only {told} undos wiped anything");
 }
 
-/// In each, a typed value has gone and come back by way of constraints or undos, and an undo then moves it. In the first
-/// two, both hear that they have wiped the other's. In the rest, at most one hears.
+/// In each, a typed value that only constraints or a keep still hold goes, and at most one of the two hears.
 #[test]
 #[should_panic(expected = "all of them still fail")]
 fn a_few_joint_losses_are_not_told_to_both() {
-    let seeds = [22080100, 24094492, 23176575, 25012166, 25098641, 23126209, 25160025];
+    let seeds =
+        [25012166, 25098641, 26194261, 27022584, 28125531, 29030826, 29042575, 29090460, 29137857, 29176070];
     let fails = |&seed: &u64| {
         let message =
             std::panic::catch_unwind(|| play(seed)).err().and_then(|it| it.downcast::<String>().ok());

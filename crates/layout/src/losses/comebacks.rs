@@ -9,7 +9,7 @@ use std::hash::BuildHasher;
 use loft_solver::Attr;
 use rustc_hash::FxBuildHasher;
 
-use super::seen::{Seen, only_ties};
+use super::seen::{Seen, only_ties, spares_followers};
 use super::stakes::{Stake, names_for};
 use super::watch::{Claim, Latest, Watch};
 use crate::{AttributeView, Edit, Layout, Op, Priority, Writer, WrittenBy};
@@ -84,6 +84,25 @@ impl Watch {
         names
     }
 
+    /// A colleague's undo may write an own value again, not having seen that its author had replaced it.
+    pub(super) fn claim_written_back(&mut self, layout: &mut Layout, edit: &Edit) {
+        if !spares_followers(edit) {
+            return;
+        }
+        let seen = Seen::by(edit);
+        for (priority, op) in edit.parts() {
+            let Op::Write { shape, field, value } = op else { continue };
+            let (shape, field, value) = (shape.resolve(edit.priority()), field.clone(), value.clone());
+            let write = Stake { shape, field, priority, value };
+            if self.first_own(&write).is_some_and(|own| seen.includes(own))
+                && self.was_first(&write, priority)
+            {
+                layout.solve();
+                self.claim_if_source(layout, write, 0);
+            }
+        }
+    }
+
     /// Claims the keeps of a colleague's edit that bring back own values.
     pub(super) fn claim_keeps_in(&mut self, layout: &mut Layout, edit: &Edit) {
         for op in &edit.ops {
@@ -146,12 +165,15 @@ impl Watch {
         if self.first_own(&write).is_some()
             && (self.is_own(write.priority) || self.was_first(&write, write.priority))
         {
-            let name = layout.shape_with(write.shape).map(|shape| shape.name().into());
-            let mut claim =
-                Claim { is_lent: !self.is_own(write.priority), ..Claim::new(write, name, ticket) };
-            if claim.still_shows(layout) && !claim.follows {
-                self.claims.entry(claim.write.priority).or_insert(claim);
-            }
+            self.claim_if_source(layout, write, ticket);
+        }
+    }
+
+    fn claim_if_source(&mut self, layout: &Layout, write: Stake, ticket: u64) {
+        let name = layout.shape_with(write.shape).map(|shape| shape.name().into());
+        let mut claim = Claim { is_lent: !self.is_own(write.priority), ..Claim::new(write, name, ticket) };
+        if claim.still_shows(layout) && !claim.follows {
+            self.claims.entry(claim.write.priority).or_insert(claim);
         }
     }
 }

@@ -26,7 +26,7 @@ impl Watch {
             self.clear_suspects(edit);
         }
         let stakes = self.stakes_in(layout, edit);
-        if edit.time <= self.tied_time && !self.tied.is_empty() {
+        if edit.time <= self.tied_time.max(self.sparing_time) && !self.tied.is_empty() {
             // This edit was made before those edits, and may move what they tied.
             layout.solve();
             if self.late.is_empty() {
@@ -73,6 +73,7 @@ impl Watch {
         }
         self.review_spared(layout, edit, spared);
         self.notice_returns(edit);
+        self.claim_written_back(layout, edit);
         if restructures(edit) {
             self.notice_sources(layout);
             self.claim_keeps_in(layout, edit);
