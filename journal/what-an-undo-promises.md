@@ -37,7 +37,7 @@ The exemption for work that the undoer had knowingly replaced is narrower. Any r
 
 | test | seeds | fail |
 |---|---|---|
-| as it was before this change | OLD |
+| as it was before this change | 30,000,000 to 30,179,999 | 3, and none is a false notice. Of the three blocks of 60,000, the second passes |
 | the stricter one | 29,000,000 to 29,179,999 | 6, and none is a false notice |
 
 Neither range played a part in the work. About 1.7 million earlier seeds did: each run showed a few new causes, and took two minutes on eight cores.
