@@ -20,8 +20,14 @@ sign-in at a cut-off site is recorded at the heal.
 **Cost.** One call to the provider and one change of the register for each signed-in user every five minutes. A provider that ends a refresh token for another
 reason, such as a logout there or a rotation whose answer was lost, signs its user out too. Unsaved edits are kept. An account has a new optional field.
 
-**Still open.** A provider that gives no refresh token can be asked only through the person's browser. A server that restarts while it is cut off forgets a token
-that it has yet to record, with the same result. `a_sign_in_that_came_with_no_refresh_token_ends_too` is expected to fail.
+**Still open.** A provider that gives no refresh token can be asked only through the person's browser. `a_sign_in_that_came_with_no_refresh_token_ends_too` is
+expected to fail. So is `a_sign_in_outlasts_a_new_refresh_token_that_never_arrives`: a provider says `invalid_grant` both of a token that it has replaced and of a disabled
+person's. After a lost answer one of the two must be misjudged, and signing in again is the lesser harm.
+
+**What a model tester found in my first version.** A server that restarted while it was cut off forgot the token that it had yet to record, so it now keeps that in its folder.
+Removing the provider for a moment dropped every token, and they now wait. A refusal with `access_denied` ended nothing. An answer after 10 s was lost with its new token, so a
+renewal now waits 60 s. It also saw that a user whose sign-ins have been ended gets a new one that lasts at least as long, even if `--expires` has been lowered. I left that:
+it is checked with the provider like any other.
 
 **Tests.** `crates/loft/tests/cluster/provider.rs`, against a mock. No hosted provider has been tried.
 

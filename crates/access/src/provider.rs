@@ -9,8 +9,8 @@ use anyhow::{Context, Result, ensure};
 use loft_link::reqwest::{self, Url};
 use loft_wire::Role;
 use openidconnect::core::{
-    CoreAuthenticationFlow, CoreClient, CoreClientAuthMethod, CoreErrorResponseType, CoreGenderClaim,
-    CoreProviderMetadata, CoreTokenResponse, CoreUserInfoClaims,
+    CoreAuthenticationFlow, CoreClient, CoreClientAuthMethod, CoreGenderClaim, CoreProviderMetadata,
+    CoreTokenResponse, CoreUserInfoClaims,
 };
 use openidconnect::{
     AuthType, AuthorizationCode, ClientId, ClientSecret, CsrfToken, EndpointMaybeSet, EndpointNotSet,
@@ -23,6 +23,8 @@ use crate::link::{Identity, Name, Subject};
 use crate::{Grant, Renewal};
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
+/// Nobody waits for a renewal, and its answer may hold the only refresh token that still works.
+const RENEWAL_TIMEOUT: Duration = Duration::from_secs(60);
 
 type Client = CoreClient<
     EndpointSet,
@@ -86,12 +88,12 @@ impl Provider {
             (1..=crate::change::MAX_LIFETIME_S).contains(&self.lifetime_s),
             "a sign-in lasts from a second to ten years"
         );
-        self.discover().await.map(drop)
+        self.discover(ANSWER_TIMEOUT).await.map(drop)
     }
 
     /// The first step.
     pub async fn begin(&self, Begin { redirect }: Begin) -> Result<Begun> {
-        let (client, _, offline) = self.discover().await?;
+        let (client, _, offline) = self.discover(ANSWER_TIMEOUT).await?;
         let client = client.set_redirect_uri(RedirectUrl::new(redirect)?);
         let (challenge, verifier) = PkceCodeChallenge::new_random_sha256();
         let nonce = nonce_of(verifier.secret());
@@ -110,7 +112,7 @@ impl Provider {
         &self,
         Finish { redirect, code, verifier }: Finish,
     ) -> Result<(Identity, Option<Renewal>)> {
-        let (client, http, _) = self.discover().await?;
+        let (client, http, _) = self.discover(ANSWER_TIMEOUT).await?;
         let (client, nonce) = (client.set_redirect_uri(RedirectUrl::new(redirect)?), nonce_of(&verifier));
         let exchange = client.exchange_code(AuthorizationCode::new(code))?;
         let answer = exchange.set_pkce_verifier(PkceCodeVerifier::new(verifier)).request_async(&http).await;
@@ -138,11 +140,12 @@ impl Provider {
 
     /// Asks whether a grant's user may still be signed in. `None` is a no, and an error is no answer.
     pub async fn renew(&self, grant: &Grant) -> Result<Option<Renewal>> {
-        let ((client, http, _), token) = (self.discover().await?, RefreshToken::new(grant.token.clone()));
+        let (client, http, _) = self.discover(RENEWAL_TIMEOUT).await?;
+        let token = RefreshToken::new(grant.token.clone());
         match client.exchange_refresh_token(&token)?.request_async(&http).await {
             Ok(answer) => Ok(Some(renewal(&answer, answer.refresh_token().unwrap_or(&token)))),
             Err(RequestTokenError::ServerResponse(refusal))
-                if *refusal.error() == CoreErrorResponseType::InvalidGrant =>
+                if ["invalid_grant", "access_denied"].contains(&refusal.error().as_ref()) =>
             {
                 Ok(None)
             }
@@ -165,9 +168,9 @@ impl Provider {
 
     /// Asks afresh each time, so new signing keys need no cache to expire. Also gives the scope for a refresh token, if
     /// the provider has one.
-    async fn discover(&self) -> Result<(Client, reqwest::Client, Option<Scope>)> {
+    async fn discover(&self, timeout: Duration) -> Result<(Client, reqwest::Client, Option<Scope>)> {
         let issuer = IssuerUrl::new(self.issuer.clone()).context("the issuer is not a URL")?;
-        let http = loft_link::outside_client(is_local(issuer.url()), ANSWER_TIMEOUT)?;
+        let http = loft_link::outside_client(is_local(issuer.url()), timeout)?;
         ensure!(
             issuer.url().scheme() == "https" || is_local(issuer.url()),
             "the issuer must be an https:// URL"

@@ -38,7 +38,7 @@ struct Provider {
     runtime: Runtime,
 }
 
-/// A code is a name, a space and the nonce. The name `brief` gets no refresh token.
+/// A code is a name, a space and the nonce. The name `brief` gets no refresh token, and that of `blocked` is refused.
 async fn token(
     State(mind): State<Arc<Mutex<Mind>>>,
     Form(form): Form<HashMap<String, String>>,
@@ -50,6 +50,9 @@ async fn token(
         return (StatusCode::SERVICE_UNAVAILABLE, Json(json!({"error": "temporarily_unavailable"})));
     }
     let is_stale = code.is_none() && mind.rotates && rest != mind.given[name].to_string();
+    if name == "blocked" && code.is_none() {
+        return (StatusCode::FORBIDDEN, Json(json!({"error": "access_denied"})));
+    }
     if is_stale || mind.disabled.contains(name) {
         return (StatusCode::BAD_REQUEST, Json(json!({"error": "invalid_grant"})));
     }
@@ -94,6 +97,13 @@ impl Provider {
             .route("/keys", get(Json(json!({"keys": []}))))
             .route("/token", post(token));
         runtime.spawn(axum::serve(listener, router.with_state(mind.clone())).into_future());
+        let provider = Self { mind, runtime };
+        provider.set(cluster);
+        provider
+    }
+
+    fn set(&self, cluster: &Cluster) {
+        let issuer = self.mind().issuer.clone();
         let secret = cluster.dir().join("client-secret");
         std::fs::write(&secret, CLIENT_SECRET).unwrap();
         let options = ["--client-id", "loft", "--new-users", "viewer", "--client-secret-file"];
@@ -101,7 +111,6 @@ impl Provider {
             &cluster.path(),
             &[&["user", "provider", &issuer], &options[..], &[secret.to_str().unwrap()]].concat(),
         );
-        Self { mind, runtime }
     }
 
     fn mind(&self) -> MutexGuard<'_, Mind> {
@@ -175,9 +184,9 @@ fn a_sign_in_outlasts_its_refresh_tokens_and_a_provider_that_is_out_of_order() {
 }
 
 #[test]
-fn a_sign_in_at_a_site_that_is_cut_off_is_checked_once_the_link_is_back() {
-    let cluster = Cluster::start(&["--sites", "3", "--servers", "1", "--allow-faults"]);
-    let (provider, address) = (Provider::of(&cluster), &cluster.node("c-1").address);
+fn a_sign_in_at_a_site_that_is_cut_off_is_checked_after_a_restart_once_the_link_is_back() {
+    let mut cluster = Cluster::start(&["--sites", "3", "--servers", "1", "--allow-faults"]);
+    let (provider, address) = (Provider::of(&cluster), &cluster.node("c-1").address.clone());
     run(&cluster.path(), &["user", "add", "kari", "--role", "editor"]);
     run(&cluster.path(), &["user", "link", "kari", "kari"]);
     add(&cluster, "later", "viewer");
@@ -185,10 +194,42 @@ fn a_sign_in_at_a_site_that_is_cut_off_is_checked_once_the_link_is_back() {
     eventually("the site has no arbiter", || cluster.status_of("c-1")["server"]["arbiter"].is_null());
     let kari = provider.sign_in(address, "kari");
     provider.mind().disabled.insert("kari".into());
+    cluster.kill("c-1");
+    cluster.restart("c-1");
     cluster.cut(&[]);
+    cluster.wait_until_healthy();
     for node in &cluster.file.nodes {
         eventually("the sign-in has ended", || is_ended(&node.address, &kari));
     }
+}
+
+#[test]
+fn a_sign_in_is_checked_again_once_its_provider_is_set_again() {
+    let cluster = Cluster::start(&ONE_SERVER);
+    let (provider, address) = (Provider::of(&cluster), &cluster.node("a-1").address);
+    let kari = provider.sign_in(address, "kari");
+    run(&cluster.path(), &["user", "provider", "--remove"]);
+    // Time enough for its grant to fall due.
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    provider.mind().disabled.insert("kari".into());
+    provider.set(&cluster);
+    let blocked = provider.sign_in(address, "blocked");
+    eventually("both have ended", || is_ended(address, &kari) && is_ended(address, &blocked));
+}
+
+/// A known issue. The provider says of a token that it has replaced just what it says of a disabled person's.
+#[test]
+#[should_panic(expected = "a lost answer has ended the sign-in")]
+fn a_sign_in_outlasts_a_new_refresh_token_that_never_arrives() {
+    let cluster = Cluster::start(&ONE_SERVER);
+    let (provider, address) = (Provider::of(&cluster), &cluster.node("a-1").address);
+    provider.mind().rotates = true;
+    let kari = provider.sign_in(address, "kari");
+    let lost = *provider.mind().given.entry("kari".into()).and_modify(|given| *given += 1).or_default();
+    eventually("the provider has been asked", || {
+        is_ended(address, &kari) || provider.mind().given["kari"] > lost
+    });
+    assert!(works(address, &kari), "a lost answer has ended the sign-in");
 }
 
 /// A known issue. Such a provider can be asked only through the person's browser.

@@ -2,18 +2,23 @@
 //!
 //! Only the arbiter asks, since a provider may take each refresh token once. A provider that does not answer ends nothing.
 
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use loft_access::Grant;
+use loft_link::warn_sparingly;
 use loft_server::{Register, RegisterError, Write};
-use tokio::time::sleep;
+use loft_store::Annex;
+use tokio::time::{sleep, timeout};
 
 use super::changes::writes_for;
 use crate::process::Node;
 
 const LOOK_INTERVAL: Duration = Duration::from_secs(1);
+/// How long a sign-in waits for the arbiter to record its grant, before that goes on without it.
+const RECORDING_PATIENCE: Duration = Duration::from_secs(2);
 const ASKED_AT_ONCE: usize = 8;
 
 fn stored(register: &Register, key: &str) -> Option<Grant> {
@@ -21,12 +26,28 @@ fn stored(register: &Register, key: &str) -> Option<Grant> {
 }
 
 fn storing(register: &Register, key: &str, grant: Option<&Grant>) -> Write {
-    register.replacing(key, grant.map(|it| serde_json::to_vec(it).expect("it is plain data").into()))
+    register.replacing(key, grant.map(|it| encode(it).into()))
 }
 
-fn due(register: &Register, now_s: u64) -> Vec<Grant> {
+/// One from another provider waits, in case that is set again.
+fn due(node: &Node, register: &Register) -> Vec<Grant> {
+    let (now_s, directory) = (node.gate.now_s(), node.gate.directory());
+    let can_ask = |grant: &Grant| directory.provider.as_ref().is_some_and(|it| grant.is_from(it));
     let all = register.under(Grant::PREFIX).filter_map(|(key, _)| stored(register, key));
-    all.filter(|grant| grant.due_s <= now_s).collect()
+    all.filter(|grant| grant.until_s <= now_s || grant.due_s <= now_s && can_ask(grant)).collect()
+}
+
+fn encode(grant: &Grant) -> Vec<u8> {
+    serde_json::to_vec(grant).expect("it is plain data")
+}
+
+async fn on_disk<T: Send + 'static>(
+    node: &Node,
+    work: impl FnOnce(&Annex) -> io::Result<T> + Send + 'static,
+) -> Option<T> {
+    let stores = node.past.stores().ok()?;
+    let outcome = tokio::task::spawn_blocking(move || work(&stores.grants)).await.ok()?;
+    outcome.inspect_err(|error| warn_sparingly(format_args!("cannot store a sign-in: {error}"))).ok()
 }
 
 /// Makes a change for a grant, waiting for an arbiter for as long as its sign-in lasts.
@@ -44,26 +65,55 @@ async fn insist(node: &Node, grant: &Grant, decide: impl Fn(&Register) -> Vec<Wr
     }
 }
 
-/// Records a new sign-in's grant, unless its user has one that lasts as long.
-pub async fn keep(node: Arc<Node>, grant: Grant) {
+fn file_of(grant: &Grant) -> String {
+    format!("{}-{}", grant.author.0, grant.until_s)
+}
+
+/// Puts a new sign-in's grant in the data folder, and from there in the register as soon as there is an arbiter.
+pub async fn keep(node: &Arc<Node>, grant: Grant) {
+    let (file, contents) = (file_of(&grant), encode(&grant));
+    on_disk(node, move |files| files.write(&file, &contents)).await;
+    _ = timeout(RECORDING_PATIENCE, tokio::spawn(record(node.clone(), grant))).await;
+}
+
+/// Records a grant, unless its user has one that lasts as long.
+async fn record(node: Arc<Node>, grant: Grant) {
     let key = grant.key();
     let decide = |register: &Register| {
         let is_latest = stored(register, &key).is_none_or(|other| other.until_s < grant.until_s);
         Vec::from_iter(is_latest.then(|| storing(register, &key, Some(&grant))))
     };
     insist(&node, &grant, decide).await;
+    on_disk(&node, move |files| files.remove(&file_of(&grant))).await;
+}
+
+/// Goes on with the grants that an earlier run had yet to record.
+async fn resume(node: Arc<Node>) {
+    let read = |files: &Annex| {
+        files.list()?.iter().map(|name| std::fs::read(files.path(name))).collect::<io::Result<Vec<_>>>()
+    };
+    loop {
+        if node.register.read().is_ok()
+            && let Some(files) = on_disk(&node, read).await
+        {
+            let grants = files.iter().filter_map(|file| serde_json::from_slice(file).ok());
+            return grants.for_each(|grant| _ = tokio::spawn(record(node.clone(), grant)));
+        }
+        sleep(LOOK_INTERVAL).await;
+    }
 }
 
 /// Renews each grant when it is due, whenever this server is the arbiter.
 pub async fn renew_all(node: Arc<Node>) {
+    tokio::spawn(resume(node.clone()));
     loop {
         sleep(LOOK_INTERVAL).await;
-        if node.register.read().is_ok_and(|register| !due(&register, node.gate.now_s()).is_empty())
+        if node.register.read().is_ok_and(|register| !due(&node, &register).is_empty())
             && let Ok(status) = crate::status::of_server(&node).await
             && status.arbiter.is_some_and(|seat| is_own(&node, seat))
             && let Ok(register) = node.register.latest().await
         {
-            let grants = stream::iter(due(&register, node.gate.now_s()));
+            let grants = stream::iter(due(&node, &register));
             grants.for_each_concurrent(ASKED_AT_ONCE, |grant| renew(&node, grant)).await;
         }
     }
@@ -82,7 +132,7 @@ async fn renew(node: &Node, grant: Grant) {
             Ok(Some(renewal)) => (Some(grant.clone().renewed(renewal, node.gate.now_s())), false),
             Ok(None) => (None, true),
             Err(error) => {
-                loft_link::warn_sparingly(format_args!("cannot check a sign-in: {error:#}"));
+                warn_sparingly(format_args!("cannot check a sign-in: {error:#}"));
                 (Some(grant.clone().postponed(node.gate.now_s())), false)
             }
         },

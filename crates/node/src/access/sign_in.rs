@@ -4,7 +4,6 @@
 
 use std::net::IpAddr;
 use std::sync::{Arc, LazyLock};
-use std::time::Duration;
 
 use axum::extract::State;
 use axum::http::StatusCode;
@@ -18,8 +17,6 @@ use crate::process::Node;
 
 /// Each step calls the provider, and a stranger can ask for one.
 const STEPS_PER_ADDRESS: usize = 16;
-/// How long a sign-in waits for the arbiter to record its grant, before that goes on without it.
-const RECORDING_PATIENCE: Duration = Duration::from_secs(2);
 
 fn provider(node: &Node, caller: &Caller) -> Result<(Provider, Place<IpAddr>), Failure> {
     static STEPS: LazyLock<Places<IpAddr>> = LazyLock::new(|| Places::new(STEPS_PER_ADDRESS));
@@ -72,8 +69,7 @@ pub async fn finish(
     let claims = claims.map_err(|error| Denied::Forbidden(error.to_string()))?;
     if let Some(renewal) = renewal {
         let grant = Grant::new(&provider, claims.author, claims.expires_s, renewal, now_s);
-        let recording = tokio::spawn(super::grants::keep(node.clone(), grant));
-        _ = tokio::time::timeout(RECORDING_PATIENCE, recording).await;
+        super::grants::keep(&node, grant).await;
     }
     tracing::info!("{name} signed in from {}", caller.address);
     Ok(Json(node.gate.issue(&claims)))

@@ -24,6 +24,7 @@ use loft_api::{Call, Problem};
 use loft_history::{History, Limits};
 use loft_release::Vault;
 use loft_server::{Config, Server};
+use loft_store::Annex;
 use tokio::sync::{Semaphore, oneshot, watch};
 
 pub use self::backup::Restore;
@@ -55,9 +56,11 @@ pub(crate) struct Past {
     findings: watch::Sender<Findings>,
 }
 
-struct Stores {
+pub(crate) struct Stores {
     history: History,
     vault: Vault,
+    /// Sign-ins' grants that the register may not have yet.
+    pub grants: Annex,
 }
 
 impl Default for Past {
@@ -92,7 +95,11 @@ impl Past {
         // After a disk error, work that the last server began must end before its files are opened again.
         once_released("the history", || is_free(&mut lock()))?;
         self.findings.send_replace(Findings::default());
-        let stores = Stores { history: History::open(dir, limits)?, vault: Vault::open(dir)? };
+        let stores = Stores {
+            history: History::open(dir, limits)?,
+            vault: Vault::open(dir)?,
+            grants: Annex::open(dir, "grant.")?,
+        };
         *lock() = Some(Arc::new(stores));
         Ok(())
     }
@@ -136,7 +143,7 @@ impl Past {
         aside::on_disk(&self.vault_turns, move || work(&stores.vault)).await
     }
 
-    fn stores(&self) -> Result<Arc<Stores>, Problem> {
+    pub fn stores(&self) -> Result<Arc<Stores>, Problem> {
         let stores = self.stores.read().expect("a panic ends the process").clone();
         stores.ok_or_else(|| Problem::unavailable("the server is reading its data folder"))
     }
