@@ -31,6 +31,9 @@ export type Entry = Loss & { key: string; timeMs: number };
 const UNNAMED = "'(deleted)'";
 /** Losses on one shape that follow each other so closely are parts of one conflict. */
 const CONFLICT_MS = 2000;
+/** Past the first number, only keepsakes with edits of their own are kept for the next tab. */
+const FEW_KEEPSAKES = 4;
+const MOST_KEEPSAKES = 16;
 
 const quoted = (id: string) => (/^[A-Za-z_]\w*$/.test(id) ? id : `'${id.replaceAll("'", "''")}'`);
 
@@ -70,7 +73,13 @@ export function recognised(loss: Loss, note: Note | undefined): Loss {
 /** A noted shape's edit, with the values that were set between the note and its deletion. `changes` has the newest first. */
 export function caughtUp({ edits }: Batch, asOfUs: number, changes: Change[]): Batch {
   const later = changes.filter((it) => it.time_us > asOfUs && !it.other_shape).reverse();
-  const values = Object.assign({}, ...later.map((it) => (it.did === "set" ? it.values : {})));
+  const setBy = (all: Change[]) => all.flatMap((it) => (it.did === "set" ? Object.entries(it.values) : []));
+  // An earlier edit may have arrived after the note. A number may have been moved since, but a text is as it was last set.
+  const isComputed = (field: string) =>
+    edits.some(({ eq }) => String(eq ?? "").includes(`.${quoted(field)}`));
+  const earlier = changes.filter((it) => it.time_us <= asOfUs && !it.other_shape).reverse();
+  const texts = setBy(earlier).filter(([field, value]) => typeof value === "string" && !isComputed(field));
+  const values = Object.fromEntries([...texts, ...setBy(later)]);
   // What the deletion itself removed has its time.
   const deletedUs = later.findLast(({ did }) => did === "delete")?.time_us;
   const removed = later.flatMap((it) =>
@@ -84,6 +93,34 @@ export function caughtUp({ edits }: Batch, asOfUs: number, changes: Change[]): B
   );
   const kept = edits.filter((edit) => !removed.some((id) => id === (edit.constraint ?? edit.check)));
   return { op: "batch", edits: kept.map((edit) => (edit.op === "create" ? { ...edit, ...values } : edit)) };
+}
+
+/**
+ * The keepsakes to go on with, of some that are in the order of their renewal. Those of idle tabs go first, since they
+ * only repeat what another has.
+ */
+export function worthKeeping(keepsakes: string[]): string[] {
+  if (keepsakes.length <= FEW_KEEPSAKES) return keepsakes;
+  const kept = keepsakes.map((text) => ({ text, times: timesIn(text) }));
+  while (kept.length > FEW_KEEPSAKES) {
+    const repeat = kept.findIndex((it) =>
+      kept.some(
+        (other) => other !== it && [...it.times].every(([id, us]) => us <= (other.times.get(id) ?? -1)),
+      ),
+    );
+    if (repeat < 0) break;
+    kept.splice(repeat, 1);
+  }
+  return kept.slice(-MOST_KEEPSAKES).map(({ text }) => text);
+}
+
+/** For each writer in a keepsake, the time up to which it has their edits. */
+function timesIn(keepsake: string): Map<number, number> {
+  try {
+    return new Map(JSON.parse(keepsake).writers);
+  } catch {
+    return new Map();
+  }
 }
 
 /** Whether a loss only adds to an entry, or has the next steps of the drag that it lists. */

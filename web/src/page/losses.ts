@@ -1,14 +1,12 @@
 /** The list of losses, which the browser keeps for each user and layout, and all their tabs share. */
 
-import { addLoss, type Entry, type Loss, type Note, recognised } from "../model/losses";
+import { addLoss, type Entry, type Loss, type Note, recognised, worthKeeping } from "../model/losses";
 import { Flushed, Kept } from "./kept";
 import { SharedValue } from "./shared-value";
 
 /** Past these, the oldest entries are only counted, and the oldest notes are dropped. */
 const MOST_ENTRIES = 20_000;
 const MOST_NOTES = 1000;
-/** The edits of so many tabs are kept for the next one to watch. */
-const MOST_KEEPSAKES = 4;
 
 type Stored = { entries: Entry[]; dropped: number };
 
@@ -75,7 +73,7 @@ export class Losses {
   async bequeath(keepsake: string): Promise<void> {
     await this.keepsakes.ready;
     const others = this.keepsakes.read().filter((it) => !this.covered.includes(it));
-    this.keepsakes.write([...others, keepsake].slice(-MOST_KEEPSAKES));
+    this.keepsakes.write(worthKeeping([...others, keepsake]));
     this.covered = [keepsake];
   }
 }

@@ -429,6 +429,30 @@ fn saved_work_that_went_with_its_shape_while_its_author_was_away_can_be_brought_
     }
 }
 
+/// Neither a note nor the shape's history has what a constraint did to it meanwhile.
+#[test]
+#[should_panic(expected = "it is where it was deleted")]
+fn a_shape_that_was_moved_and_deleted_while_its_author_was_away_comes_back_where_she_saw_it() {
+    let (mut ana, mut ben) = pair(&["B.x = A.right + 200"]);
+    let start = ana.host.layout.clone();
+    assert!(ana.set("B", "label", "Ana’s") && ben.set("A", "x", "40"));
+    ["A", "B"].into_iter().for_each(|shape| edit(&mut ben, json!({"op": "delete", "shape": shape})));
+    let mut heir = heir_of(&ana, 500, &server_after(&start, [&ana, &ben]));
+    let losses = heir.losses();
+    heir.take_back(&losses[0]);
+    assert_eq!(heir.mm(["B.x"]), [340.0], "it is where it was deleted");
+}
+
+/// A browser keeps what one address has stored from every other.
+#[test]
+#[should_panic(expected = "the author hears")]
+fn a_later_copy_that_has_no_keepsake_hears_nothing() {
+    let (mut ana, mut ben) = pair(&[]);
+    let start = ana.host.layout.clone();
+    assert!(ana.set("A", "label", "Ana’s") && ben.set("A", "label", "Ben’s"));
+    assert!(!reopened(&server_after(&start, [&ana, &ben])).told().is_empty(), "the author hears");
+}
+
 #[test]
 fn a_later_copy_says_which_equation_was_rejected_and_which_shape_is_gone() {
     let (mut ana, mut ben) = pair(&[]);

@@ -52,6 +52,11 @@ async function upToDate({ restore, shape, asOfUs }: Entry): Promise<Entry["resto
       const text = `${shape} comes back without ${missing.join(", ")}, which a colleague added while you were away.`;
       toast({ key: "stale", tone: "warning", text });
     }
+    // Whatever a constraint did to it before it was removed is not in this shape's history.
+    if (missing.length === 0 && caught.edits.length < restore.edits.length) {
+      const text = `${shape} comes back where you last saw it. A constraint that has gone since may have moved it.`;
+      toast({ key: "stale", tone: "warning", text });
+    }
     return caught;
   } catch {
     const text = `${shape} comes back as you last saw it, so it may lack later changes.`;
