@@ -157,7 +157,7 @@ impl Trial {
                 stage.recorder.record(Event::Unexpected { message: "settlement was rebased".into() });
             }
             // What all copies agree on must be on disk too.
-            Injector { stage, cluster, errands: &errands }.restart_all()?;
+            Injector { stage, cluster, errands: &errands, has_load: self.load.is_some() }.restart_all()?;
         }
         errands.finish()?;
         if local.is_some() || !self.errands.is_empty() {
@@ -196,7 +196,12 @@ impl Trial {
             }
             scope.spawn(|| errands.run(shift));
             if let Some(cluster) = local {
-                Injector { stage, cluster, errands }.run(&self.faults, self.seed, end, interrupted);
+                Injector { stage, cluster, errands, has_load: self.load.is_some() }.run(
+                    &self.faults,
+                    self.seed,
+                    end,
+                    interrupted,
+                );
             }
             while Instant::now() < end && !interrupted.load(SeqCst) {
                 sleep(DUEL_PERIOD);

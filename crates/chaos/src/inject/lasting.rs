@@ -143,7 +143,7 @@ impl Injector<'_> {
         Ok(servers(&status).find(is_arbiter).and_then(|it| it["name"].as_str()).unwrap_or_default().into())
     }
 
-    fn wait_for_status(&self, is_wanted: impl Fn(&Value) -> bool) -> Result<Value> {
+    pub(super) fn wait_for_status(&self, is_wanted: impl Fn(&Value) -> bool) -> Result<Value> {
         insist(self.stage.patience, || {
             let said =
                 self.stage.command(&["status", "--json", "--no-digests"])?.map_err(anyhow::Error::msg)?;
@@ -157,7 +157,7 @@ impl Injector<'_> {
     }
 }
 
-fn servers(status: &Value) -> impl Iterator<Item = &Value> {
+pub(super) fn servers(status: &Value) -> impl Iterator<Item = &Value> {
     status["nodes"].as_array().into_iter().flatten().filter(|node| node["role"] == "server")
 }
 

@@ -7,6 +7,7 @@
 mod changes;
 mod fault;
 mod folders;
+mod gap;
 mod lasting;
 mod outage;
 mod victims;
@@ -38,6 +39,7 @@ pub struct Injector<'a> {
     pub stage: &'a Stage,
     pub cluster: &'a LocalCluster,
     pub errands: &'a Errands<'a>,
+    pub has_load: bool,
 }
 
 impl Injector<'_> {
@@ -102,6 +104,9 @@ impl Injector<'_> {
             } else {
                 Duration::from_millis(rng.random_range(300..4000))
             });
+            if is_long && self.has_load {
+                self.widen_gap(from[0], to[0])?;
+            }
             self.cluster.cut(&[])?;
         } else if fault.hits_relays() {
             wait_ms(rng.random_range(500..4000));
