@@ -42,7 +42,12 @@ impl Clock {
         self.median_us = offsets[(offsets.len() - 1) / 2];
         if !are_enough(cx, &offsets) {
             // Most of the few that it has heard may be the wrong ones, so its own site must bear them out.
-            let site_us = cx.majority_at(cx.config.site(), |server| wall_us(cx, server));
+            // A clock that is behind the last cut is known to be wrong, and holds nothing back.
+            let passed = 1..cut_date_us(cx).unwrap_or(0).saturating_sub(MAX_AHEAD_US);
+            let site_us = cx.majority_at(cx.config.site(), |server| match wall_us(cx, server) {
+                wall_us if passed.contains(&wall_us) => MAX_TIME_US,
+                wall_us => wall_us,
+            });
             if site_us > 0 {
                 self.median_us = self.median_us.min(i128::from(site_us) - now_us);
             }
@@ -111,10 +116,12 @@ pub(crate) fn agreed_date_us(cx: &Context) -> Option<u64> {
     dates_us.get(dates_us.len().checked_sub(1)? / 2).copied().filter(|&date_us| date_us > 0)
 }
 
-fn cautious_date_us(cx: &Context) -> u64 {
+fn cut_date_us(cx: &Context) -> Option<u64> {
     let rulings = &cx.replica.ledger().rulings;
-    match rulings.last_cut().time_us {
-        0 => cx.now.wall_us,
-        cut_us => cx.now.wall_us.min(Calendar::of(&rulings.register).noted_date_us(cut_us) + cx.now_us()),
-    }
+    let cut_us = rulings.last_cut().time_us;
+    (cut_us > 0).then(|| Calendar::of(&rulings.register).noted_date_us(cut_us))
+}
+
+fn cautious_date_us(cx: &Context) -> u64 {
+    cut_date_us(cx).map_or(cx.now.wall_us, |cut_us| cx.now.wall_us.min(cut_us + cx.now_us()))
 }

@@ -138,6 +138,28 @@ fn clocks_that_are_set_back_are_followed() {
 }
 
 #[test]
+fn a_clock_that_a_power_cut_has_reset_sets_no_site_back() {
+    let mut cluster = Cluster::new(3, 3);
+    cluster.nodes.iter_mut().for_each(|node| node.clock_error_us = YEAR);
+    cluster.until("the time has moved", |it| it.status(0).time_us > it.time_us() + YEAR / 2);
+    let copy = cluster.open(0);
+    let told_us = cluster.status(0).time_us;
+    cluster.copies[copy].author(told_us, &create("A", 0));
+    cluster.until("it is settled", |it| {
+        it.servers().map(|server| it.status(server)).all(|it| it.latest_us >= told_us && it.settled)
+    });
+    cluster.run(SECOND);
+    cluster.servers().for_each(|server| cluster.crash(server));
+    cluster.nodes.iter_mut().for_each(|node| node.clock_error_us = 2 * YEAR);
+    cluster.nodes[0].clock_error_us = 0;
+    [0, 1, 3, 4, 5].into_iter().for_each(|server| cluster.start(server));
+    cluster.until("the site serves", |it| it.status(0).serving && it.status(1).serving);
+    for server in [0, 1] {
+        assert!(cluster.status(server).time_us.abs_diff(cluster.time_us() + 2 * YEAR) < SECOND);
+    }
+}
+
+#[test]
 #[should_panic(expected = "the site follows the slow clock")]
 fn one_slow_clock_of_five_sets_no_site_back() {
     let mut cluster = Cluster::new(3, 3);
