@@ -283,6 +283,19 @@ paths:
             "*/*": {}
         default: { $ref: "#/components/responses/Refused" }
 
+  /snapshot:
+    get:
+      operationId: getSnapshot
+      summary: The layout in Loft's own compact form, which `loft export` writes its file from
+      description: It waits for every site, and the server checks its layout first. The timeout is for that wait alone.
+      parameters:
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: The snapshot.
+          content: { "application/octet-stream": {} }
+        default: { $ref: "#/components/responses/Refused" }
+
   /import:
     post:
       operationId: importFile

@@ -76,16 +76,37 @@ impl Download {
             (HeaderName::from_static("loft-shapes"), self.exported.shapes.to_string()),
             (HeaderName::from_static("loft-left-out"), self.exported.left_out.len().to_string()),
         ];
-        let chunks = ReaderStream::with_capacity(tokio::fs::File::from_std(self.file), 256 << 10);
-        (headers, Body::from_stream(chunks)).into_response()
+        (headers, body_of(self.file)).into_response()
     }
+}
+
+fn body_of(file: std::fs::File) -> Body {
+    Body::from_stream(ReaderStream::with_capacity(tokio::fs::File::from_std(file), 256 << 10))
 }
 
 pub async fn export(State(live): State<Live>, mut call: Call) -> Result<Response, Problem> {
     let (format, region) = (take(&mut call, "format")?.unwrap_or(Format::Jsonl), take(&mut call, "region")?);
-    catch_up_by_default(&live, &mut call, true).await?;
-    let writing = live.with_copy(move |layout| Download::of(layout, format, region));
-    Ok(call.in_time("the file to be written", writing).await??.send("layout"))
+    let is_synced = catch_up_by_default(&live, &mut call, true).await?;
+    let write = move |layout: &mut Layout| Download::of(layout, format, region);
+    // The check replays all that is unsettled, which in a partition has no bound.
+    let writing =
+        async { if is_synced { live.with_sound_copy(write).await } else { live.with_copy(write).await } };
+    Ok(call.in_time("the file to be written and checked", writing).await??.send("layout"))
+}
+
+/// What `loft export` writes its file from. Only the sync has a time limit, since a layout may have any size.
+pub async fn snapshot(State(live): State<Live>, call: Call) -> Result<Response, Problem> {
+    call.finish_query()?;
+    call.in_time("every site to answer and for settlement", live.sync()).await?;
+    let write = |layout: &mut Layout| {
+        let (mut file, snapshot) = (tempfile::tempfile()?, layout.snapshot());
+        io::Write::write_all(&mut file, &snapshot)?;
+        file.rewind().map(|()| (file, snapshot.len()))
+    };
+    let (file, size_bytes) = live.with_sound_copy(write).await?.map_err(no_room)?;
+    let headers =
+        [(CONTENT_TYPE, "application/octet-stream".into()), (CONTENT_LENGTH, size_bytes.to_string())];
+    Ok((headers, body_of(file)).into_response())
 }
 
 pub async fn import(State(live): State<Live>, mut call: Call, headers: HeaderMap, body: Body) -> Answer {

@@ -23,6 +23,10 @@ pub trait Host: Send + Sync {
     /// A visit must leave the layout as it found it. If the server does not serve, `visit` is given the reason.
     fn visit(&self, visit: Visit);
 
+    /// Compares the live layout with what the settled one and the log make it, when the result is first polled. That fails
+    /// if it is damaged. It gives false if that cannot be told of all the time since this call.
+    fn vouch(&self) -> BoxFuture<'_, Result<bool, Problem>>;
+
     /// Connects as a copy that has all that is visible, to send the edits of `writer`, if any.
     /// The server welcomes it once it has `needs`.
     fn connect(&self, writer: Option<Writer>, needs: Vector)

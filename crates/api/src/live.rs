@@ -9,6 +9,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use axum::http::StatusCode;
+use futures_util::future::try_join;
 use loft_access::User;
 use loft_exchange::{Incoming, Plan};
 use loft_layout::{Layout, Op, Refusal, Rejection, Request, Standing, Verdict, Writer};
@@ -58,6 +59,28 @@ impl Live {
         work: impl FnOnce(&mut Layout) -> T + Send + 'static,
     ) -> Result<T, Problem> {
         self.visit_clone(|layout, _| work(layout)).await
+    }
+
+    /// The same, but the result is given only once the server has [vouched](Host::vouch) for what was cloned.
+    pub(crate) async fn with_sound_copy<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&mut Layout) -> T + Copy + Send + 'static,
+    ) -> Result<T, Problem> {
+        loop {
+            let (vouching, (cloned, is_cloned)) = (self.host.vouch(), oneshot::channel());
+            let working = self.with_copy(move |layout| {
+                _ = cloned.send(());
+                work(layout)
+            });
+            let checking = async {
+                _ = is_cloned.await;
+                vouching.await
+            };
+            if let (result, true) = try_join(working, checking).await? {
+                return Ok(result);
+            }
+            self.sync().await?;
+        }
     }
 
     /// Works out a small edit, or refuses it as a copy would. Nothing changes.

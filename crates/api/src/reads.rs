@@ -22,11 +22,11 @@ type Named = Result<Path<(String, String)>, PathRejection>;
 
 /// Waits for what `after` and `sync` ask for. It takes the last of the query.
 pub async fn catch_up(live: &Live, call: &mut Call) -> Result<(), Problem> {
-    catch_up_by_default(live, call, false).await
+    catch_up_by_default(live, call, false).await.map(drop)
 }
 
 /// The same, for a route that `syncs` unless it is told not to.
-pub(crate) async fn catch_up_by_default(live: &Live, call: &mut Call, syncs: bool) -> Result<(), Problem> {
+pub(crate) async fn catch_up_by_default(live: &Live, call: &mut Call, syncs: bool) -> Result<bool, Problem> {
     let after = call.take("after", "the `edit` of a `saved` answer", EditId::read)?;
     let sync = call.take_choice("sync")?.unwrap_or(syncs);
     call.finish_query()?;
@@ -38,7 +38,7 @@ pub(crate) async fn catch_up_by_default(live: &Live, call: &mut Call, syncs: boo
         let awaited = "every site to answer and for settlement. `sync=false` goes by what this server has";
         call.in_time(awaited, live.sync()).await?;
     }
-    Ok(())
+    Ok(sync)
 }
 
 async fn answer(

@@ -30,6 +30,7 @@ pub fn router(live: Live, cluster: &ClusterFile, others: Router) -> Router {
         .route("/layouts/{layout}/drafts", post(edits::draft))
         .route("/layouts/{layout}/edits", post(edits::save))
         .route("/layouts/{layout}/export", get(files::export))
+        .route("/layouts/{layout}/snapshot", get(files::snapshot))
         .route("/layouts/{layout}/import", post(files::import))
         .with_state(live)
         .merge(others)

@@ -15,6 +15,7 @@ use loft_cluster::{ClusterFile, Node};
 use loft_copy::{Action, Applied, Config, Event, LocalCopy, Store, Witness};
 use loft_layout::{Layout, Refusal, Request, Writer};
 use loft_link::Connector;
+use loft_link::reqwest::{self, RequestBuilder, StatusCode};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, Sleep};
@@ -28,6 +29,16 @@ use crate::{free_core, heavy};
 
 /// The most frames that are merged before a solve.
 const MAX_FRAMES_PER_SOLVE: usize = 1024;
+
+/// A large layout needs longer, so this doubles.
+const FIRST_FETCH_PATIENCE: Duration = Duration::from_secs(20);
+const PASSING: [StatusCode; 4] = [
+    StatusCode::TOO_MANY_REQUESTS,
+    StatusCode::BAD_GATEWAY,
+    StatusCode::SERVICE_UNAVAILABLE,
+    StatusCode::GATEWAY_TIMEOUT,
+];
+const FETCH_PAUSE: Duration = Duration::from_millis(250);
 
 /// How to open a [`Client`].
 #[derive(Clone, Debug)]
@@ -68,6 +79,8 @@ pub struct Client {
     timer: Pin<Box<Sleep>>,
     /// The copy has input that it has not advanced past.
     has_input: bool,
+    /// The node of the last connection.
+    in_use: usize,
 }
 
 impl Client {
@@ -101,6 +114,7 @@ impl Client {
             epoch,
             timer: Box::pin(tokio::time::sleep_until(epoch)),
             has_input: true,
+            in_use: 0,
         };
         client.wait_until_ready(site, options.open_timeout).await?;
         client.watched = options.dir.map(|dir| Watched::inherit(&dir, &mut client.copy)).transpose()?;
@@ -146,6 +160,9 @@ impl Client {
             }
             return self.try_next();
         }
+        if let Event::Connected { server } = event {
+            self.in_use = server;
+        }
         if matches!(event, Event::Checked { matched: false }) {
             tracing::error!(
                 "this copy's digest differs from its server's; reloading, with unsaved edits kept"
@@ -169,6 +186,21 @@ impl Client {
                 Event::Synced { id } if id >= wanted => return Ok(()),
                 Event::Unconfirmed { .. } => bail!("an edit of this client is not known to be saved"),
                 _ => {}
+            }
+        }
+    }
+
+    /// [Syncs](Self::sync), and gives a layout that a server has just checked against its settled one. This copy's own came from a
+    /// snapshot that nobody had checked. It fails if that server's is damaged.
+    pub async fn checked_layout(&mut self) -> Result<Layout> {
+        let mut patience = FIRST_FETCH_PATIENCE;
+        loop {
+            self.sync().await?;
+            let request = self.connector.at(&self.node(self.in_use).address).get("snapshot");
+            match fetch(request.timeout(patience)).await? {
+                Ok(snapshot) => return Ok(heavy(|| Layout::load(&snapshot)).await?),
+                Err(cause) if cause.is_timeout() => patience *= 2,
+                Err(_) => tokio::time::sleep(FETCH_PAUSE).await,
             }
         }
     }
@@ -347,6 +379,19 @@ impl Client {
 
     fn now_us(&self) -> u64 {
         self.epoch.elapsed().as_micros() as u64
+    }
+}
+
+/// An answer's body. The inner error is one that may pass.
+async fn fetch(request: RequestBuilder) -> Result<reqwest::Result<Vec<u8>>> {
+    let answer = match request.send().await {
+        Ok(answer) => answer,
+        Err(error) => return Ok(Err(error)),
+    };
+    match answer.error_for_status_ref() {
+        Ok(_) => Ok(answer.bytes().await.map(Vec::from)),
+        Err(error) if PASSING.contains(&answer.status()) => Ok(Err(error)),
+        Err(_) => bail!("{}", loft_link::message_in(answer.text().await?)),
     }
 }
 

@@ -155,8 +155,8 @@ pub fn frames_up_to(max_bytes: usize) -> WebSocketConfig {
         .max_message_size(Some(max_bytes))
 }
 
-/// A refusal is plain text, or an object with a message.
-fn message_in(refusal: String) -> String {
+/// What a refusal says. It is plain text, or an object with a message.
+pub fn message_in(refusal: String) -> String {
     let object: serde_json::Value = serde_json::from_str(&refusal).unwrap_or_default();
     object["message"].as_str().map_or(refusal, String::from)
 }

@@ -20,7 +20,7 @@ mod unread;
 mod window;
 
 pub use authority::{Authority, certificate_path};
-pub use connector::{Connector, Endpoint, READ_BUFFER_BYTES, Socket, frames_up_to, peer_of};
+pub use connector::{Connector, Endpoint, READ_BUFFER_BYTES, Socket, frames_up_to, message_in, peer_of};
 pub use listener::{Caller, serve};
 pub use outside::outside_client;
 pub use places::{Place, Places};

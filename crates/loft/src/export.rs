@@ -58,14 +58,17 @@ pub fn run(args: Args) -> Result<ExitCode> {
     }
     let cluster = ClusterFile::read(&args.cluster)?;
     let site = args.site.as_deref().unwrap_or(cluster.sites()[0]);
-    let client = crate::client::runtime()?.block_on(async {
-        let mut client = Client::open(&cluster, site, Options::default()).await?;
-        if !args.no_sync {
-            sync(&mut client).await?;
-        }
-        anyhow::Ok(client)
+    let runtime = crate::client::runtime()?;
+    let mut client = runtime.block_on(Client::open(&cluster, site, Options::default()))?;
+    if args.no_sync {
+        return args.output.write(client.layout());
+    }
+    let layout = runtime.block_on(async {
+        sync(&mut client).await?;
+        client.checked_layout().await
     })?;
-    args.output.write(client.layout())
+    drop((client, runtime));
+    args.output.write(&layout)
 }
 
 /// The layout that importing some files gives.

@@ -2,26 +2,21 @@
 //!
 //! No two live layouts hold the same edits under load. Trailing copies do, cut for cut, and they run a second or
 //! more behind. So servers that are all asked for the first cut past a recent time hash the same state. Each
-//! live layout is then compared with its own server's trailing copy and log, in a checkup.
+//! live layout is then compared with its own server's trailing copy and log, in a [checkup](crate::checkups).
 
-use std::sync::{Arc, Mutex};
+use std::sync::Mutex;
 use std::time::Duration;
 
-use loft_server::{Checkup, Lane, Server};
+use loft_server::{Lane, Server};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use crate::inbox::Input;
 use crate::process::Node;
 
 /// How long to wait for settlement to reach the time, and then for a digest of whatever is settled.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(4);
-
-const CHECKUP_POLL: Duration = Duration::from_millis(10);
-const DAMAGE_POLL: Duration = Duration::from_secs(10);
-/// Each attempt costs every server a checkup.
-const MENDING_PAUSE: Duration = Duration::from_secs(600);
 
 /// The last digest taken, which spares an idle cluster the work.
 static LAST: Mutex<Option<SettledDigest>> = Mutex::new(None);
@@ -43,36 +38,6 @@ pub(crate) async fn settled_up_to(node: &Node, time_us: u64) -> Option<SettledDi
         }
     }
     None
-}
-
-/// Checks the live layout, unless that takes too long. See [`Server::ask_checkup`].
-pub(crate) async fn checkup(node: &Node, may_mend: bool) -> Option<Checkup> {
-    let outcome = async {
-        let number = inspect(node, move |server| server.ask_checkup(may_mend)).await?;
-        loop {
-            sleep(CHECKUP_POLL).await;
-            if let Some(outcome) = inspect(node, move |server| server.checkup(number)).await? {
-                return Some(outcome);
-            }
-        }
-    };
-    timeout(2 * PATIENCE, outcome).await.ok()?
-}
-
-/// Mends a live layout that the server has found damaged, as `loft status` would: if a majority agrees on the settled one.
-pub(crate) async fn mend_if_damaged(node: Arc<Node>) {
-    loop {
-        sleep(DAMAGE_POLL).await;
-        if crate::status::of_server(&node).await.is_ok_and(|server| server.is_damaged)
-            && let Ok(client) = crate::StatusClient::new(&node.listing().file)
-        {
-            tracing::error!(
-                "the live layout differs from the settled one, so the other servers are asked for theirs"
-            );
-            client.all_with_digests().await;
-            sleep(MENDING_PAUSE).await;
-        }
-    }
 }
 
 pub(crate) async fn inspect<T: Send + 'static>(

@@ -137,6 +137,9 @@ impl<'a> Engine<'a> {
         self.peers.drop_retired(self.server.roster());
         for action in actions {
             ACTIVITY.count_action(&action);
+            if matches!(action, Action::Notice(Notice::Audited { mended: true })) {
+                self.node.checkups.note_mending();
+            }
             match action {
                 Action::ToPeer { to, message } => self.peers.send(to, message),
                 Action::ToCopy { copy, frame } => self.copies.send(copy, frame),

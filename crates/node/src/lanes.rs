@@ -49,7 +49,11 @@ pub fn spawn<'scope>(
             {
                 node.send(Input::Done(worker.fail(format!("cannot write the history: {error}"))));
             }
+            let has_snapshot = jobs.iter().any(Job::is_snapshot);
             let results = if jobs.is_empty() { Vec::new() } else { worker.run(jobs) };
+            if has_snapshot {
+                node.checkups.note_snapshot();
+            }
             if !results.is_empty() {
                 node.send(Input::Done(results));
             }

@@ -11,6 +11,7 @@
 
 mod access;
 mod changes;
+mod checkups;
 mod copies;
 mod copy_links;
 mod cuts;

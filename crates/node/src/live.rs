@@ -68,6 +68,10 @@ impl Host for Server {
         Box::pin(crate::past::is_nowhere(&self.0, writer))
     }
 
+    fn vouch(&self) -> BoxFuture<'_, Result<bool, Problem>> {
+        Box::pin(crate::checkups::vouch(&self.0))
+    }
+
     fn visit(&self, visit: Visit) {
         if let Some(outage) = self.0.outage() {
             return visit(Err(Problem::unavailable(outage)));

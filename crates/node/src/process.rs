@@ -92,6 +92,7 @@ pub(crate) struct Node {
     pub register: RegisterHandle,
     pub past: crate::past::Past,
     pub live: OnceLock<loft_api::Live>,
+    pub checkups: crate::checkups::Checkups,
     /// Why no server is running in this process, if none is.
     pub outage: watch::Sender<Option<String>>,
     pub cuts: Cuts,
@@ -188,6 +189,7 @@ async fn serve(options: Options) -> Result<Ending> {
         inbox,
         past: Default::default(),
         live: OnceLock::new(),
+        checkups: Default::default(),
         outage: watch::Sender::new(Some("reading its data folder".into())),
         cuts: Cuts::none(),
         next_copy: AtomicU64::new(0),
@@ -211,7 +213,7 @@ async fn serve(options: Options) -> Result<Ending> {
         let presence = crate::presence::start(&node)?;
         presence.watch_servers();
         tokio::spawn(crate::size::measure(node.clone()));
-        tokio::spawn(crate::digest::mend_if_damaged(node.clone()));
+        tokio::spawn(crate::checkups::watch(node.clone()));
         http::router(&node, &presence)
     } else {
         crate::relay::start(&node, inputs)?

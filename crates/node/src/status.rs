@@ -84,7 +84,7 @@ async fn status(State(node): State<Arc<Node>>, user: User, Query(wanted): Query<
         status.settled_digest = digest::settled_up_to(&node, time_us).await;
     }
     if let Some(checkup) = wanted.checkup.filter(|_| user.role == loft_wire::Role::Administrator) {
-        status.live_layout = digest::checkup(&node, checkup == Checkup::Mend).await;
+        status.live_layout = crate::checkups::for_status(&node, checkup == Checkup::Mend).await;
     }
     Json(status)
 }

@@ -98,6 +98,10 @@ impl Host for Scripted {
         visit(Ok((layout, Moment { visible: Vector::default(), time_us: *time_us })));
     }
 
+    fn vouch(&self) -> BoxFuture<'_, Result<bool, Problem>> {
+        Box::pin(async { Ok(true) })
+    }
+
     fn connect(&self, _: Option<Writer>, _: Vector) -> BoxFuture<'_, Result<Box<dyn Link>, Problem>> {
         Box::pin(async { Ok(Box::new(self.clone()) as Box<dyn Link>) })
     }

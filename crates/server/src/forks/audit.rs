@@ -145,7 +145,7 @@ impl Audit {
 
     /// Returns the number that the checkup will have.
     pub fn ask_checkup(&mut self, may_mend: bool) -> u64 {
-        self.asked_checkup = Some(may_mend);
+        *self.asked_checkup.get_or_insert(may_mend) |= may_mend;
         self.checkups + 1
     }
 

@@ -93,6 +93,11 @@ impl Job {
         matches!(self.task, Task::Archive(ArchiveTask::Save(_)))
     }
 
+    /// Whether it makes a snapshot of the live layout for copies.
+    pub fn is_snapshot(&self) -> bool {
+        matches!(self.task, Task::Live(LiveTask::Snapshot { .. }))
+    }
+
     pub(crate) fn size_bytes(&self) -> usize {
         self.size_bytes
     }

@@ -336,7 +336,7 @@ fn a_disk_error_stops_the_server_and_not_its_site() {
 
 #[test]
 #[should_panic(expected = "a copy has synced to a value that nobody wrote")]
-fn a_live_layout_that_is_damaged_in_memory_feeds_no_export() {
+fn a_live_layout_that_is_damaged_in_memory_feeds_no_copy() {
     let mut cluster = Cluster::new(1, 3);
     let author = cluster.open(1);
     cluster.save(author, create("A", 1));

@@ -2,6 +2,7 @@
 
 mod backups;
 mod catching_up;
+mod damage;
 mod history;
 mod problems;
 mod releases;

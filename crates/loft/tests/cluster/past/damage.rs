@@ -1,0 +1,62 @@
+//! A server whose live layout is not what its log makes it, as after a fault of memory that a checkpoint has kept.
+
+use std::fs;
+
+use loft_layout::{Layout, Request, Value, Writer};
+use loft_store::{Folder, Identity, Store};
+use rustix::process::Signal;
+
+use super::{beside, command, run};
+use crate::harness::{Api, Cluster, eventually, failure_of};
+
+const LIVE_FILE: &str = "blob.live";
+/// A format version and a checksum.
+const TRAILER_BYTES: usize = 8;
+
+/// One site, restored so that it has checkpoints. `a-1` has a value for `A.x` that nobody wrote.
+fn damaged(servers: &str) -> Cluster {
+    let old = Cluster::start(&["--sites", "1", "--servers", "1"]);
+    old.copy("a").save_box("A", 1);
+    run(&old, "backup create whole");
+    let backup = beside(&old, "whole");
+    let mut cluster =
+        Cluster::start(&["--sites", "1", "--servers", servers, "--restore", backup.to_str().unwrap()]);
+    assert!(cluster.stop(Signal::TERM));
+
+    let path = cluster.folder("a-1").join(LIVE_FILE);
+    let file = fs::read(&path).unwrap();
+    // The layout comes after its length, and before an empty list.
+    let start = file.windows(4).position(|bytes| bytes == b"LOFT").unwrap();
+    let sound = &file[start..file.len() - TRAILER_BYTES - 1];
+    let before = &file[..start - postcard::to_stdvec(&sound.len()).unwrap().len()];
+    let mut layout = Layout::load(sound).unwrap();
+    let set = Request::Set { values: vec![("A.x".into(), Value::Number(666_000))] };
+    layout.author(Writer::from_random(5), 0, &set).unwrap();
+    let checkpoint = [before, &postcard::to_stdvec(&layout.checkpoint()).unwrap(), &[0]].concat();
+
+    let dir = tempfile::tempdir().unwrap();
+    let identity = Identity { cluster: "any".into(), layout: "any".into(), server: "any".into() };
+    let store = Store::create(Folder::lock(dir.path()).unwrap(), &identity).unwrap();
+    store.handle().write_blob("live", &checkpoint).unwrap();
+    fs::copy(dir.path().join(LIVE_FILE), path).unwrap();
+    cluster.reopen(&[]);
+    cluster
+}
+
+#[test]
+fn a_damaged_layout_feeds_no_export() {
+    let cluster = damaged("1");
+    assert_eq!(cluster.copy("a").get("A.x"), 666);
+    assert_eq!(Api::at(&cluster, "a-1").expect(500, "export?timeout_ms=60000", None)["reason"], "damaged");
+    assert!(failure_of(&mut command(&cluster, "export")).contains("a-1's layout is damaged"));
+}
+
+#[test]
+fn a_copy_that_opens_a_damaged_layout_has_it_mended() {
+    let cluster = damaged("3");
+    let mut copy = cluster.copy_of("a-1");
+    eventually("the copy has reloaded", || copy.get("A.x") == 1);
+    assert!(cluster.log("a-1").contains("and is mended"));
+    let (status, file) = Api::at(&cluster, "a-1").text("export?timeout_ms=60000", None);
+    assert!(status == 200 && !file.contains("666"), "{file}");
+}

@@ -1,0 +1,24 @@
+# Exports from a damaged layout
+
+**Found by** the project itself (KB22). A model made this fix.
+
+**How it showed.** A live layout that bad memory had changed fed exports and snapshots until the hourly checkup.
+
+**Cause.** Nothing tied a checkup to what a server gave out.
+
+**Fix.** An export that syncs clones the layout, and is sent only if a checkup that began after the clone finds no difference, and nothing was
+mended in between. `loft export` writes from such a clone, which it fetches from `/snapshot`. Its own copy will not do: that may have
+come from another server, or from a relay's store. A snapshot for a copy sets off a checkup, at most every 10 s, and the node has a
+difference mended at once, which makes every copy reload. A request to compare no longer cancels one to mend.
+
+**Tests.** `a_damaged_layout_feeds_no_export` and `a_copy_that_opens_a_damaged_layout_has_it_mended`, on real processes. A process's
+memory cannot be damaged from outside, but its checkpoint can be, with a sound checksum.
+
+**Cost.** A checkup for each export: a second layout and two digests. `loft export` loads the layout twice. Neither was timed at full size. A lone
+server has nobody to vouch for its settled layout, so it refuses exports until it is restored from a backup.
+
+**Left.** A copy shows the damage until that checkup has ended, and none begins while settlement is over 10 s behind. Reads and exports
+without a sync are not checked. `a_live_layout_that_is_damaged_in_memory_feeds_no_copy` is expected to fail.
+
+**Rejected.** Holding each snapshot for a checkup: that replays all that is unsettled, so in a long cut nobody could open. Holding each `sync`: one wrong
+step of the solver would stop it at every server, with no way to mend it.
