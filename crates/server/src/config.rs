@@ -89,6 +89,9 @@ pub struct Config {
     pub index_step_bytes: u64,
     /// A checkpoint is written each time the log has grown by this much.
     pub checkpoint_bytes: u64,
+    /// That interval is taken once more for each time that this fits into the checkpoints. Edits wait for a large one, so
+    /// their cost must keep in step with the log's.
+    pub checkpoint_step_bytes: u64,
     /// The log is trimmed to keep the data folder under this, but for what settlement still needs. Up to half of it holds
     /// the past edits from which settlement is taken up again.
     pub disk_budget_bytes: u64,
@@ -191,6 +194,7 @@ impl Config {
             segment_bytes: 16 << 20,
             index_step_bytes: 512 << 10,
             checkpoint_bytes: 64 << 20,
+            checkpoint_step_bytes: 64 << 20,
             disk_budget_bytes: 4 << 30,
             disk_margin_bytes: 64 << 20,
             observe: false,
@@ -211,6 +215,7 @@ impl Config {
             ("digest_period_us", self.digest_period_us),
             ("cut_step_edits", self.cut_step_edits),
             ("segment_bytes", self.segment_bytes),
+            ("checkpoint_step_bytes", self.checkpoint_step_bytes),
         ];
         positive.iter().find(|(_, value)| *value == 0).map_or(Ok(()), |(name, _)| Err(format!("{name} is 0")))
     }

@@ -115,7 +115,8 @@ impl Shelf {
     pub fn wants_checkpoint(&mut self, cx: &Context, settled: &Vector) -> bool {
         let is_judged =
             |at: &loft_wire::Position| cx.replica.ledger().rulings.judged.get(at.stream) >= at.seq;
-        let is_due = self.written_bytes >= self.checkpointed_bytes + cx.config.checkpoint_bytes
+        let intervals = 1 + self.blobs.checkpoint_bytes / cx.config.checkpoint_step_bytes;
+        let is_due = self.written_bytes >= self.checkpointed_bytes + intervals * cx.config.checkpoint_bytes
             || self.large.as_ref().is_some_and(is_judged);
         let is_needed = self.is_over_budget(cx)
             && self.first_boundary_past(&self.live).is_some_and(|next| settled.covers(&next.before));

@@ -347,3 +347,19 @@ fn a_live_layout_that_is_damaged_in_memory_feeds_no_copy() {
     cluster.sync(reader);
     assert_eq!(cluster.copies[reader].get("A.x"), Some(1), "a copy has synced to a value that nobody wrote");
 }
+
+#[test]
+fn a_growing_layout_is_checkpointed_less_and_less_often() {
+    let checkpoints = |tune: fn(&mut loft_server::Config)| {
+        let mut cluster = Cluster::tuned(1, 1, tune);
+        let copy = cluster.open(0);
+        for shape in 1..=400_u64 {
+            cluster
+                .save(copy, create(&format!("S{:x}", shape.pow(3).wrapping_mul(0x9e37_79b9_7f4a_7c15)), 0));
+        }
+        cluster.nodes[0].notices.iter().filter(|it| matches!(it, Notice::Checkpointed)).count()
+    };
+    let stepped = checkpoints(|it| (it.checkpoint_bytes, it.checkpoint_step_bytes) = (1_000, 1_000));
+    let fixed = checkpoints(|it| it.checkpoint_bytes = 1_000);
+    assert!(stepped >= 2 && 2 * stepped < fixed, "{stepped} checkpoints against {fixed}");
+}
