@@ -128,6 +128,7 @@ fn a_log_in_json_has_one_object_a_line_and_no_secret() {
     cluster.file.nodes[0].command.extend(["--log-format".into(), "json".into()]);
     cluster.restart("a-1");
     cluster.wait_until_healthy();
+    eventually("it has logged its election", || cluster.log("a-1")[text_bytes..].contains("became_arbiter"));
     let log = cluster.log("a-1").split_off(text_bytes);
     let lines: Vec<Value> = log.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
     assert!(
