@@ -100,3 +100,14 @@ scenario(
     await later.says("history", /Created this box[\s\S]*Earlier under this id: Set y to 420/);
   },
 );
+
+scenario("a comparison says so when a site has not answered", { layout }, async ({ ann, bob, cluster }) => {
+  execFileSync(LOFT, ["release", "create", "r1", "--cluster", cluster.file]);
+  cluster.isolate(1);
+  await bob.is("cut-off");
+  await ann.choose("releases");
+  await ann.the("release-compare").click();
+  await ann.the("shape-differences").waitFor();
+  assert.equal(await ann.the("compare-unsynced").count(), 1);
+  cluster.isolate();
+});

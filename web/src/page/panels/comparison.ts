@@ -18,6 +18,7 @@ import { toast } from "./toasts";
 
 /** Of each kind of difference. */
 const [FIRST_ROWS, MOST_ROWS] = [50, 500];
+const SYNC_PATIENCE_MS = 15_000;
 
 function signed(length: number): string {
   return (length > 0 ? "+" : "") + millimetres(length);
@@ -71,6 +72,15 @@ async function lacking(): Promise<Child> {
   return unsaved > 0 && h("p", { class: "caution", role: "alert", testid: "compare-unsaved" }, text);
 }
 
+/** Has the server wait for all that any site has saved, and says if it could not. */
+async function lackingSites(signal: AbortSignal): Promise<Child> {
+  const text = "Not every site has answered, so this may leave out edits that were saved there.";
+  return requestJson(`shapes?limit=1&sync=true&timeout_ms=${SYNC_PATIENCE_MS}`, { signal }).then(
+    () => false,
+    () => h("p", { class: "caution", role: "alert", testid: "compare-unsynced" }, text),
+  );
+}
+
 export function showComparison(name: string): void {
   const [from, to] = ["from", "to"].map((side) =>
     h("select", { testid: `compare-${side}`, on: { change: () => compare() } }),
@@ -109,13 +119,13 @@ export function showComparison(name: string): void {
     if (more) fill(result, h("p", { class: "note busy" }, "Comparing…"));
     const query = new URLSearchParams({ limit: String(limit), ...(to.value && { to: to.value }) });
     try {
-      const caution = !to.value && (await lacking());
+      const cautions = to.value ? [] : [await lacking(), await lackingSites(signal)];
       const found = await requestJson<Differences>(releasePath(from.value, `/compare?${query}`), { signal });
       const shapes = section("shape", found.shape_counts, found.shapes.map(shapeRow), more);
       const checks = (found.checks ?? []).map((it) => ({ ...it, constraint: it.check }));
       fill(
         result,
-        caution,
+        ...cautions,
         ...shapes,
         ...section("constraint", found.constraint_counts, found.constraints.map(constraintRow), more),
         ...section("check", found.check_counts ?? {}, checks.map(constraintRow), more),
