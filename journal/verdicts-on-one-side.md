@@ -32,6 +32,3 @@ so a folder's unsaved write to it seemed to change nothing, and was called saved
 
 - If no server in reach has the log behind a patch, the arbiter goes on after 5 s. Waiting would stop all verdicts while one site is away, and an honest client that changed sites looks the same in a patch. The commands that end such a wait are rulings too. 2 fork seeds in 1,000 get there.
 - Copies differ for the seconds that an audit takes. A feed cannot carry the second side: its server does not know which side a copy has had from another.
-- A clone that has seen no sign of its twin, and reloads or is patched past some other ruling by a server that has yet to mend, takes its missing definition for accepted and removed. With no ruling
-  between, it knows better.
-  Snapshots and patches would have to say that they are in doubt, and an honest copy would then wait for a `sync` to hear such a verdict. I did not build that.

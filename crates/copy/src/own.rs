@@ -7,6 +7,14 @@ use loft_layout::{Edit, Id, Layout, Op, Rejection, Standing, Standings, Verdict,
 use crate::Event;
 use crate::outbox::{Fate, Outbox, Unsaved};
 
+/// A sign that a writer has a twin.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Sign {
+    /// Another writer's fork could explain it too.
+    Hint,
+    Proof,
+}
+
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Own {
     /// The writers of edits from the journal, each with the times of the first and last that this run delivers. A clone of the folder
@@ -18,9 +26,11 @@ pub(crate) struct Own {
     writers: BTreeSet<Writer>,
     /// Own definitions without a verdict, and their names.
     definitions: BTreeMap<Id, String>,
-    /// Writers that a twin shares. A layout that has yet to be mended may lack their definitions, and a ruling on the twin's
+    /// Writers that a twin may share. A layout that has yet to be mended may lack their definitions, and a ruling on the twin's
     /// edit of the same time seems to accept them. So only a sync shows one to be accepted.
-    pub(crate) twinned: BTreeSet<Writer>,
+    twinned: BTreeMap<Writer, Sign>,
+    /// Whether a definition has gone without trace. A twin's edit may be in its place, so only a sync shows that it was accepted.
+    has_untraced: bool,
     /// Their definitions that have been reported as rejected, which a reload could bring again.
     told: BTreeSet<Id>,
     /// The number and time of the last edit of each of this run's writers.
@@ -77,7 +87,9 @@ impl Own {
     /// The verdicts that came inside a snapshot or a patch, but for those that [`recover_verdicts`](Self::recover_verdicts) finds.
     pub(crate) fn unawaited_verdicts(&self, layout: &Layout, earlier: &Standings) -> Vec<Verdict> {
         let mut verdicts = layout.verdicts_since(earlier);
-        verdicts.retain(|it| !self.definitions.contains_key(&it.id));
+        // The mending of a fork can bring back an own constraint that was accepted long ago.
+        let is_told = |it: &Verdict| it.rejection.is_none() && self.lasts.contains_key(&it.id.writer());
+        verdicts.retain(|it| !self.definitions.contains_key(&it.id) && !is_told(it));
         verdicts
     }
 
@@ -91,19 +103,28 @@ impl Own {
     /// Takes a reload or patch that has brought no ruling. What was pending and is so no more has been displaced.
     pub(crate) fn note_displaced(&mut self, pending: Vec<Id>, layout: &Layout) {
         let displaced = pending.into_iter().filter(|&id| layout.standing(id) == Standing::Accepted);
-        self.twinned.extend(displaced.map(|id| id.writer()));
+        self.twinned.extend(displaced.map(|id| (id.writer(), Sign::Proof)));
+    }
+
+    pub(crate) fn note_twin(&mut self, writer: Writer, sign: Sign) {
+        self.twinned.entry(writer).and_modify(|held| *held = sign.max(*held)).or_insert(sign);
+    }
+
+    /// Whether the end of a sync may show verdicts that nothing else would.
+    pub(crate) fn is_wary(&self) -> bool {
+        self.has_untraced || !self.twinned.is_empty()
     }
 
     /// Whether some verdict can be learned only by a sync.
     pub(crate) fn needs_sync(&self, outbox: &Outbox) -> bool {
-        !self.twinned.is_empty()
-            && self.definitions.keys().any(|id| self.twinned.contains(&id.writer()))
+        self.is_wary()
+            && self.definitions.keys().any(|id| self.has_untraced || self.twinned.contains_key(&id.writer()))
             && outbox.edits().is_empty()
     }
 
     /// Passes on a verdict from the feed.
     pub(crate) fn report(&mut self, verdict: Verdict, events: &mut VecDeque<Event>) {
-        if self.twinned.contains(&verdict.id.writer()) {
+        if self.twinned.contains_key(&verdict.id.writer()) {
             let is_awaited = self.definitions.contains_key(&verdict.id);
             if verdict.rejection.is_none() && is_awaited
                 || verdict.rejection.is_some() && !self.told.insert(verdict.id)
@@ -133,6 +154,7 @@ impl Own {
         events: &mut VecDeque<Event>,
     ) {
         let reached = std::mem::take(&mut self.reached);
+        self.has_untraced = false;
         if self.definitions.is_empty() {
             return;
         }
@@ -140,7 +162,7 @@ impl Own {
             let (by_seq, by_time) =
                 (layout.last_seq(writer).cmp(&seq), layout.last_time(writer).cmp(&time_us));
             let has_twin = by_seq.is_gt() || by_seq != by_time;
-            self.twinned.extend(has_twin.then_some(writer));
+            self.twinned.extend(has_twin.then_some((writer, Sign::Proof)));
         }
         let unsaved = outbox.edits().iter().filter(|edit| edit.fate != Fate::Saved).map(Unsaved::decode);
         let unsaved: BTreeSet<Id> = unsaved.flat_map(|edit| Vec::from_iter(edit.definitions())).collect();
@@ -149,7 +171,10 @@ impl Own {
                 return true;
             }
             let is_gone = || !layout.has_constraint(id);
-            let is_twinned = self.twinned.contains(&id.writer());
+            let is_untraced =
+                || is_gone() && !layout.has_removed(id) && self.lasts.contains_key(&id.writer());
+            let sign = self.twinned.get(&id.writer()).copied();
+            let is_twinned = sign.is_some();
             let may_have_gone_on = || {
                 let last_us = layout.last_time(id.writer()).max(*reached.get(&id.writer()).unwrap_or(&0));
                 let times = self.restored.get(&id.writer()).copied().flatten();
@@ -161,8 +186,12 @@ impl Own {
                 Standing::Accepted | Standing::Unknown if is_gone() && may_have_gone_on() => {
                     return false;
                 }
-                Standing::Accepted | Standing::Unknown if is_twinned && is_gone() => {
+                Standing::Accepted | Standing::Unknown if sign == Some(Sign::Proof) && is_gone() => {
                     Some(Rejection::forgotten(id, name.clone()))
+                }
+                Standing::Accepted | Standing::Unknown if is_untraced() && !is_synced => {
+                    self.has_untraced = true;
+                    return true;
                 }
                 // A snapshot leaves retired writers out, and keeps their rejections.
                 Standing::Accepted | Standing::Unknown => None,

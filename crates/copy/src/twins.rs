@@ -15,12 +15,13 @@
 
 use std::collections::BTreeSet;
 
-use loft_layout::{Edit, Op, Priority, Standing, Trace, Writer};
+use loft_layout::{Edit, Op, Priority, Standing, Trace, Writer, WrittenBy};
 use loft_wire::{Evidence, Last};
 
 use crate::LocalCopy;
 use crate::connection::Failure;
 use crate::outbox::{Fate, Unsaved};
+use crate::own::Sign;
 
 /// The id of the sync that parting, or a twin's verdict, waits for. The user's start from 1.
 pub(crate) const PARTING_SYNC: u64 = 0;
@@ -39,7 +40,7 @@ pub(crate) enum Parting {
 /// What the layout shows of one writer's edits.
 #[derive(Default)]
 struct Findings {
-    has_twin: bool,
+    twin: Option<Sign>,
     fates: Vec<(u64, Fate)>,
 }
 
@@ -63,11 +64,13 @@ impl LocalCopy {
         }
         let mut forked = BTreeSet::new();
         for (writer, last) in writers {
-            let Findings { has_twin, fates } = self.findings(writer, last);
+            let Findings { twin, fates } = self.findings(writer, last);
             fates.into_iter().for_each(|(ticket, fate)| self.outbox.set_fate(ticket, fate));
-            forked.extend(has_twin.then_some(writer));
+            if let Some(sign) = twin {
+                forked.insert(writer);
+                self.own.note_twin(writer, sign);
+            }
         }
-        self.own.twinned.extend(&forked);
         if !past_gaps.is_empty() {
             self.give_up(now_us, |_, edit, _| past_gaps.contains(&(edit.writer, edit.seq)));
         }
@@ -91,7 +94,7 @@ impl LocalCopy {
 
     /// Call it when a sync has ended on a mended layout.
     pub(crate) fn trust_verdicts(&mut self) {
-        if !self.own.twinned.is_empty() {
+        if self.own.is_wary() {
             // A node may answer a later request in place of the one that was made for this.
             self.connection().has_asked_to_part = false;
             self.own.recover_verdicts(&self.layout, &self.outbox, true, &mut self.events);
@@ -106,10 +109,17 @@ impl LocalCopy {
             trace => trace,
         };
         let traces: Vec<Trace> = covered.iter().map(|edit| trace(edit.decode())).collect();
-        let has_twin = newest.as_last().clashes_with(last)
+        let has_proof = newest.as_last().clashes_with(last)
             || self.outbox.last_made(writer).is_some_and(|seq| seq < last.seq)
-            || covered.iter().any(|edit| edit.fate == Fate::Displaced)
-            || traces.iter().any(|&trace| trace >= Trace::Lacking);
+            || traces.contains(&Trace::Displaced);
+        // A server that has yet to mend may have applied an edit without a colleague's shape that it names.
+        let signs =
+            covered.iter().zip(&traces).filter(|(_, trace)| **trace == Trace::Lacking).map(|(edit, _)| {
+                if edit.decode().names_any(|it| it.writer() != writer) { Sign::Hint } else { Sign::Proof }
+            });
+        let earlier = covered.iter().any(|edit| edit.fate == Fate::Displaced).then_some(Sign::Hint);
+        let twin = signs.chain(earlier).chain(has_proof.then_some(Sign::Proof)).max();
+        let has_twin = twin.is_some();
         let found = traces.iter().rposition(|&trace| trace == Trace::Found).map_or(0, |index| index + 1);
         let is_last = newest.is_saved_by(Evidence::Reached(last));
         let confirmed = if is_last && !has_twin { covered.len() } else { found };
@@ -126,7 +136,7 @@ impl LocalCopy {
         let rest = if has_twin { Fate::Displaced } else { Fate::Unconfirmed };
         let fate = |index: usize| if index < saved { Fate::Saved } else { rest };
         Findings {
-            has_twin,
+            twin,
             fates: (0..covered.len()).map(|index| (covered[index].ticket, fate(index))).collect(),
         }
     }

@@ -112,10 +112,10 @@ impl Model {
         let wishes: Vec<_> = writes.iter().map(wish).collect();
         let mut active = Vec::new();
         for (&priority, (form, shapes, gap)) in &self.constraints {
-            let index =
-                |(slot, field): &(usize, Field)| places.binary_search(&&(shapes[*slot], field.clone()));
-            // After a modified client's fork, a shape may be of a kind that cannot have one of them.
-            let Ok(attributes) = form.terms.iter().map(index).collect() else { continue };
+            let index = |(slot, field): &(usize, Field)| {
+                places.binary_search(&&(shapes[*slot], field.clone())).expect("its shapes can have them")
+            };
+            let attributes = form.terms.iter().map(index).collect();
             active.push(reference::Constraint {
                 priority,
                 relation: form.relation.clone(),
@@ -178,11 +178,20 @@ impl Model {
         self.keeps.extend(wish.map(|wish| (place.clone(), (Rank { wish, lift }, value))));
     }
 
+    /// After a modified client's fork, a shape may be of another kind than its author saw.
+    fn can_have(&self, shapes: &[Id], terms: &[(usize, Field)]) -> bool {
+        let may_have = |(slot, field): &(usize, Field)| {
+            field.can_be_added() || self.writes.contains_key(&(shapes[*slot], field.clone()))
+        };
+        shapes.iter().all(|shape| self.shapes.contains(shape)) && terms.iter().all(may_have)
+    }
+
     /// `placed` orders the keeps of a belated edit.
     fn apply(&mut self, edit: &Edit, rejected: &BTreeSet<Id>, placed: Option<Priority>) {
         let (base, is_belated) = (edit.priority(), placed.is_some());
         let start = placed.unwrap_or(edit.span().start);
-        let (mut forms, mut lifts) = (Vec::new(), (1..).map(|count| start.with_part(start.part() + count)));
+        let (mut forms, mut lifts) =
+            (Vec::<Form>::new(), (1..).map(|count| start.with_part(start.part() + count)));
         for (priority, op) in edit.parts() {
             match op {
                 Op::Create { kind, values, .. } => {
@@ -206,8 +215,9 @@ impl Model {
                 }
                 Op::Define { template, shapes, gap, .. } if !rejected.contains(&priority) => {
                     let shapes: Vec<Id> = shapes.iter().map(|shape| shape.resolve(base)).collect();
-                    if shapes.iter().all(|shape| self.shapes.contains(shape)) {
-                        self.constraints.insert(priority, (forms[*template as usize].clone(), shapes, *gap));
+                    let form = &forms[*template as usize];
+                    if self.can_have(&shapes, &form.terms) {
+                        self.constraints.insert(priority, (form.clone(), shapes, *gap));
                     }
                 }
                 Op::Remove { constraint, .. } => {
@@ -220,12 +230,7 @@ impl Model {
                 }
                 Op::Check { rule, shapes, .. } => {
                     let shapes: Vec<Id> = shapes.iter().map(|shape| shape.resolve(base)).collect();
-                    // After a modified client's fork, a shape may be of another kind than its author saw.
-                    let may_have = |(slot, field): &(usize, Field)| {
-                        field.can_be_added() || self.writes.contains_key(&(shapes[*slot], field.clone()))
-                    };
-                    let fits = Rule::compile(rule).is_ok_and(|rule| rule.terms.iter().all(may_have));
-                    if fits && shapes.iter().all(|shape| self.shapes.contains(shape)) {
+                    if Rule::compile(rule).is_ok_and(|rule| self.can_have(&shapes, &rule.terms)) {
                         self.checks.insert(priority, shapes);
                     }
                 }

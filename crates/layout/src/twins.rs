@@ -68,6 +68,20 @@ pub enum Trace {
 impl Layout {
     /// What this layout shows of an edit, which must depend on nothing that the layout lacks.
     pub fn trace(&self, edit: &Edit) -> Trace {
+        let trace = |(priority, op): (Priority, &Op)| {
+            let rejection = || self.rejections.get(&(priority.writer(), priority));
+            match (self.trace_op(priority, op), op) {
+                (Trace::Outranked | Trace::Gone, Op::Define { name, .. }) if let Some(it) = rejection() => {
+                    found_if(it.constraint == **name)
+                }
+                (trace, _) => trace,
+            }
+        };
+        edit.parts().map(trace).max().unwrap_or(Trace::Outranked)
+    }
+
+    /// The same, but for rejections. Settlement may be told of one before it is given the edit.
+    pub(crate) fn trace_in_contents(&self, edit: &Edit) -> Trace {
         let traces = edit.parts().map(|(priority, op)| self.trace_op(priority, op));
         traces.max().unwrap_or(Trace::Outranked)
     }
@@ -82,7 +96,6 @@ impl Layout {
 
     fn trace_op(&self, priority: Priority, op: &Op) -> Trace {
         let edit = priority.with_part(0);
-        let found_if = |is_same| if is_same { Trace::Found } else { Trace::Displaced };
         let lacking_if = |is_there| if is_there { Trace::Lacking } else { Trace::Outranked };
         let gone_from =
             |shapes: &[Ref]| match shapes.iter().all(|it| self.shapes.find(it.resolve(edit)).is_some()) {
@@ -113,10 +126,7 @@ impl Layout {
                             && named.eq(shapes.iter().map(|it| it.resolve(edit))),
                     )
                 }
-                None => match self.rejections.get(&(priority.writer(), priority)) {
-                    Some(rejection) => found_if(rejection.constraint == **name),
-                    None => gone_from(shapes),
-                },
+                None => gone_from(shapes),
             },
             _ if constraint.is_some() => Trace::Displaced,
             Op::Write { shape, field, value } => {
@@ -151,6 +161,10 @@ impl Layout {
         (self.shapes.given_name(shape), self.shapes.kind(shape)) == (name, kind)
             && self.shapes.attrs(shape).zip(values).all(may_be)
     }
+}
+
+fn found_if(is_same: bool) -> Trace {
+    if is_same { Trace::Found } else { Trace::Displaced }
 }
 
 /// A value that does not suit its attribute is stored as the error value.

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use loft_layout::{Edit, Layout, Request, Retention, Ruling, Trailing, Value, Watch, Writer};
+use loft_layout::{
+    Edit, Layout, Rejection, Request, Retention, Ruling, Trailing, Value, Verdicts, Watch, Writer, model,
+};
 
 #[derive(Clone, Default)]
 struct Copy(Layout, Watch);
@@ -164,4 +166,33 @@ fn a_belated_edit_takes_back_nothing_of_its_twins_of_the_same_time() {
     server.settle([first.edit(20, Request::Remove { constraint: "c".into() })], 30);
     server.settle([late], 40);
     assert_eq!(["A.x", "Late.x"].map(|it| server.shows(it)), [7_000, 0].map(|x| Some(Value::Number(x))));
+}
+
+#[test]
+fn an_edit_is_kept_though_settlement_hears_of_its_rejected_definition_first() {
+    let mut copy = Copy::default();
+    let base = copy.edit(1, create("A"));
+    let west = copy.clone().edit(5, create("West"));
+    let east = copy.clone().edit(5, Request::Batch(vec![create("East"), lock("A.x := 1")]));
+    let id = east.definitions().next().unwrap();
+    let mut server = Server::default();
+    server.settle([base, west], 10);
+    let verdicts = Verdicts { edits: Vec::new(), rejected: vec![Rejection::forgotten(id, "c".into())] };
+    server.0.note(&Ruling { verdicts, ..Ruling::default() });
+    let made = east.parts().find(|(_, op)| matches!(op, loft_layout::Op::Create { .. })).unwrap().0;
+    server.settle([east], 20);
+    assert!(server.0.layout().shape_with(made).is_some() && server.0.layout().constraint("c").is_none());
+}
+
+#[test]
+fn the_replay_drops_a_constraint_that_lands_on_a_shape_of_another_kind() {
+    let pipe = Request::Create { shape: "P".into(), kind: "pipe".into(), values: vec![] };
+    let [(pipe, _), (_, mut colleague)] = [pipe, create("A")].map(|request| {
+        let mut layout = Layout::new();
+        (layout.author(Writer::from_random(1), 5, &request).unwrap().edit, layout)
+    });
+    let edits = [pipe, colleague.author(Writer::from_random(2), 6, &lock("A.x = A.h")).unwrap().edit];
+    let mut server = Server::default();
+    server.settle(edits.clone(), 10);
+    assert_eq!(model::replay(&edits, &[]), model::observe(server.0.layout()));
 }

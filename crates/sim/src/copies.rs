@@ -259,13 +259,17 @@ impl World<'_> {
                 }
                 let unsaved =
                     Vec::from_iter(desk.own[saved..].iter().copied().filter(|it| !early.contains(it)));
-                let layout = desk.copy.as_ref().map(LocalCopy::layout);
-                // A server that has yet to mend may have applied an edit without the shape that it names.
-                let lacks = |&edit: &usize| {
-                    layout.is_some_and(|it| it.trace(&self.history.edits[edit].edit) == Trace::Lacking)
-                };
-                let excused = unsaved.iter().position(lacks).filter(|_| self.history.is_fork(&holds.edits));
-                convergence::applied_once(copy, &holds.edits, &unsaved[..excused.unwrap_or(unsaved.len())])?;
+                let layout = desk.copy.as_ref().expect("the copy is running").layout();
+                let trace = |&edit: &usize| layout.trace(&self.history.edits[edit].edit);
+                // A server that has yet to mend may have applied an edit without the shape that it names. The copy then
+                // waits for a sync to learn of the rest.
+                let lacks =
+                    |edit: &usize| self.history.is_fork(&holds.edits) && trace(edit) == Trace::Lacking;
+                let is_waiting = desk.own[..saved].iter().any(lacks);
+                let unsaved = unsaved.into_iter().take_while(|it| !lacks(it));
+                let applied =
+                    Vec::from_iter(unsaved.filter(|it| !is_waiting || trace(it) != Trace::Outranked));
+                convergence::applied_once(copy, &holds.edits, &applied)?;
             }
             holds.edits.extend(desk.own.iter().copied());
         }

@@ -153,7 +153,6 @@ fn another_process_replays_a_seed_exactly() {
 }
 
 #[test]
-#[should_panic(expected = "these still fail")]
 fn the_seeds_that_failed_in_the_last_long_run_pass() {
     let forking = [2_500_006_094, 2_500_006_100, 2_500_006_649, 2_500_015_630, 3_500_001_863, 3_500_004_482];
     let fails = |&seed: &u64| run(seed, &Options::default()).violation.is_some();

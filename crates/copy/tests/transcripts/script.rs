@@ -245,7 +245,7 @@ impl Script {
         }
     }
 
-    fn batch(&mut self, edits: Vec<Bytes>) -> ToCopy {
+    pub fn batch(&mut self, edits: Vec<Bytes>) -> ToCopy {
         let seq = self.vector.get(STREAM) + 1;
         self.vector.advance(STREAM, seq);
         self.prints.extend(edits.iter().map(|edit| (Edit::heading(edit).unwrap().0, loft_wire::print(edit))));

@@ -1,6 +1,7 @@
 //! A clone of the copy's memory makes other edits under the same writer and numbers.
 
-use loft_layout::{Reason, Rejection, Ruling, Verdicts};
+use loft_formats::parse_edit;
+use loft_layout::{Edit, Reason, Rejection, Ruling, Verdicts, Writer};
 use loft_wire::{Position, ToCopy};
 
 use crate::script::{STREAM, Script, define, set};
@@ -284,7 +285,6 @@ fn a_saved_definition_stays_pending_at_a_server_that_has_the_clones_edit_in_its_
 }
 
 #[test]
-#[should_panic(expected = "no ruling has accepted it")]
 fn it_does_so_even_if_the_server_has_had_some_other_ruling() {
     reload_without_own_definition(|script| _ = script.rule(Ruling::default()));
 }
@@ -294,7 +294,7 @@ fn reload_without_own_definition(meanwhile: fn(&mut Script)) {
     let (mut unmended, writer) = (script.saved.clone(), script.copy.writer());
     script.edit(&define("c", "A.x = B.x"));
     script.save_and_feed();
-    let twins = loft_formats::parse_edit(&set("B.y", 7)).unwrap();
+    let twins = parse_edit(&set("B.y", 7)).unwrap();
     unmended.author(writer, script.saved.last_time(writer), &twins).unwrap();
     script.saved = unmended;
     meanwhile(&mut script);
@@ -320,4 +320,51 @@ fn a_folders_write_to_a_shape_that_an_unmended_server_lacks_is_not_taken_for_sav
     script.take_transcript();
     script.restart(2);
     assert_eq!(serve_until_saved(&mut script), ["saved #1", "saved #2", "unconfirmed #3"]);
+}
+
+#[test]
+fn a_colleagues_fork_does_not_make_an_accepted_definition_unknown() {
+    let mut script = Script::open(|_| {});
+    let mut unmended = script.saved.clone();
+    let shape =
+        unmended.clone().author(Writer::from_random(98), 1, &parse_edit(&create("C")).unwrap()).unwrap().edit;
+    script.saved.apply(&shape);
+    let batch = script.batch(vec![shape.encode().into()]);
+    script.receive([batch]);
+    script.wait_ms(1);
+    for edit in [&define("c", "A.x = B.x"), r#"{"op":"remove","constraint":"c"}"#, &set("C.x", 5)] {
+        script.edit(edit);
+    }
+    // This server has the edits before the shape, which is on one side of a fork.
+    script.sent.iter().for_each(|bytes| _ = unmended.apply(&Edit::decode(bytes).unwrap()));
+    unmended.apply(&shape);
+    unmended.solve();
+    script.save();
+    let mended = std::mem::replace(&mut script.saved, unmended);
+    script.hang_up();
+    script.serve();
+    script.serve();
+    script.saved = mended;
+    script.judge();
+    script.receive([ToCopy::Synced { id: 0, mended_upto: 0 }]);
+    script.serve();
+    script.receive([ToCopy::Synced { id: 0, mended_upto: 0 }]);
+    let told = script.take_transcript();
+    assert!(told.contains(&"saved #3".into()) && told.contains(&"own c: accepted".into()), "{told:?}");
+}
+
+#[test]
+fn an_own_constraint_that_comes_back_with_a_mended_layout_is_not_accepted_again() {
+    let mut script = Script::open(|_| {});
+    let mut unmended = script.saved.clone();
+    script.edit(&define("c", "A.x = B.x"));
+    script.save_and_feed();
+    let ruling = script.judge();
+    script.receive([ruling]);
+    for _ in 0..2 {
+        std::mem::swap(&mut script.saved, &mut unmended);
+        script.receive([script.snapshot(), ToCopy::CaughtUp]);
+    }
+    let told = script.take_transcript();
+    assert_eq!(told.iter().filter(|it| it.ends_with("c: accepted")).count(), 1, "{told:?}");
 }

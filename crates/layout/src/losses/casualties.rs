@@ -178,8 +178,12 @@ impl Layout {
 
     /// Whether something that an edit makes is known to have been here, and removed.
     pub fn has_had(&self, edit: &Edit) -> bool {
-        let removed = self.casualties.removed.get(&edit.priority());
-        removed.is_some_and(|&id| edit.parts().any(|(made, op)| made == id && op.makes_something()))
+        edit.parts().any(|(made, op)| op.makes_something() && self.has_removed(made))
+    }
+
+    /// Whether something is among the latest removals.
+    pub fn has_removed(&self, id: Id) -> bool {
+        self.casualties.removed.get(&id.with_part(0)) == Some(&id)
     }
 
     /// Call it before a new write is merged. Whatever the layout holds was made without seeing it.

@@ -53,7 +53,7 @@ impl Forked {
         if let Some(mut prints) = self.prints_at(edit.priority()).filter(|_| edit.makes_something()) {
             return prints.all(|print| print != edit.print());
         }
-        match layout.trace(edit) {
+        match layout.trace_in_contents(edit) {
             Trace::Outranked | Trace::Found => false,
             Trace::Gone => edit.seq.cmp(&last.seq) != edit.time.cmp(&last.time),
             Trace::Lacking | Trace::Displaced => true,
@@ -66,7 +66,7 @@ impl Forked {
             && edit.time > annals.horizon_us()
             && edit.makes_something()
             && self.prints_at(edit.priority()).is_none()
-            && layout.trace(edit) <= Trace::Gone
+            && layout.trace_in_contents(edit) <= Trace::Gone
     }
 
     /// Looks up the forgotten edits, and leaves out those that have been applied.
@@ -119,13 +119,16 @@ impl Forked {
                     && self.prints_at(edit.priority()).is_none_or(|mut prints| prints.next().is_none())
         };
         let stays = edit.time > last.time
-            || is_clear() && layout.trace(&edit) != Trace::Displaced && !layout.has_identity_of(&edit);
+            || is_clear()
+                && layout.trace_in_contents(&edit) != Trace::Displaced
+                && !layout.has_identity_of(&edit);
         self.remember(&edit, last.time);
         if stays {
             return Some(edit);
         }
         Some(edit.set_aside()).filter(|edit| {
-            !matches!(layout.trace(edit), Trace::Found | Trace::Displaced) && !layout.has_identity_of(edit)
+            !matches!(layout.trace_in_contents(edit), Trace::Found | Trace::Displaced)
+                && !layout.has_identity_of(edit)
         })
     }
 

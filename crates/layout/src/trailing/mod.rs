@@ -107,7 +107,7 @@ impl Trailing {
     /// Buffers a saved edit. Duplicates are ignored.
     pub fn add(&mut self, edit: Edit) {
         // A twin's edit may seem outranked only because the shape that it names is still in the buffer.
-        if self.may_be_new(&edit) || self.layout.trace(&edit) == Trace::Outranked {
+        if self.may_be_new(&edit) || self.layout.trace_in_contents(&edit) == Trace::Outranked {
             self.progress.buffered.push(edit);
         }
     }

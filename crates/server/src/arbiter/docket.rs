@@ -98,8 +98,10 @@ impl Docket {
         }
     }
 
-    pub fn show_patch(&mut self, patch: &FeedItem) {
-        self.unheard.push(patch.clone());
+    /// Call it once the live lane has the patch. An understudy knows a repeated edit by having been given the first,
+    /// which a patch does not do, so it is rebuilt.
+    pub fn show_patch(&mut self, cx: &mut Context, patch: &FeedItem) {
+        if self.has_understudy() { self.start_again(cx) } else { self.unheard.push(patch.clone()) }
     }
 
     /// Has a case judged against all that is visible.

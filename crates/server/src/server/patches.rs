@@ -83,8 +83,8 @@ impl Server {
             self.embargo.get_or_insert_default().patched.join(&patch.ledger.vector);
             let merged = cx.replica.merge(&cx.config, patch);
             let shown = vec![merged.shown.clone()];
-            self.office.iter_mut().for_each(|office| office.docket.show_patch(&merged.shown));
             cx.work(LiveTask::Apply(shown));
+            self.office.iter_mut().for_each(|office| office.docket.show_patch(cx, &merged.shown));
             cx.notice(Notice::Merged(from));
             self.copies.show_patch(cx, merged);
             self.is_answered = true;

@@ -110,6 +110,47 @@ fn they_survive_the_loss_of_a_site_between_its_patch_and_its_log() {
     });
 }
 
+#[test]
+fn an_edit_that_comes_to_an_arbiter_in_doubt_in_a_patch_and_again_in_a_batch_is_judged_once() {
+    let mut cluster = Cluster::tuned(3, 1, |config| {
+        by_patches(config);
+        config.cut_interval_us = 5 * SECOND;
+    });
+    cluster.until("there is an arbiter", |it| it.arbiter().is_some());
+    let [arbiter, near, far] = [0, 1, 2].map(|step| (cluster.arbiter().unwrap() + step) % 3);
+    let [honest, author] = [arbiter, far].map(|server| cluster.open(server));
+    let twins = [arbiter, near].map(|server| twin(&mut cluster, server));
+    cluster.save(author, create("A", 0));
+    cluster.until("it is settled", |it| it.status(far).settled);
+    cluster.edit(twins[0], create("West", 1));
+    cluster.edit(twins[1], create("East", 2));
+    cluster.run(SECOND);
+    // The arbiter's audit cannot end, so it stays in doubt after its peers have left theirs.
+    cluster.nodes[arbiter].stalled = Some(Lane::Trailing);
+    cluster.until("they have", |it| !it.status(far).in_doubt && !it.status(near).in_doubt);
+
+    cluster.isolate(&[far]);
+    cluster.edit(author, define("c", "A.y = A.x"));
+    let edit = cluster.copies[author].unsaved.clone();
+    (0..20).for_each(|step| cluster.save(author, set("A.x", step)));
+    cluster.run(2 * SECOND);
+    cluster.cut.clear();
+    cluster.isolate(&[near]);
+    cluster.until("it has merged a patch", |it| it.noticed(arbiter, is_merge));
+    let resender = cluster.copies.len();
+    cluster.copies.push(Copy::new(cluster.copies[author].writer.get()));
+    cluster.connect(resender, near);
+    cluster.until("it has caught up", |it| it.copies[resender].is_caught_up);
+    cluster.copies[resender].unsaved = edit;
+    cluster.until("it is saved again", |it| it.copies[resender].unsaved.is_empty());
+    cluster.run(SECOND);
+    cluster.cut.clear();
+    cluster.run(3 * SECOND);
+    cluster.nodes[arbiter].stalled = None;
+    cluster.assert_agreed(&[honest, author]);
+    assert_eq!(cluster.copies[author].verdicts.len(), 1, "{:?}", cluster.copies[author].verdicts);
+}
+
 fn is_merge(notice: &Notice) -> bool {
     matches!(notice, Notice::Merged(_))
 }

@@ -52,7 +52,7 @@ pub fn all_kept(history: &History, at_rest: &Layout, tally: &mut Tally) -> Check
 }
 
 /// Every way to order the edits that share a priority, which is for the cluster to choose.
-pub fn orders(edits: Vec<Edit>) -> impl Iterator<Item = Vec<Edit>> {
+pub fn orders(edits: Vec<Edit>) -> impl Iterator<Item = Vec<Edit>> + Clone {
     let mut ties: BTreeMap<_, Vec<Edit>> = BTreeMap::new();
     edits.into_iter().for_each(|edit| ties.entry(edit.priority()).or_default().push(edit));
     ties.values_mut().for_each(|tied| tied.sort_by_key(|edit| edit.span().start));

@@ -30,10 +30,11 @@ pub fn settled(history: &History, kept: &Edits, at_rest: &Layout, tally: &mut Ta
     if forks::orders(edits.clone()).nth(1).is_some() {
         tally.check("equals the replay, where twins' edits had one time");
     }
-    let mut replays =
+    let replays =
         forks::orders(edits).map(|edits| model::replay_placing(&Layout::new(), &edits, &rulings, word_of));
-    let first = replays.next().expect("there is an order");
-    let replayed = if first == found { first } else { replays.find(|it| *it == found).unwrap_or(first) };
+    let replayed = replays.clone().find(|it| *it == found);
+    let nearest = || replays.min_by_key(|it| compare(&found, it).len());
+    let replayed = replayed.or_else(nearest).expect("there is an order");
     tally.check(match rulings.iter().any(|ruling| !ruling.belated.is_empty()) {
         true => "equals the replay, with edits under the last resort",
         false if counted > 0 => "equals the replay, with overdue edits",
