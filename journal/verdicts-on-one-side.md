@@ -16,7 +16,7 @@ A definition is pending by its own identity too, or a late twin's would displace
 verdict. A copy that knows of a twin takes acceptance only from a `sync`, and says `unknown` if the constraint is gone, since the twin may have had the rejection.
 
 **Tests.** In `crates/server/tests/scenarios/forks.rs`: both sides' verdicts with and without patches, and mending on either side of a lasting partition. The simulator checks fork seeds' verdicts exactly,
-but for the first case below and for [shared identities](two-shapes-with-one-identity.md). Its replay took both of two same-time edits for belated when one was, and now goes by the edit.
+but for [shared identities](two-shapes-with-one-identity.md). Its replay took both of two same-time edits for belated when one was, and now goes by the edit.
 
 **Cost.** Each doubt, even an honest one, pauses rulings for a clone of the layout and a replay of what is unsettled. After a heal by patch that is the whole partition's log. Rulings are not pipelined until the doubt is cleared.
 
@@ -28,7 +28,4 @@ so a folder's unsaved write to it seemed to change nothing, and was called saved
 
 **What I did not do.** Mending the arbiter's live layout would have saved a layout's memory. But the comparison waits for corrections to be released, which takes a ruling.
 
-**Still open,** each with a test that is expected to fail.
-
-- If no server in reach has the log behind a patch, the arbiter goes on after 5 s. Waiting would stop all verdicts while one site is away, and an honest client that changed sites looks the same in a patch. The commands that end such a wait are rulings too. 2 fork seeds in 1,000 get there.
-- Copies differ for the seconds that an audit takes. A feed cannot carry the second side: its server does not know which side a copy has had from another.
+**Still open,** with a test that is expected to fail. Copies differ for the seconds that an audit takes. A feed cannot carry the second side: its server does not know which side a copy has had from another.

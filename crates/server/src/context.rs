@@ -96,6 +96,12 @@ impl Context {
         self.standing == Standing::Member
     }
 
+    /// Whether it reaches a majority of each.
+    pub fn reaches_every_site(&self) -> bool {
+        let is_in_reach = |server| (server == self.config.me || self.reaches(server)).into();
+        self.members.serving_sites.iter().all(|&site| self.majority_at(site, is_in_reach) > 0)
+    }
+
     /// Whether messages have lately passed both ways.
     ///
     /// One echo of an old report does not show that: after a partition, it is of the last that got through before.

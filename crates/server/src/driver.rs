@@ -89,8 +89,8 @@ pub enum Notice {
     Rebased,
     /// An edit may have been sent in two forms, so the live layout will be audited.
     Doubted,
-    /// No server in reach has the log that would show the arbiter both sides of a fork, so verdicts go on without.
-    JudgingInDoubt,
+    /// No server in reach has the log that would show the arbiter both sides of a fork, so verdicts wait.
+    VerdictsWait,
     /// The live layout was compared with one rebuilt from the trailing copy.
     Audited {
         /// Whether they differed, and it was replaced.
@@ -129,6 +129,7 @@ impl Notice {
                 | Contradicted(_)
                 | Failed(_)
                 | Rebased
+                | VerdictsWait
                 | Audited { mended: true }
                 | Suspected(_)
                 | Forked(_)
@@ -170,8 +171,8 @@ impl fmt::Display for Notice {
             }
             Notice::Overdue(count) => write!(f, "{count} edits missed their cut"),
             Notice::Rebased => write!(f, "settlement restarted from the live layout, as ordered"),
-            Notice::JudgingInDoubt => {
-                write!(f, "giving verdicts by a layout that may lack one side of a fork")
+            Notice::VerdictsWait => {
+                write!(f, "verdicts wait for edits that may be one side of a fork: see `loft status`")
             }
             Notice::Doubted => write!(f, "an edit may have come in two forms: auditing the layout"),
             Notice::Audited { mended: false } => write!(f, "the layout passed its audit"),

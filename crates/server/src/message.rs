@@ -38,7 +38,7 @@ impl Message {
     pub fn size_bytes(&self) -> usize {
         SMALL_BYTES
             + match self {
-                Message::Push(items) | Message::Items { items, .. } | Message::Past { items, .. } => {
+                Message::Push(items) | Message::Items { items, .. } => {
                     items.iter().map(|item| item.size_bytes()).sum()
                 }
                 Message::Spool { spool, .. } => spool.size_bytes,
@@ -90,13 +90,7 @@ pub(crate) enum Message {
         id: u64,
         items: Vec<Arc<Item>>,
     },
-    /// The same, for a rebuild.
-    Past {
-        id: u64,
-        purpose: Purpose,
-        items: Vec<Arc<Item>>,
-    },
-    /// The same, for a trailing copy or a refill.
+    /// The same, for a trailing copy, a rebuild or a refill.
     Spool {
         id: u64,
         purpose: Purpose,
@@ -146,6 +140,8 @@ pub(crate) enum Purpose {
     /// For a [rebuild](crate::forks::Rebuild), of the live layout or of the judge's.
     Audit,
     Judge,
+    /// For the judge's rebuild at that server, which the asker passes them on to.
+    JudgeAt(usize),
     /// To [put back](crate::refill) what a patch has skipped.
     Refill,
 }

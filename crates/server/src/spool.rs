@@ -1,4 +1,4 @@
-//! What a trailing copy needs of some items, with each stream's batches in one buffer.
+//! What a trailing copy or a rebuild needs of some items, with each stream's batches in one buffer.
 //!
 //! A long cut takes in millions of batches of one edit each. As items they would be several allocations apiece, and
 //! several times the size. A batch is spooled as its time, its number of edits, and the edits.
@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use loft_wire::{StreamId, Vector};
 use serde::{Deserialize, Serialize};
 
@@ -38,6 +39,20 @@ fn skip_batches(mut bytes: &[u8], count: u64) -> postcard::Result<&[u8]> {
             (0..edits).try_fold(rest, |rest, _| postcard::take_from_bytes::<&[u8]>(rest).map(|it| it.1))?;
     }
     Ok(bytes)
+}
+
+impl Run {
+    /// Each batch's time and edits.
+    pub fn into_batches(self) -> postcard::Result<Vec<(u64, Vec<Bytes>)>> {
+        let bytes = Bytes::from(self.bytes);
+        let mut rest = &bytes[..];
+        let batch = |_| {
+            let (time_us, edits): (u64, Vec<&[u8]>);
+            ((time_us, edits), rest) = postcard::take_from_bytes(rest)?;
+            Ok((time_us, edits.into_iter().map(|edit| bytes.slice_ref(edit)).collect()))
+        };
+        (self.after..self.last).map(batch).collect()
+    }
 }
 
 impl Spool {

@@ -32,13 +32,15 @@ impl Purpose {
     pub fn window_bytes(self, config: &Config) -> usize {
         match self {
             Purpose::Gap | Purpose::Refill => config.window_bytes / 4,
-            Purpose::Trailing | Purpose::Audit | Purpose::Judge => config.window_bytes / 2,
+            Purpose::Trailing | Purpose::Audit | Purpose::Judge | Purpose::JudgeAt(_) => {
+                config.window_bytes / 2
+            }
         }
     }
 
-    /// Whether the items are wanted only for settlement, and so come as a [`Spool`](crate::spool::Spool).
+    /// Whether the items are wanted only for settlement or a rebuild, and so come as a [`Spool`](crate::spool::Spool).
     pub fn is_spooled(self) -> bool {
-        matches!(self, Purpose::Trailing | Purpose::Refill)
+        self != Purpose::Gap
     }
 }
 
@@ -156,10 +158,7 @@ pub(crate) fn send_items(cx: &mut Context, reader: Reader, items: Vec<Arc<Item>>
     let Reader { server, purpose, id } = reader;
     let message = match purpose {
         Purpose::Gap => Message::Items { id, items },
-        Purpose::Audit | Purpose::Judge => Message::Past { id, purpose, items },
-        Purpose::Trailing | Purpose::Refill => {
-            Message::Spool { id, purpose, spool: items.into_iter().collect() }
-        }
+        _ => Message::Spool { id, purpose, spool: items.into_iter().collect() },
     };
     cx.send(server, message);
 }
@@ -175,14 +174,32 @@ pub(crate) fn ask_for_past(
     if after.covers(upto) {
         return;
     }
-    let supply = |peer: usize| {
-        let mut part = cx.peers[peer].missing.reach(&after, upto);
-        part.meet(cx.offer_of(peer));
-        part
-    };
-    if let Some(peer) = request.choose(cx, cx.reachable().filter(|&peer| !after.covers(&supply(peer)))) {
-        let (id, upto) = (request.open(cx, peer, WHOLE_LAYOUT), Some(supply(peer)));
+    if let Some(peer) = holder(cx, request, &after, upto) {
+        let (id, upto) = (request.open(cx, peer, WHOLE_LAYOUT), Some(past_at(cx, peer, &after, upto)));
         cx.send(peer, Message::Ask { id, purpose, after, upto });
+    }
+}
+
+/// The part of `upto` that a peer's log may be able to go on with from `after`.
+pub(crate) fn past_at(cx: &Context, peer: usize, after: &Vector, upto: &Vector) -> Vector {
+    let mut part = cx.peers[peer].missing.reach(after, upto);
+    part.meet(cx.offer_of(peer));
+    part
+}
+
+fn holder(cx: &Context, request: &Request, after: &Vector, upto: &Vector) -> Option<usize> {
+    request.choose(cx, cx.reachable().filter(|&peer| !after.covers(&past_at(cx, peer, after, upto))))
+}
+
+/// Answers a request that the log cannot. The arbiter's is passed on, since it may not reach the server that can.
+pub(crate) fn decline(cx: &mut Context, reader: Reader, after: Vector, upto: Option<Vector>) {
+    let onward = upto.as_ref().filter(|_| reader.purpose == Purpose::Judge);
+    match onward.and_then(|upto| holder(cx, &Request::default(), &after, upto)) {
+        Some(peer) => cx.send(
+            peer,
+            Message::Ask { id: reader.id, purpose: Purpose::JudgeAt(reader.server), after, upto },
+        ),
+        None => send_items(cx, reader, Vec::new()),
     }
 }
 

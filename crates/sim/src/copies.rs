@@ -43,7 +43,7 @@ pub struct Desk {
     /// Its memory is a clone, or has been cloned.
     pub is_twin: bool,
     saved_tickets: u64,
-    vector: Vector,
+    pub vector: Vector,
     /// The nodes that it chooses from.
     nodes: Vec<Callee>,
     /// Its connections, and the node of the first.
@@ -194,10 +194,13 @@ impl World<'_> {
         let running = desk.copy.as_ref().expect("the copy is running");
         if loaded || (running.is_ready() && *running.vector() != desk.vector) {
             desk.vector.clone_from(running.vector());
-            self.take_stock(copy, &events)?;
+            let has_met_twin = self.has_met_twin(copy);
+            self.take_stock(copy, has_met_twin, &events)?;
+            // Which of its unsaved edits a clone shows depends on what it has found out.
+            let is_plain = !has_met_twin || loaded && self.desks[copy].copy().unsaved() == 0;
             let is_due = loaded || events.contains(&CopyEvent::Patched) || self.dice.percent(5);
             // Until a fork is mended, a layout depends on which side came first.
-            if is_due && !self.is_twin(copy) && !self.history.is_fork(&self.desks[copy].holds.edits) {
+            if is_due && is_plain && !self.history.is_fork(&self.desks[copy].holds.edits) {
                 self.tally.check("a copy equals a rebuild from its edits");
                 let desk = &mut self.desks[copy];
                 let rebuilt = self.history.rebuild(&desk.holds);
@@ -242,11 +245,10 @@ impl World<'_> {
     }
 
     /// Works out what a copy holds now that its vector has moved, and checks that against what it held.
-    fn take_stock(&mut self, copy: usize, events: &[CopyEvent]) -> Checked {
-        let is_twin = self.is_twin(copy);
+    fn take_stock(&mut self, copy: usize, has_met_twin: bool, events: &[CopyEvent]) -> Checked {
         let desk = &mut self.desks[copy];
         let mut holds = self.history.contents(&desk.vector);
-        if is_twin {
+        if has_met_twin {
             // Its own edits may be out of sight, or handed back.
             desk.holds.edits.difference_with(&desk.own.iter().copied().collect());
         } else {
@@ -265,7 +267,7 @@ impl World<'_> {
                 // waits for a sync to learn of the rest.
                 let lacks =
                     |edit: &usize| self.history.is_fork(&holds.edits) && trace(edit) == Trace::Lacking;
-                let is_waiting = desk.own[..saved].iter().any(lacks);
+                let is_waiting = desk.own.iter().any(lacks);
                 let unsaved = unsaved.into_iter().take_while(|it| !lacks(it));
                 let applied =
                     Vec::from_iter(unsaved.filter(|it| !is_waiting || trace(it) != Trace::Outranked));

@@ -82,8 +82,6 @@ pub struct History {
     pub forkers: BTreeSet<Writer>,
     /// Whether any server has replaced its live layout.
     pub has_mended: bool,
-    /// Whether an arbiter has had to go on without the logs that a doubt called for.
-    pub has_judged_in_doubt: bool,
     /// The edits that some copy has handed back.
     pub handed_back: Edits,
     /// For each `sync` that ended after a fork, its copy and the marks that it lacked.

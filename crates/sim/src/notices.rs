@@ -42,7 +42,6 @@ impl World<'_> {
                 Notice::Rebased => {
                     ensure!(false, Check::Settlement, "nobody ordered it, and s{server} says: {notice}")
                 }
-                Notice::JudgingInDoubt => self.history.has_judged_in_doubt = true,
                 Notice::Roster(roster) => self.saw_roster(server, roster)?,
                 Notice::Dismissed => self.saw_dismissal(server)?,
                 Notice::Recovered(Condition::Damaged) => {
@@ -143,7 +142,7 @@ fn path(notice: &Notice) -> Option<&'static str> {
         Notice::Trimmed { forced: true } => "trimmed the log early for the disk budget",
         Notice::EditAhead(_) => "took an edit from far ahead",
         Notice::Overdue(_) => "reported overdue edits",
-        Notice::JudgingInDoubt => "gave verdicts while in doubt",
+        Notice::VerdictsWait => "held verdicts back while in doubt",
         Notice::Doubted => "doubted an edit",
         Notice::Audited { mended: false } => "passed an audit",
         Notice::Audited { mended: true } => "mended its layout",

@@ -64,6 +64,17 @@ impl World<'_> {
         self.desks[copy].is_twin || self.desks[copy].own.iter().any(|&edit| self.history.is_forged(edit))
     }
 
+    /// Whether such a copy has been fed another's edit under one of its writers, or has handed an edit back.
+    pub fn has_met_twin(&self, copy: usize) -> bool {
+        let (desk, writer) = (&self.desks[copy], |edit: usize| self.history.edits[edit].edit.writer);
+        let is_twins = |edit: usize| {
+            !desk.own.contains(&edit) && desk.own.iter().any(|&own| writer(own) == writer(edit))
+        };
+        self.is_twin(copy)
+            && (!desk.handed_back.is_empty()
+                || self.history.contents(&desk.vector).edits.ones().any(is_twins))
+    }
+
     /// A twin's request, with the mark of the next edit in front.
     pub fn marked(&mut self, copy: usize, request: Request) -> Request {
         let (mark, desk) = (mark_for(self.history.edits.len()), &mut self.desks[copy]);

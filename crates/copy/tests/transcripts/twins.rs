@@ -363,7 +363,9 @@ fn an_own_constraint_that_comes_back_with_a_mended_layout_is_not_accepted_again(
     script.receive([ruling]);
     for _ in 0..2 {
         std::mem::swap(&mut script.saved, &mut unmended);
-        script.receive([script.snapshot(), ToCopy::CaughtUp]);
+        script.colleague(&set("B.y", 7));
+        script.hang_up();
+        script.serve();
     }
     let told = script.take_transcript();
     assert_eq!(told.iter().filter(|it| it.ends_with("c: accepted")).count(), 1, "{told:?}");

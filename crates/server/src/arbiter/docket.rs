@@ -2,8 +2,9 @@
 //!
 //! It starts as a clone of the live layout, and is given every item that became visible after that was asked for.
 //!
-//! While the live layout is in doubt, it may lack one side of a fork. Nothing is then heard until an understudy has
-//! been [rebuilt](Rebuild) in its place, or that is stuck. The understudy is given every edit, whatever its number.
+//! While the live layout is in doubt, it may lack one side of a fork. No verdict is then given until an understudy has
+//! been [rebuilt](Rebuild) in its place. The understudy is given every edit, whatever its number. Once that has been stuck,
+//! rulings go on without verdicts or cuts, so that an administrator can give up a site or order a rebase.
 
 use std::sync::Arc;
 
@@ -32,7 +33,7 @@ pub(crate) struct Docket {
     seat: Seat,
     unheard: Vec<FeedItem>,
     pub rebuild: Option<Rebuild>,
-    is_stuck: bool,
+    was_stuck: bool,
 }
 
 impl Docket {
@@ -43,7 +44,7 @@ impl Docket {
     }
 
     fn empty(seating: (Tag, u64)) -> Self {
-        Self { seating, seat: Seat::Empty, unheard: Vec::new(), rebuild: None, is_stuck: false }
+        Self { seating, seat: Seat::Empty, unheard: Vec::new(), rebuild: None, was_stuck: false }
     }
 
     /// Goes by the live layout as it is now. The old one is dropped first, so that there are never two.
@@ -66,13 +67,18 @@ impl Docket {
         doubts.is_cleared() || self.seat == Seat::Understudy(doubts.upsets)
     }
 
+    /// Whether verdicts wait for edits that no server in reach has.
+    pub fn is_stuck(&self, cx: &Context) -> bool {
+        !self.is_mended(cx) && self.rebuild.as_ref().is_some_and(|rebuild| rebuild.is_stuck(cx))
+    }
+
     pub fn has_understudy(&self) -> bool {
         matches!(self.seat, Seat::Understudy(_))
     }
 
     /// Whether a case can be heard. `is_idle` says that every ruling of this term is visible.
     pub fn is_ready(&self, cx: &Context, is_idle: bool) -> bool {
-        self.can_take(is_idle) && (self.is_mended(cx) || self.is_stuck || has_rebase_order(cx))
+        self.can_take(is_idle) && (self.is_mended(cx) || self.was_stuck || has_rebase_order(cx))
     }
 
     /// A ruling would take a twin's edit for one that it has judged, if the two have one time. So an understudy is
@@ -129,9 +135,8 @@ impl Docket {
             *self = Self { seat, ..Self::empty(self.seating) };
             return cx.work(JudgeTask::SeatUnderstudy);
         }
-        let was_stuck = std::mem::replace(&mut self.is_stuck, rebuild.is_stuck(cx));
-        if self.is_stuck && !was_stuck {
-            cx.notice(Notice::JudgingInDoubt);
+        if rebuild.is_stuck(cx) && !std::mem::replace(&mut self.was_stuck, true) {
+            cx.notice(Notice::VerdictsWait);
         }
     }
 }

@@ -1,7 +1,8 @@
 //! One term of office: deciding when a ruling is called for, and what goes into it.
 //!
 //! - The office opens only once every earlier ruling, and so all that they depend on, is visible here.
-//! - A ruling is judged against everything visible, and depends on it.
+//! - A ruling is judged against everything visible, and depends on it. While the judge may [lack](super::docket) one side
+//!   of a fork, a ruling judges nothing, and depends on nothing new.
 //! - It is proposed at once, since [no server votes for it](super::chain) without all of that. But where one site could
 //!   commit it alone, it waits until the majorities of two sites hold that.
 //! - Corrections come only from cuts that are committed and visible.
@@ -219,13 +220,17 @@ impl Office {
                 self.awaited_ruling = self.rulings.count;
                 return;
             }
-            if settlement.is_hopeless(cx) && marks.bound_us().is_some() {
+            let is_hopeless = settlement.is_hopeless(cx) || self.docket.is_stuck(cx);
+            if is_hopeless && marks.bound_us().is_some() && cx.reaches_every_site() {
                 self.rebase(cx, retention, &mut decision);
             }
             let register = &self.rulings.register;
             let id = cx.stream.run.rotate_left(16) ^ register.version();
             self.changes.push(Change { id, writes: vec![register.replacing(REBASE_KEY, None)] });
-        } else if cx.since(self.last_cut_us) >= cx.config.cut_interval_us && !is_cutting(cx, settlement) {
+        } else if self.docket.is_mended(cx)
+            && cx.since(self.last_cut_us) >= cx.config.cut_interval_us
+            && !is_cutting(cx, settlement)
+        {
             self.last_cut_us = cx.now_us();
             decision.cut = self.bound_us(cx, marks).map(|bound_us| cut(cx, bound_us, retention));
             decision.sealed = self.ended_streams(cx);
@@ -236,9 +241,11 @@ impl Office {
         decision.changes.extend(self.ageing.note_lead(cx, &self.rulings));
         let ledger = cx.replica.ledger();
         let is_mended = ledger.doubts.was_ever_raised() && self.docket.is_mended(cx);
+        let is_judging = self.docket.is_mended(cx) || decision.rebase;
+        let has_heard_all = !is_judging || self.heard.covers(&ledger.settling.batches);
         if is_mended && self.in_flight.is_empty() && self.reviewed != ledger.doubts.raised {
             self.reviewed.clone_from(&ledger.doubts.raised);
-        } else if is_routine(&decision) && aged.is_none() && self.heard.covers(&ledger.settling.batches) {
+        } else if is_routine(&decision) && aged.is_none() && has_heard_all {
             return;
         }
         let in_flight = self.in_flight.iter().map(|(_, verdicts)| verdicts).filter(|it| !it.is_empty());
@@ -251,8 +258,9 @@ impl Office {
             aged,
             rebase,
             is_mended,
+            is_judging,
         };
-        self.hearing = Some((decision, ledger.reach().batches));
+        self.hearing = Some((decision, if is_judging { ledger.reach().batches } else { self.heard.clone() }));
         self.docket.hear(cx, case);
     }
 

@@ -234,9 +234,8 @@ impl Audit {
     fn is_due_ahead(&self, cx: &Context, since_us: u64) -> bool {
         let ledger = cx.replica.ledger();
         let doubted = Reach { batches: self.span.vector.iter().collect(), time_us: self.span.time_us };
-        let is_in_reach = |server| (server == cx.config.me || cx.reaches(server)).into();
         cx.since(since_us) >= AHEAD_SILENCES * cx.config.silence_us
-            && cx.members.serving_sites.iter().any(|&site| cx.majority_at(site, is_in_reach) == 0)
+            && !cx.reaches_every_site()
             && self.ahead_of.as_ref() != Some(&ledger.doubts.raised)
             && !ledger.rulings.last_cut().covers(&doubted)
     }

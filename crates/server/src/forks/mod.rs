@@ -9,6 +9,7 @@
 
 mod audit;
 mod doubts;
+mod merge;
 mod orphans;
 mod prints;
 mod rebuild;
@@ -17,6 +18,7 @@ mod record;
 pub use audit::Checkup;
 pub(crate) use audit::{Audit, Auditing};
 pub(crate) use doubts::{Doubts, Span};
+use merge::Merge;
 pub(crate) use prints::Prints;
 pub(crate) use rebuild::{Rebuild, Sources};
 pub use record::{FORKS_ALLOWED, Fork, Forks};

@@ -1,24 +1,26 @@
 //! Rebuilding a layout that has every side of every fork: the trailing copy's, with all that is visible on top.
 //!
-//! What a patch has kept out of this server's log is read from its peers', so no cut is needed.
+//! What a patch has kept out of this server's log is read from its peers', so no cut is needed. It reads all that
+//! settlement could. A peer that lacks what the judge needs asks another, which the arbiter may not reach.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::Arc;
+use std::collections::BTreeSet;
 
 use loft_layout::Understudy;
 use loft_wire::Vector;
 
+use super::Merge;
 use crate::context::Context;
-use crate::item::{BySource, Item, Source};
+use crate::item::{BySource, Source};
 use crate::message::{Message, Purpose};
 use crate::record::Place;
 use crate::request::Request;
 use crate::settlement::Settlement;
 use crate::shelf::Shelf;
-use crate::supply::{Reader, Supply};
+use crate::spool::Spool;
+use crate::supply::{Reader, Supply, past_at};
 use crate::workers::{JudgeTask, LiveTask, RebuildTask, TrailingTask};
 
-/// It is stuck once no log has had anything for it for this many silences.
+/// It is stuck once no log has had anything for it, and no server has come within reach, for this many silences.
 const PATIENCE_SILENCES: u64 = 5;
 
 /// The parts of a server that a rebuild reads from.
@@ -41,10 +43,7 @@ enum Stage {
 struct Replay {
     /// Where the trailing copy was.
     place: Place,
-    given: Vector,
-    /// What has been read, and those of it that wait for another source. No more is read of a source while any wait.
-    loaded: Vector,
-    waiting: BTreeMap<Source, VecDeque<Arc<Item>>>,
+    merge: Merge,
     is_reading: bool,
     request: Request,
     /// The servers that have been asked since anything last came.
@@ -57,11 +56,12 @@ pub(crate) struct Rebuild {
     purpose: Purpose,
     stage: Stage,
     moved_us: u64,
+    reached: usize,
 }
 
 impl Rebuild {
     pub fn new(cx: &Context, purpose: Purpose) -> Self {
-        Self { purpose, stage: Stage::Due, moved_us: cx.now_us() }
+        Self { purpose, stage: Stage::Due, moved_us: cx.now_us(), reached: 0 }
     }
 
     /// Whether it needs something that no server in reach has.
@@ -72,36 +72,31 @@ impl Rebuild {
     pub fn understudy_made(&mut self, cx: &mut Context, place: Place, understudy: Box<Understudy>) {
         if matches!(self.stage, Stage::Asked) {
             self.work(cx, RebuildTask::Begin(understudy));
-            self.stage = Stage::Replaying(Box::new(Replay {
-                given: place.done.clone(),
-                loaded: place.done.clone(),
-                place,
-                ..Replay::default()
-            }));
+            self.stage =
+                Stage::Replaying(Box::new(Replay { merge: Merge::from(&place), place, ..Replay::default() }));
         }
     }
 
     /// Takes the answer to a read of a server's log.
-    pub fn read(&mut self, cx: &Context, server: usize, id: u64, items: Vec<Arc<Item>>) {
+    pub fn read(&mut self, cx: &Context, server: usize, id: u64, spool: Spool) {
         let Stage::Replaying(replay) = &mut self.stage else { return };
         if server == cx.config.me {
             replay.is_reading = false;
         } else {
             replay.request.answered(server, Some(id));
         }
-        for item in items {
-            if item.extends(&replay.loaded) {
-                replay.loaded.raise(item.source(), item.seq());
-                replay.waiting.entry(item.source()).or_default().push_back(item);
-                replay.tried.clear();
-                self.moved_us = cx.now_us();
-            }
+        if replay.merge.take(spool) {
+            replay.tried.clear();
+            self.moved_us = cx.now_us();
         }
     }
 
     /// Goes on. Once the understudy has been given all that is visible, returns the trailing copy's last ruling.
     pub fn tick(&mut self, cx: &mut Context, sources: &mut Sources) -> Option<u64> {
         let settlement = sources.settlement;
+        if std::mem::replace(&mut self.reached, cx.reachable().count()) < self.reached {
+            self.moved_us = cx.now_us();
+        }
         loop {
             let replay = match &mut self.stage {
                 Stage::Replaying(replay) => replay,
@@ -125,24 +120,25 @@ impl Rebuild {
             let is_ahead = !visible.covers(&replay.place.done) || !visible.covers(&replay.place.judged);
             if is_busy || is_ahead || cx.now_us() < replay.next_round_us {
                 return None;
-            } else if replay.given.covers(visible) {
+            } else if replay.merge.given().covers(visible) {
                 return Some(replay.place.done.rulings);
             }
-            let are_judged = !replay.given.covers(&replay.place.judged);
-            let items = replay.take_next(cx);
-            if !items.is_empty() {
-                self.work(cx, RebuildTask::Replay { items, are_judged });
-                continue;
-            }
-            let Some((server, upto)) = replay.next_read(cx) else {
+            let starved = match replay.merge.next(visible) {
+                Ok(task) => {
+                    self.work(cx, task);
+                    continue;
+                }
+                Err(starved) => starved,
+            };
+            let Some((server, upto)) = replay.next_read(cx, self.purpose, starved) else {
                 replay.tried.clear();
                 replay.next_round_us = cx.now_us() + cx.config.request_timeout_us;
-                if !replay.given.covers(&settlement.place().done) {
+                if !replay.merge.given().covers(&settlement.place().done) {
                     self.stage = Stage::Due;
                 }
                 return None;
             };
-            let (purpose, after) = (self.purpose, replay.loaded.clone());
+            let (purpose, after) = (self.purpose, replay.merge.loaded().clone());
             replay.tried.insert(server);
             if server != cx.config.me {
                 let id = replay.request.open(cx, server, 1);
@@ -150,7 +146,7 @@ impl Rebuild {
                 return None;
             }
             match sources.supply.read(cx, sources.shelf, Reader { server, purpose, id: 0 }, after, upto) {
-                Some(items) => self.read(cx, server, 0, items),
+                Some(items) => self.read(cx, server, 0, items.into_iter().collect()),
                 None => replay.is_reading = true,
             }
         }
@@ -165,54 +161,22 @@ impl Rebuild {
 }
 
 impl Replay {
-    /// An edit may be in two batches, and only the first ruling to depend on either has its verdicts. And a ruling
-    /// takes a twin's edit for one that it has judged, if the two have one time. So what has been judged comes first.
-    fn goal(&self, cx: &Context) -> Vector {
-        let ledger = cx.replica.ledger();
-        let mut ruled = ledger.rulings.judged.clone();
-        ruled.rulings = ledger.rulings.count;
-        let goals = [&self.place.judged, &ruled];
-        goals.into_iter().find(|goal| !self.given.covers(goal)).unwrap_or(&ledger.vector).clone()
-    }
-
-    /// The items of the goal that need wait no longer, in causal order.
-    fn take_next(&mut self, cx: &Context) -> Vec<Arc<Item>> {
-        let (goal, mut items) = (self.goal(cx), Vec::new());
-        // An item names a ruling in place of the streams that it has sealed. The trailing copy may have passed
-        // that ruling without their batches.
-        let lacks_judged = !self.given.covers(&self.place.judged);
-        let is_next = |item: &Item, given: &Vector| {
-            item.is_in(&goal)
-                && item.follows(given)
-                && (!lacks_judged || given.covers(&cx.replica.ledger().expand(item.deps())))
+    /// A server that has yet to be tried and may have the next of a source, and all that it may have.
+    fn next_read(&self, cx: &Context, purpose: Purpose, starved: Source) -> Option<(usize, Vector)> {
+        let (after, me) = (self.merge.loaded(), cx.config.me);
+        let wanted =
+            cx.replica.visible().only(|source, _| self.merge.has_room(source, cx.config.window_bytes));
+        let supply = |server: usize| match server == me {
+            true => cx.replica.missing().reach(after, &wanted),
+            false => past_at(cx, server, after, &wanted),
         };
-        while let Some(item) =
-            self.waiting.values_mut().find_map(|queue| queue.pop_front_if(|item| is_next(item, &self.given)))
-        {
-            self.given.raise(item.source(), item.seq());
-            items.push(item);
-        }
-        self.waiting.retain(|_, queue| !queue.is_empty());
-        items
-    }
-
-    /// A server that has yet to be tried, and what its log may have of the goal.
-    fn next_read(&self, cx: &Context) -> Option<(usize, Vector)> {
-        let (goal, me) = (self.goal(cx), cx.config.me);
-        let supply = |server: usize| {
-            let (floor, offer) = match server == me {
-                true => (cx.replica.floor(), cx.replica.visible()),
-                false => (&cx.peers[server].floor, cx.offer_of(server)),
-            };
-            let mut part = goal.only(|source, _| {
-                !self.waiting.contains_key(&source) && self.given.at(source) >= floor.at(source)
-            });
-            part.meet(offer);
-            part
-        };
-        let may_help = |server: &usize| !self.tried.contains(server) && !self.given.covers(&supply(*server));
+        let is_untried = |server: &usize| !self.tried.contains(server);
+        let may_help = |server: &usize| is_untried(server) && supply(*server).at(starved) > after.at(starved);
         let server = Some(me).filter(may_help);
-        let server = server.or_else(|| self.request.choose(cx, cx.reachable().filter(may_help)))?;
-        Some((server, supply(server)))
+        let server = server.or_else(|| self.request.choose(cx, cx.reachable().filter(may_help)));
+        server.map(|server| (server, supply(server))).or_else(|| {
+            let go_between = self.request.choose(cx, cx.reachable().filter(is_untried))?;
+            (purpose == Purpose::Judge).then(|| (go_between, wanted.only(|source, _| source == starved)))
+        })
     }
 }

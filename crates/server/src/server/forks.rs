@@ -1,17 +1,15 @@
 //! The server's part in mending [forks](crate::forks).
 
-use std::sync::Arc;
-
 use loft_layout::{Understudy, Writer};
 
 use super::Server;
 use crate::Notice;
 use crate::context::Context;
 use crate::forks::{Checkup, Forks, Rebuild, Sources};
-use crate::item::Item;
 use crate::message::{Message, Purpose};
 use crate::record::Place;
 use crate::register::Change;
+use crate::spool::Spool;
 use crate::supply::Reader;
 
 /// A checkup replays all that is unsettled, so none is begun while settlement is further behind than this.
@@ -71,8 +69,8 @@ impl Server {
         self.is_rebuild_due = true;
     }
 
-    pub(super) fn rebuild_read(&mut self, Reader { server, purpose, id }: Reader, items: Vec<Arc<Item>>) {
-        self.with_rebuild(purpose, |rebuild, cx| rebuild.read(cx, server, id, items));
+    pub(super) fn rebuild_read(&mut self, Reader { server, purpose, id }: Reader, spool: Spool) {
+        self.with_rebuild(purpose, |rebuild, cx| rebuild.read(cx, server, id, spool));
         self.is_rebuild_due = true;
     }
 

@@ -154,6 +154,18 @@ impl Server {
     fn awaits(&self) -> Option<String> {
         let cx = &self.cx;
         let silent = cx.names(cx.config.peers().filter(|&peer| !cx.reaches(peer)));
+        if self.office.as_ref().is_some_and(|office| office.docket.is_stuck(cx)) {
+            let cure = match silent.is_empty() {
+                true => "if the disks that had them are lost for good,".into(),
+                false => format!(
+                    "bring back {silent}. If they are lost for good, replace them or abandon their site, and"
+                ),
+            };
+            return Some(format!(
+                "verdicts and settlement wait for edits that may be one side of a fork, and that no server in reach \
+                 has: {cure} run `loft cluster rebase`"
+            ));
+        }
         let sites: Vec<&str> =
             self.marks.behind().map(|site| cx.config.roster.sites[site].as_str()).collect();
         if !sites.is_empty() {

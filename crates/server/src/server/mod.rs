@@ -29,7 +29,7 @@ use crate::refill::Refill;
 use crate::register::{Change, Requests};
 use crate::settlement::Settlement;
 use crate::shelf::Shelf;
-use crate::supply::{Reader, Supply, send_items, send_stock};
+use crate::supply::{Reader, Supply, decline, send_items, send_stock};
 use crate::workers::{ArchiveTask, Finished, LogTask, Progress, Synced};
 use crate::{CopyId, Done, Notice, Now, PeerMessage};
 
@@ -242,9 +242,9 @@ impl Server {
             Message::Via { .. } => {}
             Message::Ask { id, purpose, after, upto } => {
                 let reader = Reader { server: from, purpose, id };
-                if !self.supply.ask(cx, &self.shelf, reader, after, upto) {
+                if !self.supply.ask(cx, &self.shelf, reader, after.clone(), upto.clone()) {
                     send_stock(cx, from, self.settlement.on_offer());
-                    send_items(cx, reader, Vec::new());
+                    decline(cx, reader, after, upto);
                 }
             }
             Message::Items { id, items } => {
@@ -255,9 +255,11 @@ impl Server {
                     cx.notice(Notice::GapFilled(count));
                 }
             }
-            Message::Past { id, purpose, items } => {
-                self.rebuild_read(Reader { server: from, purpose, id }, items)
+            Message::Spool { id, purpose: purpose @ (Purpose::Audit | Purpose::Judge), spool } => {
+                self.rebuild_read(Reader { server: from, purpose, id }, spool)
             }
+            Message::Spool { id, purpose: Purpose::JudgeAt(arbiter), spool } => cx
+                .send_each(|_, peer| peer == arbiter, &Message::Spool { id, purpose: Purpose::Judge, spool }),
             Message::Spool { id, purpose: Purpose::Refill, spool } => self.refill.answered(from, id, spool),
             Message::Spool { id, spool, .. } => self.settlement.read_there(cx, from, id, spool),
             Message::Change(change) => {
@@ -304,17 +306,16 @@ impl Server {
             Finished::Synced(synced) => self.take_synced(&synced),
             Finished::Read(reader, items) => {
                 self.supply.read_done(reader);
-                match reader.server == cx.config.me {
-                    true => self.rebuild_read(reader, items),
-                    false => send_items(cx, reader, items),
-                }
+                send_items(cx, reader, items);
             }
             Finished::Spooled(reader, spool) => {
                 self.supply.read_done(reader);
-                if reader.server == cx.config.me {
+                if reader.server != cx.config.me {
+                    cx.send(reader.server, Message::Spool { id: reader.id, purpose: reader.purpose, spool });
+                } else if reader.purpose == Purpose::Trailing {
                     self.settlement.read_here(cx, spool);
                 } else {
-                    cx.send(reader.server, Message::Spool { id: reader.id, purpose: reader.purpose, spool });
+                    self.rebuild_read(reader, spool);
                 }
             }
             Finished::Vetted(copy, edits) => self.copies.vetted(cx, self.clock.time_us(cx), copy, edits),

@@ -50,6 +50,8 @@ pub(crate) struct Case {
     pub rebase: bool,
     /// Whether there may have been a fork, and the layout is known to have both sides.
     pub is_mended: bool,
+    /// Whether it calls for verdicts.
+    pub is_judging: bool,
 }
 
 #[derive(Debug)]
@@ -141,7 +143,7 @@ impl Judge {
 
 fn judge(layout: &mut Layout, case: Case) -> Judgement {
     let in_flight: Vec<&Verdicts> = case.in_flight.iter().map(Arc::as_ref).collect();
-    let mut verdicts = layout.judge_after(&in_flight);
+    let mut verdicts = if case.is_judging { layout.judge_after(&in_flight) } else { Verdicts::default() };
     if case.is_mended {
         layout.reject_misfits(&in_flight, &mut verdicts);
     }

@@ -2,52 +2,53 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use loft_layout::{Edit, Understudy};
 
 use super::{Failure, decode_ruling};
-use crate::item::Item;
+use crate::item::{ENTRY_BYTES, Item};
 
 pub(super) const NOT_BEGUN: &str = "no rebuild has begun";
 
 #[derive(Debug)]
 pub(crate) enum RebuildTask {
     Begin(Box<Understudy>),
-    /// The next items that it lacks, in causal order, and whether its trailing copy had their verdicts.
-    Replay {
-        items: Vec<Arc<Item>>,
+    /// The next edits, which depend on none that come later, and whether its trailing copy had their verdicts.
+    Edits {
+        edits: Vec<Bytes>,
         are_judged: bool,
     },
+    Ruling(Arc<Item>),
 }
 
 impl RebuildTask {
     pub(super) fn size_bytes(&self) -> usize {
         match self {
             RebuildTask::Begin(_) => 0,
-            RebuildTask::Replay { items, .. } => items.iter().map(|item| item.size_bytes()).sum(),
+            RebuildTask::Edits { edits, .. } => edits.iter().map(|edit| ENTRY_BYTES + edit.len()).sum(),
+            RebuildTask::Ruling(item) => item.size_bytes(),
         }
     }
 
     pub(super) fn run(self, understudy: &mut Option<Box<Understudy>>) -> Result<(), Failure> {
         match self {
             RebuildTask::Begin(new) => *understudy = Some(new),
-            RebuildTask::Replay { items, are_judged } => {
+            RebuildTask::Edits { edits, are_judged } => {
                 let understudy = understudy.as_mut().expect(NOT_BEGUN);
-                items.iter().try_for_each(|item| replay(understudy, item, are_judged))?;
+                let mut edits =
+                    edits.iter().map(|bytes| Edit::decode(bytes)).collect::<Result<Vec<_>, _>>()?;
+                edits.sort_by_key(Edit::priority);
+                for edit in edits {
+                    if are_judged { understudy.apply_judged(edit) } else { understudy.apply(edit) }
+                }
+            }
+            RebuildTask::Ruling(item) => {
+                if let Item::Ruling(decision) = &*item {
+                    let layout = understudy.as_mut().expect(NOT_BEGUN).layout_mut();
+                    layout.apply_ruling(&decode_ruling(&decision.ruling)?);
+                }
             }
         }
         Ok(())
     }
-}
-
-fn replay(understudy: &mut Understudy, item: &Item, is_judged: bool) -> Result<(), Failure> {
-    match item {
-        Item::Batch(batch) => {
-            for entry in &batch.edits {
-                let edit = Edit::decode(&entry.bytes)?;
-                if is_judged { understudy.apply_judged(edit) } else { understudy.apply(edit) }
-            }
-        }
-        Item::Ruling(decision) => _ = understudy.layout_mut().apply_ruling(&decode_ruling(&decision.ruling)?),
-    }
-    Ok(())
 }

@@ -99,56 +99,125 @@ fn they_survive_a_heal_by_patches_too() {
 }
 
 #[test]
-#[should_panic(expected = "the verdicts are those of both sides")]
 fn they_survive_the_loss_of_a_site_between_its_patch_and_its_log() {
     let (cluster, honest, twins) = start(by_patches);
     build_on_either_side(cluster, honest, twins, |cluster| {
         cluster.until("it has merged one", |it| it.noticed(it.arbiter().unwrap(), is_merge));
         cluster.isolate(&[0]);
         cluster.run(20 * SECOND);
+        let awaits = cluster.status(cluster.arbiter().unwrap()).awaits.unwrap();
+        assert!(awaits.starts_with("verdicts") && awaits.contains("bring back s0"), "{awaits}");
         cluster.cut.clear();
     });
 }
 
 #[test]
+fn they_survive_a_heal_that_reaches_the_arbiter_only_through_a_third_site() {
+    let (cluster, honest, twins) = start(by_patches);
+    build_on_either_side(cluster, honest, twins, |cluster| {
+        let arbiter = cluster.arbiter().unwrap();
+        cluster.cut.extend([(0, arbiter), (arbiter, 0)]);
+    });
+}
+
+#[test]
+fn verdicts_go_on_when_one_side_is_left_only_in_refills() {
+    let mut cluster = Cluster::tuned(3, 3, by_patches);
+    let honest = [0, 3].map(|server| cluster.open(server));
+    let twins = [0, 3].map(|server| twin(&mut cluster, server));
+    cluster.isolate(&[0, 1, 2]);
+    cluster.save(twins[0], create("West", 1));
+    cluster.save(twins[1], create("East", 2));
+    (0..20).for_each(|step| cluster.save(honest[0], create(&format!("S{step}"), step)));
+    for server in 0..3 {
+        cluster.wipe(server);
+        cluster.start(server);
+        cluster.run(20 * SECOND);
+    }
+    cluster.cut.clear();
+    cluster.until("it is in doubt", |it| it.arbiter().is_some_and(|server| it.status(server).in_doubt));
+    cluster.sync(honest[1]);
+    cluster.save(honest[1], define("c", "West.x = East.x"));
+    cluster.sync(honest[1]);
+    assert!(cluster.copies[honest[1]].layout.constraint("c").is_some_and(|it| !it.is_pending()));
+}
+
+#[test]
+fn verdicts_that_wait_for_a_lost_side_go_on_once_it_is_given_up_and_a_rebase_is_ordered() {
+    for is_abandoned in [false, true] {
+        let (mut cluster, honest, twins) = start(by_patches);
+        cluster.isolate(&[0]);
+        cluster.until("the others have an arbiter", |it| it.arbiter().is_some_and(|server| server > 0));
+        cluster.save(twins[0], create("West", 1));
+        cluster.save(twins[1], create("East", 2));
+        (0..20).for_each(|step| cluster.save(honest[0], set("B.y", step)));
+        cluster.run(5 * SECOND);
+        cluster.cut.clear();
+        cluster.until("it has merged one", |it| it.noticed(it.arbiter().unwrap(), is_merge));
+        cluster.isolate(&[0]);
+        cluster.run(SECOND);
+        cluster.wipe(0);
+        cluster.cut.clear();
+        cluster.save(honest[1], define("c", "A.x = B.x"));
+        let is_pending = |it: &Cluster| it.copies[honest[1]].layout.constraint("c").unwrap().is_pending();
+        let order_rebase = |cluster: &mut Cluster| {
+            let change = cluster.ask(1, vec![cluster.server(1).register().unwrap().ordering_rebase()]);
+            cluster.outcome(change).unwrap();
+            cluster.until("it is decided", |it| !it.server(1).register().unwrap().has_rebase_order());
+        };
+        cluster.run(20 * SECOND);
+        // It is declined while a site is away.
+        assert!(is_pending(&cluster));
+        order_rebase(&mut cluster);
+        assert!(is_pending(&cluster) && cluster.status(1).rebases == 0);
+
+        if is_abandoned {
+            crate::members::order(&mut cluster, |roster| roster.abandon("0").unwrap());
+        } else {
+            cluster.start(0);
+        }
+        cluster.run(30 * SECOND);
+        let awaits = cluster.status(cluster.arbiter().unwrap()).awaits.unwrap();
+        assert!(is_pending(&cluster) && awaits.contains("loft cluster rebase"), "{awaits}");
+        order_rebase(&mut cluster);
+        cluster.sync(honest[1]);
+        assert!(!is_pending(&cluster));
+    }
+}
+
+#[test]
 fn an_edit_that_comes_to_an_arbiter_in_doubt_in_a_patch_and_again_in_a_batch_is_judged_once() {
+    // With no cut, the doubt that the first round raises stays open.
     let mut cluster = Cluster::tuned(3, 1, |config| {
         by_patches(config);
-        config.cut_interval_us = 5 * SECOND;
+        config.cut_interval_us = 100 * SECOND;
     });
     cluster.until("there is an arbiter", |it| it.arbiter().is_some());
     let [arbiter, near, far] = [0, 1, 2].map(|step| (cluster.arbiter().unwrap() + step) % 3);
-    let [honest, author] = [arbiter, far].map(|server| cluster.open(server));
-    let twins = [arbiter, near].map(|server| twin(&mut cluster, server));
+    let author = cluster.open(far);
     cluster.save(author, create("A", 0));
-    cluster.until("it is settled", |it| it.status(far).settled);
-    cluster.edit(twins[0], create("West", 1));
-    cluster.edit(twins[1], create("East", 2));
     cluster.run(SECOND);
-    // The arbiter's audit cannot end, so it stays in doubt after its peers have left theirs.
-    cluster.nodes[arbiter].stalled = Some(Lane::Trailing);
-    cluster.until("they have", |it| !it.status(far).in_doubt && !it.status(near).in_doubt);
-
-    cluster.isolate(&[far]);
-    cluster.edit(author, define("c", "A.y = A.x"));
-    let edit = cluster.copies[author].unsaved.clone();
-    (0..20).for_each(|step| cluster.save(author, set("A.x", step)));
-    cluster.run(2 * SECOND);
-    cluster.cut.clear();
-    cluster.isolate(&[near]);
-    cluster.until("it has merged a patch", |it| it.noticed(arbiter, is_merge));
-    let resender = cluster.copies.len();
-    cluster.copies.push(Copy::new(cluster.copies[author].writer.get()));
-    cluster.connect(resender, near);
-    cluster.until("it has caught up", |it| it.copies[resender].is_caught_up);
-    cluster.copies[resender].unsaved = edit;
-    cluster.until("it is saved again", |it| it.copies[resender].unsaved.is_empty());
-    cluster.run(SECOND);
-    cluster.cut.clear();
-    cluster.run(3 * SECOND);
-    cluster.nodes[arbiter].stalled = None;
-    cluster.assert_agreed(&[honest, author]);
-    assert_eq!(cluster.copies[author].verdicts.len(), 1, "{:?}", cluster.copies[author].verdicts);
+    for (name, eq) in [("c", "A.y = A.x"), ("d", "A.w = A.x")] {
+        cluster.isolate(&[far]);
+        cluster.edit(author, define(name, eq));
+        let edit = cluster.copies[author].unsaved.clone();
+        (0..20).for_each(|step| cluster.save(author, set("A.x", step)));
+        cluster.run(2 * SECOND);
+        cluster.cut.clear();
+        cluster.isolate(&[near]);
+        cluster.run(3 * SECOND);
+        let resender = cluster.copies.len();
+        cluster.copies.push(Copy::new(cluster.copies[author].writer.get()));
+        cluster.connect(resender, near);
+        cluster.until("it has caught up", |it| it.copies[resender].is_caught_up);
+        cluster.copies[resender].unsaved = edit;
+        cluster.until("it is saved again", |it| it.copies[resender].unsaved.is_empty());
+        cluster.cut.clear();
+        cluster.run(3 * SECOND);
+        assert!(cluster.arbiter() == Some(arbiter) && cluster.status(arbiter).in_doubt);
+    }
+    let verdicts = &cluster.copies[author].verdicts;
+    assert!(verdicts.len() == 2 && verdicts.iter().all(|it| it.rejection.is_none()), "{verdicts:?}");
 }
 
 fn is_merge(notice: &Notice) -> bool {

@@ -146,7 +146,7 @@ fn old_servers_stay_until_the_new_have_every_volume_of_past_edits() {
     assert!((3..6).all(|at| cluster.status(at).reach_us.is_none()));
 }
 
-fn order(cluster: &mut Cluster, next_after: fn(&Roster) -> Roster) {
+pub fn order(cluster: &mut Cluster, next_after: fn(&Roster) -> Roster) {
     cluster.until("there is an arbiter", |it| it.arbiter().is_some());
     let at = cluster.arbiter().unwrap();
     let next = next_after(cluster.server(at).roster());

@@ -15,9 +15,9 @@ use crate::history::History;
 /// Every verdict, by definition. `None` is acceptance.
 pub type Verdicts<'a> = BTreeMap<Id, Option<&'a Rejection>>;
 
-/// Whether the arbiter could always be shown every side, and tell them apart.
+/// Whether the arbiter could tell the sides of every fork apart.
 pub fn is_exact(history: &History) -> bool {
-    !(history.has_clash() || history.has_forked() && history.has_judged_in_doubt)
+    !history.has_clash()
 }
 
 /// Every saved definition was judged once, a rejection says who is responsible, and the layout at rest enforces
