@@ -11,7 +11,7 @@ Looking for the same mistake found two more. A pause counted as a period, so two
 a time that was behind by all but 4 s of it.
 
 **Fix.** One rule: a reading may be late, so it lowers an estimate only if it shows that estimate to be wrong. A report was made after the one that it echoes, and a message to a copy after its
-connection was dialled. A copy's readings grow old only in watched time. A relay trusts its monotonic clock, as a server does.
+connection was dialled. A copy's readings grow old only in watched time. For relays, see [what the first fix broke](a-pause-or-a-jump.md).
 
 Since pauses no longer push readings out, jumps of the monotonic clock could have added up between them. So a reading gives back only as much credit for jumps as it bears out.
 
@@ -19,5 +19,5 @@ Since pauses no longer push readings out, jumps of the monotonic clock could hav
 
 **Cost.** A server misses a peer's clock being set back by less than a round trip and a report's interval. After a change of server, a copy may stay up to a second and a handshake ahead for 20 s.
 
-**Tests.** `nor_does_the_first_message_of_a_new_connection`, `nor_do_messages_that_waited_through_one_pause_after_another`, `a_heartbeat_that_waited_through_a_pause_does_not_set_the_time_back` and
+**Tests.** `nor_does_the_first_message_of_a_new_connection`, `nor_do_messages_that_waited_through_one_pause_after_another` and
 `reports_that_arrive_late_before_a_cut_set_no_site_back` fail without the fix.

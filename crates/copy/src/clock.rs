@@ -85,6 +85,12 @@ impl Clock {
         self.looked_us = self.looked_us.max(now_us);
     }
 
+    /// Whether some of the time since the last look would go uncounted.
+    pub fn would_lose_count(&self, now_us: u64) -> bool {
+        let (watched_us, unwatched_us) = self.step_us(now_us);
+        self.looked_us + watched_us + unwatched_us < now_us
+    }
+
     /// Takes what the driver's second clock shows now.
     pub fn hear(&mut self, witness: Witness) {
         self.witness = Some(witness);

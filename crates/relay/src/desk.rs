@@ -1,7 +1,7 @@
 //! The relay as the [`Host`] of its copies: what it knows, and what it owes its server.
 
 use bytes::Bytes;
-use loft_copy::{Clock, Witness};
+use loft_copy::Clock;
 use loft_server::serving::{Host, Limits, News, Vetted};
 use loft_wire::{Hello, Tally, ToServer, Vector, Writers};
 
@@ -43,12 +43,6 @@ impl Desk {
 
     pub fn compact_visible(&self) -> Vector {
         self.tally.seals.compact(&self.tally.vector)
-    }
-
-    /// A relay trusts its monotonic clock as a server does, so a pause of any length counts.
-    pub fn set_now(&mut self, now_us: u64) {
-        self.now_us = now_us;
-        self.clock.hear(Witness::Uptime(now_us));
     }
 
     /// Opens a connection, which the server will answer once it shows all that is visible here.

@@ -105,7 +105,7 @@ impl Relay {
 
     /// Takes the first message of a copy. The driver has checked its version, secret and layout.
     pub fn handle_hello(&mut self, now_us: u64, copy: CopyId, hello: Hello) {
-        self.desk.set_now(now_us);
+        self.set_now(now_us);
         match &self.problem {
             Some(problem) => self.desk.refuse(copy, ErrorKind::Unavailable, problem.clone()),
             // Its last server may have died with another site's edits that the next one lacks. A copy that was shown
@@ -123,13 +123,13 @@ impl Relay {
 
     /// Takes a later message. One for a connection that has been closed is ignored.
     pub fn handle_copy(&mut self, now_us: u64, copy: CopyId, message: ToServer) {
-        self.desk.set_now(now_us);
+        self.set_now(now_us);
         self.audience.handle(&mut self.desk, copy, message);
     }
 
     /// Takes the outcome of an [`Action::Vet`].
     pub fn handle_vetted(&mut self, now_us: u64, copy: CopyId, edits: Result<Vec<Vetted>, String>) {
-        self.desk.set_now(now_us);
+        self.set_now(now_us);
         self.audience.vetted(&mut self.desk, copy, edits);
     }
 
@@ -140,7 +140,7 @@ impl Relay {
 
     /// Takes a frame from a server.
     pub fn handle_frame(&mut self, now_us: u64, link: Link, frame: &[u8]) {
-        self.desk.set_now(now_us);
+        self.set_now(now_us);
         let mut outcome = Ok(());
         if let Some(mut uplink) = self.uplink.take_if(|it| it.line.link == link) {
             outcome = self.receive(&mut uplink, frame);
@@ -157,7 +157,7 @@ impl Relay {
 
     /// Takes the end of a connection to a server, or the failure to open it.
     pub fn handle_closed(&mut self, now_us: u64, link: Link, cause: &str) {
-        self.desk.set_now(now_us);
+        self.set_now(now_us);
         if self.uplink.as_ref().is_some_and(|it| it.line.link == link) {
             self.leave_server(cause);
         } else if self.second.as_ref().is_some_and(|it| it.line.link == link) {
@@ -183,8 +183,7 @@ impl Relay {
 
     /// Acts on the inputs since the last call and on the time, and returns what the driver must do.
     pub fn poll(&mut self, now_us: u64) -> Vec<Action> {
-        self.desk.set_now(now_us);
-        self.desk.clock.watch(now_us);
+        self.set_now(now_us);
         self.audience.poll_edits(&mut self.desk);
         self.poll_uplink();
         self.finish_fetch();
@@ -224,6 +223,19 @@ impl Relay {
     /// The memory that its recent feed takes.
     pub fn feed_bytes(&self) -> usize {
         self.audience.feed_bytes()
+    }
+
+    /// A long pause cannot be told from a jump of the clock, nor can what waited in a connection say which it was. So the
+    /// relay then tells no time until it has a new connection.
+    fn set_now(&mut self, now_us: u64) {
+        self.desk.now_us = now_us;
+        let has_lost_count = self.desk.clock.would_lose_count(now_us);
+        self.desk.clock.watch(now_us);
+        if has_lost_count && self.uplink.is_some() {
+            self.close_second();
+            self.leave_server("the relay was paused, or its clock jumped");
+            self.give_up();
+        }
     }
 
     fn is_live(&self) -> bool {

@@ -339,10 +339,20 @@ fn sends_are_further_apart_the_more_copies_and_edits_there_are() {
 }
 
 #[test]
-fn a_heartbeat_that_waited_through_a_pause_does_not_set_the_time_back() {
-    let mut bench = Bench::serving([]);
-    bench.now_us += 60_000 * MS;
-    bench.hear([ToCopy::Heartbeat { time_us: 100 * MS, cut_off: false }]);
-    bench.hello(1, Some(Vector::default()));
-    assert_eq!(bench.to_copies[&1].1[0], ToCopy::Welcome { time_us: bench.now_us, last_seqs: vec![0] });
+fn after_a_pause_or_a_jump_of_its_clock_a_relay_tells_only_a_time_that_a_new_connection_bears_out() {
+    for true_us in [60_000 * MS, 200 * MS] {
+        let mut bench = Bench::serving([]);
+        bench.now_us += 60_000 * MS;
+        bench.hear([ToCopy::Heartbeat { time_us: 100 * MS, cut_off: false }]);
+        bench.hello(1, Some(Vector::default()));
+        assert!(matches!(bench.to_copies[&1].1[..], [ToCopy::Error { .. }]));
+        bench.hear([
+            ToCopy::Welcome { time_us: true_us, last_seqs: Vec::new() },
+            ToCopy::Relay(ToRelay::Tally(Box::default())),
+            ToCopy::CaughtUp,
+        ]);
+        bench.hello(2, Some(Vector::default()));
+        let ToCopy::Welcome { time_us, .. } = bench.to_copies[&2].1[0] else { panic!("it does not serve") };
+        assert!(time_us.abs_diff(true_us) < 100 * MS);
+    }
 }

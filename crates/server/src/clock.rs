@@ -8,38 +8,77 @@
 //! date is what most clocks at most sites have reached. A server that has not heard from that many since it started
 //! believes its own clock only as far as the last cut and its uptime bear it out.
 //!
+//! A long step of the monotonic clock may be a pause or a jump. Until peers answer, its own site's clocks say which.
+//!
 //! A push can go as far as [`MAX_TIME_US`]. From then on the time is that much after the date, and no edit that would move it
 //! is taken. So it always runs on.
 
 use loft_wire::{LAST_TIME_US, MAX_AHEAD_US, MAX_TIME_US};
 
-use crate::Calendar;
 use crate::context::Context;
+use crate::{Calendar, Now};
 
 /// A server whose clocks disagree waits this many times as long as usual to hear more.
 const DISAGREEING_WAITS: u64 = 5;
+
+/// A shorter step of the monotonic clock than this is believed.
+const WATCHED_STEP_US: u64 = 1_000_000;
+
+/// A longer one, and the offsets from before it.
+#[derive(Clone, Copy)]
+struct Step {
+    length_us: i128,
+    median_us: i128,
+    least_us: i128,
+}
 
 /// Offsets from the monotonic clock.
 pub(crate) struct Clock {
     median_us: i128,
     least_us: i128,
     date_us: i128,
+    last_step: Option<Step>,
     /// How far its own clock is ahead of a date that is not agreed yet.
     pub doubt_us: u64,
 }
 
 impl Clock {
     pub fn new(cx: &Context) -> Self {
-        let mut clock = Self { median_us: 0, least_us: i128::MIN, date_us: 0, doubt_us: 0 };
+        let mut clock = Self { median_us: 0, least_us: i128::MIN, date_us: 0, last_step: None, doubt_us: 0 };
         clock.adjust(cx);
         clock
     }
 
+    /// Moves the server on to `now`.
+    pub fn watch(&mut self, cx: &mut Context, now: Now) {
+        let step_us = now.monotonic_us.saturating_sub(cx.now_us());
+        cx.now = now;
+        if step_us >= WATCHED_STEP_US {
+            let length_us = i128::from(step_us);
+            self.last_step = Some(Step { length_us, median_us: self.median_us, least_us: self.floor_us() });
+            self.least_us = i128::MIN;
+            for peer in &mut cx.peers {
+                peer.offset_us = peer.offset_us.map(|offset_us| offset_us - length_us);
+                peer.leeway_us += length_us;
+            }
+            self.adjust(cx);
+        }
+    }
+
+    /// What the newest edit demands. As much of the last step counts as the median has borne out.
+    fn floor_us(&self) -> i128 {
+        let kept = |it: Step| it.least_us - (it.median_us - self.median_us).clamp(0, it.length_us);
+        self.last_step.map_or(self.least_us, |step| self.least_us.max(kept(step)))
+    }
+
     pub fn adjust(&mut self, cx: &Context) {
         let now_us = i128::from(cx.now_us());
-        let offsets = offsets_us(cx);
+        let offsets = offsets_us(cx, Bound::Least);
         // Of two middle clocks the earlier is taken: being behind does no lasting harm.
-        self.median_us = offsets[(offsets.len() - 1) / 2];
+        let median_of = |offsets: &[i128]| offsets[(offsets.len() - 1) / 2];
+        let borne_out_us = cx.majority_at(cx.config.site(), |server| shown_us(cx, server, Bound::Least));
+        self.median_us = (i128::from(borne_out_us) - now_us)
+            .clamp(median_of(&offsets), median_of(&offsets_us(cx, Bound::Most)));
         if !are_enough(cx, &offsets) {
             // Most of the few that it has heard may be the wrong ones, so its own site must bear them out.
             // A clock that is behind the last cut is known to be wrong, and holds nothing back.
@@ -63,7 +102,7 @@ impl Clock {
     /// Whether a server that has just started may tell copies the time. The median of the first few clocks that it
     /// hears could be a wrong minority's, so most of all the clocks must agree, unless the rest cannot be heard.
     pub fn is_set(cx: &Context, waited_us: u64) -> bool {
-        let offsets = offsets_us(cx);
+        let offsets = offsets_us(cx, Bound::Least);
         let waits = if agree(&offsets) { 1 } else { DISAGREEING_WAITS };
         are_enough(cx, &offsets) || waited_us >= waits * cx.config.join_wait_us
     }
@@ -77,14 +116,28 @@ impl Clock {
             ..MAX_TIME_US => (self.median_us, MAX_TIME_US),
             _ => (self.date_us + i128::from(MAX_TIME_US), LAST_TIME_US),
         };
-        (i128::from(cx.now_us()) + offset_us.max(self.least_us)).clamp(0, most_us.into()) as u64
+        (i128::from(cx.now_us()) + offset_us.max(self.floor_us())).clamp(0, most_us.into()) as u64
+    }
+}
+
+#[derive(Clone, Copy)]
+enum Bound {
+    Least,
+    Most,
+}
+
+fn offset_us(cx: &Context, server: usize, bound: Bound) -> Option<i128> {
+    let peer = &cx.peers[server];
+    match bound {
+        _ if server == cx.config.me => Some(i128::from(cx.now.wall_us) - i128::from(cx.now_us())),
+        Bound::Least => peer.offset_us,
+        Bound::Most => peer.offset_us.map(|offset_us| offset_us + peer.leeway_us),
     }
 }
 
 /// Those of the clocks that it has heard, and of its own, in order.
-fn offsets_us(cx: &Context) -> Vec<i128> {
-    let mut offsets: Vec<i128> = cx.peers.iter().filter_map(|peer| peer.offset_us).collect();
-    offsets.push(i128::from(cx.now.wall_us) - i128::from(cx.now_us()));
+fn offsets_us(cx: &Context, bound: Bound) -> Vec<i128> {
+    let mut offsets = Vec::from_iter((0..cx.peers.len()).filter_map(|server| offset_us(cx, server, bound)));
     offsets.sort_unstable();
     offsets
 }
@@ -100,12 +153,14 @@ fn are_enough(cx: &Context, offsets: &[i128]) -> bool {
 }
 
 /// What a server's clock shows, or 0 if it has not been heard.
+fn shown_us(cx: &Context, server: usize, bound: Bound) -> u64 {
+    let shown = |offset_us: i128| (i128::from(cx.now_us()) + offset_us).clamp(0, MAX_TIME_US.into()) as u64;
+    offset_us(cx, server, bound).map_or(0, shown)
+}
+
+/// The same, taking any step for a pause, so that nothing outlives its date.
 fn wall_us(cx: &Context, server: usize) -> u64 {
-    match cx.peers[server].offset_us {
-        _ if server == cx.config.me => cx.now.wall_us,
-        Some(offset_us) => (i128::from(cx.now_us()) + offset_us).clamp(0, MAX_TIME_US.into()) as u64,
-        None => 0,
-    }
+    shown_us(cx, server, Bound::Most)
 }
 
 /// The date, once a majority of the servers at a majority of the sites have told theirs.

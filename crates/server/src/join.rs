@@ -106,7 +106,7 @@ impl Join {
         let may_have_peers = cx.standing == Standing::Old
             && cx.config.peers().next().is_none()
             && self.waited_us(cx) < 2 * cx.config.cut_off_us;
-        if cx.is_origin_unconfirmed() || may_have_peers || self.has_too_few_folders(cx) {
+        if cx.is_origin_unconfirmed(self.may_refill) || may_have_peers || self.has_too_few_folders(cx) {
             return false;
         }
         let sets = &cx.members.sets[cx.config.site()];
@@ -155,6 +155,9 @@ impl Join {
             }
             Standing::Blank => {
                 format!("the server {disk}, and no other server has the layout: restore a data folder")
+            }
+            _ if cx.is_origin_unconfirmed(self.may_refill) => {
+                "most servers have yet to show the backup that this one was restored from: restore them from it".into()
             }
             _ => format!("the server {disk}"),
         }

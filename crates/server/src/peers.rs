@@ -41,6 +41,10 @@ pub(crate) struct Peer {
     pub echoed_before_us: u64,
     /// Its wall clock less our monotonic one.
     pub offset_us: Option<i128>,
+    /// How much more that may be, since ours made a step that may have been a pause or a jump.
+    pub leeway_us: i128,
+    /// Whether its last message named an [origin](crate::seed).
+    pub has_origin: bool,
     pub accepted: Vector,
     pub held: Vector,
     /// What it held when it last had [its past](crate::refill).
@@ -87,6 +91,8 @@ impl Peer {
                 told_of_start_us: now_us,
                 seen,
                 offset_us: self.offset_us,
+                leeway_us: self.leeway_us,
+                has_origin: self.has_origin,
                 ..Peer::default()
             };
         }
@@ -133,8 +139,10 @@ impl Peer {
     fn read_clock(&mut self, report: &Report, my_run: u64, now_us: u64) {
         let offset_at = |own_us: u64| i128::from(report.wall_us) - i128::from(own_us);
         let echoed_us = report.echo.filter(|&(run, _)| run == my_run).map(|(_, sent_us)| sent_us);
-        let bounds = offset_at(now_us)..=echoed_us.map_or(i128::MAX, offset_at);
-        self.offset_us = self.offset_us.filter(|it| bounds.contains(it)).or(Some(*bounds.start()));
+        let (least_us, most_us) = (offset_at(now_us), echoed_us.map_or(i128::MAX, offset_at));
+        let both = self.offset_us.map(|it| (it.max(least_us), (it + self.leeway_us).min(most_us)));
+        let (least_us, most_us) = both.filter(|(least, most)| least <= most).unwrap_or((least_us, least_us));
+        (self.offset_us, self.leeway_us) = (Some(least_us), most_us - least_us);
     }
 
     pub fn take_held(&mut self, held: &Vector, starts_heard: u64, ledger: &Ledger, now_us: u64) {

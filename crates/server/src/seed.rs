@@ -7,7 +7,8 @@
 //! cluster that began with nothing. A server that has lost its data has none, until it merges a checkpoint.
 //!
 //! - Servers of different origins take nothing from each other, and only those in a majority serve.
-//! - A server with no origin takes no items from a seeded one, since they would apply to an empty layout.
+//! - A server with no origin takes no items from a seeded one, since they would apply to an empty layout. It counts for
+//!   no seed, and takes one only from a server that has found it to be the cluster's.
 
 use std::sync::Arc;
 
@@ -94,6 +95,7 @@ impl Context {
 
     /// Whether a peer's message may be acted on. A peer of another origin is noted.
     pub fn admits(&mut self, from: usize, PeerMessage(message, origin): &PeerMessage) -> bool {
+        self.peers.get_mut(from).into_iter().for_each(|peer| peer.has_origin = origin.is_some());
         match (self.origin(), *origin) {
             (Some(own), Some(other)) if own != other => {
                 let foreign = Peer { foreign_us: Some(self.now_us()), ..Peer::default() };
@@ -102,16 +104,19 @@ impl Context {
             }
             (None, Some(other)) if other != UNSEEDED => match message {
                 Message::Push(items) | Message::Items { items, .. } => items.is_empty(),
+                Message::Patch { .. } => {
+                    self.peers.get(from).is_some_and(|peer| peer.is_member() || peer.visible.rulings > 0)
+                }
                 _ => true,
             },
             _ => true,
         }
     }
 
-    /// Whether it was seeded, and nothing shows yet that most servers had the same seed.
-    pub fn is_origin_unconfirmed(&self) -> bool {
+    /// Whether it was seeded, and nothing shows yet that most servers had the same seed. Empty ones count on an administrator's word.
+    pub fn is_origin_unconfirmed(&self, may_refill: bool) -> bool {
         let rulings = &self.replica.ledger().rulings;
-        rulings.count == 0 && rulings.epoch == EPOCH && !self.reaches_most()
+        rulings.count == 0 && rulings.epoch == EPOCH && !self.reaches_most(may_refill)
     }
 
     /// Why it must not serve, if servers of another origin may be the cluster.
@@ -119,14 +124,15 @@ impl Context {
         let is_recent = |at_us| self.since(at_us) <= self.config.silence_us;
         let is_foreign = |&peer: &usize| self.peers[peer].foreign_us.is_some_and(is_recent);
         let name = &self.config.roster.seats[self.config.peers().find(is_foreign)?].name;
-        (!self.reaches_most()).then(|| {
+        (!self.reaches_most(false)).then(|| {
             format!(
                 "the server's data and {name}'s are not from the same backup: restore every server from one"
             )
         })
     }
 
-    fn reaches_most(&self) -> bool {
-        2 * (self.reachable().count() + 1) > self.config.peers().count() + 1
+    fn reaches_most(&self, counts_empty: bool) -> bool {
+        let alike = self.reachable().filter(|&peer| counts_empty || self.peers[peer].has_origin);
+        2 * (alike.count() + 1) > self.config.peers().count() + 1
     }
 }

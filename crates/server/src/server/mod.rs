@@ -138,7 +138,7 @@ impl Server {
 
     /// Takes the first message of a connection. The driver has checked its version, secret and layout.
     pub fn handle_hello(&mut self, now: Now, copy: CopyId, hello: Hello) {
-        self.cx.now = now;
+        self.clock.watch(&mut self.cx, now);
         match self.problem() {
             Some(problem) => self.copies.refuse(&mut self.cx, copy, problem),
             None => self.copies.hello(&mut self.cx, copy, hello),
@@ -148,7 +148,7 @@ impl Server {
     /// Takes the first message of a relay's connection, which then goes on like a copy's. The driver has
     /// checked that it comes from a node of the cluster.
     pub fn handle_relay_hello(&mut self, now: Now, relay: CopyId, hello: Hello) {
-        self.cx.now = now;
+        self.clock.watch(&mut self.cx, now);
         match self.problem() {
             Some(problem) => self.copies.refuse(&mut self.cx, relay, problem),
             None => self.copies.relay_hello(&mut self.cx, relay, hello),
@@ -157,7 +157,7 @@ impl Server {
 
     /// Takes a later message. One for a connection that has been closed is ignored.
     pub fn handle_copy(&mut self, now: Now, copy: CopyId, message: ToServer) {
-        self.cx.now = now;
+        self.clock.watch(&mut self.cx, now);
         let time_us = self.clock.time_us(&self.cx);
         self.copies.handle(&mut self.cx, time_us, copy, message);
     }
@@ -170,7 +170,7 @@ impl Server {
 
     /// Asks for a change to the register. One [`Notice::Changed`] answers it, unless the server stops.
     pub fn handle_change(&mut self, now: Now, change: Change) {
-        self.cx.now = now;
+        self.clock.watch(&mut self.cx, now);
         self.requests.add(&mut self.cx, change);
     }
 
@@ -200,7 +200,7 @@ impl Server {
         if self.failure.is_some() {
             return;
         }
-        self.cx.now = now;
+        self.clock.watch(&mut self.cx, now);
         let is_peer = self.is_peer(from);
         let cx = &mut self.cx;
         if !cx.admits(from, &message) {
@@ -290,7 +290,7 @@ impl Server {
 
     /// Takes what a worker has done. Each lane's must come in order.
     pub fn handle_done(&mut self, now: Now, done: Done) {
-        self.cx.now = now;
+        self.clock.watch(&mut self.cx, now);
         self.cx.backlog_bytes -= done.size_bytes;
         for finished in done.results {
             if self.failure.is_none() {

@@ -22,7 +22,7 @@ use crate::{Action, Notice, Now};
 impl Server {
     /// Acts on the inputs since the last call and on the time, and returns what the driver must do.
     pub fn poll(&mut self, now: Now) -> Vec<Action> {
-        self.cx.now = now;
+        self.clock.watch(&mut self.cx, now);
         if self.failure.is_none()
             && let Err(cause) = self.advance()
         {

@@ -32,13 +32,23 @@ pub struct Node {
     /// A lane that does no work for now.
     pub stalled: Option<Lane>,
     pub clock_error_us: u64,
+    /// How far its monotonic clock has jumped.
+    pub jumped_us: u64,
     pub notices: Vec<Notice>,
 }
 
 impl Node {
     fn new(roster: Arc<Roster>) -> Self {
         let dir = TempDir::new().unwrap();
-        Node { dir, roster, running: None, stalled: None, clock_error_us: 0, notices: Vec::new() }
+        Node {
+            dir,
+            roster,
+            running: None,
+            stalled: None,
+            clock_error_us: 0,
+            jumped_us: 0,
+            notices: Vec::new(),
+        }
     }
 }
 
@@ -285,7 +295,10 @@ impl Cluster {
     }
 
     fn now(&self, server: usize) -> Now {
-        Now { monotonic_us: self.now_us, wall_us: self.time_us() + self.nodes[server].clock_error_us }
+        Now {
+            monotonic_us: self.now_us + self.nodes[server].jumped_us,
+            wall_us: self.time_us() + self.nodes[server].clock_error_us,
+        }
     }
 
     pub fn boot(&mut self, server: usize, is_new: bool) {

@@ -4,7 +4,7 @@ use loft_layout::Standing;
 use loft_server::{Calendar, Notice};
 
 use crate::arbiter::linked;
-use crate::cluster::{Cluster, SECOND};
+use crate::cluster::{Cluster, SECOND, STEP_US};
 use crate::copy::{create, define, set};
 
 const YEAR: u64 = 365 * 24 * 3600 * SECOND;
@@ -125,6 +125,36 @@ fn reports_that_arrive_late_before_a_cut_set_no_site_back() {
     cluster.run(20 * SECOND);
     assert!(cluster.status(0).time_us.abs_diff(cluster.time_us()) < SECOND / 10);
     assert_dates_are_right(&cluster, SECOND / 10);
+}
+
+#[test]
+fn a_server_whose_two_clocks_jump_keeps_to_the_time() {
+    let mut cluster = Cluster::new(3, 3);
+    cluster.wan_us = SECOND / 25;
+    let copy = cluster.open(0);
+    cluster.save(copy, create("A", 1));
+    cluster.run(SECOND);
+    (cluster.nodes[0].jumped_us, cluster.nodes[0].clock_error_us) = (YEAR, YEAR);
+    for _ in 0..SECOND / STEP_US {
+        cluster.run(STEP_US);
+        assert!(cluster.status(0).time_us.abs_diff(cluster.time_us()) < SECOND);
+    }
+}
+
+#[test]
+fn a_site_that_is_paused_as_it_is_cut_off_counts_the_pause_even_in_a_time_that_was_pushed() {
+    for pushed_us in [0, YEAR] {
+        let mut cluster = Cluster::new(3, 3);
+        let copy = cluster.open(0);
+        let time_us = cluster.time_us() + pushed_us;
+        cluster.copies[copy].author(time_us, &create("A", 1));
+        cluster.run(SECOND);
+        cluster.isolate(&[0, 1, 2]);
+        let before_us = cluster.status(0).time_us;
+        cluster.now_us += 60 * SECOND;
+        cluster.run(SECOND);
+        assert!(cluster.status(0).time_us.abs_diff(before_us + 61 * SECOND) < SECOND / 10);
+    }
 }
 
 #[test]

@@ -110,6 +110,20 @@ fn servers_from_another_backup_or_from_none_do_not_mix_and_say_so() {
 }
 
 #[test]
+fn empty_servers_count_for_neither_of_two_backups_and_take_the_one_that_wins() {
+    let mut cluster = Cluster::unstarted(3, 3, |_| {});
+    (0..3).for_each(|at| cluster.restore(at, &seed(7)));
+    (3..6).for_each(|at| cluster.start(at));
+    (6..9).for_each(|at| cluster.restore(at, &seed(8)));
+    cluster.run(20 * SECOND);
+    assert!(cluster.servers().all(|at| !cluster.status(at).serving));
+    assert!((3..6).all(|at| cluster.status(at).visible == Default::default()));
+    (6..9).for_each(|at| cluster.wipe(at));
+    (6..9).for_each(|at| cluster.restore(at, &seed(7)));
+    assert_restored(&mut cluster);
+}
+
+#[test]
 fn a_restored_site_saves_nothing_until_most_servers_show_the_same_backup() {
     let mut cluster = Cluster::unstarted(3, 1, |_| {});
     cluster.restore(0, &seed(7));
