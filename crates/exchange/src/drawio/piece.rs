@@ -97,3 +97,17 @@ pub fn restore(piece: &mut Piece, data: &str) -> Result<(), FormatError> {
     }
     Ok(())
 }
+
+/// A pipe of Loft's that has been given bends is still one pipe: all its pieces are alike, and the last has its end.
+pub fn share_along(run: &mut [Piece]) {
+    let [first @ Piece { is_own: true, .. }, rest @ ..] = run else { return };
+    for name in ["bore", "part", "system"] {
+        for piece in rest.iter_mut() {
+            piece.values.retain(|(known, _)| known != name);
+            piece.values.extend(first.value(name).map(|value| (name.into(), value.clone())));
+        }
+    }
+    if let Some(last) = rest.last_mut() {
+        last.values.extend(first.values.extract_if(.., |(name, _)| name == Field::MOUNTS[1]));
+    }
+}

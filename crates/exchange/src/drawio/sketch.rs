@@ -15,7 +15,7 @@ use super::cell::{Cell, Point, Role};
 use super::document::Page;
 use super::kinds::{kind_of, shape_name};
 use super::label::{has_unfilled, label_of};
-use super::piece::{Piece, restore};
+use super::piece::{Piece, restore, share_along};
 use super::place::{Place, Placed, along, name, place};
 use super::route::NEARLY;
 use super::stance::{mark_enclosures, orient};
@@ -108,6 +108,7 @@ impl Sketcher<'_> {
                 }
                 self.count(piece)?;
             }
+            share_along(&mut pieces[first..]);
             if cell.hidden || cell.collapsed {
                 self.report.note("hidden or folded elements, which now show", name(&page, cell));
             }

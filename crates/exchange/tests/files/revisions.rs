@@ -258,3 +258,17 @@ fn an_end_that_an_equation_of_three_shapes_ties_is_not_tied_again() {
     let (layout, _) = open("a.jsonl", format!("{}\n{tie}", SHIP.replace("800", "900")));
     assert_eq!(content(&open("a.drawio", export(&layout, Format::Drawio, None)).0), content(&layout));
 }
+
+#[test]
+fn a_pipe_that_is_given_a_bend_keeps_its_bore_and_its_end() {
+    let pipe =
+        r#"{"shape":"P1","kind":"pipe","x2":1000,"bore":21.3,"part":"DN15","system":"sea","end_on":"Gone"}"#;
+    let bend = r#"as="targetPoint"/><Array as="points"><mxPoint x="500" y="300"/></Array>"#;
+    let file = export(&open("a.jsonl", pipe).0, Format::Drawio, None).replace(r#"as="targetPoint"/>"#, bend);
+    let layout = open("a.drawio", &file).0;
+    let values = |name| ["bore", "part", "system", "end_on"].map(|it| layout.shape(name).unwrap().value(it));
+    let [bore, part, system, end] =
+        ["bore", "part", "system", "end_on"].map(|it| open("a.jsonl", pipe).0.shape("P1").unwrap().value(it));
+    assert_eq!(values("P1"), [bore.clone(), part.clone(), system.clone(), None]);
+    assert_eq!(values("P1.2"), [bore, part, system, end]);
+}
