@@ -33,3 +33,9 @@ is given before the return is wrong in one of them. Each way of giving it later 
 | The copy, at once, by a rate that it has measured online | Showing 50 parts in a million through 100 ms of jitter takes over half an hour online, and a step of the servers' time looks the same. It does nothing for the first run. |
 
 `tests/faults/open/a-fast-clock-beats-later-edits.py` is expected to fail. A quartz clock gains about 4 s in a day offline, and both authors are told of the clash.
+
+## Why a page cannot tell a date that was set from a sleep
+
+Take two runs of a tab that is offline. In one the machine sleeps for an hour, and in the other its date is set an hour ahead. In both, `performance.now()` goes on with
+no gap, since it stands still in a sleep, and `Date.now()` jumps by an hour. Timers and frames follow the first clock and file dates the second, and no event tells a page of either.
+A colleague's edit of a minute after the start should lose in the first run and win in the second. So any stamp that the tab gives is wrong in one, and the table above rules out giving it later.

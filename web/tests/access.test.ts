@@ -416,3 +416,16 @@ scenario(
     for (const tab of [ann, bob]) await tab.page.close();
   },
 );
+
+scenario("signing out tells of the edits that another tab has left", { layout }, async ({ ann, openTab }) => {
+  const other = await openTab(0);
+  await ann.setOnline(false);
+  await ann.select("A");
+  await ann.enter("attr-label", "Bilge");
+  await ann.stored();
+  await ann.page.close();
+  await other.says("status", /1 unsaved edit from another tab/);
+  await other.choose("sign-out");
+  await other.says("sign-in-problem", /1 unsaved edit, kept in this browser/);
+  await other.page.close();
+});

@@ -193,9 +193,17 @@ scenario(
   { layout },
   async ({ ann, bob }) => {
     await ann.setOnline(false);
-    await ann.page.waitForTimeout(1000);
+    await ann.is("offline");
+    const [worker] = ann.page.workers();
+    const [monotonic, date] = [() => performance.now(), () => Date.now()];
+    const passes = async (clock: () => number, ms: number) => {
+      const until = (await worker.evaluate(clock)) + ms;
+      await eventually(async () => assert((await worker.evaluate(clock)) >= until));
+    };
+    // A tab believes its date only once it has heard no server for a second.
+    await passes(monotonic, 1000);
     // The monotonic clock stands still in a sleep.
-    const wake = await ann.page.workers()[0].evaluateHandle(() => {
+    const wake = await worker.evaluateHandle(() => {
       const now = performance.now.bind(performance);
       const asleep = now();
       performance.now = () => asleep;
@@ -204,11 +212,13 @@ scenario(
         performance.now = () => now() - slept;
       };
     });
-    await bob.page.waitForTimeout(5000);
+    await passes(date, 5000);
     await bob.move("A", [150, 0]);
+    await bob.has({ "A.x": 600 });
     await bob.sync();
-    await bob.page.waitForTimeout(2000);
+    await passes(date, 2000);
     await wake.evaluate((it) => it());
+    await ann.has({ "A.x": 450 });
     await ann.move("A", [50, 0]);
     await ann.has({ "A.x": 500 });
     await ann.setOnline(true);

@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { box, scenario } from "./harness/scenario";
+import { eventually } from "./harness/wait";
 
 const layout = [box("A", 450, 150), box("B", 700, 300)];
 
@@ -53,3 +54,30 @@ scenario(
     await ann.has({ "B.x": 800 });
   },
 );
+
+scenario("a download has the edits that are set aside", { layout }, async ({ ann, bob, cluster }) => {
+  const goBack = await cluster.keepState();
+  await (await cluster.native(2)).ask({ op: "create", ...box("Lost", 450, 400) }, "saved");
+  await ann.page.close();
+  await bob.sync();
+  await bob.setOnline(false);
+  await bob.select("B");
+  await bob.enter("attr-label", "From Bob");
+  await bob.stored();
+  await goBack();
+  const [{ name }] = cluster.at(2);
+  await cluster.kill(name);
+  await bob.page.reload();
+  await bob.wasTold(/out of sight/);
+  await bob.opened();
+
+  const files = new Map<string, Promise<string>>();
+  bob.page.on("download", (file) => files.set(file.suggestedFilename(), file.path()));
+  await bob.the("status").click();
+  await bob.the("download-copy").click();
+  await eventually(() => assert.deepEqual([...files.keys()].sort(), ["main-set-aside.txt", "main.jsonl"]));
+  const lines = readFileSync((await files.get("main-set-aside.txt")) ?? "", "utf8");
+  assert.equal(lines, '{"op":"set","values":{"B.label":"From Bob"}}\n');
+  await cluster.restart(name);
+  await bob.has({ "B.label": "From Bob" });
+});

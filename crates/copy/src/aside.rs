@@ -8,7 +8,7 @@
 
 use std::collections::BTreeMap;
 
-use loft_layout::{Made, Priority, Writer};
+use loft_layout::{Edit, Made, Priority, Writer};
 use loft_wire::{Last, ToServer, Vector};
 
 use crate::connection::Failure;
@@ -63,6 +63,14 @@ impl LocalCopy {
         self.events.push_back(Event::SetAside { edits: self.outbox.edits().len() });
         self.outbox.set_aside(needs);
         self.syncs.request(0);
+    }
+
+    /// The edits that are set aside, oldest first.
+    pub fn aside(&self) -> impl Iterator<Item = Edit> {
+        self.outbox
+            .aside()
+            .iter()
+            .map(|bytes| Edit::decode(bytes).expect("it was decoded when it was restored"))
     }
 
     /// Meets the answer to a sync.

@@ -1,11 +1,11 @@
 //! Driving the copy: frames and time in, actions and events out.
 
 use loft_copy::{Action, Event, Link, Store};
-use loft_layout::Belated;
+use loft_layout::{Belated, Edit};
 use serde_json::{Value as Json, json};
 use wasm_bindgen::prelude::*;
 
-use crate::{Host, Session, journal, losses};
+use crate::{Host, Session, download, journal, losses};
 
 /// Something for the page to do.
 #[wasm_bindgen(getter_with_clone)]
@@ -143,9 +143,8 @@ impl Session {
                 json!({"type": "disconnected", "cause": cause, "permanent": permanent})
             }
             Event::Unconfirmed { edit, .. } => {
-                let restated = layout.restate(&edit, &mut Default::default()).into_iter();
-                let lines = restated.map(|it| it.map_or_else(|gone| gone, |it| loft_formats::edit_json(&it)));
-                let edit = json!({"id": format!("{:?}", edit.priority()), "lines": Vec::from_iter(lines)});
+                let id = format!("{:?}", edit.priority());
+                let edit = json!({"id": id, "lines": download::lines_of(layout, [Edit::clone(&edit)])});
                 json!({"type": "unconfirmed", "edit": edit})
             }
             Event::SetAside { edits } => {

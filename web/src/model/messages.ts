@@ -120,6 +120,7 @@ export type Requests = {
   kept(): Promise<void>;
   /** This copy, unsaved edits included. */
   layoutFile(): Blob;
+  linesAside(): string[];
   showColleagues(outlines: Outline[]): void;
 
   pointer(phase: "down" | "move" | "up" | "double" | "leave", pointer: Pointer): void;

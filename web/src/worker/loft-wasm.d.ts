@@ -27,6 +27,7 @@ declare module "loft-wasm" {
     site: string;
     call(now: number, call: string): string;
     touch(now: number): void;
+    linesAside(): string[];
     writeLayout(pieces: { add(piece: Uint8Array<ArrayBuffer>): void }): void;
     showRelease(snapshot: Uint8Array): void;
     lacks(journal: Journal): number;

@@ -100,6 +100,7 @@ export function requests({ stage, frames, connection, minimap, memory }: Parts):
     listed: (edits, isStored) => connection.handover.end(edits, isStored),
     report: () => connection.advance(),
     kept: () => connection.kept(),
+    linesAside: () => stage.session.linesAside(),
     layoutFile() {
       const pieces: Blob[] = [];
       stage.session.writeLayout({ add: (piece) => pieces.push(new Blob([piece])) });

@@ -49,7 +49,8 @@ export async function leave(): Promise<void> {
   const kept = keepEdits();
   document.body.inert = true;
   await kept;
-  const { unsaved = 0, canStore } = latest.status ?? {};
+  const { unsaved: own = 0, elsewhere = 0, canStore } = latest.status ?? {};
+  const unsaved = own + elsewhere;
   const farewell = `${me.name} has ${count(unsaved, "unsaved edit")}, kept in this browser until they sign in again.`;
   if (unsaved > 0 && canStore) sessionStorage.setItem(FAREWELL, farewell);
   await Promise.allSettled([

@@ -114,7 +114,7 @@ export function status(here: Node, nodes: Node[]): HTMLElement[] {
   on("status", (status) => {
     const { state, unsaved } = status;
     const waiting = status.aside > 0 || (unsaved > 0 && UNSAVED_STATES.includes(state));
-    save.hidden = !UNSAVED_STATES.includes(state) || state === "stranded";
+    save.hidden = !(status.aside > 0 || UNSAVED_STATES.includes(state)) || state === "stranded";
     advice.hidden = state !== "stranded";
     if (button.dataset.state !== state) button.dataset.state = state;
     button.dataset.unsaved = String(unsaved);

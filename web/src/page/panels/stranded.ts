@@ -6,9 +6,12 @@ import { download } from "../download";
 import { ask, latest, on } from "../worker";
 import { button, openSheet } from "./dialog";
 
-/** Needs no server. */
+/** Needs no server. Edits that are set aside are in no layout, so they get a file of their own. */
 export async function downloadCopy(): Promise<void> {
-  download(`${layout}.jsonl`, await ask("layoutFile"));
+  // Asked first, they are in one file or the other even if they are taken up meanwhile.
+  const [aside, file] = await Promise.all([ask("linesAside"), ask("layoutFile")]);
+  download(`${layout}.jsonl`, file);
+  if (aside.length > 0) download(`${layout}-set-aside.txt`, new Blob([`${aside.join("\n")}\n`]));
 }
 
 export function showStranded(): HTMLDialogElement {
