@@ -6,7 +6,12 @@
 
 **Cause.** An import makes its shapes as any author does, and an author may bring a shape to 255 attributes.
 
-**Fix.** A new shape may have all 1,024 further attributes that nodes let one edit write.
+**Fix.** A new shape may have all 1,024 further attributes that nodes let one edit write. New shapes that are past that may have 16,384 between them,
+which is what 65 authors can give one shape at once. The author counts before it writes any, and nodes count as they decode.
 
-**Tests.** `crates/formats/tests/round_trip.rs`. One is expected to fail: five authors who each add 205 at once still make a layout whose export is refused.
-That limit bounds what an edit costs every copy, since finding an attribute walks a list.
+**Why a bound stays.** Finding an attribute walks a list, so an edit costs every copy the square of a shape's attributes. With no bound, one small file could stall the cluster.
+An index would have to serve the four places that walk the list. Several edits would end the promise that an import is all or nothing. Neither was built.
+
+**Tests.** `crates/formats/tests/round_trip.rs` and `crates/layout/tests/limits.rs`. `and_one_that_eighty_authors_have_crowded` is expected to fail.
+
+**Cost.** An edit can take a copy up to 130 million more steps along that list.

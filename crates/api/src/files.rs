@@ -207,11 +207,7 @@ impl FirstTry {
         }
         let Some(draft) = draft else { return Self::Matches(answer("imported")) };
         let parts = report.shapes + report.constraints + report.checks + report.updated.unwrap_or(0);
-        // An edit in JSON cannot hold the error value.
-        if report.errors == 0
-            && parts as u64 <= most_returned
-            && draft.edit.len() as u64 <= MOST_BYTES_RETURNED
-        {
+        if parts as u64 <= most_returned && draft.edit.len() as u64 <= MOST_BYTES_RETURNED {
             return Self::Answers(answer("planned").raw("batch", &edit_json(&plan.request)));
         }
         Self::Saves(answer("imported"), draft)

@@ -12,7 +12,7 @@ use axum::http::StatusCode;
 use futures_util::future::try_join;
 use loft_access::User;
 use loft_exchange::{Incoming, Plan};
-use loft_layout::{Layout, Op, Refusal, Rejection, Request, Standing, Verdict, Writer};
+use loft_layout::{Layout, Op, Refusal, Rejection, Request, Standing, Verdict, Writer, with_mounts};
 use loft_wire::{Author, ErrorKind, Evidence, FeedItem, Proof, Sent, ToCopy, ToServer, Unpacker, Vector};
 use tokio::sync::{Mutex, oneshot};
 
@@ -88,7 +88,9 @@ impl Live {
         let writers = self.writers.clone();
         self.visit(move |layout, Moment { visible, time_us }| {
             let mut writers = writers.lock().expect("a panic ends the process");
-            Ok(Draft::new(writers.rehearse(author, layout, time_us, &request)?, visible))
+            let mounts = layout.mounts_before(&request);
+            let authored = with_mounts(mounts, &request, |it| writers.rehearse(author, layout, time_us, it))?;
+            Ok(Draft::new(authored, visible))
         })
         .await?
     }
@@ -101,7 +103,9 @@ impl Live {
     ) -> Result<(Draft, T), Problem> {
         self.visit_clone(move |layout, Moment { visible, time_us }| {
             let (request, notes) = plan(layout)?;
-            Ok((Draft::new(layout.author(new_writer(author, layout), time_us, &request)?, visible), notes))
+            let (writer, mounts) = (new_writer(author, layout), layout.mounts_before(&request));
+            let authored = with_mounts(mounts, &request, |it| layout.author(writer, time_us, it))?;
+            Ok((Draft::new(authored, visible), notes))
         })
         .await?
     }

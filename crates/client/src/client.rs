@@ -126,7 +126,8 @@ impl Client {
     pub fn edit(&mut self, request: &Request) -> Result<Applied, Refusal> {
         self.has_input = true;
         self.copy.handle_witness(uptime());
-        self.copy.edit(self.now_us(), request)
+        let (now_us, mounts) = (self.now_us(), self.copy.layout().mounts_before(request));
+        loft_layout::with_mounts(mounts, request, |request| self.copy.edit(now_us, request))
     }
 
     /// Runs the copy until something happens. It is cancel-safe, and fails only if the journal does.

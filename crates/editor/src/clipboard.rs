@@ -6,7 +6,7 @@ use loft_layout::{Field, Layout, Request, Value, attributes_in, rename_shapes, s
 use rustc_hash::FxHashMap;
 
 use crate::explain::Problem;
-use crate::figure::{Symbol, axis_of};
+use crate::figure::{Symbol, axis_of, term};
 use crate::geometry::{AXES, Point, Rect};
 use crate::history::{definition_of, shape_request};
 use crate::selection::MAX_SELECTED;
@@ -34,15 +34,22 @@ impl Editor {
                 checks.entry(check.id()).or_insert_with(|| check.request());
             }
         }
-        let mut requests: Vec<Request> = shapes.into_iter().map(shape_request).collect();
-        for request in &mut requests {
-            if let Request::Create { values, .. } = request {
-                values.retain(|(_, value)| *value != Value::Error);
+        let requests = shapes.into_iter().map(|shape| {
+            // A copy is on the copy of what its original is on, or else on nothing. An end that was left open stays listed.
+            let is_kept = |mount: &str, host: &str| match layout.shape(host) {
+                Some(host) => self.selection.contains(host.slot()),
+                None => shape.problems().iter().any(|problem| problem.subject == term(shape, mount)),
+            };
+            let mut request = shape_request(shape);
+            if let Request::Create { values, .. } = &mut request {
+                values.retain(|(field, value)| match value {
+                    Value::Text(host) if Field::MOUNTS.contains(&&**field) => is_kept(field, host),
+                    _ => true,
+                });
             }
-        }
-        Request::Batch(
-            requests.into_iter().chain(constraints.into_values()).chain(checks.into_values()).collect(),
-        )
+            request
+        });
+        Request::Batch(requests.chain(constraints.into_values()).chain(checks.into_values()).collect())
     }
 
     pub(crate) fn copy(&self, layout: &Layout) -> Option<String> {
@@ -133,13 +140,13 @@ impl Editor {
         }
         for request in &mut requests {
             let Request::Create { values, .. } = request else { continue };
-            // A copy is on the copy of what its original is on, or else on nothing.
-            values.retain_mut(|(field, value)| match value {
-                Value::Text(host) if Field::MOUNTS.contains(&&**field) => {
-                    renamed.get(&**host).map(|copy| host.clone_from(copy)).is_some()
+            for (_, value) in values.iter_mut().filter(|(field, _)| Field::MOUNTS.contains(&&**field)) {
+                if let Value::Text(host) = value
+                    && let Some(copy) = renamed.get(&**host)
+                {
+                    host.clone_from(copy);
                 }
-                _ => true,
-            });
+            }
         }
         if names.len() > MAX_SELECTED {
             let message = format!("at most {} can be pasted at once", count(MAX_SELECTED, "shape"));

@@ -1,6 +1,9 @@
 //! Edits that are typed or clicked in a panel.
 
-use loft_layout::{ConstraintView, Field, Layout, Request, ShapeView, Value, attribute_name, attributes_in};
+use loft_layout::{
+    ConstraintView, Field, Layout, Request, ShapeView, Value, attribute_name, attributes_in, mounts_around,
+    mounts_on,
+};
 
 use crate::explain::{Problem, eq_showing, noun};
 use crate::figure::{SYSTEM, number, term};
@@ -9,7 +12,7 @@ use crate::history::{definition_of, in_deleting_order};
 use crate::length::{is_plainly_a_length, parse_equation, parse_length};
 use crate::recipes::Recipe;
 use crate::selection::Mode;
-use crate::ties::{Tie, mounts_on};
+use crate::ties::Tie;
 use crate::{Editor, Host};
 
 /// The writes that widen a text about its centre to hold a label, unless that would move anything else.
@@ -137,9 +140,7 @@ impl Editor {
 
     pub(crate) fn delete(&mut self, host: &mut impl Host) -> bool {
         let shapes = self.selection.shapes(host.layout());
-        let going = |shape: ShapeView| self.selection.contains(shape.slot());
-        let tied = shapes.iter().flat_map(|shape| shape.constraints()).flat_map(|tie| tie.terms());
-        let mounts = mounts_on(host.layout(), tied.map(|term| term.shape()).filter(|&it| !going(it)), going);
+        let mounts = mounts_around(host.layout(), &shapes);
         let requests: Vec<_> = mounts.into_iter().chain(in_deleting_order(shapes)).collect();
         !requests.is_empty() && self.commit(host, "Delete", &Request::Batch(requests))
     }

@@ -94,34 +94,6 @@ pub fn square_check(pipe: ShapeView, across: Axis) -> Option<Tie> {
     (!is_held).then(|| Tie::check(Rule::Square.text(across, &[&pipe.name()])))
 }
 
-/// The write that notes what some shapes' ends and seats are on, before they lose their hold on the shapes that are
-/// `going`. Imported piping has no mounts until then, and would be left open in silence.
-pub fn mounts_on<'a>(
-    layout: &'a Layout,
-    shapes: impl Iterator<Item = ShapeView<'a>>,
-    going: impl Fn(ShapeView) -> bool,
-) -> Option<Request> {
-    let mut seen = FxHashSet::default();
-    let shapes = shapes.filter(|shape| seen.insert(shape.slot()));
-    let values = Vec::from_iter(shapes.flat_map(|shape| unwritten_mounts(layout, shape, &going)));
-    (!values.is_empty()).then_some(Request::Set { values })
-}
-
-/// The same for one shape, as values.
-pub fn unwritten_mounts<'a>(
-    layout: &'a Layout,
-    shape: ShapeView<'a>,
-    going: impl Fn(ShapeView) -> bool,
-) -> Vec<(String, Value)> {
-    let write = |(mount, hosts): (&str, Vec<ShapeView>)| {
-        let is_writable = shape.attribute(mount).is_none_or(|it| it.text() == Some("") && !it.is_locked());
-        let host = hosts.iter().min_by_key(|host| host.id())?;
-        (is_writable && hosts.iter().all(|&host| going(host)))
-            .then(|| (term(shape, mount), Value::Text(host.name().into())))
-    };
-    shape.mountings(layout).into_iter().filter_map(write).collect()
-}
-
 /// Whether the layout has a check with this rule.
 pub fn is_watched(layout: &Layout, rule: &str) -> bool {
     let first = attributes_in(rule).ok().and_then(|named| layout.shape(&named.first()?.0));

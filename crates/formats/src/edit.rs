@@ -1,8 +1,10 @@
 //! Edits as JSON, both ways.
 
-use loft_layout::{Request, Value};
+use std::collections::BTreeMap;
 
-use crate::object::quoted;
+use loft_layout::{Request, Value, format_mm, parse_held_mm};
+
+use crate::object::{quoted, read_value, wrong_type};
 use crate::{FormatError, Object, ObjectWriter};
 
 /// How deep batches may nest.
@@ -28,10 +30,10 @@ pub fn read_edit(object: Object) -> Result<Request, FormatError> {
 fn read_nested(mut object: Object, depth: usize) -> Result<Request, FormatError> {
     pass_over_envelope(&mut object);
     let request = match object.require("op", Object::take_str)?.as_str() {
-        "create" => return read_shape(object).and_then(without_errors),
-        "set" => without_errors(Request::Set {
-            values: object.require("values", Object::take_object)?.into_values()?,
-        })?,
+        "create" => return read_create(object),
+        "set" => Request::Set {
+            values: without_errors(object.require("values", Object::take_object)?.into_values()?)?,
+        },
         "move" => Request::Move {
             shapes: object.require("shapes", Object::take_strs)?,
             dx: object.take_thousandths("dx")?.unwrap_or(0),
@@ -62,14 +64,55 @@ fn read_nested(mut object: Object, depth: usize) -> Result<Request, FormatError>
     Ok(request)
 }
 
-/// A layout file can hold error values, since an export writes them. An edit cannot.
-fn without_errors(request: Request) -> Result<Request, FormatError> {
-    if let Request::Create { values, .. } | Request::Set { values } = &request
-        && let Some((name, _)) = values.iter().find(|(_, value)| matches!(value, Value::Error))
-    {
-        return Err(FormatError::new(format!("{} must be a number or text, not null", quoted(name))));
+/// A script's `null` is more often a slip than an error value, so an edit has to [spell those out](read_create).
+fn without_errors(values: Vec<(String, Value)>) -> Result<Vec<(String, Value)>, FormatError> {
+    match values.iter().find(|(_, value)| *value == Value::Error) {
+        Some((name, _)) => {
+            Err(FormatError::new(format!("{} must be a number or text, not null", quoted(name))))
+        }
+        None => Ok(values),
     }
-    Ok(request)
+}
+
+/// An attribute that is in error is `{"error":"text"}` or `{"error":"number"}`. One that is out of range has its number too.
+fn read_create(mut object: Object) -> Result<Request, FormatError> {
+    let (shape, kind) =
+        (object.require("shape", Object::take_str)?, object.require("kind", Object::take_str)?);
+    let mut values = Vec::new();
+    for (name, raw) in object.into_raw() {
+        if !raw.starts_with('{') {
+            values.append(&mut without_errors(vec![(name.clone(), read_value(&name, raw)?)])?);
+            continue;
+        }
+        let mut error = Object::parse(raw)?;
+        let number = error.take_str("value")?.map(|number| parse_held_mm(&number));
+        let written = match (error.take_str("error")?.as_deref(), number) {
+            (Some("text"), None) => vec![Value::Text(String::new()), Value::Error],
+            (Some("number"), None) => vec![Value::Error],
+            (Some("number"), Some(Some(number))) => vec![Value::Error, Value::Number(number)],
+            _ => return Err(wrong_type(&name, "a number or valid text", raw)),
+        };
+        error.finish()?;
+        values.extend(written.into_iter().map(|value| (name.clone(), value)));
+    }
+    Ok(Request::Create { shape, kind, values })
+}
+
+/// Adds a new shape's values as [`read_create`] reads them.
+fn with_created(object: ObjectWriter, values: &[(String, Value)]) -> ObjectWriter {
+    let mut written: BTreeMap<&str, Vec<&Value>> = BTreeMap::new();
+    values.iter().for_each(|(name, value)| written.entry(name).or_default().push(value));
+    let error = |class| ObjectWriter::default().field("error", class);
+    values.iter().fold(object, |object, (name, _)| match written.remove(&**name).as_deref() {
+        Some([.., Value::Text(_), Value::Error]) => object.raw(name, &error("text").finish()),
+        Some([.., Value::Error]) => object.raw(name, &error("number").finish()),
+        // As a text it passes through JavaScript unrounded.
+        Some([.., Value::Error, Value::Number(number)]) => {
+            object.raw(name, &error("number").field("value", &format_mm(*number)).finish())
+        }
+        Some([.., value]) => object.value(name, value),
+        _ => object,
+    })
 }
 
 pub(crate) fn read_shape(mut object: Object) -> Result<Request, FormatError> {
@@ -104,7 +147,7 @@ pub fn edit_json(request: &Request) -> String {
     let op = |name: &str| ObjectWriter::default().field("op", name);
     let object = match request {
         Request::Create { shape, kind, values } => {
-            op("create").field("shape", shape).field("kind", kind).values(values)
+            with_created(op("create").field("shape", shape).field("kind", kind), values)
         }
         Request::Set { values } => op("set").raw("values", &ObjectWriter::default().values(values).finish()),
         Request::Move { shapes, dx, dy } => op("move")

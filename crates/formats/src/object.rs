@@ -100,12 +100,14 @@ impl<'a> Object<'a> {
         }
     }
 
+    /// All remaining fields, each with its JSON text.
+    pub(crate) fn into_raw(self) -> impl Iterator<Item = (String, &'a str)> {
+        self.fields.into_iter().map(|(name, raw)| (name.into_owned(), raw.get()))
+    }
+
     /// All remaining fields as attribute values, with `null` as the error value.
     pub fn into_values(self) -> Result<Vec<(String, Value)>> {
-        let read = |(name, raw): (Cow<str>, &RawValue)| {
-            read_value(&name, raw.get()).map(|value| (name.into_owned(), value))
-        };
-        self.fields.into_iter().map(read).collect()
+        self.into_raw().map(|(name, raw)| read_value(&name, raw).map(|value| (name, value))).collect()
     }
 
     fn take<T: Deserialize<'a>>(&mut self, name: &str, expected: &str) -> Result<Option<T>> {
@@ -114,7 +116,7 @@ impl<'a> Object<'a> {
     }
 }
 
-fn read_value(name: &str, raw: &str) -> Result<Value> {
+pub(crate) fn read_value(name: &str, raw: &str) -> Result<Value> {
     if is_number(raw) {
         parse_mm(raw)
             .map(Value::Number)
@@ -132,7 +134,7 @@ fn is_number(raw: &str) -> bool {
     raw.starts_with(|first: char| first == '-' || first.is_ascii_digit())
 }
 
-fn wrong_type(name: &str, expected: &str, raw: &str) -> FormatError {
+pub(crate) fn wrong_type(name: &str, expected: &str, raw: &str) -> FormatError {
     FormatError::new(format!("{} must be {expected}, not {}", quoted(name), excerpt(raw)))
 }
 

@@ -1,6 +1,6 @@
 //! States that are awkward to write down still come back from an export with the same values.
 
-use loft_formats::{parse_edit, read_layout, write_layout};
+use loft_formats::{edit_json, parse_edit, read_layout, write_layout};
 use loft_layout::{Edit, Layout, Request, Writer};
 
 fn author(layout: &mut Layout, writer: u64, edits: &[&str]) -> Edit {
@@ -24,8 +24,13 @@ fn round_trip(layout: &Layout) -> String {
     };
     let (first, mut imported) = (export(layout), Layout::new());
     let batch = Request::Batch(read_layout(first.as_bytes()).unwrap().edits);
-    imported.author(Writer::from_random(9), 1, &batch).unwrap();
+    let edit = imported.author(Writer::from_random(9), 1, &batch).unwrap().edit;
+    assert_eq!(Edit::decode(&edit.encode()), Ok(edit));
     assert_eq!(export(&imported), first);
+    // The editor gets an import as an edit in JSON.
+    let mut edited = Layout::new();
+    author(&mut edited, 9, &[&edit_json(&batch)]);
+    assert_eq!(export(&edited), first);
     first
 }
 
@@ -104,7 +109,16 @@ fn a_shape_that_concurrent_edits_gave_more_attributes_than_one_author_may_comes_
 }
 
 #[test]
-#[should_panic(expected = "more than 1030 attributes")]
 fn so_does_one_with_more_than_an_edit_may_write() {
     round_trip(&crowded(5));
+    round_trip(&crowded(12));
+}
+
+#[test]
+#[should_panic(expected = "have over 16384 between them")]
+fn and_one_that_eighty_authors_have_crowded() {
+    let values = Vec::from_iter((0..80 * 205).map(|index| format!(r#""f{index}":1"#)));
+    let file = format!(r#"{{"shape":"A","kind":"box",{}}}"#, values.join(","));
+    let batch = Request::Batch(read_layout(file.as_bytes()).unwrap().edits);
+    Layout::new().author(Writer::from_random(9), 1, &batch).unwrap();
 }

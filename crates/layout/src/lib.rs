@@ -39,6 +39,7 @@ mod losses;
 mod misfits;
 #[cfg(feature = "model")]
 pub mod model;
+mod mounts;
 mod patch;
 mod problems;
 mod records;
@@ -73,6 +74,7 @@ pub use field::Field;
 pub use grounds::Made;
 pub use loft_solver::{Changes, MAX_LENGTH, MAX_TEXT_BYTES, Mover, Priority, format_mm, recovers_from_panic};
 pub use losses::{Cause, Loss, Note, Noted, Refit, Sight, Watch, free_id};
+pub use mounts::{mounts_around, mounts_on, unwritten_mounts, with_mounts};
 pub use patch::Base;
 pub use problems::{Problem, ProblemKind};
 pub use registry::identity_in;
@@ -88,7 +90,9 @@ pub use standings::Standings;
 pub use trailing::{AnnalsError, Library, Retention, Settlement, Trailing, Understudy, Volume};
 pub use twins::Trace;
 pub use value::{Value, parse_held_mm, parse_mm};
-pub use view::{AttributeView, CheckView, ConstraintView, Reach, ShapeView, attributes_in, rename_shapes};
+pub use view::{
+    AttributeView, CheckView, ConstraintView, Reach, ShapeView, attributes_in, rename_shapes, shown_values,
+};
 pub use writers::{Writer, WrittenBy};
 
 /// The identity of a shape or constraint: the priority of the part of the edit that made it.

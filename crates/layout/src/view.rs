@@ -15,6 +15,7 @@ pub use self::trace::Reach;
 use crate::equation::{Slotted, split_attribute};
 use crate::field::shorthand;
 use crate::{Field, Id, Layout, Template, Value, attribute_name};
+pub use restate::shown_values;
 
 /// One shape.
 #[derive(Clone, Copy)]

@@ -237,15 +237,3 @@ fn a_fitting_is_loose_once_it_has_left_its_pipe_and_a_label_never_is() {
         assert_eq!(listed(&layout), off_by(70));
     }
 }
-
-/// Only a mount tells such an end from one that was always open.
-#[test]
-#[should_panic(expected = "the open end is not listed")]
-fn an_end_without_a_mount_is_listed_once_what_it_was_tied_to_is_deleted() {
-    let mut layout = two_boxes();
-    let ties = [define("x", "P.x1 = A.right"), define("y", "P.y1 = A.cy")];
-    edit(&mut layout, 1, &[shape("P", "pipe", &[0, 0, 900, 0, 50])]);
-    edit(&mut layout, 1, &ties);
-    edit(&mut layout, 1, &[delete("A")]);
-    assert!(!listed(&layout).is_empty(), "the open end is not listed");
-}

@@ -1,8 +1,8 @@
 //! Edits at the limits, and those that would make every copy slow for good.
 
 use loft_layout::{
-    Edit, Layout, MAX_LAYOUT_BYTES, MAX_NAME_BYTES, MAX_NEW_OPS, MAX_TEXT_BYTES, Op, Reason, Request, Ruling,
-    Value, Writer,
+    Edit, Field, Layout, MAX_LAYOUT_BYTES, MAX_NAME_BYTES, MAX_NEW_OPS, MAX_TEXT_BYTES, Op, Reason, Request,
+    Ruling, Value, Writer,
 };
 
 fn set(numbers: std::ops::Range<u64>) -> Request {
@@ -158,4 +158,25 @@ fn a_checkpoint_does_not_grow_with_retired_writers() {
         layout.checkpoint().len()
     };
     assert!(bytes_after(10_000) < 2 * bytes_after(100), "retired writers take room");
+}
+
+#[test]
+fn new_shapes_that_are_past_that_have_16384_between_them() {
+    let values = Vec::from_iter((0..1025).map(|index| (format!("f{index}"), Value::Number(1))));
+    let create =
+        |index| Request::Create { shape: format!("S{index}"), kind: "box".into(), values: values.clone() };
+    let author = |shapes| {
+        Layout::new().author(Writer::from_random(9), 1, &Request::Batch((0..shapes).map(create).collect()))
+    };
+    assert_eq!(author(16).unwrap_err().reason, Reason::Limit);
+    let mut edit = author(15).unwrap().edit;
+    assert_eq!(Edit::decode(&edit.encode()).as_ref(), Ok(&edit));
+    let Some(&Op::Write { shape, .. }) = edit.ops.get(1) else { panic!("a write follows the first shape") };
+    let write = |index| Op::Write {
+        shape,
+        field: Field::named(&format!("g{index}"), false),
+        value: Value::Number(1),
+    };
+    edit.ops.extend((0..1025).map(write));
+    assert!(Edit::decode(&edit.encode()).unwrap_err().to_string().contains("too many attributes"));
 }

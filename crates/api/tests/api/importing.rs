@@ -55,19 +55,9 @@ async fn a_drawing_is_added_again_once_for_each_request() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_file_with_an_error_value_is_not_handed_back_as_an_edit() {
-    let server = Scripted::default();
-    assert_eq!(import(&server, true, "return_up_to=9", FILE).await, "200 planned");
+async fn a_small_file_with_an_error_value_is_handed_back_as_an_edit() {
     let with_error = r#"{"shape":"V1","kind":"valve","x":null}"#;
-    assert_eq!(import(&server, true, "return_up_to=9", with_error).await, "200 imported");
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the editor gets no edit to undo")]
-async fn a_small_file_with_an_error_value_can_be_undone() {
-    let with_error = r#"{"shape":"V1","kind":"valve","x":null}"#;
-    let answer = import(&Scripted::default(), true, "return_up_to=9", with_error).await;
-    assert_eq!(answer, "200 planned", "the editor gets no edit to undo");
+    assert_eq!(import(&Scripted::default(), true, "return_up_to=9", with_error).await, "200 planned");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -77,3 +77,21 @@ async fn a_definition_has_no_verdict_until_it_has_arrived_and_been_judged() {
     layout().layout.apply_ruling(&Ruling { verdicts, ..Ruling::default() });
     assert_eq!(live.verdicts(&draft).await.unwrap()[0].rejection, None);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_end_that_a_deletion_opens_is_listed() {
+    let server = Scripted::default();
+    let live = Live::new(server.clone());
+    for edit in [
+        r#"{"op":"create","shape":"A","kind":"tank","w":100,"h":60}"#,
+        r#"{"op":"create","shape":"P","kind":"pipe","x1":100,"x2":900,"bore":50}"#,
+        r#"{"op":"define","constraint":"x","eq":"P.x1 = A.right"}"#,
+        r#"{"op":"delete","shape":"A"}"#,
+    ] {
+        let (_, edit) = server.draft(&live, edit).await;
+        server.script().layout.apply(&edit);
+        server.script().layout.solve();
+    }
+    let problems = server.script().layout.problems();
+    assert_eq!(Vec::from_iter(problems.iter().map(|it| &it.message)), ["P has an open end, since A is gone"]);
+}

@@ -3,34 +3,73 @@
 use loft_layout::{CheckView, Field, Layout, ShapeView, Value, attributes_in};
 
 use crate::figure::{Figure, Symbol, end_field};
-use crate::geometry::{AXES, Axis};
+use crate::geometry::{AXES, Axis, Rect};
 use crate::rules::{Rule, watches_a_joint};
+use crate::ties::Tie;
 
 const MOST_PIPES: usize = 64;
 
 /// The shapes that constraints hold the start or the end of a pipe on.
-fn hosts<'a>(layout: &'a Layout, pipe: ShapeView<'a>, last: bool) -> Vec<ShapeView<'a>> {
+pub fn hosts<'a>(layout: &'a Layout, pipe: ShapeView<'a>, last: bool) -> Vec<ShapeView<'a>> {
     pipe.mountings(layout).into_iter().nth(usize::from(last)).map(|(_, hosts)| hosts).unwrap_or_default()
 }
 
-/// The other pipes of the run that has this end, the nearest first.
-pub fn run_behind<'a>(layout: &'a Layout, pipe: ShapeView<'a>, mut last: bool) -> Vec<ShapeView<'a>> {
-    let mut run = vec![pipe];
-    while let Some(&pipe) = run.last().filter(|_| run.len() <= MOST_PIPES) {
+/// The run that has this end, from this pipe on. With each pipe is whether its end, and not its start, comes first.
+fn run_from<'a>(layout: &'a Layout, pipe: ShapeView<'a>, last: bool) -> Vec<(ShapeView<'a>, bool)> {
+    let mut run = vec![(pipe, last)];
+    while let Some(&(pipe, last)) = run.last().filter(|_| run.len() <= MOST_PIPES) {
         let line = Figure::of(layout, pipe);
         let far = if last { line.from } else { line.to };
         let goes_on = |host: ShapeView<'a>| {
             let other = Figure::of(layout, host);
-            let is_new = other.symbol == Symbol::Pipe && run.iter().all(|it| it.id() != host.id());
+            let is_new = other.symbol == Symbol::Pipe && run.iter().all(|(it, _)| it.id() != host.id());
             (is_new && [other.from, other.to].contains(&far)).then_some((host, other.to == far))
         };
-        let Some((next, is_at_its_end)) = hosts(layout, pipe, !last).into_iter().find_map(goes_on) else {
-            break;
-        };
+        let Some(next) = hosts(layout, pipe, !last).into_iter().find_map(goes_on) else { break };
         run.push(next);
-        last = is_at_its_end;
     }
-    run.split_off(1)
+    run
+}
+
+/// What lies on one side of a place where piping is joined.
+#[derive(Default)]
+pub struct Stretch {
+    /// The ids of its pipes, the nearest first.
+    pub pipes: Vec<String>,
+    /// The id of the equipment that they end on, from outside.
+    pub body: Option<String>,
+}
+
+impl Stretch {
+    /// All that is behind the start or the end of a pipe.
+    pub fn behind(layout: &Layout, pipe: ShapeView, last: bool) -> Self {
+        let run = run_from(layout, pipe, last);
+        let (pipe, last) = run[run.len() - 1];
+        let line = Figure::of(layout, pipe);
+        let near = Rect::around(if last { line.to } else { line.from }, 0);
+        let body = hosts(layout, pipe, !last).into_iter().find(|&host| {
+            let figure = Figure::of(layout, host);
+            ![Symbol::Pipe, Symbol::Tee, Symbol::Flange].contains(&figure.symbol)
+                && !figure.bounds().cuts(near)
+        });
+        Self {
+            pipes: run.iter().map(|(it, _)| it.name().into()).collect(),
+            body: body.map(|it| it.name().into()),
+        }
+    }
+
+    /// The checks that keep a run out of the equipment at its ends, once some new pipes lead from here to `other`.
+    pub fn clearances(&self, between: &[String], other: &Self) -> Vec<Tie> {
+        let backwards = Vec::from_iter(between.iter().rev().cloned());
+        let keep_out = |near: &Self, between: &[String], far: &Self| {
+            // The two pipes nearest to a port stay outside for as long as the first keeps its direction.
+            let pipes = near.pipes.iter().chain(between).chain(&far.pipes).skip(near.pipes.len().max(2));
+            let check =
+                |pipe: &String| Some(Tie::check(Rule::Clear.text(Axis::X, &[pipe, near.body.as_ref()?])));
+            Vec::from_iter(pipes.filter_map(check))
+        };
+        [keep_out(self, between, other), keep_out(other, &backwards, self)].concat()
+    }
 }
 
 /// The checks that watched an end where it was. They go when it is joined elsewhere, or is said to be open.
@@ -58,7 +97,7 @@ fn clearances<'a>(layout: &'a Layout, pipe: ShapeView<'a>, last: bool) -> Vec<Ch
     let Some(host @ Value::Text(name)) = &pipe.value(Field::MOUNTS[usize::from(last)]) else {
         return Vec::new();
     };
-    let run = run_behind(layout, pipe, last);
+    let run = Vec::from_iter(run_from(layout, pipe, last).into_iter().skip(1).map(|(it, _)| it));
     if run.iter().any(|it| Field::MOUNTS.iter().any(|mount| it.value(mount).as_ref() == Some(host))) {
         return Vec::new();
     }

@@ -2,7 +2,7 @@
 
 use loft_layout::{Layout, ShapeView, attribute_name};
 
-use super::joined::{checks_on_end, run_behind};
+use super::joined::{Stretch, checks_on_end, hosts};
 use crate::Editor;
 use crate::figure::{Figure, SYSTEM, Symbol, end_field, text};
 use crate::geometry::{AXES, Axis, Point, Rect, Side};
@@ -38,6 +38,19 @@ impl Port {
     pub(super) fn reached_from(self, point: Point) -> Self {
         let is_inside = self.figure.bounds().cuts(Rect::around(point, 0));
         Self { outwards: if is_inside { 0 } else { self.outwards }, ..self }
+    }
+
+    /// What a run goes on into from here.
+    pub(super) fn stretch(&self, layout: &Layout) -> Stretch {
+        let last = self.at == self.figure.to;
+        let is_pipe_end = self.figure.symbol == Symbol::Pipe && self.heading.is_none();
+        match layout.shape(&self.owner) {
+            // From an end that is joined already, it is a branch.
+            Some(pipe) if is_pipe_end && hosts(layout, pipe, last).is_empty() => {
+                Stretch::behind(layout, pipe, last)
+            }
+            _ => Stretch { pipes: Vec::new(), body: (self.outwards != 0).then(|| self.owner.clone()) },
+        }
     }
 
     /// The system that a pipe from here should have, if its shape has one.
@@ -204,8 +217,7 @@ impl Port {
     pub fn hold(&self, layout: &Layout, pipe: ShapeView, last: bool) -> Vec<Tie> {
         let (name, line) = (pipe.name(), Figure::of(layout, pipe));
         let joints = self.joints(&name, last).into_iter().map(Tie::watched);
-        let further = run_behind(layout, pipe, last).into_iter().skip(1).filter(|_| self.outwards != 0);
-        let clear = further.map(|it| Tie::check(Rule::Clear.text(Axis::X, &[&it.name(), &self.owner])));
+        let clear = self.stretch(layout).clearances(&[], &Stretch::behind(layout, pipe, last));
         let mut ties =
             Vec::from_iter(joints.chain(self.checks(layout, &name, line.to - line.from, last)).chain(clear));
         let mut old = if is_loose(pipe, AXES.map(|axis| end_field(axis, last))) {

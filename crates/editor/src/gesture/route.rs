@@ -7,8 +7,7 @@ use serde::Serialize;
 use super::Port;
 use super::leg::{Leg, turn_at};
 use crate::figure::{Figure, SYSTEM, Symbol, end_field, figures};
-use crate::geometry::{AXES, Axis, MM, Point, Rect};
-use crate::rules::Rule;
+use crate::geometry::{AXES, MM, Point, Rect};
 use crate::ties::Tie;
 use crate::{Editor, Host};
 
@@ -65,11 +64,10 @@ impl Route {
         }
         for (port, index, last) in ends() {
             ties.extend(port.checks(layout, &names[index], runs[index], last));
-            // The two pipes nearest to the port stay outside for as long as the first keeps its direction.
-            let further =
-                names.iter().enumerate().filter(|(at, _)| at.abs_diff(index) > 1 && port.outwards != 0);
-            ties.extend(further.map(|(_, pipe)| Tie::check(Rule::Clear.text(Axis::X, &[pipe, &port.owner]))));
         }
+        let [start, end] =
+            self.ends.each_ref().map(|it| it.as_ref().map(|port| port.stretch(layout)).unwrap_or_default());
+        ties.extend(start.clearances(names, &end));
         ties
     }
 }

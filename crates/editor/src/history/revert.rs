@@ -11,7 +11,9 @@
 //! Later steps of one's own have been taken back by then, so what differs is a colleague's doing, whoever wrote it last.
 //! This only proposes. A [trial](super::trial) finds what the edit would really move, and has it proposed again without that.
 
-use loft_layout::{AttributeView, Field, Id, Layout, Request, ShapeView, Value, Watch, Writer, WrittenBy};
+use loft_layout::{
+    AttributeView, Field, Id, Layout, Request, ShapeView, Value, Watch, Writer, WrittenBy, shown_values,
+};
 use rustc_hash::FxHashSet;
 
 use super::step::{Change, Removed, Step, is_typed};
@@ -155,7 +157,7 @@ impl Planner<'_> {
         let Request::Create { values, .. } = made else { return false };
         let is_changed = |attribute: AttributeView| {
             let (now, is_own) = (attribute.value(), self.case.own.contains(&attribute.written().writer()));
-            match values.iter().find(|(field, _)| field == attribute.field().name()) {
+            match shown_values(values).find(|(field, _)| field == attribute.field().name()) {
                 Some((_, then)) => *then != now && (attribute.is_source() || !is_own),
                 None => now != blank_like(&now),
             }

@@ -4,12 +4,11 @@ use std::collections::BTreeMap;
 
 use loft_layout::{
     AttributeView, CheckView, ConstraintView, Id, Layout, Request, ShapeView, Sight, Value, Writer,
-    WrittenBy, attribute_name, attributes_in, free_id, rename_shapes,
+    WrittenBy, attribute_name, attributes_in, free_id, rename_shapes, unwritten_mounts,
 };
 
 use crate::figure::axis_of;
 use crate::items;
-use crate::ties::unwritten_mounts;
 
 /// An attribute that a step wrote, or that one of its constraints names.
 pub(super) struct Change {

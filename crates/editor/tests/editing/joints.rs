@@ -145,16 +145,46 @@ fn an_end_that_is_said_to_be_open_no_longer_keeps_its_run_out_of_the_tank() {
 }
 
 #[test]
-#[should_panic(expected = "the first go is not watched")]
-fn a_run_that_is_drawn_in_two_goes_is_kept_out_of_its_tank() {
-    let keeps_out = |desk: &Desk, pipe: &str| {
-        desk.host.layout.shape("B").unwrap().checks().any(|check| check.rule().contains(pipe))
-    };
-    let (desk, pipes) = run(false);
-    assert!(keeps_out(&desk, &pipes[0]));
+fn a_run_that_is_drawn_in_several_goes_is_kept_out_of_the_shapes_at_its_ends() {
+    let corners = [[99, 30], [1000, 30], [1000, 930], [2001, 930]];
+    for goes in [
+        &[(0, 3)][..],
+        &[(0, 1), (1, 3)],
+        &[(0, 2), (2, 3)],
+        &[(0, 1), (2, 3), (1, 2)],
+        &[(1, 2), (0, 1), (2, 3)],
+    ] {
+        for reversed in 0..1 << goes.len() {
+            let (mut desk, mut pipes) =
+                (Desk::boxes(&[(0, 0), (2000, 900)], &[]), [const { String::new() }; 3]);
+            for (go, &(from, to)) in goes.iter().enumerate() {
+                let (mut points, is_reversed) = (corners[from..=to].to_vec(), reversed >> go & 1 == 1);
+                if is_reversed {
+                    points.reverse();
+                }
+                pipes[from..to].clone_from_slice(&desk.pipe(&points));
+                if is_reversed {
+                    pipes[from..to].reverse();
+                }
+            }
+            for (body, furthest) in [("A", &pipes[2]), ("B", &pipes[0])] {
+                let checks = desk.host.layout.shape(body).unwrap().checks();
+                let watched = checks.flat_map(|it| it.shapes()).map(|it| it.name()).filter(|it| it != body);
+                assert_eq!(Vec::from_iter(watched), [furthest.as_str()], "{goes:?}, {reversed}");
+            }
+            assert_eq!(desk.wrongs(), NOTHING);
+        }
+    }
+}
 
-    let mut desk = Desk::boxes(&[(0, 0), (2000, 900)], &[]);
-    let first = desk.pipe(&[[99, 30], [1000, 30]]).remove(0);
-    assert_eq!(desk.pipe(&[[1000, 30], [1000, 930], [2001, 930]]).len(), 2);
-    assert!(keeps_out(&desk, &first), "the first go is not watched");
+#[test]
+fn a_copy_of_an_open_end_is_listed_too() {
+    let (mut desk, pipes) = run(false);
+    delete(&mut desk, &["B"]);
+    desk.select(&[&pipes[2]]);
+    desk.run("duplicate");
+    let (mut wanted, mut wrongs) = ([open(&pipes[2], "B"), open(&desk.selected()[0], "B")], desk.wrongs());
+    wanted.sort();
+    wrongs.sort();
+    assert_eq!(wrongs, wanted);
 }

@@ -158,3 +158,41 @@ fn what_could_mean_two_things_or_cannot_be_is_refused() {
         );
     }
 }
+
+#[test]
+fn error_values_outlast_an_import_a_copy_and_their_undoing() {
+    let file = r#"{"shape":"A","kind":"box","w":100,"h":60,"null_texts":["note"],"note":null,"depth":null,"far":null,"near":0,"label":null}
+        {"constraint":"c","eq":"A.near = A.far / 1000","adjust":["A.near"]}
+        {"out_of_range":"A.far","value":5000000001}"#;
+    let batch = loft_layout::Request::Batch(loft_formats::read_layout(file.as_bytes()).unwrap().edits);
+    let mut desk = Desk::new(&[]);
+    let line = |desk: &Desk, name: &str| {
+        loft_formats::shape_line(desk.host.layout.shape(name).unwrap())
+            .split_once(r#""w":"#)
+            .unwrap()
+            .1
+            .to_owned()
+    };
+    assert_eq!(desk.call("import", json!({"text": loft_formats::edit_json(&batch)})), true);
+    let imported = line(&desk, "A");
+    assert!(
+        imported.contains(r#""near":5000000.001"#) && imported.contains(r#""null_texts":["note"]"#),
+        "{imported}"
+    );
+    desk.run("undo");
+    assert_eq!(desk.host.layout.shape_count(), 0);
+    desk.run("redo");
+    assert_eq!(line(&desk, "A"), imported);
+
+    desk.select(&["A"]);
+    let clip = desk.run("copy");
+    for (op, arguments) in [("duplicate", json!({})), ("paste", json!({"text": clip, "at": [900, 900]}))] {
+        assert_eq!(desk.call(op, arguments), true);
+        let copy = desk.selected().remove(0);
+        assert_eq!(line(&desk, &copy), imported, "{op}");
+    }
+    desk.select(&["A"]);
+    desk.run("delete");
+    desk.run("undo");
+    assert_eq!(line(&desk, "A"), imported);
+}

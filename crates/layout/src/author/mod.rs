@@ -55,6 +55,8 @@ struct Draft<'a> {
     most_bytes: usize,
     /// Whether it has been so far past that on the way that texts were left uncomputed.
     has_overflowed: bool,
+    /// How many further attributes its new shapes have that are past [`MAX_WRITTEN_ATTRIBUTES`], between them.
+    crowded: usize,
 }
 
 impl Layout {
@@ -120,6 +122,7 @@ impl Layout {
             moved,
             most_bytes,
             has_overflowed,
+            crowded: 0,
         };
         let outcome = start.into_iter().try_for_each(|at| draft.push(Op::Start { at }));
         let outcome = outcome.and_then(|()| draft.request(request, 0)).and_then(|()| draft.check_size());

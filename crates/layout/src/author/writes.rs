@@ -2,8 +2,10 @@
 
 use loft_solver::{MAX_TEXT_BYTES, in_range};
 
+use rustc_hash::FxHashSet;
+
 use super::{Draft, check_name};
-use crate::edit::MAX_WRITTEN_ATTRIBUTES;
+use crate::edit::{MAX_CROWDED_ATTRIBUTES, MAX_WRITTEN_ATTRIBUTES};
 use crate::equation::split_attribute;
 use crate::field::shorthand;
 use crate::{Field, Op, Reason, Refusal, Value, attribute_name};
@@ -53,6 +55,7 @@ impl Draft<'_> {
             return Err(Refusal::new(Reason::Duplicate, format!("there is a shape {name} already")));
         }
         let standard = Field::standard(kind);
+        self.count_crowded(name, standard, values)?;
         let initial = |field: &Field| match values.iter().rposition(|(name, _)| name == field.name()) {
             Some(at) => check_value(name, field, as_checked(values, at)).map(|()| values[at].1.clone()),
             None => Ok(Value::empty(field)),
@@ -64,9 +67,31 @@ impl Draft<'_> {
         for (at, (field, value)) in values.iter().enumerate() {
             if standard.iter().all(|known| known.name() != field) {
                 let (_, field, _) = self.checked_write(shape, field, as_checked(values, at))?;
-                // An export makes each shape at once, with all that concurrent edits have given it.
-                self.write((shape, field, value.clone()), standard.len() + MAX_WRITTEN_ATTRIBUTES)?;
+                self.write((shape, field, value.clone()), usize::MAX)?;
             }
+        }
+        Ok(())
+    }
+
+    /// Refuses a new shape with too many attributes before any is written, since each takes longer than the last.
+    fn count_crowded(
+        &mut self,
+        name: &str,
+        standard: &[Field],
+        values: &[(String, Value)],
+    ) -> Result<(), Refusal> {
+        if values.len() > MAX_WRITTEN_ATTRIBUTES {
+            let fields = values.iter().map(|(field, _)| field);
+            let further =
+                FxHashSet::from_iter(fields.filter(|field| standard.iter().all(|it| it.name() != *field)))
+                    .len();
+            self.crowded += if further > MAX_WRITTEN_ATTRIBUTES { further } else { 0 };
+        }
+        if self.crowded > MAX_CROWDED_ATTRIBUTES {
+            let message = format!(
+                "new shapes with over {MAX_WRITTEN_ATTRIBUTES} attributes, such as {name}, have over {MAX_CROWDED_ATTRIBUTES} between them"
+            );
+            return Err(Refusal::new(Reason::Limit, message));
         }
         Ok(())
     }

@@ -1,6 +1,6 @@
 //! Fitting the edit that brings lost work back to a layout that has moved on since.
 
-use crate::{Layout, Request, ShapeView, Value, attributes_in, rename_shapes, split_attribute};
+use crate::{Layout, Request, ShapeView, Value, attributes_in, rename_shapes, shown_values, split_attribute};
 
 /// What can be made now of a [loss's edit](super::Loss::request).
 #[derive(Default)]
@@ -35,7 +35,7 @@ impl Request {
 
 /// Whether a shape has only the values that a deleted one had, or that were lost with it.
 fn is_back(shape: ShapeView, made: &[(String, Value)], lost: &[(String, Value)]) -> bool {
-    made.iter().all(|(field, then)| {
+    shown_values(made).all(|(field, then)| {
         let lost = lost.iter().find(|(name, _)| split_attribute(name).is_ok_and(|it| it.1 == *field));
         shape.value(field).is_none_or(|now| now == *then || lost.is_some_and(|(_, lost)| now == *lost))
     })

@@ -9,9 +9,22 @@ use crate::{Edit, Field, Id, Layout, Op, Ref, Request, Template, Value, attribut
 impl ShapeView<'_> {
     /// The request that would make it as it is now.
     pub fn request(&self) -> Request {
-        let values = self.values().into_iter().map(|(field, value)| (field.into(), value)).collect();
+        let mut values = Vec::new();
+        for (field, value) in self.values() {
+            // The error value shows neither its type nor the number that it may stand for, so those go beside it.
+            let failed = (value == Value::Error).then(|| self.attribute(&field)).flatten();
+            let before = failed.filter(|it| it.field().is_text()).map(|_| Value::Text(String::new()));
+            let after = failed.and_then(|it| it.out_of_range()).map(Value::Number);
+            values.extend(before.into_iter().chain([value]).chain(after).map(|it| (field.to_string(), it)));
+        }
         Request::Create { shape: self.name().into(), kind: self.kind().into(), values }
     }
+}
+
+/// The values that a shape shows once it is made by such a [request](ShapeView::request).
+pub fn shown_values(values: &[(String, Value)]) -> impl Iterator<Item = &(String, Value)> {
+    let runs = values.chunk_by(|one, next| one.0 == next.0);
+    runs.map(|run| run.iter().find(|(_, value)| *value == Value::Error).unwrap_or(&run[run.len() - 1]))
 }
 
 impl ConstraintView<'_> {

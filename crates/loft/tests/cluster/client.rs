@@ -192,3 +192,21 @@ fn an_edit_after_a_pause_offline_beats_one_that_was_made_during_it() {
     laptop.ask(json!({"op": "online"}), "online");
     assert_eq!(laptop.sync().get("A.x"), 2);
 }
+
+#[test]
+fn an_end_that_a_script_opens_by_a_deletion_is_listed() {
+    let cluster = Cluster::start(&ONE_SERVER);
+    let mut copy = cluster.copy("a");
+    copy.save(json!({"op": "batch", "edits": [
+        {"op": "create", "shape": "A", "kind": "tank", "w": 100, "h": 60},
+        {"op": "create", "shape": "P", "kind": "pipe", "x1": 100, "y1": 30, "x2": 900, "y2": 30, "bore": 50},
+        {"op": "define", "constraint": "x", "eq": "P.x1 = A.right"},
+        {"op": "define", "constraint": "y", "eq": "P.y1 = A.cy"},
+    ]}));
+    let delete = |shape| json!({"op": "delete", "shape": shape});
+    let refused = copy.ask(json!({"op": "batch", "edits": [delete("A"), delete("Nothing")]}), "refused");
+    assert_eq!((&refused["item"], copy.get("P.start_on")), (&json!(1), Value::Null));
+    copy.save(delete("A"));
+    let problems = copy.ask(json!({"op": "problems"}), "problems").to_string();
+    assert!(problems.contains("P has an open end, since A is gone"), "{problems}");
+}
