@@ -65,6 +65,7 @@ scenario("a download has the edits that are set aside", { layout }, async ({ ann
   await bob.enter("attr-label", "From Bob");
   await bob.stored();
   await goBack();
+  for (const site of [0, 1]) await (await cluster.native(site)).digest();
   const [{ name }] = cluster.at(2);
   await cluster.kill(name);
   await bob.page.reload();
