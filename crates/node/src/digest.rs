@@ -32,6 +32,7 @@ pub struct SettledDigest {
 
 /// The digest at the first cut that reaches `time_us`, or where settlement stands if that does not come.
 pub(crate) async fn settled_up_to(node: &Node, time_us: u64) -> Option<SettledDigest> {
+    inspect(node, |server| server.has_settled_layout()).await.filter(|&has_it| has_it)?;
     for time_us in [time_us, 0] {
         if let Ok(answer) = timeout(PATIENCE, ask(node, time_us)).await {
             return answer.ok();

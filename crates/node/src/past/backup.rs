@@ -113,7 +113,7 @@ async fn backup(mut call: Call, State(node): State<Arc<Node>>) -> Result<Respons
 
 /// A clone of the trailing copy, once that has settled every edit of an extent.
 async fn settled_layout(node: &Node, extent: (Vector, u64)) -> Result<Layout, Problem> {
-    inspect_until(node, move |server| server.has_cut(&extent)).await?;
+    inspect_until(node, move |server| server.has_settled_layout() && server.has_cut(&extent)).await?;
     let rulings = inspect(node, |server| server.extent().0.rulings).await?;
     inspect_until(node, move |server| server.status().trailing_rulings >= rulings).await?;
     let (reply, answer) = oneshot::channel();

@@ -123,12 +123,13 @@ impl Inquiry {
             && self.target.as_ref().is_none_or(|target| !cx.replica.visible().covers(target))
     }
 
-    /// Takes another vector that covers it. Its rulings stand for any stream that it leaves out as sealed.
+    /// Takes another vector that covers it. Either may leave out a stream as sealed, so the later's rulings stand for those.
     fn narrow(&mut self, other: &Vector) {
         let target = self.target.get_or_insert_with(|| other.clone());
         if !other.covers(target) {
+            let rulings = target.rulings.max(other.rulings);
             target.meet(other);
-            target.rulings = other.rulings;
+            target.rulings = rulings;
         }
     }
 }
@@ -185,4 +186,24 @@ fn saved_by(cx: &Context, asked_us: u64) -> Option<Vector> {
         }
         target
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use loft_wire::StreamId;
+
+    use super::*;
+
+    #[test]
+    fn an_answer_from_before_a_seal_does_not_drop_the_sealed_stream() {
+        let (mut sealed, mut earlier) = (Vector::default(), Vector::default());
+        (sealed.rulings, earlier.rulings) = (10, 8);
+        earlier.advance(StreamId { server: 1, run: 1 }, 5);
+        for answers in [[&sealed, &earlier], [&earlier, &sealed]] {
+            let mut inquiry = Inquiry::new(0);
+            answers.into_iter().for_each(|answer| inquiry.narrow(answer));
+            let target = inquiry.target.unwrap();
+            assert!(target.covers(&sealed) || target.covers(&earlier), "{target:?}");
+        }
+    }
 }

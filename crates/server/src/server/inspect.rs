@@ -35,6 +35,11 @@ impl Server {
         self.cx.replica.ledger().rulings.last_cut().covers(&edits)
     }
 
+    /// Whether its trailing copy is of the cluster's layout. One that lacks a restored layout is empty, at the same ruling.
+    pub fn has_settled_layout(&self) -> bool {
+        self.cx.origin().is_some() && self.settlement.is_current(&self.cx)
+    }
+
     /// Whether it has taken in any edit of a writer, saved or not.
     pub fn has_edit_by(&self, writer: u64) -> bool {
         self.cx.replica.ledger().writers.last(writer).seq > 0

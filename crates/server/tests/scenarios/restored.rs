@@ -124,6 +124,21 @@ fn empty_servers_count_for_neither_of_two_backups_and_take_the_one_that_wins() {
 }
 
 #[test]
+fn an_empty_server_has_no_settled_layout_to_give_until_it_has_the_restored_one() {
+    let mut cluster = Cluster::unstarted(1, 3, |_| {});
+    cluster.start(2);
+    cluster.run(SECOND);
+    assert!(!cluster.server(2).has_settled_layout());
+    cluster.is_lost = |message| format!("{message:?}").starts_with("PeerMessage(Trailing");
+    (0..2).for_each(|at| cluster.restore(at, &seed(7)));
+    cluster.until("it serves", |it| it.status(2).serving);
+    assert!(cluster.server(0).has_settled_layout() && !cluster.server(2).has_settled_layout());
+    cluster.is_lost = |_| false;
+    cluster.until("it has it", |it| it.server(2).has_settled_layout());
+    assert_eq!(cluster.parts(2).1[Lane::Trailing as usize].layout().unwrap().shape_count(), 1);
+}
+
+#[test]
 fn a_restored_site_saves_nothing_until_most_servers_show_the_same_backup() {
     let mut cluster = Cluster::unstarted(3, 1, |_| {});
     cluster.restore(0, &seed(7));
