@@ -11,4 +11,4 @@ The author, the trailing copy and the plain model all did so, which is why no si
 
 **Tests.** `crates/layout/tests/unenforced.rs` has a deletion, two removals, two deletions, and a deletion that had seen neither constraint.
 
-**Cost.** A cut that 0.2.0 made, and that is worked through again after the upgrade, now settles that last case the new way.
+**Cost.** A cut that 0.2.0 made [keeps the old order](an-old-cut-by-a-new-rule.md).

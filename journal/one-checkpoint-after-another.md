@@ -8,7 +8,8 @@
 64 MiB of them wait for the live layout's thread, which does that work. 0.2.0 has the same rule. Side by side on an overloaded machine, it
 took 482 s and this release 642 s. That was one run each, and we did not find what makes the difference.
 
-**Fix.** The interval grows with the checkpoints, so their cost keeps in step with the log.
+**Fix.** The interval grows with the checkpoints, so their cost keeps in step with the log. Side by side, in the dev profile at a load of over 400, the
+server wrote 3 checkpoints in place of 9, took 94 s of user time in place of 159, and had saved all after 221 s in place of 325.
 
 **Test.** `a_growing_layout_is_checkpointed_less_and_less_often`.
 

@@ -87,7 +87,7 @@ pub use size::MAX_LAYOUT_BYTES;
 pub use slices::SLICES;
 pub use snapshot::SNAPSHOT_VERSION;
 pub use standings::Standings;
-pub use trailing::{AnnalsError, Library, Retention, Settlement, Trailing, Understudy, Volume};
+pub use trailing::{AnnalsError, Library, RemovalOrder, Retention, Settlement, Trailing, Understudy, Volume};
 pub use twins::Trace;
 pub use value::{Value, parse_held_mm, parse_mm};
 pub use view::{

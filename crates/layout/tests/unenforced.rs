@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use loft_layout::model::{observe, replay};
-use loft_layout::{Edit, Layout, Rejection, Request, Retention, Ruling, Trailing, Value, Writer};
+use loft_layout::{
+    Edit, Layout, Rejection, RemovalOrder, Request, Retention, Ruling, Trailing, Value, Writer,
+};
 
 fn define(constraint: &str, eq: &str) -> Request {
     Request::Define { constraint: constraint.into(), eq: eq.into(), adjust: None, computes: None }
@@ -147,6 +149,12 @@ fn nor_does_one_that_a_deletion_takes_unseen() {
     site.edit_on(&mut deleter, delete("A"));
     // Both are accepted, since they are removed before they are judged.
     site.edit_on(&mut remover, delete("A"));
+    // Release 0.2.0 let the second in, and its cuts still do.
+    let mut earlier = Trailing::new();
+    earlier.set_removal_order(RemovalOrder::OldestFirst);
+    site.edits.iter().for_each(|edit| earlier.add(edit.clone()));
+    earlier.cut(999, Some(Retention::ALL), &mut BTreeMap::new()).unwrap();
+    assert_eq!(earlier.layout().get("B.x"), Some(mm(9_100)));
     assert_eq!(site.settle(), 0);
     assert_eq!(site.live.get("B.x"), Some(mm(150)));
 }

@@ -53,7 +53,7 @@ pub struct Batch {
 }
 
 /// Tells every trailing copy to take in all that the ruling depends on, and settle it up to a time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Cut {
     /// Edits up to and including this time are settled.
     pub bound_us: u64,
@@ -63,6 +63,8 @@ pub struct Cut {
     pub grace_us: u64,
     /// How much of their past the trailing copies keep. A cut that release 0.1.0 made has none.
     pub retention: Option<Retention>,
+    /// How it settles a deletion.
+    pub order: loft_layout::RemovalOrder,
 }
 
 /// A ruling, with the parts that concern servers and not layouts.

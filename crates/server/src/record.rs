@@ -125,8 +125,9 @@ pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, String> {
     }
 }
 
-/// A ruling's cut, if any, in a form whose first two cases are format 4's.
+/// A ruling's cut, if any, in a form whose first two cases are format 4's, and first three format 5's.
 pub(crate) mod stored_cut {
+    use loft_layout::RemovalOrder::{OldestFirst, WaitingFirst};
     use loft_layout::Retention;
     use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -136,25 +137,36 @@ pub(crate) mod stored_cut {
     enum Stored {
         None,
         WithoutRetention(u64, u64, u64),
-        Whole(u64, u64, u64, Retention),
+        OldestFirst(u64, u64, u64, Retention),
+        WaitingFirst(u64, u64, u64, Retention),
     }
 
     pub fn serialize<S: Serializer>(cut: &Option<Cut>, serializer: S) -> Result<S::Ok, S::Error> {
-        let stored =
-            cut.map_or(Stored::None, |Cut { bound_us, step_edits, grace_us, retention }| match retention {
-                None => Stored::WithoutRetention(bound_us, step_edits, grace_us),
-                Some(retention) => Stored::Whole(bound_us, step_edits, grace_us, retention),
-            });
+        let stored = cut.map_or(Stored::None, |Cut { bound_us, step_edits, grace_us, retention, order }| {
+            match (retention, order) {
+                (None, _) => Stored::WithoutRetention(bound_us, step_edits, grace_us),
+                (Some(it), OldestFirst) => Stored::OldestFirst(bound_us, step_edits, grace_us, it),
+                (Some(it), WaitingFirst) => Stored::WaitingFirst(bound_us, step_edits, grace_us, it),
+            }
+        });
         stored.serialize(serializer)
     }
 
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Cut>, D::Error> {
-        let cut =
-            |bound_us, step_edits, grace_us, retention| Cut { bound_us, step_edits, grace_us, retention };
-        Ok(match Stored::deserialize(deserializer)? {
-            Stored::None => None,
-            Stored::WithoutRetention(bound, step, grace) => Some(cut(bound, step, grace, None)),
-            Stored::Whole(bound, step, grace, retention) => Some(cut(bound, step, grace, Some(retention))),
-        })
+        let (bound_us, step_edits, grace_us, retention, order) = match Stored::deserialize(deserializer)? {
+            Stored::None => return Ok(None),
+            Stored::WithoutRetention(bound, step, grace) => (bound, step, grace, None, OldestFirst),
+            Stored::OldestFirst(bound, step, grace, it) => (bound, step, grace, Some(it), OldestFirst),
+            Stored::WaitingFirst(bound, step, grace, it) => (bound, step, grace, Some(it), WaitingFirst),
+        };
+        Ok(Some(Cut { bound_us, step_edits, grace_us, retention, order }))
+    }
+
+    #[test]
+    fn a_cut_that_an_earlier_release_stored_removes_the_oldest_first() {
+        for stored in [&[1, 7, 8, 9][..], &[2, 7, 8, 9, 5, 6]] {
+            let cut = deserialize(&mut postcard::Deserializer::from_bytes(stored)).unwrap();
+            assert_eq!(cut.map(|cut| (cut.bound_us, cut.order)), Some((7, OldestFirst)));
+        }
     }
 }

@@ -26,6 +26,7 @@ use self::deferred::Deferred;
 use self::forked::Forked;
 use self::notes::{Kept, Place};
 use self::replay::{Reopened, replay};
+pub use self::stepper::RemovalOrder;
 use self::stepper::{Changes, Rule, Stepper};
 pub use self::understudy::Understudy;
 use crate::keeps::Slot;
@@ -67,6 +68,7 @@ pub struct Trailing {
     deferred: Deferred,
     forked: Forked,
     /// Of the cut in hand.
+    order: RemovalOrder,
     changes: Changes,
     reopened: Reopened,
     belated: BTreeMap<Writer, Belated>,
@@ -125,6 +127,11 @@ impl Trailing {
         self.layout.apply_verdicts(&ruling.verdicts, is_late);
     }
 
+    /// States the order for the cut that is about to begin.
+    pub fn set_removal_order(&mut self, order: RemovalOrder) {
+        self.order = order;
+    }
+
     /// The volumes that it can go back through, oldest first.
     pub fn volumes(&self) -> impl DoubleEndedIterator<Item = &Volume> {
         self.annals.volumes.iter()
@@ -174,7 +181,8 @@ impl Trailing {
         let has_waited = bound_us > self.progress.bound_us + 1;
         self.forked.recall(&self.layout, &self.annals, &mut self.progress.buffered, library)?;
         self.settle_up_to(bound_us, retention.is_some());
-        let replayed = replay(&self.layout, &mut self.annals, std::mem::take(&mut self.reopened), library)?;
+        let replayed =
+            replay(&self.layout, &mut self.annals, std::mem::take(&mut self.reopened), self.order, library)?;
         let mut amendment = Draft::default();
         amendment.notes.tracks = replayed.tracks;
         self.annals.append(amendment, bound_us);
@@ -262,7 +270,7 @@ impl Trailing {
             Rule::Exact
         };
         let (layout, deferred, changes) = (&mut self.layout, &mut self.deferred, &mut self.changes);
-        Stepper { layout, deferred, changes, rule }.apply(edit, |layout, id, op| {
+        Stepper { layout, deferred, changes, rule, order: self.order }.apply(edit, |layout, id, op| {
             let is_rejected = matches!(op, Op::Define { .. }) && rejected.remove(&id);
             match is_rejected {
                 true => draft.notes.rejected.push(id),

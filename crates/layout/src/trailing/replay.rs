@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 use super::annals::{Annals, AnnalsError, Chapter, Edits, Library};
 use super::deferred::Deferred;
 use super::notes::{Kept, Place, Track};
-use super::stepper::{Changes, Rule, Stepper};
+use super::stepper::{Changes, RemovalOrder, Rule, Stepper};
 use super::upstream::reaches;
 use crate::keeps::Slot;
 use crate::records::{ConstraintRecord, ShapeRecord};
@@ -78,6 +78,7 @@ pub(super) fn replay(
     layout: &Layout,
     annals: &mut Annals,
     reopened: Reopened,
+    order: RemovalOrder,
     library: &mut dyn Library,
 ) -> Result<Replayed, AnnalsError> {
     let Reopened { from_us: Some(from_us), is_certain, written, belated } = reopened else {
@@ -93,7 +94,7 @@ pub(super) fn replay(
     let (earlier, later) = overdue.split_at(overdue.partition_point(|it| it.0.time() <= start_us));
     let (belated, earlier): (Vec<_>, Vec<_>) = earlier.iter().partition(|it| it.2);
 
-    let mut stage = Stage { layout: layout.clone(), deferred: Deferred::default(), past };
+    let mut stage = Stage { layout: layout.clone(), deferred: Deferred::default(), past, order };
     stage.take_back_structure();
     stage.play(Rule::Bare, earlier.into_iter().map(|(_, bytes, _)| decode(bytes)))?;
     let mut places = stage.take_back_keeps();
@@ -173,6 +174,7 @@ struct Stage {
     layout: Layout,
     deferred: Deferred,
     past: Past,
+    order: RemovalOrder,
 }
 
 impl Stage {
@@ -222,7 +224,7 @@ impl Stage {
     ) -> Result<Track, DecodeError> {
         let (is_again, mut changes) = (matches!(rule, Rule::Bare), Changes::default());
         let (layout, deferred) = (&mut self.layout, &mut self.deferred);
-        let mut stepper = Stepper { layout, deferred, changes: &mut changes, rule };
+        let mut stepper = Stepper { layout, deferred, changes: &mut changes, rule, order: self.order };
         for edit in edits {
             stepper.apply(&edit?, |layout, id, op| match op {
                 Op::Create { .. } => !is_again,

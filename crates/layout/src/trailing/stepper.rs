@@ -35,6 +35,16 @@ impl Rule<'_> {
     }
 }
 
+/// The order in which a deletion removes its shape's constraints. It affects their keeps, so each cut states it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum RemovalOrder {
+    /// That of releases 0.1.0 and 0.2.0, whose cuts must still come to what was released for them.
+    OldestFirst,
+    /// No waiting one is let in.
+    #[default]
+    WaitingFirst,
+}
+
 /// What a run of edits has done to keeps.
 #[derive(Clone, Default)]
 pub(super) struct Changes {
@@ -48,6 +58,7 @@ pub(super) struct Stepper<'a, 'b> {
     pub deferred: &'a mut Deferred,
     pub changes: &'a mut Changes,
     pub rule: Rule<'b>,
+    pub order: RemovalOrder,
 }
 
 impl Stepper<'_, '_> {
@@ -81,7 +92,11 @@ impl Stepper<'_, '_> {
                 Op::Delete { shape } => {
                     let Some(shape) = self.layout.shapes.find(shape.resolve(base)) else { continue };
                     if !matches!(self.rule, Rule::Carried) {
-                        for con in self.layout.constraints_to_remove(shape) {
+                        let constraints = match self.order {
+                            RemovalOrder::OldestFirst => self.layout.constraints_on(shape),
+                            RemovalOrder::WaitingFirst => self.layout.constraints_to_remove(shape),
+                        };
+                        for con in constraints {
                             self.remove(&mut context, priority, self.layout.solver.priority(con), None, true);
                             shifted = true;
                         }

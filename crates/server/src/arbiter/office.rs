@@ -330,5 +330,6 @@ fn cut(cx: &Context, bound_us: u64, retention: Retention) -> Cut {
         step_edits: cx.config.cut_step_edits,
         grace_us: cx.config.grace_us,
         retention: Some(retention),
+        order: Default::default(),
     }
 }

@@ -315,6 +315,7 @@ impl Settler {
         match decision.cut {
             None => self.place.done.rulings = decision.number,
             Some(cut) => {
+                self.trailing.set_removal_order(cut.order);
                 let streams = self.place.judged.beyond(&self.place.done);
                 self.cutting = Some(Cutting {
                     cut,
