@@ -41,6 +41,8 @@ pub(crate) struct Replica {
     pub prints: Prints,
     /// The log has every accepted item after these.
     floor: Vector,
+    /// Covers the items that came in patches during this run, and so were never shown singly.
+    merged: Vector,
     /// The accepted items that it has in no form, and the records that have put others back.
     missing: Holes,
     refills: Vec<(Stretch, Position)>,
@@ -87,6 +89,10 @@ impl Replica {
 
     pub fn floor(&self) -> &Vector {
         &self.floor
+    }
+
+    pub fn merged(&self) -> &Vector {
+        &self.merged
     }
 
     pub fn missing(&self) -> &Holes {
@@ -169,6 +175,7 @@ impl Replica {
         let skipped = patch.ledger.vector.beyond(&self.accepted);
         self.skip(&self.accepted.clone(), &skipped);
         self.recent.skip(&skipped);
+        self.merged.join(&skipped.beyond(&self.accepted));
         self.accepted.join(&skipped);
         self.saved.join(&patch.ledger.vector);
         let suits_copies = self.ledger.rulings.retirement <= patch.base.rulings;

@@ -37,8 +37,8 @@ impl Server {
         match &self.files {
             None => Ok(cx.replica.visible().rulings),
             Some(Files::Lacking(what)) => Err(format!("copy {what}")),
-            // The driver is shown the items above the floor, and must look for those that came in a patch.
-            Some(Files::Held(checked)) if checked.covers(cx.replica.floor()) => Ok(checked.rulings),
+            // The driver is shown each item, but must look for those that came in a patch.
+            Some(Files::Held(checked)) if checked.covers(cx.replica.merged()) => Ok(checked.rulings),
             Some(_) => Err("check its releases and history".into()),
         }
     }

@@ -1,6 +1,6 @@
 //! What keeps history bounded: trimming, merging, sealing and retirement.
 
-use loft_server::{Config, Notice};
+use loft_server::{Config, Files, Notice};
 
 use crate::cluster::{Cluster, SECOND};
 use crate::copy::{create, set};
@@ -105,4 +105,22 @@ fn a_retired_writer_is_still_known_to_have_been_saved() {
     cluster.send(laptop, edit);
     cluster.assert_agreed(&[busy, laptop]);
     assert_eq!(cluster.copies[busy].edits_fed, fed);
+}
+
+#[test]
+fn a_patch_leaves_a_server_files_to_check_and_trimming_does_not() {
+    let mut cluster = Cluster::tuned(1, 3, small_disk);
+    let copy = cluster.open(0);
+    cluster.save(copy, create("A", 0));
+    let before = Files::Held(cluster.server(0).extent().0);
+    cluster.parts(0).0.set_files(before.clone());
+    cluster.crash(2);
+    drag(&mut cluster, copy, 300);
+    assert!(cluster.noticed(0, |it| matches!(it, Notice::Trimmed { .. })));
+    assert_eq!(cluster.status(0).unfinished, None);
+
+    cluster.start(2);
+    cluster.until("it is whole", |it| it.status(2).serving && it.status(2).unfinished.is_none());
+    cluster.parts(2).0.set_files(before);
+    assert_eq!(cluster.status(2).unfinished.as_deref(), Some("check its releases and history"));
 }
