@@ -76,8 +76,9 @@ fn text_of(tie: &Request) -> Option<&str> {
 /// The edit that leaves only the first of each of some doubles, and the ids of a pair that must both stay.
 fn merging(doubles: Vec<Double>) -> (Request, Option<[String; 2]>) {
     let names = |it: &Double| [it.own.name().into_owned(), it.first.name().into_owned()];
-    let ids = doubles.iter().map(names).map(|[own, first]| (own, first)).collect();
     let (spare, differing): (Vec<_>, Vec<_>) = doubles.into_iter().partition(Double::is_spare);
+    // Only a shape with the same values can take another's place in a tie without being moved by it.
+    let ids = spare.iter().map(names).map(|[own, first]| (own, first)).collect();
     let ties: BTreeMap<_, _> = spare.iter().flat_map(|it| it.ties_to_hand_over(&ids)).collect();
     let deletions = in_deleting_order(spare.iter().map(|it| it.own).collect());
     (Request::Batch(deletions.chain(ties.into_values()).collect()), differing.first().map(names))

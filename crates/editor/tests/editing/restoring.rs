@@ -234,6 +234,62 @@ fn a_later_copy_removes_the_double_that_an_earlier_one_left() {
 }
 
 #[test]
+fn a_tie_to_a_double_that_differs_is_not_put_on_the_colleagues_shape() {
+    let (mut ana, mut ben) = pair(&["B.x = A.right + 200"]);
+    for desk in [&mut ana, &mut ben] {
+        desk.select(&["A", "B"]);
+        ["delete", "undo"].into_iter().for_each(|op| drop(desk.run(op)));
+    }
+    let tie = ana.host.layout.constraints().next().unwrap().name().into_owned();
+    edit(&mut ana, json!({"op": "remove", "constraint": tie}));
+    assert!(ana.set("B", "x", "620"));
+    ana.exchange(&mut ben);
+    ben.judge();
+    assert!(ben.editor.remove_doubles(&mut ben.host).unwrap().contains("Yours differs"));
+    assert_eq!(ben.mm(["B.x"]), [620.0]);
+    assert_eq!((ben.host.layout.shape_count(), ben.equations().len()), (4, 1));
+}
+
+/// Nothing in a layout says that a shape was brought back by an undo.
+#[test]
+#[should_panic(expected = "both stay")]
+fn a_later_copy_leaves_a_shape_that_two_people_made_alike_under_one_id() {
+    let (mut ana, mut ben) = pair(&[]);
+    for desk in [&mut ana, &mut ben] {
+        edit(desk, json!({"op": "create", "shape": "T", "kind": "box"}));
+    }
+    let mut later = reopened_with(&ben, &ana.host.layout);
+    later.editor.inherit(&later.host);
+    later.editor.remove_doubles(&mut later.host);
+    assert_eq!(later.host.layout.shape_count(), 5, "both stay");
+}
+
+#[test]
+#[should_panic(expected = "the winner hears")]
+fn a_later_copy_hears_that_its_lock_beat_a_later_write() {
+    let (mut ana, mut ben) = pair(&[]);
+    let start = ana.host.layout.clone();
+    assert!(ana.define("A.x := 0") && ben.set("A", "x", "50"));
+    let mut heir = heir_of(&ana, 500, &server_after(&start, [&ana, &ben]));
+    assert!(!heir.told().is_empty(), "the winner hears");
+}
+
+#[test]
+#[should_panic(expected = "nothing of hers is lost")]
+fn a_drag_that_was_undone_is_not_told_of_when_a_colleague_deletes_its_follower() {
+    let (mut ana, mut ben) = pair(&["B.x = A.right + 200"]);
+    assert!(ben.set("B", "x", "410"));
+    ana.exchange(&mut ben);
+    ana.host.now_us = 2_000;
+    ana.drag(&["A"], [20.0, 0.0]);
+    ana.run("undo");
+    ben.host.now_us = 3_000;
+    edit(&mut ben, json!({"op": "delete", "shape": "B"}));
+    ana.exchange(&mut ben);
+    assert_eq!(ana.told(), [""; 0], "nothing of hers is lost");
+}
+
+#[test]
 fn every_rejection_of_a_return_is_named() {
     let (mut ana, mut ben) = pair(&[]);
     for field in ["x", "y", "w"] {
