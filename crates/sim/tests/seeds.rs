@@ -159,3 +159,11 @@ fn the_seeds_that_failed_in_the_last_long_run_pass() {
     let failing = Vec::from_iter(forking.into_iter().filter(fails));
     assert!(failing.is_empty(), "these still fail: {failing:?}");
 }
+
+#[test]
+#[should_panic(expected = "these still fail")]
+fn the_three_open_fork_seeds_pass() {
+    let fails = |&seed: &u64| run(seed, &Options::default()).violation.is_some();
+    let failing = Vec::from_iter([2_800_014_406, 2_800_019_975, 3_800_001_033].into_iter().filter(fails));
+    assert!(failing.is_empty(), "these still fail: {failing:?}");
+}
