@@ -159,7 +159,7 @@ impl LocalCopy {
         let authored = self.watch.author(&mut self.layout, stamp, request, sight)?;
         let edit = Bytes::from(authored.edit.encode());
         let ticket = self.outbox.push(&authored.edit, edit.clone());
-        self.own.await_verdicts(&authored.edit);
+        self.own.await_verdicts(&authored.edit, self.syncs.last_id());
         self.last_seq = authored.edit.seq;
         self.tidy_us = now_us + TIDY_AFTER_US;
         Ok(Applied {

@@ -184,6 +184,13 @@ impl Outbox {
         self.queue.iter().rfind(|edit| !edit.is_restored && edit.writer == writer).map(|edit| edit.seq)
     }
 
+    /// The highest number that is missing between two of a writer's edits, or 0.
+    pub(crate) fn last_skipped(&self, writer: Writer) -> u64 {
+        let seqs = self.queue.iter().filter(|edit| edit.writer == writer).map(|edit| edit.seq);
+        let gaps = seqs.clone().zip(seqs.skip(1)).filter(|&(seq, next)| next > seq + 1);
+        gaps.map(|(_, next)| next - 1).max().unwrap_or(0)
+    }
+
     pub(crate) fn set_fate(&mut self, ticket: u64, fate: Fate) {
         let index = self.index_after(ticket - 1);
         self.queue[index].fate = fate;

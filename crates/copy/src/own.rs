@@ -1,4 +1,8 @@
 //! What an author is still owed about its edits once they are made: verdicts, and word of belated edits.
+//!
+//! A definition is accepted if a ruling names it, or a layout holds it as judged. One that is gone without a rejection may be
+//! on a side of a fork that the layout lacks, or a twin may have had the rejection. So that takes a sync, and the servers'
+//! word that nobody else has used its writer.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -7,12 +11,11 @@ use loft_layout::{Edit, Id, Layout, Op, Rejection, Standing, Standings, Verdict,
 use crate::Event;
 use crate::outbox::{Fate, Outbox, Unsaved};
 
-/// A sign that a writer has a twin.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Sign {
-    /// Another writer's fork could explain it too.
-    Hint,
-    Proof,
+#[derive(Clone, Debug)]
+struct Awaited {
+    name: String,
+    /// The last sync that was asked for before it was made.
+    after_sync: u64,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -20,17 +23,14 @@ pub(crate) struct Own {
     /// The writers of edits from the journal, each with the times of the first and last that this run delivers. A clone of the folder
     /// may be delivering them too.
     restored: BTreeMap<Writer, Option<(u64, u64)>>,
-    /// The times of those writers' last edits, as a server has stated them with a snapshot.
+    /// The times of those writers' last edits, as a server has stated them or a layout has shown.
     reached: BTreeMap<Writer, u64>,
     /// The writers of every own edit, of which there is a new one only after an idle hour or a fork.
     writers: BTreeSet<Writer>,
-    /// Own definitions without a verdict, and their names.
-    definitions: BTreeMap<Id, String>,
-    /// Writers that a twin may share. A layout that has yet to be mended may lack their definitions, and a ruling on the twin's
-    /// edit of the same time seems to accept them. So only a sync shows one to be accepted.
-    twinned: BTreeMap<Writer, Sign>,
-    /// Whether a definition has gone without trace. A twin's edit may be in its place, so only a sync shows that it was accepted.
-    has_untraced: bool,
+    /// Own definitions without a verdict.
+    definitions: BTreeMap<Id, Awaited>,
+    /// Own writers that a twin has used.
+    twinned: BTreeSet<Writer>,
     /// Their definitions that have been reported as rejected, which a reload could bring again.
     told: BTreeSet<Id>,
     /// The number and time of the last edit of each of this run's writers.
@@ -43,7 +43,7 @@ impl Own {
         Own { restored: writers.iter().map(|&writer| (writer, None)).collect(), writers, ..Own::default() }
     }
 
-    pub(crate) fn await_verdicts(&mut self, edit: &Edit) {
+    pub(crate) fn await_verdicts(&mut self, edit: &Edit, after_sync: u64) {
         self.writers.insert(edit.writer);
         match self.restored.get_mut(&edit.writer) {
             Some(times) => {
@@ -53,23 +53,28 @@ impl Own {
             None => _ = self.lasts.insert(edit.writer, (edit.seq, edit.time)),
         }
         for (id, op) in edit.parts() {
-            if let Op::Define { name, .. } = op
-                && !self.told.contains(&id)
-            {
-                self.definitions.insert(id, name.to_string());
+            if let Op::Define { name, .. } = op {
+                self.definitions.insert(id, Awaited { name: name.to_string(), after_sync });
             } else if let Op::Heard { constraint } = op {
                 self.forget(constraint.resolve(edit.priority()));
             }
         }
     }
 
-    /// The restored writers whose definitions await a verdict. A snapshot leaves them out once they are retired.
-    pub(crate) fn restored_definers(&self) -> impl Iterator<Item = Writer> {
-        self.restored.keys().copied().filter(|&it| self.definitions.keys().any(|id| id.writer() == it))
+    /// The writers whose definitions await a verdict. A snapshot leaves them out once they are retired.
+    pub(crate) fn definers(&self) -> BTreeSet<Writer> {
+        self.definitions.keys().map(|id| id.writer()).collect()
     }
 
-    pub(crate) fn hear(&mut self, writer: Writer, last_us: u64) {
-        self.reached.extend(self.restored.contains_key(&writer).then_some((writer, last_us)));
+    /// Takes the number and time of a writer's last edit at the servers.
+    pub(crate) fn hear(&mut self, writer: Writer, seq: u64, time_us: u64) {
+        if self.restored.contains_key(&writer) {
+            self.reached.entry(writer).and_modify(|it| *it = time_us.max(*it)).or_insert(time_us);
+        } else if let Some((own_seq, own_us)) = self.lasts.get(&writer)
+            && (seq > *own_seq || seq.cmp(own_seq) != time_us.cmp(own_us))
+        {
+            self.twinned.insert(writer);
+        }
     }
 
     /// Whether this run has made or delivered a definition, and so reports its verdict.
@@ -93,44 +98,15 @@ impl Own {
         verdicts
     }
 
-    /// This run's definitions that a layout holds as pending.
-    pub(crate) fn pending(&self, layout: &Layout) -> Vec<Id> {
-        let is_pending =
-            |&id: &Id| self.lasts.contains_key(&id.writer()) && layout.standing(id) == Standing::Pending;
-        self.definitions.keys().copied().filter(is_pending).collect()
-    }
-
-    /// Takes a reload or patch that has brought no ruling. What was pending and is so no more has been displaced.
-    pub(crate) fn note_displaced(&mut self, pending: Vec<Id>, layout: &Layout) {
-        let displaced = pending.into_iter().filter(|&id| layout.standing(id) == Standing::Accepted);
-        self.twinned.extend(displaced.map(|id| (id.writer(), Sign::Proof)));
-    }
-
-    pub(crate) fn note_twin(&mut self, writer: Writer, sign: Sign) {
-        self.twinned.entry(writer).and_modify(|held| *held = sign.max(*held)).or_insert(sign);
-    }
-
-    /// Whether the end of a sync may show verdicts that nothing else would.
-    pub(crate) fn is_wary(&self) -> bool {
-        self.has_untraced || !self.twinned.is_empty()
-    }
-
-    /// Whether some verdict can be learned only by a sync.
-    pub(crate) fn needs_sync(&self, outbox: &Outbox) -> bool {
-        self.is_wary()
-            && self.definitions.keys().any(|id| self.has_untraced || self.twinned.contains_key(&id.writer()))
-            && outbox.edits().is_empty()
+    pub(crate) fn note_twin(&mut self, writer: Writer) {
+        self.twinned.insert(writer);
     }
 
     /// Passes on a verdict from the feed.
     pub(crate) fn report(&mut self, verdict: Verdict, events: &mut VecDeque<Event>) {
-        if self.twinned.contains_key(&verdict.id.writer()) {
-            let is_awaited = self.definitions.contains_key(&verdict.id);
-            if verdict.rejection.is_none() && is_awaited
-                || verdict.rejection.is_some() && !self.told.insert(verdict.id)
-            {
-                return;
-            }
+        let may_repeat = verdict.rejection.is_some() && self.twinned.contains(&verdict.id.writer());
+        if may_repeat && !self.told.insert(verdict.id) {
+            return;
         }
         let own = self.forget(verdict.id);
         events.push_back(Event::Verdict { verdict: Box::new(verdict), own });
@@ -145,63 +121,54 @@ impl Own {
     /// may have taken its number.
     ///
     /// A rejection is kept until its writer's next edit. So if a restored definition is gone and its writer has gone on in
-    /// another copy, it may have been rejected as well as removed, and that copy has the verdict. A twin may have had it too.
+    /// another copy, it may have been rejected as well as removed, and that copy has the verdict.
+    ///
+    /// `synced` is the sync that has just ended, or 0. If some verdict takes a further one, it returns the id which that must exceed.
     pub(crate) fn recover_verdicts(
         &mut self,
         layout: &Layout,
         outbox: &Outbox,
-        is_synced: bool,
+        synced: u64,
         events: &mut VecDeque<Event>,
-    ) {
-        let reached = std::mem::take(&mut self.reached);
-        self.has_untraced = false;
+    ) -> Option<u64> {
         if self.definitions.is_empty() {
-            return;
+            return None;
         }
-        for (&writer, &(seq, time_us)) in &self.lasts {
-            let (by_seq, by_time) =
-                (layout.last_seq(writer).cmp(&seq), layout.last_time(writer).cmp(&time_us));
-            let has_twin = by_seq.is_gt() || by_seq != by_time;
-            self.twinned.extend(has_twin.then_some((writer, Sign::Proof)));
+        for writer in self.definers() {
+            self.hear(writer, layout.last_seq(writer), layout.last_time(writer));
         }
         let unsaved = outbox.edits().iter().filter(|edit| edit.fate != Fate::Saved).map(Unsaved::decode);
         let unsaved: BTreeSet<Id> = unsaved.flat_map(|edit| Vec::from_iter(edit.definitions())).collect();
-        self.definitions.retain(|&id, name| {
+        let mut needs_sync = None;
+        self.definitions.retain(|&id, Awaited { name, after_sync }| {
             if unsaved.contains(&id) {
                 return true;
             }
-            let is_gone = || !layout.has_constraint(id);
-            let is_untraced =
-                || is_gone() && !layout.has_removed(id) && self.lasts.contains_key(&id.writer());
-            let sign = self.twinned.get(&id.writer()).copied();
-            let is_twinned = sign.is_some();
-            let may_have_gone_on = || {
-                let last_us = layout.last_time(id.writer()).max(*reached.get(&id.writer()).unwrap_or(&0));
+            let has_twin = self.twinned.contains(&id.writer());
+            let has_gone_on = || {
+                let last_us = self.reached.get(&id.writer()).copied().unwrap_or(0);
                 let times = self.restored.get(&id.writer()).copied().flatten();
-                times.is_some_and(|(_, until_us)| is_twinned || !(id.time()..=until_us).contains(&last_us))
+                times.is_some_and(|(_, until_us)| has_twin || !(id.time()..=until_us).contains(&last_us))
             };
             let rejection = match layout.standing(id) {
                 Standing::Pending => return true,
-                Standing::Accepted | Standing::Unknown if is_twinned && !is_synced => return true,
-                Standing::Accepted | Standing::Unknown if is_gone() && may_have_gone_on() => {
-                    return false;
-                }
-                Standing::Accepted | Standing::Unknown if sign == Some(Sign::Proof) && is_gone() => {
-                    Some(Rejection::forgotten(id, name.clone()))
-                }
-                Standing::Accepted | Standing::Unknown if is_untraced() && !is_synced => {
-                    self.has_untraced = true;
+                Standing::Rejected(rejection) => Some(rejection),
+                Standing::Gone => Some(Rejection::forgotten(id, name.clone())),
+                Standing::Accepted if layout.has_constraint(id) => None,
+                _ if synced <= *after_sync => {
+                    needs_sync = needs_sync.max(Some(*after_sync));
                     return true;
                 }
+                Standing::Accepted | Standing::Unknown if has_gone_on() => return false,
                 // A snapshot leaves retired writers out, and keeps their rejections.
-                Standing::Accepted | Standing::Unknown => None,
-                Standing::Gone => Some(Rejection::forgotten(id, name.clone())),
-                Standing::Rejected(rejection) => Some(rejection),
+                Standing::Accepted | Standing::Unknown if !has_twin => None,
+                _ => Some(Rejection::forgotten(id, name.clone())),
             };
-            self.told.extend((is_twinned && rejection.is_some()).then_some(id));
+            self.told.extend((has_twin && rejection.is_some()).then_some(id));
             let verdict = Box::new(Verdict { id, constraint: std::mem::take(name), rejection });
             events.push_back(Event::Verdict { verdict, own: true });
             false
         });
+        needs_sync
     }
 }

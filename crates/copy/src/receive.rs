@@ -102,7 +102,7 @@ impl LocalCopy {
                 let named = self.connection().writers.iter_mut().filter(|(own, _)| own.get() == writer);
                 named.for_each(|(_, known)| _ = known.advance(last));
                 self.trial.hear(Writer::from_random(writer), last);
-                self.own.hear(Writer::from_random(writer), last.time_us);
+                self.own.hear(Writer::from_random(writer), last.seq, last.time_us);
             }
             (message, Some(reload)) => reload.deferred.push(message),
             (message, None) => self.act(now_us, message)?,
@@ -132,6 +132,9 @@ impl LocalCopy {
             ToCopy::Crowded => self.crowded()?,
             ToCopy::Saved { at, prints } => self.acknowledged(now_us, at, prints),
             ToCopy::Reached { writer, last } => self.reach(now_us, Writer::from_random(writer), last)?,
+            ToCopy::Forked(writers) => {
+                writers.into_iter().for_each(|it| self.own.note_twin(Writer::from_random(it)))
+            }
             ToCopy::Heartbeat { cut_off, .. } => self.set_cut_off(cut_off),
             ToCopy::Synced { id: PARTING_SYNC, mended_upto } if self.parting == Parting::Waiting => {
                 (self.parting, self.wants_snapshot) = (Parting::Settled { mended_upto }, true);
@@ -143,13 +146,13 @@ impl LocalCopy {
                 self.wants_snapshot = true;
                 return Err(Failure::own("the copy may lack one side of a fork"));
             }
-            ToCopy::Synced { id: PARTING_SYNC, .. } => self.trust_verdicts(),
+            ToCopy::Synced { id: PARTING_SYNC, .. } => {}
             ToCopy::Synced { .. } if !self.outbox.aside().is_empty() => self.ask_about_aside(),
             ToCopy::Has(has_all) if !self.outbox.aside().is_empty() => {
                 return Err(self.take_up_aside(has_all));
             }
             ToCopy::Synced { id, .. } if self.syncs.answer(id) => {
-                self.trust_verdicts();
+                self.recover_verdicts(id);
                 self.set_cut_off(false);
                 self.report_losses(now_us);
                 self.events.push_back(Event::Synced { id });
@@ -215,14 +218,10 @@ impl LocalCopy {
     /// Merges a patch in place, beside the unsaved edits.
     fn patch(&mut self, now_us: u64, item: &FeedItem, tally: &Tally) -> Result<(), Failure> {
         let standings = self.layout.standings();
-        let (pending, rulings) = (self.own.pending(&self.layout), self.vector.rulings);
         // It takes a side of a fork that its maker lacked for deleted.
         self.syncs.mended_upto = 0;
         merge(&mut self.layout, &mut self.watch, &mut self.vector, item, &[], |_| {})
             .inspect_err(|_| self.wants_snapshot = true)?;
-        if self.vector.rulings == rulings {
-            self.own.note_displaced(pending, &self.layout);
-        }
         self.has_retired = true;
         let writers = self.connection().writers.clone();
         let reached =
@@ -231,7 +230,7 @@ impl LocalCopy {
         for verdict in self.own.unawaited_verdicts(&self.layout, &standings) {
             self.own.report(verdict, &mut self.events);
         }
-        self.own.recover_verdicts(&self.layout, &self.outbox, false, &mut self.events);
+        self.recover_verdicts(0);
         self.report_losses(now_us);
         reached
     }
@@ -272,9 +271,6 @@ impl LocalCopy {
             let inside = self.own.unawaited_verdicts(&reload.layout, &self.layout.standings());
             verdicts.splice(..0, inside.into_iter().filter(|it| !fed.contains(&it.id)));
         }
-        if reload.vector.rulings == self.vector.rulings {
-            self.own.note_displaced(self.own.pending(&self.layout), &reload.layout);
-        }
         self.watch.lose_track(&mut self.layout);
         (self.layout, self.vector) = (reload.layout, reload.vector);
         self.syncs.mended_upto = reload.mended_upto;
@@ -290,7 +286,7 @@ impl LocalCopy {
             for verdict in verdicts {
                 self.own.report(verdict, &mut self.events);
             }
-            self.own.recover_verdicts(&self.layout, &self.outbox, false, &mut self.events);
+            self.recover_verdicts(0);
         } else {
             self.events.push_back(Event::Ready);
         }
@@ -301,10 +297,19 @@ impl LocalCopy {
             if !matches!(self.layout.trace(edit), Trace::Found | Trace::Displaced) {
                 self.watch.reapply(&mut self.layout, edit, ticket);
             }
-            self.own.await_verdicts(edit);
+            if !self.own.delivers(edit.priority()) {
+                self.own.await_verdicts(edit, 0);
+            }
         }
         self.report_losses(now_us);
         result.and(examined)
+    }
+
+    /// Call it after a reload or patch, with 0, and with the id of each sync that ends.
+    fn recover_verdicts(&mut self, synced: u64) {
+        if let Some(id) = self.own.recover_verdicts(&self.layout, &self.outbox, synced, &mut self.events) {
+            self.syncs.request_after(id, self.outbox.last_ticket());
+        }
     }
 
     fn holds_only_the_feed(&self) -> bool {

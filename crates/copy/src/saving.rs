@@ -10,7 +10,6 @@ use loft_wire::{Evidence, Last, Position, Proof, Sent};
 
 use crate::connection::Failure;
 use crate::outbox::{Fate, Unsaved};
-use crate::own::Sign;
 use crate::twins::Parting;
 use crate::{Event, LocalCopy};
 
@@ -36,7 +35,7 @@ impl LocalCopy {
                 Some((ticket, true)) => self.save(now_us, [ticket]),
                 Some((ticket, false)) => {
                     self.outbox.set_fate(ticket, Fate::Displaced);
-                    self.own.note_twin(writer, Sign::Proof);
+                    self.own.note_twin(writer);
                     outcome = self
                         .reload_to_examine("a clone of this client has used the number of an edit made here");
                 }

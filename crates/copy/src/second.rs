@@ -41,7 +41,10 @@ impl LocalCopy {
                 }
                 (
                     Phase::Live,
-                    told @ (ToCopy::Saved { .. } | ToCopy::Reached { .. } | ToCopy::Synced { .. }),
+                    told @ (ToCopy::Saved { .. }
+                    | ToCopy::Reached { .. }
+                    | ToCopy::Forked(_)
+                    | ToCopy::Synced { .. }),
                 ) => self.act(now_us, told)?,
                 _ => {
                     is_sound = false;

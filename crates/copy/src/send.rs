@@ -36,7 +36,7 @@ impl LocalCopy {
         writers.truncate(MAX_HELLO_WRITERS - 1);
         writers.push(self.writer);
         let makers =
-            self.trial.makers().chain(self.own.restored_definers().filter(|it| !writers.contains(it)));
+            self.trial.makers().chain(self.own.definers().into_iter().filter(|it| !writers.contains(it)));
         let hello = Hello {
             secret: self.config.secret.clone(),
             layout: self.config.layout.clone(),
@@ -64,13 +64,10 @@ impl LocalCopy {
         if self.outbox.in_flight_bytes() == 0 {
             connection.progress_us = now_us;
         }
-        let is_parting = self.parting == Parting::Waiting;
-        if (is_parting || self.own.needs_sync(&self.outbox) && self.syncs.is_empty())
-            && !std::mem::replace(&mut connection.has_asked_to_part, true)
-        {
-            self.actions.extend(connection.sends(&ToServer::Sync { id: PARTING_SYNC }));
-        }
-        if is_parting {
+        if self.parting == Parting::Waiting {
+            if !std::mem::replace(&mut connection.has_asked_to_part, true) {
+                self.actions.extend(connection.sends(&ToServer::Sync { id: PARTING_SYNC }));
+            }
             return;
         }
         if self.dialer.is_far() {

@@ -23,8 +23,15 @@ impl Syncs {
         self.last_id
     }
 
-    pub(crate) fn is_empty(&self) -> bool {
-        self.waiting.is_empty()
+    pub(crate) fn last_id(&self) -> u64 {
+        self.last_id
+    }
+
+    /// Makes a request, unless one that is later than `id` has yet to be answered.
+    pub(crate) fn request_after(&mut self, id: u64, last_ticket: u64) {
+        if self.waiting.is_empty() || self.last_id <= id {
+            self.request(last_ticket);
+        }
     }
 
     /// Every unanswered request now waits for this ticket too.

@@ -5,9 +5,12 @@
 //!
 //! | evidence | they are |
 //! |---|---|
-//! | a sign of a twin: an edit that the layout lacks or the feed has displaced, or a last edit that does not fit | unconfirmed, from after the last that the layout shows, with all later ones of that writer |
-//! | none, and the layout shows the edit or a later one, or would not change by it | saved |
-//! | none, and what it makes is gone, and not among the latest removals | unconfirmed, with those after it |
+//! | the layout shows the edit or a later one, or the servers' last edit of that writer has the print of one of those | saved |
+//! | the journal skips a later one, which its run had been told was saved | saved |
+//! | a sign of a twin: an edit that the layout lacks or the feed has displaced, or a last edit that does not fit | unconfirmed after a sync, with all later ones of that writer |
+//! | none of these: its writer has gone on in another run | unconfirmed |
+//!
+//! That an edit would change nothing proves nothing: a server that has yet to mend may lack its shape.
 //!
 //! No node saves an edit without those that its copy made before it, and servers keep both sides of a fork. Even an edit
 //! that never left may have been sent by a twin. So one is handed back only if it is still lacking after a sync, and
@@ -15,15 +18,14 @@
 
 use std::collections::BTreeSet;
 
-use loft_layout::{Edit, Op, Priority, Standing, Trace, Writer, WrittenBy};
+use loft_layout::{Edit, Priority, Trace, Writer};
 use loft_wire::{Evidence, Last};
 
 use crate::LocalCopy;
 use crate::connection::Failure;
 use crate::outbox::{Fate, Unsaved};
-use crate::own::Sign;
 
-/// The id of the sync that parting, or a twin's verdict, waits for. The user's start from 1.
+/// The id of the sync that parting waits for. The user's start from 1.
 pub(crate) const PARTING_SYNC: u64 = 0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,7 +42,9 @@ pub(crate) enum Parting {
 /// What the layout shows of one writer's edits.
 #[derive(Default)]
 struct Findings {
-    twin: Option<Sign>,
+    /// A colleague's fork could explain that too.
+    may_have_twin: bool,
+    has_twin: bool,
     fates: Vec<(u64, Fate)>,
 }
 
@@ -62,13 +66,14 @@ impl LocalCopy {
             self.set_aside(self.vector.clone());
             return Ok(());
         }
-        let mut forked = BTreeSet::new();
+        let (mut forked, is_settled) = (BTreeSet::new(), matches!(self.parting, Parting::Settled { .. }));
         for (writer, last) in writers {
-            let Findings { twin, fates } = self.findings(writer, last);
+            let Findings { may_have_twin, has_twin, fates } = self.findings(writer, last);
             fates.into_iter().for_each(|(ticket, fate)| self.outbox.set_fate(ticket, fate));
-            if let Some(sign) = twin {
-                forked.insert(writer);
-                self.own.note_twin(writer, sign);
+            forked.extend(may_have_twin.then_some(writer));
+            if has_twin || may_have_twin && is_settled && self.outbox.open_up_to(writer, last.seq).count() > 0
+            {
+                self.own.note_twin(writer);
             }
         }
         if !past_gaps.is_empty() {
@@ -81,7 +86,7 @@ impl LocalCopy {
             self.become_new_writer(now_us);
         }
         let was = std::mem::replace(&mut self.parting, Parting::No);
-        if has_lost && matches!(was, Parting::Settled { .. }) {
+        if has_lost && is_settled {
             self.give_up(now_us, |_, edit, _| forked.contains(&edit.writer));
         } else if has_lost {
             self.parting = Parting::Waiting;
@@ -92,15 +97,6 @@ impl LocalCopy {
         Ok(())
     }
 
-    /// Call it when a sync has ended on a mended layout.
-    pub(crate) fn trust_verdicts(&mut self) {
-        if self.own.is_wary() {
-            // A node may answer a later request in place of the one that was made for this.
-            self.connection().has_asked_to_part = false;
-            self.own.recover_verdicts(&self.layout, &self.outbox, true, &mut self.events);
-        }
-    }
-
     fn findings(&self, writer: Writer, last: Last) -> Findings {
         let covered: Vec<&Unsaved> = self.outbox.open_up_to(writer, last.seq).collect();
         let Some(newest) = covered.last() else { return Findings::default() };
@@ -109,54 +105,21 @@ impl LocalCopy {
             trace => trace,
         };
         let traces: Vec<Trace> = covered.iter().map(|edit| trace(edit.decode())).collect();
-        let has_proof = newest.as_last().clashes_with(last)
+        let has_twin = newest.as_last().clashes_with(last)
             || self.outbox.last_made(writer).is_some_and(|seq| seq < last.seq)
             || traces.contains(&Trace::Displaced);
-        // A server that has yet to mend may have applied an edit without a colleague's shape that it names.
-        let signs =
-            covered.iter().zip(&traces).filter(|(_, trace)| **trace == Trace::Lacking).map(|(edit, _)| {
-                if edit.decode().names_any(|it| it.writer() != writer) { Sign::Hint } else { Sign::Proof }
-            });
-        let earlier = covered.iter().any(|edit| edit.fate == Fate::Displaced).then_some(Sign::Hint);
-        let twin = signs.chain(earlier).chain(has_proof.then_some(Sign::Proof)).max();
-        let has_twin = twin.is_some();
+        let may_have_twin = has_twin
+            || traces.contains(&Trace::Lacking)
+            || covered.iter().any(|edit| edit.fate == Fate::Displaced);
+        let is_last = newest.is_saved_by(Evidence::Reached(last)) && (last.print != 0 || !may_have_twin);
         let found = traces.iter().rposition(|&trace| trace == Trace::Found).map_or(0, |index| index + 1);
-        let is_last = newest.is_saved_by(Evidence::Reached(last));
-        let confirmed = if is_last && !has_twin { covered.len() } else { found };
-        // A journal has saved edits too. After a fork, only a mended layout shows that one would change nothing.
-        let may_be_old =
-            |edit: &Unsaved| !has_twin || matches!(self.parting, Parting::Settled { .. }) && edit.is_restored;
-        let unshown = self.unshown(&covered[..found]);
-        let is_moot = |&index: &usize| {
-            traces[index] == Trace::Outranked
-                && may_be_old(covered[index])
-                && (unshown.is_empty() || !covered[index].decode().names_any(|it| unshown.contains(&it)))
-        };
-        let saved = confirmed + (confirmed..covered.len()).take_while(is_moot).count();
-        let rest = if has_twin { Fate::Displaced } else { Fate::Unconfirmed };
+        let last_skipped = self.outbox.last_skipped(writer);
+        let skipped = covered.partition_point(|edit| edit.seq < last_skipped);
+        let saved = if is_last { covered.len() } else { found.max(skipped) };
+        let rest = if may_have_twin { Fate::Displaced } else { Fate::Unconfirmed };
         let fate = |index: usize| if index < saved { Fate::Saved } else { rest };
-        Findings {
-            twin,
-            fates: (0..covered.len()).map(|index| (covered[index].ticket, fate(index))).collect(),
-        }
-    }
-
-    /// Those of some saved edits whose shapes a layout may have yet to get. One that has the twin's side in their place
-    /// still holds the rejections of their definitions, and a patch from such a one takes their shapes for deleted.
-    fn unshown(&self, saved: &[&Unsaved]) -> BTreeSet<Priority> {
-        let edits: Vec<Edit> = saved.iter().map(|edit| edit.decode()).collect();
-        let is_rejected = |id| matches!(self.layout.standing(id), Standing::Rejected(_));
-        let may_be_patched = self.syncs.mended_upto == 0;
-        if !may_be_patched && !edits.iter().flat_map(Edit::definitions).any(is_rejected) {
-            return BTreeSet::new();
-        }
-        let is_absent = |(id, op): (Priority, &Op)| {
-            matches!(op, Op::Create { .. }) && self.layout.shape_with(id).is_none()
-        };
-        let unshown = edits
-            .iter()
-            .filter(|edit| edit.parts().any(is_absent) && (may_be_patched || !self.layout.has_had(edit)));
-        unshown.map(Edit::priority).collect()
+        let fates = (0..covered.len()).map(|index| (covered[index].ticket, fate(index))).collect();
+        Findings { may_have_twin, has_twin, fates }
     }
 
     /// A writer's edits that follow one which neither the servers nor this copy have.

@@ -9,6 +9,9 @@ pub use self::rejection::{MAX_NAMED, REJECTIONS_KEPT_US, Rejection};
 use crate::keeps::Slot;
 use crate::{Field, Id, Priority, Writer};
 
+/// A ruling has an entry for each block of so many ops that has a definition.
+const BLOCK_OPS: u32 = 16;
+
 /// The verdict on one definition, as a copy reports it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Verdict {
@@ -38,7 +41,8 @@ pub enum Standing {
 /// Verdicts on all the definitions in some edits.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Verdicts {
-    /// The priorities of the edits, in order. Their definitions are accepted unless listed below.
+    /// Where the judged definitions lie, in order. They are accepted unless listed below. Each entry is the start of a
+    /// block of an edit's ops, since two clones' edits can have one priority. The priority itself stands for the whole edit.
     pub edits: Vec<Priority>,
     /// The rejections, in order of identity. After a fork, one may be of a definition in an earlier edit.
     pub rejected: Vec<Rejection>,
@@ -50,6 +54,21 @@ impl Verdicts {
         self.edits.is_empty() && self.rejected.is_empty()
     }
 
+    /// Whether a definition is judged here.
+    pub fn judges(&self, id: Id) -> bool {
+        [block_of(id), id.with_part(0)].iter().any(|entry| self.edits.binary_search(entry).is_ok())
+    }
+
+    /// Lists a definition that is later than all so far.
+    pub(crate) fn list(&mut self, id: Id) {
+        self.edits.extend((self.edits.last() != Some(&block_of(id))).then_some(block_of(id)));
+    }
+
+    /// The priorities of the edits, in order.
+    pub(crate) fn priorities(&self) -> impl Iterator<Item = Priority> {
+        self.edits.chunk_by(|a, b| a.with_part(0) == b.with_part(0)).map(|blocks| blocks[0].with_part(0))
+    }
+
     /// The rejection of a definition, if it is here.
     pub fn rejection(&self, id: Id) -> Option<&Rejection> {
         self.rejected
@@ -57,6 +76,10 @@ impl Verdicts {
             .ok()
             .map(|index| &self.rejected[index])
     }
+}
+
+fn block_of(id: Id) -> Priority {
+    id.with_part(id.part() - id.part() % (BLOCK_OPS * Priority::PARTS_PER_OP))
 }
 
 /// What one keep slot holds once a cut is settled.

@@ -80,7 +80,21 @@ impl Layout {
         edit.parts().map(trace).max().unwrap_or(Trace::Outranked)
     }
 
-    /// The same, but for rejections. Settlement may be told of one before it is given the edit.
+    /// Whether an edit has nothing left to give: each of its values has been replaced here, or its shape is known to be deleted.
+    pub fn has_superseded(&self, edit: &Edit) -> bool {
+        let is_known = |shape: &Ref| {
+            let id = shape.resolve(edit.priority());
+            self.shapes.find(id).is_some() || self.has_had_maker_of(id)
+        };
+        let names_known = |op: &Op| match op {
+            Op::Write { shape, .. } => is_known(shape),
+            Op::Define { shapes, .. } | Op::Check { shapes, .. } => shapes.iter().all(is_known),
+            _ => true,
+        };
+        self.trace(edit) == Trace::Outranked && edit.ops.iter().all(names_known)
+    }
+
+    /// A [trace](Self::trace), but for rejections. Settlement may be told of one before it is given the edit.
     pub(crate) fn trace_in_contents(&self, edit: &Edit) -> Trace {
         let traces = edit.parts().map(|(priority, op)| self.trace_op(priority, op));
         traces.max().unwrap_or(Trace::Outranked)

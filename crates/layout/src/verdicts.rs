@@ -126,21 +126,22 @@ impl Layout {
     pub fn judge(&self, in_flight: &[&Verdicts]) -> Option<Verdicts> {
         let mut verdicts = Verdicts::default();
         for (&edit, definitions) in &self.unjudged {
-            let proposed = in_flight.iter().find(|verdicts| verdicts.edits.binary_search(&edit).is_ok());
             for definition in definitions {
                 let id = edit.with_part(definition.part);
                 let con = self.find_constraint(id);
-                if let Some(proposed) = proposed {
+                if let Some(proposed) = in_flight.iter().find(|verdicts| verdicts.judges(id)) {
                     if con.is_some_and(|con| self.solver.is_active(con) == proposed.rejection(id).is_some()) {
                         return None;
                     }
-                } else if let Some((Fate::Missing, name)) = definition.ended.as_deref() {
+                    continue;
+                }
+                verdicts.list(id);
+                if let Some((Fate::Missing, name)) = definition.ended.as_deref() {
                     verdicts.rejected.push(Rejection::blameless(id, name.clone(), Reason::Missing));
                 } else {
                     verdicts.rejected.extend(con.and_then(|con| self.clash(con)));
                 }
             }
-            verdicts.edits.extend(proposed.is_none().then_some(edit));
         }
         Some(verdicts)
     }
@@ -149,13 +150,13 @@ impl Layout {
     /// layout as it was, and solved.
     pub fn judge_after(&mut self, in_flight: &[&Verdicts]) -> Verdicts {
         self.judge(in_flight).unwrap_or_else(|| {
-            let edits = in_flight.iter().flat_map(|verdicts| &verdicts.edits);
-            let judged: Vec<_> = edits.filter_map(|edit| self.unjudged.remove_entry(edit)).collect();
+            let unjudged = self.unjudged.clone();
+            in_flight.iter().for_each(|verdicts| _ = self.take_judged(verdicts));
             let rejected = in_flight.iter().flat_map(|verdicts| &verdicts.rejected);
             let rejected: Vec<Con> = rejected.filter_map(|it| self.find_constraint(it.id)).collect();
             self.set_aside(&rejected);
             let verdicts = self.judge(&[]).expect("no verdict is left in flight");
-            self.unjudged.extend(judged);
+            self.unjudged = unjudged;
             self.retry_all(&rejected);
             self.solve();
             verdicts
@@ -174,8 +175,21 @@ impl Layout {
             }
             self.latest_time = self.latest_time.max(correction.slot.version.time());
         }
-        // A definition may be on a side of a fork that this layout lacks, or took for judged with its twin.
+        // A definition may be on a side of a fork that this layout lacks.
         self.apply_verdicts(&ruling.verdicts, |_, _| true)
+    }
+
+    fn take_judged(&mut self, verdicts: &Verdicts) -> Vec<(Id, Definition)> {
+        let mut judged = Vec::new();
+        for edit in verdicts.priorities() {
+            let Some(definitions) = self.unjudged.get_mut(&edit) else { continue };
+            let taken = definitions.extract_if(.., |it| verdicts.judges(edit.with_part(it.part)));
+            judged.extend(taken.map(|it| (edit.with_part(it.part), it)));
+            if definitions.is_empty() {
+                self.unjudged.remove(&edit);
+            }
+        }
+        judged
     }
 
     /// `is_due` picks from the rejections of definitions that are not awaiting a verdict here.
@@ -185,18 +199,15 @@ impl Layout {
         is_due: impl Fn(&Self, Id) -> bool,
     ) -> Vec<Verdict> {
         let mut applied = Vec::new();
-        for &edit in &verdicts.edits {
-            for definition in self.unjudged.remove(&edit).unwrap_or_default() {
-                let id = edit.with_part(definition.part);
-                let (con, rejection) = (self.find_constraint(id), verdicts.rejection(id).cloned());
-                let live_name = con.map(|con| self.constraints.given_name(con.0).to_owned());
-                let constraint = live_name.or(definition.ended.map(|ended| ended.1)).unwrap_or_default();
-                if let Some(rejection) = &rejection {
-                    con.into_iter().for_each(|con| self.drop_constraint(con, None));
-                    self.rejections.insert((id.writer(), id), rejection.clone());
-                }
-                applied.push(Verdict { id, constraint, rejection });
+        for (id, definition) in self.take_judged(verdicts) {
+            let (con, rejection) = (self.find_constraint(id), verdicts.rejection(id).cloned());
+            let live_name = con.map(|con| self.constraints.given_name(con.0).to_owned());
+            let constraint = live_name.or(definition.ended.map(|ended| ended.1)).unwrap_or_default();
+            if let Some(rejection) = &rejection {
+                con.into_iter().for_each(|con| self.drop_constraint(con, None));
+                self.rejections.insert((id.writer(), id), rejection.clone());
             }
+            applied.push(Verdict { id, constraint, rejection });
         }
         let is_left =
             |it: &&Rejection| is_due(self, it.id) && !self.rejections.contains_key(&(it.id.writer(), it.id));

@@ -18,6 +18,8 @@ pub(crate) struct Desk {
     pub tally: Tally,
     pub unsaved: Unsaved,
     pub syncs: Syncs,
+    /// The writers that a server last named as forked.
+    pub forked: Vec<u64>,
     pub wants_snapshot: bool,
     /// Only the counts are kept here.
     pub counts: Status,
@@ -34,6 +36,7 @@ impl Desk {
             tally: Tally::default(),
             unsaved: Unsaved::default(),
             syncs: Syncs::default(),
+            forked: Vec::new(),
             wants_snapshot: false,
             counts: Status::default(),
             actions: Vec::new(),
@@ -91,6 +94,10 @@ impl Host for Desk {
 
     fn writers(&self) -> &Writers {
         &self.tally.writers
+    }
+
+    fn forked_writers(&self) -> Vec<u64> {
+        self.forked.clone()
     }
 
     fn is_behind(&self) -> bool {

@@ -142,6 +142,11 @@ impl Session {
             Event::Disconnected { cause, permanent, .. } => {
                 json!({"type": "disconnected", "cause": cause, "permanent": permanent})
             }
+            // A tab that is closed during a drag leaves such steps behind.
+            Event::Unconfirmed { ticket, edit } if layout.has_superseded(&edit) => {
+                self.noted.saved(ticket);
+                return None;
+            }
             Event::Unconfirmed { edit, .. } => {
                 let id = format!("{:?}", edit.priority());
                 let edit = json!({"id": id, "lines": download::lines_of(layout, [Edit::clone(&edit)])});

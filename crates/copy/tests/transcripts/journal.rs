@@ -207,7 +207,7 @@ fn a_saved_edit_in_an_old_journal_is_not_handed_back_because_what_it_made_has_be
 }
 
 #[test]
-fn a_restored_definition_that_is_gone_has_its_verdict_from_a_snapshot_unless_its_writer_has_gone_on() {
+fn a_restored_definition_that_is_gone_has_its_verdict_after_a_sync_unless_its_writer_has_gone_on() {
     for (retires, goes_on) in [(false, false), (true, false), (false, true), (true, true)] {
         let mut script = Script::open(|config| config.journal = true);
         let original = script.copy.writer();
@@ -224,6 +224,8 @@ fn a_restored_definition_that_is_gone_has_its_verdict_from_a_snapshot_unless_its
         script.rule(loft_layout::Ruling { retired, ..Default::default() });
         script.hang_up();
         script.serve();
+        assert_eq!(script.take_transcript().last().unwrap(), "send sync 1");
+        script.receive([ToCopy::Synced { id: 1, mended_upto: 0 }]);
         assert_eq!(script.take_transcript().contains(&"own c: accepted".into()), !goes_on, "{retires}");
     }
 }

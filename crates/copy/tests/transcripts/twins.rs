@@ -1,7 +1,7 @@
 //! A clone of the copy's memory makes other edits under the same writer and numbers.
 
 use loft_formats::parse_edit;
-use loft_layout::{Edit, Reason, Rejection, Ruling, Verdicts, Writer};
+use loft_layout::{Edit, Layout, Reason, Rejection, Ruling, Verdicts, Watch, Writer};
 use loft_wire::{Position, ToCopy};
 
 use crate::script::{STREAM, Script, define, set};
@@ -346,9 +346,9 @@ fn a_colleagues_fork_does_not_make_an_accepted_definition_unknown() {
     script.serve();
     script.saved = mended;
     script.judge();
-    script.receive([ToCopy::Synced { id: 0, mended_upto: 0 }]);
+    script.hang_up();
     script.serve();
-    script.receive([ToCopy::Synced { id: 0, mended_upto: 0 }]);
+    script.receive([ToCopy::Synced { id: 1, mended_upto: 0 }]);
     let told = script.take_transcript();
     assert!(told.contains(&"saved #3".into()) && told.contains(&"own c: accepted".into()), "{told:?}");
 }
@@ -369,4 +369,93 @@ fn an_own_constraint_that_comes_back_with_a_mended_layout_is_not_accepted_again(
     }
     let told = script.take_transcript();
     assert_eq!(told.iter().filter(|it| it.ends_with("c: accepted")).count(), 1, "{told:?}");
+}
+
+#[test]
+fn a_folders_write_that_seems_to_change_nothing_is_not_taken_for_saved() {
+    for attribute in ["C.x", "B.y"] {
+        let mut script = Script::open(|config| config.journal = true);
+        let (unmended, writer) = (script.saved.clone(), script.copy.writer());
+        script.edit(&create("C"));
+        script.stored();
+        script.save_and_feed();
+        script.wait_ms(2_000);
+        serve_until_saved(&mut script);
+        script.copy.set_online(false);
+        script.set(attribute, 5);
+        script.stored();
+        script.wait_ms(10);
+        // The clone has gone further, and this server has its edit in place of the one that made the shape.
+        script.saved = unmended;
+        (0..4).for_each(|mm| _ = script.saved_by(writer, &set("B.y", mm)));
+        script.take_transcript();
+        script.restart(2);
+        assert_eq!(serve_until_saved(&mut script), ["unconfirmed #1"], "{attribute}");
+    }
+}
+
+#[test]
+fn a_ruling_on_a_clones_edit_of_the_same_time_accepts_nothing_else() {
+    let mut script = Script::open(|_| {});
+    let (mut other_side, stamp) = (script.saved.clone(), (Writer::from_random(98), 1, script.epoch_us));
+    let author = |layout: &mut Layout, json: String| {
+        Watch::default().author(layout, stamp, &parse_edit(&json).unwrap(), None).unwrap().edit
+    };
+    author(&mut other_side, define("d", "A.y = B.y"));
+    let edit = author(&mut script.saved, define("c", "A.x = B.x"));
+    let batch = script.batch(vec![edit.encode().into()]);
+    let ruling = script.rule(Ruling { verdicts: other_side.judge(&[]).unwrap(), ..Ruling::default() });
+    script.receive([batch, ruling]);
+    script.expect(&[]);
+    let ruling = script.judge();
+    script.receive([ruling]);
+    script.expect(&["c: accepted"]);
+}
+
+/// The copy's definition `c` is saved. While it is away, that is rejected, and its clone hears so and edits.
+fn with_a_rejection_that_the_clone_has_heard() -> (Script, Writer) {
+    let mut script = Script::open(|_| {});
+    script.edit(&define("c", "A.x = B.x"));
+    script.save_and_feed();
+    script.copy.set_online(false);
+    let (writer, id) = (script.copy.writer(), script.copy.layout().constraint("c").unwrap().id());
+    let rejected = vec![Rejection { reason: Reason::Cycle, ..Rejection::forgotten(id, "c".into()) }];
+    let verdicts = Verdicts { rejected, ..script.saved.judge(&[]).unwrap() };
+    script.rule(Ruling { verdicts, ..Ruling::default() });
+    script.wait_ms(10);
+    (script, writer)
+}
+
+fn verdicts_after_a_sync(script: &mut Script, with_the_answer: &[ToCopy]) -> Vec<String> {
+    let id = script.copy.sync();
+    script.copy.set_online(true);
+    script.advance();
+    let mut told = script.take_transcript();
+    while told.last().unwrap().starts_with("dial") {
+        script.serve();
+        told.extend(script.take_transcript());
+    }
+    script.receive([with_the_answer, &[ToCopy::Synced { id, mended_upto: 0 }]].concat());
+    told.into_iter().chain(script.take_transcript()).filter(|it| it.starts_with("own c")).collect()
+}
+
+#[test]
+fn a_rejection_that_the_clone_has_heard_is_not_taken_for_acceptance_once_their_writer_is_retired() {
+    let (mut script, writer) = with_a_rejection_that_the_clone_has_heard();
+    script.saved_by(writer, &set("B.y", 7));
+    script.rule(Ruling { retired: vec![(writer, 2)], ..Ruling::default() });
+    assert_eq!(verdicts_after_a_sync(&mut script, &[]), ["own c: unknown"]);
+}
+
+#[test]
+fn nor_is_it_if_the_copys_own_side_of_the_fork_has_gone_further() {
+    let (mut script, writer) = with_a_rejection_that_the_clone_has_heard();
+    script.saved_by(writer, &set("B.y", 7));
+    script.wait_ms(10);
+    for (attribute, mm) in [("A.y", 1), ("A.y", 2)] {
+        let applied = script.copy.edit(script.now_us, &parse_edit(&set(attribute, mm)).unwrap()).unwrap();
+        script.sent.push(applied.edit);
+    }
+    script.save();
+    assert_eq!(verdicts_after_a_sync(&mut script, &[ToCopy::Forked(vec![writer.get()])]), ["own c: unknown"]);
 }

@@ -181,8 +181,13 @@ impl Layout {
         edit.parts().any(|(made, op)| op.makes_something() && self.has_removed(made))
     }
 
+    /// Whether the edit that made something is known to have been applied, by a removal of anything that it made.
+    pub(crate) fn has_had_maker_of(&self, id: Id) -> bool {
+        self.casualties.removed.contains_key(&id.with_part(0))
+    }
+
     /// Whether something is among the latest removals.
-    pub fn has_removed(&self, id: Id) -> bool {
+    fn has_removed(&self, id: Id) -> bool {
         self.casualties.removed.get(&id.with_part(0)) == Some(&id)
     }
 

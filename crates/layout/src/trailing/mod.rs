@@ -121,9 +121,7 @@ impl Trailing {
     /// Learns a ruling's verdicts. Do so before cutting the edits that they are for.
     pub fn note(&mut self, ruling: &Ruling) {
         self.progress.rejected.extend(ruling.verdicts.rejected.iter().map(|rejection| rejection.id));
-        let is_late = |layout: &Layout, id: Id| {
-            layout.has_constraint(id) || ruling.verdicts.edits.binary_search(&id.with_part(0)).is_err()
-        };
+        let is_late = |layout: &Layout, id: Id| layout.has_constraint(id) || !ruling.verdicts.judges(id);
         self.layout.apply_verdicts(&ruling.verdicts, is_late);
     }
 

@@ -328,9 +328,7 @@ impl Audience {
     pub fn synced(&mut self, host: &mut impl Host, copy: CopyId, id: u64, mended_upto: u64) {
         self.snapshot.take_if(|snapshot| snapshot.mended_upto < mended_upto);
         self.send_feed(host);
-        self.sessions
-            .entry(copy)
-            .and_modify(|session| session.send(host, &ToCopy::Synced { id, mended_upto }));
+        self.sessions.entry(copy).and_modify(|session| session.answer_sync(host, id, mended_upto));
     }
 
     /// Tells every live copy that a digest will follow for what is visible.

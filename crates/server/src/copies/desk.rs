@@ -10,6 +10,7 @@ use super::host::{Host, Limits, News};
 use super::intake::{Intake, Vetted};
 use super::sync::Syncs;
 use crate::context::Context;
+use crate::forks::Forks;
 use crate::item::Item;
 use crate::workers::{ArchiveTask, LiveTask};
 use crate::{Action, CopyId, Entry, Notice};
@@ -70,6 +71,10 @@ impl Host for Desk<'_> {
 
     fn writers(&self) -> &loft_wire::Writers {
         &self.cx.replica.ledger().writers
+    }
+
+    fn forked_writers(&self) -> Vec<u64> {
+        Forks::of(&self.cx.replica.ledger().rulings.register).latest.iter().map(|fork| fork.writer).collect()
     }
 
     fn has_another(&self, edit: &Entry) -> bool {

@@ -36,6 +36,8 @@ pub trait Host {
     fn expand(&self, vector: &Vector) -> Vector;
     /// Each writer's last visible edit.
     fn writers(&self) -> &Writers;
+    /// The writers in the cluster's record of forks.
+    fn forked_writers(&self) -> Vec<u64>;
     /// Whether so much waits to be saved that no more is taken.
     fn is_behind(&self) -> bool;
     /// How long an edit that was sent to another node may take to be heard of here, before its spare is saved.

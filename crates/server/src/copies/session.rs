@@ -164,7 +164,7 @@ impl Session {
         // At `CaughtUp` the copy puts its unsaved edits back on top, and a snapshot cannot tell it which of a
         // retired writer's are in there already.
         if !snapshot.is_empty() {
-            self.owed = [self.writers.clone(), std::mem::take(&mut self.makers)].concat();
+            self.owed = [&self.writers[..], &self.makers].concat();
             self.pay(host);
         }
         self.send(host, &ToCopy::CaughtUp);
@@ -188,6 +188,16 @@ impl Session {
                 self.send(host, &ToCopy::Reached { writer, last });
             }
         }
+    }
+
+    /// The feed must be sent first.
+    pub fn answer_sync(&mut self, host: &mut impl Host, id: u64, mended_upto: u64) {
+        let mut forked = host.forked_writers();
+        forked.retain(|it| self.is_relay || self.writers.contains(it) || self.makers.contains(it));
+        if !forked.is_empty() {
+            self.send(host, &ToCopy::Forked(forked));
+        }
+        self.send(host, &ToCopy::Synced { id, mended_upto });
     }
 
     /// Acknowledges its edits in a batch that is now visible, without waiting for the feed.

@@ -1,7 +1,7 @@
 //! The order in which a [rebuild](super::Rebuild) gives its understudy what it has read.
 //!
 //! An edit may be in two batches, and only the first ruling to depend on either has its verdicts. And a ruling takes a
-//! twin's edit for one that it has judged, if the two have one time. So the batches that the trailing copy has verdicts on
+//! twin's definition for one that it has judged, if the two have one identity. So the batches that the trailing copy has verdicts on
 //! come first, then each ruling straight after its own batches, and then the rest.
 //!
 //! Each of those sets is merged by time across its streams. A batch's time is at least that of all it depends on, so the

@@ -142,7 +142,7 @@ impl Copy {
             ToCopy::Heartbeat { time_us, cut_off } => (self.time_us, self.is_cut_off) = (time_us, cut_off),
             ToCopy::Synced { mended_upto, .. } if self.mended_upto < mended_upto => self.must_reload = true,
             ToCopy::Synced { id, .. } => self.synced = id,
-            ToCopy::Relay(loft_wire::ToRelay::Least { .. }) => {}
+            ToCopy::Relay(loft_wire::ToRelay::Least { .. }) | ToCopy::Forked(_) => {}
             ToCopy::Crowded => (self.error, self.connection) = (Some(ErrorKind::Unavailable), None),
             message @ (ToCopy::Relay(_) | ToCopy::Nodes(_) | ToCopy::Has(_)) => {
                 panic!("a copy was sent {message:?}")

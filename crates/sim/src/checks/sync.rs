@@ -16,10 +16,10 @@ pub fn answered(history: &History, copy: usize, wanted: &Edits, holds: &Contents
     let last_removal = edits.filter(removes).map(Edit::priority).max();
     for index in wanted.ones() {
         let edit = &history.edits[index].edit;
-        let judged = || rulings.iter().any(|ruled| ruled.ruling.verdicts.edits.contains(&edit.priority()));
+        let is_judged = |id| rulings.iter().any(|ruled| ruled.ruling.verdicts.judges(id));
         let is_seen = !history.is_forged(index) || super::verdicts::is_exact(history);
-        let defines = is_seen && edit.definitions().next().is_some();
-        ensure!(!defines || judged(), Check::Sync, "c{copy} was synced without the verdicts on edit {index}");
+        let has_verdicts = !is_seen || edit.definitions().all(is_judged);
+        ensure!(has_verdicts, Check::Sync, "c{copy} was synced without the verdicts on edit {index}");
         let corrected = || rulings.iter().any(|ruled| ruled.released.contains(index));
         // An edit can change what any later removal keeps.
         let can_matter = Some(edit.priority()) <= last_removal;

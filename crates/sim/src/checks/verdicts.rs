@@ -31,12 +31,11 @@ pub fn final_and_complete<'a>(
     let is_exact = is_exact(history);
     for index in history.saved.ones() {
         let edit = &history.edits[index].edit;
-        let rulings = history.rulings.iter().map(|ruled| &ruled.ruling.verdicts);
-        let judging: Vec<_> = rulings.filter(|each| each.edits.contains(&edit.priority())).collect();
-        // Twins' edits of one time are listed alike.
         let alike = history.saved.ones().filter(|&it| history.edits[it].edit.priority() == edit.priority());
-        let times = usize::from(is_exact || !history.is_forged(index))..=alike.count();
+        let times = if is_exact || !history.is_forged(index) { 1..=1 } else { 0..=alike.count() };
         for id in edit.definitions() {
+            let rulings = history.rulings.iter().map(|ruled| &ruled.ruling.verdicts);
+            let judging: Vec<_> = rulings.filter(|each| each.judges(id)).collect();
             ensure!(
                 times.contains(&judging.len()),
                 Check::Verdicts,
@@ -117,9 +116,7 @@ fn is_overturned(history: &History, told: &Verdict) -> bool {
     let mut rulings = history.rulings.iter().map(|ruled| &ruled.ruling.verdicts);
     !is_exact(history)
         && told.rejection.is_some()
-        && rulings.any(|it| {
-            it.rejection(told.id) == told.rejection.as_ref() && !it.edits.contains(&told.id.with_part(0))
-        })
+        && rulings.any(|it| it.rejection(told.id) == told.rejection.as_ref() && !it.judges(told.id))
 }
 
 /// What a copy told its user agrees with the rulings, and an author that still runs has heard about all its own.
