@@ -93,7 +93,7 @@ pub enum Event {
         seq: u64,
     },
     /// In place of [`Saved`](Self::Saved), for an edit that may have been saved and cannot be sent: a clone has taken its
-    /// number, or its writer has gone on elsewhere and what it makes is not in the layout, or it follows or names an edit
+    /// number, or its writer has gone on elsewhere and the layout does not show it, or it follows or names an edit
     /// that is lost.
     Unconfirmed {
         /// Its ticket.

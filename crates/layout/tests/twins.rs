@@ -157,6 +157,22 @@ fn a_twin_that_holds_the_rejection_of_a_definition_which_it_lacks_makes_valid_ed
 }
 
 #[test]
+fn a_write_is_superseded_by_a_later_one_or_a_deletion_and_not_by_a_shape_that_never_came() {
+    let mut copy = Copy::default();
+    copy.edit(1, create("A"));
+    let write = copy.edit(2, set("A.x", 1));
+    assert!(!Layout::new().has_superseded(&write) && !copy.0.has_superseded(&write));
+    let mut other = Layout::new();
+    for (time_us, request) in
+        [(1, create("A")), (3, set("A.x", 2)), (4, Request::Delete { shape: "A".into() })]
+    {
+        let edit = if time_us == 1 { Copy::default().edit(1, request) } else { copy.edit(time_us, request) };
+        other.apply(&edit);
+        assert_eq!(other.has_superseded(&write), time_us > 1);
+    }
+}
+
+#[test]
 fn a_belated_edit_takes_back_nothing_of_its_twins_of_the_same_time() {
     let (mut first, mut server) = (Copy::default(), Server::default());
     server.0.add(first.edit(1, create("A")));

@@ -39,6 +39,7 @@ pub struct Copy {
     pub edits_fed: usize,
     pub verdicts: Vec<Verdict>,
     pub synced: u64,
+    pub forked: Vec<u64>,
     pub is_cut_off: bool,
     pub time_us: u64,
     pub error: Option<ErrorKind>,
@@ -65,6 +66,7 @@ impl Copy {
             edits_fed: 0,
             verdicts: Vec::new(),
             synced: 0,
+            forked: Vec::new(),
             is_cut_off: false,
             time_us: 0,
             error: None,
@@ -142,7 +144,8 @@ impl Copy {
             ToCopy::Heartbeat { time_us, cut_off } => (self.time_us, self.is_cut_off) = (time_us, cut_off),
             ToCopy::Synced { mended_upto, .. } if self.mended_upto < mended_upto => self.must_reload = true,
             ToCopy::Synced { id, .. } => self.synced = id,
-            ToCopy::Relay(loft_wire::ToRelay::Least { .. }) | ToCopy::Forked(_) => {}
+            ToCopy::Forked(writers) => self.forked = writers,
+            ToCopy::Relay(loft_wire::ToRelay::Least { .. }) => {}
             ToCopy::Crowded => (self.error, self.connection) = (Some(ErrorKind::Unavailable), None),
             message @ (ToCopy::Relay(_) | ToCopy::Nodes(_) | ToCopy::Has(_)) => {
                 panic!("a copy was sent {message:?}")

@@ -82,6 +82,8 @@ fn two_edits_under_one_number_both_take_effect_everywhere_with_one_reload() {
     cluster.assert_agreed(&[honest, twins].concat());
     assert_eq!(honest.map(|copy| cluster.copies[copy].snapshots), [2, 2]);
     assert!(cluster.servers().all(|server| forkers(&cluster, server) == [FORKER]));
+    cluster.sync(twins[0]);
+    assert_eq!([honest[0], twins[0]].map(|it| cluster.copies[it].forked.clone()), [vec![], vec![FORKER]]);
 }
 
 #[test]
