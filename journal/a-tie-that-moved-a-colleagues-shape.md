@@ -11,5 +11,5 @@ jumped by 180 mm, and he was not told.
 
 **Test.** `a_tie_to_a_double_that_differs_is_not_put_on_the_colleagues_shape`.
 
-**Open.** After a reload, a tab takes any of its user's doubles for one that an undo made, also if two people imported it. One that is alike in every value is then removed. Keepsakes could list what undo
-has brought back; that was not tried. `a_later_copy_leaves_a_shape_that_two_people_made_alike_under_one_id` is expected to fail.
+**Left open,** until [a later entry](a-namesake-taken-for-a-double.md). After a reload, a tab takes any of its user's doubles for one that an undo made, also if two people imported it. One that is alike in every value is then removed. Keepsakes could list what undo
+has brought back; that was not tried.

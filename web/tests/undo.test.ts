@@ -189,6 +189,31 @@ scenario("two undos of one deletion leave one shape", { layout: linked }, async 
   );
 });
 
+scenario("so they do if both tabs are reloaded before they meet", { layout }, async (scene) => {
+  const { ann, bob, cluster } = scene;
+  cluster.isolate(1);
+  await bob.is("cut-off");
+  for (const tab of [ann, bob]) {
+    await tab.setOnline(false);
+    await tab.select("A");
+    await tab.press("Delete");
+    await tab.has({ "A.x": null });
+    await tab.undo();
+    await tab.has({ "A.x": 450 });
+    await tab.stored();
+    await tab.page.reload();
+    await tab.opened();
+  }
+  cluster.isolate();
+  await Promise.any([ann, bob].map((tab) => tab.wasTold(/brought A back too/)));
+  for (const tab of [ann, bob]) await tab.sync();
+  const lines = await (await cluster.native(2)).export();
+  assert.deepEqual(
+    lines.map((line) => line.shape),
+    ["B", "A"],
+  );
+});
+
 scenario(
   "a held arrow key, a cut and a paste are one step each",
   { layout: linked },

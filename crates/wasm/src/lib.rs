@@ -145,13 +145,13 @@ impl Session {
 
     /// Goes on watching what earlier tabs left in `watched` events. Text that cannot be read watches nothing.
     pub fn inherit(&mut self, keepsakes: Vec<String>) {
-        for keepsake in keepsakes {
-            if let Err(error) = self.copy.copy.inherit(&keepsake) {
+        for keepsake in &keepsakes {
+            if let Err(error) = self.copy.copy.inherit(keepsake) {
                 log_error(&format!("an earlier tab's edits cannot be watched: {error}"));
             }
         }
         self.copy.copy.report_unheard();
-        self.editor.inherit(&self.copy);
+        self.editor.inherit(self.copy.copy.layout(), &keepsakes);
         self.editor.await_verdicts(&self.copy);
         self.bequest.hurry();
     }

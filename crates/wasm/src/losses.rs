@@ -1,6 +1,7 @@
 //! Losses for the page, and what a later tab needs to go on watching, and to bring back a shape that is deleted meanwhile.
 
 use loft_copy::LocalCopy;
+use loft_editor::Editor;
 use loft_layout::{Id, Layout, Loss, Note, Noted, Request};
 use serde_json::{Value as Json, json};
 
@@ -30,6 +31,8 @@ pub struct Bequest {
     /// The number of claims, the time of the latest own edit and what was last told, when last looked at.
     claims: (usize, u64, [Option<Id>; 2]),
     changed_us: u64,
+    /// The editor's latest edit that brought shapes back.
+    revival: Option<Id>,
     due_us: Option<u64>,
     /// The last keepsake had edits that are later than the copy's last contact with every site.
     was_apart: bool,
@@ -41,7 +44,7 @@ impl Bequest {
     }
 
     /// A keepsake, when the claims have changed, but not at each step of a drag. It is renewed, since it says how long they were watched.
-    pub fn news(&mut self, copy: &LocalCopy, now_us: u64) -> Option<Json> {
+    pub fn news(&mut self, copy: &LocalCopy, editor: &Editor, now_us: u64) -> Option<Json> {
         let watch = copy.watch();
         let claims = (watch.claims(), watch.latest_time(), watch.last_told());
         let is_apart = claims.1 > copy.in_touch_us();
@@ -52,10 +55,13 @@ impl Bequest {
             let was_still = now_us >= std::mem::replace(&mut self.changed_us, now_us) + STILL_US;
             self.due_us = Some(if was_still { now_us } else { now_us + STILL_US });
         }
+        if std::mem::replace(&mut self.revival, editor.last_revival()) != self.revival {
+            self.hurry();
+        }
         self.due_us.take_if(|due_us| *due_us <= now_us && copy.in_touch_us() > 0)?;
         self.was_apart = is_apart;
         self.due_us = (claims.0 > 0).then_some(now_us + RENEW_US);
-        Some(json!({"type": "watched", "keepsake": copy.keepsake()}))
+        Some(json!({"type": "watched", "keepsake": editor.keepsake(&copy.keepsake())}))
     }
 }
 

@@ -86,7 +86,7 @@ impl Session {
         let remarks = doubles.into_iter().chain(self.editor.survivor(&self.copy));
         events.extend(remarks.map(|text| json!({"type": "doubles", "text": text})));
         events.extend(losses::notes(&mut self.noted, &self.copy.copy));
-        events.extend(self.bequest.news(&self.copy.copy, now_us));
+        events.extend(self.bequest.news(&self.copy.copy, &self.editor, now_us));
         Json::from(events).to_string()
     }
 
@@ -119,7 +119,6 @@ impl Session {
             Event::Ready | Event::Reloaded | Event::Patched => {
                 self.editor.layout_reloaded(layout);
                 if event == Event::Ready && self.copy.copy.unsaved() > 0 {
-                    self.editor.inherit(&self.copy);
                     self.editor.await_verdicts(&self.copy);
                 }
                 json!({"type": if event == Event::Ready { "ready" } else { "changed" }})

@@ -3,27 +3,47 @@
 //!
 //! Their constraints compete, and either's may be the ones that are accepted. So that waits for the verdicts, and
 //! hands over whatever only the later shape has.
+//!
+//! A layout does not say which shapes were brought back, so a keepsake tells a later copy.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use loft_layout::{Id, Layout, Request, ShapeView};
+use serde::Deserialize;
 
 use super::in_deleting_order;
 use crate::{Editor, Host};
 
 const MOST_SHAPES: usize = super::MOST_RECORDS;
-const MOST_INHERITED: usize = 5_000;
+const MOST_EDITS: usize = 1_000;
 /// So many are looked at in one call.
 const SLICE_SHAPES: usize = 64;
 
 #[derive(Default)]
-pub struct Revived(VecDeque<Id>);
+pub struct Revived {
+    /// Those that have yet to be found doubled.
+    shapes: VecDeque<Id>,
+    /// The newest of the edits that made them, here or in an earlier copy. Such an edit makes no other shapes.
+    edits: BTreeSet<Id>,
+}
 
 impl Revived {
     pub(super) fn add(&mut self, shapes: impl Iterator<Item = Id>) {
-        self.0.extend(shapes);
-        self.0.drain(..self.0.len().saturating_sub(MOST_SHAPES));
+        for shape in shapes {
+            self.shapes.push_back(shape);
+            self.edits.insert(shape.with_part(0));
+        }
+        self.shapes.drain(..self.shapes.len().saturating_sub(MOST_SHAPES));
+        while self.edits.len() > MOST_EDITS {
+            self.edits.pop_first();
+        }
     }
+}
+
+/// The editor's part of a keepsake.
+#[derive(Deserialize)]
+struct Keepsake {
+    revived: Vec<Id>,
 }
 
 /// A shape that this editor brought back, and the earlier one that has its id.
@@ -85,21 +105,32 @@ fn merging(doubles: Vec<Double>) -> (Request, Option<[String; 2]>) {
 }
 
 impl Editor {
-    /// Takes over the doubles that earlier copies of the same person have left, and their newest shapes, whose doubles
-    /// may have yet to arrive.
-    pub fn inherit(&mut self, host: &impl Host) {
-        let own = host.layout().shapes().filter(|shape| host.watch().is_own(shape.id()));
-        let (doubles, single): (Vec<_>, Vec<_>) = own.partition(|it| it.name() != it.given_name());
-        let single = BTreeSet::from_iter(single.iter().map(|it| it.id()));
-        let mut all = BTreeSet::from_iter(std::mem::take(&mut self.history.revived.0));
-        all.extend(doubles.iter().map(|it| it.id()).chain(single.into_iter().rev().take(MOST_INHERITED)));
+    /// A [watch's keepsake](loft_layout::Watch::keepsake), with what a later editor needs to [inherit](Self::inherit).
+    pub fn keepsake(&self, watched: &str) -> String {
+        let mut keepsake: serde_json::Value = serde_json::from_str(watched).expect("a keepsake is JSON");
+        keepsake["revived"] = serde_json::json!(self.history.revived.edits);
+        keepsake.to_string()
+    }
+
+    /// Changes whenever its part of a keepsake gains an edit of its own.
+    pub fn last_revival(&self) -> Option<Id> {
+        self.history.revived.edits.last().copied()
+    }
+
+    /// Takes over the shapes that earlier copies of the same person have brought back.
+    pub fn inherit(&mut self, layout: &Layout, keepsakes: &[String]) {
+        let Revived { shapes, edits } = &mut self.history.revived;
+        let keepsakes = keepsakes.iter().filter_map(|text| serde_json::from_str::<Keepsake>(text).ok());
+        edits.extend(keepsakes.flat_map(|it| it.revived));
+        let mut all = BTreeSet::from_iter(std::mem::take(shapes));
+        all.extend(layout.shapes().map(|it| it.id()).filter(|id| edits.contains(&id.with_part(0))));
         self.history.revived.add(all.into_iter());
     }
 
     /// Removes shapes that this editor and a colleague both brought back, and returns what there is to say.
     /// Call it regularly.
     pub fn remove_doubles(&mut self, host: &mut impl Host) -> Option<String> {
-        let (layout, revived) = (host.layout(), &mut self.history.revived.0);
+        let (layout, revived) = (host.layout(), &mut self.history.revived.shapes);
         let slice = revived.len().min(SLICE_SHAPES);
         revived.rotate_right(slice);
         let found = revived.iter().take(slice).find_map(|&id| Double::of(layout, id))?;

@@ -49,6 +49,12 @@ fn heir_of(earlier: &Desk, until_us: u64, layout: &Layout) -> Desk {
     desk
 }
 
+/// Gives an editor the keepsake of an earlier one.
+fn hand_down(earlier: &Desk, later: &mut Desk) {
+    let watched = earlier.host.watch.keepsake(&earlier.host.layout, 0, &[]);
+    later.editor.inherit(&later.host.layout, &[earlier.editor.keepsake(&watched)]);
+}
+
 /// A loss's event, as a native client prints it.
 fn event(desk: &Desk, loss: &Loss) -> Json {
     serde_json::from_str(&loft_formats::event::loss(&desk.host.layout, loss, None).finish()).unwrap()
@@ -228,7 +234,7 @@ fn a_later_copy_removes_the_double_that_an_earlier_one_left() {
         ["delete", "undo"].into_iter().for_each(|op| drop(desk.run(op)));
     }
     let mut later = reopened_with(&ben, &ana.host.layout);
-    later.editor.inherit(&later.host);
+    hand_down(&ben, &mut later);
     assert!(later.editor.remove_doubles(&mut later.host).is_some());
     assert_eq!(later.host.layout.shape_count(), 3);
 }
@@ -250,16 +256,31 @@ fn a_tie_to_a_double_that_differs_is_not_put_on_the_colleagues_shape() {
     assert_eq!((ben.host.layout.shape_count(), ben.equations().len()), (4, 1));
 }
 
-/// Nothing in a layout says that a shape was brought back by an undo.
 #[test]
-#[should_panic(expected = "both stay")]
+fn a_double_is_removed_after_two_reloads_and_a_namesake_that_was_made_beside_it_is_not() {
+    let (mut ana, mut ben) = pair(&[]);
+    for desk in [&mut ana, &mut ben] {
+        desk.select(&["A"]);
+        ["delete", "undo"].into_iter().for_each(|op| drop(desk.run(op)));
+        edit(desk, json!({"op": "create", "shape": "T", "kind": "box"}));
+    }
+    let (mut second, mut third) = (reopened(&ana.host.layout), reopened_with(&ben, &ana.host.layout));
+    hand_down(&ben, &mut second);
+    hand_down(&second, &mut third);
+    assert!(third.editor.remove_doubles(&mut third.host).is_some());
+    let mut names = Vec::from_iter(third.host.layout.shapes().map(|it| it.given_name()));
+    names.sort_unstable();
+    assert_eq!(names, ["A", "B", "C", "T", "T"]);
+}
+
+#[test]
 fn a_later_copy_leaves_a_shape_that_two_people_made_alike_under_one_id() {
     let (mut ana, mut ben) = pair(&[]);
     for desk in [&mut ana, &mut ben] {
         edit(desk, json!({"op": "create", "shape": "T", "kind": "box"}));
     }
     let mut later = reopened_with(&ben, &ana.host.layout);
-    later.editor.inherit(&later.host);
+    hand_down(&ben, &mut later);
     later.editor.remove_doubles(&mut later.host);
     assert_eq!(later.host.layout.shape_count(), 5, "both stay");
 }
@@ -621,7 +642,7 @@ fn a_later_copy_removes_a_double_whose_twin_arrives_after_it_has_opened() {
         ["delete", "undo"].into_iter().for_each(|op| drop(desk.run(op)));
     }
     let mut later = heir_of(&ben, 2_000, &ben.host.layout);
-    (0..2).for_each(|_| later.editor.inherit(&later.host));
+    (0..2).for_each(|_| hand_down(&ben, &mut later));
     receive(&mut later, &ana);
     assert!(later.editor.remove_doubles(&mut later.host).is_some());
     assert_eq!(later.host.layout.shape_count(), 3);
