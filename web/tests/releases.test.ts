@@ -111,3 +111,17 @@ scenario("a comparison says so when a site has not answered", { layout }, async 
   assert.equal(await ann.the("compare-unsynced").count(), 1);
   cluster.isolate();
 });
+
+scenario("a history says so until every site has answered", { layout }, async ({ ann, bob, cluster }) => {
+  await ann.select("A");
+  await ann.the("history-toggle").click();
+  await ann.says("history", /Created this box/);
+  cluster.isolate(1);
+  await bob.is("cut-off");
+  await bob.select("A");
+  await bob.enter("attr-label", "Bilge");
+  await bob.the("history-toggle").click();
+  for (const tab of [ann, bob]) await tab.says("history", /Not every site has answered/);
+  cluster.isolate();
+  await ann.says("history", /^History\s+Set label to “Bilge”/);
+});

@@ -14,6 +14,7 @@ import { finishTyping } from "../unsaved";
 import { ask, latest } from "../worker";
 import { openSheet } from "./dialog";
 import { isSynced } from "./export";
+import { haveSitesAnswered, unansweredNote } from "./sites";
 import { toast } from "./toasts";
 
 /** Of each kind of difference. */
@@ -72,13 +73,8 @@ async function lacking(): Promise<Child> {
   return unsaved > 0 && h("p", { class: "caution", role: "alert", testid: "compare-unsaved" }, text);
 }
 
-/** Has the server wait for all that any site has saved, and says if it could not. */
 async function lackingSites(signal: AbortSignal): Promise<Child> {
-  const text = "Not every site has answered, so this may leave out edits that were saved there.";
-  return requestJson(`shapes?limit=1&sync=true&timeout_ms=${SYNC_PATIENCE_MS}`, { signal }).then(
-    () => false,
-    () => h("p", { class: "caution", role: "alert", testid: "compare-unsynced" }, text),
-  );
+  return !(await haveSitesAnswered(SYNC_PATIENCE_MS, signal)) && unansweredNote("compare-unsynced");
 }
 
 export function showComparison(name: string): void {

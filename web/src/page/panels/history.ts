@@ -6,9 +6,12 @@ import { type Child, h, whenChanged } from "../dom";
 import { nameOf } from "../people";
 import { requestJson, sentence } from "../server";
 import { latest, on } from "../worker";
+import { haveSitesAnswered, unansweredNote } from "./sites";
 
 const FIRST_CHANGES = 10;
 const REFRESH_MS = 1500;
+/** How long the sites have to answer, and the pause before they are asked again. */
+const SITES_MS = 3000;
 
 /** The ids that the editor makes up say nothing, so a constraint that is still there is described. */
 function described(constraint: string): string {
@@ -57,12 +60,29 @@ function row(change: Change, index: number, changes: Change[]): HTMLElement {
   );
 }
 
+/** Keeps a caution in `parent` while some site does not answer. Call the result whenever `isShown` may have changed. */
+function watchSites(parent: HTMLElement, isShown: () => boolean): () => void {
+  const show = whenChanged(parent, (isWhole: boolean) => [!isWhole && unansweredNote("history-unsynced")]);
+  let isWatching = false;
+  return async () => {
+    if (isWatching) return;
+    isWatching = true;
+    while (isShown()) {
+      // The server that keeps the time limit may itself be the one that hangs.
+      show(await haveSitesAnswered(SITES_MS, AbortSignal.timeout(2 * SITES_MS)));
+      await new Promise((resolve) => setTimeout(resolve, SITES_MS));
+    }
+    show(true);
+    isWatching = false;
+  };
+}
+
 export function historySection(): HTMLElement {
-  const body = h("div");
+  const [caution, body] = [h("div"), h("div")];
   const summary = h("summary", { testid: "history-toggle" }, h("h3", {}, "History"));
   // It is at the foot of a panel that scrolls, so it would open out of sight.
   const toggle = () => refresh().then(() => details.open && section.scrollIntoView({ block: "nearest" }));
-  const details: HTMLDetailsElement = h("details", { on: { toggle } }, summary, body);
+  const details: HTMLDetailsElement = h("details", { on: { toggle } }, summary, caution, body);
   const section: HTMLElement = h("section", { class: "history", testid: "history", hidden: true }, details);
   let [shape, limit, timer, asking]: [string | null, number, number, AbortController?] = [
     null,
@@ -70,6 +90,8 @@ export function historySection(): HTMLElement {
     0,
   ];
 
+  const isShown = () => shape !== null && details.open;
+  const askSites = watchSites(caution, isShown);
   const earlier = () => {
     limit = Math.min(4 * limit, 10_000);
     void refresh();
@@ -94,7 +116,8 @@ export function historySection(): HTMLElement {
   async function refresh(): Promise<void> {
     clearTimeout(timer);
     asking?.abort();
-    if (shape === null || !details.open) return;
+    if (shape === null || !isShown()) return;
+    askSites();
     asking = new AbortController();
     const { signal } = asking;
     const query = new URLSearchParams({ shape, limit: String(limit), fold: "true" });
