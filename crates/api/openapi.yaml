@@ -303,7 +303,8 @@ paths:
       description: |
         After a 502, 503, 504 or a lost connection, repeat the same request at any node. It takes effect once. A repeat of a
         request that was carried out gets 200 if the layout matches the file, and otherwise 409 `duplicate` with
-        `"imported":true`. To import a file once more, give a new `key`. Without a key, a page or a layout file is also
+        `"imported":true`. Either has the first try's `rejected`.
+        To import a file once more, give a new `key`. Without a key, a page or a layout file is also
         imported again once all that it added has been deleted.
       parameters:
         - name: key

@@ -69,8 +69,8 @@ enum Claim {
     },
     /// There is no earlier try, and nothing to send.
     Free,
-    /// An earlier try has been carried out.
-    Done,
+    /// An earlier try has been carried out, by this writer if it changed anything.
+    Done(Option<Writer>),
     /// An earlier try's edit is not here, and cannot be made again.
     Await(Outline),
 }
@@ -81,8 +81,8 @@ pub(crate) enum Outcome {
     Saved(Draft),
     /// It is the first, and had nothing to save.
     Unsent,
-    /// An earlier try has been carried out.
-    Repeated,
+    /// An earlier try has been carried out, by this writer if it changed anything.
+    Repeated(Option<Writer>),
 }
 
 /// Until when a request that is just like an earlier one is taken for a repeat of it.
@@ -125,7 +125,7 @@ impl Import {
                     return call.in_time(saving, live.save(&draft)).await.map(|()| Outcome::Saved(draft));
                 }
                 Claim::Free => return Ok(Outcome::Unsent),
-                Claim::Done => return Ok(Outcome::Repeated),
+                Claim::Done(writer) => return Ok(Outcome::Repeated(writer)),
                 Claim::Await(earlier) => earlier,
             };
             let writer = earlier.writer;
@@ -136,7 +136,7 @@ impl Import {
                 }
             };
             if !call.in_time(awaited, is_lost).await? {
-                return Ok(Outcome::Repeated);
+                return Ok(Outcome::Repeated(Some(writer)));
             }
             claim = call.in_time(awaited, self.claim(live, call, intent, Some(earlier))).await?;
         }
@@ -153,7 +153,8 @@ impl Import {
         let request = shortened(self.request);
         let draft = if let Intent::Save(draft) = intent { Some(draft) } else { None };
         let own = draft.map(|draft| block_in_place(|| Outline::of(draft)));
-        let is_over = |edit: Option<Outline>| edit.is_some() && edit == lost || self.is_deleted(edit);
+        let is_deleted = |edit| !matches!(intent, Intent::Keep) && self.is_deleted(edit);
+        let is_over = |edit: Option<Outline>| edit.is_some() && edit == lost || is_deleted(edit);
         let mut claim = Claim::Free;
         let mut record = |stored: Option<&[u8]>| {
             update(stored, request, |earlier| {
@@ -171,7 +172,7 @@ impl Import {
                             None => Claim::Await(*edit),
                         }
                     }
-                    _ => Claim::Done,
+                    edit => Claim::Done(edit.map(|it| it.writer)),
                 };
                 (!is_first || !matches!(intent, Intent::Leave)).then_some(first)
             })

@@ -15,7 +15,7 @@ use futures_util::StreamExt;
 use loft_access::Role;
 use loft_exchange::{Area, Exported, Format, ImportOptions, Incoming, Overlap, Plan};
 use loft_formats::{FormatError, ObjectWriter, edit_json, event};
-use loft_layout::Layout;
+use loft_layout::{Layout, Rejection};
 use tokio::io::AsyncWriteExt;
 use tokio::sync::Semaphore;
 use tokio_util::io::ReaderStream;
@@ -169,19 +169,27 @@ pub async fn import(State(live): State<Live>, mut call: Call, headers: HeaderMap
         Some(intent) => import.run(&live, &call, intent).await?,
         None => Outcome::Unsent,
     };
+    let rejected = call.in_time("verdicts. The import is saved", rejected(&live, &outcome)).await?;
+    let judged = |answer: ObjectWriter| answer.optional("rejected", rejected.as_ref());
     match (outcome, first_try) {
-        (Outcome::Saved(draft), Ok(FirstTry::Saves(answer, _))) => {
-            let verdicts = call.in_time("verdicts. The import is saved", live.verdicts(&draft)).await?;
-            let rejected: Vec<String> =
-                verdicts.iter().filter_map(|it| Some(it.rejection.as_ref()?.message())).collect();
-            Ok(Json(answer.field("rejected", &rejected)))
-        }
-        (_, Ok(FirstTry::Matches(answer))) | (Outcome::Unsent, Ok(FirstTry::Answers(answer))) => {
-            Ok(Json(answer))
-        }
+        (Outcome::Saved(_), Ok(FirstTry::Saves(answer, _)))
+        | (_, Ok(FirstTry::Matches(answer)))
+        | (Outcome::Unsent, Ok(FirstTry::Answers(answer))) => Ok(Json(judged(answer))),
         (Outcome::Unsent, Err(problem)) => Err(problem),
-        _ => Err(repeated()),
+        _ => Err(repeated().with(judged)),
     }
+}
+
+/// Why constraints of an import were rejected, whichever try saved it. `None` if none did.
+async fn rejected(live: &Live, outcome: &Outcome) -> Result<Option<Vec<String>>, Problem> {
+    let rejections = match outcome {
+        Outcome::Saved(draft) => {
+            live.verdicts(draft).await?.into_iter().filter_map(|it| it.rejection).collect()
+        }
+        Outcome::Repeated(Some(writer)) => live.rejections_of(*writer).await?,
+        Outcome::Repeated(None) | Outcome::Unsent => return Ok(None),
+    };
+    Ok(Some(rejections.iter().map(Rejection::message).collect()))
 }
 
 /// What a request to import does and answers, unless it is a repeat.

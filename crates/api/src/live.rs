@@ -228,6 +228,16 @@ impl Live {
         .await?
     }
 
+    /// Waits for the verdicts on what a writer has defined, once that has arrived, and gives the rejections.
+    pub(crate) async fn rejections_of(&self, writer: Writer) -> Result<Vec<Rejection>, Problem> {
+        self.wait_until(move |layout| layout.rejections_once_judged(writer).is_some()).await?;
+        let is_here = move |layout: &Layout| layout.last_seq(writer) > 0;
+        // The server may have started again from its disk.
+        self.read(move |layout| layout.rejections_once_judged(writer).filter(|_| is_here(layout)))
+            .await?
+            .ok_or_else(stopped)
+    }
+
     /// Waits until this server has all that any site has saved by now, with its verdicts and corrections.
     pub async fn sync(&self) -> Result<(), Problem> {
         let mut link = self.host.connect(None, Vector::default()).await?;

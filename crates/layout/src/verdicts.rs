@@ -61,6 +61,12 @@ impl Layout {
         self.unjudged.values().map(Vec::len).sum()
     }
 
+    /// The rejections that it still has of a writer's definitions, or `None` while one of those has no verdict.
+    pub fn rejections_once_judged(&self, writer: Writer) -> Option<Vec<Rejection>> {
+        let is_judged = self.unjudged.keys().all(|edit| edit.writer() != writer);
+        is_judged.then(|| self.rejections_of([writer].into_iter()).cloned().collect())
+    }
+
     /// Where one of this copy's own definitions stands.
     pub fn standing(&self, id: Id) -> Standing {
         match self.rejections.get(&(id.writer(), id)) {

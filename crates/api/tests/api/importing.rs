@@ -1,7 +1,7 @@
 //! An import that is repeated, at a server that cannot see what became of the first try.
 
 use axum::Router;
-use loft_layout::{Op, Writer};
+use loft_layout::{Op, Ruling, Writer};
 use loft_wire::ToCopy;
 
 use crate::server::{SECRET, Scripted, outcome};
@@ -328,4 +328,52 @@ async fn an_import_that_waits_for_verdicts_holds_up_no_other() {
         answer = import(&server, true, "timeout_ms=60000", tied) => panic!("nobody has judged it: {answer}"),
         answer = meanwhile => assert_eq!(answer, "200 imported"),
     }
+}
+
+/// Saves a first try whose caller does not wait for the answer, beside a colleague's edit that has not seen it.
+async fn unjudged_beside(server: &Scripted, file: &'static str, edit: &str) {
+    let mut theirs = server.script().layout.clone();
+    let saving = async {
+        while server.script().sent.is_empty() {
+            tokio::task::yield_now().await;
+        }
+    };
+    tokio::select! {
+        answer = import(server, true, "timeout_ms=60000", file) => panic!("nobody has judged it: {answer}"),
+        () = saving => {}
+    }
+    let request = loft_formats::parse_edit(edit).unwrap();
+    let edit = theirs.author(Writer::from_random(6), 0, &request).unwrap().edit;
+    server.script().layout.apply(&edit);
+}
+
+fn judge(server: &Scripted) {
+    let layout = &mut server.script().layout;
+    layout.solve();
+    let verdicts = layout.judge(&[]).unwrap();
+    layout.apply_ruling(&Ruling { verdicts, ..Ruling::default() });
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_repeat_names_the_constraints_of_the_first_try_that_were_rejected() {
+    let server = Scripted::default();
+    colleague(&server, r#"{"op":"create","shape":"A","kind":"box"}"#);
+    let file = "{\"shape\":\"B\",\"kind\":\"box\"}\n{\"constraint\":\"level\",\"eq\":\"B.y = A.y\"}";
+    unjudged_beside(&server, file, r#"{"op":"delete","shape":"A"}"#).await;
+    judge(&server);
+    let repeat = answer(&server, "", file).await;
+    assert_eq!(repeat["imported"], true);
+    assert!(repeat["rejected"][0].as_str().is_some_and(|it| it.contains("level")), "{repeat}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_repeat_is_not_called_imported_until_the_first_try_is_judged() {
+    let (server, edge) = (Scripted::default(), r#"<mxCell id="P" edge="1" source="V" target="W"/>"#);
+    let other = r#"<mxCell id="W" vertex="1"><mxGeometry x="300" width="100" height="60"/></mxCell>"#;
+    let file = DRAWING.replace("</root>", &format!("{other}{edge}</root>")).leak();
+    unjudged_beside(&server, file, r#"{"op":"create","shape":"Z","kind":"box"}"#).await;
+    assert_eq!(import(&server, true, "timeout_ms=2000", file).await, "504 timeout");
+    judge(&server);
+    let repeat = answer(&server, "", file).await;
+    assert!(repeat["event"] == "imported" && repeat["rejected"] == serde_json::json!([]), "{repeat}");
 }

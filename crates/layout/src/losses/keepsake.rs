@@ -265,7 +265,10 @@ impl Watch {
 }
 
 impl Layout {
-    fn rejections_of(&self, writers: impl Iterator<Item = Writer>) -> impl Iterator<Item = &Rejection> {
+    pub(crate) fn rejections_of(
+        &self,
+        writers: impl Iterator<Item = Writer>,
+    ) -> impl Iterator<Item = &Rejection> {
         let of =
             |writer| self.rejections.range((writer, Id::default())..).take_while(move |it| it.0.0 == writer);
         writers.flat_map(of).map(|(_, rejection)| rejection)
