@@ -1,8 +1,8 @@
 //! Edits that are typed or clicked in a panel.
 
 use loft_layout::{
-    ConstraintView, Field, Layout, Request, ShapeView, Value, attribute_name, attributes_in, mounts_around,
-    mounts_on,
+    ConstraintView, Field, Layout, Request, ShapeView, Value, attribute_name, attributes_in, free_id,
+    mounts_around, mounts_on,
 };
 
 use crate::explain::{Problem, eq_showing, noun};
@@ -163,7 +163,8 @@ impl Editor {
             || (self.trouble.problem.as_ref().is_some_and(Problem::is_inequality) && self.watch(host))
     }
 
-    /// Replaces a constraint with one that has the same id and follower, and another gap.
+    /// Replaces a constraint with one that has the same id and follower, and another gap. If that id passes to a
+    /// namesake, the new one gets a free one.
     pub(crate) fn set_gap(&mut self, host: &mut impl Host, name: &str, typed: &str) -> bool {
         let constraint = host.layout().constraint(name).ok_or_else(|| format!("{name} has been removed"));
         let sight = self.history.end_typing();
@@ -182,7 +183,17 @@ impl Editor {
                     *computes = constraint.terms().next().map(|follower| follower.name());
                 }
             }
-            Ok(Request::Batch(vec![Request::Remove { constraint: name.into() }, definition]))
+            Ok(definition)
+        });
+        let request = request.map(|mut definition| {
+            let (removal, mut has_heir) = (Request::Remove { constraint: name.into() }, false);
+            _ = host.foresee(&removal, &mut |layout| has_heir = layout.constraint(name).is_some());
+            if let Request::Define { constraint, .. } = &mut definition
+                && has_heir
+            {
+                *constraint = free_id(name, |id| host.layout().constraint(id).is_some());
+            }
+            Request::Batch(vec![removal, definition])
         });
         self.commit_parsed(host, "Change gap", request)
     }

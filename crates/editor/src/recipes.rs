@@ -184,7 +184,10 @@ fn lock(layout: &Layout, shapes: &[Placed]) -> Vec<Tie> {
 /// Removes the constraints that hold one attribute of these shapes and name no other.
 fn unlock(shapes: &[Placed]) -> Vec<Request> {
     let locks = shapes.iter().flat_map(|shape| shape.0.constraints()).filter(|it| it.terms().count() == 1);
-    locks.map(|lock| Request::Remove { constraint: lock.name().into() }).collect()
+    let mut locks = Vec::from_iter(locks);
+    // The newest go first, since an id passes to a newer constraint that was given it too.
+    locks.sort_unstable_by_key(|lock| std::cmp::Reverse(lock.id()));
+    locks.iter().map(|lock| Request::Remove { constraint: lock.name().into() }).collect()
 }
 
 impl Editor {

@@ -4,6 +4,7 @@
 //! - Undoing is a new edit, recorded like any other, and that record is the step to redo.
 //! - A step whose work a colleague has changed since stays where it is, and can be undone if they take theirs back.
 
+mod passing;
 mod revert;
 mod revived;
 mod room;
@@ -16,6 +17,7 @@ use std::collections::VecDeque;
 
 use loft_layout::{Layout, Request, ShapeView, Sight, Verdict, Writer};
 
+use self::passing::Passing;
 pub use self::step::{Step, definition_of, shape_request};
 
 const MOST_STEPS: usize = 500;
@@ -85,7 +87,12 @@ impl History {
     }
 
     /// Adds an edit, which has just been made, to the open step.
-    pub fn record(&mut self, before: Step, layout: &Layout) {
+    pub fn record(&mut self, mut before: Step, layout: &Layout) {
+        let steps = self.stacks.iter().flatten().chain(&self.open).chain([&before]);
+        if let Some(passing) = Passing::by(&before, layout, steps) {
+            let steps = self.stacks.iter_mut().flatten().chain(&mut self.open).chain([&mut before]);
+            steps.for_each(|step| passing.rewrite(step));
+        }
         self.open.get_or_insert_with(|| Step::at(layout)).absorb(before, layout);
     }
 

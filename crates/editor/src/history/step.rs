@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use loft_layout::{
     AttributeView, CheckView, ConstraintView, Id, Layout, Request, ShapeView, Sight, Value, Writer,
-    WrittenBy, attribute_name, attributes_in, free_id, rename_shapes, unwritten_mounts,
+    WrittenBy, attribute_name, attributes_in, unwritten_mounts,
 };
 
 use crate::figure::axis_of;
@@ -204,8 +204,7 @@ impl Step {
     }
 
     /// Takes in the notes on an edit that has now been made.
-    pub(super) fn absorb(&mut self, mut edit: Self, layout: &Layout) {
-        edit.yield_ids(layout);
+    pub(super) fn absorb(&mut self, edit: Self, layout: &Layout) {
         if edit.values.values().any(|change| change.interrupted) {
             self.fallen.clear();
         }
@@ -244,34 +243,6 @@ impl Step {
         let checked =
             edit.checked.into_keys().filter_map(|name| Some((layout.check(&name)?.request(), name)));
         self.checked.extend(checked.map(|(request, name)| (name, request)));
-    }
-
-    /// A deleted shape's id passes to any other that was given it too. It then has to come back under another.
-    fn yield_ids(&mut self, layout: &Layout) {
-        let passed =
-            self.deleted.keys().filter(|id| !self.created.contains_key(*id) && layout.shape(id).is_some());
-        let free =
-            |id: &String| free_id(id, |id| layout.shape(id).is_some() || self.deleted.contains_key(id));
-        let ids = BTreeMap::from_iter(passed.map(|id| (id.clone(), free(id))));
-        if ids.is_empty() {
-            return;
-        }
-        let id = |id: &str| ids.get(id).map_or(id, |it| it).to_owned();
-        let name = |name: &str| rename_shapes(name, |shape| Some(id(shape))).unwrap_or_else(|| name.into());
-        self.deleted = self.deleted.iter().map(|(shape, made)| (id(shape), made.with_shapes(id))).collect();
-        let renamed = |values: &Vec<(String, Value)>| {
-            values.iter().map(|(it, value)| (name(it), value.clone())).collect()
-        };
-        self.typed = self.typed.iter().map(|(shape, values)| (id(shape), renamed(values))).collect();
-        let values = std::mem::take(&mut self.values).into_iter();
-        self.values = values.map(|(key, it)| (name(&key), Change { shape: id(&it.shape), ..it })).collect();
-        for Removed { definition, as_it_flowed, terms, .. } in self.removed.values_mut() {
-            (*definition, *as_it_flowed) = (definition.with_shapes(id), as_it_flowed.with_shapes(id));
-            terms.iter_mut().for_each(|term| *term = name(term));
-        }
-        for Unchecked { request, shapes, .. } in self.unchecked.values_mut() {
-            (*request, *shapes) = (request.with_shapes(id), shapes.iter().map(|shape| id(shape)).collect());
-        }
     }
 
     /// What the step both made and took away is no part of it.

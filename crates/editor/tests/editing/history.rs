@@ -1,6 +1,7 @@
 //! Undo and redo, alone and beside a colleague's work.
 
-use loft_layout::{Field, Layout, Value, attribute_name};
+use loft_editor::Host;
+use loft_layout::{Field, Layout, Request, ShapeView, Value, attribute_name};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -108,15 +109,18 @@ fn a_redone_deletion_leaves_the_pipe_where_the_first_did() {
     }
 }
 
-/// The lines of an export, in any order. An attribute that was added cannot be taken away, so empty ones are left out.
+/// An attribute that was added cannot be taken away, so empty ones are left out.
+fn values_of(shape: ShapeView) -> Vec<(String, Value)> {
+    let (mut values, standard) = (shape.values(), Field::standard(shape.kind()).len());
+    let mut further = values.split_off(standard);
+    further.retain(|(_, value)| ![Value::Number(0), Value::Text(String::new())].contains(value));
+    further.sort_by(|a, b| a.0.cmp(&b.0));
+    values.into_iter().chain(further).map(|(name, value)| (name.into(), value)).collect()
+}
+
+/// The lines of an export, in any order.
 fn export(layout: &Layout) -> Vec<String> {
-    let shapes = layout.shapes().map(|shape| {
-        let (mut values, standard) = (shape.values(), Field::standard(shape.kind()).len());
-        let mut further = values.split_off(standard);
-        further.retain(|(_, value)| ![Value::Number(0), Value::Text(String::new())].contains(value));
-        further.sort_by(|a, b| a.0.cmp(&b.0));
-        format!("{} {} {values:?} {further:?}", shape.name(), shape.kind())
-    });
+    let shapes = layout.shapes().map(|it| format!("{} {} {:?}", it.name(), it.kind(), values_of(it)));
     let constraints = layout.constraints().filter_map(loft_formats::constraint_line);
     let mut lines: Vec<_> =
         shapes.chain(constraints).chain(layout.checks().map(loft_formats::check_line)).collect();
@@ -197,8 +201,44 @@ fn assert_same(now: &[String], then: &[String], what: &str) {
     assert!(now == then, "{what}: {:?} instead of {:?}", only(now, then), only(then, now));
 }
 
-fn alone(seed: u64) {
-    let (mut random, mut desk) = (ChaCha8Rng::seed_from_u64(seed), Desk::new(&RUN));
+/// Two people have each made a piped tank under the same ids, and tied boxes with an error value and a ratio.
+fn namesakes() -> Desk {
+    let more = [
+        r#"{"shape":"E","kind":"box","x":900,"w":1000,"h":null}"#,
+        r#"{"shape":"F","kind":"box","y":300,"w":70,"h":50}"#,
+        r#"{"constraint":"third","eq":"F.right = E.cx / 3"}"#,
+        r#"{"check":"clear","rule":"F.x >= T.right"}"#,
+    ];
+    let lines = [&RUN[..], &more].concat();
+    let (mut desk, mut other) = (Desk::new(&lines), Desk::new(&[]).colleague());
+    let file = loft_formats::read_layout(lines.join("\n").as_bytes()).unwrap();
+    other.host.edit(&Request::Batch(file.edits)).unwrap();
+    other.host.edits.iter().for_each(|edit| assert!(desk.host.layout.apply(edit)));
+    desk.judge();
+    assert_eq!(desk.host.layout.shape_count(), 12);
+    desk
+}
+
+/// An export in which shapes go by what they hold, and constraints and checks have no ids. What comes back after its id
+/// has passed to a namesake needs another.
+fn export_without_ids(layout: &Layout) -> Vec<String> {
+    let content = |id: &str| {
+        let shape = layout.shape(id).unwrap();
+        format!("{} {:?}", shape.kind(), values_of(shape))
+    };
+    let ties = layout.constraints().map(|it| it.request_for(None));
+    let ties = ties.chain(layout.checks().map(|it| it.request())).map(|it| match it.with_shapes(content) {
+        Request::Define { eq, adjust, computes, .. } => format!("{eq} {adjust:?} {computes:?}"),
+        Request::Check { rule, .. } => rule,
+        other => panic!("{other:?}"),
+    });
+    let mut lines = Vec::from_iter(layout.shapes().map(|it| content(&it.name())).chain(ties));
+    lines.sort();
+    lines
+}
+
+fn alone(seed: u64, mut desk: Desk, export: fn(&Layout) -> Vec<String>) {
+    let mut random = ChaCha8Rng::seed_from_u64(seed);
     let mut exports = vec![export(&desk.host.layout)];
     for _ in 0..30 {
         gesture(&mut desk, &mut random);
@@ -220,5 +260,38 @@ fn alone(seed: u64) {
 
 #[test]
 fn alone_any_gestures_undo_and_redo_exactly() {
-    seeds(600).for_each(alone);
+    seeds(600).for_each(|seed| alone(seed, Desk::new(&RUN), export));
+}
+
+#[test]
+fn so_they_do_among_shapes_and_constraints_that_share_ids() {
+    seeds(300).for_each(|seed| alone(seed, namesakes(), export_without_ids));
+}
+
+#[test]
+fn a_constraint_whose_id_has_passed_to_a_namesake_comes_back() {
+    let mut desk = namesakes();
+    desk.call("remove", json!({"constraint": "c1"}));
+    assert_eq!(desk.run("undo"), Json::Null);
+    assert!(desk.set("T", "x", "50"));
+    assert_eq!((desk.mm(["P.x1"]), desk.equations().len()), ([250.0], 16));
+}
+
+#[test]
+fn an_earlier_step_follows_a_shape_whose_id_has_passed_to_a_namesake() {
+    let mut desk = namesakes();
+    let other = desk.host.layout.shapes().map(|it| it.name().into_owned()).find(|it| it.starts_with("T~"));
+    assert!(desk.set(&other.unwrap(), "part", "TK-2") && desk.set("T", "part", "TK-2"));
+    desk.select(&["T"]);
+    desk.run("delete");
+    (0..2).for_each(|_| assert_eq!(desk.run("undo"), Json::Null));
+    assert_eq!([desk.text("T.part"), desk.text("T_2.part")], ["TK-2", "TK-1"]);
+    assert_eq!((desk.run("undo"), desk.text("T.part")), (Json::Null, "TK-1".into()));
+}
+
+#[test]
+fn the_gap_of_a_constraint_that_has_a_namesake_can_be_changed() {
+    let mut desk = namesakes();
+    assert_eq!(desk.call("setGap", json!({"constraint": "c1", "typed": "30"})), true);
+    assert_eq!((desk.mm(["P.x1"]), desk.equations().len()), ([230.0], 16));
 }
