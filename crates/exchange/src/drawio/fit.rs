@@ -93,7 +93,7 @@ pub fn fit(
             report.note("pages put further right, so as not to cover other shapes", moved);
         }
         let bounds = shifted(bounds, shift);
-        if bounds.min.iter().chain(&bounds.max).any(|at| at.abs() > MAX_LENGTH) {
+        if page.pieces.iter().flat_map(|it| it.numbers(shift)).any(|(_, it)| it.abs() > MAX_LENGTH) {
             return Err(FormatError::new(format!("page {} would lie beyond ±1,000,000,000 mm", page.name)));
         }
         if !may_move && options.at.is_none() && shapes.iter().any(|area| bounds.meets(*area)) {
@@ -201,7 +201,7 @@ fn keep_sound(checks: &mut Vec<Request>, shapes: &[Request], report: &mut Report
         return;
     }
     let (mut trial, writer) = (Layout::new(), Writer::from_random(1));
-    shapes.iter().for_each(|shape| _ = trial.author(writer, 0, shape));
+    _ = trial.author(writer, 0, &Request::Batch(shapes.to_vec()));
     checks.retain(|check| {
         let refusal = trial.rehearse(writer, 0, check).err();
         refusal
@@ -222,16 +222,10 @@ fn origin(page: &Sketch) -> String {
     format!("{} #{}", page.name, &hasher.finalize().to_hex()[..12])
 }
 
-fn create(Piece { kind, ends: [from, to], values, .. }: &Piece, shape: &str, shift: [i64; 2]) -> Request {
-    let [[x1, y1], [x2, y2]] = [from, to].map(|end| [end[0] + shift[0], end[1] + shift[1]]);
-    let numbers = match &**kind {
-        "pipe" => [("x1", x1), ("y1", y1), ("x2", x2), ("y2", y2)],
-        _ => [("x", x1), ("y", y1), ("w", x2 - x1), ("h", y2 - y1)],
-    };
-    let numbers =
-        numbers.map(|(name, number)| (name.to_owned(), Value::Number(number.clamp(-MAX_LENGTH, MAX_LENGTH))));
-    let values = numbers.into_iter().chain(values.iter().cloned()).collect();
-    Request::Create { shape: shape.into(), kind: kind.clone(), values }
+fn create(piece: &Piece, shape: &str, shift: [i64; 2]) -> Request {
+    let numbers = piece.numbers(shift).map(|(name, number)| (name.to_owned(), Value::Number(number)));
+    let values = numbers.into_iter().chain(piece.values.iter().cloned()).collect();
+    Request::Create { shape: shape.into(), kind: piece.kind.clone(), values }
 }
 
 /// Whether a layout has every value that a request would give a shape.

@@ -2,12 +2,13 @@
 
 use loft_formats::{FormatError, Object};
 use loft_layout::{Field, MAX_NAME_BYTES, MAX_TEXT_BYTES, Value};
+use rustc_hash::FxHashSet;
 
 use crate::Area;
 use crate::text::cut;
 
-/// More than a layout takes for one shape, so that it is the one to refuse them.
-const MOST_VALUES: usize = 300;
+/// More than a layout takes for one shape.
+const MOST_RESTORED: usize = 17_000;
 
 pub struct Piece {
     /// The id that it would like.
@@ -23,6 +24,15 @@ pub struct Piece {
 impl Piece {
     pub fn area(&self) -> Area {
         Area::between(self.ends)
+    }
+
+    /// Its place and size, once it is shifted.
+    pub fn numbers(&self, shift: [i64; 2]) -> [(&'static str, i64); 4] {
+        let [[x1, y1], [x2, y2]] = self.ends.map(|end| [end[0] + shift[0], end[1] + shift[1]]);
+        match &*self.kind {
+            "pipe" => [("x1", x1), ("y1", y1), ("x2", x2), ("y2", y2)],
+            _ => [("x", x1), ("y", y1), ("w", x2 - x1), ("h", y2 - y1)],
+        }
     }
 
     pub fn value(&self, name: &str) -> Option<&Value> {
@@ -43,7 +53,6 @@ impl Piece {
         if let Some(known) = self.value(name) {
             return *known == value;
         }
-        let fits = fits && self.values.len() < MOST_VALUES;
         self.values.extend(fits.then(|| (name.into(), value)));
         fits
     }
@@ -68,7 +77,7 @@ impl Piece {
 
 /// Reads what an export of Loft's put in a cell.
 pub fn restore(piece: &mut Piece, data: &str) -> Result<(), FormatError> {
-    let mut data = Object::parse(cut(data, MOST_VALUES * MAX_TEXT_BYTES))?;
+    let mut data = Object::parse(data)?;
     let is_name = |name: &String| (1..=MAX_NAME_BYTES).contains(&name.len());
     if let Some(id) = data.take_str("shape")?.filter(is_name) {
         piece.id = id;
@@ -79,8 +88,14 @@ pub fn restore(piece: &mut Piece, data: &str) -> Result<(), FormatError> {
         piece.kind = kind;
     }
     piece.is_own = true;
-    let failed_texts = data.take_strs("null_texts")?.unwrap_or_default();
-    for (name, value) in data.into_values()?.into_iter().take(MOST_VALUES) {
+    let failed_texts = FxHashSet::from_iter(data.take_strs("null_texts")?.unwrap_or_default());
+    // They are held aside, so that each is not compared with all before it.
+    let (known, mut restored) = (piece.values.len(), Vec::new());
+    let values = data.into_values()?;
+    if values.len() > MOST_RESTORED {
+        return Err(FormatError::new("it has too many attributes"));
+    }
+    for (name, value) in values {
         match (&*name, &value) {
             ("w" | "h", Value::Number(..0)) if piece.kind != "pipe" => {
                 let ([from, to], axis) = (&mut piece.ends, usize::from(name == "h"));
@@ -94,7 +109,9 @@ pub fn restore(piece: &mut Piece, data: &str) -> Result<(), FormatError> {
             }
             _ => _ = piece.set(&name, value),
         }
+        restored.extend(piece.values.drain(known..));
     }
+    piece.values.append(&mut restored);
     Ok(())
 }
 

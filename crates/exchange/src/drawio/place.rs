@@ -61,7 +61,7 @@ pub fn place(page: &Page, reach: f64, report: &mut Report) -> Vec<Placed> {
         let outcome = match &cell.damage {
             Some(damage) if cell.role != Role::Holder => Err(&**damage),
             _ if parent.is_none() && needed[0].is_some() => Err("its group is damaged"),
-            _ => settle(cell, parent, [source, target], &placed).and_then(|it| within(it, reach)),
+            _ => settle(cell, parent, [source, target], &placed).and_then(|it| within(it, reach, cell)),
         };
         match outcome {
             Ok((place, origin)) => {
@@ -76,10 +76,15 @@ pub fn place(page: &Page, reach: f64, report: &mut Report) -> Vec<Placed> {
     placed
 }
 
-fn within((place, origin): (Place, Point), reach: f64) -> Result<(Place, Point), &'static str> {
+fn within((place, origin): (Place, Point), reach: f64, cell: &Cell) -> Result<(Place, Point), &'static str> {
     let fits = |points: &[Point]| points.as_flattened().iter().all(|at| at.abs() <= reach);
     let sound = match &place {
         Place::Holder => true,
+        // A layout bounds a shape's place and its size, and not their sum.
+        Place::Body(body) if cell.datum(DATA).is_some() => {
+            let Rect { min, max } = body.bounds();
+            fits(&[body.rect.size(), [0, 1].map(|axis| min[axis].abs().min(max[axis].abs()))])
+        }
         Place::Body(body) => fits(&[body.bounds().min, body.bounds().max, body.rect.size()]),
         Place::Run(points) => fits(points),
     };

@@ -29,6 +29,8 @@ use crate::text::cut;
 /// What the shapes of a file may come to. A layer's name, or an edge's part, is repeated on many of them.
 const MAX_SHAPES: usize = 500_000;
 const MAX_SHAPES_BYTES: usize = 128 << 20;
+/// Of a cell's data attributes, since each is compared with all that its shape has.
+const MOST_DATA: usize = 300;
 const USUAL_FONT: f64 = 12.0;
 /// The least bore, in draw.io's units. It is about that of a line of three.
 const LEAST_BORE: f64 = 5.0;
@@ -161,7 +163,7 @@ impl Sketcher<'_> {
         Piece {
             id,
             kind: kind.into(),
-            ends: ends.map(|point| point.map(|at| self.length(at))),
+            ends: ends.map(|point| point.map(|at| (at * self.unit).round() as i64)),
             values: Vec::new(),
             is_own: false,
         }
@@ -271,11 +273,13 @@ impl Sketcher<'_> {
     fn carry_data(&mut self, cell: &Cell, piece: &mut Piece, is_first: bool) {
         // Loft's own goes first, so that data which says otherwise is reported.
         let (own, rest): (Vec<_>, Vec<_>) = cell.data.iter().partition(|(name, _)| name == DATA);
-        for (name, text) in own.into_iter().chain(rest) {
+        let is_essential = |name: &str| ["part", "system", "bore", DATA, CONSTRAINTS].contains(&name);
+        for (index, (name, text)) in own.into_iter().chain(rest).enumerate() {
             let fits = match &**name {
+                _ if index >= MOST_DATA && !is_essential(name) => !is_first || text.is_empty(),
                 "part" | "system" => piece.set(name, Value::Text(cut(text, MAX_TEXT_BYTES).into())),
                 _ if !is_first => true,
-                DATA => restore(piece, text).is_ok(),
+                DATA => !piece.is_own && restore(piece, text).is_ok(),
                 "placeholders" | CONSTRAINTS => true,
                 "bore" if piece.kind == "pipe" => {
                     text.is_empty()

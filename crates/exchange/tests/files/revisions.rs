@@ -1,5 +1,6 @@
 //! What Loft exports comes back as it was, and whatever a drawing says that Loft does not take is reported.
 
+use loft_layout::{Ruling, ShapeView, attribute_name};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use serde_json::json;
@@ -30,9 +31,10 @@ fn content(layout: &Layout) -> std::collections::BTreeSet<String> {
     export(layout, Format::Jsonl, None).lines().map(line).collect()
 }
 
+const TEXTS: [&str; 10] = ["", "sea", "=1", "a\nb", "<b>&", " x ", "\u{1}", "Background", "0042", "é;-1"];
+
 fn random_layout(seed: u64) -> Layout {
     let (mut random, mut layout) = (rand_chacha::ChaCha8Rng::seed_from_u64(seed), Layout::new());
-    let texts = ["", "sea", "=1", "a\nb", "<b>&", " x ", "\u{1}", "Background", "0042", "é;-1"];
     let equations = [
         "@.x = #.right + 50",
         "@.cy = #.cy",
@@ -65,7 +67,7 @@ fn random_layout(seed: u64) -> Layout {
         fields
             .iter()
             .for_each(|&it| shape[it] = json!(*[0.0, 30.0, 60.325, -7.0].choose(&mut random).unwrap()));
-        ["label", "part", "system"].into_iter().for_each(|it| shape[it] = json!(texts.choose(&mut random)));
+        ["label", "part", "system"].into_iter().for_each(|it| shape[it] = json!(TEXTS.choose(&mut random)));
         edit(writer, shape);
     }
     for number in 0..12 {
@@ -76,23 +78,106 @@ fn random_layout(seed: u64) -> Layout {
     layout
 }
 
+/// A random edit of what a layout has, under the ids that it shows.
+fn random_edit(layout: &Layout, random: &mut impl Rng) -> serde_json::Value {
+    let shapes = Vec::from_iter(layout.shapes().map(|it| it.name().into_owned()));
+    let constraints = Vec::from_iter(layout.constraints().map(|it| it.name().into_owned()));
+    let mut term = |fields: &[&str]| {
+        attribute_name(shapes.choose(random).map_or("S0", |it| it), fields.choose(random).unwrap())
+    };
+    let fields = ["x", "y", "w", "h", "right", "cx", "bottom", "x1", "y2", "bore", "depth"];
+    let [a, b, c] = [(); 3].map(|()| term(&fields));
+    let [label, part] = [(); 2].map(|()| term(&["label", "part", "system", "note", "depth"]));
+    let equations = [
+        format!("{a} = {b} + 0.001"),
+        format!("{a} = {b} / 3"),
+        format!("3 * {a} = 7 * {b} - {c}"),
+        format!("{a} = ({b} + {c}) / 2"),
+        format!("{a} = 1000000 * {b}"),
+        format!("{a} := {b} / {c}"),
+        format!("{a} := max({b}, {c}) / 7"),
+        format!("{label} = {part}"),
+        format!("{label} := {part} & {b} / {c}"),
+    ];
+    let look = term(&["facing", "mirrored", "valve_type", "encloses", "label_at", "start_on"]);
+    let distance = term(&["font", "label_dx", "dx"]);
+    let number = *[0.0, 0.001, -7.0, 1000.0, 60.325, 999_999_999.0].choose(random).unwrap();
+    let id = format!("c{}", random.random_range(10..18));
+    match random.random_range(0..15) {
+        0..4 => json!({"op": "define", "constraint": id, "eq": equations.choose(random)}),
+        4..7 => json!({"op": "set", "values": {a: number}}),
+        7 => json!({"op": "set", "values": {label: TEXTS.choose(random)}}),
+        8 | 9 => json!({"op": "remove", "constraint": constraints.choose(random).unwrap_or(&id)}),
+        12 | 13 => {
+            json!({"op": "set", "values": {look: (["up", "left", "yes", "ball", "S1", ""].choose(random))}})
+        }
+        14 => json!({"op": "set", "values": {distance: number}}),
+        10 => json!({"op": "check", "check": id, "rule": format!("{a} >= {b} / {c}")}),
+        _ => json!({"op": "delete", "shape": shapes.choose(random).unwrap_or(&id)}),
+    }
+}
+
+/// The same after two people have worked on it, mostly unseen by each other.
+fn worked_on(seed: u64) -> Layout {
+    let (mut random, mut layout) = (rand_chacha::ChaCha8Rng::seed_from_u64(!seed), random_layout(seed));
+    for _ in 0..4 {
+        for (mut own, writer) in [(layout.clone(), 10), (layout.clone(), 11)] {
+            for _ in 0..4 {
+                let request = loft_formats::parse_edit(&random_edit(&own, &mut random).to_string()).unwrap();
+                if let Ok(authored) = own.author(Writer::from_random(writer), own.latest_time() + 1, &request)
+                {
+                    layout.apply(&authored.edit);
+                }
+            }
+        }
+        layout.solve();
+        let verdicts = layout.judge(&[]).unwrap();
+        layout.apply_ruling(&Ruling { verdicts, ..Ruling::default() });
+        layout.solve();
+    }
+    layout
+}
+
+/// So many seeds from 0, unless `LOFT_SEEDS` and `LOFT_FIRST_SEED` say otherwise.
+fn seeds(count: u64) -> std::ops::Range<u64> {
+    let number = |name, default| std::env::var(name).map_or(default, |text| text.parse().unwrap());
+    let first = number("LOFT_FIRST_SEED", 0);
+    first..first + number("LOFT_SEEDS", count)
+}
+
+fn has_no_place(shape: ShapeView) -> bool {
+    ["x", "y", "w", "h", "x1", "y1", "x2", "y2", "bore"]
+        .iter()
+        .any(|it| shape.value(it) == Some(Value::Error))
+}
+
+fn assert_exports_come_back(mut layout: Layout, seed: u64) {
+    for (format, name) in [(Format::Jsonl, "a.jsonl"), (Format::Drawio, "a.drawio")] {
+        let (mut file, mut again) = (Vec::new(), Layout::new());
+        // A drawing has no place for a shape whose place or size is an error, and its export says so.
+        if !loft_exchange::export(&layout, format, None, &mut file).unwrap().left_out.is_empty() {
+            assert!(format == Format::Drawio && layout.shapes().any(has_no_place), "seed {seed}");
+            continue;
+        }
+        let report =
+            import(&mut again, name, file).unwrap_or_else(|error| panic!("seed {seed}, {name}: {error}"));
+        let (now, then) = (content(&again), content(&layout));
+        let [gained, lost] = [now.difference(&then), then.difference(&now)].map(Vec::from_iter);
+        assert_eq!((gained, report.notes), (lost, Vec::new()), "seed {seed}, {name}");
+    }
+    let list = export(&layout, Format::Csv, None);
+    let report = import(&mut layout, "a.csv", list).unwrap_or_else(|error| panic!("seed {seed}: {error}"));
+    assert_eq!((report.updated, report.notes), (Some(0), Vec::new()), "seed {seed}");
+}
+
 #[test]
 fn any_export_imports_as_the_layout_that_it_came_from() {
-    for seed in 0..1000 {
-        let mut layout = random_layout(seed);
-        for (format, name) in [(Format::Jsonl, "a.jsonl"), (Format::Drawio, "a.drawio")] {
-            let mut again = Layout::new();
-            let report = import(&mut again, name, export(&layout, format, None)).unwrap();
-            assert_eq!(
-                (content(&again), report.notes),
-                (content(&layout), Vec::new()),
-                "seed {seed}, {name}"
-            );
-        }
-        let list = export(&layout, Format::Csv, None);
-        let report = import(&mut layout, "a.csv", list).unwrap();
-        assert_eq!((report.updated, report.notes), (Some(0), Vec::new()), "seed {seed}");
-    }
+    seeds(1000).for_each(|seed| assert_exports_come_back(random_layout(seed), seed));
+}
+
+#[test]
+fn so_does_one_after_concurrent_work() {
+    seeds(1000).for_each(|seed| assert_exports_come_back(worked_on(seed), seed));
 }
 
 #[test]
@@ -101,6 +186,26 @@ fn a_shape_with_all_the_attributes_that_it_can_have_keeps_them() {
     (0..249).for_each(|number| pump[format!("item_{number}")] = json!(number));
     let (layout, _) = open("a.jsonl", pump.to_string());
     assert_eq!(content(&open("a.drawio", export(&layout, Format::Drawio, None)).0), content(&layout));
+}
+
+#[test]
+fn so_does_one_that_several_authors_have_crowded() {
+    for count in [410, 1_230] {
+        let mut pump =
+            json!({"shape": "E1", "kind": "pump", "w": 90, "h": 60, "part": "K-1", "system": "sea"});
+        (0..count).for_each(|number| pump[format!("item_{number}")] = json!(number));
+        let (layout, _) = open("a.jsonl", pump.to_string());
+        let (again, report) = open("a.drawio", export(&layout, Format::Drawio, None));
+        assert!(content(&again) == content(&layout) && report.notes.is_empty(), "{count}: {report:?}");
+    }
+}
+
+#[test]
+fn a_shape_whose_far_side_is_out_of_range_comes_back() {
+    for (x, w) in [(1_000_000_000, 1_000_000_000), (-1_000_000_000, -5)] {
+        let (layout, _) = open("a.jsonl", json!({"shape": "A", "kind": "box", "x": x, "w": w}).to_string());
+        assert_eq!(content(&open("a.drawio", export(&layout, Format::Drawio, None)).0), content(&layout));
+    }
 }
 
 #[test]
