@@ -8,7 +8,9 @@
 //! date is what most clocks at most sites have reached. A server that has not heard from that many since it started
 //! believes its own clock only as far as the last cut and its uptime bear it out.
 //!
-//! A long step of the monotonic clock may be a pause or a jump. Until peers answer, its own site's clocks say which.
+//! Clocks that are out of reach are counted on by the monotonic clock, which can be wrong too. So each server only *reckons*
+//! the time, and tells what most of its site reckon. A long step of the monotonic clock may be a pause or a jump. Until peers
+//! answer, its own site's clocks say which.
 //!
 //! A push can go as far as [`MAX_TIME_US`]. From then on the time is that much after the date, and no edit that would move it
 //! is taken. So it always runs on.
@@ -33,9 +35,13 @@ struct Step {
 }
 
 /// Offsets from the monotonic clock.
+#[derive(Default)]
 pub(crate) struct Clock {
     median_us: i128,
+    /// What an edit from ahead of the median has demanded.
     least_us: i128,
+    told_us: i128,
+    is_sure: bool,
     date_us: i128,
     last_step: Option<Step>,
     /// How far its own clock is ahead of a date that is not agreed yet.
@@ -44,7 +50,7 @@ pub(crate) struct Clock {
 
 impl Clock {
     pub fn new(cx: &Context) -> Self {
-        let mut clock = Self { median_us: 0, least_us: i128::MIN, date_us: 0, last_step: None, doubt_us: 0 };
+        let mut clock = Self { least_us: i128::MIN, ..Self::default() };
         clock.adjust(cx);
         clock
     }
@@ -67,8 +73,30 @@ impl Clock {
 
     /// What the newest edit demands. As much of the last step counts as the median has borne out.
     fn floor_us(&self) -> i128 {
-        let kept = |it: Step| it.least_us - (it.median_us - self.median_us).clamp(0, it.length_us);
+        let kept =
+            |it: Step| it.least_us.saturating_sub((it.median_us - self.median_us).clamp(0, it.length_us));
         self.last_step.map_or(self.least_us, |step| self.least_us.max(kept(step)))
+    }
+
+    fn reckoned_us(&self) -> i128 {
+        self.median_us.max(self.floor_us())
+    }
+
+    /// How far the time that it reckons is ahead of its wall clock, if it has heard enough clocks to be sure.
+    pub fn lead_us(&self, cx: &Context) -> Option<i64> {
+        let lead_us = i128::from(cx.now_us()) + self.reckoned_us() - i128::from(cx.now.wall_us);
+        lead_us.try_into().ok().filter(|_| self.is_sure)
+    }
+
+    /// What most of its site reckon. It takes its own word for a neighbour's that is not sure.
+    fn vote_us(&self, cx: &Context) -> i128 {
+        let now_us = i128::from(cx.now_us());
+        let voted_us = cx.majority_at(cx.config.site(), |server| {
+            let peer = &cx.peers[server];
+            let reckoned_us = peer.offset_us.zip(peer.lead_us).map(|(it, lead_us)| it + i128::from(lead_us));
+            (now_us + reckoned_us.unwrap_or(self.reckoned_us())).clamp(0, MAX_TIME_US.into()) as u64
+        });
+        if voted_us > 0 { i128::from(voted_us) - now_us } else { self.reckoned_us() }
     }
 
     pub fn adjust(&mut self, cx: &Context) {
@@ -79,7 +107,8 @@ impl Clock {
         let borne_out_us = cx.majority_at(cx.config.site(), |server| shown_us(cx, server, Bound::Least));
         self.median_us = (i128::from(borne_out_us) - now_us)
             .clamp(median_of(&offsets), median_of(&offsets_us(cx, Bound::Most)));
-        if !are_enough(cx, &offsets) {
+        self.is_sure = are_enough(cx, &offsets);
+        if !self.is_sure {
             // Most of the few that it has heard may be the wrong ones, so its own site must bear them out.
             // A clock that is behind the last cut is known to be wrong, and holds nothing back.
             let passed = 1..cut_date_us(cx).unwrap_or(0).saturating_sub(MAX_AHEAD_US);
@@ -92,7 +121,11 @@ impl Clock {
             }
         }
         let latest_us = i128::from(cx.replica.ledger().latest_us);
-        self.least_us = self.least_us.max(latest_us - i128::from(MAX_AHEAD_US) - now_us);
+        let demanded_us = latest_us - i128::from(MAX_AHEAD_US) - now_us;
+        // One that the median meets is not kept, or it would gain with a monotonic clock that runs fast.
+        self.least_us =
+            Some(self.least_us.max(demanded_us)).filter(|&it| it > self.median_us).unwrap_or(i128::MIN);
+        self.told_us = self.vote_us(cx).max(demanded_us);
         let agreed_us = agreed_date_us(cx);
         let date_us = agreed_us.unwrap_or_else(|| cautious_date_us(cx));
         self.date_us = i128::from(date_us) - now_us;
@@ -113,10 +146,10 @@ impl Clock {
 
     pub fn time_us(&self, cx: &Context) -> u64 {
         let (offset_us, most_us) = match cx.replica.ledger().latest_us {
-            ..MAX_TIME_US => (self.median_us, MAX_TIME_US),
-            _ => (self.date_us + i128::from(MAX_TIME_US), LAST_TIME_US),
+            ..MAX_TIME_US => (self.told_us, MAX_TIME_US),
+            _ => ((self.date_us + i128::from(MAX_TIME_US)).max(self.floor_us()), LAST_TIME_US),
         };
-        (i128::from(cx.now_us()) + offset_us.max(self.floor_us())).clamp(0, most_us.into()) as u64
+        (i128::from(cx.now_us()) + offset_us).clamp(0, most_us.into()) as u64
     }
 }
 

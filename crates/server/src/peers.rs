@@ -43,6 +43,8 @@ pub(crate) struct Peer {
     pub offset_us: Option<i128>,
     /// How much more that may be, since ours made a step that may have been a pause or a jump.
     pub leeway_us: i128,
+    /// How far the time that it reckons is ahead of its wall clock.
+    pub lead_us: Option<i64>,
     /// Whether its last message named an [origin](crate::seed).
     pub has_origin: bool,
     pub accepted: Vector,
@@ -143,6 +145,7 @@ impl Peer {
         let both = self.offset_us.map(|it| (it.max(least_us), (it + self.leeway_us).min(most_us)));
         let (least_us, most_us) = both.filter(|(least, most)| least <= most).unwrap_or((least_us, least_us));
         (self.offset_us, self.leeway_us) = (Some(least_us), most_us - least_us);
+        self.lead_us = report.lead_us;
     }
 
     pub fn take_held(&mut self, held: &Vector, starts_heard: u64, ledger: &Ledger, now_us: u64) {

@@ -28,6 +28,7 @@ impl Server {
             sent_us: cx.now_us(),
             echo: None,
             wall_us: cx.now.wall_us,
+            lead_us: self.clock.lead_us(cx),
             accepted: compact(cx.replica.accepted()),
             held: compact(cx.replica.held()),
             visible: compact(cx.replica.visible()),

@@ -33,7 +33,7 @@ pub struct Node {
     pub stalled: Option<Lane>,
     pub clock_error_us: u64,
     /// How far its monotonic clock has jumped.
-    pub jumped_us: u64,
+    pub jumped_us: i64,
     pub notices: Vec<Notice>,
 }
 
@@ -296,7 +296,7 @@ impl Cluster {
 
     fn now(&self, server: usize) -> Now {
         Now {
-            monotonic_us: self.now_us + self.nodes[server].jumped_us,
+            monotonic_us: self.now_us.strict_add_signed(self.nodes[server].jumped_us),
             wall_us: self.time_us() + self.nodes[server].clock_error_us,
         }
     }

@@ -134,11 +134,65 @@ fn a_server_whose_two_clocks_jump_keeps_to_the_time() {
     let copy = cluster.open(0);
     cluster.save(copy, create("A", 1));
     cluster.run(SECOND);
-    (cluster.nodes[0].jumped_us, cluster.nodes[0].clock_error_us) = (YEAR, YEAR);
+    (cluster.nodes[0].jumped_us, cluster.nodes[0].clock_error_us) = (YEAR as i64, YEAR);
     for _ in 0..SECOND / STEP_US {
         cluster.run(STEP_US);
         assert!(cluster.status(0).time_us.abs_diff(cluster.time_us()) < SECOND);
     }
+}
+
+/// Three sites with one edit, of which the first is cut off.
+fn cut_off_site() -> Cluster {
+    let mut cluster = Cluster::new(3, 3);
+    let copy = cluster.open(0);
+    cluster.save(copy, create("A", 1));
+    cluster.run(SECOND);
+    cluster.isolate(&[0, 1, 2]);
+    cluster.run(SECOND);
+    cluster
+}
+
+/// Runs for 20 s, in which a server's monotonic clock gains `gain_us` at every step.
+fn run_gaining(cluster: &mut Cluster, server: usize, gain_us: i64) {
+    for _ in 0..20 * SECOND / STEP_US {
+        cluster.nodes[server].jumped_us += gain_us;
+        cluster.run(STEP_US);
+    }
+}
+
+fn assert_times_are_right(cluster: &mut Cluster) {
+    cluster.run(SECOND);
+    for server in cluster.servers() {
+        let error_us = cluster.status(server).time_us.abs_diff(cluster.time_us());
+        assert!(error_us < SECOND / 5, "the time at {server} is out by {error_us} µs");
+    }
+}
+
+#[test]
+fn a_server_whose_monotonic_clock_stops_or_races_during_a_cut_keeps_to_its_sites_time() {
+    for gain_us in [-(STEP_US as i64), STEP_US as i64] {
+        let mut cluster = cut_off_site();
+        run_gaining(&mut cluster, 1, gain_us);
+        assert_times_are_right(&mut cluster);
+    }
+}
+
+#[test]
+fn so_does_one_whose_two_clocks_jump_to_where_a_neighbours_date_has() {
+    let mut cluster = cut_off_site();
+    cluster.nodes[0].clock_error_us = YEAR;
+    cluster.run(SECOND);
+    (cluster.nodes[1].jumped_us, cluster.nodes[1].clock_error_us) = (YEAR as i64, YEAR);
+    assert_times_are_right(&mut cluster);
+}
+
+#[test]
+fn a_lone_server_whose_monotonic_clock_races_gains_nothing_on_the_newest_edit() {
+    let mut cluster = Cluster::new(3, 1);
+    let copy = cluster.open(0);
+    cluster.save(copy, create("A", 1));
+    run_gaining(&mut cluster, 1, STEP_US as i64);
+    assert_times_are_right(&mut cluster);
 }
 
 #[test]
