@@ -53,8 +53,7 @@ pub(super) fn all(register: &Register) -> Vec<Release> {
 
 /// This server's register, and whether an arbiter has confirmed that it has every change made so far.
 pub(super) async fn freshest(node: &Node) -> Result<(Arc<Register>, bool), Problem> {
-    let has_arbiter = super::inspect(node, |server| server.status().arbiter.is_some()).await?;
-    let is_current = has_arbiter && node.register.latest().await.is_ok();
+    let is_current = node.register.latest().await.is_ok();
     Ok((node.register.read().map_err(register_problem)?, is_current))
 }
 

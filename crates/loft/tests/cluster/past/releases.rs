@@ -195,7 +195,28 @@ fn a_release_is_made_at_a_site_that_reaches_another_only_through_the_third() {
 }
 
 #[test]
-fn and_at_a_server_there_that_reaches_only_its_neighbours() {
+fn each_site_of_such_a_cluster_gives_a_whole_list_of_releases_and_a_whole_backup() {
+    let cluster = Cluster::start(&["--servers", "1", "--allow-faults"]);
+    cluster.copy("a").save_box("A", 7);
+    let arbiter = || cluster.status_of("a-1")["server"]["arbiter"].as_u64();
+    eventually("there is an arbiter", || arbiter().is_some());
+    let seat = arbiter().unwrap_or(0) as usize;
+    let [near, far] = [0, 1].map(|next| ["a", "b", "c"][(seat + next) % 3]);
+    cluster.cut(&[(near, far), (far, near)]);
+    let reachable = || cluster.status_of(&format!("{far}-1"))["server"]["reachable"].clone();
+    eventually("the link is cut", || reachable() == json!([(seat + 2) % 3]));
+    let folder = tempfile::tempdir().unwrap();
+    let backup = format!("backup create {}", folder.path().join("whole").display());
+    for site in [near, far] {
+        for words in [&backup, "release list"] {
+            let words = format!("{words} --site {site}");
+            eventually(&words, || command(&cluster, &words).output().unwrap().status.success());
+        }
+    }
+}
+
+#[test]
+fn a_release_is_made_at_a_server_there_that_reaches_only_its_neighbours() {
     let cluster = Cluster::start(&["--allow-faults"]);
     cluster.copy("a").save_box("A", 7);
     cluster.cut(&[("a", "b"), ("b", "a"), ("a-2", "c"), ("c", "a-2")]);
