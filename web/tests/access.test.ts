@@ -313,6 +313,22 @@ scenario(
   },
 );
 
+scenario("signing out reaches a secret that an earlier release stored", { layout }, async (scene) => {
+  const { ann, cluster, openTab } = scene;
+  const token = await addUser(cluster, "Ann", "editor");
+  await openAs(ann, pageAt(cluster, 0), token);
+  const old = await openTab(0, `${pageAt(cluster, 1)}#secret=${token}&${VIEW}`);
+  await old.page.evaluate(() => localStorage.removeItem("loft/main/secret/since"));
+  await old.page.goto("about:blank");
+  await ann.choose("sign-out");
+  await ann.says("cover", /Sign in to main/);
+  await old.page.goto(pageAt(cluster, 1));
+  await old.says("cover", /Sign in to main/);
+  await openAs(old, pageAt(cluster, 1), token);
+  await old.says("me", /Ann/);
+  await ann.page.close();
+});
+
 /** A known issue: a browser lets unrelated hosts share nothing, and the token may be in use elsewhere. */
 scenario("signing out is expected to miss a tab at an unrelated host", { layout }, async (scene) => {
   const { ann, cluster, openTab } = scene;

@@ -56,14 +56,20 @@ export function chooseSecret(): string {
   return chosen;
 }
 
-/** The cluster has taken the chosen secret for this user's. */
-export function rememberSecret(cluster: string, user: number): void {
+/** The cluster has taken the chosen secret for this user's. Says whether the browser may go on using it. */
+export function rememberSecret(cluster: string, user: number): boolean {
+  // Secrets that were stored without their cluster are older than any sign-out from it.
+  if (since().cluster === undefined && lastSignOut(cluster) > 0) {
+    forgetSecrets();
+    if (sessionStorage.getItem(OFFERED) === null) return false;
+  }
   if (since().cluster !== cluster)
     localStorage.setItem(SINCE, JSON.stringify({ cluster, signOut: lastSignOut(cluster) }));
   if (sessionStorage.getItem(OFFERED) !== null) localStorage.setItem(LATEST, chosen);
   withdrawOffer();
   sessionStorage.setItem(USER, String(user));
   localStorage.setItem(keyOfUser(), chosen);
+  return true;
 }
 
 /** Every user's, since whoever comes to this browser next must find nobody signed in. */

@@ -85,8 +85,8 @@ export async function signIn(): Promise<Welcome | null> {
     if (/[^ -~]/.test(chooseSecret())) throw new Error("the secret is wrong");
     if (secret()) {
       const answer = await welcome();
+      if (!rememberSecret(answer.cluster, answer.user.number)) throw new Error("you have signed out");
       Object.assign(me, answer.user);
-      rememberSecret(answer.cluster, me.number);
       onForgotten(leave);
       return answer;
     }
