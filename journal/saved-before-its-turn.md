@@ -7,3 +7,5 @@ order. `applied_once` took every edit that had yet to be reported for one that t
 
 **Fix.** The check asks the copy which edits it already takes for saved. It holds those to the rule for acknowledged edits, which is a check that they did not have at that point, and
 the rest to `applied_once` as before. Seed 2500006649, whose message is the same, still failed afterwards.
+
+**Test.** `a_saved_edit_behind_another_runs_unsent_one_…` in `crates/copy/tests/transcripts/journal.rs` makes such a folder with no seed. It shows what the check rests on: the copy names that edit, and does not apply it again.

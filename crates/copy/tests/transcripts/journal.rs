@@ -254,3 +254,122 @@ fn a_rejection_that_came_while_no_copy_ran_is_told_once() {
         }
     }
 }
+
+/// A run whose definition is saved, and will be rejected once it is judged. Returns its keepsake.
+fn run_that_clashes() -> (Script, String) {
+    let mut script = Script::open(|config| config.journal = true);
+    script.colleague(&define("theirs", "A.x = B.x + 1"));
+    script.idle_ms(10);
+    script.edit(&define("clashing", "B.x = A.x + 1"));
+    script.stored();
+    script.save();
+    script.journal.clear();
+    let keepsake = script.copy.keepsake();
+    (script, keepsake)
+}
+
+/// Has the copy take over a keepsake, and gives how often it has reported that rejection.
+fn rejections_heard(script: &mut Script, keepsake: &str) -> usize {
+    script.copy.inherit(keepsake).unwrap();
+    script.copy.report_unheard();
+    script.advance();
+    script.take_transcript().iter().filter(|it| it.ends_with("clashing: cycle")).count()
+}
+
+fn next_run_hears(script: &mut Script, seed: u64, keepsake: &str) -> usize {
+    script.journal.clear();
+    script.restart(seed);
+    script.serve();
+    rejections_heard(script, keepsake)
+}
+
+#[test]
+fn a_rejection_that_comes_just_as_a_run_opens_is_told_once() {
+    let (mut script, keepsake) = run_that_clashes();
+    script.restart(2);
+    let opening = [script.welcome(), script.snapshot(), ToCopy::CaughtUp, script.judge()];
+    script.queue(opening);
+    script.copy.advance(script.now_us);
+    assert_eq!(rejections_heard(&mut script, &keepsake), 1);
+}
+
+#[test]
+fn a_rejection_is_told_once_however_many_runs_have_ended_before_it() {
+    for is_elsewhere in [false, true] {
+        let (mut script, mut keepsake) = run_that_clashes();
+        let mut at_its_site = script.saved.clone();
+        if is_elsewhere {
+            script.saved = Script::dialling(|_| {}).saved;
+        }
+        for run in 2..150 {
+            assert_eq!(next_run_hears(&mut script, run, &keepsake), 0);
+            script.idle_ms(10);
+            script.set("A.y", run as i64);
+            script.stored();
+            script.sent.iter().for_each(|it| _ = at_its_site.apply(&Edit::decode(it).unwrap()));
+            script.save_and_feed();
+            keepsake = script.copy.keepsake();
+        }
+        script.saved = at_its_site;
+        script.saved.solve();
+        script.judge();
+        assert_eq!(next_run_hears(&mut script, 150, &keepsake), 1, "{is_elsewhere}");
+        let keepsake = script.copy.keepsake();
+        assert_eq!(next_run_hears(&mut script, 151, &keepsake), 0, "{is_elsewhere}");
+    }
+}
+
+#[test]
+fn a_rejection_is_told_once_however_many_newer_losses_have_been() {
+    let (mut script, keepsake) = run_that_clashes();
+    next_run_hears(&mut script, 2, &keepsake);
+    let many = |edit: &dyn Fn(String) -> String| {
+        let edits = Vec::from_iter((0..1_010).map(|it| edit(format!("S{it}"))));
+        format!(r#"{{"op":"batch","edits":[{}]}}"#, edits.join(","))
+    };
+    let feed = script.colleague(&many(&|it| CREATE.replace('C', &it)));
+    script.receive([feed]);
+    let mut away = script.saved.clone();
+    let [mine, theirs] = [1, 2].map(|mm| many(&|it| set(&format!("{it}.x"), mm)));
+    script.idle_ms(10);
+    script.edit(&mine);
+    script.stored();
+    script.save_and_feed();
+    script.idle_ms(10);
+    let feed = script.saved_from(&mut away, &theirs);
+    script.receive([feed]);
+    script.idle_ms(1_000);
+    assert!(script.take_transcript().iter().any(|it| it.starts_with("Overridden")));
+
+    let keepsake = script.copy.keepsake();
+    script.saved.solve();
+    script.judge();
+    assert_eq!(next_run_hears(&mut script, 3, &keepsake), 1);
+    let keepsake = script.copy.keepsake();
+    assert_eq!(next_run_hears(&mut script, 4, &keepsake), 0);
+}
+
+#[test]
+fn a_saved_edit_behind_another_runs_unsent_one_is_reported_in_its_turn_and_not_applied_again() {
+    let mut script = Script::open(|config| config.journal = true);
+    script.set("A.x", 1);
+    let unsent = std::mem::take(&mut script.journal);
+    script.restart(2);
+    script.serve();
+    script.edit(CREATE);
+    script.stored();
+    script.save();
+    script.colleague(r#"{"op":"delete","shape":"C"}"#);
+    script.rule(Ruling { retired: vec![(script.copy.writer(), 1)], ..Ruling::default() });
+    script.journal.splice(..0, unsent);
+
+    script.restart(3);
+    script.take_transcript();
+    script.serve();
+    assert_eq!((script.copy.unsaved(), Vec::from_iter(script.copy.saved_early())), (2, vec![2]));
+    assert_eq!((script.mm("A.x"), script.copy.layout().get("C.x"), script.sent.len()), (1, None, 1));
+    assert!(!script.take_transcript().iter().any(|it| it.starts_with("saved")));
+    script.save_and_feed();
+    script.expect(&["saved #1", "saved #2", "rewrite journal"]);
+    assert_eq!(script.copy.layout().digest(), script.saved.digest());
+}

@@ -312,7 +312,7 @@ fn letter<T: PartialEq>(seen: &mut Vec<T>, item: T, first: char) -> char {
         seen.push(item);
         seen.len() - 1
     });
-    (first as u8 + index as u8) as char
+    char::from_u32(first as u32 + index as u32).unwrap()
 }
 
 fn describe(event: Event) -> String {

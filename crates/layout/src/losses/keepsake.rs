@@ -15,7 +15,7 @@ use crate::{Id, Layout, Priority, Rejection, Request, Verdict, Writer, WrittenBy
 const MOST_KEPT: usize = 1_000;
 /// A writer that has edited this lately is not retired, so a copy that knows nothing of it has not had its edits.
 const UNRETIRED_US: u64 = 3_600_000_000;
-/// Of deleted shapes, and of earlier writers.
+/// Of deleted shapes, and of earlier writers that are owed no verdict.
 const FEW_KEPT: usize = 100;
 
 #[derive(Default, Serialize, Deserialize)]
@@ -36,6 +36,10 @@ struct Keepsake {
     shapes: Vec<(Note, u64)>,
     told: Vec<Id>,
     reported: Vec<Id>,
+    /// Those of its writers whose definitions may yet be rejected.
+    definers: Vec<Writer>,
+    /// The rejections of its writers' definitions that have been told.
+    rejected: Vec<Id>,
 }
 
 /// What earlier copies have left, but for their claims and graves that the layout bears out.
@@ -48,6 +52,8 @@ pub(super) struct Legacy {
     pub shapes: BTreeMap<Id, (Note, u64)>,
     /// The time of each writer's last edit that any of them had.
     seen: BTreeMap<Writer, u64>,
+    definers: BTreeSet<Writer>,
+    rejected: BTreeSet<Id>,
     /// Some of their work may have arrived since the last look.
     pub has_news: bool,
 }
@@ -89,7 +95,8 @@ impl Watch {
         writers.extend(self.writers.iter().map(|&writer| (writer, self.latest_time)));
         writers.extend(others.iter().filter(|(it, _)| !self.writers.contains(it)));
         writers.sort_unstable_by_key(|&(_, time)| std::cmp::Reverse(time));
-        writers.truncate(FEW_KEPT);
+        let (definers, mut ages) = (self.definers_among(layout, &writers), 0..);
+        writers.retain(|(it, _)| ages.next() < Some(FEW_KEPT) || definers.contains(it));
         let note = |(identity, Grave { remains, .. }): (Id, &Grave)| Note {
             identity,
             shape: remains.name.clone(),
@@ -99,7 +106,9 @@ impl Watch {
             self.deleted.newest().take(FEW_KEPT).filter(|it| it.1.remains.remake.len() <= MOST_KEPT);
         let deleted = self.legacy.deleted.iter().rev().cloned().chain(deleted.map(note));
         // Its user has been told of every rejection that the layout holds.
-        let rejected = layout.rejections_of(writers.iter().map(|it| it.0)).map(|it| it.id);
+        let kept = BTreeSet::from_iter(writers.iter().map(|it| it.0));
+        let mut rejected = BTreeSet::from_iter(layout.rejections_of(kept.iter().copied()).map(|it| it.id));
+        rejected.extend(self.legacy.rejected.iter().filter(|it| kept.contains(&it.writer())));
         let seen = match self.writers.is_empty() {
             true => Vec::from_iter(self.legacy.seen.clone()),
             false => layout.last_edits().map(|(writer, _, time)| (writer, time)).collect(),
@@ -111,11 +120,24 @@ impl Watch {
             deleted: deleted.take(2 * FEW_KEPT).collect(),
             shapes: self.shapes_worked_on(layout, &claims, until_us),
             told: self.told.iter().copied().collect(),
-            reported: self.reported.newest.iter().copied().chain(rejected).collect(),
+            reported: self.reported.newest.iter().chain(&rejected).copied().collect(),
+            definers: definers.into_iter().collect(),
+            rejected: rejected.into_iter().collect(),
             seen,
             writers,
         };
         serde_json::to_string(&keepsake).expect("it is plain data")
+    }
+
+    /// Those of some writers, the newest first, whose definitions await a verdict in the layout, or did when an earlier
+    /// copy last had them. The layout may lack those because their writer is retired, so only so many are awaited.
+    fn definers_among(&self, layout: &Layout, writers: &[(Writer, u64)]) -> BTreeSet<Writer> {
+        let unjudged = BTreeSet::from_iter(layout.unjudged.keys().map(|edit| edit.writer()));
+        let is_awaited = |&&(writer, time): &&(Writer, u64)| {
+            self.legacy.definers.contains(&writer) && layout.last_time(writer) < time
+        };
+        let awaited = writers.iter().filter(is_awaited).take(MOST_KEPT);
+        writers.iter().filter(|it| unjudged.contains(&it.0)).chain(awaited).map(|it| it.0).collect()
     }
 
     /// The newest of the shapes that own work is on, so that a later copy can bring one back that is deleted meanwhile.
@@ -138,9 +160,22 @@ impl Watch {
 
     /// Takes over an earlier copy's claims, and its part in whatever has yet to arrive. Solve first.
     pub fn inherit(&mut self, layout: &Layout, keepsake: &str) -> serde_json::Result<()> {
-        let Keepsake { until_us, writes, names, writers, seen, deleted, shapes, told, reported } =
-            serde_json::from_str(keepsake)?;
+        let Keepsake {
+            until_us,
+            writes,
+            names,
+            writers,
+            seen,
+            deleted,
+            shapes,
+            told,
+            reported,
+            definers,
+            rejected,
+        } = serde_json::from_str(keepsake)?;
         self.told.extend(told);
+        self.legacy.definers.extend(definers);
+        self.legacy.rejected.extend(rejected);
         reported.into_iter().for_each(|id| self.reported.insert(id));
         for (writer, time) in writers {
             let known = self.forebears.entry(writer).or_default();
@@ -165,8 +200,8 @@ impl Watch {
     /// The rejections of definitions by earlier copies, and by `others`, that none of them had.
     pub fn unheard_rejections(&self, layout: &Layout, others: &BTreeSet<Writer>) -> Vec<Verdict> {
         let writers = BTreeSet::from_iter(self.forebears.keys().chain(others).copied());
-        let unheard =
-            layout.rejections_of(writers.into_iter()).filter(|it| !self.reported.may_contain(it.id));
+        let is_told = |id| self.legacy.rejected.contains(&id) || self.reported.newest.contains(&id);
+        let unheard = layout.rejections_of(writers.into_iter()).filter(|it| !is_told(it.id));
         unheard.map(Rejection::verdict).collect()
     }
 
