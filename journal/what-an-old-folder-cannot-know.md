@@ -10,7 +10,9 @@ shape did not list its end.
 **Fix.** A server whose history has such a past takes the rules from then that still stand out of its layout, once, as a restore without a history does. A footer
 says that this has been done.
 
-**Cost.** One clone of the layout at the first start, and a row for each shape of each old rule.
+It was first done [too late](a-recall-that-came-too-late.md).
+
+**Cost.** One pass over the layout at the first start, and a row for each shape of each old rule.
 
 **Still open, and no fix is possible.** A rule that ended before that is in neither the history nor the layout, and nothing shows that there was none. So the answer still
 says `INCOMPLETE`. `a_stored_history_that_forgot_its_constraints_is_made_whole` is expected to fail.

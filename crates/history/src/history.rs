@@ -151,6 +151,11 @@ impl History {
         legacy.forgot_us > legacy.recalled_us
     }
 
+    /// Whether a layout has come as far as what format 1 forgot. That of a server which has lost its log has not.
+    pub fn can_recall_from(&self, layout: &Layout) -> bool {
+        layout.latest_time() >= self.lock().legacy().forgot_us
+    }
+
     /// Takes from the layout the constraints and checks that format 1 forgot, so that their ends will be listed.
     pub fn recall(&self, layout: &Layout) -> io::Result<()> {
         let (mut rows, forgot_us) = (Rows::default(), self.lock().legacy().forgot_us);

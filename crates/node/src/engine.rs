@@ -52,6 +52,7 @@ impl<'a> Engine<'a> {
         peers: &'a mut Links,
     ) -> Result<String> {
         let (server, mut workers) = loft_server::start(config, store, now(node))?;
+        node.past.recall_at_start(&mut workers[Lane::Live as usize]);
         node.past.points.watch(&mut workers[Lane::Trailing as usize]);
         thread::scope(|scope| {
             let lanes = Lane::ALL.into_iter().zip(workers);

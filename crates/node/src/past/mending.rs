@@ -8,7 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use loft_history::{Coverage, RETENTION_US};
+use loft_history::{Coverage, History, RETENTION_US};
+use loft_layout::Layout;
 use loft_release::Digest;
 use loft_server::{Calendar, Files, Server};
 use tokio::time::{Instant, sleep, timeout};
@@ -103,7 +104,9 @@ pub(super) async fn mend_history(node: Arc<Node>) {
             }
         };
         if needs_recall {
-            recall(&node, stores.clone()).await;
+            // That past has come from a peer, or the try at the start has failed.
+            let there = stores.clone();
+            _ = crate::live::of(&node).with_copy(move |layout| recall(&there.history, layout)).await;
         }
         gap.set(missing.count() as f64);
         size.set(size_bytes as f64);
@@ -129,13 +132,10 @@ pub(super) async fn mend_history(node: Arc<Node>) {
 }
 
 /// After a failure, the history still needs it at the next look.
-async fn recall(node: &Arc<Node>, stores: Arc<Stores>) {
-    match crate::live::of(node).with_copy(move |layout| stores.history.recall(layout)).await {
-        Ok(Ok(())) => {
-            tracing::info!("the history has taken its oldest constraints and checks from the layout")
-        }
-        Ok(Err(error)) => loft_link::warn_sparingly(format_args!("cannot write the history: {error}")),
-        Err(_) => {}
+pub(super) fn recall(history: &History, layout: &Layout) {
+    match history.recall(layout) {
+        Ok(()) => tracing::info!("the history has taken its oldest constraints and checks from the layout"),
+        Err(error) => loft_link::warn_sparingly(format_args!("cannot write the history: {error}")),
     }
 }
 

@@ -23,7 +23,7 @@ use axum::http::StatusCode;
 use loft_api::{Call, Problem};
 use loft_history::{History, Limits};
 use loft_release::Vault;
-use loft_server::{Config, Server};
+use loft_server::{Config, Server, Worker};
 use loft_store::Annex;
 use tokio::sync::{Semaphore, oneshot, watch};
 
@@ -102,6 +102,16 @@ impl Past {
         };
         *lock() = Some(Arc::new(stores));
         Ok(())
+    }
+
+    /// Gives the history the rules that it forgot, blocking, before any edit can end one.
+    pub fn recall_at_start(&self, live: &mut Worker) {
+        if let Ok(stores) = self.stores()
+            && stores.history.needs_recall()
+            && let Some(layout) = live.layout().filter(|layout| stores.history.can_recall_from(layout))
+        {
+            mending::recall(&stores.history, layout);
+        }
     }
 
     /// What was last found of the releases and the history. The first counts as a change.

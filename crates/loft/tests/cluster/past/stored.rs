@@ -118,11 +118,12 @@ fn a_stored_history_that_forgot_its_constraints_says_so() {
 
 #[test]
 fn a_stored_history_that_forgot_a_constraint_lists_its_end() {
-    let mut cluster = SAMPLES[0].cluster();
+    let mut cluster = without_the_pump(SAMPLES[0].cluster());
+    assert!(lists_the_end(&history(&cluster)), "the end is not listed");
+    let log = cluster.log("a-1");
+    let (before, _) = log.split_once("opened the data folder").unwrap();
+    assert!(before.contains("its oldest constraints"), "a quicker deletion would not be listed: {log}");
     let recalls = |cluster: &Cluster| cluster.log("a-1").matches("its oldest constraints").count();
-    eventually("the history has looked at the layout", || recalls(&cluster) > 0);
-    cluster = without_the_pump(cluster);
-    assert!(lists_the_end(&history(&cluster)));
     cluster.kill("a-1");
     cluster.restart("a-1");
     cluster.wait_until_healthy();
@@ -134,9 +135,6 @@ fn a_stored_history_that_forgot_a_constraint_lists_its_end() {
 #[should_panic(expected = "ends from before the upgrade may be missing")]
 fn a_stored_history_that_forgot_its_constraints_is_made_whole() {
     let cluster = SAMPLES[0].cluster();
-    eventually("the history has looked at the layout", || {
-        cluster.log("a-1").contains("its oldest constraints")
-    });
     assert_eq!(history(&cluster)["may_lack_ends"], false, "ends from before the upgrade may be missing");
 }
 
