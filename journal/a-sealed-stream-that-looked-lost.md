@@ -11,3 +11,6 @@
 
 My first fix compared the edits' vector with the copy's own. It passed the test and failed the tester's script: the cut-off site's servers had restarted, so their streams were sealed, and a
 copy's vector leaves those out. Only a server has the table of seals.
+
+The tester's script passes on real processes. If the cluster does lack something, any absent input still counts as lost, since nothing tells one that was lost from one that a rejected formula gave.
+`…_is_delivered_if_only_something_else_is_lost` is expected to fail.

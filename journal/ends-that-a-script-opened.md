@@ -12,5 +12,6 @@ If the two together are refused, the request is tried alone, so a refusal still 
 **What I weighed.** Writing them inside every deletion would also reach undo, which must give back exactly the earlier export.
 
 **Tests.** `an_end_that_a_script_opens_by_a_deletion_is_listed` with a real client, and `an_end_that_a_deletion_opens_is_listed` for the API. They replace a test that called the layout directly.
+A deleter who has not seen the tie [writes no mount](an-end-that-was-tied-during-a-deletion.md).
 
 **Cost.** Such a pipe gains a text attribute, and its open end holds up a release until it is mended or accepted.

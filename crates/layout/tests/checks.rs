@@ -1,6 +1,6 @@
 //! Checks and the problem list.
 
-use loft_layout::{Edit, Layout, Reason, Refusal, Request, Value, Writer};
+use loft_layout::{Edit, Layout, Reason, Refusal, Request, Value, Writer, with_mounts};
 
 fn shape(name: &str, kind: &str, numbers: &[i64]) -> Request {
     let fields = loft_layout::Field::standard(kind).iter().map(|field| field.name().to_owned());
@@ -236,4 +236,27 @@ fn a_fitting_is_loose_once_it_has_left_its_pipe_and_a_label_never_is() {
         edit(&mut layout, 1, &[set("V.dx", 0), set("V.dy", 70)]);
         assert_eq!(listed(&layout), off_by(70));
     }
+}
+
+/// A known issue. Only a mount tells such an end from one that was always open, and the deleter knew of no tie.
+#[test]
+#[should_panic(expected = "the open end is not listed")]
+fn an_end_without_a_mount_is_listed_if_it_is_tied_to_a_shape_that_is_being_deleted() {
+    let mut layout = two_boxes();
+    edit(&mut layout, 1, &[shape("P", "pipe", &[100, 25, 900, 25, 50])]);
+    let mut away = layout.clone();
+    let as_a_script = |layout: &mut Layout, writer, request: Request| {
+        let mounts = layout.mounts_before(&request);
+        let author = |it: &Request| attempt(layout, writer, std::slice::from_ref(it));
+        with_mounts(mounts, &request, author).unwrap()
+    };
+    let ties = vec![define("x", "P.x1 = A.right"), define("y", "P.y1 = A.cy")];
+    as_a_script(&mut layout, 1, Request::Batch(ties));
+    let mut in_turn = layout.clone();
+    as_a_script(&mut in_turn, 2, delete("A"));
+    assert_eq!(listed(&in_turn), [("loose:P.start_on".into(), None)]);
+
+    assert!(layout.apply(&as_a_script(&mut away, 2, delete("A"))));
+    layout.solve();
+    assert_eq!(listed(&layout), listed(&in_turn), "the open end is not listed");
 }

@@ -180,3 +180,21 @@ fn one_that_reads_what_a_rejected_formula_gave_is_delivered_if_nothing_is_lost()
     script.rule(Ruling { verdicts, ..Ruling::default() });
     assert_eq!(fates_after_the_loss(&mut script), ["saved #1", "saved #2", "saved #3"]);
 }
+
+/// A known issue. Nothing tells that attribute from one that was lost.
+#[test]
+#[should_panic(expected = "it is handed back")]
+fn one_that_reads_what_a_rejected_formula_gave_is_delivered_if_only_something_else_is_lost() {
+    let mut script = Script::open(|config| config.journal = true);
+    let feed = script.colleague(&define("f", "A.depth := 1"));
+    script.receive([feed]);
+    let (mut script, _) =
+        opened_without(script, &create("C"), &[set("A.y", 1), define("g", "B.w := A.depth")]);
+    let mut verdicts = script.saved.judge(&[]).unwrap();
+    let formula = script.saved.constraint("f").unwrap().id();
+    verdicts.rejected.push(Rejection::forgotten(formula, "f".into()));
+    script.rule(Ruling { verdicts, ..Ruling::default() });
+    let fates = fates_after_the_loss(&mut script);
+    assert_ne!(fates, ["saved #1", "unconfirmed #2"], "it is handed back");
+    assert_eq!(fates, ["saved #1", "saved #2"]);
+}

@@ -476,6 +476,27 @@ fn heard_elsewhere(hers: Json, his: Json, hers_is_later: bool) -> Vec<String> {
     heard
 }
 
+/// A known issue. Her newest keepsake says that she had seen his write, though her edit had not.
+#[test]
+#[should_panic(expected = "the winner is not told")]
+fn a_winner_who_edits_at_a_site_that_lacks_her_work_and_reopens_hears_what_it_moved() {
+    for does_edit in [false, true] {
+        let (mut ana, mut ben) = pair(&["B.x = A.right + 200"]);
+        let start = ana.host.layout.clone();
+        ana.host.now_us = 2_000;
+        assert!(ana.set("A", "x", "1") && ben.set("B", "x", "2"));
+        let mut heir = heir_of(&ana, 100, &ben.host.layout);
+        heir.host.now_us = 2_500;
+        assert!(!does_edit || heir.set("C", "y", "3"));
+        let mut server = server_after(&start, [&ana, &ben]);
+        heir.host.edits.iter().for_each(|edit| _ = server.apply(edit));
+        server.solve();
+        let told = heir_of(&heir, 3_000, &server).told();
+        assert!(!does_edit || !told.is_empty(), "the winner is not told");
+        assert_eq!(told, ["Overwrote B.x"]);
+    }
+}
+
 #[test]
 fn whoever_reopens_at_a_site_that_lacks_their_work_hears_what_becomes_of_it() {
     let set = |name: &str, mm: i64| json!({"op": "set", "values": {name: mm}});
