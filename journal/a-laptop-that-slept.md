@@ -17,6 +17,10 @@ put right for a sleep. Using the date natively too would have been one rule, and
 **Tests.** `crates/copy/tests/transcripts/clocks.rs`; `an_edit_after_a_pause_offline_...` in `crates/loft/tests/cluster/client.rs`, which stops a real client; and
 `web/tests/saving.test.ts`, which stops a tab's monotonic clock. No machine was really suspended.
 
+That test waits 1 s before the sleep, and 5 s and 2 s within it. It first took those by the test's own timer, from the request to go offline. But the worker believes its date only after it
+has heard no server for a second of its own, and on a busy machine it may still be reading messages when that request returns. So the same times are now read from the worker's clocks,
+from when the tab says that it is offline. (This reason was worked out afterwards from the change. No failing run is on record.)
+
 **Cost.** A page cannot tell a sleep from a date that is set ahead while it is offline, so that now stamps its edits ahead. A lid is closed every day, and a date is seldom set, so I took the trade.
 A tab that was online when it fell asleep stamps early for its first second. `nor_does_one_that_is_set_hours_ahead_offline` is expected to fail.
 

@@ -277,6 +277,21 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn an_anonymous_stranger_makes_room_for_another_address_before_an_older_one_with_a_token() {
+        let node = node(3).await;
+        let _user = call(node, 2, "/?user").await.unwrap();
+        let with_token = call(node, 2, "/?token").await.unwrap();
+        let anonymous = call(node, 2, "/").await.unwrap();
+        let _newcomer = call(node, 3, "/?user").await.expect("strangers keep it out");
+        let ends = async |mut stream: TcpStream| _ = stream.read_to_end(&mut Vec::new()).await;
+        tokio::select! {
+            biased;
+            () = ends(with_token) => panic!("the caller with a token was evicted"),
+            () = ends(anonymous) => {}
+        }
+    }
+
+    #[tokio::test]
     async fn strangers_keep_out_no_user_who_shares_their_address() {
         let (node, mut open) = (node(3).await, Vec::new());
         for _ in 0..3 {

@@ -221,7 +221,10 @@ fn a_backup_says_what_it_has_that_a_later_one_lacks() {
         "it has release r"
     );
     assert_eq!(with_record("users/1", json!({"name": "kari", "role": null})), "");
-    assert!(with_record("users/1", json!({"name": "ola", "role": "editor"})).starts_with("it has user kari"));
+    assert_eq!(
+        with_record("users/1", json!({"name": "ola", "role": "editor"})),
+        "it has user kari, or a later change to that user"
+    );
     let edited = edited(sample(), r#"{"op":"set","values":{"V1.x":11}}"#);
     assert_eq!(old.advantage_over(&old.manifest, &edited, "users/"), None);
     assert!(

@@ -267,7 +267,7 @@ impl World<'_> {
                 // waits for a sync to learn of the rest.
                 let lacks =
                     |edit: &usize| self.history.is_fork(&holds.edits) && trace(edit) == Trace::Lacking;
-                let is_waiting = desk.own.iter().any(lacks);
+                let is_waiting = unsaved.iter().any(lacks);
                 let unsaved = unsaved.into_iter().take_while(|it| !lacks(it));
                 let applied =
                     Vec::from_iter(unsaved.filter(|it| !is_waiting || trace(it) != Trace::Outranked));
