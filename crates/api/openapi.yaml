@@ -702,7 +702,7 @@ components:
       required: [name, kind, shapes, message]
       properties:
         name: { type: string, description: What a release accepts it by., examples: ["check:k1"] }
-        kind: { enum: [check, waiting, error, negative, branch, fitting, loose, overlap] }
+        kind: { enum: [check, waiting, error, negative, branch, fitting, loose, overlap, through] }
         check: { type: string, description: The check that is broken. }
         constraint: { type: string, description: The constraint that waits. }
         attr: { type: string, description: "The attribute that is an error, is negative, or holds a loose branch." }

@@ -10,7 +10,7 @@ pub fn problem_json(problem: &Problem) -> ObjectWriter {
         ProblemKind::Check => "check",
         ProblemKind::Waiting => "constraint",
         ProblemKind::Error | ProblemKind::Negative | ProblemKind::Branch => "attr",
-        ProblemKind::Loose | ProblemKind::Overlap => "attr",
+        ProblemKind::Loose | ProblemKind::Overlap | ProblemKind::Through => "attr",
         ProblemKind::Fitting => "shape",
     };
     let object = ObjectWriter::default().field(subject, &problem.subject);

@@ -4,6 +4,7 @@
 
 mod joints;
 mod piping;
+mod runs;
 
 use loft_solver::{Con, ERROR, in_range};
 
@@ -32,6 +33,8 @@ pub enum ProblemKind {
     Loose,
     /// Two pipes leave a shape along one line, or two fittings take up one stretch of a pipe.
     Overlap,
+    /// A run passes through the shape that it leaves, and no check watches for that.
+    Through,
 }
 
 impl ProblemKind {
@@ -46,6 +49,7 @@ impl ProblemKind {
             Self::Fitting => "fitting",
             Self::Loose => "loose",
             Self::Overlap => "overlap",
+            Self::Through => "through",
         }
     }
 }
@@ -167,6 +171,8 @@ impl Layout {
         let known = found.len();
         self.find_loose(shape, found);
         self.find_unmounted(shape, known, found);
-        self.find_overlaps(shape, found);
+        let guests = self.guests(shape);
+        self.find_overlaps(shape, &guests, found);
+        found.extend(guests.into_iter().filter_map(|guest| self.passage(shape, guest)));
     }
 }

@@ -1,13 +1,15 @@
 //! What a pipe that exists already is joined to, and the checks that came with that.
 
-use loft_layout::{CheckView, Field, Layout, ShapeView, Value, attributes_in};
+use loft_layout::{CheckView, Field, Layout, ShapeView, attributes_in};
+use rustc_hash::FxHashSet;
 
-use crate::figure::{Figure, Symbol, end_field};
+use crate::figure::{Figure, Symbol, end_field, text};
 use crate::geometry::{AXES, Axis, Rect};
 use crate::rules::{Rule, watches_a_joint};
 use crate::ties::Tie;
 
 const MOST_PIPES: usize = 64;
+const MOST_CONNECTED: usize = 4 * MOST_PIPES;
 
 /// The shapes that constraints hold the start or the end of a pipe on.
 pub fn hosts<'a>(layout: &'a Layout, pipe: ShapeView<'a>, last: bool) -> Vec<ShapeView<'a>> {
@@ -92,18 +94,26 @@ pub fn checks_on_end<'a>(layout: &'a Layout, pipe: ShapeView<'a>, last: bool) ->
     pipe.checks().filter(is_about_it).chain(clearances(layout, pipe, last)).collect()
 }
 
-/// The checks that keep the rest of a run out of what an end was mounted on, unless the run is mounted there too.
+/// The checks that keep the piping behind an end out of a shape that none of its other ends is on, or was put on.
 fn clearances<'a>(layout: &'a Layout, pipe: ShapeView<'a>, last: bool) -> Vec<CheckView<'a>> {
-    let Some(host @ Value::Text(name)) = &pipe.value(Field::MOUNTS[usize::from(last)]) else {
-        return Vec::new();
-    };
-    let run = Vec::from_iter(run_from(layout, pipe, last).into_iter().skip(1).map(|(it, _)| it));
-    if run.iter().any(|it| Field::MOUNTS.iter().any(|mount| it.value(mount).as_ref() == Some(host))) {
-        return Vec::new();
+    let (mut pipes, mut served) = (vec![pipe], FxHashSet::default());
+    let mut ends = vec![(pipe, !last)];
+    while let Some((pipe, last)) = ends.pop() {
+        if pipes.len() > MOST_CONNECTED {
+            return Vec::new();
+        }
+        let mount = layout.shape(text(pipe, Field::MOUNTS[usize::from(last)]));
+        for host in hosts(layout, pipe, last).into_iter().chain(mount) {
+            served.insert(host.id());
+            if Symbol::of(host.kind()) == Symbol::Pipe && pipes.iter().all(|it| it.id() != host.id()) {
+                pipes.push(host);
+                ends.extend([(host, false), (host, true)]);
+            }
+        }
     }
-    let clearance = |pipe: ShapeView<'a>| {
-        let rule = Rule::Clear.text(Axis::X, &[&pipe.name(), name]);
-        pipe.checks().find(|check| check.rule() == rule)
+    let is_stale = |check: &CheckView| {
+        matches!(Rule::of(&check.rule()), Some((Rule::Clear, _)))
+            && check.shapes().all(|it| Symbol::of(it.kind()) == Symbol::Pipe || !served.contains(&it.id()))
     };
-    run.into_iter().filter_map(clearance).collect()
+    pipes.iter().flat_map(|it| it.checks()).filter(is_stale).collect()
 }

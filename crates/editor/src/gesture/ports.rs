@@ -1,6 +1,6 @@
 //! The places where a pipe can attach, and what holds it there.
 
-use loft_layout::{Layout, ShapeView, attribute_name};
+use loft_layout::{CheckView, Field, Layout, ShapeView, attribute_name};
 
 use super::joined::{Stretch, checks_on_end, hosts};
 use crate::Editor;
@@ -220,19 +220,43 @@ impl Port {
         let clear = self.stretch(layout).clearances(&[], &Stretch::behind(layout, pipe, last));
         let mut ties =
             Vec::from_iter(joints.chain(self.checks(layout, &name, line.to - line.from, last)).chain(clear));
-        let mut old = if is_loose(pipe, AXES.map(|axis| end_field(axis, last))) {
-            checks_on_end(layout, pipe, last)
-        } else {
-            Vec::new()
-        };
-        old.retain(|check| ties.iter().all(|tie| *tie.watch.as_ref().unwrap_or(&tie.eq) != check.rule()));
-        ties[0].retires = old.iter().map(|check| check.name().into()).collect();
+        if is_loose(pipe, AXES.map(|axis| end_field(axis, last))) {
+            retire(&mut ties, checks_on_end(layout, pipe, last));
+        }
+        self.close(layout, &name, &mut ties);
         ties
+    }
+
+    /// If it is a pipe's end that has lost what it was on, makes some ties that join `pipe` here mend that end too.
+    pub(super) fn close(&self, layout: &Layout, pipe: &str, ties: &mut [Tie]) {
+        let last = self.at == self.figure.to;
+        let is_open = |owner: &ShapeView| {
+            (self.figure.symbol == Symbol::Pipe && self.heading.is_none())
+                && !text(*owner, Field::MOUNTS[usize::from(last)]).is_empty()
+                && hosts(layout, *owner, last).is_empty()
+                && is_loose(*owner, AXES.map(|axis| end_field(axis, last)))
+        };
+        if let Some(owner) = layout.shape(&self.owner).filter(is_open) {
+            ties[0] = std::mem::take(&mut ties[0]).joining(&self.owner, last, pipe);
+            retire(ties, checks_on_end(layout, owner, last));
+        }
     }
 
     /// Whether a pipe could leave it. A level pipe cannot leave the top of a tank.
     pub fn suits(&self, line: &Figure) -> bool {
         !self.is_side() || line.heading().is_none_or(|axis| self.heading == Some(axis))
+    }
+}
+
+/// Has the first of some ties, which is a joint, remove the checks that none of them makes again.
+fn retire(ties: &mut [Tie], checks: Vec<CheckView>) {
+    for check in checks {
+        let (name, rule) = (check.name().into_owned(), check.rule());
+        if ties.iter().all(|tie| *tie.watch.as_ref().unwrap_or(&tie.eq) != rule)
+            && !ties[0].retires.contains(&name)
+        {
+            ties[0].retires.push(name);
+        }
     }
 }
 

@@ -68,6 +68,7 @@ impl Route {
         let [start, end] =
             self.ends.each_ref().map(|it| it.as_ref().map(|port| port.stretch(layout)).unwrap_or_default());
         ties.extend(start.clearances(names, &end));
+        ends().for_each(|(port, index, _)| port.close(layout, &names[index], &mut ties));
         ties
     }
 }

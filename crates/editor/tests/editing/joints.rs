@@ -188,3 +188,46 @@ fn a_copy_of_an_open_end_is_listed_too() {
     wrongs.sort();
     assert_eq!(wrongs, wanted);
 }
+
+#[test]
+fn a_run_that_two_people_make_apart_is_listed_when_it_passes_through_its_tank() {
+    let mut ana = Desk::boxes(&[(0, 0)], &[]);
+    let pipes = ana.pipe(&[[400, 30], [1000, 30], [1000, 900]]);
+    let mut ben = ana.colleague();
+    ana.host.edits.clear();
+    assert!(ana.constrain(&[&pipes[0], "A"], "attach-pipe"));
+    let last = ben.pipe(&[[1000, 900], [20, 900]]).remove(0);
+    ana.exchange(&mut ben);
+    assert_eq!(ben.wrongs(), NOTHING);
+    assert!(ben.set(&last, "y1", "50"));
+    assert_eq!(ben.wrongs(), [format!("{last} passes through A")]);
+    assert!(ben.set(&last, "y1", "60"));
+    assert_eq!(ben.wrongs(), NOTHING);
+}
+
+#[test]
+fn an_open_end_that_a_run_is_drawn_from_is_no_longer_watched_where_it_was() {
+    for is_reversed in [false, true] {
+        let mut desk = Desk::boxes(&[(0, 900)], &[]);
+        let main = desk.pipe(&[[0, 0], [2000, 0]]).remove(0);
+        let branch = desk.pipe(&[[700, 0], [700, 2000]]).remove(0);
+        remove_ties(&mut desk, |eq| eq.contains(&main) && eq.contains(&branch));
+        assert!(desk.set(&branch, "y1", "930") && desk.wrongs().len() == 1);
+        let points = [[700, 930], [99, 930]];
+        desk.pipe(&if is_reversed { [points[1], points[0]] } else { points });
+        assert!(desk.set(&main, "x1", "800"));
+        assert_eq!(desk.wrongs(), NOTHING);
+    }
+}
+
+#[test]
+fn the_rest_of_a_run_that_is_joined_elsewhere_is_kept_out_of_its_own_shapes_only() {
+    let mut desk = Desk::boxes(&[(0, 0), (3000, 1900), (0, 900)], &[]);
+    let pipes = desk.pipe(&[[99, 30], [1000, 30], [1000, 930], [2000, 930], [2000, 1930], [3001, 1930]]);
+    delete(&mut desk, &[&pipes[0], &pipes[1]]);
+    assert!(desk.constrain(&[&pipes[2], "C"], "attach-pipe"));
+    let watched = |body| {
+        desk.host.layout.shape(body).unwrap().checks().filter(|it| it.rule().starts_with("max(")).count()
+    };
+    assert_eq!(["A", "B", "C"].map(watched), [0, 1, 1]);
+}

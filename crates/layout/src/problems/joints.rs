@@ -22,10 +22,10 @@ impl Field {
 
 /// A pipe's start or end, or a fitting.
 #[derive(Clone, Copy)]
-struct Part {
-    shape: u32,
+pub(super) struct Part {
+    pub shape: u32,
     /// Its place in [`Field::MOUNTS`].
-    index: usize,
+    pub index: usize,
 }
 
 impl Part {
@@ -33,7 +33,7 @@ impl Part {
         ENDS.get(self.index).unwrap_or(&CORNER)
     }
 
-    fn is_end(self) -> bool {
+    pub(super) fn is_end(self) -> bool {
         self.index < ENDS.len()
     }
 }
@@ -82,7 +82,7 @@ impl Layout {
     }
 
     /// The shapes that a part is tied to and is on.
-    fn tied_hosts(&self, part: Part) -> impl Iterator<Item = u32> {
+    pub(super) fn tied_hosts(&self, part: Part) -> impl Iterator<Item = u32> {
         let tied = (0..2).flat_map(move |axis| self.tied_on(part, axis));
         tied.map(|(host, _)| host).filter(move |&host| self.is_on(part, host))
     }
@@ -92,19 +92,19 @@ impl Layout {
     }
 
     /// A valve that rides up to the end of its pipe does not hold that end. A pipe that goes on from there does.
-    fn is_held_by(&self, part: Part, host: u32) -> bool {
+    pub(super) fn is_held_by(&self, part: Part, host: u32) -> bool {
         (part.is_end() && self.shapes.kind(host) == PIPE_KIND)
             || (0..2).any(|axis| self.holds_on(part, host, axis))
     }
 
     /// The low and high corners of a shape that is not a pipe.
-    fn body(&self, shape: u32) -> Option<[Point; 2]> {
+    pub(super) fn body(&self, shape: u32) -> Option<[Point; 2]> {
         let (corner, size) = (self.pair(shape, &CORNER)?, self.pair(shape, &[Field::W, Field::H])?);
         Some([i64::min, i64::max].map(|pick| [0, 1].map(|axis| corner[axis] + pick(size[axis], 0))))
     }
 
     /// Where an end is, or the middle of a fitting.
-    fn spot(&self, part: Part) -> Option<Point> {
+    pub(super) fn spot(&self, part: Part) -> Option<Point> {
         if part.is_end() {
             return self.pair(part.shape, part.position());
         }
@@ -174,7 +174,7 @@ impl Layout {
     }
 
     /// The parts with mounts that are tied to a shape and are on it. Each follows the shape's position.
-    fn guests(&self, host: u32) -> Vec<(Part, Attr)> {
+    pub(super) fn guests(&self, host: u32) -> Vec<(Part, Attr)> {
         let solver = &self.solver;
         let positions = self.shapes.attrs(host).take(if self.shapes.kind(host) == PIPE_KIND { 4 } else { 2 });
         let ties = positions.flat_map(|(_, attr)| solver.constraints_at(attr));
@@ -188,7 +188,7 @@ impl Layout {
 
     /// Adds the pipes that leave a shape at one place in one direction, and the fittings that overlap on it. The tools
     /// keep clear of what they can see, so these come from people who had not seen each other's work.
-    pub(super) fn find_overlaps(&self, host: u32, found: &mut Vec<Problem>) {
+    pub(super) fn find_overlaps(&self, host: u32, guests: &[(Part, Attr)], found: &mut Vec<Problem>) {
         // Each is a line, and the stretch of it that the part takes up.
         let stretch = |(part, mount): (Part, Attr)| {
             let (line, span) = if part.is_end() {
@@ -203,7 +203,7 @@ impl Layout {
             };
             Some((line, span, part, mount))
         };
-        let mut taken: Vec<_> = self.guests(host).into_iter().filter_map(stretch).collect();
+        let mut taken: Vec<_> = guests.iter().copied().filter_map(stretch).collect();
         taken.sort_by_key(|&(line, span, ..)| (line, span));
         let mut reached = None;
         for (line, [from, to], part, mount) in taken {

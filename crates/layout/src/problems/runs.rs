@@ -1,0 +1,72 @@
+//! Runs that pass through the shape that they leave.
+//!
+//! The tools add a check for each pipe that they can see. When two people each make part of a run apart, neither sees
+//! both the shape and the far pipes.
+
+use loft_solver::Attr;
+
+use super::joints::Part;
+use super::piping::{ENDS, Point};
+use super::{Problem, ProblemKind};
+use crate::Layout;
+use crate::field::PIPE_KIND;
+
+const MOST_PIPES: usize = 64;
+
+/// Whether the box around some points reaches inside a body.
+fn cuts(points: [Point; 2], [low, high]: [Point; 2]) -> bool {
+    (0..2).all(|axis| {
+        let [a, b] = points.map(|point| point[axis]);
+        a.min(b) < high[axis] && a.max(b) > low[axis]
+    })
+}
+
+impl Layout {
+    fn ends_of(&self, pipe: u32) -> Option<[Point; 2]> {
+        Some([self.pair(pipe, &ENDS[0])?, self.pair(pipe, &ENDS[1])?])
+    }
+
+    /// The one pipe that an end is on, if it is on nothing else.
+    fn only_pipe_at(&self, end: Part) -> Option<u32> {
+        let mut hosts = self.tied_hosts(end).filter(|&host| self.is_held_by(end, host));
+        hosts.next().filter(|&first| self.shapes.kind(first) == PIPE_KIND && hosts.all(|it| it == first))
+    }
+
+    /// The near end of the next pipe of a run. Where a third pipe joins, nothing says which way the run goes.
+    fn next_in_run(&self, near: Part) -> Option<Part> {
+        let far = Part { index: 1 - near.index, ..near };
+        let (shape, at) = (self.only_pipe_at(far)?, self.spot(far)?);
+        let next = Part { shape, index: self.ends_of(shape)?.iter().position(|&end| end == at)? };
+        (self.only_pipe_at(next)? == near.shape).then_some(next)
+    }
+
+    /// The first pipe that passes through `host`, of the run that leaves it outwards by a mounted end.
+    pub(super) fn passage(&self, host: u32, (end, mount): (Part, Attr)) -> Option<Problem> {
+        let body = self.body(host).filter(|_| end.is_end() && self.shapes.kind(host) != PIPE_KIND)?;
+        let first = self.ends_of(end.shape)?;
+        let far = first[1 - end.index];
+        let is_outside = (0..2).any(|axis| !(body[0][axis]..=body[1][axis]).contains(&far[axis]));
+        (is_outside && !cuts(first, body)).then_some(())?;
+        let is_unwatched = |pipe: u32| {
+            let checks = self.checks.on(pipe);
+            let mut ties = self.shapes.attrs(pipe).flat_map(|(_, attr)| self.solver.constraints_at(attr));
+            checks.into_iter().all(|check| !self.checks.get(check).shapes.contains(&host))
+                && ties.all(|con| self.shapes_of(con).all(|it| it != host))
+        };
+        // The two pipes nearest to a port stay outside for as long as the first keeps its direction.
+        let run = std::iter::successors(Some(end), |&near| self.next_in_run(near)).take(MOST_PIPES).skip(2);
+        let mut pipes = run.map(|it| it.shape);
+        let pipe =
+            pipes.find(|&it| self.ends_of(it).is_some_and(|ends| cuts(ends, body)) && is_unwatched(it))?;
+        let shapes = [host, pipe].map(|shape| self.shapes.name(shape).into_owned());
+        Some(Problem {
+            kind: ProblemKind::Through,
+            message: format!("{} passes through {}", shapes[1], shapes[0]),
+            subject: self.attr_name(mount),
+            id: self.shapes.id(host),
+            by: None,
+            shapes: shapes.into(),
+            gap: None,
+        })
+    }
+}
