@@ -26,8 +26,8 @@ person's. After a lost answer one of the two must be misjudged, and signing in a
 
 **What a model tester found in my first version.** A server that restarted while it was cut off forgot the token that it had yet to record, so it now keeps that in its folder.
 Removing the provider for a moment dropped every token, and they now wait. A refusal with `access_denied` ended nothing. An answer after 10 s was lost with its new token, so a
-renewal now waits 60 s. It also saw that a user whose sign-ins have been ended gets a new one that lasts at least as long, even if `--expires` has been lowered. I left that:
-it is checked with the provider like any other.
+renewal now waits 60 s. It also saw that a user whose sign-ins have been ended gets a new one that lasts at least as long, even if `--expires` has been lowered.
+[That is mended](a-sign-in-that-lasted-the-old-time.md).
 
 **Tests.** `crates/loft/tests/cluster/provider.rs`, against a mock. No hosted provider has been tried.
 

@@ -4,7 +4,7 @@ use anyhow::{Context, Result, bail, ensure};
 use loft_wire::{Author, Claims, Role};
 use serde::{Deserialize, Serialize};
 
-use crate::directory::{Account, Issued};
+use crate::directory::{Account, Ended, Issued};
 use crate::gate::SECRET_NAME;
 use crate::{Directory, Grant, Provider};
 
@@ -114,15 +114,15 @@ impl Directory {
     /// Ends the sign-ins that a grant stands for, and no token that an administrator made. Returns their user's name.
     pub fn end_sign_ins(&mut self, grant: &Grant) -> Result<String> {
         let account = self.accounts.get_mut(&grant.author).context("there is no such user")?;
-        account.ended_s = account.ended_s.max(Some(grant.until_s));
+        let until_s = grant.until_s.max(account.ended.map_or(0, |ended| ended.until_s));
+        account.ended = Some(Ended { generation: account.newest_generation() + 1, until_s });
         Ok(account.name.clone())
     }
 
-    /// The claims of a new sign-in, which outlasts those that have been ended.
+    /// The claims of a new sign-in, which is not among those that have been ended.
     pub fn sign_in(&self, name: &str, now_s: u64, lifetime_s: u64, id: u64) -> Result<Claims> {
         let claims = self.claims(name, None, now_s, lifetime_s, id)?;
-        let least_s = self.accounts[&claims.author].ended_s.map_or(0, |ended_s| ended_s + 1);
-        Ok(Claims { expires_s: claims.expires_s.max(least_s), ..claims })
+        Ok(Claims { generation: self.accounts[&claims.author].newest_generation(), ..claims })
     }
 
     /// Whether an administrator made a token, or it has been signed out.
@@ -171,7 +171,7 @@ impl Directory {
                         revision: 0,
                         appointed_s: None,
                         subject: None,
-                        ended_s: None,
+                        ended: None,
                     },
                 );
             }
@@ -201,7 +201,8 @@ impl Directory {
     }
 
     pub(crate) fn revoke_all(&mut self, author: Author) {
-        self.account(author).generation += 1;
+        let account = self.account(author);
+        (account.generation, account.ended) = (account.newest_generation() + 1, None);
         self.tokens.retain(|_, issued| issued.author != author);
     }
 

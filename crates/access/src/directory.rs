@@ -30,9 +30,23 @@ pub(crate) struct Account {
     /// Who it is at the provider, from the first sign-in on.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub subject: Option<Subject>,
-    /// The provider has ended the sign-ins that would expire by this time.
+    /// The sign-ins that the provider has ended.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub ended_s: Option<u64>,
+    pub ended: Option<Ended>,
+}
+
+/// The sign-ins of an earlier generation than this that would expire by this time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Ended {
+    pub generation: u32,
+    pub until_s: u64,
+}
+
+impl Account {
+    /// That of a new sign-in, which nothing has revoked or ended.
+    pub fn newest_generation(&self) -> u32 {
+        self.ended.map_or(self.generation, |ended| ended.generation)
+    }
 }
 
 /// A token that an administrator made, or one from a sign-in that has been ended.

@@ -10,7 +10,7 @@ use loft_link::Caller;
 use loft_wire::{Author, Claims, Role};
 use tokio::sync::watch;
 
-use crate::directory::id_text;
+use crate::directory::{Ended, id_text};
 use crate::quota::Quota;
 use crate::{Denied, Directory, NewToken, Pass, User};
 
@@ -235,7 +235,8 @@ impl Gate {
 
     fn judge(&self, claims: Claims) -> Result<User, Denied> {
         let directory = self.directory();
-        let account = directory.accounts.get(&claims.author).filter(|it| it.generation >= claims.generation);
+        let account =
+            directory.accounts.get(&claims.author).filter(|it| it.newest_generation() >= claims.generation);
         let account = account.ok_or(Denied::Unavailable("this node has not heard of the user yet".into()))?;
         // A node that has heard of users has learnt the date too.
         if self.now_s() >= claims.expires_s {
@@ -247,7 +248,8 @@ impl Gate {
         {
             return Err(Denied::SignIn("the sign-in has been revoked"));
         }
-        if account.ended_s >= Some(claims.expires_s) && !directory.lists(&claims) {
+        let is_ended = |it: Ended| claims.generation < it.generation && claims.expires_s <= it.until_s;
+        if account.ended.is_some_and(is_ended) && !directory.lists(&claims) {
             return Err(Denied::SignIn("the provider has ended the sign-in"));
         }
         let (name, author) = (account.name.clone(), claims.author);

@@ -98,15 +98,16 @@ impl Provider {
             .route("/token", post(token));
         runtime.spawn(axum::serve(listener, router.with_state(mind.clone())).into_future());
         let provider = Self { mind, runtime };
-        provider.set(cluster);
+        provider.set(cluster, "12h");
         provider
     }
 
-    fn set(&self, cluster: &Cluster) {
+    fn set(&self, cluster: &Cluster, expires: &str) {
         let issuer = self.mind().issuer.clone();
         let secret = cluster.dir().join("client-secret");
         std::fs::write(&secret, CLIENT_SECRET).unwrap();
-        let options = ["--client-id", "loft", "--new-users", "viewer", "--client-secret-file"];
+        let options =
+            ["--client-id", "loft", "--expires", expires, "--new-users", "viewer", "--client-secret-file"];
         run(
             &cluster.path(),
             &[&["user", "provider", &issuer], &options[..], &[secret.to_str().unwrap()]].concat(),
@@ -164,6 +165,27 @@ fn the_sign_ins_of_somebody_who_is_disabled_at_the_provider_end_and_nothing_else
 }
 
 #[test]
+fn a_sign_in_after_one_that_was_ended_lasts_as_long_as_sign_ins_now_do() {
+    let cluster = Cluster::start(&ONE_SERVER);
+    let (provider, address) = (Provider::of(&cluster), &cluster.node("a-1").address);
+    let expires_s = |token: &str| loft_wire::Claims::read(token).unwrap().0.expires_s;
+    let mut tokens = vec![provider.sign_in(address, "kari")];
+    for expires in ["2h", "1h"] {
+        provider.mind().disabled.insert("kari".into());
+        eventually("all have ended", || tokens.iter().all(|token| is_ended(address, token)));
+        provider.mind().disabled.clear();
+        provider.set(&cluster, expires);
+        let new = provider.sign_in(address, "kari");
+        assert!(expires_s(&new) < expires_s(tokens.last().unwrap()), "it lasts the old time");
+        assert!(works(address, &new) && tokens.iter().all(|token| is_ended(address, token)));
+        tokens.push(new);
+    }
+    run(&cluster.path(), &["token", "revoke", "--user", "kari"]);
+    assert!(tokens.iter().all(|token| access::get(address, "nodes", token).contains("revoked")));
+    assert!(works(address, &provider.sign_in(address, "kari")));
+}
+
+#[test]
 fn a_sign_in_outlasts_its_refresh_tokens_and_a_provider_that_is_out_of_order() {
     let cluster = Cluster::start(&ONE_SERVER);
     let (provider, address) = (Provider::of(&cluster), &cluster.node("a-1").address);
@@ -212,7 +234,7 @@ fn a_sign_in_is_checked_again_once_its_provider_is_set_again() {
     // Time enough for its grant to fall due.
     std::thread::sleep(std::time::Duration::from_secs(3));
     provider.mind().disabled.insert("kari".into());
-    provider.set(&cluster);
+    provider.set(&cluster, "12h");
     let blocked = provider.sign_in(address, "blocked");
     eventually("both have ended", || is_ended(address, &kari) && is_ended(address, &blocked));
 }
