@@ -1,8 +1,8 @@
 //! A node's one port. Before it signs in, a caller gets a few kilobytes, a few seconds, a share of the connections
-//! and a share of one thread.
+//! and a share of one thread. A node that has all the connections it can take still says how it is.
 
 use std::future::poll_fn;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::pin::pin;
 use std::sync::{Arc, Mutex};
 use std::task::Poll;
@@ -37,6 +37,8 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// How long an evicted connection may take to give up its place.
 const EVICTION_TIMEOUT: Duration = Duration::from_secs(1);
+/// Connections beyond the limit, each for one request that [asks how the node is](asks_for_status).
+const SPARE_CONNECTIONS: usize = 32;
 const TLS_HANDSHAKE: u8 = 22;
 const USE_TLS: &[u8] = b"HTTP/1.1 400 Bad Request\r\nContent-Type: text/plain\r\nConnection: close\r\n\r\n\
                          This node uses TLS: use https://, or a cluster file that has its authority.\n";
@@ -48,6 +50,8 @@ pub struct Caller {
     pub address: SocketAddr,
     /// The name in its certificate, if it showed one that the cluster's authority had signed.
     pub node: Option<Arc<str>>,
+    /// Whether the node was at its limit of connections.
+    pub is_spare: bool,
     seat: Arc<Seat>,
 }
 
@@ -93,7 +97,7 @@ impl Caller {
     pub(crate) fn of_node(address: SocketAddr, name: String, place: OwnedSemaphorePermit) -> Self {
         let (as_stranger, eviction) = Default::default();
         let seat = Seat { _place: place, as_stranger, eviction, turn: Mutex::new(Turn::Needless) };
-        Self { address, node: Some(name.into()), seat: Arc::new(seat) }
+        Self { address, node: Some(name.into()), is_spare: false, seat: Arc::new(seat) }
     }
 
     /// Puts this connection ahead of strangers', though it still counts against its address.
@@ -109,9 +113,33 @@ impl Caller {
     }
 }
 
+/// So many connections, and the strangers among them.
+struct Room {
+    places: Arc<Semaphore>,
+    strangers: Strangers,
+}
+
+impl Room {
+    fn new(connections: usize) -> Self {
+        Self { places: Arc::new(Semaphore::new(connections)), strangers: Strangers::default() }
+    }
+
+    async fn place_for(&self, address: IpAddr) -> Option<(OwnedSemaphorePermit, &Strangers)> {
+        let mut place = self.places.clone().try_acquire_owned().ok();
+        if place.is_none() && self.strangers.evict_for(address) {
+            place = timeout(EVICTION_TIMEOUT, self.places.clone().acquire_owned()).await.ok()?.ok();
+        }
+        Some((place?, &self.strangers))
+    }
+}
+
+fn asks_for_status(path: &str) -> bool {
+    matches!(Vec::from_iter(path.split('/'))[..], ["", "metrics"] | ["", "layouts", _, "status"])
+}
+
 /// Serves `router` for ever. Each request carries its [`Caller`] as an extension.
 pub async fn serve(listener: TcpListener, router: Router, acceptor: Acceptor, max_connections: usize) {
-    let (places, strangers) = (Arc::new(Semaphore::new(max_connections)), Strangers::default());
+    let (room, spare_room) = (Room::new(max_connections), Room::new(SPARE_CONNECTIONS));
     let turns = Arc::new(Semaphore::new(1));
     for number in 0.. {
         let (stream, address) = match listener.accept().await {
@@ -122,14 +150,13 @@ pub async fn serve(listener: TcpListener, router: Router, acceptor: Acceptor, ma
                 continue;
             }
         };
-        let mut place = places.clone().try_acquire_owned().ok();
-        if place.is_none() && strangers.evict_for(address.ip()) {
-            place = timeout(EVICTION_TIMEOUT, places.clone().acquire_owned()).await.ok().and_then(Result::ok);
+        let mut place = room.place_for(address.ip()).await;
+        let is_spare = place.is_none();
+        if is_spare {
+            warn_sparingly(format_args!("no room for {address}: {max_connections} connections are open"));
+            place = spare_room.place_for(address.ip()).await;
         }
-        let Some(place) = place else {
-            warn_sparingly(format_args!("refused {address}: {max_connections} connections are open"));
-            continue;
-        };
+        let Some((place, strangers)) = place else { continue };
         let eviction = Arc::<Eviction>::default();
         let Some(as_stranger) = strangers.admit(address.ip(), number, eviction.clone()) else {
             warn_sparingly(format_args!("refused {address}: {MAX_STRANGERS} from there are open"));
@@ -137,7 +164,7 @@ pub async fn serve(listener: TcpListener, router: Router, acceptor: Acceptor, ma
         };
         let (as_stranger, turn) = (Mutex::new(Some(as_stranger)), Mutex::new(Turn::Awaited));
         let seat = Arc::new(Seat { _place: place, as_stranger, eviction: eviction.clone(), turn });
-        let caller = Caller { address, node: None, seat: seat.clone() };
+        let caller = Caller { address, node: None, is_spare, seat: seat.clone() };
         let (connection, turns) = (converse(stream, caller, acceptor.clone(), router.clone()), turns.clone());
         let evicted = poll_fn(move |cx| eviction.check(cx).map_or(Poll::Ready(()), |()| Poll::Pending));
         tokio::spawn(async move {
@@ -184,11 +211,14 @@ async fn converse(
     let mut stream = TimeoutWriter::new(Evictable(stream, caller.seat.eviction.clone()));
     stream.set_timeout(Some(WRITE_TIMEOUT));
     let router = TowerToHyperService::new(router);
+    let is_spare = caller.is_spare;
     let service = service_fn(move |mut request: Request<_>| {
         request.extensions_mut().insert(caller.clone());
-        router.call(request)
+        let answer = (!is_spare || asks_for_status(request.uri().path())).then(|| router.call(request));
+        async { anyhow::Ok(answer.context("there is no room for it")?.await?) }
     });
     let connection = http1::Builder::new()
+        .keep_alive(!is_spare)
         .timer(TokioTimer::new())
         .header_read_timeout(HEADER_TIMEOUT)
         .max_header_size(MAX_HEADER_BYTES)

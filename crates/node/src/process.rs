@@ -29,7 +29,7 @@ use crate::supervisor::Supervisor;
 use crate::tls::Certificates;
 
 const MAX_CONNECTIONS: u64 = 8192;
-/// Descriptors that callers cannot take, so that the data folder and the links to peers never lack one.
+/// Descriptors that callers cannot take, but for a few that ask for the status, so that the data folder and the links to peers never lack one.
 const RESERVED_DESCRIPTORS: u64 = 192;
 const LISTEN_BACKLOG: u32 = 4096;
 /// How many copies may be part-way through a message of many frames.

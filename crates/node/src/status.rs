@@ -5,13 +5,14 @@ use std::sync::Arc;
 use axum::extract::{Query, State};
 use axum::response::Response;
 use axum::routing::get;
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use loft_access::User;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
 use crate::access::{NamedFork, recent_forks};
 use crate::digest::{self, SettledDigest};
+use crate::http::Caller;
 use crate::inbox::Input;
 use crate::process::Node;
 use crate::relay::RelayInput;
@@ -39,6 +40,9 @@ pub struct NodeStatus {
     /// The days until its certificate expires, if they are under 14.
     #[serde(default)]
     pub certificate_days: Option<u64>,
+    /// Whether it was at its limit of connections when it was asked.
+    #[serde(default)]
+    pub is_full: bool,
     /// Why it does not take edits, or `None` if it does.
     pub problem: Option<String>,
     /// The server's own account. There is none while its data folder is being read, or cannot be written.
@@ -78,8 +82,13 @@ pub(crate) fn routes() -> Router<Arc<Node>> {
     Router::new().route("/layouts/{layout}/status", get(status)).route("/metrics", get(metrics))
 }
 
-async fn status(State(node): State<Arc<Node>>, user: User, Query(wanted): Query<Wanted>) -> Json<NodeStatus> {
-    let mut status = of(&node).await;
+async fn status(
+    State(node): State<Arc<Node>>,
+    user: User,
+    Extension(caller): Extension<Caller>,
+    Query(wanted): Query<Wanted>,
+) -> Json<NodeStatus> {
+    let mut status = NodeStatus { is_full: caller.is_spare, ..of(&node).await };
     if let Some(time_us) = wanted.digest_at_us.filter(|_| status.server.is_some()) {
         status.settled_digest = digest::settled_up_to(&node, time_us).await;
     }
@@ -127,6 +136,7 @@ async fn of(node: &Node) -> NodeStatus {
         certificate_days: node
             .certificate_expires_s
             .and_then(|it| crate::tls::days_left(it, node.gate.now_s())),
+        is_full: false,
         problem,
         forks: server.iter().flat_map(|server| recent_forks(node, server)).collect(),
         layout_bytes: server.as_ref().map(|_| crate::size::layout_bytes()),

@@ -87,7 +87,8 @@ impl Survey<'_> {
         let lasting = status.server.as_ref().and_then(|server| self.lasting(node, status, server));
         let is_relayed = status.server.as_ref().is_some_and(|server| self.is_relayed(server));
         let known = joined([unready_but_for(answer, is_relayed), lasting]).or_else(|| self.unchecked(status));
-        joined([known, status.certificate_days.map(expiry)])
+        let fullness = status.is_full.then(|| "at its limit of connections: it closes new ones".into());
+        joined([known, fullness, status.certificate_days.map(expiry)])
     }
 
     /// Whether a voter reaches a peer that follows an arbiter, which the voter itself does not reach.

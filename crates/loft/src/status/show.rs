@@ -42,8 +42,12 @@ pub fn table(survey: &Survey) -> String {
 fn summary(survey: &Survey) -> Vec<String> {
     let well = survey.nodes().filter(|(node, answer)| survey.problem(node, answer).is_none()).count();
     let mut sentences = vec![format!("{well} of {} nodes are well.", survey.answers.len())];
-    sentences
-        .extend(survey.sites_not_saving().iter().map(|site| format!("No server at {site} takes edits.")));
+    sentences.extend(
+        survey
+            .sites_not_saving()
+            .iter()
+            .map(|site| format!("No server at {site} can be seen to take edits.")),
+    );
     sentences.extend(match survey.digests() {
         Digests::NotTaken => None,
         Digests::Equal => Some("The digests are equal.".into()),

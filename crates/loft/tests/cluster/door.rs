@@ -50,6 +50,14 @@ pub fn dial(address: &str, path: &str, frames: &[&[u8]]) -> Socket {
     socket
 }
 
+/// A connection that has signed in, if the node takes it.
+pub fn keep_open(address: &str, secret: &str) -> Option<Socket> {
+    let url = format!("ws://{address}{}", copy_path("main"));
+    let (mut socket, _) = tungstenite::client(url, connect(address)).ok()?;
+    socket.send(Message::binary(hello(secret, "main"))).ok()?;
+    socket.read().ok().map(|_| socket)
+}
+
 /// All that the node says before it hangs up.
 pub fn answers(mut socket: Socket) -> Vec<ToCopy> {
     let (mut decoder, mut answers) = (Decoder::default(), Vec::new());

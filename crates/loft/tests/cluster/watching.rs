@@ -137,3 +137,24 @@ fn a_log_in_json_has_one_object_a_line_and_no_secret() {
     );
     assert!(!log.contains(&cluster.file.secret));
 }
+
+#[test]
+fn a_node_at_its_limit_of_connections_says_so_and_that_it_saves() {
+    let mut cluster = Cluster::start(&["--sites", "1", "--servers", "1"]);
+    cluster.kill("a-1");
+    let limited = ["sh", "-c", "ulimit -n 200; exec \"$@\"", "sh"];
+    cluster.file.nodes[0].command.splice(..0, limited.map(Into::into));
+    cluster.restart("a-1");
+    cluster.wait_until_healthy();
+    let (mut copy, address) = (cluster.copy("a"), &cluster.node("a-1").address);
+    let (secret, mut sockets) = (&cluster.file.secret, Vec::new());
+    eventually("the status tells of the limit, and of a site that saves", || {
+        sockets.extend(std::iter::from_fn(|| crate::door::keep_open(address, secret)).take(8));
+        let status = cluster.status();
+        let problem = status["nodes"][0]["problem"].as_str().unwrap_or_default();
+        problem.contains("limit of connections") && status["sites_not_saving"] == json!([])
+    });
+    copy.save_box("A", 1);
+    drop(sockets);
+    cluster.wait_until_healthy();
+}
