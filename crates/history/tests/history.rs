@@ -1,5 +1,7 @@
 //! A history, fed with real edits.
 
+use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use loft_history::{Answer, Event, History, Limits, Question, Sighting};
@@ -158,6 +160,29 @@ fn a_write_is_overridden_only_by_an_edit_that_had_not_seen_it() {
     assert_eq!(Vec::from_iter(marked), ["2 set Number(3), overridden by 3"]);
     let sightings = [seen, written(&past)].map(|write| history.sighting_of(write).unwrap());
     assert_eq!(sightings, [Sighting::Seen, Sighting::Unseen]);
+}
+
+/// A known issue. One server had the edits before its upgrade, and the other got them at the heal after it.
+#[test]
+#[should_panic(expected = "the servers mark different writes")]
+fn servers_that_were_upgraded_during_a_cut_mark_the_same_writes() {
+    let mut past = Past::default();
+    past.edit(1, SECOND, create("A"));
+    let mut laptop = past.layout.clone();
+    past.edit(1, 2 * SECOND, set("A.x", 1));
+    past.save(&laptop.author(Writer::from_random(2), 3 * SECOND, &set("A.x", 2)).unwrap().edit);
+    let [near, far] = [3, 1].map(|count| {
+        let (folder, history) = recorded(&past.items[..count], ROOMY);
+        drop(history);
+        let journal = File::options().write(true).open(folder.path().join("history.journal")).unwrap();
+        let checksum = crc32fast::hash(&[&b"loft history journal"[..], &1_u32.to_le_bytes()].concat());
+        journal.write_all_at([1, checksum].map(u32::to_le_bytes).as_flattened(), 0).unwrap();
+        let history = History::open(folder.path(), Limits::within(ROOMY)).unwrap();
+        history.record(&past.items).unwrap();
+        history.ask(&about("A")).unwrap()
+    });
+    assert!(lines(near.clone()).len() == 3 && lines(near.clone()) == lines(far.clone()));
+    assert_eq!(near.changes, far.changes, "the servers mark different writes");
 }
 
 #[test]
