@@ -26,8 +26,8 @@ partition at the heal, and no server can know beforehand how large that is. Trim
 
 **Tests.** `crates/server/tests/scenarios/waiting.rs`. The simulator fails any seed with a rebase, and replays every seed from nothing, forks included. `loft chaos` has lost `--any-overdue`.
 
-**Left.** A server that is out of room still logs what other sites in its reach save. `a_server_that_is_out_of_room_is_not_filled_by_a_site_with_larger_disks` is expected to fail.
-Two ways out were considered, and neither was built. If its peers stopped saving with it, one site's small disks would stop the whole yard. If it refused their batches, it could not hold the
+**Left,** and [since mended](disks-of-unequal-size.md). A server that was out of room still logged what other sites in its reach saved.
+Two ways out were considered. If its peers stopped saving with it, one site's small disks would stop the whole yard. If it refused their batches, it could not hold the
 rulings that depend on them, so with a third site cut off no verdict would come, and it would need those batches or a patch on disk before it could see the cut that frees its log.
 
 **Cost.**

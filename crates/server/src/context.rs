@@ -25,6 +25,8 @@ pub(crate) struct Context {
     pub is_witness: bool,
     /// Whether its disk has stopped answering.
     pub is_hung: bool,
+    /// Whether it takes no more items, so that its disk keeps the room to catch up once a site that is away returns.
+    pub is_full: bool,
     /// How often it has heard of a new run at its site.
     pub starts_heard: u64,
     /// Whether a majority of its site has counted at once. Until then it may hold saved edits that it does not show.
@@ -87,9 +89,14 @@ impl Context {
         self.actions.push(Action::Notice(notice));
     }
 
-    /// Whether the workers are so far behind that new items must be shed.
+    /// Whether the workers are so far behind, or the disk so full, that new items must be shed.
     pub fn is_backlogged(&self) -> bool {
-        self.backlog_bytes > self.config.backlog_bytes
+        self.is_full || self.backlog_bytes > self.config.backlog_bytes
+    }
+
+    /// Whether its log stands still, so that it must step aside.
+    pub fn cannot_log(&self) -> bool {
+        self.is_hung || self.is_full
     }
 
     pub fn is_member(&self) -> bool {

@@ -152,6 +152,7 @@ pub(crate) struct Report {
     pub run: u64,
     pub standing: Standing,
     pub is_witness: bool,
+    /// Its disk does not answer, or is full.
     pub is_hung: bool,
     /// How often it has heard of a new run at its site.
     pub starts_heard: u64,

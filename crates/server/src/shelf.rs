@@ -63,7 +63,9 @@ pub(crate) struct Shelf {
     /// When the disk's free space was last asked for, and whether the answer has yet to come.
     measured_us: u64,
     is_measuring: bool,
-    is_out_of_room: bool,
+    /// How much had been written when the disk ran out of room, while it is.
+    out_of_room_at: Option<u64>,
+    is_full: bool,
 }
 
 impl Shelf {
@@ -185,13 +187,18 @@ impl Shelf {
 
     /// Whether edits must be refused, so that the disk keeps the room to settle those that it has.
     pub fn is_out_of_room(&self) -> bool {
-        self.is_out_of_room
+        self.out_of_room_at.is_some()
+    }
+
+    /// Whether what others save has gone on filling the disk since, down to the room for checkpoints.
+    pub fn is_full(&self) -> bool {
+        self.is_full
     }
 
     /// Has the disk's free space measured now and then, while the log is held up by what `settled` lacks.
     pub fn watch_room(&mut self, cx: &mut Context, settled: &Vector) {
         if self.unsettled_bytes(settled) < cx.config.segment_bytes {
-            self.is_out_of_room = false;
+            (self.out_of_room_at, self.is_full) = (None, false);
         } else if !self.is_measuring && cx.since(self.measured_us) >= cx.config.silence_us {
             (self.is_measuring, self.measured_us) = (true, cx.now_us());
             cx.work(ArchiveTask::MeasureRoom);
@@ -202,8 +209,11 @@ impl Shelf {
     pub fn measured(&mut self, cx: &Context, settled: &Vector, free_bytes: u64) {
         let sites = cx.members.serving_sites.len() as u64;
         let needed_bytes = self.reserve_bytes(cx) + sites * self.unsettled_bytes(settled);
-        let is_short = free_bytes.saturating_sub(cx.config.disk_margin_bytes) < needed_bytes;
-        (self.is_measuring, self.is_out_of_room) = (false, is_short);
+        let room_bytes = free_bytes.saturating_sub(cx.config.disk_margin_bytes);
+        let since = self.out_of_room_at.unwrap_or(self.written_bytes);
+        (self.is_measuring, self.out_of_room_at) = (false, (room_bytes < needed_bytes).then_some(since));
+        self.is_full =
+            room_bytes < self.reserve_bytes(cx) && self.written_bytes >= since + cx.config.segment_bytes;
     }
 
     /// The size of the log from the first finished segment that has something which `settled` lacks.

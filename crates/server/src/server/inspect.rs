@@ -146,6 +146,7 @@ impl Server {
             .or_else(|| is(Stage::Retired).then(|| "the server has been retired from the cluster".into()))
             .or_else(|| cx.mismatch())
             .or_else(|| cx.is_hung.then(|| "the server's disk has stopped answering".into()))
+            .or_else(|| cx.is_full.then(|| OUT_OF_ROOM.into()))
             .or_else(|| self.join.as_ref().map(|join| join.problem(cx)))
             .or_else(|| is(Stage::Joining).then(|| "the server has caught up, and is being added".into()))
             .or_else(|| is_cut_off.then(|| "the server cannot reach a majority of its site".into()))

@@ -231,7 +231,7 @@ impl Server {
             }
             Message::Report(report) => self.take_report(from, &report),
             // Its heartbeats would keep in office a leader that has no majority without it.
-            Message::Consensus { .. } if cx.is_hung => {}
+            Message::Consensus { .. } if cx.cannot_log() => {}
             Message::Consensus { panel, message } => self.chain.handle(cx, from, panel, message),
             Message::Via { from, to, panel, message } if to == cx.config.me => {
                 self.chain.handle_detour(cx, from, panel, message)

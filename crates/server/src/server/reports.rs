@@ -20,7 +20,7 @@ impl Server {
             run: cx.stream.run,
             standing: cx.standing,
             is_witness: cx.is_witness,
-            is_hung: cx.is_hung,
+            is_hung: cx.cannot_log(),
             starts_heard: cx.starts_heard,
             last_entry: self.chain.last_entry(),
             unreached: cx.config.peers().filter(|&peer| !cx.reaches(peer)).collect(),

@@ -14,6 +14,14 @@ fn has_two_sites(cx: &Context, is_reached: impl Fn(usize) -> bool) -> bool {
     cx.members.serving_sites.iter().filter(has_majority).count() >= 2
 }
 
+/// Whether neither this server nor any in its reach is in touch with most of some site. No cut can come then.
+fn is_a_site_away(cx: &Context) -> bool {
+    let is_reached = |server| {
+        server == cx.config.me || cx.reachable().any(|peer| !cx.peers[peer].unreached.contains(&server))
+    };
+    cx.members.serving_sites.iter().any(|&site| cx.majority_at(site, |it| is_reached(it).into()) == 0)
+}
+
 impl Server {
     /// Takes how long the oldest unfinished call to its disk has been waiting.
     pub fn set_disk_wait(&mut self, wait_us: u64) {
@@ -23,7 +31,8 @@ impl Server {
     /// Why its register may be behind though its links are up, if it may.
     pub fn deafness(&self) -> Option<&'static str> {
         let hung = self.cx.is_hung.then_some("the server's disk has stopped answering");
-        hung.or((!self.cx.is_member()).then_some("the server is catching up"))
+        let full = self.cx.is_full.then_some("the server's disk is nearly full");
+        hung.or(full).or((!self.cx.is_member()).then_some("the server is catching up"))
     }
 
     /// How much later than [`date_us`](Self::date_us) it may be, until other sites have told their clocks.
@@ -36,6 +45,7 @@ impl Server {
         if self.probation.take_if(|join| join.is_vouched_for(cx)).is_some() {
             (cx.is_witness, self.next_report_us) = (true, 0);
         }
+        cx.is_full = self.shelf.is_full() && is_a_site_away(cx);
         let own = self.settlement.place().done.rulings;
         // Where one site could commit alone, an arbiter must hear that two hold what it rules on.
         let is_blind = cx.members.is_lopsided
@@ -49,7 +59,7 @@ impl Server {
         let since = self.outrun.filter(|&(rulings, _)| rulings == own).unwrap_or((own, cx.now_us()));
         self.outrun = is_outrun.then_some(since);
         let is_late = is_outrun && cx.since(since.1) >= OUTRUN_SILENCES * cx.config.silence_us;
-        if is_late || cx.is_hung && !cx.config.roster.present().eq([cx.config.me]) {
+        if is_late || cx.cannot_log() && !cx.config.roster.present().eq([cx.config.me]) {
             self.chain.with(|consensus| consensus.make_way());
         }
     }

@@ -79,7 +79,6 @@ fn edits_are_refused_while_the_disk_still_has_room_to_settle() {
 }
 
 #[test]
-#[should_panic(expected = "the log of a server that is out of room still grows")]
 fn a_server_that_is_out_of_room_is_not_filled_by_a_site_with_larger_disks() {
     let (mut cluster, west, _) = linked(|config| {
         small_disk(config);
@@ -94,6 +93,53 @@ fn a_server_that_is_out_of_room_is_not_filled_by_a_site_with_larger_disks() {
         cluster.status(1).disk_bytes < before_bytes * 5 / 4,
         "the log of a server that is out of room still grows"
     );
+}
+
+/// Three sites of three. The last is cut off with the move, and the west has filled the disks that are small.
+fn with_small_disks_filled(tune: fn(&mut Config)) -> (Cluster, usize) {
+    let mut cluster = Cluster::tuned(3, 3, tune);
+    let (west, east) = link(&mut cluster, 0, 8);
+    cluster.isolate(&[6, 7, 8]);
+    cluster.save(east, set("A.x", 7));
+    cluster.save(west, remove("ab"));
+    drag(&mut cluster, &[west], 150);
+    let before_bytes = cluster.status(3).disk_bytes;
+    drag(&mut cluster, &[west], 150);
+    assert!(cluster.status(3).disk_bytes < before_bytes * 5 / 4 && cluster.copies[west].unsaved.is_empty());
+    assert!(cluster.status(3).problem.unwrap().contains("room"));
+    (cluster, west)
+}
+
+fn assert_all_catch_up(mut cluster: Cluster, west: usize) {
+    assert_in_order(&mut cluster, west);
+    cluster.until("all serve", |it| it.servers().all(|at| it.status(at).serving));
+    let middle = cluster.open(3);
+    cluster.assert_agreed(&[west, middle]);
+}
+
+#[test]
+fn a_site_with_full_disks_catches_up_unaided_even_if_the_heal_is_only_through_the_third_site() {
+    for is_direct in [true, false] {
+        let (mut cluster, west) = with_small_disks_filled(|config| {
+            small_disk(config);
+            config.disk_margin_bytes = if config.me / 3 == 1 { u64::MAX } else { 0 };
+        });
+        cluster.cut.retain(|(from, to)| !is_direct && from / 3 != 0 && to / 3 != 0);
+        assert_all_catch_up(cluster, west);
+    }
+}
+
+#[test]
+fn one_full_disk_holds_up_neither_its_site_nor_verdicts() {
+    let (mut cluster, west) = with_small_disks_filled(|config| {
+        small_disk(config);
+        config.disk_margin_bytes = if config.me == 3 { u64::MAX } else { 0 };
+    });
+    let middle = cluster.open(4);
+    cluster.save(middle, define("c", "C.y = A.y"));
+    cluster.until("it has a verdict", |it| !it.copies[middle].verdicts.is_empty());
+    cluster.cut.clear();
+    assert_all_catch_up(cluster, west);
 }
 
 #[test]
