@@ -6,7 +6,7 @@ use std::process::Command;
 use serde_json::json;
 
 use super::{beside, command, copy_for, json_of, offline, output_of, run, run_incomplete, wipe};
-use crate::harness::{Api, Cluster, assert_converged, eventually, failure_of, free_address};
+use crate::harness::{Api, Cluster, Process, assert_converged, eventually, failure_of, free_address};
 
 #[test]
 fn a_restored_cluster_has_the_same_digest_history_releases_and_users_and_goes_on_working() {
@@ -182,6 +182,28 @@ fn a_restore_that_is_killed_leaves_nothing_that_serves() {
         let refusal = failure_of(&mut offline(&cluster, &words));
         assert!(refusal.contains("was interrupted"), "{words}: {refusal}");
     }
+}
+
+#[test]
+fn the_first_backup_from_a_server_that_started_empty_has_the_restored_layout() {
+    let old = Cluster::start(&["--sites", "1", "--servers", "1"]);
+    old.copy("a").save_box("A", 1);
+    run(&old, "backup create ship");
+    let [(one, _one), (two, _two), (three, _three)] = [(); 3].map(|()| free_address());
+    output_of(offline(&old, &format!("init --cluster other.json yard={one} yard={two} yard={three}")));
+    let server = |number| format!("--cluster other.json --name yard-{number} --dir yard-{number}");
+    (1..=2).for_each(|number| _ = output_of(offline(&old, &format!("restore ship {}", server(number)))));
+    let _servers =
+        [3, 2, 1].map(|number| Process::start(&mut offline(&old, &format!("serve {}", server(number)))));
+    let mut file = loft_cluster::ClusterFile::read(&beside(&old, "other.json")).unwrap();
+    file.nodes.retain(|node| node.name == "yard-3");
+    file.write(&beside(&old, "third.json")).unwrap();
+    eventually("it has given a backup", || {
+        offline(&old, "backup create first --cluster third.json").output().unwrap();
+        beside(&old, "first").exists()
+    });
+    let backup = loft_release::backup::Backup::open(&beside(&old, "first")).unwrap();
+    assert_eq!(backup.manifest.shapes, 1);
 }
 
 #[test]
