@@ -79,6 +79,8 @@ pub(crate) struct State {
     /// Each with its number, in order of their newest edits.
     pub segments: Vec<(u64, Arc<Segment>)>,
     pub have: Coverage,
+    /// The time up to which another server recorded in format 1.
+    pub doubted_us: u64,
     next_number: u64,
 }
 
@@ -89,8 +91,16 @@ impl History {
         let (journal, recent) = Journal::open(&annex.path(JOURNAL))?;
         let names = annex.list()?;
         let (have, segments) = (recent.coverage.clone(), Vec::new());
-        let mut state =
-            State { annex, journal, recent, recent_since_us: None, segments, have, next_number: 0 };
+        let mut state = State {
+            annex,
+            journal,
+            recent,
+            recent_since_us: None,
+            segments,
+            have,
+            doubted_us: 0,
+            next_number: 0,
+        };
         for number in names.iter().filter_map(|name| name.parse().ok()) {
             state.next_number = state.next_number.max(number + 1);
             match Segment::open(&state.path(number)) {
@@ -143,6 +153,17 @@ impl History {
         }
         rows.add_old_rules(layout, u64::MAX);
         self.adopt(&segment::pack(&mut rows, Detail::Remains)?)
+    }
+
+    /// The time up to which format 1 recorded edits, without what their authors had seen. It is 0 if it recorded none.
+    pub fn doubted_us(&self) -> u64 {
+        self.lock().legacy().until_us
+    }
+
+    /// Takes that time of another server's. Answers disregard what edits up to then had seen, so that both give the same.
+    pub fn doubt_until(&self, time_us: u64) {
+        let mut state = self.lock();
+        state.doubted_us = state.doubted_us.max(time_us);
     }
 
     /// Whether format 1 forgot constraints and checks that [`recall`](Self::recall) has yet to look for.

@@ -138,8 +138,8 @@ impl History {
         let keys: Vec<Key> = shapes.iter().copied().map(Key::Writes).collect();
         state.search(&keys, &mut writes)?;
         let cut_us = writes.cut_us;
-        let mut sightings = Sightings { legacy, thinned_us, rows: Vec::new() };
-        sightings.rows = state.find_all(writes.rows.keys().map(|at| Key::Seen(at.time())).collect())?;
+        let rows = state.sightings(writes.rows.keys().map(|at| at.time()))?;
+        let sightings = Sightings { legacy, thinned_us, rows };
         changes.extend(writes.into_changes(&deletions, &sightings, question.fold));
         changes.sort_by_key(|change| std::cmp::Reverse(change.at));
 
@@ -155,7 +155,7 @@ impl History {
     /// For the last write of an attribute that now follows a constraint.
     pub fn sighting_of(&self, write: Priority) -> io::Result<Sighting> {
         let mut state = self.lock();
-        let rows = state.find_all(vec![Key::Seen(write.time())])?;
+        let rows = state.sightings([write.time()].into_iter())?;
         Ok(
             match rows.iter().any(|row| matches!(row.fact, Fact::Saw(tag) if Op::is_tag_of_write(tag, write)))
             {
@@ -213,7 +213,16 @@ impl Collector for Vec<Row> {
 
 impl State {
     pub fn legacy(&self) -> Legacy {
-        self.segments.iter().map(|(_, it)| it.footer.legacy()).fold(Legacy::default(), Legacy::join)
+        let others = Legacy { until_us: self.doubted_us, ..Legacy::default() };
+        self.segments.iter().map(|(_, it)| it.footer.legacy()).fold(others, Legacy::join)
+    }
+
+    /// What edits had seen of the writes of some times, as far as every server has recorded that.
+    fn sightings(&mut self, times_us: impl Iterator<Item = u64>) -> io::Result<Vec<Row>> {
+        let (mut rows, until_us) =
+            (self.find_all(times_us.map(Key::Seen).collect())?, self.legacy().until_us);
+        rows.retain(|row| row.at.time() > until_us);
+        Ok(rows)
     }
 
     /// Collects the rows under some keys, which are in order, from the newest segment back.

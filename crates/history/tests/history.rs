@@ -162,16 +162,18 @@ fn a_write_is_overridden_only_by_an_edit_that_had_not_seen_it() {
     assert_eq!(sightings, [Sighting::Seen, Sighting::Unseen]);
 }
 
-/// A known issue. One server had the edits before its upgrade, and the other got them at the heal after it.
+/// One server had the edits before its upgrade, and the other got them after it.
 #[test]
-#[should_panic(expected = "the servers mark different writes")]
-fn servers_that_were_upgraded_during_a_cut_mark_the_same_writes() {
+fn servers_that_were_upgraded_at_different_points_mark_the_same_writes() {
     let mut past = Past::default();
     past.edit(1, SECOND, create("A"));
     let mut laptop = past.layout.clone();
     past.edit(1, 2 * SECOND, set("A.x", 1));
     past.save(&laptop.author(Writer::from_random(2), 3 * SECOND, &set("A.x", 2)).unwrap().edit);
-    let [near, far] = [3, 1].map(|count| {
+    past.edit(3, 4 * SECOND, set("A.x", 3));
+    let written = past.layout.shape("A").unwrap().attribute("x").unwrap().written();
+    past.edit(1, 5 * SECOND, set("A.x", 4));
+    let [(_near, near), (_far, far)] = [4, 1].map(|count| {
         let (folder, history) = recorded(&past.items[..count], ROOMY);
         drop(history);
         let journal = File::options().write(true).open(folder.path().join("history.journal")).unwrap();
@@ -179,10 +181,17 @@ fn servers_that_were_upgraded_during_a_cut_mark_the_same_writes() {
         journal.write_all_at([1, checksum].map(u32::to_le_bytes).as_flattened(), 0).unwrap();
         let history = History::open(folder.path(), Limits::within(ROOMY)).unwrap();
         history.record(&past.items).unwrap();
-        history.ask(&about("A")).unwrap()
+        (folder, history)
     });
-    assert!(lines(near.clone()).len() == 3 && lines(near.clone()) == lines(far.clone()));
-    assert_eq!(near.changes, far.changes, "the servers mark different writes");
+    far.doubt_until(near.doubted_us());
+    let answer = far.ask(&about("A")).unwrap();
+    assert_eq!(near.ask(&about("A")).unwrap(), answer);
+    let marked = lines(answer).into_iter().filter(|it| it.contains("overridden"));
+    assert_eq!(
+        Vec::from_iter(marked),
+        ["2 set Number(2), overridden by 3", "1 set Number(1), overridden by 2"]
+    );
+    assert_eq!(far.sighting_of(written).unwrap(), Sighting::Seen, "an edit after the upgrade says so");
 }
 
 #[test]

@@ -28,7 +28,7 @@ use loft_wire::Vector;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
-use super::{aside, catch_up, disk_problem, inspect, inspect_until, mending, releases};
+use super::{aside, catch_up, disk_problem, inspect, inspect_until, mending, releases, upgrade};
 use crate::inbox::Input;
 use crate::members::identity;
 use crate::process::Node;
@@ -71,7 +71,7 @@ async fn backup(mut call: Call, State(node): State<Arc<Node>>) -> Result<Respons
             Err(_) => tracing::warn!("a backup goes without a release: {}", mending::not_found(state)),
         }
     }
-    let areas = [Directory::PREFIX, AREA, Calendar::KEY, Seed::KEY, IMPORTS_KEY];
+    let areas = [Directory::PREFIX, AREA, Calendar::KEY, Seed::KEY, IMPORTS_KEY, upgrade::KEY];
     let records = areas.into_iter().flat_map(|it| register.under(it));
     // Tokens are signed for one cluster, and would only look valid in another.
     let records = records.filter(|(key, _)| !key.starts_with(Directory::TOKENS));

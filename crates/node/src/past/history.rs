@@ -14,7 +14,7 @@ use loft_layout::{AttributeView, Field, Id, Layout, MAX_NAME_BYTES, Priority, Va
 use loft_release::utc;
 use loft_server::{Calendar, Server};
 
-use super::{catch_up, disk_problem, inspect, unknown};
+use super::{catch_up, disk_problem, inspect, unknown, upgrade};
 use crate::process::Node;
 
 const DEFAULT_CHANGES: u64 = 100;
@@ -76,13 +76,15 @@ async fn history(mut call: Call, State(node): State<Arc<Node>>) -> Result<Json, 
     let mut now = live.read(move |layout| present(layout, &looked_for)).await?;
     let shape = now.as_ref().map(|it| it.id);
     let (visible, _) = inspect(&node, Server::extent).await?;
-    let calendar = node.register.read().map(|register| Calendar::of(&register)).unwrap_or_default();
+    let register = node.register.read().unwrap_or_default();
+    let calendar = Calendar::of(&register);
     let before_us = before_date_us.map_or(before_us, |date_us| before_us.min(calendar.time_us(date_us)));
     let question = Question { name: name.clone(), shape, before_us, limit, fold };
     let (here, stores) = (node.clone(), node.past.stores()?);
     let asked = node.past.with_history(move || {
         // What cannot be written shows as a gap.
         _ = here.past.shown.empty_into(&stores.history);
+        stores.history.doubt_until(upgrade::doubted_us(&register));
         for follower in now.iter_mut().flat_map(|it| &mut it.followers) {
             follower.sighting = stores.history.sighting_of(follower.written)?;
         }

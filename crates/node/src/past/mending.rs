@@ -12,10 +12,11 @@ use loft_history::{Coverage, History, RETENTION_US};
 use loft_layout::Layout;
 use loft_release::Digest;
 use loft_server::{Calendar, Files, Server};
+use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::peers::Peer;
-use super::{Stores, aside, inspect, peers, releases};
+use super::{Stores, aside, inspect, peers, releases, upgrade};
 use crate::process::Node;
 
 const LOOK_INTERVAL: Duration = Duration::from_secs(1);
@@ -83,6 +84,7 @@ pub(super) async fn mend_history(node: Arc<Node>) {
     until_caught_up(&node).await;
     let (mut lost, mut silent) = (Coverage::default(), Silent::default());
     let (mut pause, mut tried) = (Duration::ZERO, Instant::now());
+    let mut publishing: Option<JoinHandle<()>> = None;
     loop {
         sleep(std::mem::replace(&mut pause, LOOK_INTERVAL)).await;
         let read = inspect(&node, |server| (server.extent().0, history_time_us(server))).await;
@@ -91,11 +93,11 @@ pub(super) async fn mend_history(node: Arc<Node>) {
         let look = aside::light(move || {
             here.past.shown.empty_into(&there.history)?;
             let history = &there.history;
-            history
-                .tidy(now_us)
-                .map(|()| (history.missing(&wanted), history.size_bytes(), history.needs_recall()))
+            history.tidy(now_us).map(|()| {
+                (history.missing(&wanted), history.size_bytes(), history.needs_recall(), history.doubted_us())
+            })
         });
-        let (missing, size_bytes, needs_recall) = match look.await {
+        let (missing, size_bytes, needs_recall, doubted_us) = match look.await {
             Ok(found) => found,
             Err(error) => {
                 loft_link::warn_sparingly(format_args!("cannot keep the history in order: {error}"));
@@ -107,6 +109,11 @@ pub(super) async fn mend_history(node: Arc<Node>) {
             // That past has come from a peer, or the try at the start has failed.
             let there = stores.clone();
             _ = crate::live::of(&node).with_copy(move |layout| recall(&there.history, layout)).await;
+        }
+        if publishing.as_ref().is_none_or(JoinHandle::is_finished)
+            && node.register.read().is_ok_and(|register| upgrade::doubted_us(&register) < doubted_us)
+        {
+            publishing = Some(tokio::spawn(upgrade::publish(node.clone(), doubted_us)));
         }
         gap.set(missing.count() as f64);
         size.set(size_bytes as f64);

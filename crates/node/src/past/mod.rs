@@ -11,6 +11,7 @@ mod mending;
 mod peers;
 mod recorder;
 mod releases;
+mod upgrade;
 mod witness;
 
 use std::io;

@@ -1,6 +1,7 @@
 //! What each release wrote still opens whole. `tests/stored/make` made the samples, and they never change.
 
 use std::fs;
+use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use serde_json::{Value, json};
@@ -174,4 +175,30 @@ fn a_stored_client_folder_delivers_all_its_unsaved_edits() {
             [json!(3000), json!(3750), json!(800)]
         );
     }
+}
+
+#[test]
+fn servers_mark_the_same_writes_though_only_one_recorded_them_before_the_upgrade() {
+    let mut cluster = Cluster::start(&["--sites", "1"]);
+    let (mut ann, mut bob) = (cluster.copy("a"), cluster.copy("a"));
+    ann.save_box("Valve", 0);
+    bob.sync().ask(json!({"op": "offline"}), "offline");
+    ann.save(json!({"op": "set", "values": {"Valve.x": 1}}));
+    bob.edit(json!({"op": "set", "values": {"Valve.x": 2}}));
+    bob.ask(json!({"op": "online"}), "online");
+    bob.sync();
+    let changes = |cluster: &Cluster, node| {
+        Api::at(cluster, node).get("history?shape=Valve&sync=true&timeout_ms=60000")["changes"].take()
+    };
+    assert!(changes(&cluster, "a-1").to_string().contains(r#""overridden":[{"#));
+
+    cluster.kill("a-1");
+    let old_header = &fs::read(SAMPLES[1].path("data/history.journal")).unwrap()[..8];
+    let journal = fs::File::options().write(true).open(cluster.folder("a-1").join("history.journal"));
+    journal.unwrap().write_all(old_header).unwrap();
+    cluster.restart("a-1");
+    cluster.wait_until_healthy();
+    eventually("all give the same", || {
+        ["a-2", "a-3"].iter().all(|node| changes(&cluster, node) == changes(&cluster, "a-1"))
+    });
 }
