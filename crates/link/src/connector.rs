@@ -5,11 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail};
+use futures_util::{StreamExt, stream};
 use loft_cluster::{ClusterFile, Role};
 use reqwest::{Method, RequestBuilder, Response, StatusCode};
 use rustls::pki_types::ServerName;
 use tokio::net::TcpStream;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use tokio_tungstenite::tungstenite::Error;
@@ -24,6 +25,10 @@ use crate::tls::{Certificate, check_plain, client_config, host_of};
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Less than a node waits for a connection's next request.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A call gives up on a server that has been [silent](Connector::silence) for this long.
+const CALL_PATIENCE: Duration = Duration::from_secs(15);
 /// A WebSocket's read buffer. It is small, because the library clears all of it before each read.
 pub const READ_BUFFER_BYTES: usize = 8 << 10;
 
@@ -84,7 +89,8 @@ impl Connector {
     }
 
     /// Asks the servers of a site, or of all sites, in turn until one can answer. A `POST` goes to the next only
-    /// if it had no effect. An answer that is not a success becomes an error, in the server's words.
+    /// if it had no effect. An answer that is not a success becomes an error, in the server's words. A server may take as long
+    /// as it needs, unless it falls silent.
     pub async fn call(
         &self,
         site: Option<&str>,
@@ -96,7 +102,11 @@ impl Connector {
         for node in nodes?.into_iter().filter(|node| node.role == Role::Server) {
             let request = request(self.at(&node.address)).build()?;
             let may_repeat = request.method().is_idempotent();
-            let cause = match self.http.execute(request).await {
+            let answer = tokio::select! {
+                answer = self.http.execute(request) => answer.map_err(|error| (error.is_connect(), error)),
+                error = self.silence(&node.address, CALL_PATIENCE) => Err((false, error)),
+            };
+            let cause = match answer.map(|answer| self.until_silence(&node.address, answer)) {
                 Ok(answer) if answer.status().is_success() => return Ok(answer),
                 Ok(answer) => {
                     let status = answer.status();
@@ -107,8 +117,8 @@ impl Connector {
                     }
                     text
                 }
-                Err(error) if may_repeat || error.is_connect() => anyhow!(error).root_cause().to_string(),
-                Err(error) => bail!(
+                Err((is_unsent, error)) if may_repeat || is_unsent => anyhow!(error).root_cause().to_string(),
+                Err((_, error)) => bail!(
                     "{} did not answer, and may have acted on the request: {}",
                     node.name,
                     anyhow!(error).root_cause()
@@ -117,6 +127,48 @@ impl Connector {
             problem = anyhow!("{} at {}: {}", node.name, node.address, cause.trim_end());
         }
         Err(problem.context("no server could answer"))
+    }
+
+    /// Waits until a node has answered nothing at all for a while. A long request alone cannot tell a frozen one from a busy one.
+    pub fn silence(&self, address: &str, patience: Duration) -> impl Future<Output = reqwest::Error> + use<> {
+        let (connector, address) = (self.clone(), address.to_owned());
+        async move {
+            let mut unanswered = Duration::ZERO;
+            loop {
+                sleep(PROBE_INTERVAL).await;
+                let probe = connector.at(&address).get("nodes").timeout(PROBE_TIMEOUT).send();
+                // In a task, since nothing polls this future while the caller is slow to read.
+                let timed = tokio::spawn(async { (Instant::now(), probe.await, Instant::now()) });
+                match timed.await {
+                    Ok((start, Err(error), end)) if error.is_timeout() || error.is_connect() => {
+                        unanswered += PROBE_INTERVAL + (end - start).min(PROBE_TIMEOUT);
+                        if unanswered >= patience {
+                            return error;
+                        }
+                    }
+                    _ => unanswered = Duration::ZERO,
+                }
+            }
+        }
+    }
+
+    /// The same answer, whose body fails if the node falls silent between two pieces.
+    fn until_silence(&self, address: &str, answer: Response) -> Response {
+        let (connector, address) = (self.clone(), address.to_owned());
+        let (status, headers) = (answer.status(), answer.headers().clone());
+        let pieces = stream::unfold(Box::pin(answer.bytes_stream()), move |mut pieces| {
+            let silence = connector.silence(&address, CALL_PATIENCE);
+            async move {
+                let piece = tokio::select! {
+                    piece = pieces.next() => piece?,
+                    error = silence => Err(error),
+                };
+                Some((piece, pieces))
+            }
+        });
+        let mut watched = axum::http::Response::new(reqwest::Body::wrap_stream(pieces));
+        (*watched.status_mut(), *watched.headers_mut()) = (status, headers);
+        watched.into()
     }
 
     /// Opens a WebSocket. `path` is whole, from its first `/`.
@@ -192,5 +244,63 @@ impl Endpoint<'_> {
     /// A `DELETE` request.
     pub fn delete(&self, path: &str) -> RequestBuilder {
         self.request(Method::DELETE, path)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::Router;
+    use axum::body::Body;
+    use axum::routing::get;
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    /// Far longer than any call here should take.
+    const HANG: Duration = Duration::from_secs(120);
+
+    async fn server(router: Router) -> String {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        tokio::spawn(crate::serve(listener, router, crate::Acceptor(None), 99));
+        address
+    }
+
+    /// It has begun one answer, and gives no other.
+    async fn frozen() -> String {
+        let begun =
+            async || Body::from_stream(stream::iter([io::Result::Ok("a start")]).chain(stream::pending()));
+        let router = Router::new().route("/layouts/main/begun", get(begun));
+        server(router.fallback(std::future::pending::<()>)).await
+    }
+
+    fn connector(addresses: &[String]) -> Connector {
+        let node = |it| serde_json::json!({"name": it, "site": "a", "role": "server", "address": it});
+        let nodes = Vec::from_iter(addresses.iter().map(node));
+        let file =
+            serde_json::json!({"cluster": "test", "layout": "main", "secret": "secret", "nodes": nodes});
+        Connector::new(&serde_json::from_value(file).unwrap()).unwrap()
+    }
+
+    #[tokio::test]
+    async fn a_call_ends_if_its_server_freezes_and_not_if_that_is_only_slow() {
+        let slow = async || sleep(CALL_PATIENCE + 2 * PROBE_TIMEOUT).await;
+        let router = Router::new().route("/layouts/main/slow", get(slow)).fallback(async || "well");
+        let connector = connector(&[frozen().await, server(router).await]);
+        let text = async |method: Method, path: &str| {
+            let answer = connector.call(None, |node| node.request(method.clone(), path)).await?;
+            anyhow::Ok(answer.text().await?)
+        };
+        let calls = async {
+            tokio::join!(
+                text(Method::GET, "any"),
+                text(Method::GET, "slow"),
+                text(Method::POST, "any"),
+                text(Method::GET, "begun")
+            )
+        };
+        let (read, slow, change, begun) = timeout(HANG, calls).await.expect("a call hangs");
+        assert_eq!([read.unwrap(), slow.unwrap()], ["well", ""]);
+        assert!(change.unwrap_err().to_string().contains("may have acted") && begun.is_err());
     }
 }

@@ -29,8 +29,7 @@ use crate::process::Node;
 
 /// Requests under way for each user, and for all who have not signed in. The server has its own, lower limit.
 const MAX_UNDER_WAY: usize = 2 * MAX_REQUESTS_PER_USER;
-const PROBE_INTERVAL: Duration = Duration::from_secs(1);
-const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+const SILENCE: Duration = Duration::from_secs(5);
 /// The server's own refusal at the deadline says more, and comes first.
 const GRACE: Duration = Duration::from_millis(500);
 /// By then the relay's own feed has what an answer showed, unless that is lost for good.
@@ -81,12 +80,12 @@ async fn forward(
     let late = OptionFuture::from(limit.map(|it| sleep(Duration::from_millis(it.timeout_ms) + GRACE)));
     let answer = tokio::select! {
         answer = forwarder.send(&address, request) => answer?,
-        _ = silence(node.clone(), address.clone()) => return Err(no_answer()),
+        _ = node.connector.silence(&address, SILENCE) => return Err(no_answer()),
         Some(()) = late => return Err(Problem::late("the relay's server did not answer in time, and may have acted on the request")),
     };
     let (status, headers) = (answer.status(), end_to_end(answer.headers().clone()));
     let pieces = answer.bytes_stream().inspect(move |_| _ = &place);
-    Ok((status, headers, stream_until(pieces, silence(node.clone(), address))).into_response())
+    Ok((status, headers, stream_until(pieces, node.connector.silence(&address, SILENCE))).into_response())
 }
 
 impl Forwarder {
@@ -113,20 +112,6 @@ impl Forwarder {
             *answered = Some((vector, Instant::now()));
         }
         Ok(answer)
-    }
-}
-
-/// Waits until a server no longer answers at all. A long request alone cannot tell a frozen one from a busy one.
-async fn silence(node: Arc<Node>, address: String) -> reqwest::Error {
-    loop {
-        sleep(PROBE_INTERVAL).await;
-        let probe = node.connector.at(&address).get("nodes").timeout(PROBE_TIMEOUT).send();
-        // In a task, since nothing polls this future while the caller is slow to read.
-        if let Ok(Err(error)) = tokio::spawn(probe).await
-            && error.is_timeout()
-        {
-            return error;
-        }
     }
 }
 
