@@ -38,6 +38,8 @@ const PASSING: [StatusCode; 4] = [
     StatusCode::SERVICE_UNAVAILABLE,
     StatusCode::GATEWAY_TIMEOUT,
 ];
+/// How often all servers are asked, each time after a sync, before their refusal stands.
+const FETCH_ROUNDS: usize = 8;
 const FETCH_PAUSE: Duration = Duration::from_millis(250);
 
 /// How to open a [`Client`].
@@ -192,18 +194,30 @@ impl Client {
     }
 
     /// [Syncs](Self::sync), and gives a layout that a server has just checked against its settled one. This copy's own came from a
-    /// snapshot that nobody had checked. It fails if that server's is damaged.
+    /// snapshot that nobody had checked. It fails if that server's is damaged, or if no server can give one.
     pub async fn checked_layout(&mut self) -> Result<Layout> {
-        let mut patience = FIRST_FETCH_PATIENCE;
+        let (mut patience, mut rounds) = (FIRST_FETCH_PATIENCE, 0);
         loop {
             self.sync().await?;
             let request = self.connector.at(&self.node(self.in_use).address).get("snapshot");
             match fetch(request.timeout(patience)).await? {
                 Ok(snapshot) => return Ok(heavy(|| Layout::load(&snapshot)).await?),
                 Err(cause) if cause.is_timeout() => patience *= 2,
+                Err(cause) if cause.status() == Some(StatusCode::SERVICE_UNAVAILABLE) => {
+                    rounds += 1;
+                    match self.snapshot_from_any_server().await {
+                        Ok(snapshot) => return Ok(heavy(|| Layout::load(&snapshot)).await?),
+                        Err(error) if rounds == FETCH_ROUNDS => return Err(error.context(cause)),
+                        Err(_) => tokio::time::sleep(FETCH_PAUSE).await,
+                    }
+                }
                 Err(_) => tokio::time::sleep(FETCH_PAUSE).await,
             }
         }
+    }
+
+    async fn snapshot_from_any_server(&self) -> Result<Vec<u8>> {
+        Ok(self.connector.call(None, |node| node.get("snapshot")).await?.bytes().await?.into())
     }
 
     /// Offline, a client has no connection and goes on taking edits.

@@ -7,7 +7,7 @@ use loft_store::{Folder, Identity, Store};
 use rustix::process::Signal;
 
 use super::{beside, command, run};
-use crate::harness::{Api, Cluster, eventually, failure_of};
+use crate::harness::{Api, Cluster, Process, eventually, failure_of};
 
 const LIVE_FILE: &str = "blob.live";
 /// A format version and a checksum.
@@ -59,4 +59,23 @@ fn a_copy_that_opens_a_damaged_layout_has_it_mended() {
     assert!(cluster.log("a-1").contains("and is mended"));
     let (status, file) = Api::at(&cluster, "a-1").text("export?timeout_ms=60000", None);
     assert!(status == 200 && !file.contains("666"), "{file}");
+}
+
+#[test]
+fn an_export_passes_over_a_server_that_cannot_write_a_temporary_file_or_says_so() {
+    let mut cluster = Cluster::start(&["--sites", "2", "--servers", "1"]);
+    cluster.copy("a").save_box("Pump", 1);
+    let harm = |cluster: &mut Cluster, index: usize| {
+        let name = cluster.file.nodes[index].name.clone();
+        let setting = format!("TMPDIR={}", cluster.dir().join("absent").display());
+        cluster.kill(&name);
+        cluster.file.nodes[index].command.splice(..0, ["env".into(), setting]);
+        cluster.restart(&name);
+        cluster.wait_until_healthy();
+    };
+    harm(&mut cluster, 0);
+    assert!(Process::start(&mut command(&cluster, "export --site a -o out.jsonl")).wait());
+    assert!(fs::read_to_string(super::beside(&cluster, "out.jsonl")).unwrap().contains("Pump"));
+    harm(&mut cluster, 1);
+    assert!(failure_of(&mut command(&cluster, "export --site a")).contains("cannot use a temporary file"));
 }
