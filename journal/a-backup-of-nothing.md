@@ -8,4 +8,4 @@
 
 **Fix.** Both first ask whether the trailing copy is of the cluster's layout. A backup waits for that, and until then the server has no digest.
 
-**Test.** `an_empty_server_has_no_settled_layout_to_give_until_it_has_the_restored_one` tests that question. That the backup asks it was checked only with the tester's script, which needs slow disks.
+**Test.** `an_empty_server_has_no_settled_layout_to_give_until_it_has_the_restored_one` tests that question. `the_first_backup_from_a_server_that_started_empty_has_the_restored_layout` takes a backup on real processes, and without the fix failed in 18 of 20 runs.
