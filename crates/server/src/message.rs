@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use loft_layout::Base;
-use loft_wire::Vector;
+use loft_wire::{StreamId, Vector};
 use serde::{Deserialize, Serialize};
 
 use crate::forks::Auditing;
@@ -171,8 +171,10 @@ pub(crate) struct Report {
     pub accepted: Vector,
     pub held: Vector,
     pub visible: Vector,
-    /// For a receiver that is catching up: what it last held as a member.
-    pub seen: Vector,
+    /// For a receiver that is catching up: what it last held as a member, and in which run.
+    pub seen: Option<(u64, Vector)>,
+    /// For such a receiver at its site: the [runs](crate::runs) that it has met there.
+    pub met: Vec<StreamId>,
     /// The time of the newest edit that was visible a grace period ago.
     pub mark_us: u64,
     /// A mark that it knows every site to have reached, with edits that are all in `accepted`.

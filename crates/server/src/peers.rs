@@ -1,9 +1,9 @@
 //! What is known of each other server, from its reports.
 //!
-//! Everything but `seen` and the clock offset is about the peer's current run, and is forgotten when a
+//! Everything but what was `seen` and the clock offset is about the peer's current run, and is forgotten when a
 //! report names another. Within a run, knowledge only grows, so reports may come in any order.
 
-use loft_wire::Vector;
+use loft_wire::{StreamId, Vector};
 
 use crate::bulk::Arriving;
 use crate::copies::Inquiry;
@@ -54,6 +54,9 @@ pub(crate) struct Peer {
     pub visible: Vector,
     /// What it held when it was last a member, in this run or an earlier one.
     pub seen: Vector,
+    pub seen_run: Option<u64>,
+    /// The runs that it has met at this site.
+    pub met: Vec<StreamId>,
     pub mark_us: u64,
     pub least_mark_us: u64,
     /// Its question, and the search for the answer.
@@ -92,6 +95,7 @@ impl Peer {
                 met_us: now_us,
                 told_of_start_us: now_us,
                 seen,
+                seen_run: self.seen_run,
                 offset_us: self.offset_us,
                 leeway_us: self.leeway_us,
                 has_origin: self.has_origin,
@@ -106,6 +110,7 @@ impl Peer {
             (self.lacks_past, self.is_hung) = (report.lacks_past, report.is_hung);
             self.last_entry = report.last_entry;
             self.unreached.clone_from(&report.unreached);
+            self.met.clone_from(&report.met);
             if self.question.as_ref().map(|(question_us, _)| *question_us) != report.question_us {
                 self.question = report.question_us.map(|question_us| (question_us, Inquiry::new(now_us)));
             }
@@ -157,6 +162,7 @@ impl Peer {
         self.accepted.join(&self.held);
         if self.is_member() {
             self.seen.clone_from(&self.held);
+            self.seen_run = self.run;
         }
     }
 

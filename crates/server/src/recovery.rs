@@ -17,6 +17,7 @@ use crate::message::Standing;
 use crate::peers::Peer;
 use crate::record::{self, Checkpoint, LIVE_BLOB, Place, Record, TRAILING_BLOB, TrailingCheckpoint};
 use crate::replica::{Merged, Replica};
+use crate::runs::{RUNS_BLOB, Runs};
 use crate::shelf::Shelf;
 use crate::workers::{Archive, Blobs, Failure, Judge, Lane, Live, LiveTask, Log, Machine, Settler};
 use crate::{Action, Config, Notice, Now, Server, Worker};
@@ -67,6 +68,7 @@ pub fn start(
         }
         None => (Place::default(), Trailing::new()),
     };
+    let runs = read_blob(&folder, RUNS_BLOB, record::decode::<Runs>)?.unwrap_or_default();
     let mut shelf = Shelf::default();
     (shelf.live, shelf.trailing) = (replica.accepted().clone(), place.done.clone());
     shelf.blobs = Blobs::of(&folder);
@@ -118,7 +120,7 @@ pub fn start(
         Machine::Judge(Judge::default()),
     ];
     let server =
-        Server::new(cx, shelf, replay.feed, progress, replay.consensus, condition == Condition::Fresh);
+        Server::new(cx, shelf, replay.feed, progress, replay.consensus, runs, condition == Condition::Fresh);
     Ok((server, machines.map(Worker::new)))
 }
 

@@ -27,6 +27,7 @@ use crate::members::Steward;
 use crate::message::{Message, Purpose};
 use crate::refill::Refill;
 use crate::register::{Change, Requests};
+use crate::runs::Runs;
 use crate::settlement::Settlement;
 use crate::shelf::Shelf;
 use crate::supply::{Reader, Supply, decline, send_items, send_stock};
@@ -41,6 +42,7 @@ pub struct Server {
     join: Option<Join>,
     /// From then until it is a witness.
     probation: Option<Join>,
+    runs: Runs,
     /// While it is the arbiter and a peer could do better: how far its trailing copy has come, and since when.
     outrun: Option<(u64, u64)>,
     /// How far its data folder could be trusted when this run began.
@@ -93,6 +95,7 @@ impl Server {
         feed: Feed,
         progress: Progress,
         consensus: Vec<Bytes>,
+        runs: Runs,
         is_founder: bool,
     ) -> Self {
         cx.replica.doubts_mut().audited_upto = cx.replica.visible().rulings;
@@ -100,6 +103,7 @@ impl Server {
             clock: Clock::new(&cx),
             join: Some(Join::new(&cx)),
             probation: None,
+            runs,
             outrun: None,
             disk: if is_founder { Disk::New } else { Disk::Intact },
             register_version: 0,

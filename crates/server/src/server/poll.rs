@@ -91,6 +91,7 @@ impl Server {
             self.disk = Disk::Suspect;
         }
         self.take_seat()?;
+        self.runs.catch_up(&mut self.cx);
         self.probation = self.join.take();
         self.cx.standing = Standing::Member;
         self.log.condition = Some(Condition::CaughtUp);

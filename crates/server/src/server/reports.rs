@@ -1,6 +1,6 @@
 //! The reports in which servers tell each other, at intervals, what they have and what they are doing.
 
-use loft_wire::Vector;
+use loft_wire::StreamId;
 
 use super::Server;
 use crate::message::{Message, Report};
@@ -32,7 +32,8 @@ impl Server {
             accepted: compact(cx.replica.accepted()),
             held: compact(cx.replica.held()),
             visible: compact(cx.replica.visible()),
-            seen: Vector::default(),
+            seen: None,
+            met: Vec::new(),
             mark_us: self.marks.own_mark_us(cx),
             least_mark_us: self.marks.least_mark_us(),
             question_us: self.copies.question_us(),
@@ -61,7 +62,8 @@ impl Server {
             let mut report =
                 Box::new(Report { echo: peer.run.map(|run| (run, peer.sent_us)), answer, ..common.clone() });
             if !peer.is_member() {
-                report.seen = cx.replica.ledger().compact(&peer.seen);
+                report.seen = peer.seen_run.map(|run| (run, cx.replica.ledger().compact(&peer.seen)));
+                report.met.extend(cx.config.is_near(to).then_some(&self.runs.met).into_iter().flatten());
             }
             let wants_stock = (peer.stuck || peer.lacks_past) && cx.reaches(to);
             cx.send(to, Message::Report(report));
@@ -74,13 +76,19 @@ impl Server {
     pub(super) fn take_report(&mut self, from: usize, report: &Report) {
         let cx = &mut self.cx;
         let (run, now_us) = (cx.stream.run, cx.now_us());
-        cx.starts_heard += u64::from(cx.config.is_near(from) && cx.peers[from].run != Some(report.run));
+        if cx.config.is_near(from) && cx.peers[from].run != Some(report.run) {
+            cx.starts_heard += 1;
+            self.runs.meet(cx, StreamId { server: from as u16, run: report.run });
+        }
         cx.peers[from].take_report(report, run, cx.replica.ledger(), now_us);
         cx.replica.learn_saved(&cx.peers[from].visible);
         if report.awaits_bulk {
             cx.note_awaiting(from);
         }
-        if self.join.as_ref().is_some_and(|join| join.is_contradicted_by(cx, from, &report.seen)) {
+        if let (Some(join), Some((seen_run, seen))) = (&self.join, &report.seen)
+            && !self.runs.has_made_up_for(*seen_run)
+            && join.is_contradicted_by(cx, from, seen)
+        {
             self.log.condition = Some(Condition::Contradicted);
         }
     }

@@ -12,6 +12,7 @@ use crate::CopyId;
 use crate::copies::vet;
 use crate::item::{BySource, Item};
 use crate::record::{self, Checkpoint, LIVE_BLOB, Record};
+use crate::runs::{RUNS_BLOB, Runs};
 use crate::spool::Spool;
 use crate::supply::Reader;
 
@@ -22,6 +23,7 @@ pub(crate) enum ArchiveTask {
     ReadRefill(Read),
     MeasureRoom,
     Save(Arc<Checkpoint>),
+    SaveRuns(Runs),
     ReadVolume {
         peer: usize,
         id: u64,
@@ -93,6 +95,9 @@ impl Archive {
                 self.folder.write_blob(LIVE_BLOB, &record::encode(&checkpoint))?;
                 results.push(Finished::Blobs(Blobs::of(&self.folder)));
                 Finished::LiveSaved { vector: checkpoint.covered() }
+            }
+            ArchiveTask::SaveRuns(runs) => {
+                return Ok(self.folder.write_blob(RUNS_BLOB, &record::encode(&runs))?);
             }
             ArchiveTask::ReadVolume { peer, id, name } => Finished::VolumeRead {
                 peer,

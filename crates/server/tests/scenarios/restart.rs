@@ -19,6 +19,16 @@ fn copy_of(folder: &Path) -> TempDir {
     copy
 }
 
+/// Puts a folder back without a trace.
+fn roll_back(cluster: &Cluster, server: usize, snapshot: &TempDir) {
+    for file in
+        fs::read_dir(snapshot.path()).unwrap().map(Result::unwrap).filter(|it| it.file_name() != "identity")
+    {
+        fs::write(cluster.nodes[server].dir.path().join(file.file_name()), fs::read(file.path()).unwrap())
+            .unwrap();
+    }
+}
+
 /// A site of three at which only servers 0 and 1 have an edit, and a backup of 1 from before it.
 fn saved_without_server_2() -> (Cluster, TempDir) {
     let mut cluster = Cluster::new(1, 3);
@@ -77,12 +87,7 @@ fn rolled_back_unseen() -> (Cluster, usize) {
     let snapshot = copy_of(cluster.nodes[1].dir.path());
     cluster.save(author, create("A", 1));
     [0, 1].into_iter().for_each(|server| cluster.crash(server));
-    for file in
-        fs::read_dir(snapshot.path()).unwrap().map(Result::unwrap).filter(|it| it.file_name() != "identity")
-    {
-        fs::write(cluster.nodes[1].dir.path().join(file.file_name()), fs::read(file.path()).unwrap())
-            .unwrap();
-    }
+    roll_back(&cluster, 1, &snapshot);
     cluster.cut.clear();
     cluster.start(1);
     cluster.until("it serves", |it| it.status(1).serving);
@@ -220,10 +225,9 @@ fn after_a_power_cut_a_server_shows_the_last_saved_edit_from_the_moment_that_it_
     }
 }
 
-/// Another site remembers what a server held before it lost its disk, and tells it so a restart later.
-#[test]
-#[should_panic(expected = "the site serves")]
-fn a_folder_that_has_made_up_for_a_loss_is_not_taken_for_old_again() {
+/// Only server 3 of its site has an edit, which the other site has seen. It then loses its disk during a cut, with or without
+/// a power cut at its site, and catches up.
+fn with_a_disk_replaced_during_a_cut(loses_power: bool) -> Cluster {
     let mut cluster = Cluster::new(2, 3);
     let author = cluster.open(0);
     cluster.isolate(&[4, 5]);
@@ -232,18 +236,51 @@ fn a_folder_that_has_made_up_for_a_loss_is_not_taken_for_old_again() {
     cluster.cut.clear();
     cluster.isolate(&[3, 4, 5]);
     cluster.wipe(3);
+    if loses_power {
+        [4, 5].into_iter().for_each(|server| cluster.crash(server));
+        [4, 5].into_iter().for_each(|server| cluster.start(server));
+    }
     cluster.start(3);
     cluster.until("it has made up for it", |it| it.status(3).witness && it.status(3).unfinished.is_none());
-
-    [3, 4, 5].into_iter().for_each(|server| cluster.crash(server));
-    cluster.cut.clear();
-    cluster.start(3);
+    // Its folder has yet to say so.
     cluster.run(SECOND);
-    cluster.crash(3);
-    cluster.isolate(&[3, 4, 5]);
-    cluster.wipe(4);
-    [3, 4, 5].into_iter().for_each(|server| cluster.start(server));
-    cluster.until("the site serves", |it| it.status(3).serving);
+    cluster
+}
+
+/// Another site remembers what a server held before it lost its disk, and tells it so a restart later.
+#[test]
+fn a_folder_that_has_made_up_for_a_loss_is_not_taken_for_old_again() {
+    for loses_power in [false, true] {
+        let mut cluster = with_a_disk_replaced_during_a_cut(loses_power);
+        [3, 4, 5].into_iter().for_each(|server| cluster.crash(server));
+        cluster.cut.clear();
+        cluster.start(3);
+        cluster.run(SECOND);
+        cluster.crash(3);
+        cluster.isolate(&[3, 4, 5]);
+        cluster.wipe(4);
+        [3, 4, 5].into_iter().for_each(|server| cluster.start(server));
+        cluster.until("the site serves", |it| it.status(3).serving);
+    }
+}
+
+#[test]
+fn but_another_site_still_shows_that_it_has_been_rolled_back_since() {
+    for restarts in [false, true] {
+        let mut cluster = with_a_disk_replaced_during_a_cut(false);
+        let snapshot = copy_of(cluster.nodes[3].dir.path());
+        cluster.cut.clear();
+        if restarts {
+            cluster.crash(3);
+            cluster.start(3);
+        }
+        cluster.run(10 * SECOND);
+        [3, 4, 5].into_iter().for_each(|server| cluster.crash(server));
+        roll_back(&cluster, 3, &snapshot);
+        cluster.start(3);
+        cluster.run(SECOND);
+        assert!(cluster.status(3).problem.unwrap().contains("may be old"));
+    }
 }
 
 #[test]
