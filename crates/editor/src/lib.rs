@@ -121,7 +121,7 @@ impl Editor {
         if !self.writers.contains(&writer) {
             self.writers.push(writer);
         }
-        self.history.record(before, host.layout());
+        self.history.record(before, host.layout(), &self.writers);
         self.trouble.await_verdicts(request);
         self.layout_changed(host.layout());
         Ok(())

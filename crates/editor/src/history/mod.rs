@@ -87,11 +87,14 @@ impl History {
     }
 
     /// Adds an edit, which has just been made, to the open step.
-    pub fn record(&mut self, mut before: Step, layout: &Layout) {
+    pub fn record(&mut self, mut before: Step, layout: &Layout, own: &[Writer]) {
         let steps = self.stacks.iter().flatten().chain(&self.open).chain([&before]);
         if let Some(passing) = Passing::by(&before, layout, steps) {
-            let steps = self.stacks.iter_mut().flatten().chain(&mut self.open).chain([&mut before]);
-            steps.for_each(|step| passing.rewrite(step));
+            passing.rewrite(&mut before, &|_| true);
+            for step in self.stacks.iter_mut().flatten().chain(&mut self.open) {
+                let then = Step { sight: step.sight.clone(), ..Step::default() };
+                passing.rewrite(step, &|gone| !then.is_news(layout, own, gone));
+            }
         }
         self.open.get_or_insert_with(|| Step::at(layout)).absorb(before, layout);
     }

@@ -56,6 +56,8 @@ pub struct Step {
     /// The shapes that it made, as the requests that would make them as it left them.
     pub(super) created: BTreeMap<String, Request>,
     pub(super) deleted: BTreeMap<String, Request>,
+    /// In the notes on one edit, the identities of those.
+    pub(super) deleting: Vec<(String, Id)>,
     /// For each of those, the mounts that it lacked, which say what its ends were on.
     pub(super) mounts: BTreeMap<String, Vec<(String, Value)>>,
     /// For each of those too, the attributes that somebody had set, with the values that they showed.
@@ -113,6 +115,7 @@ impl Step {
                 Request::Delete { shape } => {
                     let Some(shape) = layout.shape(shape) else { continue };
                     step.deleted.insert(shape.name().into(), shape.request());
+                    step.deleting.push((shape.name().into(), shape.id()));
                     let mounts = Some(unwritten_mounts(layout, shape, |_| true)).filter(|it| !it.is_empty());
                     step.mounts.extend(mounts.map(|mounts| (shape.name().into(), mounts)));
                     let typed = shape.attributes().filter(|it| is_typed(*it));

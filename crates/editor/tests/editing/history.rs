@@ -295,3 +295,21 @@ fn the_gap_of_a_constraint_that_has_a_namesake_can_be_changed() {
     assert_eq!(desk.call("setGap", json!({"constraint": "c1", "typed": "30"})), true);
     assert_eq!((desk.mm(["P.x1"]), desk.equations().len()), ([230.0], 16));
 }
+
+#[test]
+fn a_step_from_before_a_namesake_arrived_stays_with_its_own_shape() {
+    let mut ana = Desk::new(&[]);
+    let mut ben = ana.colleague();
+    for (desk, now_us, w) in [(&mut ana, 1_000, 70), (&mut ben, 2_000, 90)] {
+        desk.host.now_us = now_us;
+        let shape = json!({"op": "create", "shape": "T", "kind": "box", "w": w, "part": "TK-1"});
+        desk.host.edit(&loft_formats::parse_edit(&shape.to_string()).unwrap()).unwrap();
+        assert!(desk.set("T", "part", "TK-2"));
+    }
+    ana.exchange(&mut ben);
+    ben.select(&["T"]);
+    ben.run("delete");
+    (0..2).for_each(|_| assert_eq!(ben.run("undo"), Json::Null));
+    assert_eq!(ben.mm(["T.w", "T_2.w"]), [90.0, 70.0]);
+    assert_eq!([ben.text("T.part"), ben.text("T_2.part")], ["TK-1", "TK-2"]);
+}
