@@ -49,9 +49,15 @@ impl Archive<'_> {
 }
 
 impl History {
-    /// All that it remembers of the edits in a layout, which has at least the items that were `visible`, and the
-    /// verdicts that the layout is about to be given.
-    pub fn archive(&self, layout: &Layout, visible: &Vector, verdicts: &Verdicts) -> io::Result<Archive<'_>> {
+    /// All that it remembers of the edits in a layout, and the verdicts that the layout is about to be given. The
+    /// layout has the items that were `visible`, and may have any others that it has `reached` since.
+    pub fn archive(
+        &self,
+        layout: &Layout,
+        visible: &Vector,
+        reached: &Vector,
+        verdicts: &Verdicts,
+    ) -> io::Result<Archive<'_>> {
         let _upkeep = self.upkeep.lock().expect("a panic ends the process");
         self.flush()?;
         let segments = self.lock().segments.clone();
@@ -77,7 +83,9 @@ impl History {
             rows.add_verdicts(verdicts);
             parts.push(Part::Trimmed(segment::pack(&mut rows, Detail::Whole)?));
         }
-        Ok(Archive { _upkeep, parts, missing: visible.without(&held).count() })
+        let mut wanted = Coverage::of(reached);
+        wanted.join(&visible);
+        Ok(Archive { _upkeep, parts, missing: wanted.without(&held).count() })
     }
 
     /// Adds a file of an [`Archive`], as the history of one batch.

@@ -52,8 +52,9 @@ pub(crate) async fn inspect<T: Send + 'static>(
 
 fn ask(node: &Node, time_us: u64) -> oneshot::Receiver<SettledDigest> {
     let (reply, answer) = oneshot::channel();
-    let take = move |layout: &loft_layout::Layout, ruling| {
+    let take = move |layout: &loft_layout::Layout, done: &loft_wire::Vector| {
         if !reply.is_closed() {
+            let ruling = done.rulings;
             let mut last = LAST.lock().expect("a panic ends the process");
             last.take_if(|last| last.ruling != ruling);
             let hash = || SettledDigest { ruling, digest: blake3::Hash::from(layout.digest()).to_string() };

@@ -56,9 +56,9 @@ async fn backup(mut call: Call, State(node): State<Arc<Node>>) -> Result<Respons
     let settled = timeout(patience, settled_layout(&node, extent.clone())).await.ok().transpose()?;
     let (has_every_site, visible) = (is_synced && settled.is_some(), extent.0);
     // Read after the layout, the register names every user who has edited that.
-    let mut layout = match settled {
-        Some(layout) => layout,
-        None => live.with_copy(std::mem::take).await?,
+    let (mut layout, reached) = match settled {
+        Some(settled) => settled,
+        None => (live.with_copy(std::mem::take).await?, inspect(&node, Server::extent).await?.0),
     };
     let (register, is_current) = releases::freshest(&node).await?;
     let time = utc(inspect(&node, Server::date_us).await?);
@@ -83,7 +83,7 @@ async fn backup(mut call: Call, State(node): State<Arc<Node>>) -> Result<Respons
         node.past.shown.empty_into(&stores.history)?;
         layout.solve();
         let verdicts = layout.judge(&[]).expect("no verdict is in flight");
-        let history = stores.history.archive(&layout, &visible, &verdicts)?;
+        let history = stores.history.archive(&layout, &visible, &reached, &verdicts)?;
         layout.apply_ruling(&Ruling { verdicts, ..Ruling::default() });
         layout.solve();
         let checkpoint = layout.checkpoint();
@@ -111,13 +111,13 @@ async fn backup(mut call: Call, State(node): State<Arc<Node>>) -> Result<Respons
     }))
 }
 
-/// A clone of the trailing copy, once that has settled every edit of an extent.
-async fn settled_layout(node: &Node, extent: (Vector, u64)) -> Result<Layout, Problem> {
+/// A clone of the trailing copy, once that has settled every edit of an extent, and all that it has taken in by then.
+async fn settled_layout(node: &Node, extent: (Vector, u64)) -> Result<(Layout, Vector), Problem> {
     inspect_until(node, move |server| server.has_settled_layout() && server.has_cut(&extent)).await?;
     let rulings = inspect(node, |server| server.extent().0.rulings).await?;
     inspect_until(node, move |server| server.status().trailing_rulings >= rulings).await?;
     let (reply, answer) = oneshot::channel();
-    let clone = move |layout: &Layout, _| _ = reply.send(layout.clone());
+    let clone = move |layout: &Layout, done: &Vector| _ = reply.send((layout.clone(), done.clone()));
     node.send(Input::Visit(Lane::Trailing, Box::new(move |worker, _| worker.when_settled(0, clone))));
     answer.await.map_err(|_| Problem::unavailable("the server is busy"))
 }

@@ -25,7 +25,7 @@ use crate::spool::{Queue, Spool};
 
 const MAX_WATCHERS: usize = 32;
 
-type Watcher = Box<dyn FnOnce(&Layout, u64) + Send>;
+type Watcher = Box<dyn FnOnce(&Layout, &Vector) + Send>;
 type KeyWatcher = Box<dyn FnMut(&str, &Layout, u64) + Send>;
 
 #[derive(Debug)]
@@ -162,7 +162,7 @@ impl Settler {
     fn show_watchers(&mut self) {
         let is_due = |(time_us, _): &mut _| self.cutting.is_none() && *time_us <= self.trailing.bound();
         for (_, watcher) in self.watchers.extract_if(.., is_due) {
-            watcher(self.trailing.layout(), self.place.done.rulings);
+            watcher(self.trailing.layout(), &self.place.done);
         }
     }
 
