@@ -160,6 +160,7 @@ pub(crate) struct Report {
     pub unreached: Vec<usize>,
     /// How good its consensus log is, if it could stand.
     pub last_entry: Option<(u64, u64)>,
+    pub has_arbiter: bool,
     pub edition: Edition,
     /// The sender's monotonic clock, to be echoed.
     pub sent_us: u64,

@@ -26,6 +26,7 @@ pub(crate) struct Peer {
     pub is_hung: bool,
     pub unreached: Vec<usize>,
     pub last_entry: Option<(u64, u64)>,
+    pub has_arbiter: bool,
     /// The membership that it has, and when it was last sent a newer one.
     pub edition: Edition,
     pub informed_us: Option<u64>,
@@ -108,7 +109,7 @@ impl Peer {
             (self.stuck, self.copies, self.least_relayed) =
                 (report.stuck, report.copies, report.least_relayed);
             (self.lacks_past, self.is_hung) = (report.lacks_past, report.is_hung);
-            self.last_entry = report.last_entry;
+            (self.last_entry, self.has_arbiter) = (report.last_entry, report.has_arbiter);
             self.unreached.clone_from(&report.unreached);
             self.met.clone_from(&report.met);
             if self.question.as_ref().map(|(question_us, _)| *question_us) != report.question_us {

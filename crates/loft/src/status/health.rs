@@ -64,6 +64,7 @@ fn unready_but_for(answer: &Result<NodeStatus>, is_relayed: bool) -> Option<Stri
     let problems = [
         (server.arbiter.is_none() && !is_relayed)
             .then(|| "with no arbiter: verdicts and settlement wait".into()),
+        (is_relayed && !server.voting).then(|| "not voting until it reaches the arbiter".into()),
         server.unfinished.as_ref().map(|what| format!("not caught up: it has yet to {what}")),
         server.in_doubt.then(|| "auditing its layout for a fork: syncs wait".into()),
     ];
@@ -91,13 +92,13 @@ impl Survey<'_> {
         joined([known, fullness, status.certificate_days.map(expiry)])
     }
 
-    /// Whether a voter reaches a peer that follows an arbiter, which the voter itself does not reach.
+    /// Whether a server reaches a peer that follows an arbiter, which it does not reach itself.
     fn is_relayed(&self, server: &Status) -> bool {
         let roster = self.cluster.roster();
         let is_reached = |seat| server.reachable.contains(&seat);
         let peers = self.nodes().filter(|(node, _)| roster.index_of(&node.name).is_some_and(is_reached));
         let mut arbiters = peers.filter_map(|(_, answer)| answer.as_ref().ok()?.server.as_ref()?.arbiter);
-        server.voting && arbiters.any(|arbiter| !is_reached(arbiter))
+        arbiters.any(|arbiter| !is_reached(arbiter))
     }
 
     /// What is amiss with a server that waiting for it to start would not mend.

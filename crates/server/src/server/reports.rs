@@ -23,6 +23,7 @@ impl Server {
             is_hung: cx.cannot_log(),
             starts_heard: cx.starts_heard,
             last_entry: self.chain.last_entry(),
+            has_arbiter: self.chain.arbiter().is_some(),
             unreached: cx.config.peers().filter(|&peer| !cx.reaches(peer)).collect(),
             edition: cx.edition(),
             sent_us: cx.now_us(),

@@ -55,8 +55,19 @@ impl Server {
             !is_hung
                 && (*trailing_rulings > own || is_blind && has_two_sites(cx, |it| !unreached.contains(&it)))
         };
-        let is_outrun = self.office.is_some() && cx.reachable().any(is_better);
-        let since = self.outrun.filter(|&(rulings, _)| rulings == own).unwrap_or((own, cx.now_us()));
+        // The arbiter must hear for itself from the servers that a change waits for.
+        let reaches_more = |peer: usize| {
+            let Peer { is_hung, last_entry, unreached, .. } = &cx.peers[peer];
+            let own = Vec::from_iter(cx.config.peers().filter(|&it| !cx.reaches(it)));
+            !is_hung
+                && last_entry.is_some()
+                && unreached.len() < own.len()
+                && unreached.iter().all(|it| own.contains(it))
+        };
+        let is_outreached = self.steward.awaited().is_some() && cx.reachable().any(reaches_more);
+        let is_outrun = self.office.is_some() && (is_outreached || cx.reachable().any(is_better));
+        let progress = if is_outreached { 0 } else { own };
+        let since = self.outrun.filter(|&(it, _)| it == progress).unwrap_or((progress, cx.now_us()));
         self.outrun = is_outrun.then_some(since);
         let is_late = is_outrun && cx.since(since.1) >= OUTRUN_SILENCES * cx.config.silence_us;
         if is_late || cx.cannot_log() && !cx.config.roster.present().eq([cx.config.me]) {
@@ -67,8 +78,9 @@ impl Server {
     /// What verdicts wait for because this server has restarted, if anything. Replacing a server needs an arbiter.
     pub(super) fn awaited_by_vote(&self) -> Option<String> {
         let cx = &self.cx;
-        let is_stalled =
-            self.chain.consensus().is_some_and(|it| !it.is_voting()) && self.chain.arbiter().is_none();
+        let is_stalled = self.chain.consensus().is_some_and(|it| !it.is_voting())
+            && self.chain.arbiter().is_none()
+            && !cx.reachable().any(|peer| cx.peers[peer].has_arbiter);
         let silent = cx.names(cx.config.peers().filter(|&peer| !cx.reaches(peer)));
         (is_stalled && !silent.is_empty()).then(|| {
             format!(

@@ -206,9 +206,24 @@ impl Cluster {
 
     /// Cuts these servers off from all others.
     pub fn isolate(&mut self, side: &[usize]) {
-        for outside in self.servers().filter(|server| !side.contains(server)) {
-            self.cut.extend(side.iter().flat_map(|&inside| [(inside, outside), (outside, inside)]));
+        self.part(side, &Vec::from_iter(self.servers().filter(|server| !side.contains(server))));
+    }
+
+    /// Cuts every link between some servers and others.
+    pub fn part(&mut self, some: &[usize], others: &[usize]) {
+        for &other in others {
+            self.cut.extend(some.iter().flat_map(|&one| [(one, other), (other, one)]));
         }
+    }
+
+    /// Cuts the arbiter's site of three off from the next, and returns the servers of both.
+    pub fn detour(&mut self) -> [[usize; 3]; 2] {
+        self.until("there is an arbiter", |it| it.arbiter().is_some());
+        let site = self.arbiter().unwrap() / 3;
+        let [near, far] = [site, (site + 1) % 3].map(|site| [0, 1, 2].map(|index| 3 * site + index));
+        self.part(&near, &far);
+        self.run(3 * SECOND);
+        [near, far]
     }
 
     /// Opens a new copy, and returns its index once it has caught up.

@@ -163,6 +163,30 @@ fn the_register_is_changed_from_a_site_that_reaches_the_arbiter_only_through_the
 }
 
 #[test]
+fn a_server_that_restarts_at_such_a_site_says_that_nothing_waits_for_its_vote() {
+    let mut cluster = Cluster::new(3, 3);
+    let [near, far] = cluster.detour();
+    cluster.crash(far[0]);
+    link(&mut cluster, near[0], far[1]);
+    cluster.start(far[0]);
+    cluster.run(10 * SECOND);
+    let status = cluster.status(far[0]);
+    assert_eq!((status.voting, status.awaits), (false, None));
+}
+
+/// A known issue: peers pass on only what holds for every site.
+#[test]
+#[should_panic(expected = "all is settled")]
+fn settlement_goes_on_in_a_ring_of_four_sites() {
+    let mut cluster = Cluster::new(4, 1);
+    let copy = cluster.open(0);
+    (0..2).for_each(|site| cluster.part(&[site], &[site + 2]));
+    cluster.save(copy, create("A", 1));
+    cluster.run(30 * SECOND);
+    assert!(cluster.status(0).settled, "all is settled");
+}
+
+#[test]
 fn an_arbiter_whose_trailing_copy_stands_still_makes_way() {
     let mut cluster = Cluster::new(1, 3);
     let arbiter = cluster.arbiter().unwrap();

@@ -69,6 +69,17 @@ fn dead_servers_are_replaced_at_every_site_and_no_save_waits_for_it() {
 }
 
 #[test]
+fn a_server_is_replaced_at_a_site_that_the_arbiter_reaches_only_through_the_third() {
+    let mut cluster = Cluster::new(3, 3);
+    let [near, far] = cluster.detour();
+    cluster.crash(far[2]);
+    cluster.part(&near, &[9]);
+    begin(&mut cluster, &[far[2] / 3], &[far[2]]);
+    finish(&mut cluster, near[0]);
+    assert!(cluster.server(near[0]).roster().is_retired(far[2]));
+}
+
+#[test]
 fn a_whole_site_moves_to_new_servers_only_once_they_hold_its_edits() {
     let mut cluster = Cluster::new(1, 3);
     let copy = cluster.open(0);
