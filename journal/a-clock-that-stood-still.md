@@ -12,6 +12,11 @@ The time that the newest edit demands was such an offset too, and never fell. A 
 
 **Fix.** A report says what time its sender reckons, and a server tells what most of its site reckon. Nobody reckons from what is told, so errors cannot feed back. A demand is kept only while it is ahead of the median.
 
+At first only servers that had heard most of the cluster had a vote. The same tester then restarted a neighbour during the cut, and the wrong server's word counted twice. Now any that serves has one.
+
+**Left.** With the third server down, two are left to disagree. One whose clocks stood still cannot tell that from a neighbour whose clocks raced, and keeps to its own. A date that was put right on waking
+would break the tie, and is not used. `so_does_one_whose_neighbour_is_down` is expected to fail.
+
 **Cost.** A few bytes in each report. The time now follows a neighbour's change one report later. A site of one server has nobody to ask, so its own clock counts for as long as it is cut off.
 
-**Tests.** `a_server_whose_monotonic_clock_stops_or_races_during_a_cut_keeps_to_its_sites_time` and the two after it, in `crates/server/tests/scenarios/dates.rs`. All three fail without the fix.
+**Tests.** `a_server_whose_monotonic_clock_stops_or_races_during_a_cut_keeps_to_its_sites_time` and those after it, in `crates/server/tests/scenarios/dates.rs`. Each fails without the fix.

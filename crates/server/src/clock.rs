@@ -41,7 +41,6 @@ pub(crate) struct Clock {
     /// What an edit from ahead of the median has demanded.
     least_us: i128,
     told_us: i128,
-    is_sure: bool,
     date_us: i128,
     last_step: Option<Step>,
     /// How far its own clock is ahead of a date that is not agreed yet.
@@ -82,13 +81,13 @@ impl Clock {
         self.median_us.max(self.floor_us())
     }
 
-    /// How far the time that it reckons is ahead of its wall clock, if it has heard enough clocks to be sure.
+    /// How far the time that it reckons is ahead of its wall clock, once it has heard enough clocks to serve.
     pub fn lead_us(&self, cx: &Context) -> Option<i64> {
         let lead_us = i128::from(cx.now_us()) + self.reckoned_us() - i128::from(cx.now.wall_us);
-        lead_us.try_into().ok().filter(|_| self.is_sure)
+        lead_us.try_into().ok().filter(|_| cx.is_member())
     }
 
-    /// What most of its site reckon. It takes its own word for a neighbour's that is not sure.
+    /// What most of its site reckon. It takes its own word for that of a neighbour that is starting.
     fn vote_us(&self, cx: &Context) -> i128 {
         let now_us = i128::from(cx.now_us());
         let voted_us = cx.majority_at(cx.config.site(), |server| {
@@ -107,8 +106,7 @@ impl Clock {
         let borne_out_us = cx.majority_at(cx.config.site(), |server| shown_us(cx, server, Bound::Least));
         self.median_us = (i128::from(borne_out_us) - now_us)
             .clamp(median_of(&offsets), median_of(&offsets_us(cx, Bound::Most)));
-        self.is_sure = are_enough(cx, &offsets);
-        if !self.is_sure {
+        if !are_enough(cx, &offsets) {
             // Most of the few that it has heard may be the wrong ones, so its own site must bear them out.
             // A clock that is behind the last cut is known to be wrong, and holds nothing back.
             let passed = 1..cut_date_us(cx).unwrap_or(0).saturating_sub(MAX_AHEAD_US);

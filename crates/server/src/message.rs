@@ -167,7 +167,7 @@ pub(crate) struct Report {
     /// The `run` and `sent_us` of the receiver's last report: this one was made after that.
     pub echo: Option<(u64, u64)>,
     pub wall_us: u64,
-    /// How far the time that it reckons is ahead of that, if it is sure.
+    /// How far the time that it reckons is ahead of that, once it serves.
     pub lead_us: Option<i64>,
     pub accepted: Vector,
     pub held: Vector,

@@ -178,6 +178,26 @@ fn a_server_whose_monotonic_clock_stops_or_races_during_a_cut_keeps_to_its_sites
 }
 
 #[test]
+fn so_does_one_whose_neighbour_has_restarted_during_the_cut() {
+    let mut cluster = cut_off_site();
+    cluster.crash(2);
+    cluster.start(2);
+    cluster.run(5 * SECOND);
+    run_gaining(&mut cluster, 1, -(STEP_US as i64));
+    assert_times_are_right(&mut cluster);
+}
+
+/// A known issue: of two servers that disagree, neither can tell which has counted wrongly.
+#[test]
+#[should_panic(expected = "it is behind")]
+fn so_does_one_whose_neighbour_is_down() {
+    let mut cluster = cut_off_site();
+    cluster.crash(2);
+    run_gaining(&mut cluster, 1, -(STEP_US as i64));
+    assert!(cluster.status(1).time_us + SECOND > cluster.time_us(), "it is behind");
+}
+
+#[test]
 fn so_does_one_whose_two_clocks_jump_to_where_a_neighbours_date_has() {
     let mut cluster = cut_off_site();
     cluster.nodes[0].clock_error_us = YEAR;
