@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use loft_layout::{DecodeError, Edit, Layout, Priority, Refusal, Request, Sight, Watch, Writer};
+use loft_layout::{DecodeError, Layout, Priority, Refusal, Request, Sight, Watch, Writer};
 use loft_wire::{LACKS_EDITS, ToCopy, Vector};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -13,7 +13,7 @@ use crate::clock::{Clock, Witness};
 use crate::connection::Connection;
 use crate::dialer::Dialer;
 use crate::holdup::Holdup;
-use crate::outbox::{Fate, Outbox};
+use crate::outbox::{Fate, Outbox, Unsaved};
 use crate::own::Own;
 use crate::pair::Redial;
 use crate::syncs::Syncs;
@@ -89,15 +89,7 @@ impl LocalCopy {
         for record in restored {
             needs.join(&record.needs);
             for bytes in record.edits {
-                // An earlier release may have stored it in a form that nodes no longer take.
-                edits.push(match Edit::decode_new(&bytes) {
-                    Ok(edit) => (edit, bytes),
-                    Err(_) => {
-                        let edit = Edit::decode(&bytes)?;
-                        let bytes = edit.encode().into();
-                        (edit, bytes)
-                    }
-                });
+                edits.push(Unsaved::restored(bytes)?.1);
             }
         }
         let outbox = Outbox::new(config.journal, edits);

@@ -13,7 +13,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
-use loft_layout::{Edit, Writer};
+use loft_layout::{DecodeError, Edit, Writer};
 use loft_wire::{Last, MAX_LIST_ITEMS, Vector, WINDOW_BYTES};
 
 use crate::{Record, Store};
@@ -29,6 +29,8 @@ pub(crate) struct Unsaved {
     pub(crate) writer: Writer,
     pub(crate) seq: u64,
     pub(crate) bytes: Bytes,
+    /// The form in which an earlier release stored it, and may have saved it, if nodes no longer take that.
+    old_bytes: Option<Bytes>,
     pub(crate) fate: Fate,
     /// An earlier run made it.
     pub(crate) is_restored: bool,
@@ -47,13 +49,47 @@ pub(crate) enum Fate {
 }
 
 impl Unsaved {
+    /// It has no ticket until it is queued.
+    fn new(edit: &Edit, bytes: Bytes) -> Self {
+        let (writer, seq) = (edit.writer, edit.seq);
+        Unsaved { ticket: 0, writer, seq, bytes, old_bytes: None, fate: Fate::Open, is_restored: false }
+    }
+
+    /// Reads an edit from a journal.
+    pub(crate) fn restored(stored: Bytes) -> Result<(Edit, Self), DecodeError> {
+        let (edit, bytes, old_bytes) = match Edit::decode_new(&stored) {
+            Ok(edit) => (edit, stored, None),
+            Err(_) => {
+                let edit = Edit::decode(&stored)?;
+                let bytes = edit.encode().into();
+                (edit, bytes, Some(stored))
+            }
+        };
+        let unsaved = Unsaved { old_bytes, is_restored: true, ..Unsaved::new(&edit, bytes) };
+        Ok((edit, unsaved))
+    }
+
+    /// The encodings that a server may have of it.
+    pub(crate) fn forms(&self) -> impl Iterator<Item = &Bytes> {
+        self.old_bytes.iter().chain([&self.bytes])
+    }
+
+    /// The one that goes in the journal, from which a later run can work out the other.
+    fn stored(&self) -> &Bytes {
+        self.old_bytes.as_ref().unwrap_or(&self.bytes)
+    }
+
     /// Whether it has yet to be delivered.
     pub(crate) fn is_open(&self) -> bool {
         matches!(self.fate, Fate::Open | Fate::Displaced)
     }
 
-    pub(crate) fn as_last(&self) -> Last {
-        Last::of(self.seq, Edit::heading(&self.bytes).map_or(0, |(.., time_us)| time_us), &self.bytes)
+    pub(crate) fn time_us(&self) -> u64 {
+        Edit::heading(&self.bytes).map_or(0, |(.., time_us)| time_us)
+    }
+
+    pub(crate) fn clashes_with(&self, last: Last) -> bool {
+        self.forms().all(|bytes| Last::of(self.seq, self.time_us(), bytes).clashes_with(last))
     }
 
     pub(crate) fn decode(&self) -> Edit {
@@ -95,11 +131,9 @@ struct Journal {
 
 impl Outbox {
     /// Starts with the edits that an earlier run left in the journal.
-    pub(crate) fn new(journal: bool, restored: impl IntoIterator<Item = (Edit, Bytes)>) -> Self {
+    pub(crate) fn new(journal: bool, restored: impl IntoIterator<Item = Unsaved>) -> Self {
         let mut outbox = Outbox::default();
-        for (edit, bytes) in restored {
-            outbox.restore(&edit, bytes);
-        }
+        restored.into_iter().for_each(|edit| _ = outbox.queue(edit));
         // A restored journal counts as full, so it is rewritten as soon as any of it proves saved.
         let bytes = if outbox.queue.is_empty() { 0 } else { 2 * outbox.bytes + JOURNAL_SLACK_BYTES };
         let stored_ticket = outbox.last_ticket;
@@ -108,21 +142,19 @@ impl Outbox {
     }
 
     pub(crate) fn push(&mut self, edit: &Edit, bytes: Bytes) -> u64 {
-        self.last_ticket += 1;
-        self.bytes += bytes.len();
-        let (ticket, writer, seq) = (self.last_ticket, edit.writer, edit.seq);
-        self.queue.push_back(Unsaved { ticket, writer, seq, bytes, fate: Fate::Open, is_restored: false });
-        self.last_ticket
+        self.queue(Unsaved::new(edit, bytes))
     }
 
-    fn restore(&mut self, edit: &Edit, bytes: Bytes) {
-        self.push(edit, bytes);
-        self.queue.back_mut().expect("it has just been pushed").is_restored = true;
+    fn queue(&mut self, edit: Unsaved) -> u64 {
+        self.last_ticket += 1;
+        self.bytes += edit.bytes.len();
+        self.queue.push_back(Unsaved { ticket: self.last_ticket, ..edit });
+        self.last_ticket
     }
 
     /// Empties a queue that has only restored edits, and starts the tickets again.
     pub(crate) fn set_aside(&mut self, needs: Vector) {
-        let edits = self.queue.drain(..).map(|edit| edit.bytes).collect();
+        let edits = self.queue.drain(..).map(|edit| edit.stored().clone()).collect();
         let journal = self.journal.take().map(|journal| Journal { stored_ticket: 0, ..journal });
         *self = Outbox { aside: Some(Record { needs, edits }), journal, ..Outbox::default() };
     }
@@ -135,8 +167,8 @@ impl Outbox {
     pub(crate) fn take_up_aside(&mut self) -> Vec<Edit> {
         let Record { needs, edits } = self.aside.take().expect("edits have been set aside");
         let take_up = |bytes: Bytes| {
-            let edit = Edit::decode(&bytes).expect("it was decoded when it was restored");
-            self.restore(&edit, bytes);
+            let (edit, unsaved) = Unsaved::restored(bytes).expect("it was decoded when it was restored");
+            self.queue(unsaved);
             edit
         };
         let edits = edits.into_iter().map(take_up).collect();
@@ -215,7 +247,7 @@ impl Outbox {
             self.in_flight_bytes -= edit.bytes.len();
         }
         if edit.fate == Fate::Unconfirmed {
-            self.handed_back.push_back((self.last_ticket, edit.bytes.clone()));
+            self.handed_back.push_back((self.last_ticket, edit.stored().clone()));
         }
         while self.handed_back.pop_front_if(|(last, _)| *last <= edit.ticket).is_some() {}
         self.taken_up.take_if(|(last, _)| *last <= edit.ticket && self.handed_back.is_empty());
@@ -284,7 +316,7 @@ impl Outbox {
             self.bytes + handed_back.clone().chain(self.aside()).map(Bytes::len).sum::<usize>();
         let rewrite = journal.is_outdated || journal.bytes > 2 * needed_bytes + slack_bytes;
         let first = if rewrite { 0 } else { self.index_after(journal.stored_ticket) };
-        let queued = self.queue.range(first..).map(|edit| &edit.bytes);
+        let queued = self.queue.range(first..).map(Unsaved::stored);
         let edits: Vec<Bytes> = handed_back.filter(|_| rewrite).chain(queued).cloned().collect();
         if edits.is_empty() && !rewrite {
             return None;

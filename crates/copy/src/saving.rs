@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use loft_layout::{Edit, Writer};
+use loft_layout::Writer;
 use loft_wire::{Evidence, Last, Position, Proof, Sent};
 
 use crate::connection::Failure;
@@ -14,13 +14,9 @@ use crate::twins::Parting;
 use crate::{Event, LocalCopy};
 
 impl Unsaved {
-    fn sent(&self) -> Sent<'_> {
-        let time_us = Edit::heading(&self.bytes).map_or(0, |(.., time_us)| time_us);
-        Sent { seq: self.seq, time_us, bytes: &self.bytes }
-    }
-
     pub(crate) fn is_saved_by(&self, evidence: Evidence) -> bool {
-        self.sent().weigh(evidence) == Proof::Saved
+        let (seq, time_us) = (self.seq, self.time_us());
+        self.forms().any(|bytes| Sent { seq, time_us, bytes }.weigh(evidence) == Proof::Saved)
     }
 }
 

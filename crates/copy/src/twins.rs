@@ -105,7 +105,7 @@ impl LocalCopy {
             trace => trace,
         };
         let traces: Vec<Trace> = covered.iter().map(|edit| trace(edit.decode())).collect();
-        let has_twin = newest.as_last().clashes_with(last)
+        let has_twin = newest.clashes_with(last)
             || self.outbox.last_made(writer).is_some_and(|seq| seq < last.seq)
             || traces.contains(&Trace::Displaced);
         let may_have_twin = has_twin

@@ -21,8 +21,8 @@ fn edits_are_stored_in_groups_before_they_are_sent() {
     script.expect(&["stored #3", "send w2 w3"]);
 }
 
-#[test]
-fn an_edit_that_an_earlier_release_deflated_too_far_is_sent_in_a_form_that_nodes_take() {
+/// A journal whose first edit an earlier release has deflated further than nodes now accept.
+fn deflated_too_far() -> (Script, Edit) {
     let mut script = Script::open(|config| config.journal = true);
     script.set("A.x", 7);
     let mut edit = Edit::decode(&script.journal[0].edits[0]).unwrap();
@@ -33,10 +33,31 @@ fn an_edit_that_an_earlier_release_deflated_too_far_is_sent_in_a_form_that_nodes
     encoder.write_all(&postcard::to_stdvec(&edit.ops).unwrap()).unwrap();
     script.journal[0].edits[0] = encoder.finish().unwrap().into();
     assert!(Edit::decode_new(&script.journal[0].edits[0]).is_err());
+    (script, edit)
+}
 
+#[test]
+fn an_edit_that_an_earlier_release_deflated_too_far_is_sent_in_a_form_that_nodes_take() {
+    let (mut script, edit) = deflated_too_far();
     script.restart(2);
     script.serve();
     assert!(Edit::decode_new(&script.sent[0]) == Ok(edit));
+}
+
+#[test]
+fn neither_form_of_that_edit_is_taken_for_a_clones() {
+    for is_saved_as_stored in [true, false] {
+        let (mut script, edit) = deflated_too_far();
+        script.set("A.y", 8);
+        script.stored();
+        script.sent =
+            vec![if is_saved_as_stored { script.journal[0].edits[0].clone() } else { edit.encode().into() }];
+        script.save();
+        script.colleague(&set("A.x", 9));
+        script.take_transcript();
+        script.restart(2);
+        assert_eq!(crate::twins::serve_until_saved(&mut script), ["saved #1", "saved #2"]);
+    }
 }
 
 fn sending_unstored() -> Script {
