@@ -75,9 +75,10 @@ impl Settlement {
         self.is_stuck
     }
 
-    /// How far the trailing copy has come, if a peer could have it.
+    /// How far the trailing copy has come, if a peer could have it. Peers that may lack the seed wait to hear that it is empty.
     pub fn on_offer(&self) -> Option<Extent> {
-        (!self.is_stuck || !self.is_in_cut()).then(|| self.place().extent())
+        (!self.is_stuck || !self.is_in_cut() || self.place().done == Vector::default())
+            .then(|| self.place().extent())
     }
 
     /// Whether it is stuck, and every peer in reach has had time to say that it cannot help.
@@ -237,5 +238,19 @@ impl Settlement {
         self.working += 1;
         self.hopeless_us = None;
         cx.work(task);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_trailing_copy_that_is_stuck_in_its_first_cut_still_says_that_it_is_empty() {
+        let mut settlement = Settlement { is_stuck: true, ..Settlement::default() };
+        settlement.progress.past.is_awaited = true;
+        assert!(settlement.on_offer().is_some_and(|it| it.done == Vector::default()));
+        settlement.progress.place.done.rulings = 1;
+        assert!(settlement.on_offer().is_none());
     }
 }
