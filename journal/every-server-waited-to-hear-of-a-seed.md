@@ -1,6 +1,6 @@
 # Every server waited to hear of a seed
 
-**Found by** the simulator, in seed 1610016039 of 30,000 fresh ones with changing servers.
+**Found by** the simulator, in seeds 1610016039 and 1610021929 of 30,000 fresh ones with changing servers.
 
 **How it showed.** A new cluster was partitioned again and again before anything had settled. After the heal, settlement never began, and status advised a rebase, although every edit was on some disk.
 
@@ -11,4 +11,4 @@ said nothing of itself, since nobody could take it over. Two such copies waited 
 
 **Fix.** An empty trailing copy always says so.
 
-**Test.** `a_trailing_copy_that_is_stuck_in_its_first_cut_still_says_that_it_is_empty` checks only that answer. The seed passes with this one change, at the commit where it failed.
+**Test.** `a_trailing_copy_that_is_stuck_in_its_first_cut_still_says_that_it_is_empty` checks only that answer. Both seeds pass with this one change, at the commit where they failed.
