@@ -5,16 +5,27 @@
 **How it shows.** A modified client sends two edits with one writer, time and start. What they make shares identities. The trailing copy renames one side, and a colleague's write, constraint or deletion
 that meant it lands on the other. The seed's own symptom, an accepted constraint that nothing enforced, is gone: the simulator demands at rest that every constraint is enforced.
 
-A constraint that lands on a shape of another kind can also make an export that `loft check` refuses, as in seed 2000402493.
+**One result is mended.** A constraint that landed on a shape of another kind could make an export that `loft check` refuses (seeds 2000402493 and 2910001550). Layouts dropped it only if
+a term was missing. In `A.cx = A.right` the `x` cancels out, so a pipe took it. They now drop it for any position that it names, and it is rejected as `missing`. One that an earlier release stored still loads.
+The test is `a_constraint_is_dropped_too_if_the_position_that_its_shape_lacks_cancels_out`.
 
-**Why there is no fix in this format.** The colleague's edit holds only the identity, so no server can tell which shape was meant. The identities must differ from the start, and a priority has 22 bits for that.
+**Why there is no fix in this format.**
+
+1. Both sides get saved. An honest client must be able to send one edit to each of two sites that are cut off from each other, and neither can tell that from a fork.
+2. A colleague who saw one side sends the very bytes that one who saw the other would: `a_write_to_either_of_two_shapes_with_one_identity_is_the_same_edit`. If that colleague was offline until
+   both sides were everywhere, all that servers receive is the same too. So any rule is wrong in one of the two cases.
+
+So either identities must differ from the start, for which a priority has 22 bits, or edits must say more than the identity.
 
 | idea | why not |
 |---|---|
 | Derive the start from the contents, and refuse a wrong one | About 2,000 tries find two edits with one start. Folders from 0.1.0 and 0.2.0 hold edits with none or another, which must still be saved, and a modified client can pass for one. Honest clones already hash their starts. |
+| Put more of the hash in the time or the writer | Ten bits of the time raise that to 65,000 tries, and a writer for each edit to about 200 million. Either takes minutes at most, and both cost honest clients. |
+| Have a colleague's edit carry a hash of each shape's id and kind | The modified client gives both the same, with other values. A hash of the making edit would do, but no stored layout has it, and no stored edit carries it. |
+| Go by the sides that the colleague's batch depends on | It has both, in the second case above. |
 | Rename both sides | The colleague's saved edit would do nothing, which is a loss. |
 | Refuse the second | Two sites that are cut off from each other must both save. |
 
-Wider identities would do it, and change every stored format.
+Wider identities would do it, and change every stored format. Of the ideas above, none was built.
 
 **Test.** `a_colleagues_write_keeps_to_its_shape_when_a_modified_client_gives_two_one_identity`, which is expected to fail.

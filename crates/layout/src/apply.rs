@@ -165,6 +165,7 @@ impl Layout {
             shapes.iter().map(|shape| self.shapes.find(shape.resolve(context.edit))).collect();
         let added = relation
             .zip(shapes)
+            .filter(|(relation, shapes)| self.has_cancelled_terms(*relation, shapes))
             .and_then(|(relation, shapes)| self.add_constraint(id, name, relation, &shapes, gap));
         if added.is_none()
             && let Some(definition) = self.unjudged_definition(id)

@@ -83,6 +83,13 @@ impl Layout {
         Some(con)
     }
 
+    /// An equation that names a position which its shape lacks could not be read back from an export.
+    pub(crate) fn has_cancelled_terms(&self, relation: RelationId, shapes: &[u32]) -> bool {
+        let mut cancelled = self.forms.form(relation).cancelled.iter();
+        cancelled
+            .all(|(slot, field)| shapes.get(*slot).is_some_and(|&it| self.shapes.attr(it, field).is_some()))
+    }
+
     /// Lists the attributes for a new constraint's terms, takes a use of its template, and returns its gap.
     /// `None` if the shapes are not what the template needs.
     #[inline]

@@ -216,7 +216,7 @@ impl Model {
                 Op::Define { template, shapes, gap, .. } if !rejected.contains(&priority) => {
                     let shapes: Vec<Id> = shapes.iter().map(|shape| shape.resolve(base)).collect();
                     let form = &forms[*template as usize];
-                    if self.can_have(&shapes, &form.terms) {
+                    if self.can_have(&shapes, &form.terms) && self.can_have(&shapes, &form.cancelled) {
                         self.constraints.insert(priority, (form.clone(), shapes, *gap));
                     }
                 }

@@ -200,15 +200,40 @@ fn an_edit_is_kept_though_settlement_hears_of_its_rejected_definition_first() {
     assert!(server.0.layout().shape_with(made).is_some() && server.0.layout().constraint("c").is_none());
 }
 
-#[test]
-fn the_replay_drops_a_constraint_that_lands_on_a_shape_of_another_kind() {
+/// A pipe, and a definition on the box that has its identity.
+fn on_a_shape_of_another_kind(eq: &str) -> [Edit; 2] {
     let pipe = Request::Create { shape: "P".into(), kind: "pipe".into(), values: vec![] };
     let [(pipe, _), (_, mut colleague)] = [pipe, create("A")].map(|request| {
         let mut layout = Layout::new();
         (layout.author(Writer::from_random(1), 5, &request).unwrap().edit, layout)
     });
-    let edits = [pipe, colleague.author(Writer::from_random(2), 6, &lock("A.x = A.h")).unwrap().edit];
+    [pipe, colleague.author(Writer::from_random(2), 6, &lock(eq)).unwrap().edit]
+}
+
+#[test]
+fn the_replay_drops_a_constraint_that_lands_on_a_shape_of_another_kind() {
+    let edits = on_a_shape_of_another_kind("A.x = A.h");
     let mut server = Server::default();
     server.settle(edits.clone(), 10);
     assert_eq!(model::replay(&edits, &[]), model::observe(server.0.layout()));
+}
+
+#[test]
+fn a_constraint_is_dropped_too_if_the_position_that_its_shape_lacks_cancels_out() {
+    let edits = on_a_shape_of_another_kind("A.cx = A.right");
+    let mut server = Server::default();
+    server.settle(edits.clone(), 10);
+    assert_eq!(server.0.layout().constraints().count(), 0);
+    assert_eq!(model::replay(&edits, &[]), model::observe(server.0.layout()));
+}
+
+/// So no server can tell which was meant.
+#[test]
+fn a_write_to_either_of_two_shapes_with_one_identity_is_the_same_edit() {
+    let [west, east] = ["West", "East"].map(|name| {
+        let mut layout = Layout::new();
+        layout.author(Writer::from_random(1), 5, &create(name)).unwrap();
+        layout.author(Writer::from_random(2), 6, &set(&format!("{name}.x"), 7)).unwrap().edit.encode()
+    });
+    assert_eq!(west, east);
 }

@@ -7,6 +7,7 @@ use super::linear::Sum;
 use super::parser::{Equation, Expr, Sign, Term, parse};
 use super::template::slot_of;
 use super::{Slotted, Template, formula};
+use crate::field::Class;
 use crate::{Reason, Refusal};
 
 /// A compiled template.
@@ -17,6 +18,8 @@ pub(crate) struct Form {
     pub relation: Relation,
     /// How many shapes the template names. One whose attributes all cancel out has no term.
     pub shapes: usize,
+    /// The positions that it names and that cancel out. Only some kinds of shape have each.
+    pub cancelled: Vec<Term>,
     /// The first term on each shape.
     first_terms: Vec<Option<usize>>,
 }
@@ -56,6 +59,7 @@ pub(crate) fn compile(template: &Template) -> Result<Form, Refusal> {
     if matches!(equation.sign, Sign::AtMost | Sign::AtLeast) {
         return Err(Refusal::malformed("a constraint cannot enforce <= or >="));
     }
+    let mut cancelled = Vec::new();
     let (terms, relation) = if equation.sign == Sign::OneWay {
         if !matches!(tokens.get(1).map(|token| &token.kind), Some(Kind::Symbol(":="))) {
             return Err(formula::not_an_attribute());
@@ -66,13 +70,17 @@ pub(crate) fn compile(template: &Template) -> Result<Form, Refusal> {
         }
         (terms, relation)
     } else {
-        multi_way(template, &equation)?
+        multi_way(template, &equation, &mut cancelled)?
     };
     let first_terms = (0..shapes).map(|slot| terms.iter().position(|term| term.0 == slot)).collect();
-    Ok(Form { terms, relation, shapes, first_terms })
+    Ok(Form { terms, relation, shapes, cancelled, first_terms })
 }
 
-fn multi_way(template: &Template, equation: &Equation) -> Result<(Vec<Term>, Relation), Refusal> {
+fn multi_way(
+    template: &Template,
+    equation: &Equation,
+    cancelled: &mut Vec<Term>,
+) -> Result<(Vec<Term>, Relation), Refusal> {
     if let (Expr::Attribute(left), Expr::Attribute(right)) = (&equation.left, &equation.right)
         && left.1.is_text()
         && right.1.is_text()
@@ -92,7 +100,8 @@ fn multi_way(template: &Template, equation: &Equation) -> Result<(Vec<Term>, Rel
         .iter()
         .find(|(_, coefficient)| !coefficient.is_zero())
         .map(|term| term.0.clone());
-    sum.terms.retain(|(_, coefficient)| !coefficient.is_zero());
+    let zeros = sum.terms.extract_if(.., |(_, coefficient)| coefficient.is_zero());
+    cancelled.extend(zeros.map(|(term, _)| term).filter(|term| term.1.class() == Class::Position));
     let adjustable = arrange(template, &mut sum.terms, first)?;
     let relation = sum.relation(adjustable)?;
     Ok((sum.terms.into_iter().map(|term| term.0).collect(), relation))
