@@ -14,6 +14,6 @@ The grades of suspicion, `note_displaced` and the special sync are gone.
 
 **Cost.** A new message, `Forked`. An honest author whose definition was judged and removed inside one snapshot or patch always waits for a sync to hear so.
 
-**What it still rests on.** The record holds the last 256 proven forks. A clone that stays away for more of them, and whose own side was the longer, can still hear `accepted`.
+The record holds the last 256 forks, so the answer also says from when it is complete. An honest author gets `unknown` too, for a definition that is gone and older than that.
 
-**Tests.** `a_rejection_that_the_clone_has_heard_is_not_taken_for_acceptance_once_their_writer_is_retired` and `nor_is_it_if_the_copys_own_side_of_the_fork_has_gone_further`.
+**Tests.** `a_rejection_that_the_clone_has_heard_is_not_taken_for_acceptance_once_their_writer_is_retired` and the two after it.

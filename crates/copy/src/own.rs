@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use loft_layout::{Edit, Id, Layout, Op, Rejection, Standing, Standings, Verdict, Writer, WrittenBy};
+use loft_wire::{Forked, MAX_AHEAD_US};
 
 use crate::Event;
 use crate::outbox::{Fate, Outbox, Unsaved};
@@ -100,6 +101,12 @@ impl Own {
 
     pub(crate) fn note_twin(&mut self, writer: Writer) {
         self.twinned.insert(writer);
+    }
+
+    pub(crate) fn hear_of_forks(&mut self, Forked { writers, forgotten_us }: Forked) {
+        self.twinned.extend(writers.into_iter().map(Writer::from_random));
+        let is_older = |id: &&Id| forgotten_us > 0 && id.time() <= forgotten_us.saturating_add(MAX_AHEAD_US);
+        self.twinned.extend(self.definitions.keys().filter(is_older).map(|id| id.writer()));
     }
 
     /// Passes on a verdict from the feed.

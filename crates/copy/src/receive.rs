@@ -132,9 +132,7 @@ impl LocalCopy {
             ToCopy::Crowded => self.crowded()?,
             ToCopy::Saved { at, prints } => self.acknowledged(now_us, at, prints),
             ToCopy::Reached { writer, last } => self.reach(now_us, Writer::from_random(writer), last)?,
-            ToCopy::Forked(writers) => {
-                writers.into_iter().for_each(|it| self.own.note_twin(Writer::from_random(it)))
-            }
+            ToCopy::Forked(forked) => self.own.hear_of_forks(forked),
             ToCopy::Heartbeat { cut_off, .. } => self.set_cut_off(cut_off),
             ToCopy::Synced { id: PARTING_SYNC, mended_upto } if self.parting == Parting::Waiting => {
                 (self.parting, self.wants_snapshot) = (Parting::Settled { mended_upto }, true);

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use loft_copy::Clock;
 use loft_server::serving::{Host, Limits, News, Vetted};
-use loft_wire::{Hello, Tally, ToServer, Vector, Writers};
+use loft_wire::{Forked, Hello, Tally, ToServer, Vector, Writers};
 
 use crate::line::Line;
 use crate::syncs::Syncs;
@@ -18,8 +18,8 @@ pub(crate) struct Desk {
     pub tally: Tally,
     pub unsaved: Unsaved,
     pub syncs: Syncs,
-    /// The writers that a server last named as forked.
-    pub forked: Vec<u64>,
+    /// What a server last said of forks.
+    pub forked: Forked,
     pub wants_snapshot: bool,
     /// Only the counts are kept here.
     pub counts: Status,
@@ -36,7 +36,7 @@ impl Desk {
             tally: Tally::default(),
             unsaved: Unsaved::default(),
             syncs: Syncs::default(),
-            forked: Vec::new(),
+            forked: Forked::default(),
             wants_snapshot: false,
             counts: Status::default(),
             actions: Vec::new(),
@@ -96,7 +96,7 @@ impl Host for Desk {
         &self.tally.writers
     }
 
-    fn forked_writers(&self) -> Vec<u64> {
+    fn forked(&self) -> Forked {
         self.forked.clone()
     }
 

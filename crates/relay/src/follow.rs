@@ -52,7 +52,7 @@ impl Relay {
                 desk.counts.connections += 1;
                 desk.actions.push(Action::Notice(Notice::Connected(self.dialer.server())));
             }
-            (_, ToCopy::Forked(writers)) => desk.forked = writers,
+            (_, ToCopy::Forked(forked)) => desk.forked = forked,
             (_, ToCopy::Synced { id, mended_upto }) => self.synced(id, mended_upto),
             // Each server numbers its own marks, and a copy must not pair one's mark with another's digest.
             (_, ToCopy::Mark { id, slice }) if uplink.arrears.is_clear() => {

@@ -34,7 +34,7 @@ impl Relay {
                 }
             }
             (_, ToCopy::Relay(ToRelay::Tally(_))) => return Err(NOT_FOR_A_SECOND.into()),
-            (_, ToCopy::Forked(writers)) => self.desk.forked = writers,
+            (_, ToCopy::Forked(forked)) => self.desk.forked = forked,
             (_, ToCopy::Synced { id, mended_upto }) => self.synced(id, mended_upto),
             _ => {}
         }

@@ -195,8 +195,8 @@ pub enum ToCopy {
     Crowded,
     /// The answer to [`ToServer::Has`].
     Has(bool),
-    /// Writers of the hello that are known to have forked, or for a relay all such. If there are any, it comes before each `Synced`.
-    Forked(#[serde(deserialize_with = "bounded_list")] Vec<u64>),
+    /// Unless it has nothing to say, it comes before each `Synced`.
+    Forked(crate::Forked),
 }
 
 /// One step of the feed.

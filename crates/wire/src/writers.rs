@@ -14,6 +14,16 @@ pub fn print(edit: &[u8]) -> u64 {
     u64::from_le_bytes(*hasher.finalize().as_bytes().first_chunk().expect("a hash is longer"))
 }
 
+/// What the cluster's record of forks says.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Forked {
+    /// Those that have forked. A copy is told only of its hello's.
+    #[serde(deserialize_with = "crate::frame::bounded_list")]
+    pub writers: Vec<u64>,
+    /// The record may have dropped forks from up to this time.
+    pub forgotten_us: u64,
+}
+
 /// A writer's last edit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "(u64, u128)", into = "(u64, u128)")]

@@ -2,7 +2,7 @@
 
 use loft_formats::parse_edit;
 use loft_layout::{Edit, Layout, Reason, Rejection, Ruling, Verdicts, Watch, Writer};
-use loft_wire::{Position, ToCopy};
+use loft_wire::{Forked, Position, ToCopy};
 
 use crate::script::{STREAM, Script, define, set};
 
@@ -449,6 +449,15 @@ fn a_rejection_that_the_clone_has_heard_is_not_taken_for_acceptance_once_their_w
 
 #[test]
 fn nor_is_it_if_the_copys_own_side_of_the_fork_has_gone_further() {
+    go_further_than_the_clone(|writer, _| Forked { writers: vec![writer.get()], forgotten_us: 0 });
+}
+
+#[test]
+fn nor_if_the_record_of_that_fork_has_been_dropped() {
+    go_further_than_the_clone(|_, forgotten_us| Forked { writers: Vec::new(), forgotten_us });
+}
+
+fn go_further_than_the_clone(record: fn(Writer, u64) -> Forked) {
     let (mut script, writer) = with_a_rejection_that_the_clone_has_heard();
     script.saved_by(writer, &set("B.y", 7));
     script.wait_ms(10);
@@ -457,5 +466,6 @@ fn nor_is_it_if_the_copys_own_side_of_the_fork_has_gone_further() {
         script.sent.push(applied.edit);
     }
     script.save();
-    assert_eq!(verdicts_after_a_sync(&mut script, &[ToCopy::Forked(vec![writer.get()])]), ["own c: unknown"]);
+    let forked = record(writer, script.epoch_us + script.now_us);
+    assert_eq!(verdicts_after_a_sync(&mut script, &[ToCopy::Forked(forked)]), ["own c: unknown"]);
 }

@@ -73,8 +73,8 @@ impl Host for Desk<'_> {
         &self.cx.replica.ledger().writers
     }
 
-    fn forked_writers(&self) -> Vec<u64> {
-        Forks::of(&self.cx.replica.ledger().rulings.register).latest.iter().map(|fork| fork.writer).collect()
+    fn forked(&self) -> loft_wire::Forked {
+        Forks::of(&self.cx.replica.ledger().rulings.register).for_copies()
     }
 
     fn has_another(&self, edit: &Entry) -> bool {

@@ -1,7 +1,7 @@
 //! What serving copies needs from the node that does it, which is a server or a relay.
 
 use bytes::Bytes;
-use loft_wire::{ErrorKind, ToCopy, Vector, Writers};
+use loft_wire::{ErrorKind, Forked, ToCopy, Vector, Writers};
 
 use super::intake::Vetted;
 use crate::{CopyId, Entry};
@@ -36,8 +36,8 @@ pub trait Host {
     fn expand(&self, vector: &Vector) -> Vector;
     /// Each writer's last visible edit.
     fn writers(&self) -> &Writers;
-    /// The writers in the cluster's record of forks.
-    fn forked_writers(&self) -> Vec<u64>;
+    /// The cluster's record of forks.
+    fn forked(&self) -> Forked;
     /// Whether so much waits to be saved that no more is taken.
     fn is_behind(&self) -> bool;
     /// How long an edit that was sent to another node may take to be heard of here, before its spare is saved.

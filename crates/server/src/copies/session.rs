@@ -15,7 +15,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use loft_wire::{
-    HEARTBEAT_US, Hello, Last, MAX_AHEAD_US, MAX_LIST_ITEMS, MAX_TIME_US, Position, ToCopy, ToServer, Vector,
+    Forked, HEARTBEAT_US, Hello, Last, MAX_AHEAD_US, MAX_LIST_ITEMS, MAX_TIME_US, Position, ToCopy, ToServer,
+    Vector,
 };
 
 use super::host::{Host, News};
@@ -192,9 +193,9 @@ impl Session {
 
     /// The feed must be sent first.
     pub fn answer_sync(&mut self, host: &mut impl Host, id: u64, mended_upto: u64) {
-        let mut forked = host.forked_writers();
-        forked.retain(|it| self.is_relay || self.writers.contains(it) || self.makers.contains(it));
-        if !forked.is_empty() {
+        let mut forked = host.forked();
+        forked.writers.retain(|it| self.is_relay || self.writers.contains(it) || self.makers.contains(it));
+        if forked != Forked::default() {
             self.send(host, &ToCopy::Forked(forked));
         }
         self.send(host, &ToCopy::Synced { id, mended_upto });

@@ -1,6 +1,6 @@
 //! The cluster's record of forks, which is one key of the register. Every change to it makes every copy reload.
 
-use loft_wire::Author;
+use loft_wire::{Author, Forked};
 use serde::{Deserialize, Serialize};
 
 use crate::register::{Register, Write};
@@ -45,6 +45,11 @@ impl Forks {
     /// Changes with the record.
     pub(crate) fn version(register: &Register) -> u64 {
         register.get(KEY).map_or(0, |stored| stored.version)
+    }
+
+    pub(crate) fn for_copies(&self) -> Forked {
+        let forgotten_us = if self.latest.len() < MAX_KEPT { 0 } else { self.latest[0].time_us };
+        Forked { writers: self.latest.iter().map(|fork| fork.writer).collect(), forgotten_us }
     }
 
     /// Those that still count at a time.

@@ -144,7 +144,7 @@ impl Copy {
             ToCopy::Heartbeat { time_us, cut_off } => (self.time_us, self.is_cut_off) = (time_us, cut_off),
             ToCopy::Synced { mended_upto, .. } if self.mended_upto < mended_upto => self.must_reload = true,
             ToCopy::Synced { id, .. } => self.synced = id,
-            ToCopy::Forked(writers) => self.forked = writers,
+            ToCopy::Forked(forked) => self.forked = forked.writers,
             ToCopy::Relay(loft_wire::ToRelay::Least { .. }) => {}
             ToCopy::Crowded => (self.error, self.connection) = (Some(ErrorKind::Unavailable), None),
             message @ (ToCopy::Relay(_) | ToCopy::Nodes(_) | ToCopy::Has(_)) => {
