@@ -258,6 +258,8 @@ struct Work {
     replaced: bool,
     /// It has ceased to show at some time, so a constraint can give its value again only by chance.
     faded: bool,
+    /// A gesture of the other's has given its attribute the same number, which it had ceased to show.
+    hit_again: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -311,6 +313,12 @@ impl Work {
     /// Whether the other, who had replaced it, has written it again by an undo. It is then their own value.
     fn is_written_back(&self, layout: &Layout) -> bool {
         self.replaced && self.attributes(layout).iter().any(|it| it.written().writer() != self.edit.writer())
+    }
+
+    /// Whether the number is the other's own, who came to it by chance and has written it. They may take that back.
+    fn is_chance(&self, layout: &Layout) -> bool {
+        let attributes = self.attributes(layout);
+        self.hit_again && attributes.iter().all(|it| it.written().writer() != self.edit.writer())
     }
 
     /// Whether it has shown all along. On a shape that was made again, another value's constraint gives it only by chance.
@@ -402,6 +410,7 @@ impl Yard {
             what,
             replaced: false,
             faded: false,
+            hit_again: false,
         }));
     }
 
@@ -416,7 +425,8 @@ impl Yard {
             let op = *["undo", "undo", "undo", "redo", "", "", "", "", ""].choose(&mut random).unwrap();
             // Each of the other's works: whether it stands for its author and in the whole, and for the one who acts.
             let [own, other] = [by, 1 - by].map(|who| &self.desks[who].host.layout);
-            let theirs = self.works.iter().enumerate().filter(|(_, work)| work.by != by);
+            let theirs = self.works.iter().enumerate();
+            let theirs = theirs.filter(|(_, work)| work.by != by && !work.is_chance(own));
             let before: Vec<_> = theirs
                 .map(|(at, it)| {
                     (
@@ -439,6 +449,8 @@ impl Yard {
                 let work = &mut self.works[at];
                 if op.is_empty() {
                     work.replaced |= showed.is_some() && showed != work.showing(own);
+                    work.hit_again |=
+                        matches!(work.what, What::Value(..)) && showed.is_none() && work.shows(own);
                 } else if !(work.replaced && op == "redo" && showed.is_some()) {
                     assert!(
                         !stood_in_sight || work.shows(own),
@@ -509,22 +521,10 @@ fn no_undo_removes_the_others_work_without_both_being_told() {
         22039034, 22039848, 22040045, 22045089, 22048155, 22059629, 22072996, 22126220, 22128071, 22134085,
         22143178, 22165681, 22170034, 22178802, 22180399, 22180951, 22196956, 23047658, 23062037, 23087242,
         23157610, 24054118, 24057579, 24069934, 24082234, 24130886, 24152785, 24157419, 22080100, 24094492,
-        23176575, 23126209, 26167376, 26251572, 27009995, 27129355, 28059582, 28093498,
+        23176575, 23126209, 26167376, 26251572, 27009995, 27129355, 28059582, 28093498, 25012166, 25098641,
+        26194261, 27022584, 28125531, 29030826, 29042575, 29090460, 29137857, 29176070, 22087996, 23002092,
+        28127049, 29103433, 40078038, 40079578,
     ];
     let told: usize = seeds(2_500).chain(once_failed).map(play).sum();
     assert!(told >= 20, "only {told} undos wiped anything");
-}
-
-/// In each, a typed value that only constraints or a keep still hold goes, and at most one of the two hears.
-#[test]
-#[should_panic(expected = "all of them still fail")]
-fn a_few_joint_losses_are_not_told_to_both() {
-    let seeds =
-        [25012166, 25098641, 26194261, 27022584, 28125531, 29030826, 29042575, 29090460, 29137857, 29176070];
-    let fails = |&seed: &u64| {
-        let message =
-            std::panic::catch_unwind(|| play(seed)).err().and_then(|it| it.downcast::<String>().ok());
-        message.is_some_and(|it| it.contains("wiped"))
-    };
-    assert!(!seeds.iter().all(fails), "all of them still fail");
 }

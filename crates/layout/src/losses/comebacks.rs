@@ -22,32 +22,47 @@ const MOST_AWAITED: usize = 32;
 pub(super) struct Former(Latest<u64, Priority>);
 
 impl Former {
-    pub fn note(&mut self, write: &Stake) {
-        if self.behind(write).is_none() {
-            self.0.insert(Self::key(write), write.priority);
+    pub fn note(&mut self, layout: &Layout, write: &Stake) {
+        if self.behind(layout, write).is_none() {
+            self.0.insert(Self::key(layout, write.priority.writer(), write), write.priority);
         }
     }
 
     /// The write that gave an attribute the value which a keep gives it, if it is by the same writer.
-    pub fn behind(&self, keep: &Stake) -> Option<Priority> {
-        self.0.entries.get(&Self::key(keep)).copied()
+    pub fn behind(&self, layout: &Layout, keep: &Stake) -> Option<Priority> {
+        self.first_by(layout, keep.priority.writer(), keep)
     }
 
     /// The first write by which some writer gave an attribute this value.
-    fn first_by(&self, writer: Writer, write: &Stake) -> Option<Priority> {
-        self.0.entries.get(&Self::key_for(writer, write)).copied()
+    pub fn first_by(&self, layout: &Layout, writer: Writer, write: &Stake) -> Option<Priority> {
+        self.0.entries.get(&Self::key(layout, writer, write)).copied()
     }
 
-    fn key(write: &Stake) -> u64 {
-        Self::key_for(write.priority.writer(), write)
-    }
-
-    fn key_for(writer: Writer, write: &Stake) -> u64 {
-        FxBuildHasher.hash_one((write.shape, &write.field, &write.value, writer))
+    /// A shape goes by its id here, so that it is still the same once undo has made it again.
+    fn key(layout: &Layout, writer: Writer, write: &Stake) -> u64 {
+        let shape = layout.shape_with(write.shape).map(|it| it.given_name()).ok_or(write.shape);
+        FxBuildHasher.hash_one((shape, &write.field, &write.value, writer))
     }
 }
 
 impl Layout {
+    /// What has taken the place of a keep, or of a write that a keep held. A keep ranks below the time of its removal.
+    pub(super) fn keeps_displacer(&mut self, write: &Stake) -> Option<Priority> {
+        let attr = self.attr_of(write.shape, &write.field).filter(|&attr| self.shown(attr) != write.value)?;
+        match self.slot_versions.get(&attr) == Some(&write.priority) {
+            true => self.solver.taken_at(attr),
+            false => self.attribute_view(attr).kept().filter(|&it| it > write.priority),
+        }
+    }
+
+    /// Whether a write or a keep shows another value, though no other has taken its place.
+    pub(super) fn was_taken_along(&self, write: &Stake) -> bool {
+        self.attr_of(write.shape, &write.field).is_some_and(|attr| {
+            let holder = self.attribute_view(attr).kept().unwrap_or(self.solver.written(attr).1);
+            self.shown(attr) != write.value && [holder, self.solver.written(attr).1].contains(&write.priority)
+        })
+    }
+
     /// An attribute's keep, with its version as the priority, unless the latest write has the same value.
     pub(super) fn keep_at_stake(&self, attr: Attr) -> Option<Stake> {
         let raw =
@@ -59,14 +74,14 @@ impl Layout {
 
 impl Watch {
     /// The first own write that gave an attribute this value.
-    pub(super) fn first_own(&self, write: &Stake) -> Option<Priority> {
-        self.writers.iter().filter_map(|&writer| self.former.first_by(writer, write)).min()
+    pub(super) fn first_own(&self, layout: &Layout, write: &Stake) -> Option<Priority> {
+        self.writers.iter().filter_map(|&writer| self.former.first_by(layout, writer, write)).min()
     }
 
     /// Undo may write a value back and forth between two people. It is the work of whoever wrote it first.
-    pub(super) fn was_first(&self, write: &Stake, theirs: Priority) -> bool {
-        let theirs = self.former.first_by(theirs.writer(), write).unwrap_or(theirs);
-        self.first_own(write).is_none_or(|own| own < theirs)
+    pub(super) fn was_first(&self, layout: &Layout, write: &Stake, theirs: Priority) -> bool {
+        let theirs = self.former.first_by(layout, theirs.writer(), write).unwrap_or(theirs);
+        self.first_own(layout, write).is_none_or(|own| own < theirs)
     }
 
     /// The names for those of an own edit's removals whose keeps bring back own values.
@@ -77,7 +92,7 @@ impl Watch {
             let kept =
                 layout.attr_of(keep.shape.resolve(here), &keep.field).and_then(|it| layout.keep_at_stake(it));
             let [name, _] = names_for(here, priority, true);
-            if kept.is_some_and(|it| self.first_own(&it).is_some()) && !names.contains(&name) {
+            if kept.is_some_and(|it| self.first_own(layout, &it).is_some()) && !names.contains(&name) {
                 names.push(name);
             }
         }
@@ -94,8 +109,8 @@ impl Watch {
             let Op::Write { shape, field, value } = op else { continue };
             let (shape, field, value) = (shape.resolve(edit.priority()), field.clone(), value.clone());
             let write = Stake { shape, field, priority, value };
-            if self.first_own(&write).is_some_and(|own| seen.includes(own))
-                && self.was_first(&write, priority)
+            if self.first_own(layout, &write).is_some_and(|own| seen.includes(own))
+                && self.was_first(layout, &write, priority)
             {
                 layout.solve();
                 self.claim_if_source(layout, write, 0);
@@ -110,7 +125,7 @@ impl Watch {
             let Some(attr) = layout.attr_of(keep.shape.resolve(edit.priority()), &keep.field) else {
                 continue;
             };
-            if layout.keep_at_stake(attr).is_some_and(|it| self.first_own(&it).is_some()) {
+            if layout.keep_at_stake(attr).is_some_and(|it| self.first_own(layout, &it).is_some()) {
                 layout.solve();
                 self.claim_keep(layout, attr, 0);
             }
@@ -162,8 +177,8 @@ impl Watch {
     /// Claims a keep, whoever made it, that has brought back an own value. Solve first.
     pub(super) fn claim_keep(&mut self, layout: &Layout, attr: Attr, ticket: u64) {
         let Some(write) = layout.keep_at_stake(attr) else { return };
-        if self.first_own(&write).is_some()
-            && (self.is_own(write.priority) || self.was_first(&write, write.priority))
+        if self.first_own(layout, &write).is_some()
+            && (self.is_own(write.priority) || self.was_first(layout, &write, write.priority))
         {
             self.claim_if_source(layout, write, ticket);
         }

@@ -29,6 +29,7 @@ mod review;
 mod seen;
 mod stakes;
 mod surprises;
+mod undos;
 mod watch;
 
 pub(crate) use self::casualties::{Casualties, Casualty, StoredCasualties};

@@ -9,11 +9,12 @@ use super::watch::{Claim, Grave, Watch, restructures};
 use crate::{Edit, Id, Layout, Op, Priority, Request, WrittenBy};
 
 /// So many of the newest claims are looked at after each change to the constraints. The others wait for a review.
-const MOST_FRESH: usize = 256;
+pub(super) const MOST_FRESH: usize = 256;
 
 impl Watch {
     /// Applies an edit from the feed, as [`Layout::apply`] does.
     pub fn apply(&mut self, layout: &mut Layout, edit: &Edit) -> bool {
+        self.undos.hear(edit);
         let is_idle = !self.has_edited() && self.claims.is_empty();
         self.legacy.has_news |=
             self.is_own(edit.priority()) && !self.writers.contains(&edit.writer) && layout.is_new(edit);
@@ -37,12 +38,14 @@ impl Watch {
         }
         let rewritten =
             if edit.ops.iter().all(is_plain) { Vec::new() } else { self.rewritten_by(layout, edit) };
+        let is_near_undo = self.expose_before(layout, edit);
         let spared = self.spared_by(layout, edit);
         if !layout.apply(edit) {
             return false;
         }
         self.forget_superseded(layout, edit);
         self.note_meant_keeps(edit);
+        self.expose_after(edit, is_near_undo);
         rewritten.iter().for_each(|claim| self.lend(layout, claim));
         stakes.into_iter().for_each(|stakes| self.suspect(layout, edit, stakes));
         if edit.time <= self.latest_time || !self.deleted.entries.is_empty() || self.defined_time > 0 {
@@ -99,7 +102,7 @@ impl Watch {
         layout.solve();
         let seen = Seen::by(edit);
         spared.retain(|&it| {
-            let is_moved = |claim: &&mut Claim| layout.rewriter(&claim.write) == Some(it);
+            let is_moved = |claim: &&mut Claim| layout.was_taken_along(&claim.write);
             let claim = self.claims.get_mut(&it).filter(is_moved).filter(|_| !seen.names(it, false));
             claim.map(|claim| (claim.follows, claim.rests) = (false, false)).is_some()
         });
@@ -185,8 +188,9 @@ impl Watch {
         if self.is_own(write.priority) {
             // It may bring back a value that an own edit has replaced, or hold one that only a constraint still gave.
             let tied = || self.tied.iter().find(|it| it.is_like(&keep)).map(|it| it.priority);
-            self.late
-                .extend(self.former.behind(&keep).or_else(tied).map(|priority| Stake { priority, ..keep }));
+            self.late.extend(
+                self.former.behind(layout, &keep).or_else(tied).map(|priority| Stake { priority, ..keep }),
+            );
         } else if write.value == keep.value {
             self.late.push(write);
         }

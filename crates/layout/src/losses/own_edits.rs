@@ -2,6 +2,7 @@
 
 use super::seen::{Seen, only_ties, spares_followers, sparing_mark};
 use super::stakes::{Fate, Stake};
+use super::undos::names_for_followers;
 use super::watch::{Claim, Grave, MOST_TIED, Watch, restructures};
 use super::{Cause, Sight, Stakes};
 use crate::{Authored, Edit, Layout, MAX_NEW_OPS, Op, Refusal, Request, Writer, WrittenBy};
@@ -39,14 +40,19 @@ impl Watch {
             // What has been lost on a shape is not given up by deleting it.
             self.review_all(layout);
         }
+        let mut followers = self.followers(layout);
         let (mut authored, stakes) = layout.author_staking((writer, now_us, start), request, stakes)?;
         let edit = &mut authored.edit;
         let mut names = self.names_for_keeps(layout, edit);
         names.extend(layout.names_for_stillborn(edit));
+        followers.retain(|it| layout.was_taken_along(it));
+        names.extend(names_for_followers(edit, &followers));
+        names.extend(self.undos.take_receipts(edit));
         names.extend(sight.is_some_and(|it| it.spares_followers).then(|| sparing_mark(edit)));
         names.truncate(MAX_NEW_OPS - edit.ops.len());
         edit.ops.extend(names);
         self.note_own(layout, &authored.edit, ticket, stakes, false);
+        followers.iter().for_each(|it| self.release(layout, &it.priority));
         Ok(authored)
     }
 
@@ -81,7 +87,9 @@ impl Watch {
                     }
                 },
                 Op::Remove { constraint: id, .. } | Op::Uncheck { check: id } => {
-                    self.strays.retain(|stray| stray.id != id.resolve(here))
+                    self.strays.retain(|stray| stray.id != id.resolve(here));
+                    let con = layout.find_constraint(id.resolve(here));
+                    con.into_iter().for_each(|con| stakes.add_removed(layout, con));
                 }
                 _ => {}
             }
@@ -110,6 +118,7 @@ impl Watch {
         let here = edit.priority();
         self.note_writer(edit.writer);
         self.latest_time = self.latest_time.max(edit.time);
+        self.note_own_undo(edit, &stakes.untied);
         for (shape, remains) in stakes.remains.into_iter().flatten() {
             self.deleted.insert(shape, Grave { remains, by: Some(edit.writer), ticket: Some(ticket) });
         }
@@ -118,9 +127,9 @@ impl Watch {
         self.tied_time = self.tied_time.max(self.defined_time);
         self.sparing_time = self.sparing_time.max(if spares_followers(edit) { edit.time } else { 0 });
         self.restructured_time = self.restructured_time.max(restructures(edit).then_some(edit.time));
+        stakes.written.iter().for_each(|write| self.former.note(layout, write));
         for write in stakes.writes {
             let other = write.priority;
-            self.former.note(&write);
             if again && self.is_own(other) && !seen.includes(other) {
                 // Edits that were set aside have not seen what their own user did meanwhile.
                 self.note_overridden(layout, &write, edit.writer);
@@ -140,7 +149,6 @@ impl Watch {
         }
         stakes.keeps.iter().chain(&stakes.resting).for_each(|it| self.release(layout, &it.priority));
         for write in Vec::from_iter(stakes.faded.into_iter().filter(|it| !self.is_own(it.priority))) {
-            self.former.note(&write);
             let latest = layout.attr_of(write.shape, &write.field).and_then(|attr| layout.latest_write(attr));
             if latest.is_some_and(|it| it.priority != write.priority && it.is_like(&write)) {
                 // This edit puts a colleague's value back.
@@ -159,7 +167,7 @@ impl Watch {
                         let name =
                             name.or_else(|| self.graves.get(&shape).map(|it| (*it.remains.name).into()));
                         let (follows, showed) = (fate == Fate::Follows, fate != Fate::Fallen);
-                        self.former.note(&write);
+                        self.former.note(layout, &write);
                         self.claims
                             .insert(priority, Claim { follows, showed, ..Claim::new(write, name, ticket) });
                     }

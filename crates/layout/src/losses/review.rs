@@ -25,7 +25,7 @@ pub(super) type Found = BTreeMap<Key, Loss>;
 
 impl Layout {
     /// The later wish, or the lock, that holds an attribute at another value than a write gave it. Solve first.
-    fn displacer(&mut self, write: &Stake) -> Option<Priority> {
+    pub(super) fn displacer(&mut self, write: &Stake) -> Option<Priority> {
         let attr = self.attr_of(write.shape, &write.field).filter(|&attr| self.shown(attr) != write.value)?;
         match self.solver.taken_at(attr) {
             // A keep may stand just above the write itself.
@@ -62,6 +62,7 @@ impl Watch {
     pub fn check_late(&mut self, layout: &mut Layout) {
         self.take_up_legacy(layout);
         self.check_suspects(layout);
+        self.check_exposed(layout);
         let mut late = std::mem::take(&mut self.late);
         // Only a writer's last word on an attribute can be lost.
         let place = |it: &Stake| (it.shape, it.field.clone(), it.priority.writer());
@@ -270,7 +271,7 @@ impl Watch {
                     let other = if claim.follows {
                         layout.rewriter(&claim.write).filter(|&it| it >= priority)
                     } else {
-                        layout.displacer(&claim.write)
+                        layout.displacer(&claim.write).or_else(|| layout.keeps_displacer(&claim.write))
                     };
                     // An own edit gives up the claims that it displaces. One that holds this now came by a colleague's tie.
                     let is_own = |it: &Priority| self.is_own(*it);
@@ -297,7 +298,8 @@ impl Watch {
                 if let Some(attr) = layout.attr_of(shape, &claim.write.field) {
                     self.claim_keep(layout, attr, claim.ticket);
                 }
-                let is_same = |it: &&Stake| it.is_like(&claim.write) && !self.was_first(it, it.priority);
+                let is_same =
+                    |it: &&Stake| it.is_like(&claim.write) && !self.was_first(layout, it, it.priority);
                 if let Some(theirs) = self.tied.iter().find(is_same).filter(|_| !claim.is_lent).cloned() {
                     // The own write only repeated a colleague's value.
                     self.note_overwritten(layout, theirs, Some(claim.ticket));
@@ -325,6 +327,7 @@ impl Watch {
     pub(super) fn note_overwritten(&mut self, layout: &Layout, write: Stake, ticket: Option<u64>) {
         let Stake { shape, priority, .. } = write;
         self.reported.insert(priority);
+        self.former.note(layout, &write);
         if layout.attr_of(shape, &write.field).is_none_or(|attr| layout.shown(attr) != write.value)
             && !self
                 .claims

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use loft_solver::Attr;
+use loft_solver::{Attr, Con};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
@@ -76,6 +76,8 @@ pub(crate) struct Stakes {
     /// The shapes deleted, if they are wanted.
     pub remains: Option<Vec<(Id, Remains)>>,
     pub writes: Vec<Stake>,
+    /// Those and the faded ones, with the values that were written.
+    pub written: Vec<Stake>,
     /// The keeps that showed another value than their attribute's latest write.
     pub keeps: Vec<Stake>,
     /// The writes that are replaced but had ceased to show.
@@ -84,6 +86,8 @@ pub(crate) struct Stakes {
     pub resting: Vec<Stake>,
     /// The checks that go with deleted shapes.
     pub others: Vec<Priority>,
+    /// The shapes of the constraints that are removed.
+    pub untied: Vec<Id>,
     pub visited: FxHashSet<Attr>,
 }
 
@@ -116,9 +120,15 @@ impl Stakes {
         }
     }
 
+    /// Notes a constraint that is about to be removed.
+    pub fn add_removed(&mut self, layout: &Layout, con: Con) {
+        self.untied.extend(layout.shapes_tied_by(con));
+    }
+
     pub fn add_write(&mut self, layout: &Layout, edit: Priority, attr: Attr) {
         let Some(write) = layout.write_at_stake(edit, attr) else { return };
         self.add_keep(layout, attr);
+        self.written.push(write.clone());
         if layout.solver.is_source(attr) || layout.solver.value(attr) == layout.solver.written(attr).0 {
             self.writes.push(Stake { value: layout.shown(attr), ..write });
         } else {
@@ -185,6 +195,11 @@ pub(super) fn names_for(edit: Priority, other: Priority, only_tied: bool) -> [Op
     tags_of(other, only_tied).map(|tag| Op::Saw { age_us: edit.time().saturating_sub(other.time()), tag })
 }
 
+/// The op by which an edit says that its author had an undo. Its tag is that of no write in the undo.
+pub(super) fn receipt_for(edit: Priority, undo: Priority) -> Op {
+    Op::Saw { age_us: edit.time().saturating_sub(undo.time()), tag: whole_tag(undo) ^ 0x7e }
+}
+
 pub(super) fn tags_of(write: Priority, only_tied: bool) -> [u8; 2] {
     [tag(write), whole_tag(write)].map(|tag| tag | u8::from(only_tied))
 }
@@ -245,6 +260,10 @@ impl Layout {
             Some(_) => Fate::Follows,
             None => Fate::Fallen,
         }
+    }
+
+    pub(super) fn shapes_tied_by(&self, con: Con) -> impl Iterator<Item = Id> {
+        self.solver.terms(con).map(|attr| self.shapes.id(self.solver.owner(attr)))
     }
 
     pub(super) fn remains(&self, shape: u32) -> Remains {

@@ -116,7 +116,12 @@ impl Watch {
         }
         for write in stakes.writes {
             let was_kept = || seen.names(write.priority, true) && layout.is_kept_off(&write);
-            if self.is_own(write.priority) || was_kept() {
+            // An edit does not name its own writer's write of the same attribute.
+            let is_rewritten = write.priority.writer() == edit.writer
+                && layout
+                    .rewriter(&write)
+                    .is_some_and(|it| it > write.priority && it.writer() == edit.writer);
+            if self.is_own(write.priority) || was_kept() || is_rewritten {
                 continue;
             }
             if seen.names(write.priority, false) {

@@ -11,6 +11,7 @@ use super::keepsake::{Legacy, Reported};
 use super::review::Found;
 use super::stakes::{Fate, Remains, Stake};
 use super::surprises::Suspect;
+use super::undos::Undos;
 use crate::twins::Lineage;
 use crate::{AttributeView, DecodeError, Edit, Id, Layout, Op, Priority, Writer, WrittenBy};
 
@@ -112,6 +113,7 @@ pub struct Watch {
     /// Those of them that were locked when they arrived.
     pub(super) locked_out: FxHashSet<Priority>,
     pub(super) suspects: Vec<Suspect>,
+    pub(super) undos: Undos,
     /// The values changed by the solves that finding suspects has taken since the last review.
     pub(super) rippled: usize,
     /// The shapes that the newest own definitions and checks name, with their tickets.
@@ -254,21 +256,21 @@ impl Watch {
         let latest = layout.solver.written(attr).1;
         let is_own = |it: &Stake| self.is_own(it.priority);
         let keep = layout.keep_at_stake(attr).filter(|it| it.is_like(&claim.write));
-        if latest == *priority {
+        if latest == *priority || layout.attribute_view(attr).kept() == Some(*priority) {
             (claim.follows, claim.rests) = (true, true);
         } else if let Some(keep) = keep.filter(|it| layout.fate(it) != Fate::Fallen) {
             (claim.is_lent, claim.write) = (!is_own(&keep), keep);
             claim.still_shows(layout);
         } else if (claim.rests || layout.shown(attr) != claim.write.value)
             && layout.latest_write(attr).is_some_and(|it| !is_own(&it) && it.is_like(&claim.write))
-            && self.was_first(&claim.write, latest)
+            && self.was_first(layout, &claim.write, latest)
         {
             // A colleague has put it back, or has tried to.
             (claim.write.priority, claim.is_lent, claim.follows, claim.rests) = (latest, true, false, false);
             claim.still_shows(layout);
         } else if layout.shown(attr) == claim.write.value && !claim.rests && !self.is_own(latest) {
             self.shared.insert(*priority, ());
-            if !self.was_first(&claim.write, latest) {
+            if !self.was_first(layout, &claim.write, latest) {
                 return;
             }
             (claim.write.priority, claim.is_lent) = (latest, true);
