@@ -24,3 +24,13 @@ test("a shape comes back with a text that was typed before its note and arrived 
   ] as unknown as Change[];
   assert.deepEqual(caughtUp(noted, 20, changes).edits, [{ op: "create", shape: "B", x: 40, part: "NEW" }]);
 });
+
+test("a shape does not come back with a text that a constraint replaced before its note", () => {
+  const noted: Batch = { op: "batch", edits: [{ op: "create", shape: "B", part: "NEW" }] };
+  const changes = [
+    { did: "delete", time_us: 30 },
+    { did: "remove", time_us: 10, constraint: "c" },
+    { did: "set", time_us: 5, values: { part: "OLD" } },
+  ] as unknown as Change[];
+  assert.deepEqual(caughtUp(noted, 20, changes).edits, noted.edits);
+});

@@ -146,7 +146,6 @@ impl Editor {
     }
 
     pub(crate) fn remove(&mut self, host: &mut impl Host, constraint: String) -> bool {
-        host.layout().constraint(&constraint).into_iter().for_each(|it| self.quarrel.note_removal(it));
         let terms = host.layout().constraint(&constraint).into_iter().flat_map(|it| it.terms());
         let tied: Vec<_> = terms.map(|term| term.shape()).collect();
         let is_tied = |shape: ShapeView| tied.iter().any(|it| it.slot() == shape.slot());

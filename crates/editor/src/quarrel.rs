@@ -2,38 +2,32 @@
 //!
 //! While both drag it, each step overrides one of the other's. Only how that ends is worth telling.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 
-use loft_layout::{Cause, ConstraintView, Id, Loss, Value, WrittenBy};
+use loft_layout::{Cause, Id, Loss, Value, WrittenBy};
 
 use crate::{Editor, Host};
 
 /// Losses are held until no drag has been going on here for this long.
 const QUIET_US: u64 = 500_000;
-const MOST_REMOVED: usize = 100;
 
 #[derive(Default)]
 pub struct Quarrel {
     held: Vec<Loss>,
     until_us: u64,
-    /// The constraints that were last removed by hand, with their ids.
-    removed: VecDeque<(Id, String)>,
-}
-
-impl Quarrel {
-    pub fn note_removal(&mut self, constraint: ConstraintView) {
-        self.removed.push_front((constraint.id(), constraint.name().into()));
-        self.removed.truncate(MOST_REMOVED);
-    }
+    /// The removed constraints that have been looked at for a survivor.
+    looked_at: BTreeSet<Id>,
 }
 
 impl Editor {
     /// What to say if a colleague changed a constraint's gap, which defines it again, while it was being removed here.
     /// Call it regularly.
     pub fn survivor(&mut self, host: &impl Host) -> Option<String> {
-        let at = self.quarrel.removed.iter().position(|(id, _)| host.watch().was_removed_by_both(*id))?;
-        let (_, name) = self.quarrel.removed.remove(at)?;
-        let eq = host.layout().constraint(&name).filter(|it| !host.watch().is_own(it.id()))?.eq();
+        let (crossed, looked_at) =
+            (|| host.watch().crossed_removals(host.layout()), &mut self.quarrel.looked_at);
+        looked_at.retain(|id| crossed().any(|(it, _)| it == id));
+        let (_, name) = crossed().find(|(id, _)| looked_at.insert(*id))?;
+        let eq = host.layout().constraint(name).filter(|it| !host.watch().is_own(it.id()))?.eq();
         Some(format!("A colleague changed {name} while you removed it, so it is still there: {eq}"))
     }
 

@@ -48,9 +48,10 @@ impl Layout {
         }
         let mut context = Context::new(edit.priority());
         self.note_strays(edit);
+        let mut doomed = self.doomed_by(edit);
         let seen = LazyCell::new(|| Seen::by(edit));
         for (priority, op) in edit.parts() {
-            self.note_casualties((priority, op), &seen);
+            self.note_casualties((priority, op), &seen, &mut doomed);
             self.apply_op(&mut context, priority, op);
         }
         self.release_templates(context);

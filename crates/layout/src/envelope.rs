@@ -1,6 +1,6 @@
 //! What surrounds columns: four bytes that name the format, a version byte, and a byte that says whether the rest
 //! is a zlib stream. The rest is a header, and then each column after its length. Version 3 ends with a list of
-//! casualties, and is written only if there are some.
+//! casualties, and version 4 with the graveyard after that. Without such lists, version 2 is written.
 
 use std::borrow::Cow;
 use std::io::{ErrorKind, Read, Write};
@@ -14,6 +14,7 @@ use crate::losses::StoredCasualties;
 use crate::{DecodeError, SNAPSHOT_VERSION};
 
 const WITHOUT_CASUALTIES: u8 = 2;
+const WITHOUT_GRAVEYARD: u8 = 3;
 /// Setting up the compressor costs more than it can save on less than this.
 const COMPRESS_FROM_BYTES: usize = 16 << 10;
 pub(crate) const TOO_LARGE: &str = "the layout is larger than this program can hold";
@@ -31,7 +32,7 @@ pub(crate) fn seal(
     for column in columns {
         pieces.extend([encoded(&column.bytes.len()), column.bytes]);
     }
-    pieces.extend((!casualties.is_empty()).then(|| encoded(casualties)));
+    pieces.extend((!casualties.is_empty()).then(|| encoded(&(&casualties.lists, &casualties.gone))));
     let version = if casualties.is_empty() { WITHOUT_CASUALTIES } else { SNAPSHOT_VERSION };
     let compress = pieces.iter().map(Vec::len).sum::<usize>() >= COMPRESS_FROM_BYTES;
     let start = [magic, &[version, compress.into()]].concat();
@@ -79,6 +80,8 @@ pub(crate) fn split<'a, H: Deserialize<'a>>(
     let stored = if version == 1 { count } else { count + CHECK_COLUMNS };
     let mut columns: Vec<_> = (0..stored).map(|_| whole.take().map(Reader::new)).collect::<Result<_, _>>()?;
     columns.resize_with(count + CHECK_COLUMNS, Reader::default);
-    let casualties = if version > WITHOUT_CASUALTIES { whole.take()? } else { Default::default() };
+    let lists = if version > WITHOUT_CASUALTIES { whole.take()? } else { Default::default() };
+    let gone = if version > WITHOUT_GRAVEYARD { whole.take()? } else { Default::default() };
+    let casualties = StoredCasualties { lists, gone };
     require(whole.rest.is_empty(), "bytes follow the snapshot").map(|()| (header, columns, casualties))
 }

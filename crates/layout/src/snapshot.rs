@@ -16,7 +16,7 @@ use crate::writers::Progress;
 use crate::{Field, Id, Layout, Priority, Rejection, Writer};
 
 /// The newest format of snapshots and checkpoints that this release writes.
-pub const SNAPSHOT_VERSION: u8 = 3;
+pub const SNAPSHOT_VERSION: u8 = 4;
 const MAGIC: &[u8] = b"LOFT";
 
 /// What differs between copies that show the same layout, or may, and so stays out of the digest.
@@ -74,12 +74,12 @@ impl Layout {
 
     /// A snapshot that also lists the work which was lost to concurrent edits. That list is not canonical.
     pub fn live_snapshot(&self) -> Vec<u8> {
-        self.pack(|progress| !progress.retired, &self.casualties.stored())
+        self.pack(|progress| !progress.retired, &self.casualties.stored(|_| true))
     }
 
     /// A checkpoint with that list.
     pub fn live_checkpoint(&self) -> Vec<u8> {
-        self.pack(|_| true, &self.casualties.stored())
+        self.pack(|_| true, &self.casualties.stored(|_| true))
     }
 
     /// A BLAKE3 hash of the shapes, writes, keeps, constraints, pending definitions, checks and solved values.

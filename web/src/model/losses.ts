@@ -77,7 +77,9 @@ export function caughtUp({ edits }: Batch, asOfUs: number, changes: Change[]): B
   // An earlier edit may have arrived after the note. A number may have been moved since, but a text is as it was last set.
   const isComputed = (field: string) =>
     edits.some(({ eq }) => String(eq ?? "").includes(`.${quoted(field)}`));
-  const earlier = changes.filter((it) => it.time_us <= asOfUs && !it.other_shape).reverse();
+  const before = changes.filter((it) => it.time_us <= asOfUs && !it.other_shape).reverse();
+  // A constraint that has been removed may have left another text behind.
+  const earlier = before.slice(before.findLastIndex(({ did }) => did === "remove") + 1);
   const texts = setBy(earlier).filter(([field, value]) => typeof value === "string" && !isComputed(field));
   const values = Object.fromEntries([...texts, ...setBy(later)]);
   // What the deletion itself removed has its time.

@@ -286,17 +286,26 @@ fn a_later_copy_leaves_a_shape_that_two_people_made_alike_under_one_id() {
 }
 
 #[test]
-#[should_panic(expected = "the winner hears")]
 fn a_later_copy_hears_that_its_lock_beat_a_later_write() {
     let (mut ana, mut ben) = pair(&[]);
     let start = ana.host.layout.clone();
     assert!(ana.define("A.x := 0") && ben.set("A", "x", "50"));
-    let mut heir = heir_of(&ana, 500, &server_after(&start, [&ana, &ben]));
-    assert!(!heir.told().is_empty(), "the winner hears");
+    let server = server_after(&start, [&ana, &ben]);
+    let mut heir = heir_of(&ana, 500, &server);
+    assert_eq!(heir.told(), ["Overwrote A.x"]);
+    assert_eq!(heir_of(&heir, 2_000, &server).told(), [""; 0]);
+
+    let mut early = heir_of(&ana, 500, &ana.host.layout);
+    assert_eq!(early.told(), [""; 0]);
+    receive(&mut early, &ben);
+    assert_eq!(early.told(), ["Overwrote A.x"]);
+
+    ana.host.watch.lose_track(&mut ana.host.layout);
+    ana.host.layout = server;
+    assert_eq!(ana.told(), ["Overwrote A.x"]);
 }
 
 #[test]
-#[should_panic(expected = "nothing of hers is lost")]
 fn a_drag_that_was_undone_is_not_told_of_when_a_colleague_deletes_its_follower() {
     let (mut ana, mut ben) = pair(&["B.x = A.right + 200"]);
     assert!(ben.set("B", "x", "410"));
@@ -307,7 +316,7 @@ fn a_drag_that_was_undone_is_not_told_of_when_a_colleague_deletes_its_follower()
     ben.host.now_us = 3_000;
     edit(&mut ben, json!({"op": "delete", "shape": "B"}));
     ana.exchange(&mut ben);
-    assert_eq!(ana.told(), [""; 0], "nothing of hers is lost");
+    assert_eq!([ana.told(), ben.told()], [[""; 0]; 2]);
 }
 
 #[test]
@@ -363,6 +372,31 @@ fn whoever_removes_a_constraint_hears_that_a_colleagues_new_gap_keeps_it() {
     ana.exchange(&mut ben);
     let said = "A colleague changed c1 while you removed it, so it is still there: B.x = A.right + 50";
     assert_eq!([(); 2].map(|()| ana.editor.survivor(&ana.host)), [Some(said.into()), None]);
+}
+
+#[test]
+fn and_so_does_their_later_copy_once() {
+    let said = "A colleague changed c1 while you removed it, so it is still there: B.x = A.right + 50";
+    for way in ["unsaved", "saved", "feed"] {
+        let (mut ana, mut ben) = pair(&["B.x = A.right + 200"]);
+        let start = ana.host.layout.clone();
+        ana.call("remove", json!({"constraint": "c1"}));
+        ben.call("setGap", json!({"constraint": "c1", "typed": "50"}));
+        let mut later = match way {
+            "unsaved" => reopened_with(&ana, &ben.host.layout),
+            "saved" => reopened(&server_after(&start, [&ana, &ben])),
+            _ => reopened(&ana.host.layout),
+        };
+        later
+            .host
+            .watch
+            .inherit(&later.host.layout, &ana.host.watch.keepsake(&ana.host.layout, 0, &[]))
+            .unwrap();
+        receive(&mut later, &ben);
+        assert_eq!([(); 2].map(|()| later.editor.survivor(&later.host)), [Some(said.into()), None], "{way}");
+        let mut last = heir_of(&later, 2_000, &later.host.layout);
+        assert_eq!(last.editor.survivor(&last.host), None, "{way}");
+    }
 }
 
 /// A server's layout, once it has had some people's edits in turn.
@@ -527,18 +561,76 @@ fn saved_work_that_went_with_its_shape_while_its_author_was_away_can_be_brought_
     }
 }
 
-/// Neither a note nor the shape's history has what a constraint did to it meanwhile.
 #[test]
-#[should_panic(expected = "it is where it was deleted")]
-fn a_shape_that_was_moved_and_deleted_while_its_author_was_away_comes_back_where_she_saw_it() {
-    let (mut ana, mut ben) = pair(&["B.x = A.right + 200"]);
-    let start = ana.host.layout.clone();
-    assert!(ana.set("B", "label", "Ana’s") && ben.set("A", "x", "40"));
-    ["A", "B"].into_iter().for_each(|shape| edit(&mut ben, json!({"op": "delete", "shape": shape})));
-    let mut heir = heir_of(&ana, 500, &server_after(&start, [&ana, &ben]));
-    let losses = heir.losses();
-    heir.take_back(&losses[0]);
-    assert_eq!(heir.mm(["B.x"]), [340.0], "it is where it was deleted");
+fn a_shape_that_was_deleted_while_its_author_was_away_comes_back_as_it_was_deleted() {
+    for (is_saved, is_first) in [(true, true), (true, false), (false, false)] {
+        let (mut ana, mut ben) = pair(&["B.x = A.right + 200"]);
+        let start = ana.host.layout.clone();
+        assert!(ana.set("B", "label", "Ana’s") && ana.define("B.h = C.h"));
+        assert!(ben.set("A", "x", "40") && ben.set("B", "y", "7") && ben.define("B.w = C.w + 5"));
+        ["A", "B"].into_iter().for_each(|shape| edit(&mut ben, json!({"op": "delete", "shape": shape})));
+        let mut heir = match is_saved {
+            true => {
+                heir_of(&ana, 500, &server_after(&start, if is_first { [&ana, &ben] } else { [&ben, &ana] }))
+            }
+            false => reopened_with(&ana, &server_after(&start, [&ben, &reopened(&start)])),
+        };
+        heir.losses().iter().for_each(|loss| drop(heir.take_back(loss)));
+        assert_eq!(
+            (heir.mm(["B.x", "B.y", "B.w"]), heir.text("B.label")),
+            ([340.0, 7.0, 105.0], "Ana’s".into())
+        );
+        let mut equations = heir.equations();
+        equations.sort();
+        assert_eq!(equations, ["B.h = C.h", "B.w = C.w + 5"]);
+    }
+}
+
+#[test]
+fn so_does_one_that_was_deleted_inside_a_snapshot_or_a_patch() {
+    for is_patch in [false, true] {
+        let (mut ana, mut ben) = pair(&["B.x = A.right + 200"]);
+        let start = ana.host.layout.clone();
+        assert!(ana.set("B", "label", "Ana’s") && ben.set("A", "x", "40"));
+        ["A", "B"].into_iter().for_each(|shape| edit(&mut ben, json!({"op": "delete", "shape": shape})));
+        let (server, Solo { watch, layout, .. }) = (server_after(&start, [&ben, &ana]), &mut ana.host);
+        if is_patch {
+            watch.merge(layout, &server.patch(start.base())).unwrap();
+        } else {
+            watch.lose_track(layout);
+            *layout = server;
+        }
+        layout.solve();
+        let losses = ana.losses();
+        assert_eq!((ana.take_back(&losses[0]), ana.mm(["B.x"])), (json!([]), [340.0]));
+    }
+}
+
+/// Ana labels some shapes offline and closes her tab, and Ben deletes them. Returns how many her next can bring back.
+fn shapes_to_bring_back(count: usize) -> usize {
+    let lines =
+        Vec::from_iter((0..count).map(|at| json!({"shape": format!("S{at}"), "kind": "box"}).to_string()));
+    let mut ana = Desk::new(&Vec::from_iter(lines.iter().map(String::as_str)));
+    let (start, mut ben) = (ana.host.layout.clone(), ana.colleague());
+    let labels = serde_json::Map::from_iter((0..count).map(|at| (format!("S{at}.label"), "Ana’s".into())));
+    edit(&mut ana, json!({"op": "set", "values": labels}));
+    let deletions = (0..count).map(|at| Request::Delete { shape: format!("S{at}") });
+    ben.host.edit(&Request::Batch(deletions.collect())).unwrap();
+    let mut later = reopened_with(&ana, &server_after(&start, [&ben, &reopened(&start)]));
+    later.host.watch.inherit(&later.host.layout, &ana.host.watch.keepsake(&ana.host.layout, 0, &[])).unwrap();
+    later.losses().iter().filter(|loss| loss.request().is_some()).count()
+}
+
+#[test]
+fn a_later_copy_can_bring_back_more_shapes_than_a_keepsake_holds() {
+    assert_eq!(shapes_to_bring_back(3_000), 3_000);
+}
+
+/// Servers remember only so many deleted shapes.
+#[test]
+#[should_panic(expected = "all can be brought back")]
+fn and_any_number_of_them() {
+    assert_eq!(shapes_to_bring_back(20_000), 20_000, "all can be brought back");
 }
 
 /// A browser keeps what one address has stored from every other.

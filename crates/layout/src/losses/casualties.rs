@@ -7,12 +7,13 @@
 //! Beside it are the newest identities that have been removed, which show that the edits that made them were saved.
 
 use std::cell::LazyCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::UNNAMED;
+use super::graveyard::{Buried, Doomed, Graveyard};
 use super::named::Named;
 use super::others_edits::tie_in;
 use super::seen::Seen;
@@ -79,29 +80,52 @@ pub(crate) struct Casualties {
     places: FxHashMap<Place, Priority>,
     bytes: usize,
     pub named: Named,
+    pub graveyard: Graveyard,
+    /// The newest constraints that an edit has removed when they were already gone.
+    pub removed_twice: BTreeSet<Id>,
 }
 
 /// As snapshots and patches carry them.
-#[derive(Default, Serialize, Deserialize)]
-pub(crate) struct StoredCasualties(Vec<Casualty>, Vec<Id>, Option<Named>);
+#[derive(Default)]
+pub(crate) struct StoredCasualties {
+    pub lists: (Vec<Casualty>, Vec<Id>, Option<Named>),
+    /// The graveyard, and the constraints that were removed twice.
+    pub gone: (Vec<(Buried, bool)>, Vec<Id>),
+}
 
 impl StoredCasualties {
     pub fn is_empty(&self) -> bool {
-        self.2.is_none()
+        self.lists.2.is_none()
     }
 }
 
 impl Casualties {
-    pub fn stored(&self) -> StoredCasualties {
+    /// For a layout that has had all the edits but those that are `is_new`.
+    pub fn stored(&self, is_new: impl Fn(Priority) -> bool) -> StoredCasualties {
         let removed = self.removed.values().copied().collect();
-        StoredCasualties(self.all().cloned().collect(), removed, Some(self.named.clone()))
+        let buried = self.graveyard.all().filter(|(it, _)| is_new(it.deletion));
+        let buried = buried.map(|(it, has_losses)| (it.clone(), has_losses)).collect();
+        StoredCasualties {
+            lists: (self.all().cloned().collect(), removed, Some(self.named.clone())),
+            gone: (buried, self.removed_twice.iter().copied().collect()),
+        }
     }
 
     /// Takes in the lists that came with edits up to some time.
-    pub fn merge(&mut self, StoredCasualties(all, removed, named): StoredCasualties, latest_us: u64) {
+    pub fn merge(&mut self, stored: StoredCasualties, latest_us: u64) {
+        let StoredCasualties { lists: (all, removed, named), gone: (buried, removed_twice) } = stored;
         self.named.merge(named.unwrap_or_else(|| Named::after(latest_us)));
+        buried.into_iter().for_each(|(it, has_losses)| self.graveyard.add(it, has_losses));
         all.into_iter().for_each(|it| self.add(it));
         removed.into_iter().for_each(|it| self.note_removed(it));
+        removed_twice.into_iter().for_each(|it| self.note_removed_twice(it));
+    }
+
+    fn note_removed_twice(&mut self, id: Id) {
+        self.removed_twice.insert(id);
+        if self.removed_twice.len() > MOST_REMOVED {
+            self.removed_twice.pop_first();
+        }
     }
 
     pub fn note_removed(&mut self, id: Id) {
@@ -123,6 +147,7 @@ impl Casualties {
         if self.entries.contains_key(&casualty.id) {
             return;
         }
+        self.graveyard.note_loss(casualty.shape, None);
         if let Some(place) = casualty.place() {
             self.supersede(&place, casualty.id);
             if *self.places.entry(place).or_insert(casualty.id) != casualty.id {
@@ -155,6 +180,7 @@ impl Layout {
         &mut self,
         (priority, op): (Priority, &Op),
         seen: &LazyCell<Seen, impl FnOnce() -> Seen>,
+        doomed: &mut Doomed,
     ) {
         let edit = priority.with_part(0);
         match op {
@@ -162,6 +188,7 @@ impl Layout {
                 self.note_rivals(shape.resolve(edit), field, value, priority, |it| seen.includes(it))
             }
             Op::Delete { shape } => {
+                self.bury(shape.resolve(edit), priority, doomed);
                 let Some(shape) = self.shapes.find(shape.resolve(edit)) else { return };
                 self.note_doomed(shape, Some(priority), |it| seen.includes(it))
             }
@@ -170,6 +197,8 @@ impl Layout {
                 let is_rejected = self.rejections.contains_key(&(id.writer(), id));
                 if is_rejected || self.find_constraint(id).is_some() || self.checks.find(id).is_some() {
                     self.casualties.note_removed(id);
+                } else if matches!(op, Op::Remove { .. }) {
+                    self.casualties.note_removed_twice(id);
                 }
             }
             _ => {}
@@ -238,7 +267,8 @@ impl Layout {
 
     /// Call it before a new edit is applied.
     pub(crate) fn note_strays(&mut self, edit: &Edit) {
-        for Stray { id, shape, text } in self.strays_in(edit) {
+        for Stray { id, shape, text, request } in self.strays_in(edit) {
+            self.casualties.graveyard.note_stray(shape, request);
             self.casualties.add(Casualty { id, shape, work: Work::Tie(text), by: None, name: None });
         }
     }
@@ -257,14 +287,20 @@ impl Layout {
             return Vec::new();
         }
         let mut found = Vec::new();
-        let mut names = strays.values().flat_map(|(_, gone)| gone).map(|&it| (it, UNNAMED.into())).collect();
+        let name = |shape| self.casualties.graveyard.get(shape).map_or(UNNAMED, |it| &it.name).to_owned();
+        let mut names = strays.values().flat_map(|(_, gone)| gone).map(|&it| (it, name(it))).collect();
         for request in self.restate(edit, &mut names).into_iter().flatten() {
             let Some(((id, gone), text)) =
                 tie_in(&request).and_then(|(name, text)| Some((strays.get(&**name)?, text)))
             else {
                 continue;
             };
-            found.extend(gone.iter().map(|&shape| Stray { id: *id, shape, text: text.clone() }));
+            found.extend(gone.iter().map(|&shape| Stray {
+                id: *id,
+                shape,
+                text: text.clone(),
+                request: request.clone(),
+            }));
         }
         found
     }

@@ -12,19 +12,26 @@ use rustc_hash::FxBuildHasher;
 use super::seen::{Seen, only_ties, spares_followers};
 use super::stakes::{Stake, names_for};
 use super::watch::{Claim, Latest, Watch};
-use crate::{AttributeView, Edit, Layout, Op, Priority, Writer, WrittenBy};
+use crate::{AttributeView, Edit, Id, Layout, Op, Priority, Writer, WrittenBy};
 
 /// So many of the newest claims, and of colleagues' writes that have been moved, are looked at for a return.
 const MOST_AWAITED: usize = 32;
 
 /// The first write by which a writer gave an attribute a value, for own writes and those that own edits displaced.
 #[derive(Clone, Default)]
-pub(super) struct Former(Latest<u64, Priority>);
+pub(super) struct Former {
+    writes: Latest<u64, Priority>,
+    /// The hashes of their shapes' ids, for when those are deleted.
+    names: Latest<Id, u64>,
+}
 
 impl Former {
     pub fn note(&mut self, layout: &Layout, write: &Stake) {
+        if let Some(name) = self.name(layout, write.shape) {
+            self.names.insert(write.shape, name);
+        }
         if self.behind(layout, write).is_none() {
-            self.0.insert(Self::key(layout, write.priority.writer(), write), write.priority);
+            self.writes.insert(self.key(layout, write.priority.writer(), write), write.priority);
         }
     }
 
@@ -35,13 +42,18 @@ impl Former {
 
     /// The first write by which some writer gave an attribute this value.
     pub fn first_by(&self, layout: &Layout, writer: Writer, write: &Stake) -> Option<Priority> {
-        self.0.entries.get(&Self::key(layout, writer, write)).copied()
+        self.writes.entries.get(&self.key(layout, writer, write)).copied()
     }
 
     /// A shape goes by its id here, so that it is still the same once undo has made it again.
-    fn key(layout: &Layout, writer: Writer, write: &Stake) -> u64 {
-        let shape = layout.shape_with(write.shape).map(|it| it.given_name()).ok_or(write.shape);
+    fn key(&self, layout: &Layout, writer: Writer, write: &Stake) -> u64 {
+        let shape = self.name(layout, write.shape).ok_or(write.shape);
         FxBuildHasher.hash_one((shape, &write.field, &write.value, writer))
+    }
+
+    fn name(&self, layout: &Layout, shape: Id) -> Option<u64> {
+        let name = layout.shape_with(shape).map(|it| FxBuildHasher.hash_one(it.given_name()));
+        name.or_else(|| self.names.entries.get(&shape).copied())
     }
 }
 

@@ -40,6 +40,10 @@ struct Keepsake {
     definers: Vec<Writer>,
     /// The rejections of its writers' definitions that have been told.
     rejected: Vec<Id>,
+    /// The time of the latest definition.
+    defined_us: u64,
+    /// The constraints that were last removed by hand, with their ids, the oldest first.
+    removed: Vec<(Id, String)>,
 }
 
 /// What earlier copies have left, but for their claims and graves that the layout bears out.
@@ -125,6 +129,8 @@ impl Watch {
             rejected: rejected.into_iter().collect(),
             seen,
             writers,
+            defined_us: self.defined_time,
+            removed: self.removals_to_hand_on(layout),
         };
         serde_json::to_string(&keepsake).expect("it is plain data")
     }
@@ -172,10 +178,14 @@ impl Watch {
             reported,
             definers,
             rejected,
+            defined_us,
+            removed,
         } = serde_json::from_str(keepsake)?;
         self.told.extend(told);
         self.legacy.definers.extend(definers);
         self.legacy.rejected.extend(rejected);
+        self.defined_time = self.defined_time.max(defined_us);
+        self.note_removals(removed);
         reported.into_iter().for_each(|id| self.reported.insert(id));
         for (writer, time) in writers {
             let known = self.forebears.entry(writer).or_default();

@@ -19,12 +19,14 @@
 mod behind;
 mod casualties;
 mod comebacks;
+mod graveyard;
 mod keepsake;
 mod named;
 mod notes;
 mod others_edits;
 mod own_edits;
 mod refit;
+mod removals;
 mod review;
 mod seen;
 mod stakes;

@@ -233,6 +233,7 @@ impl Watch {
                 && let Some(both) = self.removed.entries.get_mut(&constraint.resolve(here))
             {
                 *both = !deletes_too;
+                self.reported.last = Some(constraint.resolve(here));
             }
         }
         if !self.deleted.entries.is_empty() {

@@ -40,7 +40,7 @@ impl Watch {
             // What has been lost on a shape is not given up by deleting it.
             self.review_all(layout);
         }
-        let mut followers = self.followers(layout);
+        let (mut followers, removals) = (self.followers(layout), layout.removals_in(request));
         let (mut authored, stakes) = layout.author_staking((writer, now_us, start), request, stakes)?;
         let edit = &mut authored.edit;
         let mut names = self.names_for_keeps(layout, edit);
@@ -52,6 +52,7 @@ impl Watch {
         names.truncate(MAX_NEW_OPS - edit.ops.len());
         edit.ops.extend(names);
         self.note_own(layout, &authored.edit, ticket, stakes, false);
+        self.note_removals(removals);
         followers.iter().for_each(|it| self.release(layout, &it.priority));
         Ok(authored)
     }

@@ -10,7 +10,7 @@ use super::casualties::Work;
 use super::stakes::Stake;
 use super::surprises::CROSSING_US;
 use super::watch::Stray;
-use super::{Casualty, Cause, Loss, Watch};
+use super::{Casualty, Cause, Loss, Note, Watch};
 use crate::{Id, Layout, Priority, Writer, WrittenBy};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -89,8 +89,13 @@ impl Watch {
             {
                 self.shared.insert(own, ());
             }
-            if self.deleted.entries.contains_key(&write.shape) {
-                self.note_overwritten(layout, write, None);
+            if let Some(grave) = self.deleted.entries.get(&write.shape) {
+                // A colleague's undo may have written an own value again.
+                let is_own = self.first_own(layout, &write).is_some()
+                    && self.was_first(layout, &write, write.priority);
+                if !(is_own && grave.remains.shows(&write)) {
+                    self.note_overwritten(layout, write, None);
+                }
             } else if let Some(own) = own.filter(|&own| self.was_blind(layout, own, &write)) {
                 let ticket = self.claims.get(&own).map(|claim| claim.ticket);
                 self.note_overwritten(layout, write, ticket);
@@ -168,7 +173,7 @@ impl Watch {
         self.take_up_legacy(layout);
         self.look_into_snapshot(layout);
         self.look_into_absence(layout);
-        for Stray { id, shape, text } in std::mem::take(&mut self.strays) {
+        for Stray { id, shape, text, .. } in std::mem::take(&mut self.strays) {
             self.note_tie(Cause::Overridden, shape, None, (id, text));
         }
         self.check_late(layout);
@@ -190,6 +195,17 @@ impl Watch {
             (loss.deleted, loss.shape) = (shape.is_none(), shape.map(|it| it.name().into()).or(loss.shape));
             if let Some(grave) = grave.filter(|_| loss.deleted) {
                 (loss.shape, loss.remake) = (Some(grave.remains.name.clone()), grave.remains.remake.clone());
+            }
+            // A grave that was dug before a snapshot or a patch lacks what happened inside that.
+            let was_seen = grave.is_some_and(|it| it.by.is_some() && !it.remains.remake.is_empty());
+            if let Some(buried) =
+                layout.casualties.graveyard.get(key.shape).filter(|_| loss.deleted && !was_seen)
+            {
+                loss.recognise(&Note {
+                    identity: key.shape,
+                    shape: buried.name.clone(),
+                    remake: buried.remake(),
+                });
             }
             let note = self.legacy.shapes.get(&key.shape).filter(|_| loss.deleted && loss.remake.is_empty());
             if let Some((note, as_of_us)) = note {
@@ -214,7 +230,7 @@ impl Watch {
         self.late.extend(moved);
     }
 
-    /// The colleagues' unseen writes up to some time that show another value, and that no edit is known to have named.
+    /// The colleagues' unseen writes, up to some time or to what is locked, that show another value, and that no edit is known to have named.
     pub(super) fn moved_by_constraints(
         &self,
         layout: &Layout,
@@ -224,7 +240,7 @@ impl Watch {
         let is_moved = |&attr: &Attr| {
             let (written, priority) = layout.solver.written(attr);
             written != layout.solver.value(attr)
-                && priority.time() <= until_us
+                && (priority.time() <= until_us || (self.defined_time > 0 && layout.solver.is_locked(attr)))
                 && !self.is_own(priority)
                 && is_unseen(priority)
                 && layout.casualties.named.was_moved_in_sight(priority) != Some(true)
@@ -302,7 +318,9 @@ impl Watch {
                     |it: &&Stake| it.is_like(&claim.write) && !self.was_first(layout, it, it.priority);
                 if let Some(theirs) = self.tied.iter().find(is_same).filter(|_| !claim.is_lent).cloned() {
                     // The own write only repeated a colleague's value.
-                    self.note_overwritten(layout, theirs, Some(claim.ticket));
+                    if layout.shapes.find(shape).is_some() {
+                        self.note_overwritten(layout, theirs, Some(claim.ticket));
+                    }
                     continue;
                 }
                 let key = Key { shape, cause: Cause::Overridden, colleague, ticket: Some(claim.ticket) };

@@ -7,7 +7,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
 use crate::edit::PARTS_PER_OP;
-use crate::{Field, Id, Layout, Op, Priority, Request, ShapeView, Value, Writer, WrittenBy};
+use crate::{Field, Id, Layout, Op, Priority, Request, ShapeView, Value, Writer, WrittenBy, shown_values};
 
 /// The edits that a layout had applied at some moment.
 #[derive(Clone, Debug, Default)]
@@ -67,6 +67,13 @@ pub(crate) struct Remains {
     pub name: String,
     /// Its creation, and then its constraints and checks.
     pub remake: Vec<Request>,
+}
+
+impl Remains {
+    pub(super) fn shows(&self, write: &Stake) -> bool {
+        let Some(Request::Create { values, .. }) = self.remake.first() else { return false };
+        shown_values(values).any(|(field, value)| field == write.field.name() && *value == write.value)
+    }
 }
 
 #[derive(Default)]
@@ -273,13 +280,17 @@ impl Layout {
 }
 
 impl ShapeView<'_> {
-    /// The requests that would make it again with its constraints and checks. Where a constraint may move it, it is
-    /// the follower, so that its return moves little else.
+    /// The requests that would make it again with its constraints and checks.
     pub fn remake(&self) -> Vec<Request> {
+        [self.request()].into_iter().chain(self.remake_ties()).collect()
+    }
+
+    /// Where a constraint may move it, it is the follower, so that its return moves little else.
+    pub(super) fn remake_ties(&self) -> impl Iterator<Item = Request> {
         let ties = self.constraints().map(|constraint| {
             let mut adjustable = constraint.terms().take(constraint.adjustable());
             constraint.request_for(adjustable.find(|term| term.shape().slot() == self.slot()))
         });
-        [self.request()].into_iter().chain(ties).chain(self.checks().map(|check| check.request())).collect()
+        ties.chain(self.checks().map(|check| check.request()))
     }
 }

@@ -13,7 +13,7 @@ use super::stakes::{Fate, Remains, Stake};
 use super::surprises::Suspect;
 use super::undos::Undos;
 use crate::twins::Lineage;
-use crate::{AttributeView, DecodeError, Edit, Id, Layout, Op, Priority, Writer, WrittenBy};
+use crate::{AttributeView, DecodeError, Edit, Id, Layout, Op, Priority, Request, Writer, WrittenBy};
 
 /// The oldest own deletions and removals are forgotten beyond this many.
 pub(super) const MOST_DELETIONS: usize = 20_000;
@@ -50,6 +50,7 @@ pub(super) struct Stray {
     pub id: Id,
     pub shape: Id,
     pub text: String,
+    pub request: Request,
 }
 
 /// A map that forgets its oldest entries.
@@ -106,6 +107,8 @@ pub struct Watch {
     pub(super) deleted: Latest<Id, Grave>,
     /// The constraints and checks that own edits removed, and whether a colleague removed each too.
     pub(super) removed: Latest<Id, bool>,
+    /// The latest constraints that were removed and not defined again, by earlier copies too, with their ids.
+    pub(super) removals: VecDeque<(Id, String)>,
     /// Shapes with claims that others have, or may have, deleted since the claims were last reviewed.
     pub(super) graves: FxHashMap<Id, Grave>,
     /// Others' writes, merged since the last solve, that an own edit may outrank.

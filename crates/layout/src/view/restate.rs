@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use loft_solver::Attr;
+
 use super::{AttributeView, ConstraintView, ShapeView};
 use crate::equation::{Slotted, slot_of};
 use crate::{Edit, Field, Id, Layout, Op, Ref, Request, Template, Value, attribute_name, format_mm};
@@ -9,15 +11,23 @@ use crate::{Edit, Field, Id, Layout, Op, Ref, Request, Template, Value, attribut
 impl ShapeView<'_> {
     /// The request that would make it as it is now.
     pub fn request(&self) -> Request {
-        let mut values = Vec::new();
-        for (field, value) in self.values() {
-            // The error value shows neither its type nor the number that it may stand for, so those go beside it.
-            let failed = (value == Value::Error).then(|| self.attribute(&field)).flatten();
-            let before = failed.filter(|it| it.field().is_text()).map(|_| Value::Text(String::new()));
-            let after = failed.and_then(|it| it.out_of_range()).map(Value::Number);
-            values.extend(before.into_iter().chain([value]).chain(after).map(|it| (field.to_string(), it)));
-        }
+        let values = self.values_to_make(|attr| self.layout.solver.value(attr));
         Request::Create { shape: self.name().into(), kind: self.kind().into(), values }
+    }
+
+    /// The values in such a request, given what each attribute holds.
+    pub(crate) fn values_to_make(&self, raw: impl Fn(Attr) -> i64) -> Vec<(String, Value)> {
+        let (shapes, mut values) = (&self.layout.shapes, Vec::new());
+        for (field, attr) in shapes.attrs(self.slot()) {
+            let held = self.layout.typed(attr, raw(attr));
+            let shown = held.clone().shown();
+            // The error value shows neither its type nor the number that it may stand for, so those go beside it.
+            let before = (shown == Value::Error && field.is_text()).then(|| Value::Text(String::new()));
+            let after = (held != shown).then_some(held);
+            let name = shapes.field_name(self.slot(), field);
+            values.extend(before.into_iter().chain([shown]).chain(after).map(|it| (name.to_string(), it)));
+        }
+        values
     }
 }
 

@@ -31,7 +31,7 @@ function sentence({ event, deleted, sure, shape }: Loss, who = "A colleague"): s
   return `${who} changed ${name} ${sure ? "at the same time as you" : "while you were out of touch"}, and their change stands.`;
 }
 
-/** A shape that was deleted while no tab was open is known only as it was before. The history has the rest. */
+/** A deleted shape that the servers no longer list is known only as an earlier tab saw it. The history has more. */
 async function upToDate({ restore, shape, asOfUs }: Entry): Promise<Entry["restore"]> {
   if (!restore || shape === null || asOfUs === undefined) return restore;
   const query = new URLSearchParams({ shape, limit: "10000", fold: "true" });
@@ -51,10 +51,9 @@ async function upToDate({ restore, shape, asOfUs }: Entry): Promise<Entry["resto
     if (missing.length > 0) {
       const text = `${shape} comes back without ${missing.join(", ")}, which a colleague added while you were away.`;
       toast({ key: "stale", tone: "warning", text });
-    }
-    // Whatever a constraint did to it before it was removed is not in this shape's history.
-    if (missing.length === 0 && caught.edits.length < restore.edits.length) {
-      const text = `${shape} comes back where you last saw it. A constraint that has gone since may have moved it.`;
+    } else {
+      // Whatever a constraint did to it is not in this shape's history.
+      const text = `${shape} was deleted long ago, and may come back with an older number or place.`;
       toast({ key: "stale", tone: "warning", text });
     }
     return caught;
