@@ -315,10 +315,11 @@ impl Work {
         self.replaced && self.attributes(layout).iter().any(|it| it.written().writer() != self.edit.writer())
     }
 
-    /// Whether the number is the other's own, who came to it by chance and has written it. They may take that back.
+    /// Whether the number is the other's own, who came to it by chance and has written or kept it. They may take that back.
     fn is_chance(&self, layout: &Layout) -> bool {
         let attributes = self.attributes(layout);
-        self.hit_again && attributes.iter().all(|it| it.written().writer() != self.edit.writer())
+        self.hit_again
+            && attributes.iter().all(|it| it.kept().unwrap_or(it.written()).writer() != self.edit.writer())
     }
 
     /// Whether it has shown all along. On a shape that was made again, another value's constraint gives it only by chance.
@@ -523,7 +524,7 @@ fn no_undo_removes_the_others_work_without_both_being_told() {
         23157610, 24054118, 24057579, 24069934, 24082234, 24130886, 24152785, 24157419, 22080100, 24094492,
         23176575, 23126209, 26167376, 26251572, 27009995, 27129355, 28059582, 28093498, 25012166, 25098641,
         26194261, 27022584, 28125531, 29030826, 29042575, 29090460, 29137857, 29176070, 22087996, 23002092,
-        28127049, 29103433, 40078038, 40079578,
+        28127049, 29103433, 40078038, 40079578, 50031276,
     ];
     let told: usize = seeds(2_500).chain(once_failed).map(play).sum();
     assert!(told >= 20, "only {told} undos wiped anything");

@@ -803,3 +803,19 @@ fn a_later_copy_is_not_blamed_for_losses_that_its_user_had_seen() {
     [&cat, &ben, &ana].into_iter().for_each(|other| receive(&mut behind, other));
     assert_eq!(behind.told(), [""; 0]);
 }
+
+#[test]
+fn a_run_on_a_copied_folder_is_not_blamed_for_what_the_original_went_on_to_change_in_sight() {
+    for moved in ["A", "B"] {
+        let (mut ana, mut ben) = pair(&["B.x = A.right + 200"]);
+        let start = ana.host.layout.clone();
+        assert!(ana.set("C", "label", "Unsaved"));
+        let mut clone = reopened_with(&ana, &start);
+        clone.host.now_us = 5_000;
+        assert!(clone.set("C", "y", "1") && ben.set("A", "x", "2"));
+        receive(&mut ana, &ben);
+        assert!(ana.set(moved, "x", "3"));
+        [&ben, &ana].into_iter().for_each(|other| receive(&mut clone, other));
+        assert_eq!(clone.told(), [""; 0], "{moved}");
+    }
+}

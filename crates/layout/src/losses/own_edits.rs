@@ -118,6 +118,7 @@ impl Watch {
     fn note_own(&mut self, layout: &Layout, edit: &Edit, ticket: u64, stakes: Stakes, again: bool) {
         let here = edit.priority();
         self.note_writer(edit.writer);
+        self.made_until.insert(edit.writer, edit.time);
         self.latest_time = self.latest_time.max(edit.time);
         self.note_own_undo(edit, &stakes.untied);
         for (shape, remains) in stakes.remains.into_iter().flatten() {

@@ -111,10 +111,11 @@ impl Watch {
         self.late = late;
     }
 
-    /// An earlier copy's edit may arrive after a write that it had seen. Only the casualties say that it had not.
+    /// Another copy's edit may arrive after a write that it had seen. Only the layout's lists say that it had not.
     fn was_blind(&self, layout: &Layout, own: Priority, write: &Stake) -> bool {
-        self.writers.contains(&own.writer())
-            || layout.rewriter(write) == Some(write.priority)
+        self.made_until.get(&own.writer()).is_some_and(|&until_us| own.time() <= until_us)
+            || (layout.rewriter(write) == Some(write.priority)
+                && layout.casualties.named.was_moved_in_sight(write.priority) != Some(true))
             || layout.casualties.get(write.priority).is_some_and(|it| it.by.is_some_and(|by| self.is_own(by)))
     }
 

@@ -83,6 +83,8 @@ impl<K: Copy + Eq + Hash, V> Latest<K, V> {
 #[derive(Clone, Default)]
 pub struct Watch {
     pub(super) writers: Vec<Writer>,
+    /// The time of the latest edit of each that was made here. If this copy is a clone, the original may make more.
+    pub(super) made_until: BTreeMap<Writer, u64>,
     /// The writers of the same person's earlier copies, each with the time up to which its edits are known.
     pub(super) forebears: BTreeMap<Writer, u64>,
     /// The time of the latest own edit.
