@@ -1,6 +1,6 @@
 # A false notice and a missed one
 
-**Found by** the model tester `tab`, who was asked to break the fixes for notices. Both are open, and no fix was tried.
+**Found by** the model tester `tab`, who was asked to break the fixes for notices. They were fixed later: see [the lock](a-lock-that-won-unheard.md), [the drag](a-drag-that-deleted-a-shape.md) and [the gap](a-new-gap-after-a-reload.md).
 
 | how it shows | cause | test that is expected to fail |
 |---|---|---|

@@ -23,6 +23,22 @@ scenario("the reach of one selection is never shown for another", { layout }, as
   await ann.says("reach-x", /^1 shape$/);
 });
 
+scenario(
+  "typing replaces a selected value that a colleague has just changed",
+  { layout },
+  async ({ ann, bob }) => {
+    for (const tab of [ann, bob]) await tab.select("C");
+    await ann.the("attr-x").click();
+    await ann.press("ControlOrMeta+a");
+    await bob.enter("attr-x", "490");
+    await becomes(() => ann.the("attr-x").inputValue(), "490");
+    await ann.page.keyboard.type("600");
+    assert.equal(await ann.the("attr-x").inputValue(), "600");
+    await ann.press("Enter");
+    await bob.has({ "C.x": 600 });
+  },
+);
+
 scenario("the inspector works from the keyboard", { layout }, async ({ ann }) => {
   await ann.select("C");
   await ann.the("attr-add").click();

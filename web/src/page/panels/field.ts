@@ -46,7 +46,12 @@ export function field(options: Options, commit: (typed: string) => unknown, begi
     show(latest: string): void {
       // The box would drop a line break, and run two words together.
       value = latest.replace(/[\r\n]+/g, " ");
-      if (!edited && input.value !== value) input.value = value;
+      if (edited || input.value === value) return;
+      // A new value moves the caret to the end, where typing would add to it.
+      const { selectionStart: start, selectionEnd: end } = input;
+      const isWhole = start === 0 && end === input.value.length;
+      input.value = value;
+      if (document.activeElement === input) input.setSelectionRange(start, isWhole ? value.length : end);
     },
   };
 }

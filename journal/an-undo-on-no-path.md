@@ -1,0 +1,27 @@
+# An undo that was on no path
+
+**Found by** the seeded test of undo, in about 1 of 35,000 seeds. An undo and a colleague's edit that crossed it moved the colleague's value together, and one or both were not told.
+
+| cause | fix |
+|---|---|
+| The undoer was blamed only for an edit on the path to the value. An undo that removes a constraint, or deletes a shape, is on none. | No path is looked for. Around an edit that crossed an undo, any work of its writer that ceases to show, and that the edit does not name, is lost (`losses/undos.rs`). |
+| That rule would blame the undoer for each follower that a late drag takes along. | An edit names its own writer's followers that it moves, among the newest 256 claims. |
+| An edit that is dated just after an undo may or may not have seen it. | The first edit in the second after a colleague's undo gives a receipt for it. |
+| A keep that held a typed value fell to a wish that was older than its removal, so its author found no displacer. | A keep's displacer may be older than the keep. A keep that is moved rests, as a write does. |
+| A typed value was forgotten when undo made its shape again. | Former values go by the shape's id. |
+| A kept value was remembered as typed by whoever last wrote the attribute. | Only what was written is remembered. |
+| A write that its own writer replaced was taken for a surprise, if a keep had its value. That gave a false notice in seed 40078038. | It is no suspect. |
+
+**Wrong guesses.** The receipt seemed needless, since edits name what they move. Without it, 1 in 1,000 dense seeds gave a false notice to people who took turns, and two rounds of guessing which followers a colleague watches only brought that to 1 in 30,000.
+
+**Test.** `no_undo_removes_the_others_work_without_both_being_told` has the ten seeds that were expected to fail, and seven more.
+
+**The test was wrong in one case**, in seeds 22087996, 23002092, 28127049, 29103433 and 50031276. A value had ceased to show, and the other person's own drag or constraint then gave that attribute the same number by chance.
+The test forbade them to undo that gesture. Obeying it would have blocked an undo for a number that nobody could see. `is_chance` lets it through only if their gesture gave the number, and their write or keep holds it.
+
+**Results.** RESULTS
+
+The dense seeds come from a variant that was not kept. Five in six of its typed values are `x`, half of its gestures add or remove constraints, and it has no texts or checks.
+
+**Cost.** Up to 5 bytes for each receipt, and as many for each typed follower that its author first moves. Each own edit looks at up to 256 claims. An edit that crossed an own undo takes a solve, and a look at up to 1,024 attributes.
+A value that is further than that from the edit is still found only along a path. An edit that is dated over a second after an undo is taken to have seen it.
