@@ -90,7 +90,18 @@ impl Watch {
             return Vec::new();
         }
         layout.solve();
-        let following = self.claims.values().filter(|it| layout.fate(&it.write) == Fate::Follows);
+        // Under its author's keep of another value, one shows only by chance, and undo takes that for its own.
+        let is_covered = |write: &Stake| {
+            let attr = layout.attr_of(write.shape, &write.field);
+            let keep = attr
+                .filter(|&it| layout.attribute_view(it).kept().is_some())
+                .and_then(|it| layout.keep_at_stake(it));
+            keep.is_some_and(|it| it.priority.writer() == edit.writer && it.value != write.value)
+        };
+        let following = self
+            .claims
+            .values()
+            .filter(|it| layout.fate(&it.write) == Fate::Follows && !is_covered(&it.write));
         following.map(|it| it.write.priority).collect()
     }
 
