@@ -606,6 +606,24 @@ fn so_does_one_that_was_deleted_inside_a_snapshot_or_a_patch() {
     }
 }
 
+#[test]
+fn a_constraint_that_met_its_shapes_deletion_in_a_patch_comes_back_at_either_site() {
+    let (mut ana, mut ben) = pair(&[]);
+    let start = ana.host.layout.clone();
+    assert!(ana.define("B.h = C.h"));
+    edit(&mut ben, json!({"op": "delete", "shape": "B"}));
+    let [mut hers, mut his] = [&ana, &ben].map(|desk| server_after(&start, [desk, &reopened(&start)]));
+    hers.merge(&his.patch(start.base())).unwrap();
+    hers.solve();
+    his.merge(&hers.patch(his.base())).unwrap();
+    his.solve();
+    for server in [hers, his] {
+        let mut heir = heir_of(&ana, 500, &server);
+        heir.losses().iter().for_each(|loss| drop(heir.take_back(loss)));
+        assert_eq!(heir.equations(), ["B.h = C.h"]);
+    }
+}
+
 /// Ana labels some shapes offline and closes her tab, and Ben deletes them. Returns how many her next can bring back.
 fn shapes_to_bring_back(count: usize) -> usize {
     let lines =

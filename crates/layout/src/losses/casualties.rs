@@ -13,13 +13,13 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::UNNAMED;
-use super::graveyard::{Buried, Doomed, Graveyard};
+use super::graveyard::{Buried, Doomed, Graveyard, MOST_TIES};
 use super::named::Named;
 use super::others_edits::tie_in;
 use super::seen::Seen;
 use super::stakes::Stake;
 use super::watch::Stray;
-use crate::{Edit, Field, Id, Layout, Op, Priority, Value, Writer, WrittenBy};
+use crate::{Edit, Field, Id, Layout, Op, Priority, Request, Value, Writer, WrittenBy};
 
 /// Beyond this, the oldest work is forgotten.
 const MOST_BYTES: usize = 1 << 20;
@@ -103,7 +103,9 @@ impl Casualties {
     /// For a layout that has had all the edits but those that are `is_new`.
     pub fn stored(&self, is_new: impl Fn(Priority) -> bool) -> StoredCasualties {
         let removed = self.removed.values().copied().collect();
-        let buried = self.graveyard.all().filter(|(it, _)| is_new(it.deletion));
+        let with_news = BTreeSet::from_iter(self.all().filter(|it| is_new(it.id)).map(|it| it.shape));
+        let buried =
+            self.graveyard.all().filter(|(it, _)| is_new(it.deletion) || with_news.contains(&it.shape));
         let buried = buried.map(|(it, has_losses)| (it.clone(), has_losses)).collect();
         StoredCasualties {
             lists: (self.all().cloned().collect(), removed, Some(self.named.clone())),
@@ -257,12 +259,19 @@ impl Layout {
         self.casualties.note_removed(shape);
         let writes = self.shapes.attrs(slot).filter_map(|(_, attr)| self.latest_write(attr));
         let writes = writes.filter(|it| !was_seen(it.priority)).map(|it| Casualty::of(it, by));
-        let ties = self.ties_unseen(slot, &was_seen).into_iter();
-        let ties = ties.map(|(id, text)| Casualty { id, shape, work: Work::Tie(text), by, name: None });
+        let ties = self.ties_unseen(slot, &was_seen);
+        // A patch's list of deleted shapes was made without these.
+        let is_unseen =
+            |it: &Request| tie_in(it).is_some_and(|(_, text)| ties.iter().any(|it| it.1 == *text));
+        let view = self.shape_at(slot).filter(|_| by.is_none() && (1..MOST_TIES).contains(&ties.len()));
+        let strays = Vec::from_iter(view.iter().flat_map(|it| it.remake_ties()).filter(is_unseen));
+        let ties =
+            ties.into_iter().map(|(id, text)| Casualty { id, shape, work: Work::Tie(text), by, name: None });
         for casualty in Vec::from_iter(writes.chain(ties)) {
             let name = self.shape_at(slot).map(|it| it.name().into());
             self.casualties.add(Casualty { name, ..casualty });
         }
+        strays.into_iter().for_each(|request| self.casualties.graveyard.note_stray(shape, request));
     }
 
     /// Call it before a new edit is applied.

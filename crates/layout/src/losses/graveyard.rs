@@ -14,13 +14,13 @@ use crate::{Edit, Id, Layout, Op, Priority, Request, Value};
 const MOST_BYTES: usize = 1 << 20;
 /// Of one edit's deletions, and of one shape's constraints.
 const MOST_DELETIONS: usize = 8_192;
-const MOST_TIES: usize = 1_024;
+pub(super) const MOST_TIES: usize = 1_024;
 /// What a shape, a value or a constraint counts for, without its texts.
 const ITEM_BYTES: usize = 10;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Buried {
-    shape: Id,
+    pub shape: Id,
     pub deletion: Priority,
     pub name: String,
     kind: String,

@@ -314,6 +314,12 @@ impl Watch {
                 self.reported.insert(priority);
                 if let Some(attr) = layout.attr_of(shape, &claim.write.field) {
                     self.claim_keep(layout, attr, claim.ticket);
+                    // The colleague's constraint may hold the value that this write had replaced.
+                    let shown = Stake { value: layout.shown(attr), ..claim.write.clone() };
+                    if let Some(priority) = colleague.and_then(|it| self.former.first_by(layout, it, &shown))
+                    {
+                        self.note_tied(Stake { priority, ..shown });
+                    }
                 }
                 let is_same =
                     |it: &&Stake| it.is_like(&claim.write) && !self.was_first(layout, it, it.priority);
