@@ -178,11 +178,15 @@ impl Planner<'_> {
 
     fn remove_ties(&mut self) {
         let step = self.step;
-        for (name, (_, eq)) in &step.defined {
+        for (name, (id, eq)) in &step.defined {
             let replaced = step.removed.get(name);
             match self.layout.constraint(name) {
                 Some(it) if self.holds_spared(it.terms().map(|term| term.shape())) => {}
-                Some(it) if it.eq() == *eq && replaced.is_none_or(|old| self.still_fits(name, old)) => {
+                // Its equation reads otherwise once one of its shapes shows another id.
+                Some(it)
+                    if (it.id() == *id || it.eq() == *eq)
+                        && replaced.is_none_or(|old| self.still_fits(name, old)) =>
+                {
                     self.undefined.insert(name);
                     self.reversal.requests.push(Request::Remove { constraint: name.clone() });
                 }

@@ -116,14 +116,11 @@ impl Watch {
         if !spares_followers(edit) {
             return;
         }
-        let seen = Seen::by(edit);
         for (priority, op) in edit.parts() {
             let Op::Write { shape, field, value } = op else { continue };
             let (shape, field, value) = (shape.resolve(edit.priority()), field.clone(), value.clone());
             let write = Stake { shape, field, priority, value };
-            if self.first_own(layout, &write).is_some_and(|own| seen.includes(own))
-                && self.was_first(layout, &write, priority)
-            {
+            if self.first_own(layout, &write).is_some() && self.was_first(layout, &write, priority) {
                 layout.solve();
                 self.claim_if_source(layout, write, 0);
             }
