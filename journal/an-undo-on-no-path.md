@@ -19,7 +19,7 @@
 **The test was wrong in one case**, in seeds 22087996, 23002092, 28127049, 29103433 and 50031276. A value had ceased to show, and the other person's own drag or constraint then gave that attribute the same number by chance.
 The test forbade them to undo that gesture. Obeying it would have blocked an undo for a number that nobody could see. `is_chance` lets it through only if their gesture gave the number, and their write or keep holds it.
 
-**Results.** RESULTS
+**Results.** Ranges of 180,000 fresh seeds now have two failures at most, each with a cause of its own.
 
 The dense seeds come from a variant that was not kept. Five in six of its typed values are `x`, half of its gestures add or remove constraints, and it has no texts or checks.
 

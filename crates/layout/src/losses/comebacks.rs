@@ -61,9 +61,9 @@ impl Layout {
     /// What has taken the place of a keep, or of a write that a keep held. A keep ranks below the time of its removal.
     pub(super) fn keeps_displacer(&mut self, write: &Stake) -> Option<Priority> {
         let attr = self.attr_of(write.shape, &write.field).filter(|&attr| self.shown(attr) != write.value)?;
-        match self.slot_versions.get(&attr) == Some(&write.priority) {
-            true => self.solver.taken_at(attr),
-            false => self.attribute_view(attr).kept().filter(|&it| it > write.priority),
+        match *self.slot_versions.get(&attr)? {
+            version if version == write.priority => self.solver.taken_at(attr),
+            version => (version > write.priority).then_some(version),
         }
     }
 

@@ -190,7 +190,7 @@ impl Watch {
             false => self.former.first_by(layout, writer, &held)?,
         };
         let is_own = self.first_own(layout, &held).is_some() && self.was_first(layout, &held, first);
-        (!is_own).then(|| Exposed { holder: held.priority, work: Stake { priority: first, ..held } })
+        (!is_own).then_some(Exposed { holder: held.priority, work: Stake { priority: first, ..held } })
     }
 
     /// Forgets the work that an edit has knowingly changed, and adds its own. Call it once the edit is applied.
