@@ -22,3 +22,10 @@ without a sync are not checked. `a_live_layout_that_is_damaged_in_memory_feeds_n
 
 **Rejected.** Holding each snapshot for a checkup: that replays all that is unsettled, so in a long cut nobody could open. Holding each `sync`: one wrong
 step of the solver would stop it at every server, with no way to mend it.
+
+| also rejected, without being built | why |
+|---|---|
+| A server that has found a difference stops serving until it is mended | The difference may be in the trailing copy. A fault that all servers share would stop the yard, and only servers that serve vouch for each other |
+| Hourly checkups during a long cut | One replays the whole cut, partly from peers, and a fork's audit waits behind it. A cut-off site has no majority to mend by |
+
+No check can close this: memory may change just after it, or in the answer's own buffer.

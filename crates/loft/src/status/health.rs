@@ -49,9 +49,10 @@ fn joined(problems: impl IntoIterator<Item = Option<String>>) -> Option<String> 
     problems.into_iter().flatten().reduce(|all, next| format!("{all}; {next}"))
 }
 
-/// What a node that has been started has yet to do, if anything.
+/// What a node that has been started has yet to do, if anything, and what it waits for.
 pub fn unready(answer: &Result<NodeStatus>) -> Option<String> {
-    unready_but_for(answer, false)
+    let awaited = answer.as_ref().ok().and_then(|status| status.server.as_ref()?.awaits.clone());
+    joined([Some(unready_but_for(answer, false)?), awaited])
 }
 
 /// With `is_relayed`, rulings come to it through a peer, so it needs no arbiter in reach.
@@ -270,6 +271,7 @@ mod tests {
             ["no arbiter", "not caught up", "bring back b-1", "3 days"].iter().all(|it| said.contains(it)),
             "{said}"
         );
+        assert!(unready(&survey.answers[0]).unwrap().contains("bring back b-1"), "a wait hides its cure");
     }
 
     #[test]
