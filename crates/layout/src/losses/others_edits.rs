@@ -90,20 +90,17 @@ impl Watch {
             return Vec::new();
         }
         layout.solve();
-        // Under its author's keep of another value, one shows only by chance, and undo takes that for its own.
-        // If the undo names it, it did not show there.
+        // Under its author's keep of another value, one that is back shows only by chance. Undo takes it for its own.
         let is_covered = |write: &Stake| {
             let attr = layout.attr_of(write.shape, &write.field);
             let keep = attr
                 .filter(|&it| layout.attribute_view(it).kept().is_some())
                 .and_then(|it| layout.keep_at_stake(it));
             keep.is_some_and(|it| it.priority.writer() == edit.writer && it.value != write.value)
-                && !only_ties(edit, write.priority)
         };
-        let following = self
-            .claims
-            .values()
-            .filter(|it| layout.fate(&it.write) == Fate::Follows && !is_covered(&it.write));
+        let following = self.claims.values().filter(|it| {
+            layout.fate(&it.write) == Fate::Follows && !(it.has_rested && is_covered(&it.write))
+        });
         following.map(|it| it.write.priority).collect()
     }
 

@@ -30,6 +30,7 @@ pub(super) struct Claim {
     pub follows: bool,
     /// Its value had been moved by then, and that is dealt with. It cannot be lost until it shows again.
     pub rests: bool,
+    pub has_rested: bool,
     /// It showed when its edit was applied. One that was put on top of a snapshot may have fallen to that same edit.
     pub showed: bool,
     /// A colleague's write has left its value as it was, and it has that write's priority.
@@ -262,7 +263,7 @@ impl Watch {
         let is_own = |it: &Stake| self.is_own(it.priority);
         let keep = layout.keep_at_stake(attr).filter(|it| it.is_like(&claim.write));
         if latest == *priority || layout.attribute_view(attr).kept() == Some(*priority) {
-            (claim.follows, claim.rests) = (true, true);
+            (claim.follows, claim.rests, claim.has_rested) = (true, true, true);
         } else if let Some(keep) = keep.filter(|it| layout.fate(it) != Fate::Fallen) {
             (claim.is_lent, claim.write) = (!is_own(&keep), keep);
             claim.still_shows(layout);
@@ -289,7 +290,17 @@ impl Watch {
 
 impl Claim {
     pub(super) fn new(write: Stake, name: Option<Box<str>>, ticket: u64) -> Self {
-        Self { write, name, ticket, sure: true, follows: false, rests: false, showed: true, is_lent: false }
+        Self {
+            write,
+            name,
+            ticket,
+            sure: true,
+            follows: false,
+            rests: false,
+            has_rested: false,
+            showed: true,
+            is_lent: false,
+        }
     }
 
     pub(super) fn still_shows(&mut self, layout: &Layout) -> bool {
