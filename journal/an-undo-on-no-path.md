@@ -14,12 +14,26 @@
 
 **Wrong guesses.** The receipt seemed needless, since edits name what they move. Without it, 1 in 1,000 dense seeds gave a false notice to people who took turns, and two rounds of guessing which followers a colleague watches only brought that to 1 in 30,000.
 
-**Test.** `no_undo_removes_the_others_work_without_both_being_told` has the ten seeds that were expected to fail, and seven more.
+**Test.** `no_undo_removes_the_others_work_without_both_being_told` has the ten seeds that were expected to fail, and every one that failed since.
 
 **The test was wrong in one case**, in seeds 22087996, 23002092, 28127049, 29103433 and 50031276. A value had ceased to show, and the other person's own drag or constraint then gave that attribute the same number by chance.
 The test forbade them to undo that gesture. Obeying it would have blocked an undo for a number that nobody could see. `is_chance` lets it through only if their gesture gave the number, and their write or keep holds it.
 
-**Results.** Ranges of 180,000 fresh seeds now have two failures at most, each with a cause of its own.
+**Results.** Each range has 180,000 seeds that had played no part in the work. Each failure was fixed before the next range was run.
+
+| first seed | fail | cause |
+|---|---|---|
+| 40,000,000, before any change | 2 | both are in the table above |
+| 50,000,000 | 1 | the test's fault |
+| 60,000,000 | 1 | A false notice about a value that had come back by chance under the undoer's keep. |
+| 70,000,000 | 1 | A colleague's lock held their value against the undoer's own write, and undo moved it. |
+| 80,000,000 | 2 | Undo left a constraint whose shape had changed its id. A value that an undo wrote back was not watched. |
+| 90,000,000 | 1 | A keep was replaced by one that ranks lower. |
+| 100,000,000 | 2 | The fix for 60,000,000 was too wide, and now holds only for a value that has come back. |
+| 110,000,000 | 0 | |
+
+So one clean range does not show that no cause is left: until then, each had about one new one. To run a range, give
+`LOFT_FIRST_SEED=110000000 LOFT_SEEDS=180000` to `cargo test -p loft-editor --test editing no_undo_removes`. It takes 16 minutes of one core.
 
 The dense seeds come from a variant that was not kept. Five in six of its typed values are `x`, half of its gestures add or remove constraints, and it has no texts or checks.
 
