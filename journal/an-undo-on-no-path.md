@@ -31,11 +31,16 @@ The test forbade them to undo that gesture. Obeying it would have blocked an und
 | 90,000,000 | 1 | A keep was replaced by one that ranks lower. |
 | 100,000,000 | 2 | The fix for 60,000,000 was too wide, and now holds only for a value that has come back. |
 | 110,000,000 | 0 | |
+| 120,000,000 | 0 | |
 
-So one clean range does not show that no cause is left: until then, each had about one new one. To run a range, give
+Two clean ranges do not show that no cause is left: until then, each had about one new one. To run a range, give
 `LOFT_FIRST_SEED=110000000 LOFT_SEEDS=180000` to `cargo test -p loft-editor --test editing no_undo_removes`. It takes 16 minutes of one core.
 
 The dense seeds come from a variant that was not kept. Five in six of its typed values are `x`, half of its gestures add or remove constraints, and it has no texts or checks.
+Of its last 100,000, two fail. In one, somebody types the very number that the other's step has just given, and the test forbids undoing that step.
+
+**Still open.** The other is a false notice: a number comes back by chance under a keep of the same value, and the undo moves it. `undoing_a_step_that_hit_a_colleagues_old_number_by_chance_gives_no_notice` is expected to fail.
+Silence under every keep of the undoer's would end it. That was not done, since a narrower silence had already hidden two true losses.
 
 **Cost.** Up to 5 bytes for each receipt, and as many for each typed follower that its author first moves. Each own edit looks at up to 256 claims. An edit that crossed an own undo takes a solve, and a look at up to 1,024 attributes.
 A value that is further than that from the edit is still found only along a path. An edit that is dated over a second after an undo is taken to have seen it.

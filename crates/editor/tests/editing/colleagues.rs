@@ -185,6 +185,26 @@ fn both_hear_when_an_offline_undo_moves_a_value_that_follows_it() {
 }
 
 #[test]
+#[should_panic(expected = "nothing of hers is lost")]
+fn undoing_a_step_that_hit_a_colleagues_old_number_by_chance_gives_no_notice() {
+    let (mut ana, mut ben) = pair(&["C.x := 600"]);
+    assert!(ana.set("B", "x", "5"));
+    let define = |name, eq| json!({"op": "define", "constraint": name, "eq": eq});
+    assert!(step(&mut ana, json!([define("t", "B.x = C.x - 595")])));
+    ana.exchange(&mut ben);
+    for (name, eq) in [("t", "B.x = C.x - 45"), ("c1", "C.x := 50")] {
+        assert!(step(&mut ben, json!([{"op": "remove", "constraint": name}, define(name, eq)])));
+        ana.exchange(&mut ben);
+        ana.judge_for(&mut ben);
+        assert_eq!(ana.told(), [""; 0]);
+    }
+    assert_eq!((ben.mm(["B.x"]), ben.run("undo")), ([5.0], Json::Null));
+    ana.exchange(&mut ben);
+    ana.judge_for(&mut ben);
+    assert_eq!(ana.told(), [""; 0], "nothing of hers is lost");
+}
+
+#[test]
 fn two_undos_of_one_deletion_leave_one_shape() {
     let mut ana = Desk::new(&RUN);
     let mut ben = ana.colleague();
