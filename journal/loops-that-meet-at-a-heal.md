@@ -1,10 +1,38 @@
 # Loops that meet at a heal
 
-**Found by** the model tester `t-core`. It is open.
+**Found by** the model tester `t-core`. The case that it found is fixed, and a narrower one is open.
 
-**How it shows.** While the sites are apart, one links each of N boxes to the last but one, and another links each to the one before. At the heal a copy works for 0.8 s at N = 2,250,
-2.5 s at 4,500, and 9 to 20 s at 9,000, and applies no own edit meanwhile. Every result is right.
+**How it showed.** While the sites are apart, one links each of N boxes to the last but one, and another links each to the one before. At the heal a copy worked for 0.8 s at N = 2,250,
+2.5 s at 4,500, and 9 to 20 s at 9,000, and applied no own edit meanwhile. Every result was right.
 
-**Cause.** Each earlier definition displaces a later one. Each time, `try_to_activate` traces a loop, and `freed_by` goes through every waiting constraint that has a bond.
+Each earlier definition displaces a later one, and three steps then cost the length of the loop.
 
-**No fix was tried.** It would take an index of bonds by group that follows every split, in the code that decides which constraints hold. There is no test, since only the time is wrong.
+| cause | fix |
+|---|---|
+| To find the last obstacle in order, a trace named every pending one. So did each verdict. | It names the newest first. If those are all pending, or reach back before any that is, they are the last. Otherwise it traces as before. |
+| `freed_by` checked every bond at each deactivation. | Bonds are listed by the priority of their newest obstacle. Losing a newer constraint cannot break one. One that is broken leaves the list, or a ruling that turns the order round would free it at each step. |
+| A part knew its length only after a solve, and servers apply thousands of edits between solves. | A long trail measures such a part once, until it changes. The plan never reads that. |
+
+CPU seconds at 9,000, in one run each of the tester's script on a busy machine:
+
+| | busiest server | the later site's copy |
+|---|---|---|
+| before | 15.6 | 10.6 |
+| with the first two | 6.3 | 1.1 |
+| with all three | 1.8 | 1.4 |
+
+**No result changes.** The same constraints are freed, and a loop of up to `MAX_NAMED` is kept or traced again exactly when it was. The old and new code gave the same verdicts, names and digests
+on 150 seeded heals of three sites with 900 boxes, with locks, one-way links and removals, in the `full-size` profile. That comparison is not kept.
+
+**Cost.** A second trace where the first does not settle it, and 32 bytes for each part or junction of a large group.
+
+**Tests.** `crates/layout/src/heal_tests.rs` counts the obstacles named and the bonds checked. For each box that was 1,433 at N = 750 and 5,933 at 3,000, and is now 76 at both.
+`long_loops_of_pending_and_accepted_links_name_the_last_in_order` compares what is named with the whole loop.
+
+**Wrong guesses.** An index of bonds by group seemed to be needed. Listing the smaller side of each split would be quadratic here too. The first two fixes looked complete in a test that solved after each edit.
+
+**Still open.**
+
+- If the loops also run through an accepted constraint that is newer than the pending ones, every pending one is named as before. That test is expected to fail. A part would have to know its newest pending definition, which each verdict changes.
+- Bonds whose newest obstacle is newer than the displaced constraint are still all checked, and a trace still takes a step for each part that it crosses, about one in 64 links. No test shows either.
+- The tester's star meets the first of these in about one run of five, when a ruling accepts some of the later links first. That takes 20 s at N = 4,000, as it did before.

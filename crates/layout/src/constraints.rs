@@ -5,6 +5,7 @@
 //! for each waiting constraint the active ones before it that keep it out.
 
 use std::borrow::Cow;
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use loft_solver::{Attr, Clash, Con, Keep, Naming, Rank, RelationId, reference};
@@ -230,10 +231,31 @@ impl Layout {
 
     /// Why a constraint does not fit, naming at least so many of its obstacles that are last in order.
     fn trace_clash(&self, con: Con, newest: usize) -> Clash {
-        let since = self.unjudged.keys().next().copied().unwrap_or(Rank::LOCKED.wish);
         let attrs: Vec<Attr> = self.solver.terms(con).collect();
-        let clash = self.solver.clash(&attrs, self.solver.adjustable(con), Naming { since, newest });
-        clash.expect("it does not fit")
+        let trace = |since| {
+            let clash = self.solver.clash(&attrs, self.solver.adjustable(con), Naming { since, newest });
+            let clash = clash.expect("it does not fit");
+            #[cfg(test)]
+            crate::heal_tests::look_at(clash.with.len());
+            clash
+        };
+        // Naming every pending one costs the length of the loop, and the newest are nearly always the last.
+        let clash = trace(Rank::LOCKED.wish);
+        match self.unjudged.keys().next() {
+            Some(&since) if !self.names_the_last(&clash, newest, since) => trace(since),
+            _ => clash,
+        }
+    }
+
+    /// Whether a clash that names so many of its newest names as many that are last in order. None from before
+    /// `since` is pending. A short clash may be kept whole, so it is never left with some unnamed.
+    fn names_the_last(&self, clash: &Clash, count: usize, since: Id) -> bool {
+        if clash.more == 0 || clash.with.len() + clash.more <= MAX_NAMED {
+            return clash.more == 0;
+        }
+        let mut named: Vec<Id> = clash.with.iter().map(|&con| self.solver.priority(con)).collect();
+        let (newer, &mut oldest, _) = named.select_nth_unstable_by_key(count - 1, |&id| Reverse(id));
+        oldest < since || newer.iter().chain([&oldest]).all(|&id| self.is_unjudged(id))
     }
 
     /// Checks that each waiting constraint really is kept out by active ones before it.
@@ -242,7 +264,9 @@ impl Layout {
             self.constraints_in_order().into_iter().partition(|&con| self.solver.is_active(con));
         for con in waiting {
             let is_obstacle = |&other: &Con| {
-                self.waiting.get(&con).is_some_and(|obstacles| self.waiting.may_hold(obstacles, other))
+                self.waiting
+                    .get(&con)
+                    .is_some_and(|obstacles| self.waiting.may_hold(&self.solver, obstacles, other))
                     && self.order(other) < self.order(con)
             };
             let with: Vec<Con> = active.iter().copied().filter(is_obstacle).collect();

@@ -33,6 +33,8 @@ mod equation;
 mod field;
 mod forms;
 mod grounds;
+#[cfg(test)]
+mod heal_tests;
 mod identities;
 mod keeps;
 mod losses;

@@ -8,16 +8,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use fixedbitset::FixedBitSet;
 use loft_solver::{Attr, Bond, Clash, Con, Solver};
 
-use crate::MAX_NAMED;
 use crate::constraints::Order;
 use crate::routes::Routes;
+use crate::{Id, MAX_NAMED};
 
 #[derive(Clone)]
 pub(crate) enum Obstacles {
     /// All of them.
     Few(Clash),
-    /// They make this bond, and are traced again if they are to be named.
-    Bonded(Bond),
+    /// They make this bond, and are traced again if they are to be named. The newest has this priority.
+    Bonded(Bond, Id),
     /// They are in the shared set, and are traced again likewise.
     Many,
 }
@@ -27,8 +27,10 @@ pub(crate) struct Waiting {
     entries: BTreeMap<Con, Obstacles>,
     /// The entries by each attribute that they name.
     by_attr: BTreeSet<(Attr, Con)>,
-    /// Those with few obstacles by each of them, and the others under `None`.
+    /// Those with few obstacles by each of them, and those with many under `None`.
     by_obstacle: BTreeSet<(Option<Con>, Con)>,
+    /// Those with a bond by their newest obstacle, since losing a newer constraint cannot break it. Each is freed once.
+    by_newest: BTreeSet<(Id, Con)>,
     /// At least the obstacles of each entry that has many, and the constraints on every route.
     shared: FixedBitSet,
     pub routes: Routes,
@@ -38,7 +40,8 @@ impl Obstacles {
     fn keys(&self) -> Vec<Option<Con>> {
         match self {
             Self::Few(clash) => clash.with.iter().copied().map(Some).collect(),
-            _ => vec![None],
+            Self::Bonded(..) => Vec::new(),
+            Self::Many => vec![None],
         }
     }
 }
@@ -48,13 +51,18 @@ fn listed_under<K: Copy + Ord>(index: &BTreeSet<(K, Con)>, key: K) -> impl Itera
 }
 
 impl Waiting {
-    /// Takes a constraint's obstacles, of which none is later in order than `last`.
+    /// Takes a constraint's obstacles, of which the newest is named and none is later in order than `last`.
     pub fn insert(&mut self, solver: &Solver, con: Con, clash: Clash, last: Order) {
         match clash.bond {
             _ if clash.more == 0 && clash.with.len() <= MAX_NAMED => {
                 self.enter(solver, con, Obstacles::Few(clash))
             }
-            Some(bond) => self.enter(solver, con, Obstacles::Bonded(bond)),
+            Some(bond) => {
+                let newest =
+                    clash.with.iter().map(|&other| solver.priority(other)).max().expect("it is named");
+                self.by_newest.insert((newest, con));
+                self.enter(solver, con, Obstacles::Bonded(bond, newest));
+            }
             None => {
                 self.routes.add(&clash.with, last);
                 self.insert_with_many(solver, con, &clash.with);
@@ -79,6 +87,9 @@ impl Waiting {
         let Some(obstacles) = self.entries.remove(&con) else { return false };
         solver.terms(con).for_each(|attr| _ = self.by_attr.remove(&(attr, con)));
         obstacles.keys().into_iter().for_each(|key| _ = self.by_obstacle.remove(&(key, con)));
+        if let Obstacles::Bonded(_, newest) = obstacles {
+            self.by_newest.remove(&(newest, con));
+        }
         if self.entries.is_empty() {
             self.forget_shared();
         }
@@ -104,23 +115,26 @@ impl Waiting {
     }
 
     /// Whether an active constraint may be one of those that keep a waiting one out.
-    pub fn may_hold(&self, obstacles: &Obstacles, active: Con) -> bool {
+    pub fn may_hold(&self, solver: &Solver, obstacles: &Obstacles, active: Con) -> bool {
         match obstacles {
             Obstacles::Few(clash) => clash.with.contains(&active),
-            Obstacles::Bonded(_) => true,
+            Obstacles::Bonded(_, newest) => solver.priority(active) <= *newest,
             Obstacles::Many => self.shared.contains(active.0 as usize),
         }
     }
 
     /// Those that may fit now that a constraint is no longer active. They must all be tried again.
     pub fn freed_by(&mut self, solver: &Solver, con: Con) -> Vec<Con> {
-        let is_freed = |&other: &Con| match &self.entries[&other] {
-            Obstacles::Bonded(bond) => !solver.still_binds(other, *bond),
-            obstacles => self.may_hold(obstacles, con),
+        let is_unbound = |&(_, other): &(Id, Con)| {
+            #[cfg(test)]
+            crate::heal_tests::look_at(1);
+            matches!(self.entries[&other], Obstacles::Bonded(bond, _) if !solver.still_binds(other, bond))
         };
-        let with_many = listed_under(&self.by_obstacle, None).filter(is_freed);
-        let freed = listed_under(&self.by_obstacle, Some(con)).chain(with_many).collect();
+        let unbound = self.by_newest.extract_if((solver.priority(con), Con(0)).., is_unbound);
+        let mut freed: Vec<Con> =
+            listed_under(&self.by_obstacle, Some(con)).chain(unbound.map(|(_, other)| other)).collect();
         if self.shared.contains(con.0 as usize) {
+            freed.extend(listed_under(&self.by_obstacle, None));
             self.forget_shared();
         }
         freed

@@ -153,3 +153,42 @@ fn a_definition_that_has_not_arrived_is_not_accepted() {
     let unsent = edit(&mut layout.clone(), 3, 30, &define("new", "S1.y := 1")).definitions().next().unwrap();
     assert_eq!(layout.standing(unsent), Standing::Unknown);
 }
+
+#[test]
+fn long_loops_of_pending_and_accepted_links_name_the_last_in_order() {
+    const BOXES: usize = 500;
+    let create = |at| Request::Create { shape: format!("S{at}"), kind: "box".into(), values: vec![] };
+    let mut start = Layout::new();
+    edit(&mut start, 1, 1, &Request::Batch((0..BOXES).map(create).collect()));
+    for seed in 0..8 {
+        let (mut random, mut layout) = (ChaCha8Rng::seed_from_u64(seed), start.clone());
+        let mut links: Vec<_> = (1..BOXES).map(|at| (at, at - 1)).collect();
+        links.shuffle(&mut random);
+        links.extend((0..40).map(|at| (random.random_range(BOXES / 2..BOXES), at)));
+        for (step, &(to, from)) in links.iter().enumerate() {
+            // The loops tend to be older than the links that they displace.
+            let time_us = random.random_range(10..if to == from + 1 { 1_000_000 } else { 900_000 });
+            let request = link(&format!("c{step}"), to, from);
+            layout.apply(&edit(&mut start.clone(), 2 + step as u64, time_us, &request));
+            if step == 10 * seed as usize {
+                judge(&mut layout);
+            } else if random.random_ratio(1, 100) {
+                layout.solve();
+            }
+        }
+        let rejected = layout.judge_after(&[]).rejected;
+        layout.solve();
+        layout.self_check().unwrap();
+        assert_eq!(rejected.len(), 40);
+        let id = |name: &String| layout.constraint(name).unwrap().id();
+        for rejection in rejected {
+            let (to, from) = links[rejection.constraint[1..].parse::<usize>().unwrap()];
+            let all = layout.obstacles(&link("again", to, from)).unwrap();
+            let mut all: Vec<String> = all.iter().map(|it| it.name().into_owned()).collect();
+            all.sort_by_key(|name| (layout.standing(id(name)) == Standing::Pending, id(name)));
+            let mut last = all.split_off(all.len().saturating_sub(MAX_NAMED));
+            last.sort_by_key(id);
+            assert_eq!((rejection.with, rejection.more), (last, all.len()), "seed {seed}");
+        }
+    }
+}

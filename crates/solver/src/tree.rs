@@ -107,6 +107,15 @@ impl Tree {
         })
     }
 
+    /// How many constraints lie between its ends, if it has two. Otherwise 0.
+    pub fn length(&self) -> u16 {
+        let mut ends = (0..self.members.len()).filter(|&member| self.members[member].end != NONE);
+        match (ends.next(), ends.next(), ends.next()) {
+            (Some(first), Some(second), None) => self.path([first, second]).count() as u16,
+            _ => 0,
+        }
+    }
+
     /// Whether a branch's definition takes a follower that hangs below it.
     #[inline]
     fn takes_follower(&self, branch: &Branch) -> bool {

@@ -13,6 +13,8 @@ mod summary;
 mod surgery;
 mod trail;
 
+use std::sync::OnceLock;
+
 use smallvec::SmallVec;
 
 use crate::claim::Claim;
@@ -72,6 +74,8 @@ struct Vertex {
     length: u16,
     /// Its newest definition.
     newest: Priority,
+    /// Those two, if a long trail has crossed it since it changed and before it was summed up.
+    measured: OnceLock<(u16, Priority)>,
 }
 
 #[derive(Clone)]
@@ -222,6 +226,7 @@ impl Parts {
             is_tied: false,
             length: 0,
             newest: Priority::default(),
+            measured: OnceLock::new(),
         });
         let kind = if wish.is_some() { Kind::Junction } else { Kind::Part };
         self.slab.insert(Part { order: vertex.into(), group, edges: 0, kind, is_touched: false })

@@ -44,11 +44,7 @@ impl Parts {
         piece.top = if is_rigid { *wishes.fold(newest, Ord::max) } else { Claim::LOCKED };
         piece.is_tied = constraints().all(|constraint| constraint.adjustable == 2);
         piece.newest = newest.rank.wish;
-        let mut ends = (0..tree.members.len()).filter(|&member| tree.members[member].end != NONE);
-        piece.length = match (ends.next(), ends.next(), ends.next()) {
-            (Some(first), Some(second), None) => tree.path([first, second]).count() as u16,
-            _ => 0,
-        };
+        piece.length = tree.length();
         piece.is_summed = true;
     }
 
@@ -79,6 +75,7 @@ impl Parts {
         if let Some(piece) = self.vertex(part) {
             let piece = &mut self.vertices[piece];
             (piece.is_summed, piece.is_tied, piece.length, piece.top) = (false, false, 0, Claim::LOCKED);
+            piece.measured.take();
         }
     }
 

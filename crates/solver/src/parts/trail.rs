@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use super::Parts;
+use super::{PART_EDGES, Parts};
 use crate::graph::Graph;
 use crate::slab::NONE;
 use crate::tree::Tree;
@@ -28,13 +28,19 @@ impl Trail {
     /// Adds the path between two nodes of a part.
     pub(super) fn add_stretch(&mut self, parts: &Parts, graph: &Graph, part: u32, nodes: [u32; 2]) {
         let is_end = |&end: &u32| nodes.contains(&parts.ends[end].node);
-        match parts.vertex(part).map(|piece| &parts.vertices[piece]) {
-            Some(piece) if piece.length > 0 && piece.ends.iter().all(is_end) => {
-                self.crossed.push((piece.newest, part));
-                self.unnamed += usize::from(piece.length);
-            }
-            _ => self.name(parts, graph, part, nodes),
-        }
+        let piece = parts.vertex(part).map(|piece| &parts.vertices[piece]);
+        let (length, newest) = match piece.filter(|it| it.ends.len() == 2 && it.ends.iter().all(is_end)) {
+            Some(piece) if piece.length > 0 => (piece.length, piece.newest),
+            // Thousands of long loops may be traced before the next solve sums it up.
+            Some(piece) if self.len() > PART_EDGES.into() => *piece.measured.get_or_init(|| {
+                parts.hang(graph, part, nodes[0], &mut self.tree);
+                let newest = self.tree.branches.iter().map(|branch| graph.priority(branch.constraint)).max();
+                (self.tree.length(), newest.expect("it has a constraint"))
+            }),
+            _ => return self.name(parts, graph, part, nodes),
+        };
+        self.crossed.push((newest, part));
+        self.unnamed += usize::from(length);
     }
 
     fn name(&mut self, parts: &Parts, graph: &Graph, part: u32, nodes: [u32; 2]) {

@@ -1,0 +1,120 @@
+//! How many constraints are looked at when two sites' long loops meet at a heal.
+
+use std::cell::Cell;
+
+use crate::{Edit, Layout, MAX_NAMED, Request, Ruling, Writer};
+
+thread_local! {
+    /// How many obstacles have been named, and bonds checked.
+    static LOOKED_AT: Cell<usize> = const { Cell::new(0) };
+}
+
+pub(crate) fn look_at(constraints: usize) {
+    LOOKED_AT.set(LOOKED_AT.get() + constraints);
+}
+
+/// The box that each follows at the earlier site, and at the later.
+type Leaders = [fn(usize) -> usize; 2];
+const ZIGZAG: Leaders = [|at| at.saturating_sub(2), |at| at - 1];
+const STAR: Leaders = [|at| at - 1, |_| 0];
+
+#[derive(Clone, Copy, PartialEq)]
+enum Heal {
+    Plain,
+    /// The later site made its links from the far end.
+    Backwards,
+    /// Nothing is solved until all have arrived.
+    AtOnce,
+    /// Every loop also runs through an accepted link that is newer than both sites' own.
+    Bridged,
+    /// The later site's links are accepted first, by a ruling that arrives after the other's links.
+    Overruled,
+}
+
+/// The constraints looked at for each box, as the later site takes in the other's links and judges them all.
+fn work_for_each(boxes: usize, leaders: Leaders, heal: Heal) -> usize {
+    let create = |at| Request::Create { shape: format!("S{at}"), kind: "box".into(), values: vec![] };
+    let mut start = Layout::new();
+    start.author(Writer::from_random(1), 1, &Request::Batch((0..boxes).map(create).collect())).unwrap();
+    let link = |site: usize, at: usize| Request::Define {
+        constraint: format!("c{site}_{at}"),
+        eq: format!("S{at}.x = S{}.x + 1", leaders[site](at)),
+        adjust: None,
+        computes: None,
+    };
+    let first = if heal == Heal::Bridged { 2 } else { 1 };
+    let [(_, earlier), (mut layout, _)] = [0, 1].map(|site| {
+        let mut layout = start.clone();
+        let author = |step| {
+            let at = if site == 1 && heal == Heal::Backwards { boxes - step } else { step };
+            let (writer, time_us) = (Writer::from_random(2 + site as u64), 2 + site * boxes + step);
+            layout.author(writer, time_us as u64, &link(site, at)).unwrap().edit
+        };
+        let edits: Vec<Edit> = (first..boxes).map(author).collect();
+        layout.solve();
+        (layout, edits)
+    });
+    if heal == Heal::Bridged {
+        layout.apply(&start.author(Writer::from_random(4), 3 * boxes as u64, &link(0, 1)).unwrap().edit);
+        layout.apply_ruling(&Ruling { verdicts: start.judge_after(&[]), ..Ruling::default() });
+    }
+
+    let own_verdicts = layout.judge_after(&[]);
+
+    LOOKED_AT.set(0);
+    for edit in &earlier {
+        layout.apply(edit);
+        if heal != Heal::AtOnce {
+            layout.solve();
+        }
+    }
+    if heal == Heal::Overruled {
+        layout.apply_ruling(&Ruling { verdicts: own_verdicts, ..Ruling::default() });
+    }
+    layout.solve();
+    let verdicts = layout.judge_after(&[]);
+    assert_eq!(verdicts.rejected.len(), boxes - first);
+    if heal != Heal::Overruled {
+        let longest = verdicts.rejected.iter().max_by_key(|rejection| rejection.more).unwrap();
+        let newest: Vec<_> = (boxes - MAX_NAMED..boxes).map(|at| format!("c0_{at}")).collect();
+        assert_eq!((&longest.with, longest.more), (&newest, boxes - 1 - MAX_NAMED));
+    }
+    layout.apply_ruling(&Ruling { verdicts, ..Ruling::default() });
+    LOOKED_AT.get() / boxes
+}
+
+fn assert_in_proportion(leaders: Leaders, heal: Heal) {
+    let [few, many] = [500, 2_000].map(|boxes| work_for_each(boxes, leaders, heal));
+    assert!(many < 2 * few, "the work grows with the square: {few} for each of a few, and {many} of many");
+}
+
+#[test]
+fn links_that_displace_another_sites_take_work_in_proportion() {
+    assert_in_proportion(ZIGZAG, Heal::Plain);
+}
+
+#[test]
+fn links_that_displace_a_star_take_work_in_proportion() {
+    assert_in_proportion(STAR, Heal::Plain);
+}
+
+#[test]
+fn links_that_displace_the_newest_first_take_work_in_proportion() {
+    assert_in_proportion(ZIGZAG, Heal::Backwards);
+}
+
+#[test]
+fn links_that_arrive_with_no_solve_between_take_work_in_proportion() {
+    assert_in_proportion(ZIGZAG, Heal::AtOnce);
+}
+
+#[test]
+fn a_ruling_that_turns_the_order_round_takes_work_in_proportion() {
+    [STAR, ZIGZAG].into_iter().for_each(|leaders| assert_in_proportion(leaders, Heal::Overruled));
+}
+
+#[test]
+#[should_panic(expected = "the work grows with the square")]
+fn loops_through_a_newer_accepted_link_take_work_in_proportion() {
+    assert_in_proportion(ZIGZAG, Heal::Bridged);
+}
