@@ -9,7 +9,7 @@ Each earlier definition displaces a later one, and three steps then cost the len
 
 | cause | fix |
 |---|---|
-| To find the last obstacle in order, a trace named every pending one. So did each verdict. | It names the newest first. If those are all pending, or reach back before any that is, they are the last. Otherwise it traces as before. |
+| To find the last obstacle in order, a trace named every pending one. So did each verdict. | It names the newest first. If those are all pending, or reach back before any that is, they are the last. Otherwise it takes a second look, at 64 more, and only then traces as before. |
 | `freed_by` checked every bond at each deactivation. | Bonds are listed by the priority of their newest obstacle. Losing a newer constraint cannot break one. One that is broken leaves the list, or a ruling that turns the order round would free it at each step. |
 | A part knew its length only after a solve, and servers apply thousands of edits between solves. | A long trail measures such a part once, until it changes. The plan never reads that. |
 
@@ -24,15 +24,19 @@ CPU seconds at 9,000, in one run each of the tester's script on a busy machine:
 **No result changes.** The same constraints are freed, and a loop of up to `MAX_NAMED` is kept or traced again exactly when it was. The old and new code gave the same verdicts, names and digests
 on 150 seeded heals of three sites with 900 boxes, with locks, one-way links and removals, in the `full-size` profile. That comparison is not kept.
 
-**Cost.** A second trace where the first does not settle it, and 32 bytes for each part or junction of a large group.
+**Cost.** Up to two more traces where the first does not settle it, and 32 bytes for each part or junction of a large group.
 
 **Tests.** `crates/layout/src/heal_tests.rs` counts the obstacles named and the bonds checked. For each box that was 1,433 at N = 750 and 5,933 at 3,000, and is now 76 at both.
 `long_loops_of_pending_and_accepted_links_name_the_last_in_order` compares what is named with the whole loop.
 
 **Wrong guesses.** An index of bonds by group seemed to be needed. Listing the smaller side of each split would be quadratic here too. The first two fixes looked complete in a test that solved after each edit.
 
-**Still open.**
+**Still open.** The loops may also run through accepted constraints that are newer than the pending ones.
 
-- If the loops also run through an accepted constraint that is newer than the pending ones, every pending one is named as before. That test is expected to fail. A part would have to know its newest pending definition, which each verdict changes.
-- Bonds whose newest obstacle is newer than the displaced constraint are still all checked, and a trace still takes a step for each part that it crosses, about one in 64 links. No test shows either.
-- The tester's star meets the first of these in about one run of five, when a ruling accepts some of the later links first. That takes 20 s at N = 4,000, as it did before.
+- With more than 64 of those on a loop, every pending one is named as before. A part would have to know its newest pending definition, which each verdict changes.
+- With even one, every bond is checked at each displacement, since its newest obstacle is newer than what is displaced.
+
+Each has a test that is expected to fail. The tester's star at N = 4,000 still stalls in up to half of its runs, by the order of arrival. A profile of that showed every pending obstacle being named
+during a ruling, which led to the second look. It then took up to 7 s where it had taken 19 to 24. What is left of it was not profiled.
+
+A trace also takes a step for each part that it crosses, about one in 64 links. No test shows that.

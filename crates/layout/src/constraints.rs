@@ -232,30 +232,36 @@ impl Layout {
     /// Why a constraint does not fit, naming at least so many of its obstacles that are last in order.
     fn trace_clash(&self, con: Con, newest: usize) -> Clash {
         let attrs: Vec<Attr> = self.solver.terms(con).collect();
-        let trace = |since| {
+        let trace = |since, newest| {
             let clash = self.solver.clash(&attrs, self.solver.adjustable(con), Naming { since, newest });
             let clash = clash.expect("it does not fit");
             #[cfg(test)]
-            crate::heal_tests::look_at(clash.with.len());
+            crate::heal_tests::NAMED.with(|named| named.update(|it| it + clash.with.len()));
             clash
         };
         // Naming every pending one costs the length of the loop, and the newest are nearly always the last.
-        let clash = trace(Rank::LOCKED.wish);
-        match self.unjudged.keys().next() {
-            Some(&since) if !self.names_the_last(&clash, newest, since) => trace(since),
-            _ => clash,
+        let clash = trace(Rank::LOCKED.wish, newest);
+        let Some(&since) = self.unjudged.keys().next().filter(|_| clash.more > 0) else { return clash };
+        // A short clash may be kept whole, so it is traced in full.
+        if clash.with.len() + clash.more > MAX_NAMED {
+            if self.names_the_last(&clash, newest, newest, since) {
+                return clash;
+            }
+            // A few of the newest may have been accepted ahead of the rest.
+            let clash = trace(Rank::LOCKED.wish, newest + MAX_NAMED);
+            if clash.more == 0 || self.names_the_last(&clash, newest + MAX_NAMED, newest, since) {
+                return clash;
+            }
         }
+        trace(since, newest)
     }
 
-    /// Whether a clash that names so many of its newest names as many that are last in order. None from before
-    /// `since` is pending. A short clash may be kept whole, so it is never left with some unnamed.
-    fn names_the_last(&self, clash: &Clash, count: usize, since: Id) -> bool {
-        if clash.more == 0 || clash.with.len() + clash.more <= MAX_NAMED {
-            return clash.more == 0;
-        }
+    /// Whether a clash that names at least its `newest` has among those the `last` in order. None from before
+    /// `since` is pending.
+    fn names_the_last(&self, clash: &Clash, newest: usize, last: usize, since: Id) -> bool {
         let mut named: Vec<Id> = clash.with.iter().map(|&con| self.solver.priority(con)).collect();
-        let (newer, &mut oldest, _) = named.select_nth_unstable_by_key(count - 1, |&id| Reverse(id));
-        oldest < since || newer.iter().chain([&oldest]).all(|&id| self.is_unjudged(id))
+        let (newer, &mut oldest, _) = named.select_nth_unstable_by_key(newest - 1, |&id| Reverse(id));
+        oldest < since || newer.iter().chain([&oldest]).filter(|&&id| self.is_unjudged(id)).count() >= last
     }
 
     /// Checks that each waiting constraint really is kept out by active ones before it.

@@ -5,12 +5,10 @@ use std::cell::Cell;
 use crate::{Edit, Layout, MAX_NAMED, Request, Ruling, Writer};
 
 thread_local! {
-    /// How many obstacles have been named, and bonds checked.
-    static LOOKED_AT: Cell<usize> = const { Cell::new(0) };
-}
-
-pub(crate) fn look_at(constraints: usize) {
-    LOOKED_AT.set(LOOKED_AT.get() + constraints);
+    /// How many obstacles have been named.
+    pub static NAMED: Cell<usize> = const { Cell::new(0) };
+    /// How many bonds have been checked.
+    pub static CHECKED: Cell<usize> = const { Cell::new(0) };
 }
 
 /// The box that each follows at the earlier site, and at the later.
@@ -25,14 +23,14 @@ enum Heal {
     Backwards,
     /// Nothing is solved until all have arrived.
     AtOnce,
-    /// Every loop also runs through an accepted link that is newer than both sites' own.
-    Bridged,
+    /// Every loop also runs through so many accepted links that are newer than both sites' own.
+    Bridged(usize),
     /// The later site's links are accepted first, by a ruling that arrives after the other's links.
     Overruled,
 }
 
-/// The constraints looked at for each box, as the later site takes in the other's links and judges them all.
-fn work_for_each(boxes: usize, leaders: Leaders, heal: Heal) -> usize {
+/// The obstacles named and the bonds checked for each box, as the later site takes in the other's links and judges them all.
+fn work_for_each(boxes: usize, leaders: Leaders, heal: Heal) -> [usize; 2] {
     let create = |at| Request::Create { shape: format!("S{at}"), kind: "box".into(), values: vec![] };
     let mut start = Layout::new();
     start.author(Writer::from_random(1), 1, &Request::Batch((0..boxes).map(create).collect())).unwrap();
@@ -42,7 +40,7 @@ fn work_for_each(boxes: usize, leaders: Leaders, heal: Heal) -> usize {
         adjust: None,
         computes: None,
     };
-    let first = if heal == Heal::Bridged { 2 } else { 1 };
+    let first = if let Heal::Bridged(links) = heal { links + 1 } else { 1 };
     let [(_, earlier), (mut layout, _)] = [0, 1].map(|site| {
         let mut layout = start.clone();
         let author = |step| {
@@ -54,14 +52,17 @@ fn work_for_each(boxes: usize, leaders: Leaders, heal: Heal) -> usize {
         layout.solve();
         (layout, edits)
     });
-    if heal == Heal::Bridged {
-        layout.apply(&start.author(Writer::from_random(4), 3 * boxes as u64, &link(0, 1)).unwrap().edit);
+    for at in 1..first {
+        layout.apply(
+            &start.author(Writer::from_random(4), (3 * boxes + at) as u64, &link(0, at)).unwrap().edit,
+        );
         layout.apply_ruling(&Ruling { verdicts: start.judge_after(&[]), ..Ruling::default() });
     }
 
     let own_verdicts = layout.judge_after(&[]);
 
-    LOOKED_AT.set(0);
+    NAMED.set(0);
+    CHECKED.set(0);
     for edit in &earlier {
         layout.apply(edit);
         if heal != Heal::AtOnce {
@@ -80,11 +81,15 @@ fn work_for_each(boxes: usize, leaders: Leaders, heal: Heal) -> usize {
         assert_eq!((&longest.with, longest.more), (&newest, boxes - 1 - MAX_NAMED));
     }
     layout.apply_ruling(&Ruling { verdicts, ..Ruling::default() });
-    LOOKED_AT.get() / boxes
+    [NAMED.get() / boxes, CHECKED.get() / boxes]
 }
 
 fn assert_in_proportion(leaders: Leaders, heal: Heal) {
-    let [few, many] = [500, 2_000].map(|boxes| work_for_each(boxes, leaders, heal));
+    assert_steady(|boxes| work_for_each(boxes, leaders, heal).iter().sum());
+}
+
+fn assert_steady(work_for_each: impl Fn(usize) -> usize) {
+    let [few, many] = [500, 2_000].map(work_for_each);
     assert!(many < 2 * few, "the work grows with the square: {few} for each of a few, and {many} of many");
 }
 
@@ -114,7 +119,18 @@ fn a_ruling_that_turns_the_order_round_takes_work_in_proportion() {
 }
 
 #[test]
+fn loops_through_a_newer_accepted_link_name_obstacles_in_proportion() {
+    assert_steady(|boxes| work_for_each(boxes, ZIGZAG, Heal::Bridged(1))[0]);
+}
+
+#[test]
 #[should_panic(expected = "the work grows with the square")]
-fn loops_through_a_newer_accepted_link_take_work_in_proportion() {
-    assert_in_proportion(ZIGZAG, Heal::Bridged);
+fn loops_through_a_newer_accepted_link_check_bonds_in_proportion() {
+    assert_steady(|boxes| work_for_each(boxes, ZIGZAG, Heal::Bridged(1))[1]);
+}
+
+#[test]
+#[should_panic(expected = "the work grows with the square")]
+fn loops_through_many_newer_accepted_links_take_work_in_proportion() {
+    assert_in_proportion(ZIGZAG, Heal::Bridged(MAX_NAMED + 1));
 }

@@ -127,7 +127,7 @@ impl Waiting {
     pub fn freed_by(&mut self, solver: &Solver, con: Con) -> Vec<Con> {
         let is_unbound = |&(_, other): &(Id, Con)| {
             #[cfg(test)]
-            crate::heal_tests::look_at(1);
+            crate::heal_tests::CHECKED.with(|checked| checked.update(|it| it + 1));
             matches!(self.entries[&other], Obstacles::Bonded(bond, _) if !solver.still_binds(other, bond))
         };
         let unbound = self.by_newest.extract_if((solver.priority(con), Con(0)).., is_unbound);
