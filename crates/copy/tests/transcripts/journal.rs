@@ -245,7 +245,9 @@ fn a_restored_definition_that_is_gone_has_its_verdict_after_a_sync_unless_its_wr
         script.rule(loft_layout::Ruling { retired, ..Default::default() });
         script.hang_up();
         script.serve();
-        assert_eq!(script.take_transcript().last().unwrap(), "send sync 1");
+        let before = script.take_transcript();
+        assert_eq!(before.last().unwrap(), "send sync 1");
+        assert!(!before.iter().any(|line| line.starts_with("own c")), "{before:?}");
         script.receive([ToCopy::Synced { id: 1, mended_upto: 0 }]);
         assert_eq!(script.take_transcript().contains(&"own c: accepted".into()), !goes_on, "{retires}");
     }

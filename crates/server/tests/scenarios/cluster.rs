@@ -327,6 +327,23 @@ impl Cluster {
         self.nodes[server].running = Some(Running { server: started, workers, jobs: Default::default() });
     }
 
+    /// Stops a server that is a little behind with its messages. As it wakes, it reads those of the first second.
+    pub fn pause(&mut self, server: usize, duration_us: u64) {
+        let (mut running, mut queued) = (None, Vec::new());
+        for step in 0..duration_us / self.step_us {
+            if step == SECOND / 4 / self.step_us {
+                running = self.nodes[server].running.take();
+            }
+            self.step();
+            let (own, others): (Vec<_>, _) = self.in_flight.drain(..).partition(|&(_, to, _)| to == server);
+            self.in_flight = others.into();
+            queued.extend(own.into_iter().filter(|_| step * self.step_us < SECOND));
+        }
+        self.nodes[server].running = running;
+        self.in_flight.extend(queued);
+        self.step();
+    }
+
     /// Lets the slow messages arrive at the next step.
     pub fn finish_slow(&mut self) {
         self.in_flight.extend(self.slow.drain(..));

@@ -197,8 +197,31 @@ fn so_does_one_whose_neighbour_is_down() {
     assert!(cluster.status(1).time_us + SECOND > cluster.time_us(), "it is behind");
 }
 
+/// A known issue: of two servers, the lower reckoning counts.
 #[test]
-fn so_does_one_whose_two_clocks_jump_to_where_a_neighbours_date_has() {
+#[should_panic(expected = "it is behind")]
+fn and_its_only_neighbour_keeps_to_its_own() {
+    let mut cluster = Cluster::new(3, 2);
+    cluster.run(SECOND);
+    cluster.isolate(&[0, 1]);
+    run_gaining(&mut cluster, 1, -(STEP_US as i64));
+    cluster.run(SECOND);
+    assert!(cluster.status(0).time_us + SECOND > cluster.time_us(), "it is behind");
+}
+
+/// A known issue: reports that waited through the pause let it serve, and do not bear the pause out.
+#[test]
+#[should_panic(expected = "it serves with an old time")]
+fn a_server_that_wakes_serves_only_with_the_present_time() {
+    let mut cluster = Cluster::new(3, 3);
+    cluster.run(SECOND);
+    cluster.pause(0, 13 * SECOND);
+    let status = cluster.status(0);
+    assert!(!status.serving || status.time_us + SECOND > cluster.time_us(), "it serves with an old time");
+}
+
+#[test]
+fn a_server_whose_two_clocks_jump_to_where_a_neighbours_date_has_keeps_to_the_time() {
     let mut cluster = cut_off_site();
     cluster.nodes[0].clock_error_us = YEAR;
     cluster.run(SECOND);
