@@ -14,8 +14,7 @@ The time that the newest edit demands was such an offset too, and never fell. A 
 
 At first only servers that had heard most of the cluster had a vote. The same tester then restarted a neighbour during the cut, and the wrong server's word counted twice. Now any that serves has one.
 
-**Left.** With the third server down, two are left to disagree. One whose clocks stood still cannot tell that from a neighbour whose clocks raced, and keeps to its own. A date that was put right on waking
-would break the tie, and is not used. `so_does_one_whose_neighbour_is_down` is expected to fail.
+**Left.** With the third server down, two were left to disagree. [A later fix](a-server-that-woke-in-the-past.md) breaks that tie.
 
 **Cost.** A few bytes in each report. The time now follows a neighbour's change one report later. A site of one server has nobody to ask, so its own clock counts for as long as it is cut off.
 

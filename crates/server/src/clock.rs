@@ -10,7 +10,7 @@
 //!
 //! Clocks that are out of reach are counted on by the monotonic clock, which can be wrong too. So each server only *reckons*
 //! the time, and tells what most of its site reckon. A long step of the monotonic clock may be a pause or a jump. Until peers
-//! answer, its own site's clocks say which.
+//! answer, its own site's clocks say which. Reports wait through a pause, so it tells no time until its site has answered anew.
 //!
 //! A push can go as far as [`MAX_TIME_US`]. From then on the time is that much after the date, and no edit that would move it
 //! is taken. So it always runs on.
@@ -43,6 +43,8 @@ pub(crate) struct Clock {
     told_us: i128,
     date_us: i128,
     last_step: Option<Step>,
+    /// When that step ended, if its site has yet to answer since.
+    woke_us: Option<u64>,
     /// How far its own clock is ahead of a date that is not agreed yet.
     pub doubt_us: u64,
 }
@@ -66,8 +68,14 @@ impl Clock {
                 peer.offset_us = peer.offset_us.map(|offset_us| offset_us - length_us);
                 peer.leeway_us += length_us;
             }
+            self.woke_us = Some(now.monotonic_us);
             self.adjust(cx);
         }
+    }
+
+    /// Whether it may have been paused, and has yet to learn for how long.
+    pub fn is_waking(&self) -> bool {
+        self.woke_us.is_some()
     }
 
     /// What the newest edit demands. As much of the last step counts as the median has borne out.
@@ -84,18 +92,24 @@ impl Clock {
     /// How far the time that it reckons is ahead of its wall clock, once it has heard enough clocks to serve.
     pub fn lead_us(&self, cx: &Context) -> Option<i64> {
         let lead_us = i128::from(cx.now_us()) + self.reckoned_us() - i128::from(cx.now.wall_us);
-        lead_us.try_into().ok().filter(|_| cx.is_member())
+        lead_us.try_into().ok().filter(|_| cx.is_member() && !self.is_waking())
     }
 
-    /// What most of its site reckon. It takes its own word for that of a neighbour that is starting.
+    /// The median of what it and the neighbours in reach reckon.
+    ///
+    /// Between two middle ones the latest of their wall clocks decides, since a machine is more often suspended than fast.
     fn vote_us(&self, cx: &Context) -> i128 {
-        let now_us = i128::from(cx.now_us());
-        let voted_us = cx.majority_at(cx.config.site(), |server| {
-            let peer = &cx.peers[server];
-            let reckoned_us = peer.offset_us.zip(peer.lead_us).map(|(it, lead_us)| it + i128::from(lead_us));
-            (now_us + reckoned_us.unwrap_or(self.reckoned_us())).clamp(0, MAX_TIME_US.into()) as u64
-        });
-        if voted_us > 0 { i128::from(voted_us) - now_us } else { self.reckoned_us() }
+        let mut votes_us = vec![self.reckoned_us()];
+        let mut latest_us = own_offset_us(cx);
+        for peer in cx.reachable().filter(|&peer| cx.config.is_near(peer)).map(|peer| &cx.peers[peer]) {
+            if let Some((offset_us, lead_us)) = peer.offset_us.zip(peer.lead_us) {
+                votes_us.push(offset_us + i128::from(lead_us));
+                latest_us = latest_us.max(offset_us);
+            }
+        }
+        votes_us.sort_unstable();
+        let pushed_us = self.reckoned_us() - self.median_us;
+        (latest_us + pushed_us).clamp(votes_us[(votes_us.len() - 1) / 2], votes_us[votes_us.len() / 2])
     }
 
     pub fn adjust(&mut self, cx: &Context) {
@@ -124,6 +138,7 @@ impl Clock {
         self.least_us =
             Some(self.least_us.max(demanded_us)).filter(|&it| it > self.median_us).unwrap_or(i128::MIN);
         self.told_us = self.vote_us(cx).max(demanded_us);
+        self.woke_us.take_if(|woke_us| has_site_answered(cx, *woke_us));
         let agreed_us = agreed_date_us(cx);
         let date_us = agreed_us.unwrap_or_else(|| cautious_date_us(cx));
         self.date_us = i128::from(date_us) - now_us;
@@ -157,10 +172,22 @@ enum Bound {
     Most,
 }
 
+/// Whether its whole site has answered a report from after `woke_us`, or most of it and the rest are silent.
+fn has_site_answered(cx: &Context, woke_us: u64) -> bool {
+    let has = |server: usize| server == cx.config.me || cx.peers[server].answered_us > Some(woke_us);
+    cx.config.peers().filter(|&peer| cx.config.is_near(peer)).all(has)
+        || cx.since(woke_us) > cx.config.silence_us
+            && cx.majority_at(cx.config.site(), |it| has(it).into()) > 0
+}
+
+fn own_offset_us(cx: &Context) -> i128 {
+    i128::from(cx.now.wall_us) - i128::from(cx.now_us())
+}
+
 fn offset_us(cx: &Context, server: usize, bound: Bound) -> Option<i128> {
     let peer = &cx.peers[server];
     match bound {
-        _ if server == cx.config.me => Some(i128::from(cx.now.wall_us) - i128::from(cx.now_us())),
+        _ if server == cx.config.me => Some(own_offset_us(cx)),
         Bound::Least => peer.offset_us,
         Bound::Most => peer.offset_us.map(|offset_us| offset_us + peer.leeway_us),
     }

@@ -153,6 +153,11 @@ impl Server {
             .or_else(|| {
                 (!cx.has_counted).then(|| "the server has yet to hear what its site has saved".into())
             })
+            .or_else(|| {
+                self.clock
+                    .is_waking()
+                    .then(|| "the server has paused, and is asking its site the time".into())
+            })
             .or_else(|| self.shelf.is_out_of_room().then(|| OUT_OF_ROOM.into()))
     }
 

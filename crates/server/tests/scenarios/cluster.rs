@@ -328,13 +328,17 @@ impl Cluster {
     }
 
     /// Stops a server that is a little behind with its messages. As it wakes, it reads those of the first second.
-    pub fn pause(&mut self, server: usize, duration_us: u64) {
+    /// If it `is_suspended`, its monotonic clock stops too.
+    pub fn pause(&mut self, server: usize, duration_us: u64, is_suspended: bool) {
         let (mut running, mut queued) = (None, Vec::new());
         for step in 0..duration_us / self.step_us {
             if step == SECOND / 4 / self.step_us {
                 running = self.nodes[server].running.take();
             }
             self.step();
+            if is_suspended && running.is_some() {
+                self.nodes[server].jumped_us -= self.step_us as i64;
+            }
             let (own, others): (Vec<_>, _) = self.in_flight.drain(..).partition(|&(_, to, _)| to == server);
             self.in_flight = others.into();
             queued.extend(own.into_iter().filter(|_| step * self.step_us < SECOND));

@@ -187,37 +187,95 @@ fn so_does_one_whose_neighbour_has_restarted_during_the_cut() {
     assert_times_are_right(&mut cluster);
 }
 
-/// A known issue: of two servers that disagree, neither can tell which has counted wrongly.
-#[test]
-#[should_panic(expected = "it is behind")]
-fn so_does_one_whose_neighbour_is_down() {
-    let mut cluster = cut_off_site();
-    cluster.crash(2);
-    run_gaining(&mut cluster, 1, -(STEP_US as i64));
-    assert!(cluster.status(1).time_us + SECOND > cluster.time_us(), "it is behind");
+/// Runs for 20 s at a cut-off site of which two servers are up, while the second's clocks gain at every step.
+/// Returns by how much either's time is then out.
+fn error_of_two_us(site_size: usize, pushed_us: u64, monotonic_gain_us: i64, wall_gain_us: i64) -> u64 {
+    let mut cluster = Cluster::new(3, site_size);
+    cluster.nodes.iter_mut().for_each(|node| node.clock_error_us = 60 * SECOND);
+    cluster.run(SECOND);
+    let copy = cluster.open(0);
+    let time_us = cluster.status(0).time_us + pushed_us;
+    cluster.copies[copy].author(time_us, &create("A", 1));
+    cluster.run(SECOND);
+    cluster.isolate(&Vec::from_iter(0..site_size));
+    (2..site_size).for_each(|server| cluster.crash(server));
+    for _ in 0..20 * SECOND / STEP_US {
+        let node = &mut cluster.nodes[1];
+        node.jumped_us += monotonic_gain_us;
+        node.clock_error_us = node.clock_error_us.strict_add_signed(wall_gain_us);
+        cluster.run(STEP_US);
+    }
+    cluster.run(3 * SECOND);
+    assert!(cluster.status(0).serving && cluster.status(1).serving);
+    let right_us = cluster.status(site_size).time_us;
+    cluster.status(0).time_us.abs_diff(right_us).max(cluster.status(1).time_us.abs_diff(right_us))
 }
 
-/// A known issue: of two servers, the lower reckoning counts.
 #[test]
-#[should_panic(expected = "it is behind")]
-fn and_its_only_neighbour_keeps_to_its_own() {
-    let mut cluster = Cluster::new(3, 2);
-    cluster.run(SECOND);
-    cluster.isolate(&[0, 1]);
-    run_gaining(&mut cluster, 1, -(STEP_US as i64));
-    cluster.run(SECOND);
-    assert!(cluster.status(0).time_us + SECOND > cluster.time_us(), "it is behind");
+fn so_do_both_of_two_whether_one_is_suspended_or_one_clock_races() {
+    let step_us = STEP_US as i64;
+    for (site_size, pushed_us) in [(2, 0), (3, 0), (2, YEAR), (3, YEAR)] {
+        for gains_us in [(-step_us, 0), (-step_us, -step_us), (step_us, 0), (0, step_us), (0, -step_us)] {
+            let error_us = error_of_two_us(site_size, pushed_us, gains_us.0, gains_us.1);
+            assert!(
+                error_us < SECOND / 5,
+                "out by {error_us} µs with {site_size}, {pushed_us}, {gains_us:?}"
+            );
+        }
+    }
 }
 
-/// A known issue: reports that waited through the pause let it serve, and do not bear the pause out.
+/// A known issue: this looks just like the other's being suspended.
 #[test]
-#[should_panic(expected = "it serves with an old time")]
+#[should_panic(expected = "they are ahead")]
+fn and_if_both_clocks_of_one_race() {
+    assert!(error_of_two_us(3, 0, STEP_US as i64, STEP_US as i64) < SECOND / 5, "they are ahead");
+}
+
+/// Runs until the first server serves again. Whenever it does, it must tell the time.
+fn assert_it_wakes_to_the_present(cluster: &mut Cluster) {
+    for _ in 0..2 * SECOND / STEP_US {
+        let status = cluster.status(0);
+        let error_us = status.time_us.abs_diff(cluster.status(cluster.nodes.len() - 1).time_us);
+        assert!(
+            !status.serving || error_us < SECOND / 5,
+            "it serves with a time that is out by {error_us} µs"
+        );
+        cluster.run(STEP_US);
+    }
+    assert!(cluster.status(0).serving);
+}
+
+#[test]
 fn a_server_that_wakes_serves_only_with_the_present_time() {
+    for (site_size, down, slow) in [
+        (1, None, None),
+        (2, None, None),
+        (3, None, None),
+        (3, Some(2), None),
+        (3, Some(2), Some(1)),
+        (5, None, Some(1)),
+    ] {
+        let mut cluster = Cluster::new(3, site_size);
+        cluster.wan_us = SECOND / 25;
+        down.into_iter().for_each(|server| cluster.crash(server));
+        for server in cluster.servers().filter(|&server| Some(server) != slow) {
+            cluster.nodes[server].clock_error_us = 60 * SECOND;
+        }
+        cluster.run(2 * SECOND);
+        cluster.pause(0, 13 * SECOND, false);
+        assert_it_wakes_to_the_present(&mut cluster);
+    }
+}
+
+/// A known issue: until a neighbour's next report, it has no sign that time has passed.
+#[test]
+#[should_panic(expected = "it serves with a time that is out")]
+fn so_does_one_whose_machine_was_suspended() {
     let mut cluster = Cluster::new(3, 3);
     cluster.run(SECOND);
-    cluster.pause(0, 13 * SECOND);
-    let status = cluster.status(0);
-    assert!(!status.serving || status.time_us + SECOND > cluster.time_us(), "it serves with an old time");
+    cluster.pause(0, 13 * SECOND, true);
+    assert_it_wakes_to_the_present(&mut cluster);
 }
 
 #[test]
