@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { type Batch, caughtUp, worthKeeping } from "../src/model/losses";
+import { type Batch, caughtUp, type Loss, notedUs, recognised, worthKeeping } from "../src/model/losses";
 import type { Change } from "../src/model/past";
 
 test("idle tabs do not push a closed tab's keepsake out", () => {
@@ -33,4 +33,19 @@ test("a shape does not come back with a text that a constraint replaced before i
     { did: "set", time_us: 5, values: { part: "OLD" } },
   ] as unknown as Change[];
   assert.deepEqual(caughtUp(noted, 20, changes).edits, noted.edits);
+});
+
+test("a note with no time, as 0.2.0 stored it, takes later texts from the history too", () => {
+  const remake: Batch = { op: "batch", edits: [{ op: "create", shape: "B", x: 40, part: "OLD" }] };
+  const loss = { deleted: true, restore: null, lost: {}, constraints: [] } as unknown as Loss;
+  const { asOfUs } = recognised(loss, { identity: "1", shape: "B", remake });
+  assert(asOfUs !== undefined, "the history is not asked");
+  const changes = [
+    { did: "delete", time_us: 30 },
+    { did: "set", time_us: 25, values: { part: "NEW" } },
+    { did: "set", time_us: 5, values: { part: "OLD", x: 0 } },
+  ] as unknown as Change[];
+  assert.deepEqual(caughtUp(remake, notedUs(asOfUs, changes), changes).edits, [
+    { op: "create", shape: "B", x: 40, part: "NEW" },
+  ]);
 });

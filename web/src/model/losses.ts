@@ -18,7 +18,7 @@ export type Loss = {
   writer: string | null;
   sure: boolean;
   restore: Batch | null;
-  /** If `restore` comes from a note, the time up to which that had colleagues' changes. */
+  /** If `restore` comes from a note, the time up to which that had colleagues' changes, or 0 if it has none. */
   asOfUs?: number;
 };
 
@@ -65,9 +65,14 @@ export function recognised(loss: Loss, note: Note | undefined): Loss {
   ]);
   const constraints = loss.constraints.map((text) => text.replaceAll(UNNAMED, () => quoted(note.shape)));
   return withValues(
-    { ...loss, shape: note.shape, constraints, restore: note.remake, asOfUs: note.asOfUs },
+    { ...loss, shape: note.shape, constraints, restore: note.remake, asOfUs: note.asOfUs ?? 0 },
     Object.fromEntries(lost),
   );
+}
+
+/** The time of a note. One that 0.2.0 stored has none, and may be from just before the deletion. */
+export function notedUs(asOfUs: number, changes: Change[]): number {
+  return asOfUs || (changes.findLast(({ did }) => did === "delete")?.time_us ?? 1) - 1;
 }
 
 /** A noted shape's edit, with the values that were set between the note and its deletion. `changes` has the newest first. */

@@ -1,6 +1,6 @@
 /** What was lost between you and colleagues: a count in the top bar, and the list behind it. */
 
-import { caughtUp, type Entry, fieldOf, type Loss, type Value } from "../../model/losses";
+import { caughtUp, type Entry, fieldOf, type Loss, notedUs, type Value } from "../../model/losses";
 import type { History } from "../../model/past";
 import { count, shown, when } from "../../model/words";
 import { canEdit } from "../access/session";
@@ -32,13 +32,14 @@ function sentence({ event, deleted, sure, shape }: Loss, who = "A colleague"): s
 }
 
 /** A deleted shape that the servers no longer list is known only as an earlier tab saw it. The history has more. */
-async function upToDate({ restore, shape, asOfUs }: Entry): Promise<Entry["restore"]> {
-  if (!restore || shape === null || asOfUs === undefined) return restore;
+async function upToDate({ restore, shape, asOfUs: noted }: Entry): Promise<Entry["restore"]> {
+  if (!restore || shape === null || noted === undefined) return restore;
   const query = new URLSearchParams({ shape, limit: "10000", fold: "true" });
   try {
     const { changes } = await requestJson<History>(`history?${query}`, {
       signal: AbortSignal.timeout(HISTORY_MS),
     });
+    const asOfUs = notedUs(noted, changes);
     if (!changes.some(({ did, time_us }) => did === "delete" && time_us > asOfUs))
       throw new Error("it is behind");
     const later = changes.filter(({ time_us }) => time_us > asOfUs);
