@@ -632,8 +632,9 @@ components:
     Refused:
       description: |
         400 `malformed` or `limit`; 401 `sign_in`; 403 `forbidden`; 404 `unknown`; 405 `malformed`; 409 a request that does
-        not fit the layout or the releases; 410 `deleted`; 413, 414 or 431 `limit`; 429 `busy`; 500 `mismatch` or `unusable`;
-        502 or 503 `unavailable`; 504 `timeout`. After the last three, send the same request again, here or to another node.
+        not fit the layout or the releases; 410 `deleted`; 413, 414 or 431 `limit`; 429 `busy`; 500 `damaged`, `mismatch` or
+        `unusable`; 502 or 503 `unavailable`; 504 `timeout`. After the last three, send the same request again, here or to
+        another node.
       content:
         application/json:
           schema:
@@ -643,7 +644,7 @@ components:
               event: { const: refused }
               reason:
                 enum: [malformed, limit, sign_in, forbidden, unknown, duplicate, locked, cycle, conflict, displaced, busy,
-                       changed, deleted, exists, problems, error_value, mismatch, unusable, unavailable, timeout]
+                       changed, deleted, exists, problems, error_value, damaged, mismatch, unusable, unavailable, timeout]
               message: { type: string }
               constraint: { type: string, description: The definition at fault. }
               accepted: { const: false }
@@ -656,6 +657,8 @@ components:
                 description: For a release, the first 1,000 problems that were not accepted.
                 items: { $ref: "#/components/schemas/Problem" }
               count: { type: integer, description: How many problems were not accepted. }
+              imported: { const: true, description: An earlier try of this import was carried out. }
+              rejected: { type: array, items: { type: string }, description: Why that try's constraints were rejected. }
 
   schemas:
     Length: { type: number, minimum: -1000000000, maximum: 1000000000 }
