@@ -53,7 +53,15 @@ At 30,000 edits a second an edit then evaluates 2.2 bodies, yet six copies by tu
 busy machine (8.6 before): it is all cache and page-table misses. `Layout::anticipate` takes one step of many edits' lookups at a time, so
 that the waits overlap. That gave 5.5 to 6.3 µs, far less than we had hoped. Huge pages gave about 15%, within the noise, and would add resident memory.
 
-On a quiet machine the gain for one copy was less than on the busy one: 420,000 edits a second against 284,000.
+On a quiet machine the gain for one copy was less than on the busy one. These are medians of three runs by turns, with the worst in brackets:
+
+| | `9039e8f` | `294d569`, before the compact storage |
+|---|---|---|
+| open, s | 0.43 (0.43) | 0.99 (1.1) |
+| heap / at its peak, MB | 127 / 135 | 313 / 354 |
+| remote edits a second, singly | 420,000 (409,000) | 284,000 (268,000) |
+| in batches of 256 | 768,000 (758,000) | 592,000 (568,000) |
+| a ripple in the slowest block, ms | 0.022 (0.036) | 0.018 (0.029) |
 
 The solver's own benchmark got slower along chains, by up to 1.9 times for a link. We blamed the extra lookups, and left it. Only
 its total time, 16 s longer, made us profile it: 44% was in finding an attribute's place in its run, which scanned back a page at a

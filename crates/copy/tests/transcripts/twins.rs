@@ -469,3 +469,25 @@ fn go_further_than_the_clone(record: fn(Writer, u64) -> Forked) {
     let forked = record(writer, script.epoch_us + script.now_us);
     assert_eq!(verdicts_after_a_sync(&mut script, &[ToCopy::Forked(forked)]), ["own c: unknown"]);
 }
+
+/// A known issue. Once the record of forks has dropped any, a writer that it does not name may still have forked.
+#[test]
+#[should_panic(expected = "an honest author hears the verdict")]
+fn an_author_who_was_away_for_more_forks_than_are_on_record_hears_of_an_acceptance() {
+    for has_dropped_forks in [false, true] {
+        let mut script = Script::open(|_| {});
+        script.edit(&define("c", "A.x = B.x"));
+        script.save_and_feed();
+        script.copy.set_online(false);
+        script.judge();
+        script.wait_ms(10);
+        script.saved_by(Writer::from_random(98), r#"{"op":"remove","constraint":"c"}"#);
+        let forgotten_us = if has_dropped_forks { script.epoch_us + script.now_us } else { 0 };
+        let told = verdicts_after_a_sync(
+            &mut script,
+            &[ToCopy::Forked(Forked { writers: Vec::new(), forgotten_us })],
+        );
+        assert!(has_dropped_forks || told == ["own c: accepted"], "{told:?}");
+        assert_eq!(told, ["own c: accepted"], "an honest author hears the verdict");
+    }
+}
