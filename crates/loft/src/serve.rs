@@ -42,7 +42,7 @@ pub struct Args {
     /// Create the data folder of a new cluster. Only for the very first start: never after losing a disk
     #[arg(long)]
     new: bool,
-    /// Trim the log to keep the data folder under this many MiB [default: 4096]
+    /// The data folder's budget. The log is trimmed to fit it, except while settlement waits [default: 4096]
     #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u32).range(1..))]
     disk_budget_mb: Option<u32>,
     /// For fault tests: drop messages on the links that this file lists, as [["from", "to"], ...]

@@ -61,7 +61,7 @@ pub struct Args {
     /// Keep simulated colleagues editing the layout. A new cluster gets a sample layout, without --import
     #[arg(long)]
     demo: bool,
-    /// Trim each server's log to keep its data folder under this many MiB [default: 4096]
+    /// Each data folder's budget. Logs are trimmed to fit it, except while settlement waits [default: 4096]
     #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u32).range(1..))]
     disk_budget_mb: Option<u32>,
     /// For fault tests: drop messages on the links that DIR/cuts.json lists, as [["from", "to"], ...]

@@ -47,6 +47,17 @@ impl Roster {
         !request.add_servers.is_empty() || request.remove.iter().any(|name| self.index_of(name).is_some())
     }
 
+    /// Where the numbers in new relays' names start: above that of every removed relay, whose name is not kept.
+    pub fn first_relay_number(&self) -> usize {
+        // No relay's number is above the count of all that there have been. Once the list of former relays is full
+        // that count is lost, and the most that each version of the roster could have added stands in for it.
+        match self.former_relays.len() {
+            0 => 1,
+            removed @ ..MAX_FORMER_RELAYS => self.relays.len() + removed + 1,
+            _ => (self.version as usize).saturating_add(1).saturating_mul(MAX_RELAYS).saturating_add(1),
+        }
+    }
+
     /// Starts a change. Nothing counts differently yet.
     pub fn begin(&self, request: &Request) -> Result<Self, Refusal> {
         let mut next = self.next(|stage| stage);
@@ -226,5 +237,19 @@ mod tests {
         assert!(roster.abandon("b").is_err() && roster.abandon("c").is_err());
         let two_sites = Roster::founding(nodes("a1 a2 a3 b1"), Vec::new());
         assert!(two_sites.abandon("b").unwrap_err().to_string().contains("empty folders"));
+    }
+
+    #[test]
+    fn no_relay_gets_a_removed_ones_number_however_many_have_gone() {
+        let (mut roster, mut highest) = (Roster::founding(nodes("a1"), []), 0);
+        for count in [1, 3, MAX_RELAYS, 1].into_iter().chain([2; MAX_FORMER_RELAYS]) {
+            let first = roster.first_relay_number();
+            assert!(first > highest, "{first} has been used");
+            highest = first + count - 1;
+            let remove = Vec::from_iter((first..=highest).map(|number| format!("ar{number}")));
+            let add_relays = nodes(&remove.join(" "));
+            roster = roster.begin(&Request { add_relays, ..Request::default() }).unwrap();
+            roster = roster.begin(&Request { remove, ..Request::default() }).unwrap();
+        }
     }
 }

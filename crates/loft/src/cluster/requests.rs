@@ -116,9 +116,7 @@ fn seat_of(roster: &Roster, name: &str) -> Result<usize> {
 fn add(request: &mut Request, roster: &Roster, role: Role, site: String, address: String) {
     let others = || roster.relays.iter().chain(&request.add_servers).chain(&request.add_relays);
     let is_free = |name: &String| roster.index_of(name).is_none() && others().all(|node| node.name != *name);
-    // The roster does not keep removed relays' names. No relay's number is above the count of all that there have been.
-    let has_lost_names = role == Role::Relay && !roster.former_relays.is_empty();
-    let first = if has_lost_names { roster.relays.len() + roster.former_relays.len() + 1 } else { 1 };
+    let first = if role == Role::Relay { roster.first_relay_number() } else { 1 };
     let name =
         (first..).map(|number| node_name(&site, role, number)).find(is_free).expect("names do not run out");
     let added = if role == Role::Server { &mut request.add_servers } else { &mut request.add_relays };
