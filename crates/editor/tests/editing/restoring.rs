@@ -6,6 +6,8 @@ use serde_json::{Value as Json, json};
 
 use crate::desk::Desk;
 
+mod remaking;
+
 fn pair(equations: &[&str]) -> (Desk, Desk) {
     let ana = Desk::boxes(&[(0, 0), (300, 0), (600, 0)], equations);
     let mut ben = ana.colleague();

@@ -104,8 +104,9 @@ impl Casualties {
     pub fn stored(&self, is_new: impl Fn(Priority) -> bool) -> StoredCasualties {
         let removed = self.removed.values().copied().collect();
         let with_news = BTreeSet::from_iter(self.all().filter(|it| is_new(it.id)).map(|it| it.shape));
-        let buried =
-            self.graveyard.all().filter(|(it, _)| is_new(it.deletion) || with_news.contains(&it.shape));
+        let buried = self.graveyard.all().filter(|(it, _)| {
+            is_new(it.deletion) || with_news.contains(&it.shape) || it.has_removal_among(&is_new)
+        });
         let buried = buried.map(|(it, has_losses)| (it.clone(), has_losses)).collect();
         StoredCasualties {
             lists: (self.all().cloned().collect(), removed, Some(self.named.clone())),
@@ -149,7 +150,7 @@ impl Casualties {
         if self.entries.contains_key(&casualty.id) {
             return;
         }
-        self.graveyard.note_loss(casualty.shape, None);
+        self.graveyard.note_loss(casualty.shape);
         if let Some(place) = casualty.place() {
             self.supersede(&place, casualty.id);
             if *self.places.entry(place).or_insert(casualty.id) != casualty.id {
@@ -261,8 +262,7 @@ impl Layout {
         let writes = writes.filter(|it| !was_seen(it.priority)).map(|it| Casualty::of(it, by));
         let ties = self.ties_unseen(slot, &was_seen);
         // A patch's list of deleted shapes was made without these.
-        let is_unseen =
-            |it: &Request| tie_in(it).is_some_and(|(_, text)| ties.iter().any(|it| it.1 == *text));
+        let is_unseen = |(id, _): &(Id, Request)| ties.iter().any(|it| it.0 == *id);
         let view = self.shape_at(slot).filter(|_| by.is_none() && (1..MOST_TIES).contains(&ties.len()));
         let strays = Vec::from_iter(view.iter().flat_map(|it| it.remake_ties()).filter(is_unseen));
         let ties =
@@ -271,13 +271,13 @@ impl Layout {
             let name = self.shape_at(slot).map(|it| it.name().into());
             self.casualties.add(Casualty { name, ..casualty });
         }
-        strays.into_iter().for_each(|request| self.casualties.graveyard.note_stray(shape, request));
+        strays.into_iter().for_each(|(id, request)| self.casualties.graveyard.note_stray(shape, id, request));
     }
 
     /// Call it before a new edit is applied.
     pub(crate) fn note_strays(&mut self, edit: &Edit) {
         for Stray { id, shape, text, request } in self.strays_in(edit) {
-            self.casualties.graveyard.note_stray(shape, request);
+            self.casualties.graveyard.note_stray(shape, id, request);
             self.casualties.add(Casualty { id, shape, work: Work::Tie(text), by: None, name: None });
         }
     }

@@ -238,7 +238,7 @@ impl Watch {
         let is_gone = |note: &mut Note| layout.shapes.find(note.identity).is_none();
         for Note { identity, shape, remake } in self.legacy.deleted.extract_if(.., is_gone) {
             if !self.deleted.entries.contains_key(&identity) {
-                let remains = Remains { name: shape, remake };
+                let remains = Remains { name: shape, remake, ties: Vec::new() };
                 self.deleted.insert(identity, Grave { remains, by: None, ticket: None });
             }
         }
@@ -303,7 +303,7 @@ impl Watch {
 
     fn dig_grave(&mut self, casualty: &Casualty) {
         let Some(name) = &casualty.name else { return };
-        let remains = Remains { name: name.to_string(), remake: Vec::new() };
+        let remains = Remains { name: name.to_string(), ..Remains::default() };
         let by = casualty.by.map(WrittenBy::writer);
         self.graves.entry(casualty.shape).or_insert(Grave { remains, by, ticket: None });
     }

@@ -78,6 +78,8 @@ pub struct Loss {
     pub ticket: Option<u64>,
     /// The lost values, by the names of their fields.
     pub values: Vec<(String, Value)>,
+    /// Those of its author's other losses on the same deleted shape.
+    pub other_values: Vec<(String, Value)>,
     /// The equations of the constraints, and the rules of the checks, that went with the shape unseen.
     pub constraints: Vec<String>,
     /// `false` if the colleague's edit came inside a snapshot or a patch, which does not say what they had seen.
@@ -91,13 +93,17 @@ pub struct Loss {
 impl Loss {
     /// The lost values by their full names. If the shape's id is not known, by their fields' alone.
     pub fn attributes(&self) -> Vec<(String, Value)> {
-        let name = |field: &str| self.shape.as_ref().map_or(field.into(), |it| attribute_name(it, field));
-        self.values.iter().map(|(field, value)| (name(field), value.clone())).collect()
+        self.values.iter().map(|it| self.in_full(it)).collect()
+    }
+
+    fn in_full(&self, (field, value): &(String, Value)) -> (String, Value) {
+        (self.shape.as_ref().map_or_else(|| field.clone(), |it| attribute_name(it, field)), value.clone())
     }
 
     /// The edit that brings the lost work back, if enough is known. It has to be [fitted](crate::Layout::refit) to the layout.
     pub fn request(&self) -> Option<Request> {
-        let set = (!self.values.is_empty()).then(|| Request::Set { values: self.attributes() });
+        let values = Vec::from_iter(self.values.iter().chain(&self.other_values).map(|it| self.in_full(it)));
+        let set = (!values.is_empty()).then_some(Request::Set { values });
         let edits = || Request::Batch(self.remake.iter().cloned().chain(set).collect());
         (!self.deleted || !self.remake.is_empty()).then(edits)
     }

@@ -328,7 +328,10 @@ impl Watch {
         for request in layout.restate(edit, &mut names).into_iter().flatten() {
             let Some((constraint, eq)) = tie_in(&request) else { continue };
             for &(shape, tie, _) in ties.iter().filter(|(.., name)| name == constraint) {
-                if let Some(Grave { remains, .. }) = self.deleted.entries.get_mut(&shape) {
+                // The layout's own list tells whose it is, for as long as that has the shape.
+                if let Some(Grave { remains, .. }) = self.deleted.entries.get_mut(&shape)
+                    && layout.casualties.graveyard.get(shape).is_none()
+                {
                     remains.remake.retain(|other| tie_in(other).is_none_or(|(other, _)| other != constraint));
                     remains.remake.push(request.clone());
                 }

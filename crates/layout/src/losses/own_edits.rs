@@ -51,6 +51,7 @@ impl Watch {
         names.extend(sight.is_some_and(|it| it.spares_followers).then(|| sparing_mark(edit)));
         names.truncate(MAX_NEW_OPS - edit.ops.len());
         edit.ops.extend(names);
+        layout.casualties.graveyard.add_own(edit.priority(), stakes.remains.as_deref().unwrap_or_default());
         self.note_own(layout, &authored.edit, ticket, stakes, false);
         self.note_removals(removals);
         followers.iter().for_each(|it| self.release(layout, &it.priority));

@@ -11,7 +11,7 @@ use super::stakes::Stake;
 use super::surprises::CROSSING_US;
 use super::watch::Stray;
 use super::{Casualty, Cause, Loss, Note, Watch};
-use crate::{Id, Layout, Priority, Writer, WrittenBy};
+use crate::{Id, Layout, Priority, Value, Writer, WrittenBy};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Key {
@@ -22,6 +22,18 @@ pub(super) struct Key {
 }
 
 pub(super) type Found = BTreeMap<Key, Loss>;
+
+/// A shape can be made again only once, so each of one author's losses on a deleted one brings back all their values.
+fn share_values(losses: &mut [Loss]) {
+    let author = |it: &Loss| (it.identity, it.cause, it.colleague.filter(|_| it.cause == Cause::Overwrote));
+    for alike in losses.chunk_by_mut(|one, other| one.deleted && author(one) == author(other)) {
+        let all = Vec::from_iter(alike.iter().flat_map(|it| it.values.clone()));
+        for loss in alike {
+            let is_other = |(field, _): &&(String, Value)| loss.values.iter().all(|it| it.0 != *field);
+            loss.other_values = all.iter().filter(is_other).cloned().collect();
+        }
+    }
+}
 
 impl Layout {
     /// The later wish, or the lock, that holds an attribute at another value than a write gave it. Solve first.
@@ -199,14 +211,19 @@ impl Watch {
             }
             // A grave that was dug before a snapshot or a patch lacks what happened inside that.
             let was_seen = grave.is_some_and(|it| it.by.is_some() && !it.remains.remake.is_empty());
-            if let Some(buried) =
-                layout.casualties.graveyard.get(key.shape).filter(|_| loss.deleted && !was_seen)
-            {
-                loss.recognise(&Note {
-                    identity: key.shape,
-                    shape: buried.name.clone(),
-                    remake: buried.remake(),
+            if let Some(buried) = layout.casualties.graveyard.get(key.shape).filter(|_| loss.deleted) {
+                if !was_seen {
+                    loss.recognise(&Note {
+                        identity: key.shape,
+                        shape: buried.name.clone(),
+                        remake: buried.remake(),
+                    });
+                }
+                buried.amend(&mut loss.remake, |edit| match key.cause {
+                    Cause::Overridden => self.is_own(edit),
+                    Cause::Overwrote => Some(edit.writer()) == key.colleague,
                 });
+                loss.constraints.retain(|text| !buried.was_taken_back(text));
             }
             let note = self.legacy.shapes.get(&key.shape).filter(|_| loss.deleted && loss.remake.is_empty());
             if let Some((note, as_of_us)) = note {
@@ -216,6 +233,7 @@ impl Watch {
             losses.extend((!loss.values.is_empty() || !loss.constraints.is_empty()).then_some(loss));
         }
         self.graves = Default::default();
+        share_values(&mut losses);
         losses
     }
 
@@ -407,7 +425,7 @@ impl Watch {
 
     fn loss(&mut self, key: Key) -> &mut Loss {
         let Key { shape: identity, cause, colleague, ticket } = key;
-        let (shape, deleted, values, constraints, remake) = Default::default();
+        let (shape, deleted, values, other_values, constraints, remake) = Default::default();
         let loss = Loss {
             cause,
             identity,
@@ -416,6 +434,7 @@ impl Watch {
             colleague,
             ticket,
             values,
+            other_values,
             constraints,
             sure: true,
             remake,

@@ -62,11 +62,13 @@ pub(super) enum Fate {
 }
 
 /// A shape as it was just before it was deleted.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub(crate) struct Remains {
     pub name: String,
     /// Its creation, and then its constraints and checks.
     pub remake: Vec<Request>,
+    /// The identities of those, if this copy saw them.
+    pub ties: Vec<Id>,
 }
 
 impl Remains {
@@ -275,22 +277,30 @@ impl Layout {
 
     pub(super) fn remains(&self, shape: u32) -> Remains {
         let shape = self.shape_at(shape).expect("the shape is live");
-        Remains { name: shape.name().into(), remake: shape.remake() }
+        let (mut ties, mut remake) = (Vec::new(), vec![shape.request()]);
+        for (id, tie) in shape.remake_ties() {
+            ties.push(id);
+            remake.push(tie);
+        }
+        Remains { name: shape.name().into(), remake, ties }
     }
 }
 
 impl ShapeView<'_> {
     /// The requests that would make it again with its constraints and checks.
     pub fn remake(&self) -> Vec<Request> {
-        [self.request()].into_iter().chain(self.remake_ties()).collect()
+        [self.request()].into_iter().chain(self.remake_ties().map(|(_, tie)| tie)).collect()
     }
 
     /// Where a constraint may move it, it is the follower, so that its return moves little else.
-    pub(super) fn remake_ties(&self) -> impl Iterator<Item = Request> {
+    pub(super) fn remake_ties(&self) -> impl Iterator<Item = (Id, Request)> {
         let ties = self.constraints().map(|constraint| {
             let mut adjustable = constraint.terms().take(constraint.adjustable());
-            constraint.request_for(adjustable.find(|term| term.shape().slot() == self.slot()))
+            (
+                constraint.id(),
+                constraint.request_for(adjustable.find(|term| term.shape().slot() == self.slot())),
+            )
         });
-        ties.chain(self.checks().map(|check| check.request()))
+        ties.chain(self.checks().map(|check| (check.id(), check.request())))
     }
 }

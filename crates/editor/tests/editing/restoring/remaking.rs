@@ -1,0 +1,104 @@
+//! What comes back with a deleted shape: how it was, and what the loss's own author had last made of it.
+
+use loft_editor::{Editor, Host, Solo};
+use loft_layout::{Cause, Loss, Request};
+use serde_json::json;
+
+use super::{edit, heir_of, pair, receive, reopened_with, server_after};
+use crate::desk::Desk;
+
+/// The equations that a loss's edit would define.
+fn equations_in(loss: &Loss) -> Vec<String> {
+    let equation = |it: &Request| if let Request::Define { eq, .. } = it { Some(eq.clone()) } else { None };
+    loss.remake.iter().filter_map(equation).collect()
+}
+
+fn define(desk: &mut Desk, constraint: &str, eq: &str) {
+    edit(desk, json!({"op": "define", "constraint": constraint, "eq": eq}));
+}
+
+fn remove(desk: &mut Desk, constraint: &str) {
+    edit(desk, json!({"op": "remove", "constraint": constraint}));
+}
+
+/// Ana labels B, Ben deletes it, and she and Cat each do something more, all apart. B is tied by `gap` and `tall`.
+/// Returns the lost constraints and the restored ones, as her next tab and then Ben have them.
+fn lost_and_restored(hers: fn(&mut Desk), cats: fn(&mut Desk)) -> Vec<[Vec<String>; 2]> {
+    let (mut first, _) = pair(&[]);
+    define(&mut first, "gap", "B.x = A.right + 200");
+    define(&mut first, "tall", "B.h = 70");
+    let start = first.host.layout.clone();
+    let [mut ana, mut ben, mut cat] = [11, 12, 13].map(|writer| {
+        let mut desk = Desk { host: Solo::new(writer), editor: Editor::new(writer) };
+        desk.host.layout = start.clone();
+        desk
+    });
+    assert!(ana.set("B", "label", "Ana’s"));
+    hers(&mut ana);
+    cats(&mut cat);
+    edit(&mut ben, json!({"op": "delete", "shape": "B"}));
+    let mut server = server_after(&start, [&ben, &ana]);
+    cat.host.edits.iter().for_each(|edit| _ = server.apply(edit));
+    server.solve();
+    let mut patched = server_after(&start, [&ben, &cat]);
+    patched.merge(&server.patch(patched.base())).unwrap();
+    patched.solve();
+    receive(&mut ben, &ana);
+    receive(&mut ben, &cat);
+    let author = ana.host.edits[0].writer;
+    let desks = [heir_of(&ana, 500, &server), heir_of(&ana, 500, &patched), ben];
+    let summary = |mut desk: Desk| {
+        let mut losses = desk.losses();
+        losses.retain(|it| it.cause == Cause::Overridden || it.colleague == Some(author));
+        let mut restored = equations_in(&losses[0]);
+        assert!(losses.iter().all(|it| equations_in(it) == restored));
+        restored.sort();
+        [losses.into_iter().flat_map(|it| it.constraints).collect(), restored]
+    };
+    desks.map(summary).into()
+}
+
+fn assert_all_are(found: &[[Vec<String>; 2]], lost: &[&str], restored: &[&str]) {
+    assert!(found.iter().all(|it| it[0] == lost && it[1] == restored), "{found:?}");
+}
+
+#[test]
+fn a_constraint_that_its_author_took_back_is_neither_lost_nor_restored() {
+    let hers = |ana: &mut Desk| {
+        define(ana, "tried", "C.y = B.y");
+        define(ana, "kept", "B.w = 30");
+        remove(ana, "tried");
+    };
+    assert_all_are(
+        &lost_and_restored(hers, |_| ()),
+        &["B.w = 30"],
+        &["B.h = 70", "B.w = 30", "B.x = A.right + 200"],
+    );
+}
+
+#[test]
+fn nor_is_an_older_one_that_they_removed() {
+    assert_all_are(&lost_and_restored(|ana| remove(ana, "tall"), |_| ()), &[], &["B.x = A.right + 200"]);
+}
+
+#[test]
+fn what_a_third_person_did_to_the_shape_is_theirs_to_restore() {
+    let cats = |cat: &mut Desk| {
+        define(cat, "cats", "C.y = B.y");
+        remove(cat, "gap");
+        define(cat, "gap", "B.x = A.right + 5");
+    };
+    assert_all_are(&lost_and_restored(|_| (), cats), &[], &["B.h = 70", "B.x = A.right + 200"]);
+}
+
+#[test]
+fn each_loss_on_a_deleted_shape_restores_all_of_its_authors_values() {
+    let (mut ana, mut ben) = pair(&[]);
+    assert!(ana.set("B", "label", "Inlet") && ana.set("B", "part", "KW-7"));
+    edit(&mut ben, json!({"op": "delete", "shape": "B"}));
+    let mut later = reopened_with(&ana, &ben.host.layout);
+    let losses = later.losses();
+    assert_eq!(losses.len(), 2);
+    later.host.edit(&losses[0].request().unwrap()).unwrap();
+    assert_eq!([later.text("B.label"), later.text("B.part")], ["Inlet", "KW-7"]);
+}
