@@ -126,7 +126,8 @@ impl Context {
         let name = &self.config.roster.seats[self.config.peers().find(is_foreign)?].name;
         (!self.reaches_most(false)).then(|| {
             format!(
-                "the server's data and {name}'s are not from the same backup: restore every server from one"
+                "the server's data and {name}'s are not from the same backup, restored by the same release: if other \
+                 servers are serving, start this one on an empty folder, and otherwise restore them all from one"
             )
         })
     }

@@ -103,6 +103,7 @@ fn servers_from_another_backup_or_from_none_do_not_mix_and_say_so() {
         cluster.until("there is an arbiter", |it| it.arbiter().is_some());
         cluster.run(5 * SECOND);
         assert!((6..9).all(|at| cluster.status(at).problem.unwrap().contains("not from the same backup")));
+        assert!(cluster.status(6).problem.unwrap().contains("start this one on an empty folder"));
         (6..9).for_each(|at| cluster.wipe(at));
         (6..9).for_each(|at| cluster.start(at));
         assert_restored(&mut cluster);
