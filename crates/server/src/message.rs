@@ -178,12 +178,14 @@ pub(crate) struct Report {
     pub met: Vec<StreamId>,
     /// The time of the newest edit that was visible a grace period ago.
     pub mark_us: u64,
-    /// A mark that it knows every site to have reached, with edits that are all in `accepted`.
-    pub least_mark_us: u64,
+    /// By site, a mark that it knows that site to have reached, with edits that are all in `accepted`.
+    pub site_marks_us: Vec<u64>,
     /// It cannot reach some site for a `Sync`, and since this moment on its clock asks what has been saved.
     pub question_us: Option<u64>,
     /// The receiver's question, and a vector of saved items that covers all that any site had saved when that came.
     pub answer: Option<(u64, Vector)>,
+    /// Until it has that, what it has heard itself from the sites that the receiver does not reach.
+    pub shares: Vec<Share>,
     /// Its trailing copy is stuck, or it lacks its past. Either way it would like a `Stock` with each report.
     pub stuck: bool,
     pub lacks_past: bool,
@@ -197,6 +199,17 @@ pub(crate) struct Report {
     pub copies: usize,
     /// The fewest copies that any of its relays has.
     pub least_relayed: Option<usize>,
+}
+
+/// One site's part of the answer to a question.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Share {
+    pub question_us: u64,
+    /// The version of the roster that the site's majority was counted by.
+    pub roster: u64,
+    pub site: usize,
+    /// Compact. It may name unsaved batches too.
+    pub saved: Vector,
 }
 
 /// How far a server's word can be taken. Within a run it moves only to `Old` or `Member`.

@@ -3,6 +3,8 @@
 //! Everything but what was `seen` and the clock offset is about the peer's current run, and is forgotten when a
 //! report names another. Within a run, knowledge only grows, so reports may come in any order.
 
+use std::collections::BTreeMap;
+
 use loft_wire::{StreamId, Vector};
 
 use crate::bulk::Arriving;
@@ -11,7 +13,7 @@ use crate::forks::Auditing;
 use crate::holes::Holes;
 use crate::ledger::Ledger;
 use crate::members::Edition;
-use crate::message::{Extent, Report, Standing, Stock};
+use crate::message::{Extent, Report, Share, Standing, Stock};
 
 #[derive(Clone, Default)]
 pub(crate) struct Peer {
@@ -59,11 +61,13 @@ pub(crate) struct Peer {
     /// The runs that it has met at this site.
     pub met: Vec<StreamId>,
     pub mark_us: u64,
-    pub least_mark_us: u64,
+    pub site_marks_us: Vec<u64>,
     /// Its question, and the search for the answer.
     pub question: Option<(u64, Inquiry)>,
     /// The last of this server's questions that it has answered, and the answer.
     pub answer: Option<(u64, Vector)>,
+    /// By site, the last part of an answer that it has given.
+    pub shares: BTreeMap<usize, Share>,
     pub stuck: bool,
     pub lacks_past: bool,
     pub trailing_rulings: u64,
@@ -112,6 +116,7 @@ impl Peer {
             (self.last_entry, self.has_arbiter) = (report.last_entry, report.has_arbiter);
             self.unreached.clone_from(&report.unreached);
             self.met.clone_from(&report.met);
+            self.site_marks_us.clone_from(&report.site_marks_us);
             if self.question.as_ref().map(|(question_us, _)| *question_us) != report.question_us {
                 self.question = report.question_us.map(|question_us| (question_us, Inquiry::new(now_us)));
             }
@@ -129,10 +134,10 @@ impl Peer {
             if report.answer.is_some() {
                 self.answer.clone_from(&report.answer);
             }
+            self.shares.extend(report.shares.iter().map(|share| (share.site, share.clone())));
         }
         self.is_witness |= report.is_witness;
         self.mark_us = self.mark_us.max(report.mark_us);
-        self.least_mark_us = self.least_mark_us.max(report.least_mark_us);
         self.accepted.join(&ledger.expand(&report.accepted));
         self.visible.join(&ledger.expand(&report.visible));
         self.trailing_rulings = self.trailing_rulings.max(report.trailing_rulings);

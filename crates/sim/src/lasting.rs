@@ -15,6 +15,9 @@ enum Ailment {
 
 impl World<'_> {
     pub fn check_progress_under_lasting_faults(&mut self) -> Checked {
+        if self.scenario.is_ring {
+            return self.check_progress_in_a_ring();
+        }
         let is_link_cut = self.scenario.server.roster.sites.len() == 3 && self.dice.percent(50);
         let ailing = if is_link_cut && self.dice.percent(50) { Vec::new() } else { self.minorities() };
         let ailment = self.dice.pick(&[Ailment::Frozen, Ailment::HungDisk, Ailment::CutFromSite]);
@@ -38,6 +41,15 @@ impl World<'_> {
             let waiting = self.machines[server].hung.take().map(|(_, waiting)| waiting);
             waiting.into_iter().flatten().try_for_each(|event| self.dispatch(event))?;
         }
+        Ok(())
+    }
+
+    fn check_progress_in_a_ring(&mut self) -> Checked {
+        note!(self, Story, "FOR GOOD: the sites form a ring");
+        self.cut_across_the_ring(u64::MAX);
+        self.edit_and_sync_everywhere()?;
+        self.tally.check("synced in a ring of four sites");
+        self.network = Network::whole(self.scenario.servers());
         Ok(())
     }
 

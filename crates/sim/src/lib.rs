@@ -29,6 +29,7 @@ mod notices;
 mod people;
 mod queue;
 mod relays;
+mod rings;
 mod scenario;
 mod servers;
 mod tally;
@@ -46,6 +47,7 @@ pub use changes::FIRST_CHANGING_SEED;
 pub use checks::{Check, Violation};
 pub use forker::FIRST_FORKING_SEED;
 pub use relays::{FIRST_RELAYED_SEED, has_relays};
+pub use rings::FIRST_RING_SEED;
 pub use tally::{Section, Tally};
 
 /// How much a transcript says.

@@ -8,6 +8,7 @@ use crate::changes::Plan;
 use crate::dice::Dice;
 use crate::faults::Fault;
 use crate::queue::{MS, SECOND};
+use crate::rings::RINGS;
 use crate::workload::Habits;
 
 /// Longer than any run.
@@ -42,6 +43,7 @@ pub struct Scenario {
     /// Every server's settings, but for its index and seed.
     pub server: Config,
     pub plan: Plan,
+    pub is_ring: bool,
     pub copies: usize,
     /// How long edits and faults go on.
     pub storm_us: u64,
@@ -60,8 +62,8 @@ pub struct Scenario {
 }
 
 impl Scenario {
-    pub fn draw(dice: &mut Dice) -> Self {
-        let cluster = dice.pick(CLUSTERS);
+    pub fn draw(dice: &mut Dice, is_ring: bool) -> Self {
+        let cluster = dice.pick(if is_ring { RINGS } else { CLUSTERS });
         let sites = cluster.iter().enumerate().flat_map(|(site, &servers)| [site].repeat(servers)).collect();
         let length = if dice.percent(3) { 5 } else { 1 };
         let storm_us = length * dice.within(3 * SECOND..=9 * SECOND);
@@ -70,6 +72,7 @@ impl Scenario {
         let server = server_config(dice, sites);
         Self {
             plan: Plan::none(&server.roster),
+            is_ring,
             server,
             copies: dice.within(2..=5) as usize,
             storm_us,

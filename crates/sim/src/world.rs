@@ -17,6 +17,7 @@ use crate::history::History;
 use crate::network::Network;
 use crate::queue::{Queue, SECOND};
 use crate::relays::{Post, RelayEvent, has_relays};
+use crate::rings::is_ring;
 use crate::scenario::Scenario;
 use crate::servers::Machine;
 use crate::{Options, Tally};
@@ -130,7 +131,7 @@ pub(crate) use note;
 impl<'a> World<'a> {
     pub fn new(seed: u64, options: &'a Options) -> Self {
         let mut dice = Dice::new(seed);
-        let mut scenario = Scenario::draw(&mut dice);
+        let mut scenario = Scenario::draw(&mut dice, is_ring(seed));
         if seed % FIRST_FORKING_SEED >= FIRST_CHANGING_SEED {
             scenario.plan = Plan::draw(&mut dice, &scenario.server.roster);
         }
@@ -177,6 +178,9 @@ impl<'a> World<'a> {
         for copy in 0..self.scenario.copies {
             let folder = self.dice.percent(60).then(Vec::new);
             self.open_copy(copy % self.scenario.sites(), folder)?;
+        }
+        if self.scenario.is_ring {
+            self.cut_across_the_ring(self.scenario.storm_us);
         }
         self.queue.after(0, Event::Act);
         self.schedule_fault();

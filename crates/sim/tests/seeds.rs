@@ -3,8 +3,8 @@
 use std::process::Command;
 
 use loft_sim::{
-    Detail, FIRST_CHANGING_SEED, FIRST_FORKING_SEED, FIRST_RELAYED_SEED, Options, Section, fault_names,
-    has_relays, run, run_many,
+    Detail, FIRST_CHANGING_SEED, FIRST_FORKING_SEED, FIRST_RELAYED_SEED, FIRST_RING_SEED, Options, Section,
+    fault_names, has_relays, run, run_many,
 };
 
 const SEEDS: u64 = 3_000;
@@ -82,6 +82,16 @@ fn changing_the_servers_during_the_storm_keeps_every_promise() {
     for path in ["a change of servers ended in the storm", "stopped on being retired"] {
         assert!(summary.tally.times(Section::Path, path) > 0, "no seed took the path: {path}");
     }
+}
+
+#[test]
+fn a_ring_of_four_sites_keeps_every_promise() {
+    let kinds = [(FIRST_RING_SEED, 150), (FIRST_CHANGING_SEED + FIRST_RING_SEED, 50)];
+    let seeds = kinds.into_iter().flat_map(|(first, count)| first..first + count);
+    let summary = run_many(seeds, &Options::default(), |_, _| {});
+    let failures: Vec<_> = summary.violations.iter().take(5).collect();
+    assert!(failures.is_empty(), "see `cargo run -p loft-sim -- replay SEED`: {failures:#?}");
+    assert!(summary.tally.times(Section::Check, "synced in a ring of four sites") > 0);
 }
 
 #[test]

@@ -3,8 +3,8 @@
 //! A server's *mark* is the time of the newest edit that it was showing a grace period ago. Its copies have
 //! seen that edit, so all that they have made since is later. Any earlier edit that was not held up for
 //! longer than the grace period is among those that the server reports with its mark. Every server keeps
-//! track, so that a new arbiter knows which site is away. Each also passes on the lowest of the
-//! sites' marks, so cuts go on while the arbiter reaches a site only through another.
+//! track, so that a new arbiter knows which site is away. Each also passes on every
+//! site's mark, so cuts go on while the arbiter reaches a site only through another.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -20,10 +20,10 @@ const MAX_AWAITED: usize = 32;
 
 #[derive(Clone, Default)]
 struct Tally {
-    /// The server's newest mark whose edits are all visible here.
-    mark_us: u64,
+    /// The server's newest marks whose edits are all visible here.
+    marks_us: Vec<u64>,
     /// Newer marks, each with the edits reported with it and when that was. Those may be slow to be saved, or never be.
-    awaited: VecDeque<(u64, Vector, u64)>,
+    awaited: VecDeque<(Vec<u64>, Vector, u64)>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -36,7 +36,7 @@ struct Site {
 pub(crate) struct Marks {
     /// When the newest visible edit changed, and its time, since this server became a member.
     history: VecDeque<(u64, u64)>,
-    /// For each server, its own mark and the lowest that it knows of any site.
+    /// For each server, its own mark and those that it knows of the sites.
     tallies: Vec<[Tally; 2]>,
     /// The sites that serve, by number.
     sites: BTreeMap<usize, Site>,
@@ -51,8 +51,10 @@ impl Marks {
         old_enough.checked_sub(1).map_or(0, |index| self.history[index].1)
     }
 
-    pub fn least_mark_us(&self) -> u64 {
-        self.sites.values().map(|site| site.mark_us).min().unwrap_or(0)
+    pub fn site_marks_us(&self, cx: &Context) -> Vec<u64> {
+        (0..cx.members.sets.len())
+            .map(|index| self.sites.get(&index).map_or(0, |site| site.mark_us))
+            .collect()
     }
 
     /// The time that a cut of all that is visible may go up to. `None` while a site must be waited for.
@@ -71,18 +73,18 @@ impl Marks {
         self.sites.retain(|site, _| cx.members.serving_sites.contains(site));
         cx.members.serving_sites.iter().for_each(|&site| _ = self.sites.entry(site).or_default());
         let own_mark_us = self.own_mark_us(cx);
-        for (server, [own, least]) in self.tallies.iter_mut().enumerate() {
+        for (server, [own, sites]) in self.tallies.iter_mut().enumerate() {
             let peer = &cx.peers[server];
             if server == cx.config.me {
-                own.update(cx, own_mark_us, cx.replica.accepted());
+                own.update(cx, &[own_mark_us], cx.replica.accepted());
             } else {
-                own.update(cx, peer.mark_us, &peer.accepted);
-                least.update(cx, peer.least_mark_us, &peer.accepted);
+                own.update(cx, &[peer.mark_us], &peer.accepted);
+                sites.update(cx, &peer.site_marks_us, &peer.accepted);
             }
         }
-        let hearsay_us = self.tallies.iter().map(|[_, least]| least.mark_us).max().unwrap_or(0);
         for (&index, site) in &mut self.sites {
-            site.mark_us = cx.majority_at(index, |server| self.tallies[server][0].mark_us).max(hearsay_us);
+            let hearsay_us = self.tallies.iter().map(|[_, sites]| sites.mark_us(index)).max().unwrap_or(0);
+            site.mark_us = cx.majority_at(index, |server| self.tallies[server][0].mark_us(0)).max(hearsay_us);
             site.is_behind = site.mark_us < oldest_us;
         }
     }
@@ -102,17 +104,26 @@ impl Marks {
 }
 
 impl Tally {
-    fn update(&mut self, cx: &Context, mark_us: u64, accepted: &Vector) {
-        let is_due = |(last_us, _, since_us): &(u64, _, u64)| {
-            mark_us > *last_us && cx.since(*since_us) > cx.config.silence_us
+    fn mark_us(&self, index: usize) -> u64 {
+        self.marks_us.get(index).copied().unwrap_or(0)
+    }
+
+    fn update(&mut self, cx: &Context, marks_us: &[u64], accepted: &Vector) {
+        let is_past = |known_us: &[u64]| {
+            marks_us.iter().enumerate().any(|(index, mark_us)| mark_us > known_us.get(index).unwrap_or(&0))
         };
-        if mark_us > self.mark_us && self.awaited.back().is_none_or(is_due) {
+        let is_due = |(last_us, _, since_us): &(Vec<u64>, _, u64)| {
+            is_past(last_us) && cx.since(*since_us) > cx.config.silence_us
+        };
+        if is_past(&self.marks_us) && self.awaited.back().is_none_or(is_due) {
             self.awaited.drain(..self.awaited.len().saturating_sub(MAX_AWAITED - 1));
-            self.awaited.push_back((mark_us, accepted.clone(), cx.now_us()));
+            self.awaited.push_back((marks_us.to_vec(), accepted.clone(), cx.now_us()));
         }
         if let Some(index) = self.awaited.iter().rposition(|(_, edits, _)| cx.replica.visible().covers(edits))
         {
-            self.mark_us = self.awaited[index].0;
+            let marks_us = &self.awaited[index].0;
+            self.marks_us.resize(self.marks_us.len().max(marks_us.len()), 0);
+            self.marks_us.iter_mut().zip(marks_us).for_each(|(known_us, &it)| *known_us = it.max(*known_us));
             self.awaited.drain(..=index);
         }
     }

@@ -26,7 +26,7 @@ pub(crate) use self::feed::{Feed, feed_item_bytes};
 pub use self::host::{Host, Limits, News};
 pub use self::intake::{Vetted, vet};
 pub use self::spread::Spread;
-pub(crate) use self::sync::Inquiry;
+pub(crate) use self::sync::{Inquiry, shares_for};
 use crate::context::Context;
 use crate::item::Item;
 use crate::replica::Merged;

@@ -7,7 +7,8 @@
 //! change what a removal keeps. It also waits until any doubt about a fork among those has been audited.
 //!
 //! A server that gets no such reports from some site puts a *question* in its own. Any peer that reaches every
-//! site answers with what it would wait for, had the request come to it, once it shows all that. A peer that cannot puts a question in turn.
+//! site answers with what it would wait for, had the request come to it, once it shows all that. A peer that cannot puts a question in turn,
+//! and meanwhile gives the *share* of each site that it does reach. Shares of every site, counted by one roster, are an answer too.
 
 use loft_wire::{Position, Vector};
 
@@ -16,6 +17,7 @@ use crate::context::{Context, majority_of};
 use crate::forks::Forks;
 use crate::item::BySource;
 use crate::ledger::Reach;
+use crate::message::Share;
 
 enum Stage {
     Fetching(Inquiry),
@@ -123,14 +125,19 @@ impl Inquiry {
             && self.target.as_ref().is_none_or(|target| !cx.replica.visible().covers(target))
     }
 
-    /// Takes another vector that covers it. Either may leave out a stream as sealed, so the later's rulings stand for those.
+    /// Takes another vector that covers it.
     fn narrow(&mut self, other: &Vector) {
-        let target = self.target.get_or_insert_with(|| other.clone());
-        if !other.covers(target) {
-            let rulings = target.rulings.max(other.rulings);
-            target.meet(other);
-            target.rulings = rulings;
-        }
+        narrow(&mut self.target, other);
+    }
+}
+
+/// Keeps what two vectors agree on. Either may leave out a stream as sealed, so the later's rulings stand for those.
+fn narrow(target: &mut Option<Vector>, other: &Vector) {
+    let target = target.get_or_insert_with(|| other.clone());
+    if !other.covers(target) {
+        let rulings = target.rulings.max(other.rulings);
+        target.meet(other);
+        target.rulings = rulings;
     }
 }
 
@@ -149,15 +156,46 @@ pub(super) fn next_question<'a>(
 ) -> Option<u64> {
     let is_stuck = |sync: &Sync| matches!(&sync.stage, Stage::Fetching(inquiry) if inquiry.is_stuck(cx));
     let is_asked = |peer: usize| cx.peers[peer].question.as_ref().is_some_and(|(_, it)| it.is_stuck(cx));
-    let open_us =
-        question_us.filter(|&question_us| last_answer(cx).is_none_or(|answer| answer.0 < question_us));
+    let is_open = |&question_us: &u64| {
+        last_answer(cx).is_none_or(|answer| answer.0 < question_us)
+            && Inquiry::new(question_us.saturating_sub(1)).shown(cx).is_none()
+    };
     let is_needed =
         all.any(|syncs| syncs.in_hand.as_ref().is_some_and(is_stuck)) || cx.reachable().any(is_asked);
-    is_needed.then(|| open_us.unwrap_or(cx.now_us()))
+    is_needed.then(|| question_us.filter(is_open).unwrap_or(cx.now_us()))
 }
 
-/// Covers all that any site had saved at `asked_us`, once a majority of each has reported since.
+/// What this server has heard, since a peer's question, from each site that the peer does not wholly reach.
+pub(crate) fn shares_for(cx: &Context, peer: usize) -> Vec<Share> {
+    let peer = &cx.peers[peer];
+    let Some((question_us, inquiry)) = &peer.question else { return Vec::new() };
+    let is_wanted =
+        |&site: &usize| cx.members.sets[site].iter().flatten().any(|it| peer.unreached.contains(it));
+    let share = |site| {
+        let saved = cx.replica.ledger().compact(&saved_at(cx, site, inquiry.asked_us)?);
+        Some(Share { question_us: *question_us, roster: cx.config.roster.version, site, saved })
+    };
+    (0..cx.members.sets.len()).filter(is_wanted).filter_map(share).collect()
+}
+
+/// Covers all that any site had saved at `asked_us`, once a majority of each has reported since, here or to one peer.
 fn saved_by(cx: &Context, asked_us: u64) -> Option<Vector> {
+    let counts = |share: &&Share| share.question_us > asked_us && share.roster == cx.config.roster.version;
+    let mut target = Vector::default();
+    // A site that is being added may hear that it can save before any other does.
+    for site in (0..cx.members.sets.len()).filter(|&site| !cx.members.sets[site].is_empty()) {
+        let mut saved = saved_at(cx, site, asked_us);
+        for share in cx.config.peers().filter_map(|peer| cx.peers[peer].shares.get(&site)).filter(counts) {
+            narrow(&mut saved, &cx.replica.ledger().expand(&share.saved));
+        }
+        target.join(&saved?);
+    }
+    Some(target)
+}
+
+/// Covers all that one site had saved at `asked_us`, or taken over from one that is gone, once a majority there has reported since.
+fn saved_at(cx: &Context, site: usize, asked_us: u64) -> Option<Vector> {
+    let seats = &cx.config.roster.seats;
     let answer = |server: usize| {
         let peer = &cx.peers[server];
         let is_fresh = peer.answered_us > Some(asked_us.max(cx.members.since_us));
@@ -166,20 +204,16 @@ fn saved_by(cx: &Context, asked_us: u64) -> Option<Vector> {
             false => (peer.is_witness && is_fresh).then_some((&peer.accepted, &peer.visible)),
         }
     };
-    let has_majority = |site| cx.majority_at(site, |server| answer(server).is_some().into()) > 0;
-    // A site that is being added may hear that it can save before any other does.
-    let mut sites = (0..cx.members.sets.len()).filter(|&site| !cx.members.sets[site].is_empty());
-    sites.all(has_majority).then(|| {
+    (cx.majority_at(site, |server| answer(server).is_some().into()) > 0).then(|| {
         let (mut accepted, mut target) = (Vector::default(), Vector::default());
-        for answer in cx.config.roster.present().filter_map(answer) {
+        for answer in cx.config.roster.present().filter(|&it| seats[it].site == site).filter_map(answer) {
             accepted.join(answer.0);
             target.join(answer.1);
         }
         target.rulings = accepted.rulings;
         for Position { stream, seq } in accepted.beyond(&target).iter() {
             let may_hold = |server| answer(server).map_or(seq, |(accepted, _)| accepted.get(stream));
-            let sets =
-                cx.config.roster.seats.get(usize::from(stream.server)).map(|it| &cx.members.sets[it.site]);
+            let sets = seats.get(usize::from(stream.server)).map(|it| &cx.members.sets[it.site]);
             // During a change, either set may have saved it alone.
             let most = sets.into_iter().flatten().map(|set| majority_of(set, may_hold)).max();
             target.advance(stream, most.unwrap_or(seq));

@@ -3,6 +3,7 @@
 use loft_wire::StreamId;
 
 use super::Server;
+use crate::copies::shares_for;
 use crate::message::{Message, Report};
 use crate::supply::send_stock;
 use crate::workers::Condition;
@@ -36,9 +37,10 @@ impl Server {
             seen: None,
             met: Vec::new(),
             mark_us: self.marks.own_mark_us(cx),
-            least_mark_us: self.marks.least_mark_us(),
+            site_marks_us: self.marks.site_marks_us(cx),
             question_us: self.copies.question_us(),
             answer: None,
+            shares: Vec::new(),
             stuck: self.settlement.is_stuck(),
             lacks_past: cx.lacks_past,
             trailing_rulings: self.settlement.place().done.rulings,
@@ -62,6 +64,9 @@ impl Server {
             let peer = &cx.peers[to];
             let mut report =
                 Box::new(Report { echo: peer.run.map(|run| (run, peer.sent_us)), answer, ..common.clone() });
+            if report.answer.is_none() && cx.is_member() {
+                report.shares = shares_for(cx, to);
+            }
             if !peer.is_member() {
                 report.seen = peer.seen_run.map(|run| (run, cx.replica.ledger().compact(&peer.seen)));
                 report.met.extend(cx.config.is_near(to).then_some(&self.runs.met).into_iter().flatten());

@@ -174,9 +174,15 @@ fn a_server_that_restarts_at_such_a_site_says_that_nothing_waits_for_its_vote() 
     assert_eq!((status.voting, status.awaits), (false, None));
 }
 
-/// A known issue: peers pass on only what holds for every site.
+/// Each site reaches only the one before it and the one after it.
+fn ring(sites: usize, servers: usize) -> Cluster {
+    let mut cluster = Cluster::new(sites, servers);
+    let at = |site: usize| Vec::from_iter(site % sites * servers..(site % sites + 1) * servers);
+    (0..sites).for_each(|site| (2..sites - 1).for_each(|step| cluster.part(&at(site), &at(site + step))));
+    cluster
+}
+
 #[test]
-#[should_panic(expected = "all is settled")]
 fn settlement_goes_on_in_a_ring_of_four_sites() {
     let mut cluster = Cluster::new(4, 1);
     let copy = cluster.open(0);
@@ -184,6 +190,45 @@ fn settlement_goes_on_in_a_ring_of_four_sites() {
     cluster.save(copy, create("A", 1));
     cluster.run(30 * SECOND);
     assert!(cluster.status(0).settled, "all is settled");
+}
+
+#[test]
+fn every_sync_in_a_ring_brings_what_the_far_site_has_saved() {
+    for (sites, servers) in [(4, 1), (4, 3), (5, 1)] {
+        let mut cluster = ring(sites, servers);
+        let (author, reader) = link(&mut cluster, 0, 2 * servers);
+        for mm in 1..=3 {
+            cluster.save(author, set("A.x", mm));
+            cluster.sync(reader);
+            assert_eq!(cluster.copies[reader].get("A.x"), Some(mm));
+        }
+    }
+}
+
+#[test]
+fn what_the_far_site_said_for_one_sync_does_not_answer_the_next() {
+    let mut cluster = ring(4, 1);
+    let (author, reader) = link(&mut cluster, 0, 2);
+    cluster.sync(reader);
+    cluster.isolate(&[0]);
+    cluster.save(author, set("A.x", 7));
+    cluster.send(reader, ToServer::Sync { id: 100 });
+    cluster.run(10 * SECOND);
+    assert_ne!(cluster.copies[reader].synced, 100);
+    cluster.cut.retain(|&link| link != (0, 1) && link != (1, 0));
+    cluster.until("it has synced", |it| it.copies[reader].synced == 100);
+    assert_eq!(cluster.copies[reader].get("A.x"), Some(7));
+}
+
+/// A known issue: a site's share of an answer makes one hop.
+#[test]
+#[should_panic(expected = "the sync waits")]
+fn a_sync_ends_in_a_ring_of_six_sites() {
+    let mut cluster = ring(6, 1);
+    let copy = cluster.open(0);
+    cluster.send(copy, ToServer::Sync { id: 100 });
+    cluster.run(10 * SECOND);
+    assert_eq!(cluster.copies[copy].synced, 100, "the sync waits");
 }
 
 #[test]
