@@ -8,10 +8,14 @@ use std::sync::{Arc, Mutex};
 use std::task::Poll;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use axum::Router;
-use axum::http::Request;
-use futures_util::{pending, poll};
+use axum::body::{Body, to_bytes};
+use axum::http::header::CONTENT_TYPE;
+use axum::http::{Request, StatusCode};
+use axum::response::{IntoResponse, Response};
+use futures_util::{FutureExt, TryFutureExt, pending, poll};
+use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -39,6 +43,7 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const EVICTION_TIMEOUT: Duration = Duration::from_secs(1);
 /// Connections beyond the limit, each for one request that [asks how the node is](asks_for_status).
 const SPARE_CONNECTIONS: usize = 32;
+const NO_ROOM: &str = "{\"event\":\"refused\",\"reason\":\"unavailable\",\"message\":\"the node is at its limit of connections\"}\n";
 const TLS_HANDSHAKE: u8 = 22;
 const USE_TLS: &[u8] = b"HTTP/1.1 400 Bad Request\r\nContent-Type: text/plain\r\nConnection: close\r\n\r\n\
                          This node uses TLS: use https://, or a cluster file that has its authority.\n";
@@ -178,6 +183,14 @@ pub async fn serve(listener: TcpListener, router: Router, acceptor: Acceptor, ma
     }
 }
 
+/// Whoever is hung up on asks another node, unless the request may have had an effect. So such a one is told that it had none.
+async fn turn_away(request: Request<Incoming>) -> Result<Response> {
+    ensure!(!request.method().is_idempotent(), "there is no room for it");
+    // Closing with the body unread would reset the connection, which can lose the answer.
+    _ = timeout(HEADER_TIMEOUT, to_bytes(Body::new(request.into_body()), MAX_HEADER_BYTES)).await;
+    Ok((StatusCode::SERVICE_UNAVAILABLE, [(CONTENT_TYPE, "application/json")], NO_ROOM).into_response())
+}
+
 /// Fails only in the TLS handshake.
 async fn converse(
     mut stream: TcpStream,
@@ -214,8 +227,10 @@ async fn converse(
     let is_spare = caller.is_spare;
     let service = service_fn(move |mut request: Request<_>| {
         request.extensions_mut().insert(caller.clone());
-        let answer = (!is_spare || asks_for_status(request.uri().path())).then(|| router.call(request));
-        async { anyhow::Ok(answer.context("there is no room for it")?.await?) }
+        match !is_spare || asks_for_status(request.uri().path()) {
+            true => router.call(request).err_into().left_future(),
+            false => turn_away(request).right_future(),
+        }
     });
     let connection = http1::Builder::new()
         .keep_alive(!is_spare)
@@ -231,8 +246,7 @@ async fn converse(
 #[cfg(test)]
 mod tests {
     use axum::Extension;
-    use axum::body::{Body, Bytes};
-    use axum::http::StatusCode;
+    use axum::body::Bytes;
     use axum::routing::get;
     use futures_util::stream;
     use tokio::net::TcpSocket;
@@ -319,6 +333,16 @@ mod tests {
             () = ends(with_token) => panic!("the caller with a token was evicted"),
             () = ends(anonymous) => {}
         }
+    }
+
+    #[tokio::test]
+    async fn a_full_node_says_that_a_request_to_change_something_had_no_effect() {
+        let node = node(1).await;
+        let _user = call(node, 2, "/?user").await.unwrap();
+        let (mut caller, mut answer) = (TcpStream::connect(node).await.unwrap(), String::new());
+        caller.write_all(b"POST / HTTP/1.1\r\ncontent-length: 2\r\n\r\n{}").await.unwrap();
+        caller.read_to_string(&mut answer).await.unwrap();
+        assert!(answer.starts_with("HTTP/1.1 503 ") && answer.ends_with(NO_ROOM), "{answer:?}");
     }
 
     #[tokio::test]

@@ -37,7 +37,7 @@ impl Target {
 
 impl Remote {
     /// A long request cannot tell a frozen server from a busy one, so short ones first find whom to ask first: a
-    /// server that serves, has caught up and has an arbiter, or else the nearest to that.
+    /// server that has room, serves, has caught up and has an arbiter, or else the nearest to that.
     pub async fn open(mut cluster: ClusterFile, site: Option<String>) -> Result<Remote> {
         let nodes =
             site.as_deref().map_or(Ok(Vec::from_iter(&cluster.nodes)), |site| cluster.nodes_at(site))?;
@@ -52,10 +52,13 @@ impl Remote {
                     continue;
                 }
             };
-            let fitness = status.server.map(|it| (it.serving, it.arbiter.is_some(), it.unfinished.is_none()));
+            let fitness = (
+                !status.is_full,
+                status.server.map(|it| (it.serving, it.arbiter.is_some(), it.unfinished.is_none())),
+            );
             best.take_if(|(best, _)| fitness > *best);
             best.get_or_insert((fitness, node.name.clone()));
-            if fitness == Some((true, true, true)) {
+            if fitness == (true, Some((true, true, true))) {
                 break;
             }
         }
