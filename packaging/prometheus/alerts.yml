@@ -68,6 +68,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} reports {{ $labels.kind }}: its disk failed, or past edits were given up on."
 
+      - alert: LoftDiskAiling
+        expr: loft_disk_ailing == 1
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} takes seconds to sync, or its temporary folder is full. `loft status` says which."
+
       - alert: LoftOverBudget
         expr: loft_over_budget == 1
         for: 15m

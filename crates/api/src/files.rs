@@ -44,7 +44,9 @@ fn take<T: FromStr<Err = String>>(call: &mut Call, name: &str) -> Result<Option<
 }
 
 fn no_room(error: io::Error) -> Problem {
-    Problem::unavailable(format!("the server cannot use a temporary file: {error}"))
+    let message = format!("the server cannot use a temporary file: {error}");
+    tracing::warn!("{message}");
+    Problem::unavailable(message)
 }
 
 /// An export that is ready to be sent.

@@ -22,6 +22,11 @@ pub fn page(node: &Node, status: &NodeStatus) -> Response {
             "Whether its certificate has under 14 days left.",
             status.certificate_days.is_some(),
         ),
+        gauge(
+            "loft_disk_ailing",
+            "Whether its fsyncs take seconds, or its temporary folder is full or unusable.",
+            !status.ailments.is_empty(),
+        ),
         gauge("process_resident_memory_bytes", "Resident memory.", status.memory_bytes as f64),
     ];
     let feed = status.server.as_ref().map(|server| (server.copies, server.latest_us));

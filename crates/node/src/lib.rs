@@ -10,6 +10,7 @@
 //! and a full outbox loses its messages or its connection.
 
 mod access;
+mod ailments;
 mod changes;
 mod checkups;
 mod copies;

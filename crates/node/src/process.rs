@@ -16,6 +16,7 @@ use tokio::net::TcpSocket;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{Semaphore, oneshot, watch};
 
+use crate::ailments::{Ailments, watch_temporary_folder};
 use crate::cuts::{self, Cuts};
 use crate::dial::Links;
 use crate::http;
@@ -95,6 +96,7 @@ pub(crate) struct Node {
     pub checkups: crate::checkups::Checkups,
     /// Why no server is running in this process, if none is.
     pub outage: watch::Sender<Option<String>>,
+    pub ailments: Ailments,
     pub cuts: Cuts,
     pub next_copy: AtomicU64,
     pub large_turns: Arc<Semaphore>,
@@ -191,6 +193,7 @@ async fn serve(options: Options) -> Result<Ending> {
         live: OnceLock::new(),
         checkups: Default::default(),
         outage: watch::Sender::new(Some("reading its data folder".into())),
+        ailments: Ailments::default(),
         cuts: Cuts::none(),
         next_copy: AtomicU64::new(0),
         large_turns: Arc::new(Semaphore::new(LARGE_MESSAGES)),
@@ -210,6 +213,10 @@ async fn serve(options: Options) -> Result<Ending> {
         let peers = Links::new(&node);
         let supervisor = Supervisor { node: node.clone(), dir, disk_budget_bytes, inputs, peers };
         std::thread::Builder::new().name("engine".into()).spawn(|| give_up.send(supervisor.run()))?;
+        let ailment = node.ailments.temporary_folder.clone();
+        std::thread::Builder::new()
+            .name("temporary".into())
+            .spawn(move || watch_temporary_folder(&ailment))?;
         let presence = crate::presence::start(&node)?;
         presence.watch_servers();
         tokio::spawn(crate::size::measure(node.clone()));

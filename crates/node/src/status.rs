@@ -43,6 +43,9 @@ pub struct NodeStatus {
     /// Whether it was at its limit of connections when it was asked.
     #[serde(default)]
     pub is_full: bool,
+    /// What is wrong with its disks, though it may save.
+    #[serde(default)]
+    pub ailments: Vec<String>,
     /// Why it does not take edits, or `None` if it does.
     pub problem: Option<String>,
     /// The server's own account. There is none while its data folder is being read, or cannot be written.
@@ -137,6 +140,7 @@ async fn of(node: &Node) -> NodeStatus {
             .certificate_expires_s
             .and_then(|it| crate::tls::days_left(it, node.gate.now_s())),
         is_full: false,
+        ailments: node.ailments.all(),
         problem,
         forks: server.iter().flat_map(|server| recent_forks(node, server)).collect(),
         layout_bytes: server.as_ref().map(|_| crate::size::layout_bytes()),

@@ -63,7 +63,7 @@ impl Supervisor {
         let node = &*self.node;
         let context = || format!("cannot open the data folder {}", self.dir.display());
         let folder = once_released(self.dir.display(), || Folder::lock(&self.dir)).with_context(context)?;
-        let watchdog = Watchdog::new(node.cuts.disk.clone());
+        let watchdog = Watchdog::new(node.cuts.disk.clone(), node.ailments.slow_disk.clone());
         let store = Store::open(watchdog.watch(folder), &identity(&node.cluster, node.name()))
             .with_context(context)?;
         if let Some(damage) = store.damage() {

@@ -6,18 +6,25 @@ use std::time::{Duration, Instant};
 
 use loft_store::{Disk, DiskFile, Stamp};
 
+use crate::ailments::Ailment;
 use crate::cuts::DiskDelay;
+
+/// A release waits 20 s for several syncs in a row.
+const SLOW_SYNC: Duration = Duration::from_secs(5);
 
 #[derive(Clone)]
 pub struct Watchdog {
     /// When each call that has yet to return began.
     calls: Arc<Mutex<Vec<Instant>>>,
     delay: DiskDelay,
+    /// When the first of the latest syncs ended, if they have all been slow.
+    slow_since: Arc<Mutex<Option<Instant>>>,
+    slowness: Ailment,
 }
 
 impl Watchdog {
-    pub fn new(delay: DiskDelay) -> Self {
-        Self { calls: Arc::default(), delay }
+    pub fn new(delay: DiskDelay, slowness: Ailment) -> Self {
+        Self { calls: Arc::default(), delay, slow_since: Arc::default(), slowness }
     }
 
     pub fn watch(&self, disk: Arc<dyn Disk>) -> Arc<dyn Disk> {
@@ -43,9 +50,22 @@ impl Watchdog {
     }
 
     fn sync(&self, call: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
-        self.time(|| {
+        let began = Instant::now();
+        let result = self.time(|| {
             self.delay.wait();
             call()
+        });
+        self.slowness.set(self.slowness_after(began, Instant::now()));
+        result
+    }
+
+    /// One stall, as when the machine is paused, does not make a disk slow, however many syncs it holds up.
+    fn slowness_after(&self, began: Instant, ended: Instant) -> Option<String> {
+        let mut slow_since = self.slow_since.lock().expect("nothing panics under this lock");
+        *slow_since = (ended - began >= SLOW_SYNC).then(|| slow_since.unwrap_or(ended));
+        let seconds = (ended - began).as_secs();
+        slow_since.is_some_and(|since| since <= began).then(|| {
+            format!("its disk is slow, at {seconds} s for an fsync: verdicts and releases may time out")
         })
     }
 
@@ -118,12 +138,21 @@ mod tests {
 
     #[test]
     fn a_call_is_waited_for_until_it_returns_whatever_others_do() {
-        let watchdog = Watchdog::new(DiskDelay::default());
+        let watchdog = Watchdog::new(DiskDelay::default(), Ailment::default());
         watchdog.time(|| {
             let began = watchdog.calls()[0];
             watchdog.time(|| assert_eq!(watchdog.calls().len(), 2));
             assert_eq!(*watchdog.calls(), [began]);
         });
         assert_eq!(watchdog.longest_wait(), Duration::ZERO);
+    }
+
+    #[test]
+    fn a_disk_is_slow_from_its_second_slow_sync_in_a_row_until_a_quick_one() {
+        let (watchdog, start) = (Watchdog::new(DiskDelay::default(), Ailment::default()), Instant::now());
+        let at = |seconds| start + Duration::from_secs(seconds);
+        let syncs = [(0, 9), (1, 9), (9, 18), (18, 19), (19, 28)];
+        let is_slow = syncs.map(|(began, ended)| watchdog.slowness_after(at(began), at(ended)).is_some());
+        assert_eq!(is_slow, [false, false, true, false, false]);
     }
 }

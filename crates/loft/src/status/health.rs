@@ -90,7 +90,8 @@ impl Survey<'_> {
         let is_relayed = status.server.as_ref().is_some_and(|server| self.is_relayed(server));
         let known = joined([unready_but_for(answer, is_relayed), lasting]).or_else(|| self.unchecked(status));
         let fullness = status.is_full.then(|| "at its limit of connections: it closes new ones".into());
-        joined([known, fullness, status.certificate_days.map(expiry)])
+        let ailments = joined(status.ailments.iter().cloned().map(Some));
+        joined([known, ailments, fullness, status.certificate_days.map(expiry)])
     }
 
     /// Whether a server reaches a peer that follows an arbiter, which it does not reach itself.

@@ -138,14 +138,49 @@ fn a_log_in_json_has_one_object_a_line_and_no_secret() {
     assert!(!log.contains(&cluster.file.secret));
 }
 
-#[test]
-fn a_node_at_its_limit_of_connections_says_so_and_that_it_saves() {
-    let mut cluster = Cluster::start(&["--sites", "1", "--servers", "1"]);
+/// One site, whose first server can take only a few connections.
+fn with_a_small_first_server(servers: &str, descriptors: u32) -> Cluster {
+    let mut cluster = Cluster::start(&["--sites", "1", "--servers", servers]);
     cluster.kill("a-1");
-    let limited = ["sh", "-c", "ulimit -n 200; exec \"$@\"", "sh"];
+    let limited = ["sh", "-c", &format!("ulimit -n {descriptors}; exec \"$@\""), "sh"];
     cluster.file.nodes[0].command.splice(..0, limited.map(Into::into));
     cluster.restart("a-1");
     cluster.wait_until_healthy();
+    cluster
+}
+
+#[test]
+fn commands_pass_over_a_server_at_its_limit_of_connections() {
+    let cluster = with_a_small_first_server("3", 216);
+    let (address, mut sockets) = (&cluster.node("a-1").address, Vec::new());
+    eventually("it is full", || {
+        sockets.extend(std::iter::from_fn(|| crate::door::keep_open(address, &cluster.file.secret)).take(24));
+        cluster.status_of("a-1")["problem"].as_str().is_some_and(|it| it.contains("limit of connections"))
+    });
+    let added =
+        loft().args(["user", "add", "ann", "--role", "editor", "--cluster"]).arg(cluster.path()).output();
+    assert!(added.as_ref().unwrap().status.success(), "{added:?}");
+}
+
+#[test]
+fn a_disk_that_takes_seconds_to_sync_shows_in_the_status_until_it_is_quick_again() {
+    let cluster = Cluster::start(&["--sites", "1", "--allow-faults"]);
+    let (mut copy, mut count) = (cluster.copy_of("a-1"), 0);
+    let mut is_called_slow = || {
+        count += 1;
+        copy.edit(json!({"op": "create", "shape": format!("S{count}"), "kind": "box"}));
+        cluster.status_of("a-3")["problem"].as_str().is_some_and(|it| it.contains("its disk is slow"))
+    };
+    cluster.slow_disk("a-3", 5000);
+    eventually("the disk is called slow", &mut is_called_slow);
+    assert!(cluster.log("a-3").contains("its disk is slow"));
+    cluster.cut(&[]);
+    eventually("it no longer is", || !is_called_slow());
+}
+
+#[test]
+fn a_node_at_its_limit_of_connections_says_so_and_that_it_saves() {
+    let cluster = with_a_small_first_server("1", 200);
     let (mut copy, address) = (cluster.copy("a"), &cluster.node("a-1").address);
     let (secret, mut sockets) = (&cluster.file.secret, Vec::new());
     eventually("the status tells of the limit, and of a site that saves", || {

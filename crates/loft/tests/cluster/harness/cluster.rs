@@ -101,8 +101,17 @@ impl Cluster {
 
     /// Drops all that each pair's first node or site sends to its second. It needs `--allow-faults`.
     pub fn cut(&self, pairs: &[(&str, &str)]) {
+        self.set_faults(&serde_json::json!(pairs));
+    }
+
+    /// Delays each `fsync` of a server, in place of any cuts.
+    pub fn slow_disk(&self, name: &str, delay_ms: u64) {
+        self.set_faults(&serde_json::json!([[name, delay_ms]]));
+    }
+
+    fn set_faults(&self, list: &Value) {
         let draft = self.dir().join("cuts.draft");
-        fs::write(&draft, serde_json::to_string(pairs).unwrap()).unwrap();
+        fs::write(&draft, list.to_string()).unwrap();
         fs::rename(draft, self.dir().join("cuts.json")).unwrap();
     }
 

@@ -71,11 +71,20 @@ fn an_export_passes_over_a_server_that_cannot_write_a_temporary_file_or_says_so(
         cluster.kill(&name);
         cluster.file.nodes[index].command.splice(..0, ["env".into(), setting]);
         cluster.restart(&name);
-        cluster.wait_until_healthy();
+        eventually("that folder is all that is wrong", || {
+            let status = cluster.status();
+            let problem = |node: usize| status["nodes"][node]["problem"].as_str();
+            let is_only = |it: &str| it.starts_with("exports and imports may fail") && !it.contains(';');
+            (0..2).all(|node| {
+                if node <= index { problem(node).is_some_and(is_only) } else { problem(node).is_none() }
+            })
+        });
+        assert!(cluster.log(&name).contains("its temporary folder"));
     };
     harm(&mut cluster, 0);
     assert!(Process::start(&mut command(&cluster, "export --site a -o out.jsonl")).wait());
     assert!(fs::read_to_string(super::beside(&cluster, "out.jsonl")).unwrap().contains("Pump"));
     harm(&mut cluster, 1);
     assert!(failure_of(&mut command(&cluster, "export --site a")).contains("cannot use a temporary file"));
+    assert!(cluster.log("a-1").contains("cannot use a temporary file"));
 }
