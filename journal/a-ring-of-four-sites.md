@@ -16,7 +16,7 @@ The lowest of them is then a true lowest mark. A site that has just been added n
 
 - A peer counts only reports that echo one of its own from after the question came, and after it adopted its roster. A share counts only for requests from before the question was put, and only in the run that put it.
 - A share counts only under the roster that it was counted by. Otherwise a site could be retired between the shares, and its edits be in none. So the reports behind a full set of shares meet the conditions above.
-- A share is worked out from its own site's reports alone. It bounds that site's streams as before, and has all that those servers showed, their rulings, and all that they hold of sites that are gone.
+- A share needs only its own site's reports. It bounds that site's streams as before, and has all that those servers showed, their rulings, and all that they hold of sites that are gone.
 - Two shares of one site are narrowed to what both have. If every choice of majorities names a batch, then at some one site every majority names it: otherwise a choice could be put together that does not.
 
 A question is given up for a new one only once its shares are all visible. A first share may name a batch that can never be saved, and needs time to narrow.

@@ -237,3 +237,15 @@ fn a_write_to_either_of_two_shapes_with_one_identity_is_the_same_edit() {
     });
     assert_eq!(west, east);
 }
+
+#[test]
+fn a_checkpoint_whose_counts_could_overflow_is_refused() {
+    let sound = Trailing::default().checkpoint();
+    let (lifts_at, entries_at) = (12, 15);
+    assert_eq!(sound[1..=entries_at], [0; 15]);
+    for (at, count) in [(lifts_at, u32::MAX.into()), (entries_at, u64::MAX)] {
+        let forged = [&sound[..at], &postcard::to_stdvec(&count).unwrap(), &sound[at + 1..]].concat();
+        let refusal = Trailing::load(&forged).err().expect("it loads").to_string();
+        assert!(refusal.contains("out of range"), "{refusal}");
+    }
+}

@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use loft_layout::Retention;
-use loft_wire::{Position, StreamId, Vector};
+use loft_wire::{Position, StreamId, Vector, bounded_count};
 use serde::{Deserialize, Serialize};
 
 use crate::register::Change;
@@ -45,6 +45,7 @@ pub struct Batch {
     /// What became visible at its server since the batch before.
     pub deps: Vector,
     /// The latest time of any edit in it or in what it depends on.
+    #[serde(deserialize_with = "bounded_count")]
     pub time_us: u64,
     /// Whether any of its edits defines, removes or deletes.
     pub settles: bool,
@@ -86,6 +87,7 @@ pub struct Decision {
     /// It carries the corrections of the cuts up to the ruling of this number. 0 if it carries none.
     pub released: u64,
     /// How many edits were overdue in those cuts.
+    #[serde(deserialize_with = "bounded_count")]
     pub overdue: u64,
     /// Its cut is not worked through: the arbiter's live layout is taken as settled.
     pub rebase: bool,

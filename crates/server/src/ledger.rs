@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use loft_layout::Edit;
-use loft_wire::{FeedItem, Position, Seals, Tally, Vector, Writers};
+use loft_wire::{FeedItem, Position, Seals, Tally, Vector, Writers, bounded_count};
 use serde::{Deserialize, Serialize};
 
 use crate::forks::{Doubts, Prints, Span};
@@ -19,6 +19,7 @@ pub(crate) struct Ledger {
     /// The visible items.
     pub vector: Vector,
     /// The time of the newest edit.
+    #[serde(deserialize_with = "bounded_count")]
     pub latest_us: u64,
     /// Each writer's last edit, retired or not.
     pub writers: Writers,
@@ -32,6 +33,7 @@ pub(crate) struct Ledger {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Reach {
     pub batches: Vector,
+    #[serde(deserialize_with = "bounded_count")]
     pub time_us: u64,
 }
 
@@ -44,6 +46,7 @@ impl Reach {
 /// The sum of the rulings so far.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Rulings {
+    #[serde(deserialize_with = "bounded_count")]
     pub count: u64,
     /// The batches whose definitions all have verdicts.
     pub judged: Vector,
@@ -56,9 +59,16 @@ pub(crate) struct Rulings {
     pub epoch: u64,
     /// The number of the last ruling that retired writers, or 0.
     pub retirement: u64,
+    #[serde(deserialize_with = "bounded_count")]
     pub rebases: u64,
+    #[serde(deserialize_with = "bounded_count")]
     pub overdue: u64,
     pub register: Arc<Register>,
+}
+
+/// The sum of two counts of overdue edits. It stops at one that can be read back.
+pub(crate) fn add_overdue(some: u64, more: u64) -> u64 {
+    some.saturating_add(more).min(1 << 60)
 }
 
 impl Rulings {
@@ -66,7 +76,7 @@ impl Rulings {
         self.count = decision.number;
         self.judged.join(&decision.deps);
         self.seals.record(decision.number, &decision.sealed);
-        self.overdue += decision.overdue;
+        self.overdue = add_overdue(self.overdue, decision.overdue);
         if decision.retires > 0 {
             self.retirement = decision.number;
         }

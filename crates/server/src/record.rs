@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use loft_layout::{Belated, Correction};
-use loft_wire::Vector;
+use loft_wire::{Vector, bounded_count};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -110,6 +110,7 @@ pub(crate) struct Outcome {
     /// The ruling that made the cut.
     pub number: u64,
     pub corrections: Vec<Correction>,
+    #[serde(deserialize_with = "bounded_count")]
     pub overdue: u64,
     pub belated: Vec<Belated>,
 }
@@ -129,6 +130,7 @@ pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, String> {
 pub(crate) mod stored_cut {
     use loft_layout::RemovalOrder::{OldestFirst, WaitingFirst};
     use loft_layout::Retention;
+    use loft_wire::bounded_count;
     use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
     use crate::item::Cut;
@@ -136,9 +138,9 @@ pub(crate) mod stored_cut {
     #[derive(Serialize, Deserialize)]
     enum Stored {
         None,
-        WithoutRetention(u64, u64, u64),
-        OldestFirst(u64, u64, u64, Retention),
-        WaitingFirst(u64, u64, u64, Retention),
+        WithoutRetention(#[serde(deserialize_with = "bounded_count")] u64, u64, u64),
+        OldestFirst(#[serde(deserialize_with = "bounded_count")] u64, u64, u64, Retention),
+        WaitingFirst(#[serde(deserialize_with = "bounded_count")] u64, u64, u64, Retention),
     }
 
     pub fn serialize<S: Serializer>(cut: &Option<Cut>, serializer: S) -> Result<S::Ok, S::Error> {
@@ -168,5 +170,36 @@ pub(crate) mod stored_cut {
             let cut = deserialize(&mut postcard::Deserializer::from_bytes(stored)).unwrap();
             assert_eq!(cut.map(|cut| (cut.bound_us, cut.order)), Some((7, OldestFirst)));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::item::{Cut, Decision};
+
+    fn is_refused<T: Serialize + DeserializeOwned + Default>(forge: impl FnOnce(&mut T)) -> bool {
+        let mut value = T::default();
+        assert!(decode::<T>(&encode(&value)).is_ok());
+        forge(&mut value);
+        decode::<T>(&encode(&value)).is_err()
+    }
+
+    #[test]
+    fn a_count_or_time_that_could_overflow_is_refused() {
+        const MAX: u64 = u64::MAX;
+        let cut =
+            Cut { bound_us: MAX, step_edits: 1, grace_us: 1, retention: None, order: Default::default() };
+        let refusals = [
+            is_refused(|it: &mut Ledger| it.rulings.count = MAX),
+            is_refused(|it: &mut Ledger| it.rulings.rebases = MAX),
+            is_refused(|it: &mut Ledger| it.rulings.released.time_us = MAX),
+            is_refused(|it: &mut Ledger| it.latest_us = MAX),
+            is_refused(|it: &mut Decision| it.overdue = MAX),
+            is_refused(|it: &mut Decision| it.cut = Some(cut)),
+            is_refused(|it: &mut Outcome| it.overdue = MAX),
+            is_refused(|it: &mut Ledger| it.rulings.overdue = MAX),
+        ];
+        assert_eq!(refusals, [true; 8]);
     }
 }

@@ -50,10 +50,11 @@ pub struct Vector {
     streams: Vec<Position>,
 }
 
-/// No stream gets this long, so a count that was read can be added to without overflow.
+/// No stream gets this long and no time this late, so a number that was read can be added to without overflow.
 const COUNT_LIMIT: u64 = 1 << 62;
 
-fn bounded_count<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
+/// Reads a count or a time, and refuses one that is too large to be added to.
+pub fn bounded_count<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
     let count = u64::deserialize(deserializer)?;
     if count < COUNT_LIMIT { Ok(count) } else { Err(serde::de::Error::custom("a count is out of range")) }
 }

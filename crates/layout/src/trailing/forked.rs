@@ -42,6 +42,11 @@ pub(super) struct Forked {
 }
 
 impl Forked {
+    /// Whether its count is of entries that it has.
+    pub fn is_in_range(&self) -> bool {
+        self.newer_entries <= self.generations[0].values().map(|makers| 1 + makers.edits.len()).sum()
+    }
+
     /// Whether a layout has yet to be given an edit.
     pub fn is_new(&self, layout: &Layout, edit: &Edit) -> bool {
         let last = layout.progress(edit.writer);

@@ -315,6 +315,8 @@ impl Trailing {
             1 => ((Annals::starting_at(progress.bound_us), Forked::default()), rest),
             _ => postcard::take_from_bytes(rest)?,
         };
+        let in_range = annals.lifts < Priority::MAX_PART && forked.is_in_range();
+        crate::edit::require(in_range, "a count in the trailing copy is out of range")?;
         Ok(Self { layout: Layout::load(rest)?, progress, annals, forked, ..Self::default() })
     }
 }

@@ -85,6 +85,8 @@ impl Marks {
         for (&index, site) in &mut self.sites {
             let hearsay_us = self.tallies.iter().map(|[_, sites]| sites.mark_us(index)).max().unwrap_or(0);
             site.mark_us = cx.majority_at(index, |server| self.tallies[server][0].mark_us(0)).max(hearsay_us);
+            // Only a peer's wrong number can be later than every visible edit.
+            site.mark_us = site.mark_us.min(cx.replica.ledger().latest_us);
             site.is_behind = site.mark_us < oldest_us;
         }
     }

@@ -24,7 +24,7 @@ use crate::config::planted;
 use crate::context::Context;
 use crate::forks::{Sources, Span};
 use crate::item::{BySource, Cut, Decision, Source};
-use crate::ledger::Rulings;
+use crate::ledger::{Rulings, add_overdue};
 use crate::members::Membership;
 use crate::record::{Place, TrailingCheckpoint};
 use crate::register::{Change, Register, Write};
@@ -270,7 +270,7 @@ impl Office {
         let (mut corrections, mut belated) = (Vec::new(), Vec::new());
         for outcome in place.outcomes.iter().filter(|outcome| outcome.number >= first) {
             decision.released = outcome.number;
-            decision.overdue += outcome.overdue;
+            decision.overdue = add_overdue(decision.overdue, outcome.overdue);
             corrections.extend_from_slice(&outcome.corrections);
             belated.extend_from_slice(&outcome.belated);
         }
