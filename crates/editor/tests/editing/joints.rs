@@ -101,6 +101,21 @@ fn what_is_put_on_a_pipe_that_a_colleague_deletes_is_listed() {
 }
 
 #[test]
+fn pipes_that_lie_over_each_other_are_listed_whichever_side_of_the_joint_follows() {
+    let mut ana = Desk::boxes(&[(0, 0)], &[]);
+    let mut ben = ana.colleague();
+    let mine = ana.pipe(&[[99, 30], [800, 30]]).remove(0);
+    ben.pipe(&[[99, 30], [650, 30]]);
+    ana.exchange(&mut ben);
+    ana.judge();
+    ana.drag(&[&mine], [30.0, 40.0]);
+    let (listed, mut file) = (ana.wrongs(), Vec::new());
+    assert!(listed.len() == 1 && listed[0].contains("lies over"), "{listed:?}");
+    loft_formats::write_layout(&ana.host.layout, &mut file).unwrap();
+    assert_eq!(Desk::new(&[str::from_utf8(&file).unwrap()]).wrongs(), listed);
+}
+
+#[test]
 fn what_two_people_put_in_one_place_is_listed() {
     let mut ana = Desk::boxes(&[(0, 0), (2000, 0)], &[]);
     let mut ben = ana.colleague();

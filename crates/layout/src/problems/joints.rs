@@ -173,12 +173,14 @@ impl Layout {
         }
     }
 
-    /// The parts with mounts that are tied to a shape and are on it. Each follows the shape's position.
+    /// The parts with mounts that are tied to a shape and are on it. Each can follow the shape's position.
     pub(super) fn guests(&self, host: u32) -> Vec<(Part, Attr)> {
         let solver = &self.solver;
         let positions = self.shapes.attrs(host).take(if self.shapes.kind(host) == PIPE_KIND { 4 } else { 2 });
         let ties = positions.flat_map(|(_, attr)| solver.constraints_at(attr));
-        let followers = ties.map(|con| solver.owner(solver.term(con, 0))).filter(|&other| other != host);
+        // Which of these comes first is only how the constraint was written.
+        let terms = ties.flat_map(|con| solver.terms(con).take(solver.adjustable(con)));
+        let followers = terms.map(|term| solver.owner(term)).filter(|&other| other != host);
         let mut guests: Vec<_> = followers.filter(|&other| self.mounted(other).next().is_some()).collect();
         guests.sort_unstable_by_key(|&guest| self.shapes.id(guest));
         guests.dedup();
@@ -189,6 +191,10 @@ impl Layout {
     /// Adds the pipes that leave a shape at one place in one direction, and the fittings that overlap on it. The tools
     /// keep clear of what they can see, so these come from people who had not seen each other's work.
     pub(super) fn find_overlaps(&self, host: u32, guests: &[(Part, Attr)], found: &mut Vec<Problem>) {
+        if self.pair(host, &ENDS[0]).is_some_and(|start| Some(start) == self.pair(host, &ENDS[1])) {
+            // The two ends of a pipe with no length are not one place.
+            return;
+        }
         // Each is a line, and the stretch of it that the part takes up.
         let stretch = |(part, mount): (Part, Attr)| {
             let (line, span) = if part.is_end() {
