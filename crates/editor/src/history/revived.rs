@@ -23,12 +23,19 @@ const SLICE_SHAPES: usize = 64;
 pub struct Revived {
     /// Those that have yet to be found doubled.
     shapes: VecDeque<Id>,
-    /// The newest of the edits that made them, here or in an earlier copy. Such an edit makes no other shapes.
+    /// The newest of the edits that made them and their ties, here or in an earlier copy. Such an edit makes no other shapes.
     edits: BTreeSet<Id>,
 }
 
 impl Revived {
-    pub(super) fn add(&mut self, shapes: impl Iterator<Item = Id>) {
+    /// Notes shapes that have just been brought back. Their ties may have come in an edit of their own.
+    pub(super) fn note(&mut self, layout: &Layout, names: &[String]) {
+        let shapes = || names.iter().filter_map(|name| layout.shape(name));
+        self.edits.extend(shapes().flat_map(edits_that_tied));
+        self.add(shapes().map(|it| it.id()));
+    }
+
+    fn add(&mut self, shapes: impl Iterator<Item = Id>) {
         for shape in shapes {
             self.shapes.push_back(shape);
             self.edits.insert(shape.with_part(0));
@@ -64,11 +71,10 @@ impl<'a> Double<'a> {
     }
 
     /// Whether it holds no work of its own.
-    fn is_spare(&self) -> bool {
+    fn is_spare(&self, revivals: &BTreeSet<Id>) -> bool {
         let Self { own, first } = self;
-        let mut ties = own.constraints().map(|it| it.id()).chain(own.checks().map(|it| it.id()));
         (own.kind(), own.values()) == (first.kind(), first.values())
-            && ties.all(|id| id.with_part(0) == own.id().with_part(0))
+            && edits_that_tied(*own).all(|edit| edit == own.id().with_part(0) || revivals.contains(&edit))
     }
 
     /// The constraints and checks that the first shape lacks, as they would be with other ids for their shapes.
@@ -86,6 +92,10 @@ impl<'a> Double<'a> {
     }
 }
 
+fn edits_that_tied(shape: ShapeView) -> impl Iterator<Item = Id> {
+    shape.constraints().map(|it| it.id()).chain(shape.checks().map(|it| it.id())).map(|it| it.with_part(0))
+}
+
 fn text_of(tie: &Request) -> Option<&str> {
     match tie {
         Request::Define { eq: text, .. } | Request::Check { rule: text, .. } => Some(text),
@@ -94,9 +104,9 @@ fn text_of(tie: &Request) -> Option<&str> {
 }
 
 /// The edit that leaves only the first of each of some doubles, and the ids of a pair that must both stay.
-fn merging(doubles: Vec<Double>) -> (Request, Option<[String; 2]>) {
+fn merging(doubles: Vec<Double>, revivals: &BTreeSet<Id>) -> (Request, Option<[String; 2]>) {
     let names = |it: &Double| [it.own.name().into_owned(), it.first.name().into_owned()];
-    let (spare, differing): (Vec<_>, Vec<_>) = doubles.into_iter().partition(Double::is_spare);
+    let (spare, differing): (Vec<_>, Vec<_>) = doubles.into_iter().partition(|it| it.is_spare(revivals));
     // Only a shape with the same values can take another's place in a tie without being moved by it.
     let ids = spare.iter().map(names).map(|[own, first]| (own, first)).collect();
     let ties: BTreeMap<_, _> = spare.iter().flat_map(|it| it.ties_to_hand_over(&ids)).collect();
@@ -139,7 +149,7 @@ impl Editor {
             return None;
         }
         let found = [found.own.name().into_owned(), found.first.name().into_owned()];
-        let (request, differing) = merging(doubles().collect());
+        let (request, differing) = merging(doubles().collect(), &self.history.revived.edits);
         revived.retain(|&id| layout.shape_with(id).is_some() && Double::of(layout, id).is_none());
         let is_merged = !crate::items(&request).is_empty() && host.edit(&request).is_ok();
         self.layout_changed(host.layout());

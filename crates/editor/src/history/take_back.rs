@@ -104,7 +104,7 @@ impl Editor {
             });
         }
         self.history.close("Take back");
-        self.history.revived.add(shapes.iter().filter_map(|name| Some(host.layout().shape(name)?.id())));
+        self.history.revived.note(host.layout(), &shapes);
         self.select_named(host.layout(), &shapes);
         self.trouble.remark =
             renamed.map(|[old, new]| format!("Another shape is called {old} now, so it is back as {new}."));

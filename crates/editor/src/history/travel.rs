@@ -26,9 +26,7 @@ impl Editor {
                 let step = self.history.stacks[way as usize].remove(index)?;
                 self.note_origins(host.layout(), &step);
                 self.select_named(host.layout(), &shapes);
-                self.history
-                    .revived
-                    .add(shapes.iter().filter_map(|name| Some(host.layout().shape(name)?.id())));
+                self.history.revived.note(host.layout(), &shapes);
                 return subject(&left)
                     .map(|it| format!("Left {it} alone, to keep a colleague’s later work."));
             }

@@ -125,6 +125,21 @@ fn an_import_is_not_made_over_what_a_colleague_wrote_since_the_file_was_sent() {
 }
 
 #[test]
+fn two_undos_of_one_deletion_leave_one_shape_even_if_it_had_been_edited() {
+    let (mut ana, mut ben) = pair(&["B.x = A.right + 200"]);
+    assert!(ana.set("B", "part", "KW-1"));
+    ana.exchange(&mut ben);
+    assert!(delete(&mut ana, &["B"]) && delete(&mut ben, &["B"]));
+    ben.host.now_us = ana.host.now_us + 1_000;
+    assert_eq!([ana.run("undo"), ben.run("undo")], [Json::Null, Json::Null]);
+    ana.exchange(&mut ben);
+    ana.judge_for(&mut ben);
+    let said = ben.editor.remove_doubles(&mut ben.host);
+    assert_eq!(said.unwrap(), "A colleague brought B back too. Only theirs is kept.");
+    assert_eq!((ben.host.layout.shape_count(), ben.equations().len()), (3, 1));
+}
+
+#[test]
 fn two_undos_of_one_deletion_keep_the_joints_whoever_is_judged_first() {
     let (mut ana, mut ben) = pair(&["B.x = A.right + 200", "C.x = B.right + 200"]);
     assert!(delete(&mut ana, &["B"]) && delete(&mut ben, &["B"]));
