@@ -39,6 +39,22 @@ scenario(
   },
 );
 
+scenario(
+  "a caret at the end of a value that a colleague changes stays there",
+  { layout },
+  async ({ ann, bob }) => {
+    for (const tab of [ann, bob]) await tab.select("C");
+    await bob.enter("attr-x", "90");
+    await becomes(() => ann.the("attr-x").inputValue(), "90");
+    await ann.the("attr-x").click();
+    await ann.press("End");
+    await bob.enter("attr-x", "120");
+    await becomes(() => ann.the("attr-x").inputValue(), "120");
+    await ann.page.keyboard.type(".5");
+    assert.equal(await ann.the("attr-x").inputValue(), "120.5");
+  },
+);
+
 scenario("the inspector works from the keyboard", { layout }, async ({ ann }) => {
   await ann.select("C");
   await ann.the("attr-add").click();

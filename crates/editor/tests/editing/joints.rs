@@ -221,6 +221,29 @@ fn a_run_that_two_people_make_apart_is_listed_when_it_passes_through_its_tank() 
 }
 
 #[test]
+fn a_slanted_pipe_is_listed_only_if_its_line_passes_through() {
+    let mut desk = Desk::new(&[
+        r#"{"shape":"T","kind":"tank","x":500,"y":300,"w":80,"h":60}"#,
+        r#"{"shape":"P1","kind":"pipe","x1":580,"y1":330,"x2":620,"y2":330,"start_on":"T"}"#,
+        r#"{"shape":"P2","kind":"pipe","x1":620,"y1":330,"x2":620,"y2":310}"#,
+        r#"{"shape":"P3","kind":"pipe","x1":620,"y1":310,"x2":560,"y2":200}"#,
+    ]);
+    for eq in [
+        "P1.x1 = T.right",
+        "P1.y1 = T.cy",
+        "P2.x1 = P1.x2",
+        "P2.y1 = P1.y2",
+        "P3.x1 = P2.x2",
+        "P3.y1 = P2.y2",
+    ] {
+        assert!(desk.define(eq));
+    }
+    assert_eq!(desk.wrongs(), NOTHING);
+    assert!(desk.set("P3", "y2", "299"));
+    assert_eq!(desk.wrongs(), ["P3 passes through T"]);
+}
+
+#[test]
 fn an_open_end_that_a_run_is_drawn_from_is_no_longer_watched_where_it_was() {
     for is_reversed in [false, true] {
         let mut desk = Desk::boxes(&[(0, 900)], &[]);

@@ -119,6 +119,7 @@ impl PartList {
         report: &mut Report,
     ) -> Result<(Vec<Request>, Vec<usize>), FormatError> {
         let (mut claims, mut given, mut knows_some) = (Vec::new(), FxHashMap::default(), false);
+        let mut kept = Vec::new();
         let find = |id: &str| layout.shape(id).or_else(|| layout.shape(id.trim()));
         for row @ Row { line, id, cells, swallowed, .. } in &self.rows {
             if let Some(other) = swallowed.iter().find(|other| find(other).is_some()) {
@@ -139,9 +140,7 @@ impl PartList {
                 let was_exported = |text: &str| cell.exported == Some(Mark::of(id, text));
                 let is_newer = cell.exported.is_some() && !was_exported(&as_text(claim.old.as_ref()));
                 if cell.is_untouched {
-                    if is_newer {
-                        claim.note(KEPT, report);
-                    }
+                    kept.extend(is_newer.then_some(claim));
                     continue;
                 }
                 match given.entry((shape.slot(), cell.field)) {
@@ -172,7 +171,8 @@ impl PartList {
             return Err(FormatError::new(cause).on_line(*line));
         }
 
-        trial::sift(layout, &mut claims, report);
+        let following = trial::sift(layout, &mut claims, report);
+        kept.iter().filter(|it| !following.contains(&it.key())).for_each(|it| it.note(KEPT, report));
         claims.retain(|claim| !claim.holds());
         let (edits, lines): (Vec<_>, _) =
             claims.iter().map(|claim| (claim.request(), claim.row.line)).unzip();

@@ -4,32 +4,41 @@ use loft_layout::{AttributeView, Layout, Request, Value, Writer, attribute_name}
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::merge::{Claim, as_text};
+use super::stamp::MARKED;
 use crate::Report;
 
 const TIED: &str = "left as they are, since they are tied to other cells of the list that say otherwise";
 const RUINOUS: &str = "left as they are, since a bore that follows them would not be more than 0";
 
 /// Leaves out every change that is to blame for a cell that would not hold, or for a bore that no pipe can have.
-/// Reports the other bores that the rest would change.
-pub fn sift<'a>(layout: &'a Layout, claims: &mut Vec<Claim<'a>>, report: &mut Report) {
+/// Returns the other cells that the rest would change, and reports them, but for texts that formulas compute.
+pub fn sift<'a>(
+    layout: &'a Layout,
+    claims: &mut Vec<Claim<'a>>,
+    report: &mut Report,
+) -> FxHashSet<(u32, &'static str)> {
     let is_tied = |claim: &Claim| claim.shape.constraints().next().is_some();
     while claims.iter().any(|claim| !claim.holds() && is_tied(claim)) {
         let mut tried = layout.clone();
         let sets = claims.iter().filter(|claim| !claim.holds()).map(Claim::request).collect();
         // The import itself is then refused, with its line.
         if tried.author(Writer::from_random(1), 0, &Request::Batch(sets)).is_err() {
-            return;
+            break;
         }
         let after = |claim: &Claim| tried.shape(&claim.shape.name())?.value(claim.field());
         let broken = claims.iter().filter(|claim| !claim.is_met_by(after(claim).as_ref()));
         let broken = broken.filter_map(|claim| claim.shape.attribute(claim.field()));
         let mut blamed = upstream(broken.filter(|it| !it.is_locked()), TIED);
 
-        let pairs = layout.shapes().zip(tried.shapes());
-        let bores =
-            pairs.filter_map(|(shape, tried)| Some((shape, shape.value("bore")?, tried.value("bore")?)));
-        let changed: Vec<_> = bores.filter(|(_, before, after)| before != after).collect();
-        let ruined = changed.iter().filter(|(.., after)| matches!(after, Value::Number(..=0) | Value::Error));
+        let pairs =
+            layout.shapes().zip(tried.shapes()).filter(|(shape, _)| shape.constraints().next().is_some());
+        let cells = pairs.flat_map(|(shape, tried)| {
+            MARKED.map(|field| Some((shape, field, shape.value(field)?, tried.value(field)?)))
+        });
+        let mut changed: Vec<_> = cells.flatten().filter(|(.., before, after)| before != after).collect();
+        let ruined = changed.iter().filter(|(_, field, _, after)| {
+            *field == "bore" && matches!(after, Value::Number(..=0) | Value::Error)
+        });
         blamed.extend(upstream(ruined.filter_map(|(shape, ..)| shape.attribute("bore")), RUINOUS));
 
         let count = claims.len();
@@ -39,17 +48,21 @@ pub fn sift<'a>(layout: &'a Layout, claims: &mut Vec<Claim<'a>>, report: &mut Re
         });
         if claims.len() == count {
             let claimed: FxHashSet<_> = claims.iter().map(Claim::key).collect();
-            for (shape, before, after) in
-                changed.iter().filter(|it| !claimed.contains(&(it.0.slot(), "bore")))
-            {
+            changed.retain(|(shape, field, ..)| !claimed.contains(&(shape.slot(), *field)));
+            for (shape, field, before, after) in &changed {
+                let text = match shape.attribute(field) {
+                    _ if *field == "bore" => "other bores that follow the changes",
+                    Some(it) if it.is_locked() => continue,
+                    _ => "other texts that follow the changes",
+                };
                 let [before, after] = [before, after].map(|value| as_text(Some(value)));
-                let name = attribute_name(&shape.name(), "bore");
                 report
-                    .note("other bores that follow the changes", format_args!("{name} {before} -> {after}"));
+                    .note(text, format_args!("{} {before} -> {after}", attribute_name(&shape.name(), field)));
             }
-            return;
+            return changed.into_iter().map(|(shape, field, ..)| (shape.slot(), field)).collect();
         }
     }
+    FxHashSet::default()
 }
 
 /// These attributes, and all that any of them could follow, each with `cause`.

@@ -36,6 +36,31 @@ fn only_the_cells_that_its_user_changed_are_written() {
 }
 
 #[test]
+fn a_value_that_follows_a_change_is_reported_as_that_and_not_as_kept() {
+    let (mut layout, list) = plant();
+    let tie = loft_formats::parse_edit(r#"{"op":"define","constraint":"same","eq":"P1.part = V1.part"}"#);
+    layout.author(Writer::from_random(2), 0, &tie.unwrap()).unwrap();
+    let report = import(&mut layout, "parts.csv", list.replace("Inlet,K-1", "Inlet,K-2")).unwrap();
+    assert_eq!(text(&layout, "P1.part"), "K-2");
+    assert_eq!(note(&report, "newer values kept"), "");
+    assert!(
+        note(&report, "other texts that follow").ends_with("P1.part K-1 -> K-2, Tag.label K-1 -> K-2"),
+        "{report:?}"
+    );
+}
+
+/// A known issue: a large list is refused each time while colleagues change any of its values.
+#[test]
+#[should_panic(expected = "the rest is imported")]
+fn a_clash_that_arises_after_the_preview_stops_only_its_own_cell() {
+    let (mut layout, list) = plant();
+    let list = list.replace("Inlet,K-1", "Sea chest,K-3");
+    let preview = import(&mut layout.clone(), "parts.csv", &list).unwrap().fingerprint();
+    colleague(&mut layout, "V1.part", "K-2");
+    import(&mut layout, "parts.csv", &list).unwrap().expect(Some(&preview)).expect("the rest is imported");
+}
+
+#[test]
 fn a_value_that_both_changed_is_a_clash_until_it_is_overwritten() {
     let (mut layout, list) = plant();
     let list = list.replace("Inlet,K-1", "Sea chest,K-3");

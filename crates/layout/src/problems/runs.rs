@@ -13,12 +13,14 @@ use crate::field::PIPE_KIND;
 
 const MOST_PIPES: usize = 64;
 
-/// Whether the box around some points reaches inside a body.
-fn cuts(points: [Point; 2], [low, high]: [Point; 2]) -> bool {
-    (0..2).all(|axis| {
-        let [a, b] = points.map(|point| point[axis]);
-        a.min(b) < high[axis] && a.max(b) > low[axis]
-    })
+/// Whether the line between two points reaches inside a body.
+fn cuts([from, to]: [Point; 2], [low, high]: [Point; 2]) -> bool {
+    let is_near =
+        (0..2).all(|axis| from[axis].min(to[axis]) < high[axis] && from[axis].max(to[axis]) > low[axis]);
+    let along = |point: Point, axis: usize| i128::from(point[axis] - from[axis]);
+    let sides = [low, high, [low[0], high[1]], [high[0], low[1]]]
+        .map(|corner| (along(to, 0) * along(corner, 1) - along(to, 1) * along(corner, 0)).signum());
+    is_near && (from == to || sides.contains(&1) && sides.contains(&-1))
 }
 
 impl Layout {

@@ -49,9 +49,9 @@ export function field(options: Options, commit: (typed: string) => unknown, begi
       if (edited || input.value === value) return;
       // A new value moves the caret to the end, where typing would add to it.
       const { selectionStart: start, selectionEnd: end } = input;
-      const isWhole = start === 0 && end === input.value.length;
+      const [from, to] = [start, end].map((it) => (it === input.value.length ? value.length : it));
       input.value = value;
-      if (document.activeElement === input) input.setSelectionRange(start, isWhole ? value.length : end);
+      if (document.activeElement === input) input.setSelectionRange(start === 0 ? 0 : from, to);
     },
   };
 }
