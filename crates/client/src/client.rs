@@ -75,6 +75,8 @@ pub struct Client {
     /// Here while idle, and inside `storing` while it writes.
     journal: Option<Journal>,
     storing: Option<JoinHandle<Result<Journal>>>,
+    /// A change to the journal that waits until there is a keepsake to write beside it.
+    early_store: Option<Store>,
     notes: Option<Notes>,
     watched: Option<Watched>,
     epoch: Instant,
@@ -111,6 +113,7 @@ impl Client {
             sockets: Vec::new(),
             journal,
             storing: None,
+            early_store: None,
             notes: options.dir.as_deref().map(Notes::open).transpose()?,
             watched: None,
             epoch,
@@ -121,6 +124,7 @@ impl Client {
         client.wait_until_ready(site, options.open_timeout).await?;
         client.watched = options.dir.map(|dir| Watched::inherit(&dir, &mut client.copy)).transpose()?;
         client.copy.report_unheard();
+        client.early_store.take().into_iter().for_each(|store| client.store(store));
         Ok(client)
     }
 
@@ -227,7 +231,13 @@ impl Client {
         self.act();
     }
 
-    /// Disconnects, and leaves the client folder with every unsaved edit, or empty if there is none.
+    /// Has [`try_next`](Client::try_next) give the losses that would come at the next review.
+    pub fn report_losses(&mut self) {
+        self.copy.report_losses(self.now_us());
+    }
+
+    /// Disconnects, and leaves the client folder with every unsaved edit, or empty if there is none. First
+    /// [report the losses](Self::report_losses) and take the events: a later run does not repeat them.
     pub async fn close(mut self) -> Result<()> {
         // Nobody hears of a loss that is found from here on, so it is left for the next run.
         let renewal = self.watched.as_ref().map(|it| it.renewal(&self.copy));
@@ -377,19 +387,25 @@ impl Client {
                     }
                 }
                 Action::Close { link } => self.sockets.retain(|it| it.link != link),
-                Action::Store(store) => {
-                    let mut journal = self.journal.take().expect("the copy makes one change at a time");
-                    let note = self.notes.as_mut().map(|notes| notes.beside(&store, &self.copy));
-                    let watched = self.watched.as_ref().filter(|_| matches!(store, Store::Replace(_)));
-                    let renewal = watched.map(|it| it.renewal(&self.copy));
-                    self.storing = Some(tokio::task::spawn_blocking(move || {
-                        renewal.map(|write| write()).transpose()?;
-                        note.map(|write| write()).transpose()?;
-                        journal.store(store).map(|()| journal)
-                    }));
-                }
+                Action::Store(store) if self.watched.is_none() => self.early_store = Some(store),
+                Action::Store(store) => self.store(store),
             }
         }
+    }
+
+    fn store(&mut self, store: Store) {
+        let mut journal = self.journal.take().expect("the copy makes one change at a time");
+        let note = self.notes.as_mut().map(|notes| notes.beside(&store, &self.copy));
+        let may_drop_edits = matches!(store, Store::Replace(_));
+        if may_drop_edits {
+            self.report_losses();
+        }
+        let renewal = self.watched.as_ref().filter(|_| may_drop_edits).map(|it| it.renewal(&self.copy));
+        self.storing = Some(tokio::task::spawn_blocking(move || {
+            renewal.map(|write| write()).transpose()?;
+            note.map(|write| write()).transpose()?;
+            journal.store(store).map(|()| journal)
+        }));
     }
 
     fn now_us(&self) -> u64 {

@@ -22,7 +22,8 @@ impl LocalCopy {
         self.in_touch_us
     }
 
-    /// What a later copy of the same person needs in order to go on watching its edits.
+    /// What a later copy of the same person needs in order to go on watching its edits. It takes whatever has been
+    /// found for told, so [report the losses](Self::report_losses) first.
     pub fn keepsake(&self) -> String {
         let writers = self.own.writers().iter().map(|&it| (it, self.layout.last_time(it)));
         self.watch.keepsake(&self.layout, self.in_touch_us, &Vec::from_iter(writers))
@@ -63,7 +64,8 @@ impl LocalCopy {
         }
     }
 
-    pub(crate) fn report_losses(&mut self, now_us: u64) {
+    /// Reports losses now, whether or not that is due.
+    pub fn report_losses(&mut self, now_us: u64) {
         self.layout.solve();
         self.reviewed_us = now_us;
         let edits = self.watch.take_belated(&self.layout, self.own.writers());

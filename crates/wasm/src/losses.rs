@@ -2,7 +2,7 @@
 
 use loft_copy::LocalCopy;
 use loft_editor::Editor;
-use loft_layout::{Id, Layout, Loss, Note, Noted, Request};
+use loft_layout::{Id, Layout, Loss, Note, Noted, Request, Watch};
 use serde_json::{Value as Json, json};
 
 /// Longer than the pauses in a drag.
@@ -43,10 +43,9 @@ impl Bequest {
         self.due_us = Some(0);
     }
 
-    /// A keepsake, when the claims have changed, but not at each step of a drag. It is renewed, since it says how long they were watched.
-    pub fn news(&mut self, copy: &LocalCopy, editor: &Editor, now_us: u64) -> Option<Json> {
-        let watch = copy.watch();
-        let claims = (watch.claims(), watch.latest_time(), watch.last_told());
+    /// One is due when the claims have changed, but not at each step of a drag. It is renewed, since it says how long they were watched.
+    pub fn is_due(&mut self, copy: &LocalCopy, editor: &Editor, now_us: u64) -> bool {
+        let claims = Self::claims_of(copy.watch());
         let is_apart = claims.1 > copy.in_touch_us();
         if self.was_apart && !is_apart {
             self.hurry();
@@ -58,10 +57,20 @@ impl Bequest {
         if std::mem::replace(&mut self.revival, editor.last_revival()) != self.revival {
             self.hurry();
         }
-        self.due_us.take_if(|due_us| *due_us <= now_us && copy.in_touch_us() > 0)?;
-        self.was_apart = is_apart;
-        self.due_us = (claims.0 > 0).then_some(now_us + RENEW_US);
-        Some(json!({"type": "watched", "keepsake": editor.keepsake(&copy.keepsake())}))
+        self.due_us.is_some_and(|due_us| due_us <= now_us) && copy.in_touch_us() > 0
+    }
+
+    /// The keepsake that is due. The losses must have been reported.
+    pub fn make(&mut self, copy: &LocalCopy, editor: &Editor, now_us: u64) -> Json {
+        let watch = copy.watch();
+        self.was_apart = watch.latest_time() > copy.in_touch_us();
+        self.due_us = (watch.claims() > 0).then_some(now_us + RENEW_US);
+        self.claims = Self::claims_of(watch);
+        json!({"type": "watched", "keepsake": editor.keepsake(&copy.keepsake())})
+    }
+
+    fn claims_of(watch: &Watch) -> (usize, u64, [Option<Id>; 2]) {
+        (watch.claims(), watch.latest_time(), watch.last_told())
     }
 }
 

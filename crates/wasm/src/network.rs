@@ -67,6 +67,10 @@ impl Session {
     pub fn advance(&mut self, now: f64) -> String {
         let (copy, now_us) = self.copy.at(now);
         copy.handle_timer(now_us);
+        let bequeaths = self.bequest.is_due(copy, &self.editor, now_us);
+        if bequeaths {
+            copy.report_losses(now_us);
+        }
         let (mut events, mut lost) = (Vec::new(), Vec::new());
         while let Some(event) = self.copy.copy.poll_event() {
             match event {
@@ -86,7 +90,7 @@ impl Session {
         let remarks = doubles.into_iter().chain(self.editor.survivor(&self.copy));
         events.extend(remarks.map(|text| json!({"type": "doubles", "text": text})));
         events.extend(losses::notes(&mut self.noted, &self.copy.copy));
-        events.extend(self.bequest.news(&self.copy.copy, &self.editor, now_us));
+        events.extend(bequeaths.then(|| self.bequest.make(&self.copy.copy, &self.editor, now_us)));
         Json::from(events).to_string()
     }
 

@@ -98,6 +98,8 @@ impl Session {
             && self.online
             && self.run_until(Some(linger), |session| session.client.unsaved() < unsaved).await?
         {}
+        self.client.report_losses();
+        self.report_rest()?;
         self.answers.flush()?;
         let unsaved = self.client.unsaved();
         self.client.close().await?;
@@ -172,6 +174,10 @@ impl Session {
 
     fn report_all(&mut self, first: Event) -> Result<()> {
         self.report(first)?;
+        self.report_rest()
+    }
+
+    fn report_rest(&mut self) -> Result<()> {
         while let Some(event) = self.client.try_next() {
             self.report(event)?;
         }

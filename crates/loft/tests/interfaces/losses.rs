@@ -1,5 +1,9 @@
 //! Both authors hear of work that one of them wiped unseen.
 
+use std::io::{BufRead, BufReader, Write};
+use std::process::Stdio;
+use std::time::Duration;
+
 use serde_json::{Value, json};
 
 use crate::harness::{User, Yard, converge, json_lines, success};
@@ -117,4 +121,67 @@ fn a_later_run_hears_once_of_saved_work_that_was_deleted_unseen() {
         )
     };
     assert_eq!([run(), run()], [vec![json!({"A.label": "Inlet"})], vec![]]);
+}
+
+#[test]
+fn a_run_that_ends_just_after_it_finds_a_loss_prints_it() {
+    let yard = Yard::small();
+    let mut ben = yard.user(0);
+    ben.boxes("A B C");
+    for shape in ["A", "B", "C"] {
+        ben.sync();
+        ben.go("offline");
+        ben.set(json!({format!("{shape}.label"): "Inlet", format!("{shape}.y"): 7}));
+        let mut command = yard.command(&["client", "--site", &yard.site(0), "--dir", "folder"]);
+        let mut ana = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        let (mut input, output) = (ana.stdin.take().unwrap(), BufReader::new(ana.stdout.take().unwrap()));
+        let mut output = output.lines().map(|line| serde_json::from_str::<Value>(&line.unwrap()).unwrap());
+        let mut events = Vec::new();
+        let mut ask = |request: Value, answer: &str| {
+            writeln!(input, "{request}").unwrap();
+            let mut lines = output.by_ref().inspect(|line| events.push(line["event"].clone()));
+            lines.find(|line| line["event"] == answer).unwrap()
+        };
+        ask(json!({"op": "set", "values": {format!("{shape}.label"): "Outlet"}}), "applied");
+        ask(json!({"op": "sync"}), "synced");
+        ben.go("online");
+        let mark = format!("{shape}.y");
+        while ask(json!({"op": "get", "attrs": [mark]}), "values")["values"][&mark] != 7 {}
+        drop(input);
+        events.extend(output.map(|line| line["event"].clone()));
+        assert!(ana.wait().unwrap().success());
+        // Which write is later depends on two clocks.
+        let losses = events.iter().filter(|&it| it == "overwrote" || it == "overridden");
+        assert_eq!(losses.count(), 1, "{shape}");
+    }
+}
+
+#[test]
+fn a_rejection_is_printed_though_the_run_that_emptied_the_journal_was_killed() {
+    let yard = Yard::spread();
+    let (mut ana, mut ben) = (yard.user_with(0, &["--dir", "folder"]), yard.user(1));
+    ben.boxes("A B");
+    converge(&mut [&mut ana, &mut ben]);
+    yard.isolate(0);
+    while ana.ask(json!({"op": "sync", "timeout_ms": 2000}))["event"] != "timeout" {}
+    ben.define("outside", "A.x = B.right");
+    assert_eq!(ben.verdict("outside")["accepted"], true);
+    ana.define("inside", "B.x = A.right");
+    ana.wait_until_saved();
+    drop(ana);
+
+    let idle = yard.user_with(0, &["--dir", "folder"]);
+    let journal = yard.dir.path().join("folder/journal");
+    while std::fs::read(&journal).unwrap().windows(6).any(|it| it == b"inside") {
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    drop(idle);
+    yard.cluster.cut(&[]).unwrap();
+    assert_eq!(ben.verdict("inside")["accepted"], false);
+    let mut local = yard.user(0);
+    local.sync();
+
+    let mut ana = yard.user_with(0, &["--dir", "folder"]);
+    ana.sync();
+    assert_eq!(ana.client.unclaimed.iter().filter(|it| it["constraint"] == "inside").count(), 1);
 }
