@@ -25,9 +25,7 @@ matches the layout, and a list that was previewed afresh. Dropping the record on
 refused, and one of Loft's own was added beside what was left of it. The plan now says whether it overlaps the layout, and a drawing that changed nothing is recorded too. The tester also
 showed that a fingerprint recurs when the values do, so it now counts its user's writers. The tests are `each_page_that_…`, `a_repeat_adds_no_page_…` and `a_list_is_imported_again_after_…`.
 
-**Still open.** Once all that a keyless file added has been deleted, the same request adds it again. By the argument above one of the two callers must lose.
-Deleting an import and making it again is ordinary use, and a colleague's deleting all of it between a lost answer and its retry is not. No value is
-replaced either way. `a_repeat_without_a_key_brings_back_nothing` is expected to fail.
+That left an import which had been deleted whole: see [a repeat after a deletion](a-repeat-after-a-deletion.md).
 
 **Cost.** A part list over HTTP needs the arbiter, and takes a place among the 1,000 imports that are remembered.
 

@@ -20,4 +20,4 @@ A changed gap takes a free id too, and locks are removed newest first.
 
 **Cost.** Such an edit goes through the whole undo history once.
 
-**Tests.** `so_they_do_among_shapes_and_constraints_that_share_ids`, and the four after it, in `crates/editor/tests/editing/history.rs`.
+**Tests.** `so_they_do_among_shapes_and_constraints_that_share_ids`, and the four after it, in `crates/editor/tests/editing/history.rs`, and `locks_that_share_an_id_are_unlocked_together`.

@@ -1,9 +1,17 @@
-# Rejections that a backup leaves out
+# Rejections that a backup left out
 
-**Found by** the model tester `break`, who was asked to break [the fix for repeated imports](a-repeat-that-hid-a-rejection.md). **Still open:** no fix was tried.
+**Found by** the model tester `break`, who was asked to break [the fix for repeated imports](a-repeat-that-hid-a-rejection.md). The other two rows came from reading the code.
 
-**How it shows.** An import has a constraint rejected. After a backup and a restore, the same request is answered with `"rejected":[]`, 3 times of 3.
+**Cause.** The API took the want of a rejection for an acceptance, in three places where the record can be missing.
 
-**Cause,** by reading. A backup holds the trailing copy, which keeps no rejections, and the API takes none for "all were accepted". Either the backup carries them, or the answer leaves the field out.
+| how it showed | fix | test |
+|---|---|---|
+| After a restore, a repeated import said `"rejected":[]`. A backup holds the trailing copy, which keeps no rejections. | It takes the live layout's, for the edits that it has. | `a_backup_has_the_rejections_that_a_repeated_import_lists` |
+| The same after 30 days, when the layout has forgotten them. | An import's record counts its definitions, and the repeat says how many are gone with no known cause. | `a_repeat_says_so_if_a_rejection_of_the_first_try_may_have_been_forgotten` |
+| A resent draft's definition was `accepted` if a twin of its writer had had the rejection. That takes a modified client. | As [at a copy](verdicts-at-a-copy-during-a-fork.md), it takes a sync, and is `unknown` if the writer has forked. | `a_definition_that_is_gone_is_not_accepted_if_its_writer_has_forked` |
 
-**Test.** `tests/faults/open/a-restore-forgets-an-imports-rejections.py` is expected to fail.
+**My wrong guess** was that a writer's next draft lets its rejections be forgotten. Drafts never do, and `a_rejection_outlasts_the_later_drafts_of_its_writer` now holds them to it.
+
+**Cost.** A resent draft waits for every site if one of its definitions has been removed and its writer has been used again. An import's record is a byte or two longer.
+
+**Not covered.** A modified client of the same user can go on under a draft's writer without forking, and say that it has had the rejection.

@@ -304,8 +304,7 @@ paths:
         After a 502, 503, 504 or a lost connection, repeat the same request at any node. It takes effect once. A repeat of a
         request that was carried out gets 200 if the layout matches the file, and otherwise 409 `duplicate` with
         `"imported":true`. Either has the first try's `rejected`.
-        To import a file once more, give a new `key`. Without a key, a page or a layout file is also
-        imported again once all that it added has been deleted.
+        To import a file once more, give a new `key`, even if all that it added has been deleted.
       parameters:
         - name: key
           in: query

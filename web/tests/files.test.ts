@@ -54,6 +54,30 @@ scenario("imports a drawing with its report, as one step that can be undone", {}
   await becomes(() => bob.values("E.x1", "V.label"), [null, null]);
 });
 
+scenario(
+  "imports a file that is too large to undo again once it has been deleted",
+  {},
+  async ({ ann, bob }) => {
+    const asTooLarge = (route: Route) =>
+      route.continue({
+        url: route
+          .request()
+          .url()
+          .replace(/return_up_to=\d+/, "return_up_to=1"),
+      });
+    await ann.page.route(/\/import\?/, asTooLarge);
+    for (let round = 0; round < 2; round++) {
+      await drop(ann, "plant.drawio", DRAWING);
+      await ann.the("import-go").click();
+      await ann.the("import-done").click();
+      await becomes(() => bob.values("E.x1", "V.label"), [600, "Inlet"]);
+      await bob.page.keyboard.press("Control+a");
+      await bob.page.keyboard.press("Delete");
+      await becomes(() => ann.values("E.x1", "V.label"), [null, null]);
+    }
+  },
+);
+
 const layout = [box("A", 450, 150), box("B", 650, 150), box("Far", 40_000, 20_000)];
 
 scenario(

@@ -5,12 +5,11 @@
 //! before it is sent, and a later one sends the very same edit. If it cannot make that edit again, it waits until the
 //! edit arrives, or until every server has said that it neither has it nor is about to send it.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use axum::http::StatusCode;
 use bytes::Bytes;
-use loft_exchange::Overlap;
 use loft_layout::{Edit, Op, Reason, Writer};
 use serde::{Deserialize, Serialize};
 use tokio::task::block_in_place;
@@ -43,8 +42,10 @@ struct Attempt {
 
 /// Enough of an edit to make it again.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-struct Outline {
-    writer: Writer,
+pub(crate) struct Outline {
+    pub writer: Writer,
+    /// How many constraints it defines.
+    pub definitions: usize,
     time_us: u64,
     hash: Hash,
     /// How many tries have set out to send it.
@@ -69,8 +70,8 @@ enum Claim {
     },
     /// There is no earlier try, and nothing to send.
     Free,
-    /// An earlier try has been carried out, by this writer if it changed anything.
-    Done(Option<Writer>),
+    /// An earlier try has been carried out, with this edit if it changed anything.
+    Done(Option<Outline>),
     /// An earlier try's edit is not here, and cannot be made again.
     Await(Outline),
 }
@@ -81,26 +82,15 @@ pub(crate) enum Outcome {
     Saved(Draft),
     /// It is the first, and had nothing to save.
     Unsent,
-    /// An earlier try has been carried out, by this writer if it changed anything.
-    Repeated(Option<Writer>),
-}
-
-/// Until when a request that is just like an earlier one is taken for a repeat of it.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Repeats {
-    /// It adds what the layout lacks, but never a page beside what is left of an earlier try.
-    UntilDeleted,
-    Always,
+    /// An earlier try has been carried out, with this edit if it changed anything.
+    Repeated(Option<Outline>),
 }
 
 /// A request to import a file.
 pub(crate) struct Import {
     pub request: blake3::Hash,
-    /// The user's writers that had edits in the layout which the file was fitted to, and whether it had anything
-    /// that each made.
-    pub seen: BTreeMap<Writer, bool>,
-    pub overlap: Overlap,
-    pub repeats: Repeats,
+    /// The user's writers that had edits in the layout which the file was fitted to.
+    pub seen: BTreeSet<Writer>,
 }
 
 /// The answer to a repeat that would have changed something.
@@ -125,7 +115,7 @@ impl Import {
                     return call.in_time(saving, live.save(&draft)).await.map(|()| Outcome::Saved(draft));
                 }
                 Claim::Free => return Ok(Outcome::Unsent),
-                Claim::Done(writer) => return Ok(Outcome::Repeated(writer)),
+                Claim::Done(edit) => return Ok(Outcome::Repeated(edit)),
                 Claim::Await(earlier) => earlier,
             };
             let writer = earlier.writer;
@@ -136,7 +126,7 @@ impl Import {
                 }
             };
             if !call.in_time(awaited, is_lost).await? {
-                return Ok(Outcome::Repeated(Some(writer)));
+                return Ok(Outcome::Repeated(Some(earlier)));
             }
             claim = call.in_time(awaited, self.claim(live, call, intent, Some(earlier))).await?;
         }
@@ -153,17 +143,15 @@ impl Import {
         let request = shortened(self.request);
         let draft = if let Intent::Save(draft) = intent { Some(draft) } else { None };
         let own = draft.map(|draft| block_in_place(|| Outline::of(draft)));
-        let is_deleted = |edit| !matches!(intent, Intent::Keep) && self.is_deleted(edit);
-        let is_over = |edit: Option<Outline>| edit.is_some() && edit == lost || is_deleted(edit);
         let mut claim = Claim::Free;
         let mut record = |stored: Option<&[u8]>| {
             update(stored, request, |earlier| {
-                let earlier = earlier.filter(|it| !is_over(it.edit));
+                let earlier = earlier.filter(|it| it.edit.is_none() || it.edit != lost);
                 let is_first = earlier.is_none();
                 let mut first = earlier.unwrap_or(Attempt { request, edit: own });
                 claim = match &mut first.edit {
                     None if is_first => Claim::Free,
-                    Some(edit) if !self.seen.contains_key(&edit.writer) => {
+                    Some(edit) if !self.seen.contains(&edit.writer) => {
                         match block_in_place(|| edit.as_draft(draft?)) {
                             Some(draft) => {
                                 edit.tries += 1;
@@ -172,24 +160,13 @@ impl Import {
                             None => Claim::Await(*edit),
                         }
                     }
-                    edit => Claim::Done(edit.map(|it| it.writer)),
+                    edit => Claim::Done(*edit),
                 };
                 (!is_first || !matches!(intent, Intent::Leave)).then_some(first)
             })
         };
         live.update_record(&call.user, IMPORTS_KEY, &mut record).await?;
         Ok(claim)
-    }
-
-    /// Whether an earlier try is over, and has left nothing of what this one would add.
-    fn is_deleted(&self, earlier: Option<Outline>) -> bool {
-        let has_any = earlier.map_or(Some(&false), |edit| self.seen.get(&edit.writer));
-        self.repeats == Repeats::UntilDeleted
-            && has_any.is_some_and(|&has_any| match self.overlap {
-                Overlap::None => true,
-                Overlap::Unknown => !has_any,
-                Overlap::Likely => false,
-            })
     }
 }
 
@@ -211,7 +188,8 @@ impl Outline {
     fn of(draft: &Draft) -> Self {
         let sent = draft.sent();
         let hash = shortened(blake3::hash(sent.bytes));
-        Self { writer: draft.id.writer, time_us: sent.time_us, hash, tries: 0 }
+        let definitions = draft.decode().definitions().count();
+        Self { writer: draft.id.writer, definitions, time_us: sent.time_us, hash, tries: 0 }
     }
 
     /// Its draft, if a new one differs only in its writer and time.

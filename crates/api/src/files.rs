@@ -13,14 +13,14 @@ use axum::http::{HeaderMap, HeaderName, StatusCode};
 use axum::response::{IntoResponse, Response};
 use futures_util::StreamExt;
 use loft_access::Role;
-use loft_exchange::{Area, Exported, Format, ImportOptions, Incoming, Overlap, Plan};
+use loft_exchange::{Area, Exported, Format, ImportOptions, Incoming, Plan};
 use loft_formats::{FormatError, ObjectWriter, edit_json, event};
 use loft_layout::{Layout, Rejection};
 use tokio::io::AsyncWriteExt;
 use tokio::sync::Semaphore;
 use tokio_util::io::ReaderStream;
 
-use crate::attempts::{Import, Intent, Outcome, Repeats, repeated};
+use crate::attempts::{Import, Intent, Outcome, repeated};
 use crate::call::{Answer, Call};
 use crate::problem::Json;
 use crate::reads::{catch_up, catch_up_by_default};
@@ -143,7 +143,6 @@ pub async fn import(State(live): State<Live>, mut call: Call, headers: HeaderMap
     };
     let (fitted, seen, is_list, turn, _room) =
         call.in_time("the file to be converted. Nothing has changed", drafting).await?;
-    let overlap = fitted.as_ref().map_or(Overlap::Unknown, |(plan, _)| plan.report.overlap);
     // Each import has a new writer, so a fingerprint does not recur when the values do.
     let round = is_preview.then_some(seen.len());
     let first_try = fitted.and_then(|(mut plan, draft)| {
@@ -156,17 +155,16 @@ pub async fn import(State(live): State<Live>, mut call: Call, headers: HeaderMap
     });
     drop(turn);
 
-    let repeats = if key.is_some() || is_list { Repeats::Always } else { Repeats::UntilDeleted };
     let intent = match &first_try {
         Ok(FirstTry::Saves(_, draft)) => Some(Intent::Save(draft)),
         _ if is_preview => None,
-        Ok(FirstTry::Matches(_)) if repeats == Repeats::Always || most_returned == 0 => Some(Intent::Keep),
+        Ok(FirstTry::Matches(_)) if key.is_some() || is_list || most_returned == 0 => Some(Intent::Keep),
         // The editor takes its edits back, and must be able to at a site that has no arbiter. A copy of a drawing is
         // as large at every try, so if this one is handed back, none was saved.
         _ if most_returned > 0 && (key.is_none() || again && !is_list) => None,
         _ => Some(Intent::Leave),
     };
-    let import = Import { request: request.finalize(), seen, overlap, repeats };
+    let import = Import { request: request.finalize(), seen };
     let outcome = match intent {
         Some(intent) => import.run(&live, &call, intent).await?,
         None => Outcome::Unsent,
@@ -184,14 +182,14 @@ pub async fn import(State(live): State<Live>, mut call: Call, headers: HeaderMap
 
 /// Why constraints of an import were rejected, whichever try saved it. `None` if none did.
 async fn rejected(live: &Live, outcome: &Outcome) -> Result<Option<Vec<String>>, Problem> {
-    let rejections = match outcome {
+    Ok(Some(match outcome {
         Outcome::Saved(draft) => {
-            live.verdicts(draft).await?.into_iter().filter_map(|it| it.rejection).collect()
+            let verdicts = live.verdicts(draft).await?;
+            verdicts.iter().filter_map(|it| it.rejection.as_ref().map(Rejection::message)).collect()
         }
-        Outcome::Repeated(Some(writer)) => live.rejections_of(*writer).await?,
+        Outcome::Repeated(Some(edit)) => live.rejections_of(edit.writer, edit.definitions).await?,
         Outcome::Repeated(None) | Outcome::Unsent => return Ok(None),
-    };
-    Ok(Some(rejections.iter().map(Rejection::message).collect()))
+    }))
 }
 
 /// What a request to import does and answers, unless it is a repeat.

@@ -4,7 +4,7 @@
 //! - At most one clone of the layout exists.
 //! - No wait here has a time limit. Dropping the future gives up.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -12,8 +12,10 @@ use axum::http::StatusCode;
 use futures_util::future::try_join;
 use loft_access::User;
 use loft_exchange::{Incoming, Plan};
-use loft_layout::{Layout, Op, Refusal, Rejection, Request, Standing, Verdict, Writer, with_mounts};
-use loft_wire::{Author, ErrorKind, Evidence, FeedItem, Proof, Sent, ToCopy, ToServer, Unpacker, Vector};
+use loft_layout::{Id, Layout, Op, Refusal, Rejection, Request, Standing, Verdict, Writer, with_mounts};
+use loft_wire::{
+    Author, ErrorKind, Evidence, FeedItem, Forked, Proof, Sent, ToCopy, ToServer, Unpacker, Vector,
+};
 use tokio::sync::{Mutex, oneshot};
 
 use crate::writers::{Writers, new_writer};
@@ -111,20 +113,15 @@ impl Live {
     }
 
     /// Fits a file to a clone of the layout, and works out its edit there, if it makes one. Also gives the author's
-    /// writers that had edits in that layout, and whether it had anything that each made.
+    /// writers that had edits in that layout.
     pub(crate) async fn draft_import(
         &self,
         author: Author,
         file: Incoming,
-    ) -> Result<(Fitted, BTreeMap<Writer, bool>), Problem> {
+    ) -> Result<(Fitted, BTreeSet<Writer>), Problem> {
         self.visit_clone(move |layout, Moment { visible, time_us }| {
             let writers = layout.last_edits().map(|(writer, ..)| writer);
-            let own = writers.filter(|writer| Author::of_writer(writer.get()) == Some(author));
-            let mut makers = BTreeSet::new();
-            makers.extend(layout.shapes().map(|shape| shape.id().writer_number()));
-            makers.extend(layout.constraints().map(|constraint| constraint.id().writer_number()));
-            makers.extend(layout.checks().map(|check| check.id().writer_number()));
-            let seen = own.map(|writer| (writer, makers.contains(&writer.get()))).collect();
+            let seen = writers.filter(|writer| Author::of_writer(writer.get()) == Some(author)).collect();
             let fit = || {
                 let plan = file.plan(layout)?;
                 let writer = new_writer(author, layout);
@@ -213,12 +210,27 @@ impl Live {
         let is_judged =
             move |layout: &Layout| !matches!(layout.standing(first), Standing::Pending | Standing::Unknown);
         self.wait_until(is_judged).await?;
-        self.read(|layout| {
+        let (edit, time_us) = (draft.id, draft.sent().time_us);
+        let is_doubtful = move |layout: &Layout, id| {
+            (layout.last_seq(edit.writer), layout.last_time(edit.writer)) != (edit.seq, time_us)
+                && matches!(layout.standing(id), Standing::Accepted)
+                && !layout.has_constraint(id)
+        };
+        let ids = Vec::from_iter(verdicts.iter().map(|verdict| verdict.id));
+        // Drafts let no rejection be forgotten, so one that is gone with none has been removed, unless a twin has had it.
+        let mut has_twin = false;
+        if self.read(move |layout| ids.into_iter().any(|id| is_doubtful(layout, id))).await? {
+            let forked = self.sync_as(Some(edit.writer)).await?;
+            has_twin = forked.writers.contains(&edit.writer.get()) || forked.may_have_dropped(time_us);
+        }
+        self.read(move |layout| {
             for verdict in &mut verdicts {
                 verdict.rejection = match layout.standing(verdict.id) {
                     Standing::Rejected(rejection) => Some(rejection),
-                    Standing::Gone => Some(Rejection::forgotten(verdict.id, verdict.constraint.clone())),
-                    Standing::Accepted => None,
+                    Standing::Accepted if !has_twin || layout.has_constraint(verdict.id) => None,
+                    Standing::Accepted | Standing::Gone => {
+                        Some(Rejection::forgotten(verdict.id, verdict.constraint.clone()))
+                    }
                     // The server has started again from its disk.
                     Standing::Pending | Standing::Unknown => return Err(stopped()),
                 };
@@ -228,23 +240,37 @@ impl Live {
         .await?
     }
 
-    /// Waits for the verdicts on what a writer has defined, once that has arrived, and gives the rejections.
-    pub(crate) async fn rejections_of(&self, writer: Writer) -> Result<Vec<Rejection>, Problem> {
+    /// Waits for the verdicts on a writer's only edit, once that has arrived, and says which were or may have been rejected.
+    pub(crate) async fn rejections_of(
+        &self,
+        writer: Writer,
+        definitions: usize,
+    ) -> Result<Vec<String>, Problem> {
         self.wait_until(move |layout| layout.rejections_once_judged(writer).is_some()).await?;
-        let is_here = move |layout: &Layout| layout.last_seq(writer) > 0;
-        // The server may have started again from its disk.
-        self.read(move |layout| layout.rejections_once_judged(writer).filter(|_| is_here(layout)))
-            .await?
-            .ok_or_else(stopped)
+        let read = move |layout: &Layout| {
+            // The server may have started again from its disk.
+            let mut all = layout.rejections_once_judged(writer).filter(|_| layout.last_seq(writer) > 0)?;
+            let gone = layout.count_forgotten(writer, definitions);
+            let unknown = || Rejection::forgotten(Id::default(), format!("{gone} of its constraints: each"));
+            all.extend((gone > 0).then(unknown));
+            Some(all.iter().map(Rejection::message).collect())
+        };
+        self.read(read).await?.ok_or_else(stopped)
     }
 
     /// Waits until this server has all that any site has saved by now, with its verdicts and corrections.
     pub async fn sync(&self) -> Result<(), Problem> {
-        let mut link = self.host.connect(None, Vector::default()).await?;
+        self.sync_as(None).await.map(drop)
+    }
+
+    /// The same, and says whether a writer has forked.
+    async fn sync_as(&self, writer: Option<Writer>) -> Result<Forked, Problem> {
+        let (mut link, mut forked) = (self.host.connect(writer, Vector::default()).await?, Forked::default());
         loop {
             match next(&mut *link).await? {
                 ToCopy::CaughtUp => link.send(ToServer::Sync { id: 1 }),
-                ToCopy::Synced { .. } => return Ok(()),
+                ToCopy::Forked(record) => forked = record,
+                ToCopy::Synced { .. } => return Ok(forked),
                 _ => {}
             }
         }

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use loft_layout::{Edit, Id, Layout, Op, Rejection, Standing, Standings, Verdict, Writer, WrittenBy};
-use loft_wire::{Forked, MAX_AHEAD_US};
+use loft_wire::Forked;
 
 use crate::Event;
 use crate::outbox::{Fate, Outbox, Unsaved};
@@ -103,9 +103,9 @@ impl Own {
         self.twinned.insert(writer);
     }
 
-    pub(crate) fn hear_of_forks(&mut self, Forked { writers, forgotten_us }: Forked) {
-        self.twinned.extend(writers.into_iter().map(Writer::from_random));
-        let is_older = |id: &&Id| forgotten_us > 0 && id.time() <= forgotten_us.saturating_add(MAX_AHEAD_US);
+    pub(crate) fn hear_of_forks(&mut self, forked: Forked) {
+        self.twinned.extend(forked.writers.iter().copied().map(Writer::from_random));
+        let is_older = |id: &&Id| forked.may_have_dropped(id.time());
         self.twinned.extend(self.definitions.keys().filter(is_older).map(|id| id.writer()));
     }
 

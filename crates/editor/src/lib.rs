@@ -26,6 +26,7 @@ mod geometry;
 mod gesture;
 mod history;
 mod host;
+mod keepsake;
 pub mod length;
 pub mod look;
 mod names;

@@ -13,7 +13,7 @@ const QUIET_US: u64 = 500_000;
 
 #[derive(Default)]
 pub struct Quarrel {
-    held: Vec<Loss>,
+    pub held: Vec<Loss>,
     until_us: u64,
     /// The removed constraints that have been looked at for a survivor.
     looked_at: BTreeSet<Id>,

@@ -33,21 +33,6 @@ pub struct Report {
     pub bounds: Option<[[i64; 2]; 2]>,
     /// Whatever else its user should know.
     pub notes: Vec<Note>,
-    /// Whether the layout has part of what it adds.
-    #[serde(skip)]
-    pub overlap: Overlap,
-}
-
-/// Whether a layout has part of what an import adds.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Overlap {
-    /// It adds only pages that mark their shapes, and no shape has those marks.
-    None,
-    /// Nothing shows it.
-    #[default]
-    Unknown,
-    /// It adds a page of Loft's own beside shapes that have some of its ids.
-    Likely,
 }
 
 /// A value that a part list would change.

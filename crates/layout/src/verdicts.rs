@@ -67,6 +67,26 @@ impl Layout {
         is_judged.then(|| self.rejections_of([writer].into_iter()).cloned().collect())
     }
 
+    /// How many of the definitions of a writer's only edit are gone, if it may have forgotten that they were rejected.
+    pub fn count_forgotten(&self, writer: Writer, definitions: usize) -> usize {
+        if self.last_time(writer) > self.forgotten_until_us() {
+            return 0;
+        }
+        let active = self.constraints().filter(|it| it.id().writer() == writer).count();
+        definitions.saturating_sub(active + self.rejections_of([writer].into_iter()).count())
+    }
+
+    /// Its record of rejections, for a settled layout to [take](Self::take_rejections).
+    pub fn all_rejections(&self) -> Vec<Rejection> {
+        self.rejections.values().cloned().collect()
+    }
+
+    /// Takes from a later layout's record the rejections of its own edits, and word of how far they have been forgotten.
+    pub fn take_rejections(&mut self, mut all: Vec<Rejection>) {
+        all.retain(|it| it.id.writer() == NOBODY || self.has_seen(it.id));
+        self.rejections.extend(all.into_iter().map(|it| ((it.id.writer(), it.id), it)));
+    }
+
     /// Where one of this copy's own definitions stands.
     pub fn standing(&self, id: Id) -> Standing {
         match self.rejections.get(&(id.writer(), id)) {

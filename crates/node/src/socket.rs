@@ -36,7 +36,11 @@ impl From<WireError> for Refusal {
         match error {
             WireError::Version(version) => {
                 let ours = loft_wire::VERSION;
-                Self(ErrorKind::Version, format!("the server speaks protocol version {ours}, not {version}"))
+                // An older page shows this under a heading that says that it is signed out.
+                let advice = "Loft has been upgraded, and your sign-in still holds. Reload the page, or install the new program: ";
+                let advice = if version < ours { advice } else { "" };
+                let cause = format!("{advice}the server speaks protocol version {ours}, not {version}");
+                Self(ErrorKind::Version, cause)
             }
             error => Self(ErrorKind::Protocol, error.to_string()),
         }
@@ -226,5 +230,16 @@ pub fn log_end(who: impl Display, outcome: &Result<()>) {
             loft_link::warn_sparingly(format_args!("disconnected {who}: {error:#}"));
         }
         Err(error) => tracing::warn!("disconnected {who}: {error:#}"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_an_older_copy_is_told_to_reload() {
+        let advises = |version| Refusal::from(WireError::Version(version)).1.contains("Reload the page");
+        assert_eq!([loft_wire::VERSION - 1, loft_wire::VERSION + 1].map(advises), [true, false]);
     }
 }

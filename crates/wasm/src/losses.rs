@@ -31,8 +31,7 @@ pub struct Bequest {
     /// The number of claims, the time of the latest own edit and what was last told, when last looked at.
     claims: (usize, u64, [Option<Id>; 2]),
     changed_us: u64,
-    /// The editor's latest edit that brought shapes back.
-    revival: Option<Id>,
+    editors_mark: (Option<Id>, bool),
     due_us: Option<u64>,
     /// The last keepsake had edits that are later than the copy's last contact with every site.
     was_apart: bool,
@@ -54,7 +53,7 @@ impl Bequest {
             let was_still = now_us >= std::mem::replace(&mut self.changed_us, now_us) + STILL_US;
             self.due_us = Some(if was_still { now_us } else { now_us + STILL_US });
         }
-        if std::mem::replace(&mut self.revival, editor.last_revival()) != self.revival {
+        if std::mem::replace(&mut self.editors_mark, editor.keepsake_mark()) != self.editors_mark {
             self.hurry();
         }
         self.due_us.is_some_and(|due_us| due_us <= now_us) && copy.in_touch_us() > 0
@@ -65,7 +64,7 @@ impl Bequest {
         let watch = copy.watch();
         self.was_apart = watch.latest_time() > copy.in_touch_us();
         self.due_us = (watch.claims() > 0).then_some(now_us + RENEW_US);
-        self.claims = Self::claims_of(watch);
+        (self.claims, self.editors_mark) = (Self::claims_of(watch), editor.keepsake_mark());
         json!({"type": "watched", "keepsake": editor.keepsake(&copy.keepsake())})
     }
 

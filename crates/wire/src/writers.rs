@@ -24,6 +24,13 @@ pub struct Forked {
     pub forgotten_us: u64,
 }
 
+impl Forked {
+    /// Whether the writer of an edit of this time may have forked, and be missing from it.
+    pub fn may_have_dropped(&self, time_us: u64) -> bool {
+        self.forgotten_us > 0 && time_us <= self.forgotten_us.saturating_add(crate::MAX_AHEAD_US)
+    }
+}
+
 /// A writer's last edit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "(u64, u128)", into = "(u64, u128)")]

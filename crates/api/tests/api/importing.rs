@@ -139,11 +139,12 @@ async fn an_export_is_not_added_beside_what_is_left_of_its_first_try() {
     let export = axum::body::to_bytes(export.into_body(), usize::MAX).await.unwrap();
     let export = String::from_utf8(export.into()).unwrap().leak();
     assert_eq!(import(&server, true, "", export).await, "200 imported");
-    for (shape, answer) in [("P1", "409 duplicate"), ("P2", "200 imported")] {
+    for shape in ["P1", "P2"] {
         let delete = loft_layout::Request::Delete { shape: shape.into() };
         server.script().layout.author(Writer::from_random(5), 1, &delete).unwrap();
-        assert_eq!(import(&server, true, "", export).await, answer);
+        assert_eq!(import(&server, true, "", export).await, "409 duplicate");
     }
+    assert_eq!(import(&server, true, "key=1", export).await, "200 imported");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -155,15 +156,14 @@ async fn a_repeat_without_a_key_adds_nothing_after_its_answer_was_lost() {
     assert_eq!(server.script().layout.shapes().count(), 1);
 }
 
-/// A known issue. These are the very requests of somebody who deletes an import, and then wants it back.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the deleted shape is back")]
 async fn a_repeat_without_a_key_brings_back_nothing() {
     let server = Scripted::default();
     assert_eq!(import(&server, true, "", FILE).await, "200 imported");
     colleague(&server, r#"{"op":"delete","shape":"V1"}"#);
-    import(&server, true, "", FILE).await;
+    assert_eq!(import(&server, true, "", FILE).await, "409 duplicate");
     assert_eq!(server.script().layout.shapes().count(), 0, "the deleted shape is back");
+    assert_eq!(import(&server, true, "key=1", FILE).await, "200 imported");
 }
 
 const LIST: &str = "id,label\nV1,listed\n";
@@ -232,12 +232,13 @@ fn delete(server: &Scripted, shape: &str) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn each_page_that_has_been_deleted_is_imported_again() {
+async fn each_page_that_has_been_deleted_is_imported_again_with_a_new_key() {
     let (server, file) = (Scripted::default(), format!("<mxfile>{}{}</mxfile>", page("A"), page("B")).leak());
-    for shape in ["A", "B", "A"] {
-        assert_eq!(import(&server, true, "", file).await, "200 imported");
+    for (query, shape) in [("", "A"), ("key=1", "B"), ("key=2", "A")] {
+        assert_eq!(import(&server, true, query, file).await, "200 imported");
         assert_eq!(server.script().layout.shapes().count(), 2);
         delete(&server, shape);
+        assert_eq!(import(&server, true, query, file).await, "409 duplicate");
     }
 }
 
@@ -347,20 +348,13 @@ async fn unjudged_beside(server: &Scripted, file: &'static str, edit: &str) {
     server.script().layout.apply(&edit);
 }
 
-fn judge(server: &Scripted) {
-    let layout = &mut server.script().layout;
-    layout.solve();
-    let verdicts = layout.judge(&[]).unwrap();
-    layout.apply_ruling(&Ruling { verdicts, ..Ruling::default() });
-}
-
 #[tokio::test(flavor = "multi_thread")]
 async fn a_repeat_names_the_constraints_of_the_first_try_that_were_rejected() {
     let server = Scripted::default();
     colleague(&server, r#"{"op":"create","shape":"A","kind":"box"}"#);
     let file = "{\"shape\":\"B\",\"kind\":\"box\"}\n{\"constraint\":\"level\",\"eq\":\"B.y = A.y\"}";
     unjudged_beside(&server, file, r#"{"op":"delete","shape":"A"}"#).await;
-    judge(&server);
+    server.judge();
     let repeat = answer(&server, "", file).await;
     assert_eq!(repeat["imported"], true);
     assert!(repeat["rejected"][0].as_str().is_some_and(|it| it.contains("level")), "{repeat}");
@@ -373,7 +367,25 @@ async fn a_repeat_is_not_called_imported_until_the_first_try_is_judged() {
     let file = DRAWING.replace("</root>", &format!("{other}{edge}</root>")).leak();
     unjudged_beside(&server, file, r#"{"op":"create","shape":"Z","kind":"box"}"#).await;
     assert_eq!(import(&server, true, "timeout_ms=2000", file).await, "504 timeout");
-    judge(&server);
+    server.judge();
     let repeat = answer(&server, "", file).await;
     assert!(repeat["event"] == "imported" && repeat["rejected"] == serde_json::json!([]), "{repeat}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_repeat_says_so_if_a_rejection_of_the_first_try_may_have_been_forgotten() {
+    let server = Scripted::default();
+    colleague(&server, r#"{"op":"create","shape":"A","kind":"box"}"#);
+    let sound = "{\"shape\":\"C\",\"kind\":\"box\"}\n{\"constraint\":\"own\",\"eq\":\"C.y = C.x\"}";
+    unjudged_beside(&server, sound, r#"{"op":"create","shape":"Z","kind":"box"}"#).await;
+    server.script().sent.clear();
+    let file = "{\"shape\":\"B\",\"kind\":\"box\"}\n{\"constraint\":\"level\",\"eq\":\"B.y = A.y\"}";
+    unjudged_beside(&server, file, r#"{"op":"delete","shape":"A"}"#).await;
+    server.judge();
+    let retired = Vec::from_iter(server.script().layout.stale_rejections(u64::MAX));
+    server.script().layout.apply_ruling(&Ruling { retired, ..Ruling::default() });
+    let said =
+        "1 of its constraints: each was rejected or has been removed; a cause is kept for only 30 days";
+    assert_eq!(answer(&server, "", file).await["rejected"], serde_json::json!([said]));
+    assert_eq!(answer(&server, "", sound).await["rejected"], serde_json::json!([]));
 }

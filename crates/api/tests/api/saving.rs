@@ -5,8 +5,8 @@ use std::collections::VecDeque;
 use axum::response::IntoResponse;
 use futures_util::FutureExt;
 use loft_api::{Draft, Live};
-use loft_layout::{Edit, Ruling};
-use loft_wire::{Author, FeedItem, Position, StreamId, ToCopy, print};
+use loft_layout::{Edit, Reason, Writer};
+use loft_wire::{Author, FeedItem, Forked, Position, StreamId, ToCopy, print};
 
 use crate::server::{Scripted, reached};
 
@@ -73,8 +73,7 @@ async fn a_definition_has_no_verdict_until_it_has_arrived_and_been_judged() {
     assert!(live.verdicts(&draft).now_or_never().is_none());
     layout().layout.apply(&second);
     assert!(live.verdicts(&draft).now_or_never().is_none());
-    let verdicts = layout().layout.judge(&[]).unwrap();
-    layout().layout.apply_ruling(&Ruling { verdicts, ..Ruling::default() });
+    server.judge();
     assert_eq!(live.verdicts(&draft).await.unwrap()[0].rejection, None);
 }
 
@@ -94,4 +93,54 @@ async fn an_end_that_a_deletion_opens_is_listed() {
     }
     let problems = server.script().layout.problems();
     assert_eq!(Vec::from_iter(problems.iter().map(|it| &it.message)), ["P has an open end, since A is gone"]);
+}
+
+/// The second draft, rejected because a colleague has deleted its shape.
+async fn rejected_draft() -> (Scripted, Live, Draft) {
+    let server = Scripted::default();
+    let live = Live::new(server.clone());
+    let (_, first) = server.draft(&live, r#"{"op":"create","shape":"A","kind":"box"}"#).await;
+    server.script().layout.apply(&first);
+    let (draft, second) = server.draft(&live, r#"{"op":"define","constraint":"c","eq":"A.x = 5"}"#).await;
+    let delete = loft_layout::Request::Delete { shape: "A".into() };
+    server.script().layout.author(Writer::from_random(5), 1, &delete).unwrap();
+    server.script().layout.apply(&second);
+    server.judge();
+    (server, live, draft)
+}
+
+const CREATE_B: &str = r#"{"op":"create","shape":"B","kind":"box"}"#;
+
+#[tokio::test]
+async fn a_rejection_outlasts_the_later_drafts_of_its_writer() {
+    let (server, live, draft) = rejected_draft().await;
+    let (_, third) = server.draft(&live, CREATE_B).await;
+    assert_eq!(third.seq, 3);
+    server.script().layout.apply(&third);
+    assert_eq!(live.verdicts(&draft).await.unwrap()[0].rejection.as_ref().unwrap().reason, Reason::Missing);
+}
+
+#[tokio::test]
+async fn a_definition_that_is_gone_is_not_accepted_if_its_writer_has_forked() {
+    let (server, live, draft) = rejected_draft().await;
+    let writer = server.script().layout.last_edits().find(|it| it.1 == 2).unwrap().0;
+    server.script().layout.author(writer, 9, &loft_formats::parse_edit(CREATE_B).unwrap()).unwrap();
+    let forked = ToCopy::Forked(Forked { writers: vec![writer.get()], forgotten_us: 0 });
+    server.script().lines = [ToCopy::CaughtUp, forked].into();
+    let rejection = live.verdicts(&draft).await.unwrap().remove(0).rejection;
+    assert_eq!(rejection.map(|it| it.reason), Some(Reason::Unknown));
+}
+
+#[tokio::test]
+async fn one_that_was_accepted_and_removed_stays_accepted() {
+    let (server, _, draft, second) = second_draft().await;
+    server.script().layout.apply(&second);
+    server.judge();
+    for (writer, edit) in
+        [(Writer::from_random(5), r#"{"op":"remove","constraint":"c"}"#), (second.writer, CREATE_B)]
+    {
+        server.script().layout.author(writer, 9, &loft_formats::parse_edit(edit).unwrap()).unwrap();
+        server.script().lines = (writer == second.writer).then_some(ToCopy::CaughtUp).into_iter().collect();
+        assert_eq!(Live::new(server.clone()).verdicts(&draft).await.unwrap()[0].rejection, None);
+    }
 }

@@ -12,7 +12,7 @@ use futures_util::future::BoxFuture;
 use loft_access::{Gate, User};
 use loft_api::{Host, Link, Live, Moment, Problem, Update, Visit};
 use loft_cluster::ClusterFile;
-use loft_layout::{Edit, Layout, Writer};
+use loft_layout::{Edit, Layout, Ruling, Writer};
 use loft_wire::{Last, ToCopy, ToServer, Vector};
 use serde_json::{Value, json};
 use tower::ServiceExt;
@@ -52,6 +52,13 @@ impl Scripted {
     /// Another server with the same register.
     pub fn peer(&self) -> Self {
         Self { record: self.record.clone(), held: self.held.clone(), ..Self::default() }
+    }
+
+    pub fn judge(&self) {
+        let layout = &mut self.script().layout;
+        layout.solve();
+        let verdicts = layout.judge(&[]).unwrap();
+        layout.apply_ruling(&Ruling { verdicts, ..Ruling::default() });
     }
 
     /// Has the cluster lose the edits that it did not save.
@@ -126,6 +133,9 @@ impl Host for Scripted {
 
 impl Link for Scripted {
     fn send(&mut self, message: ToServer) {
+        if let ToServer::Sync { id } = message {
+            return self.script().lines.push_back(ToCopy::Synced { id, mended_upto: 0 });
+        }
         let ToServer::Edits(edits) = message else { panic!("{message:?}") };
         let (edit, mut script) = (Edit::decode(&edits[0]).unwrap(), self.script());
         if script.saves {

@@ -9,7 +9,6 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use loft_layout::{Id, Layout, Request, ShapeView};
-use serde::Deserialize;
 
 use super::in_deleting_order;
 use crate::{Editor, Host};
@@ -45,12 +44,6 @@ impl Revived {
             self.edits.pop_first();
         }
     }
-}
-
-/// The editor's part of a keepsake.
-#[derive(Deserialize)]
-struct Keepsake {
-    revived: Vec<Id>,
 }
 
 /// A shape that this editor brought back, and the earlier one that has its id.
@@ -115,23 +108,15 @@ fn merging(doubles: Vec<Double>, revivals: &BTreeSet<Id>) -> (Request, Option<[S
 }
 
 impl Editor {
-    /// A [watch's keepsake](loft_layout::Watch::keepsake), with what a later editor needs to [inherit](Self::inherit).
-    pub fn keepsake(&self, watched: &str) -> String {
-        let mut keepsake: serde_json::Value = serde_json::from_str(watched).expect("a keepsake is JSON");
-        keepsake["revived"] = serde_json::json!(self.history.revived.edits);
-        keepsake.to_string()
+    /// The edits that have brought shapes back.
+    pub(crate) fn revivals(&self) -> &BTreeSet<Id> {
+        &self.history.revived.edits
     }
 
-    /// Changes whenever its part of a keepsake gains an edit of its own.
-    pub fn last_revival(&self) -> Option<Id> {
-        self.history.revived.edits.last().copied()
-    }
-
-    /// Takes over the shapes that earlier copies of the same person have brought back.
-    pub fn inherit(&mut self, layout: &Layout, keepsakes: &[String]) {
+    /// Takes over those of earlier copies of the same person.
+    pub(crate) fn add_revivals(&mut self, layout: &Layout, earlier: Vec<Id>) {
         let Revived { shapes, edits } = &mut self.history.revived;
-        let keepsakes = keepsakes.iter().filter_map(|text| serde_json::from_str::<Keepsake>(text).ok());
-        edits.extend(keepsakes.flat_map(|it| it.revived));
+        edits.extend(earlier);
         let mut all = BTreeSet::from_iter(std::mem::take(shapes));
         all.extend(layout.shapes().map(|it| it.id()).filter(|id| edits.contains(&id.with_part(0))));
         self.history.revived.add(all.into_iter());

@@ -66,6 +66,23 @@ fn locking_tied_shapes_takes_one_lock_for_each_group() {
 }
 
 #[test]
+fn locks_that_share_an_id_are_unlocked_together() {
+    let mut ana = Desk::boxes(&[(0, 0), (150, 0)], &[]);
+    let mut ben = ana.colleague();
+    for (desk, eq) in [(&mut ana, "A.x := 0"), (&mut ben, "B.x := 150")] {
+        let lock = json!({"op": "define", "constraint": "lock", "eq": eq});
+        desk.host.edit(&loft_formats::parse_edit(&lock.to_string()).unwrap()).unwrap();
+    }
+    ana.exchange(&mut ben);
+    ana.judge_for(&mut ben);
+    for (desk, shapes) in [(&mut ana, ["A", "B"]), (&mut ben, ["B", "A"])] {
+        assert_eq!(desk.equations().len(), 2);
+        assert!(desk.constrain(&shapes, "unlock"));
+        assert_eq!(desk.equations(), [""; 0]);
+    }
+}
+
+#[test]
 fn a_gap_is_edited_as_a_distance_and_moves_the_follower() {
     let mut desk = Desk::boxes(&[(0, 0), (-150, 0)], &["B.right = A.x - 50"]);
     desk.drag(&["B"], [10.0, 0.0]);

@@ -839,3 +839,22 @@ fn a_run_on_a_copied_folder_is_not_blamed_for_what_the_original_went_on_to_chang
         assert_eq!(clone.told(), [""; 0], "{moved}");
     }
 }
+
+#[test]
+fn a_loss_that_is_held_during_a_drag_is_told_by_the_next_editor() {
+    let (mut ana, mut ben) = pair(&[]);
+    assert!(ana.set("A", "x", "1") && ben.set("A", "x", "2"));
+    ana.select(&["C"]);
+    ana.run("beginDrag");
+    ana.exchange(&mut ben);
+    let losses = ana.losses();
+    assert_eq!((losses.len(), ana.editor.sift(&ana.host, 0, losses.clone())), (1, vec![]));
+
+    let mut heir = heir_of(&ana, 0, &ana.host.layout);
+    hand_down(&ana, &mut heir);
+    let found = heir.losses();
+    assert_eq!(heir.editor.sift(&heir.host, 0, found), [Loss { ticket: None, ..losses[0].clone() }]);
+    let mut next = heir_of(&heir, 0, &heir.host.layout);
+    hand_down(&heir, &mut next);
+    assert_eq!(next.editor.sift(&next.host, 0, Vec::new()), []);
+}

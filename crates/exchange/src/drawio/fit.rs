@@ -18,7 +18,7 @@ use super::ties::{ENDS, OFFSETS, SIDES, Tie};
 use crate::export::drawio::holders;
 use crate::export::sheet::Sheet;
 use crate::text::cut;
-use crate::{Area, ImportOptions, Overlap, Report};
+use crate::{Area, ImportOptions, Report};
 
 /// The attribute that names the page that a shape came from, with a hash of the page's content.
 const ORIGIN: &str = "imported_from";
@@ -58,7 +58,6 @@ pub fn fit(
     let shapes: Vec<Area> = prints(layout).filter(|it| !it.is_broken()).map(|it| Area::of(&it)).collect();
     let (mut extent, mut added) = (shapes.iter().copied().reduce(Area::union), Vec::new());
     let (mut edits, mut names) = (Vec::new(), Default::default());
-    report.overlap = Overlap::None;
     for page in pages {
         let Some(bounds) = page.pieces.iter().map(Piece::area).reduce(Area::union) else { continue };
         // A page of Loft's own comes back exactly as it left, so it is known by its ids, and keeps its place.
@@ -75,11 +74,6 @@ pub fn fit(
             revised.for_each(|piece| report.note(DIFFERS, &piece.id));
             continue;
         }
-        report.overlap = report.overlap.max(match (options.again, page.is_export) {
-            (false, false) => Overlap::None,
-            (false, true) if page.pieces.iter().any(is_there) => Overlap::Likely,
-            _ => Overlap::Unknown,
-        });
         let mut shift = options.at.map_or([0; 2], |at| at.0);
         let may_move = options.at.is_none() && (origin.is_some() || page.pieces.iter().any(is_there));
         let wanted = shifted(bounds, shift);

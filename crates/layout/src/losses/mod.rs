@@ -34,6 +34,8 @@ mod surprises;
 mod undos;
 mod watch;
 
+use serde::{Deserialize, Serialize};
+
 pub(crate) use self::casualties::{Casualties, Casualty, StoredCasualties};
 pub use self::notes::{Note, Noted};
 pub use self::refit::{Refit, free_id};
@@ -53,7 +55,7 @@ fn with_name(text: &str, name: &str) -> String {
 }
 
 /// Whose work was lost.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Cause {
     /// Own work fell to a colleague's edit.
     Overridden,
@@ -62,7 +64,7 @@ pub enum Cause {
 }
 
 /// Work on one shape that no longer shows, though nobody who had seen it chose that.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Loss {
     /// Whose it was.
     pub cause: Cause,
@@ -74,7 +76,8 @@ pub struct Loss {
     pub deleted: bool,
     /// The other writer, if known.
     pub colleague: Option<Writer>,
-    /// The own edit, if known.
+    /// The own edit, if known. It means nothing to another copy.
+    #[serde(skip)]
     pub ticket: Option<u64>,
     /// The lost values, by the names of their fields.
     pub values: Vec<(String, Value)>,

@@ -57,7 +57,11 @@ async fn backup(mut call: Call, State(node): State<Arc<Node>>) -> Result<Respons
     let (has_every_site, visible) = (is_synced && settled.is_some(), extent.0);
     // Read after the layout, the register names every user who has edited that.
     let (mut layout, reached) = match settled {
-        Some(settled) => settled,
+        Some((mut layout, reached)) => {
+            // The trailing copy keeps none, and a repeated import lists them.
+            layout.take_rejections(live.read(Layout::all_rejections).await?);
+            (layout, reached)
+        }
         None => (live.with_copy(std::mem::take).await?, inspect(&node, Server::extent).await?.0),
     };
     let (register, is_current) = releases::freshest(&node).await?;

@@ -7,7 +7,7 @@
 import type { Point, Rect } from "../../model/calls";
 import { canEdit } from "../access/session";
 import { type Child, fill, h } from "../dom";
-import { requestJson, sentence } from "../server";
+import { Refused, requestJson, sentence } from "../server";
 import { ask, call, latest, send } from "../worker";
 import { button, openSheet } from "./dialog";
 import { isSynced, LONGEST_WAIT_MS } from "./export";
@@ -65,6 +65,11 @@ async function importFile(file: File, options: Record<string, string>): Promise<
   const [min, max] = answer.report.bounds ?? [];
   if (min && max && !options.preview) send("setView", withMargin(min, max), true);
   return answer;
+}
+
+/** Whether the server has taken a request for the repeat of one that it has carried out. */
+function isRepeat(error: unknown): boolean {
+  return error instanceof Refused && (error.body as { imported?: boolean } | null)?.imported === true;
 }
 
 export function showImport(dropped?: FileList): void {
@@ -127,6 +132,20 @@ export function showImport(dropped?: FileList): void {
 
   /** With it, trying again in this dialog after a lost answer adds no further copy. */
   const key = crypto.getRandomValues(new Uint32Array(4)).join("-");
+  /** The imports that this dialog has tried, and whether each has needed the key. */
+  const tried = new Map<string, boolean>();
+
+  /** A request with a key needs the arbiter, so it has one only if an earlier dialog has sent just the same. */
+  async function importOnce(file: File, options: Record<string, string>): Promise<Answer> {
+    const request = JSON.stringify([file.name, file.size, file.lastModified, options]);
+    const isFirst = !tried.has(request);
+    if (isFirst) tried.set(request, false);
+    return importFile(file, { ...options, ...(tried.get(request) && { key }) }).catch((error) => {
+      if (!isFirst || !isRepeat(error) || options.key || options.expect) throw error;
+      tried.set(request, true);
+      return importOnce(file, options);
+    });
+  }
 
   async function run(asked: Record<string, string>): Promise<void> {
     fill(form, ...choices);
@@ -138,7 +157,7 @@ export function showImport(dropped?: FileList): void {
       encoding: encoding.value,
       ...asked,
     };
-    const answer = await importFile(chooser.files?.[0] as File, options).catch(sentence);
+    const answer = await importOnce(chooser.files?.[0] as File, options).catch(sentence);
     if (asked.preview && !dialog.open) return;
     if (typeof answer === "string") {
       say(answer, "error");

@@ -3,6 +3,7 @@
 use std::fs;
 use std::process::Command;
 
+use loft_release::backup::Backup;
 use serde_json::json;
 
 use super::{beside, command, copy_for, json_of, offline, output_of, run, run_incomplete, wipe};
@@ -217,4 +218,21 @@ fn a_restored_cluster_knows_the_keys_of_imports() {
     let backup = beside(&old, "ship");
     let new = Cluster::start(&["--sites", "1", "--servers", "1", "--restore", backup.to_str().unwrap()]);
     assert_eq!(import(&new), 409);
+}
+
+#[test]
+fn a_backup_has_the_rejections_that_a_repeated_import_lists() {
+    let old = Cluster::start(&["--sites", "1", "--servers", "1"]);
+    let mut deleter = old.copy("a");
+    ["A", "B"].into_iter().for_each(|shape| deleter.save_box(shape, 0));
+    let mut definer = old.copy("a");
+    definer.sync().ask(json!({"op": "offline"}), "offline");
+    definer.edit(json!({"op": "define", "constraint": "level", "eq": "B.y = A.y"}));
+    deleter.save(json!({"op": "delete", "shape": "A"}));
+    definer.ask(json!({"op": "online"}), "online");
+    definer.sync();
+    run(&old, "backup create ship");
+    let layout = Backup::open(&beside(&old, "ship")).unwrap().layout().unwrap();
+    let rejections = layout.last_edits().flat_map(|(it, ..)| layout.rejections_once_judged(it).unwrap());
+    assert_eq!(Vec::from_iter(rejections.map(|it| it.constraint)), ["level"]);
 }
