@@ -1,5 +1,6 @@
 //! One-click constraints, and explaining what they do.
 
+use loft_editor::Host;
 use serde_json::json;
 
 use crate::desk::{Desk, RUN};
