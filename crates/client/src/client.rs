@@ -77,8 +77,10 @@ pub struct Client {
     storing: Option<JoinHandle<Result<Journal>>>,
     /// A change to the journal that waits until there is a keepsake to write beside it.
     early_store: Option<Store>,
+    is_open: bool,
     notes: Option<Notes>,
     watched: Option<Watched>,
+    renewing: Option<JoinHandle<Result<()>>>,
     epoch: Instant,
     timer: Pin<Box<Sleep>>,
     /// The copy has input that it has not advanced past.
@@ -114,8 +116,10 @@ impl Client {
             journal,
             storing: None,
             early_store: None,
+            is_open: false,
             notes: options.dir.as_deref().map(Notes::open).transpose()?,
             watched: None,
+            renewing: None,
             epoch,
             timer: Box::pin(tokio::time::sleep_until(epoch)),
             has_input: true,
@@ -124,6 +128,7 @@ impl Client {
         client.wait_until_ready(site, options.open_timeout).await?;
         client.watched = options.dir.map(|dir| Watched::inherit(&dir, &mut client.copy)).transpose()?;
         client.copy.report_unheard();
+        client.is_open = true;
         client.early_store.take().into_iter().for_each(|store| client.store(store));
         Ok(client)
     }
@@ -131,6 +136,7 @@ impl Client {
     /// Applies and solves an edit here. It is stored and sent during the next [`next`](Client::next).
     pub fn edit(&mut self, request: &Request) -> Result<Applied, Refusal> {
         self.has_input = true;
+        self.watched.iter_mut().for_each(|it| it.is_stale = true);
         self.copy.handle_witness(uptime());
         let (now_us, mounts) = (self.now_us(), self.copy.layout().mounts_before(request));
         loft_layout::with_mounts(mounts, request, |request| self.copy.edit(now_us, request))
@@ -142,8 +148,28 @@ impl Client {
             if let Some(event) = self.try_next() {
                 return Ok(event);
             }
+            if let Some(event) = self.renew_keepsake()? {
+                return Ok(event);
+            }
             self.step().await?;
         }
+    }
+
+    /// Starts to write the keepsake if that is due, unless there is a loss to tell first.
+    fn renew_keepsake(&mut self) -> Result<Option<Event>> {
+        if let Some(written) = self.renewing.as_mut().and_then(FutureExt::now_or_never) {
+            self.renewing = None;
+            written??;
+        }
+        if self.renewing.is_some() || !self.watched.as_ref().is_some_and(|it| it.is_due(&self.copy)) {
+            return Ok(None);
+        }
+        self.report_losses();
+        let event = self.try_next();
+        if let Some(watched) = self.watched.as_mut().filter(|_| event.is_none()) {
+            self.renewing = Some(tokio::task::spawn_blocking(watched.renewal(&self.copy)));
+        }
+        Ok(event)
     }
 
     /// Like [`next`](Client::next), but fails where waiting is pointless, as when the token has expired.
@@ -166,6 +192,11 @@ impl Client {
                 self.has_input = true;
             }
             return self.try_next();
+        }
+        if matches!(&event, Event::Lost(_) | Event::Belated { .. })
+            || matches!(&event, Event::Verdict { verdict, .. } if verdict.rejection.is_some())
+        {
+            self.watched.iter_mut().for_each(|it| it.is_stale = true);
         }
         if let Event::Connected { server } = event {
             self.in_use = server;
@@ -240,17 +271,16 @@ impl Client {
     /// [report the losses](Self::report_losses) and take the events: a later run does not repeat them.
     pub async fn close(mut self) -> Result<()> {
         // Nobody hears of a loss that is found from here on, so it is left for the next run.
-        let renewal = self.watched.as_ref().map(|it| it.renewal(&self.copy));
+        if let Some(mut watched) = self.watched.take() {
+            tokio::task::spawn_blocking(watched.renewal(&self.copy)).await??;
+        }
         self.copy.set_online(false);
         self.copy.tidy_journal();
         self.has_input = true;
         while self.has_input || self.storing.is_some() {
             self.step().await?;
         }
-        match renewal {
-            Some(write) => tokio::task::spawn_blocking(write).await?,
-            None => Ok(()),
-        }
+        Ok(())
     }
 
     /// The layout, solved.
@@ -387,7 +417,7 @@ impl Client {
                     }
                 }
                 Action::Close { link } => self.sockets.retain(|it| it.link != link),
-                Action::Store(store) if self.watched.is_none() => self.early_store = Some(store),
+                Action::Store(store) if !self.is_open => self.early_store = Some(store),
                 Action::Store(store) => self.store(store),
             }
         }
@@ -396,11 +426,11 @@ impl Client {
     fn store(&mut self, store: Store) {
         let mut journal = self.journal.take().expect("the copy makes one change at a time");
         let note = self.notes.as_mut().map(|notes| notes.beside(&store, &self.copy));
-        let may_drop_edits = matches!(store, Store::Replace(_));
+        let may_drop_edits = self.watched.is_some() && matches!(store, Store::Replace(_));
         if may_drop_edits {
             self.report_losses();
         }
-        let renewal = self.watched.as_ref().filter(|_| may_drop_edits).map(|it| it.renewal(&self.copy));
+        let renewal = self.watched.as_mut().filter(|_| may_drop_edits).map(|it| it.renewal(&self.copy));
         self.storing = Some(tokio::task::spawn_blocking(move || {
             renewal.map(|write| write()).transpose()?;
             note.map(|write| write()).transpose()?;

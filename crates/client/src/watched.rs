@@ -1,34 +1,61 @@
 //! The client folder's `watched`: the [keepsake](LocalCopy::keepsake) by which a later run hears what became of saved edits.
 //!
-//! It is written before the journal drops any, and when the client closes.
+//! It is written before the journal drops any, soon after it has become stale, and when the client closes.
 
 use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use loft_copy::LocalCopy;
 use loft_durable::Replacement;
 
-pub(crate) struct Watched(PathBuf);
+const RENEW_AFTER: Duration = Duration::from_millis(500);
+/// With many claims, renewals are this much further apart for each, since each takes a review.
+const DELAY_PER_CLAIM: Duration = Duration::from_micros(10);
+
+pub(crate) struct Watched {
+    path: PathBuf,
+    /// Something has been edited or told since the last renewal.
+    pub is_stale: bool,
+    renewed: Instant,
+    /// When the keepsake in the file was made. Writes may overtake each other.
+    written: Arc<Mutex<Instant>>,
+}
 
 impl Watched {
     /// Has a copy, whose layout is open, go on watching what earlier runs did.
     pub(crate) fn inherit(dir: &Path, copy: &mut LocalCopy) -> Result<Self> {
-        let path = dir.join("watched");
+        let (path, renewed) = (dir.join("watched"), Instant::now());
+        let watched =
+            Self { path: path.clone(), is_stale: false, renewed, written: Arc::new(renewed.into()) };
         let bytes = match std::fs::read(&path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Self(path)),
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(watched),
             result => result.with_context(|| format!("cannot read {}", path.display()))?,
         };
         if let Err(error) = copy.inherit(&String::from_utf8_lossy(&bytes)) {
             tracing::warn!("{} is damaged, so earlier runs' edits are not watched: {error}", path.display());
         }
-        Ok(Self(path))
+        Ok(watched)
+    }
+
+    pub(crate) fn is_due(&self, copy: &LocalCopy) -> bool {
+        self.is_stale
+            && self.renewed.elapsed() >= RENEW_AFTER.max(DELAY_PER_CLAIM * copy.watch().claims() as u32)
     }
 
     /// The write that brings the file up to date.
-    pub(crate) fn renewal(&self, copy: &LocalCopy) -> impl FnOnce() -> Result<()> + use<> {
-        let (path, keepsake) = (self.0.clone(), copy.keepsake());
+    pub(crate) fn renewal(&mut self, copy: &LocalCopy) -> impl FnOnce() -> Result<()> + use<> {
+        (self.is_stale, self.renewed) = (false, Instant::now());
+        let (path, keepsake, made, written) =
+            (self.path.clone(), copy.keepsake(), self.renewed, self.written.clone());
         move || {
+            let mut written = written.lock().expect("a write does not panic");
+            if made < *written {
+                return Ok(());
+            }
+            *written = made;
             let write = || {
                 let replacement = Replacement::private(&path)?;
                 replacement.file().write_all(keepsake.as_bytes())?;

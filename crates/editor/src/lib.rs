@@ -29,6 +29,7 @@ mod host;
 mod keepsake;
 pub mod length;
 pub mod look;
+mod named;
 mod names;
 mod panel;
 pub mod pose;
@@ -123,7 +124,7 @@ impl Editor {
             self.writers.push(writer);
         }
         self.history.record(before, host.layout(), &self.writers);
-        self.trouble.await_verdicts(request);
+        self.trouble.await_verdicts(host.layout(), request);
         self.layout_changed(host.layout());
         Ok(())
     }

@@ -170,17 +170,25 @@ impl Layout {
 
     /// The constraint that shows an id.
     pub fn constraint(&self, name: &str) -> Option<ConstraintView<'_>> {
-        let con = self.constraint_named(name)?;
-        Some(ConstraintView {
+        self.constraint_named(name).map(|con| self.constraint_view(con))
+    }
+
+    fn constraint_view(&self, con: Con) -> ConstraintView<'_> {
+        ConstraintView {
             layout: self,
             con,
             output: self.solver.is_active(con).then(|| self.solver.output(con)),
-        })
+        }
     }
 
     /// Whether the constraint with an identity is here.
     pub fn has_constraint(&self, id: crate::Id) -> bool {
         self.find_constraint(id).is_some()
+    }
+
+    /// The constraint with an identity.
+    pub fn constraint_with(&self, id: crate::Id) -> Option<ConstraintView<'_>> {
+        self.find_constraint(id).map(|con| self.constraint_view(con))
     }
 
     /// Every shape, oldest first.

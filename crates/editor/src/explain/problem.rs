@@ -2,13 +2,14 @@
 
 use std::collections::VecDeque;
 
-use loft_layout::{ConstraintView, Layout, Reason, Refusal, Request, Verdict, attributes_in};
+use loft_layout::{ConstraintView, Id, Layout, Reason, Refusal, Request, Verdict, attributes_in};
 use rustc_hash::FxHashSet;
 use serde::Serialize;
 
 use super::describe::{Family, describe, noun};
 use crate::figure::Figure;
 use crate::geometry::Rect;
+use crate::named::Named;
 use crate::ties::{Tie, is_watched};
 use crate::{Editor, Host, count, items, rules};
 
@@ -39,6 +40,9 @@ pub struct Problem {
     fixes: Vec<Fix>,
     /// The rule of a check that can be had in its place.
     check: Option<String>,
+    /// The shapes in that rule, and in the edit that a fix tries again.
+    #[serde(skip)]
+    meant: Named,
     /// For a rejection, it and those that it has taken the place of, each as its equation or else its id.
     #[serde(skip)]
     rejected: Vec<String>,
@@ -51,10 +55,9 @@ struct Fix {
     constraint: String,
     eq: String,
     #[serde(skip)]
-    request: Request,
-    /// The check that takes the place of a tie of piping.
+    identity: Id,
     #[serde(skip)]
-    check: Option<String>,
+    retry: Request,
 }
 
 #[derive(Default)]
@@ -62,13 +65,14 @@ pub struct Trouble {
     pub problem: Option<Problem>,
     /// What there is to say about a gesture that worked, but not quite as it seemed to.
     pub remark: Option<String>,
-    awaited: VecDeque<Request>,
+    awaited: VecDeque<(Request, Named)>,
 }
 
 impl Trouble {
-    pub fn await_verdicts(&mut self, request: &Request) {
+    pub fn await_verdicts(&mut self, layout: &Layout, request: &Request) {
         let definitions = items(request).iter().filter(|item| matches!(item, Request::Define { .. }));
-        self.awaited.extend(definitions.take(MOST_AWAITED).cloned());
+        self.awaited
+            .extend(definitions.take(MOST_AWAITED).map(|it| (it.clone(), Named::in_ties(layout, it))));
         self.awaited.drain(..self.awaited.len().saturating_sub(MOST_AWAITED));
     }
 
@@ -116,6 +120,7 @@ impl Problem {
             bounds: None,
             fixes,
             check: None,
+            meant: Named::default(),
             rejected: Vec::new(),
         }
     }
@@ -161,7 +166,8 @@ impl Problem {
             explained.unwrap_or_else(|| Self::new(refusal.reason, title, sentence(&refusal.message)));
         // Of a recipe's several equations, one alone is not what was asked for.
         let is_alone = items(request).iter().filter(|it| matches!(it, Request::Define { .. })).count() == 1;
-        Self { check: refusal.rule.as_deref().filter(|_| is_alone).map(Into::into), ..problem }
+        let check = refusal.rule.as_deref().filter(|_| is_alone).map(Into::into);
+        Self { check, meant: Named::in_ties(layout, request), ..problem }
     }
 
     /// An attribute that cannot be written.
@@ -250,11 +256,9 @@ impl Problem {
     fn add_fix(&mut self, remove: &ConstraintView, retry: &Request) {
         let described = describe(remove);
         let verb = if items(retry).is_empty() { "Remove" } else { "Replace" };
-        let removal = Request::Remove { constraint: described.name.clone() };
-        let request = Request::Batch([&[removal], items(retry)].concat());
         let label = format!("{verb} “{}”", described.title);
-        let check = is_piping(remove).then(|| rules::watching(&described.eq)).flatten();
-        self.fixes.push(Fix { label, constraint: described.name, eq: described.eq, request, check });
+        let (identity, retry) = (remove.id(), retry.clone());
+        self.fixes.push(Fix { label, constraint: described.name, eq: described.eq, identity, retry });
     }
 
     fn involve(&mut self, layout: &Layout, constraints: &[ConstraintView]) {
@@ -287,7 +291,7 @@ impl Editor {
             host.layout().constraints().filter(|it| host.watch().is_own(it.id()) && it.is_pending());
         let rejected = host.watch().unheard_definitions(host.layout());
         let awaited = pending.map(|it| it.request_for(None)).chain(rejected);
-        self.trouble.await_verdicts(&Request::Batch(awaited.collect()));
+        self.trouble.await_verdicts(host.layout(), &Request::Batch(awaited.collect()));
     }
 
     /// Takes the verdict on one of this person's definitions. A rejection becomes the problem on show.
@@ -295,9 +299,11 @@ impl Editor {
         self.history.hear(verdict);
         self.focus.invalidate();
         let awaited = &mut self.trouble.awaited;
-        let index = awaited.iter().position(|request| definition(request, &verdict.constraint).is_some());
+        let index =
+            awaited.iter().position(|(request, _)| definition(request, &verdict.constraint).is_some());
         let request = index.and_then(|index| awaited.remove(index));
         let Some(rejection) = &verdict.rejection else { return };
+        let request = request.map(|(request, named)| named.follow(layout, &request));
         let tried = request.as_ref().and_then(|it| Some((definition(it, &verdict.constraint)?, it)));
         let mut problem = match rejection.reason {
             Reason::Missing => {
@@ -321,6 +327,7 @@ impl Editor {
                 }
             }
         };
+        problem.meant = request.map(|it| Named::in_ties(layout, &it)).unwrap_or_default();
         problem.title = match rejection.reason {
             Reason::Cycle => "Your constraint was rejected: it closes a loop",
             Reason::Conflict => "Your constraint was rejected: it competes with a lock",
@@ -341,12 +348,16 @@ impl Editor {
 
     /// Applies one of the fixes on offer.
     pub(crate) fn fix(&mut self, host: &mut impl Host, index: usize) -> bool {
-        let fix = self.trouble.problem.as_ref().and_then(|problem| problem.fixes.get(index));
-        let Some((request, check)) = fix.map(|fix| (fix.request.clone(), fix.check.clone())) else {
-            return false;
-        };
+        let Some(problem) = &self.trouble.problem else { return false };
+        let Some(fix) = problem.fixes.get(index) else { return false };
+        let (removed, retry) =
+            (host.layout().constraint_with(fix.identity), problem.meant.follow(host.layout(), &fix.retry));
+        // A check takes the place of a tie of piping.
+        let check =
+            removed.as_ref().filter(|it| is_piping(it)).and_then(|it| rules::watching(&describe(it).eq));
+        let removal = Vec::from_iter(removed.map(|it| Request::Remove { constraint: it.name().into() }));
         let watch = self.define_all(host.layout(), check.iter().cloned().map(Tie::check).collect());
-        let request = Request::Batch([items(&request), items(&watch)].concat());
+        let request = Request::Batch([&removal, items(&retry), items(&watch)].concat());
         let fixed = self.commit(host, "Replace constraint", &request);
         let words = check.filter(|_| fixed).and_then(|rule| rules::in_words(&rule, false));
         self.trouble.remark = words
@@ -356,10 +367,9 @@ impl Editor {
 
     /// Adds the check that is on offer.
     pub(crate) fn watch(&mut self, host: &mut impl Host) -> bool {
-        let Some(rule) = self.trouble.problem.as_ref().and_then(|problem| problem.check.clone()) else {
-            return false;
-        };
-        let request = Request::Check { check: self.names.fresh(host.layout(), "k"), rule };
+        let Some(Problem { check: Some(rule), meant, .. }) = &self.trouble.problem else { return false };
+        let request = Request::Check { check: self.names.fresh(host.layout(), "k"), rule: rule.clone() };
+        let request = meant.follow(host.layout(), &request);
         let added = self.commit(host, "Add check", &request);
         self.trouble.remark = added.then(|| {
             "Added as a check. It moves nothing, and is listed as a problem while it is broken.".into()

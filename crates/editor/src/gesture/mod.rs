@@ -10,7 +10,7 @@ mod route;
 mod snap;
 mod translate;
 
-use loft_layout::Request;
+use loft_layout::{AttributeView, Id, Layout, Request, ShapeView, Value};
 use serde::Serialize;
 
 pub use self::joined::checks_on_end;
@@ -30,6 +30,28 @@ pub(crate) struct Drag {
     snapper: Snapper,
     /// How far it had gone at its last edit.
     made: Point,
+}
+
+/// An attribute that a drag writes. Its shape may show another id by the next step.
+struct Target {
+    shape: Id,
+    field: String,
+}
+
+impl Target {
+    fn new(shape: ShapeView, field: &str) -> Self {
+        Self { shape: shape.id(), field: field.into() }
+    }
+
+    fn of(attribute: AttributeView) -> Self {
+        Self::new(attribute.shape(), attribute.field().name())
+    }
+
+    /// `None` if a colleague has deleted or locked it.
+    fn write(&self, layout: &Layout, number: i64) -> Option<(String, Value)> {
+        let attribute = layout.shape_with(self.shape)?.attribute(&self.field)?;
+        (!attribute.is_locked()).then(|| (attribute.name(), Value::Number(number)))
+    }
 }
 
 enum Motion {
@@ -117,12 +139,12 @@ impl Editor {
             self.trouble.remark = translation.left_behind(delta);
         }
         let (layout, made) = (host.layout(), std::mem::replace(&mut drag.made, delta));
-        let (mut values, stuck) = match &drag.motion {
-            Motion::Translate(translation) => (translation.writes(made, delta), translation.stuck(wanted)),
-            Motion::Resize(resize) => (resize.writes(made, delta), resize.stuck(wanted)),
+        let (values, stuck) = match &drag.motion {
+            Motion::Translate(translation) => {
+                (translation.writes(layout, made, delta), translation.stuck(wanted))
+            }
+            Motion::Resize(resize) => (resize.writes(layout, made, delta), resize.stuck(wanted)),
         };
-        // A colleague may have deleted or locked part of what is being dragged.
-        values.retain(|(name, _)| layout.attribute(name).is_some_and(|attribute| !attribute.is_locked()));
         if values.is_empty() {
             if let Some(name) = stuck.filter(|_| made == Point::default() && self.trouble.problem.is_none()) {
                 self.trouble.problem = Problem::locked(layout, name);

@@ -3,11 +3,11 @@
 use loft_layout::{Layout, Reach, ShapeView, Value};
 use serde::{Deserialize, Serialize};
 
-use super::Port;
 use super::offset::{ANYWHERE, Room};
 use super::snap::Held;
+use super::{Port, Target};
 use crate::Editor;
-use crate::figure::{Figure, Symbol, end_field, number, term};
+use crate::figure::{Figure, Symbol, end_field, number};
 use crate::geometry::{AXES, Axis, Point, Rect, Side};
 use crate::ties::{Tie, square_check};
 
@@ -46,7 +46,7 @@ impl Handle {
 
 /// An attribute that is written as its start plus a multiple of the distance dragged.
 struct Lever {
-    name: String,
+    target: Target,
     axis: Axis,
     start: i64,
     factor: i64,
@@ -96,7 +96,7 @@ impl Resize {
             }
             let mut add = |field, factor| {
                 plan.levers.push(Lever {
-                    name: term(shape, field),
+                    target: Target::new(shape, field),
                     axis,
                     start: number(shape, field),
                     factor,
@@ -128,10 +128,10 @@ impl Resize {
         (Rect::around(self.at, 0), [&[Side::Low], &[Side::Low]])
     }
 
-    pub fn writes(&self, made: Point, delta: Point) -> Vec<(String, Value)> {
+    pub fn writes(&self, layout: &Layout, made: Point, delta: Point) -> Vec<(String, Value)> {
         let moved = self.levers.iter().filter(|lever| delta[lever.axis] != made[lever.axis]);
         moved
-            .map(|lever| (lever.name.clone(), Value::Number(lever.start + lever.factor * delta[lever.axis])))
+            .filter_map(|lever| lever.target.write(layout, lever.start + lever.factor * delta[lever.axis]))
             .collect()
     }
 

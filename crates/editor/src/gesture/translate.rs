@@ -5,6 +5,7 @@
 
 use loft_layout::{Layout, Reach, Request, ShapeView, Value};
 
+use super::Target;
 use super::offset::{ANYWHERE, Offset, Room, offset_of};
 use super::snap::Held;
 use crate::Host;
@@ -13,7 +14,7 @@ use crate::geometry::{AXES, Axis, MM, Point, Rect, SIDES};
 
 /// An attribute that follows the pointer on one axis.
 struct Lever {
-    name: String,
+    target: Target,
     axis: Axis,
     start: i64,
     /// How far the shape moves when the attribute grows by a millimetre.
@@ -50,7 +51,7 @@ impl Translation {
                     reach.add(position);
                     if let Value::Number(start) = position.value() {
                         plan.levers.push(Lever {
-                            name: position.name(),
+                            target: Target::of(position),
                             axis,
                             start,
                             response: MM,
@@ -73,7 +74,7 @@ impl Translation {
         for (position, axis, Offset { attribute, start, response, room }) in riders {
             if reach.add(position) {
                 plan.levers.push(Lever {
-                    name: attribute.name(),
+                    target: Target::of(attribute),
                     axis,
                     start,
                     response,
@@ -96,7 +97,7 @@ impl Translation {
         if riders.is_empty() || others.is_empty() {
             return;
         }
-        let values = others.iter().map(|it| (it.name.clone(), Value::Number(it.start + MM))).collect();
+        let values = others.iter().filter_map(|it| it.target.write(host.layout(), it.start + MM)).collect();
         let place = |layout: &Layout, lever: &Lever| match layout.get(lever.rider.as_ref()?)? {
             Value::Number(number) => Some(number),
             _ => None,
@@ -126,10 +127,10 @@ impl Translation {
     }
 
     /// The writes that take it from `made` to `delta`. An axis with no change has none.
-    pub fn writes(&self, made: Point, delta: Point) -> Vec<(String, Value)> {
+    pub fn writes(&self, layout: &Layout, made: Point, delta: Point) -> Vec<(String, Value)> {
         let moved = self.levers.iter().filter(|lever| delta[lever.axis] != made[lever.axis]);
-        let value = |lever: &Lever| Value::Number(lever.start + delta[lever.axis] * MM / lever.response);
-        moved.map(|lever| (lever.name.clone(), value(lever))).collect()
+        let value = |lever: &Lever| lever.start + delta[lever.axis] * MM / lever.response;
+        moved.filter_map(|lever| lever.target.write(layout, value(lever))).collect()
     }
 
     /// The position that stops it going mainly the way that is wanted, if one does.

@@ -4,6 +4,7 @@
 //! - Undoing is a new edit, recorded like any other, and that record is the step to redo.
 //! - A step whose work a colleague has changed since stays where it is, and can be undone if they take theirs back.
 
+mod meaning;
 mod passing;
 mod revert;
 mod revived;
@@ -59,8 +60,11 @@ pub fn in_deleting_order(mut shapes: Vec<ShapeView>) -> impl Iterator<Item = Req
 
 impl History {
     /// Notes what an edit is about to change, for [`record`](Self::record).
-    pub fn before(&self, layout: &Layout, request: &Request, own: &[Writer]) -> Step {
+    pub fn before(&mut self, layout: &Layout, request: &Request, own: &[Writer]) -> Step {
         let mut edit = Step::before(layout, request);
+        if self.open.as_ref().is_some_and(|open| open.has_strayed(layout)) || edit.takes_away_a_namesake() {
+            self.follow_ids(layout);
+        }
         self.open.iter().for_each(|open| open.mark_interruptions(&mut edit, layout, own));
         edit
     }
@@ -96,6 +100,7 @@ impl History {
                 passing.rewrite(step, &|gone| !then.is_news(layout, own, gone));
             }
         }
+        self.note_made(&mut before, layout);
         self.open.get_or_insert_with(|| Step::at(layout)).absorb(before, layout);
     }
 

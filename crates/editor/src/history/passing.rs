@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use loft_layout::{Id, Layout, Request, Value, free_id, identity_in, rename_shapes};
 
+use super::meaning::Sort;
 use super::step::{Removed, Step, Unchecked};
 
 /// Whether a step had seen something.
@@ -88,8 +89,15 @@ impl Passing {
     }
 
     pub fn rewrite(&self, step: &mut Step, knew: Knew) {
-        let [shape, constraint, check] =
-            [&self.shapes, &self.constraints, &self.checks].map(|passed| |id: &str| passed.id(id, knew));
+        step.rename(|sort, id| [&self.shapes, &self.constraints, &self.checks][sort as usize].id(id, knew));
+    }
+}
+
+impl Step {
+    /// Gives all that it names other ids.
+    pub(super) fn rename(&mut self, new: impl Fn(Sort, &str) -> String) {
+        let new = &new;
+        let [shape, constraint, check] = Sort::ALL.map(|sort| move |id: &str| new(sort, id));
         let text = |text: &str| rename_shapes(text, |id| Some(shape(id))).unwrap_or_else(|| text.into());
         let restate = |request: &mut Request| {
             *request = request.with_shapes(shape);
@@ -100,21 +108,24 @@ impl Passing {
             }
         };
         let values = |all: &mut Vec<(String, Value)>| all.iter_mut().for_each(|(it, _)| *it = text(it));
-        rekey(&mut step.values, text, |it| it.shape = shape(&it.shape));
-        rekey(&mut step.fallen, text, |_| {});
-        rekey(&mut step.created, shape, restate);
-        rekey(&mut step.deleted, shape, restate);
-        rekey(&mut step.mounts, shape, values);
-        rekey(&mut step.typed, shape, values);
-        rekey(&mut step.defined, constraint, |(_, eq)| *eq = text(eq));
-        rekey(&mut step.removed, constraint, |Removed { definition, as_it_flowed, terms, .. }| {
+        rekey(&mut self.values, text, |it| it.shape = shape(&it.shape));
+        rekey(&mut self.fallen, text, |_| {});
+        rekey(&mut self.created, shape, restate);
+        rekey(&mut self.deleted, shape, restate);
+        rekey(&mut self.mounts, shape, values);
+        rekey(&mut self.typed, shape, values);
+        rekey(&mut self.defined, constraint, |(_, eq)| *eq = text(eq));
+        rekey(&mut self.removed, constraint, |Removed { definition, as_it_flowed, terms, .. }| {
             [definition, as_it_flowed].into_iter().for_each(restate);
             terms.iter_mut().for_each(|it| *it = text(it));
         });
-        rekey(&mut step.checked, check, restate);
-        rekey(&mut step.unchecked, check, |Unchecked { request, shapes, .. }| {
+        rekey(&mut self.checked, check, restate);
+        rekey(&mut self.unchecked, check, |Unchecked { request, shapes, .. }| {
             restate(request);
             shapes.iter_mut().for_each(|it| *it = shape(it));
         });
+        for sort in Sort::ALL {
+            rekey(&mut self.meant[sort as usize], |id| new(sort, id), |_| {});
+        }
     }
 }

@@ -7,6 +7,7 @@ use loft_layout::{
     WrittenBy, attribute_name, attributes_in, unwritten_mounts,
 };
 
+use super::meaning::Meant;
 use crate::figure::axis_of;
 use crate::items;
 
@@ -68,6 +69,8 @@ pub struct Step {
     /// The checks that it added, and those that it removed.
     pub(super) checked: BTreeMap<String, Request>,
     pub(super) unchecked: BTreeMap<String, Unchecked>,
+    /// For each [sort](super::meaning::Sort), what its ids stand for.
+    pub(super) meant: [BTreeMap<String, Meant>; 3],
 }
 
 /// The request that would make a shape as it is now.
@@ -142,6 +145,7 @@ impl Step {
             let sources = sources.into_iter().map(|it| (it.name(), [it.value(), it.value()]));
             step.fallen = sources.filter(|(name, _)| !step.values.contains_key(name)).collect();
         }
+        step.note_meant_before(layout);
         step
     }
 
@@ -208,6 +212,7 @@ impl Step {
 
     /// Takes in the notes on an edit that has now been made.
     pub(super) fn absorb(&mut self, edit: Self, layout: &Layout) {
+        self.meant.iter_mut().zip(edit.meant).for_each(|(all, more)| all.extend(more));
         if edit.values.values().any(|change| change.interrupted) {
             self.fallen.clear();
         }

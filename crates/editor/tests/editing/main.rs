@@ -11,6 +11,7 @@ mod history;
 mod joints;
 mod losses;
 mod monkey;
+mod namesakes;
 mod piping;
 mod problems;
 mod restoring;

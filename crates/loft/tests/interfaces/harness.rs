@@ -11,7 +11,7 @@ use tempfile::TempDir;
 
 pub const LOFT: &str = env!("CARGO_BIN_EXE_loft");
 /// Only there so that a hang ends as a failure.
-const PATIENCE: Duration = Duration::from_secs(120);
+pub const PATIENCE: Duration = Duration::from_secs(120);
 
 pub struct Yard {
     pub cluster: LocalCluster,

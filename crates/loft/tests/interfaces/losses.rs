@@ -2,11 +2,11 @@
 
 use std::io::{BufRead, BufReader, Write};
 use std::process::Stdio;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
 
-use crate::harness::{User, Yard, converge, json_lines, success};
+use crate::harness::{PATIENCE, User, Yard, converge, json_lines, success};
 
 fn loss(user: &mut User, event: &str, shape: &str) -> Value {
     user.client.wait_for(|line| line["event"] == event && line["shape"] == shape).unwrap()
@@ -184,4 +184,41 @@ fn a_rejection_is_printed_though_the_run_that_emptied_the_journal_was_killed() {
     let mut ana = yard.user_with(0, &["--dir", "folder"]);
     ana.sync();
     assert_eq!(ana.client.unclaimed.iter().filter(|it| it["constraint"] == "inside").count(), 1);
+}
+
+#[test]
+fn runs_that_are_killed_hand_on_their_work_and_what_they_have_told() {
+    let yard = Yard::small();
+    let wait_for_keepsake = |has: &dyn Fn(Value) -> bool| {
+        let read =
+            || serde_json::from_slice(&std::fs::read(yard.dir.path().join("folder/watched")).ok()?).ok();
+        let deadline = Instant::now() + PATIENCE;
+        while !read().is_some_and(has) {
+            assert!(Instant::now() < deadline, "the keepsake is not renewed");
+            std::thread::sleep(Duration::from_millis(10));
+        }
+    };
+    let (mut ana, mut ben) = (yard.user_with(0, &["--dir", "folder"]), yard.user(0));
+    ben.boxes("A B");
+    converge(&mut [&mut ana, &mut ben]);
+    ben.go("offline");
+    ana.set(json!({"A.label": "Inlet"}));
+    ana.sync();
+    // With an unsaved edit in it, the journal is never emptied.
+    ana.go("offline");
+    ana.set(json!({"B.y": 1}));
+    wait_for_keepsake(&|it| it["writes"].to_string().contains("Inlet"));
+    drop(ana);
+
+    let mut ana = yard.user_with(0, &["--dir", "folder"]);
+    ana.sync();
+    ben.delete("A");
+    ben.go("online");
+    assert_eq!(loss(&mut ana, "overridden", "A")["lost"], json!({"A.label": "Inlet"}));
+    wait_for_keepsake(&|it| it["reported"] != json!([]));
+    drop(ana);
+
+    let mut ana = yard.user_with(0, &["--dir", "folder"]);
+    ana.sync();
+    assert!(ana.client.unclaimed.iter().all(|it| it["event"] != "overridden"));
 }

@@ -1,0 +1,40 @@
+//! Keeping a request on its shapes until it is made. Their ids may pass to namesakes meanwhile.
+
+use std::collections::BTreeMap;
+
+use loft_layout::{Id, Layout, Request, attributes_in};
+
+use crate::items;
+
+/// The shapes that some ids stood for.
+#[derive(Default)]
+pub struct Named(BTreeMap<String, Id>);
+
+impl Named {
+    /// Those in a request's definitions and checks.
+    pub fn in_ties(layout: &Layout, request: &Request) -> Self {
+        let texts = items(request).iter().filter_map(|item| match item {
+            Request::Define { eq: text, .. } | Request::Check { rule: text, .. } => Some(text),
+            _ => None,
+        });
+        let names = texts.flat_map(|text| attributes_in(text).unwrap_or_default());
+        Self(
+            names
+                .filter_map(|(name, _)| Some((layout.shape(&name)?.id(), name)))
+                .map(|(id, it)| (it, id))
+                .collect(),
+        )
+    }
+
+    /// A request with the ids that they show now. One that is gone gets an id that no other shape shows.
+    pub fn follow(&self, layout: &Layout, request: &Request) -> Request {
+        if let Request::Batch(items) = request {
+            return Request::Batch(items.iter().map(|item| self.follow(layout, item)).collect());
+        }
+        request.with_shapes(|name| match self.0.get(name).map(|&id| (id, layout.shape_with(id))) {
+            Some((_, Some(shape))) => shape.name().into(),
+            Some((id, None)) if layout.shape(name).is_some() => format!("{name}~{id:?}"),
+            _ => name.into(),
+        })
+    }
+}

@@ -1,0 +1,124 @@
+//! A gesture and its undo stay with their own shapes when a colleague's edit changes who shows an id.
+
+use loft_editor::Host;
+use serde_json::{Value as Json, json};
+
+use crate::desk::{Desk, RUN};
+
+/// Ana and then Ben have each imported a piped tank under the same ids, 5 m apart, and not met yet.
+fn apart() -> (Desk, Desk) {
+    let mut ana = Desk::new(&[]);
+    let mut ben = ana.colleague();
+    let lines = [&RUN[..], &[r#"{"check":"clear","rule":"V.x >= T.right"}"#]].concat();
+    let file = loft_formats::read_layout(lines.join("\n").as_bytes()).unwrap();
+    let text = loft_formats::edit_json(&loft_layout::Request::Batch(file.edits));
+    for (desk, now_us) in [(&mut ana, 1_000), (&mut ben, 2_000)] {
+        desk.host.now_us = now_us;
+        desk.run("beginImport");
+        assert_eq!(desk.call("import", json!({"text": text})), true);
+    }
+    assert!(ana.set("T", "y", "5000"));
+    (ana, ben)
+}
+
+fn meet(ana: &mut Desk, ben: &mut Desk) {
+    ana.exchange(ben);
+    ana.judge_for(ben);
+}
+
+/// One number of each shape of a kind, the oldest first.
+fn all(desk: &Desk, kind: &str, field: &str) -> Vec<f64> {
+    let shapes = desk.host.layout.shapes().filter(|it| it.kind() == kind);
+    shapes.map(|it| desk.mm([&it.attribute(field).unwrap().name()])[0]).collect()
+}
+
+fn delete(desk: &mut Desk, shapes: &[&str]) {
+    desk.select(shapes);
+    desk.run("delete");
+}
+
+#[test]
+fn a_fitting_comes_back_on_its_own_pipe() {
+    for deleted in [&[["V"]][..], &[["V"], ["P"]]] {
+        let (mut ana, mut ben) = apart();
+        deleted.iter().for_each(|shapes| delete(&mut ben, shapes));
+        meet(&mut ana, &mut ben);
+        deleted.iter().for_each(|_| assert_eq!(ben.run("undo"), Json::Null));
+        assert_eq!(all(&ben, "valve", "y"), [5080.0, 80.0]);
+        let tank =
+            ben.host.layout.shapes().filter(|it| it.kind() == "tank").last().unwrap().name().into_owned();
+        assert!(ben.set(&tank, "y", "100"));
+        assert_eq!([all(&ben, "valve", "y"), all(&ben, "text", "y")], [[5080.0, 180.0], [5020.0, 120.0]]);
+        assert_eq!((ben.equations().len(), ben.host.layout.checks().count()), (14, 2));
+    }
+}
+
+#[test]
+fn an_import_is_undone_after_its_namesakes_have_arrived() {
+    let (mut ana, mut ben) = apart();
+    delete(&mut ben, &["V"]);
+    assert_eq!(ben.run("undo"), Json::Null);
+    meet(&mut ana, &mut ben);
+    assert_eq!(ben.run("undo"), Json::Null);
+    assert_eq!(
+        (all(&ben, "tank", "y"), ben.host.layout.shape_count(), ben.equations().len()),
+        (vec![5000.0], 4, 7)
+    );
+}
+
+fn drag_to(desk: &mut Desk, dy: i64) {
+    desk.call("dragTo", json!({"delta": [0, dy], "snap": false}));
+}
+
+#[test]
+fn a_drag_goes_on_with_its_own_shape_and_can_be_taken_back() {
+    for (handle, field, end) in
+        [(Json::Null, "y", [5000.0, 50.0]), (json!(["middle", "high"]), "h", [200.0, 250.0])]
+    {
+        for ops in [&["drop", "undo"][..], &["cancelDrag"]] {
+            let (mut ana, mut ben) = apart();
+            ben.select(&["T"]);
+            ben.call("beginDrag", json!({"handle": handle}));
+            drag_to(&mut ben, 20);
+            meet(&mut ana, &mut ben);
+            drag_to(&mut ben, 50);
+            assert_eq!(all(&ben, "tank", field), end);
+            ops.iter().for_each(|op| drop(ben.run(op)));
+            assert_eq!(all(&ben, "tank", field), [end[0], end[1] - 50.0]);
+        }
+    }
+}
+
+#[test]
+fn a_drag_does_not_pass_to_the_namesake_of_a_shape_that_is_deleted_under_it() {
+    let (mut ana, mut ben) = apart();
+    meet(&mut ana, &mut ben);
+    ana.select(&["T"]);
+    ana.run("beginDrag");
+    drag_to(&mut ana, 20);
+    delete(&mut ben, &["T"]);
+    ana.exchange(&mut ben);
+    drag_to(&mut ana, 50);
+    ana.run("cancelDrag");
+    assert_eq!(all(&ana, "tank", "y"), [0.0]);
+}
+
+#[test]
+fn a_constraint_that_was_turned_down_is_offered_again_on_its_own_shape() {
+    for (is_rejected, op) in [(true, "fix"), (true, "watch"), (false, "fix"), (false, "watch")] {
+        let mut ana = Desk::boxes(&[(0, 0), (300, 0)], if is_rejected { &[] } else { &["B.y = A.y"] });
+        let mut ben = ana.colleague();
+        for (desk, now_us, y) in [(&mut ana, 1_000, 5_000), (&mut ben, 2_000, 0)] {
+            desk.host.now_us = now_us;
+            let tank = json!({"op": "create", "shape": "T", "kind": "tank", "y": y}).to_string();
+            desk.host.edit(&loft_formats::parse_edit(&tank).unwrap()).unwrap();
+        }
+        assert!(!is_rejected || ana.define("B.y = A.y"));
+        assert!(ben.define("T.y = A.y"));
+        assert_eq!(ben.define("B.y = T.y"), is_rejected);
+        meet(&mut ana, &mut ben);
+        assert_eq!(ben.call(op, json!({"index": 0})), true, "{op}");
+        assert_eq!((all(&ben, "tank", "y"), ben.mm(["B.y"])), (vec![5000.0, 0.0], [0.0]), "{op}");
+        assert_eq!(ben.host.layout.problems(), [], "{op}");
+    }
+}
