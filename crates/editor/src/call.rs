@@ -161,6 +161,8 @@ enum Op {
     TakeBack {
         text: String,
         identity: String,
+        #[serde(default)]
+        neighbours: std::collections::BTreeMap<String, String>,
         same: Option<bool>,
     },
     Undo,
@@ -257,7 +259,10 @@ impl Editor {
             }
             Op::Watch => json!(self.watch(host)),
             Op::Fix { index } => json!(self.fix(host, index)),
-            Op::TakeBack { text, identity, same } => json!(self.take_back(host, &text, &identity, same)),
+            Op::TakeBack { text, identity, neighbours, same } => {
+                let neighbours = crate::named::Named::living(host.layout(), neighbours);
+                json!(self.take_back(host, &text, &identity, &neighbours, same))
+            }
             Op::Undo => json!(self.travel(host, Way::Undo)),
             Op::Redo => json!(self.travel(host, Way::Redo)),
         }

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use loft_layout::{Id, Layout, Request, attributes_in};
+use loft_layout::{Id, Layout, Loss, Request, attributes_in, identity_in};
 
-use crate::items;
+use crate::{Editor, items};
 
 /// The shapes that some ids stood for.
 #[derive(Default)]
@@ -26,6 +26,12 @@ impl Named {
         )
     }
 
+    /// Those of a loss's [neighbours](Editor::neighbours) that are still there. Any other may have been brought back.
+    pub fn living(layout: &Layout, neighbours: BTreeMap<String, String>) -> Self {
+        let identity = |text| identity_in(&format!("~{text}")).filter(|&id| layout.shape_with(id).is_some());
+        Self(neighbours.into_iter().filter_map(|(name, text)| Some((name, identity(text)?))).collect())
+    }
+
     /// A request with the ids that they show now. One that is gone gets an id that no other shape shows.
     pub fn follow(&self, layout: &Layout, request: &Request) -> Request {
         if let Request::Batch(items) = request {
@@ -36,5 +42,14 @@ impl Named {
             Some((id, None)) if layout.shape(name).is_some() => format!("{name}~{id:?}"),
             _ => name.into(),
         })
+    }
+}
+
+impl Editor {
+    /// The identities of the other shapes that a loss's edit names, by their ids, to be given when it is taken back.
+    pub fn neighbours(layout: &Layout, loss: &Loss) -> BTreeMap<String, String> {
+        let Named(mut all) = Named::in_ties(layout, &Request::Batch(loss.remake.clone()));
+        all.retain(|name, _| Some(name) != loss.shape.as_ref());
+        all.into_iter().map(|(name, id)| (name, format!("{id:?}"))).collect()
     }
 }

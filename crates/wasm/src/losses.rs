@@ -19,6 +19,7 @@ pub fn describe(layout: &Layout, loss: &Loss) -> Json {
     described["restore"] = loss.request().map(|request| parsed(&loft_formats::edit_json(&request))).into();
     described.as_object_mut().map(|fields| fields.remove("later"));
     described["identity"] = format!("{:?}", loss.identity).into();
+    described["neighbours"] = json!(Editor::neighbours(layout, loss));
     if let Some(as_of_us) = loss.as_of_us {
         described["asOfUs"] = as_of_us.into();
     }

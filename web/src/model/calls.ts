@@ -224,7 +224,10 @@ export type Calls = {
   watch: [None, boolean];
   fix: [{ index: number }, boolean];
   /** Makes a loss's `restore`, and answers why any parts of it were refused. */
-  takeBack: [{ text: string; identity: string; same?: boolean }, string[] | null];
+  takeBack: [
+    { text: string; identity: string; neighbours?: Record<string, string>; same?: boolean },
+    string[] | null,
+  ];
   /** These two answer what there is to say, if anything. */
   undo: [None, string | null];
   redo: [None, string | null];

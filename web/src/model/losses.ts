@@ -18,6 +18,8 @@ export type Loss = {
   writer: string | null;
   sure: boolean;
   restore: Batch | null;
+  /** The identities of the other shapes that `restore` names, by the ids that they had. */
+  neighbours?: Record<string, string>;
   /** If `restore` comes from a note, the time up to which that had colleagues' changes, or 0 if it has none. */
   asOfUs?: number;
 };

@@ -2,6 +2,7 @@
 
 use loft_layout::{Layout, Refit, Request, Value, attribute_name, attributes_in, split_attribute};
 
+use crate::named::Named;
 use crate::{Editor, Host, items};
 
 /// The same edit for a shape that was there when it was worked out, whatever its id is now. If that one is gone, it
@@ -68,10 +69,11 @@ impl Editor {
         host: &mut impl Host,
         text: &str,
         identity: &str,
+        neighbours: &Named,
         is_same: Option<bool>,
     ) -> Option<Vec<String>> {
         let request = match loft_formats::parse_edit(text) {
-            Ok(request) => aimed_at(host.layout(), identity, request),
+            Ok(request) => aimed_at(host.layout(), identity, neighbours.follow(host.layout(), &request)),
             Err(error) => return Some(vec![error.to_string()]),
         };
         self.end_drag();

@@ -1,6 +1,6 @@
 //! A gesture and its undo stay with their own shapes when a colleague's edit changes who shows an id.
 
-use loft_editor::Host;
+use loft_editor::{Editor, Host, Solo};
 use serde_json::{Value as Json, json};
 
 use crate::desk::{Desk, RUN};
@@ -121,4 +121,26 @@ fn a_constraint_that_was_turned_down_is_offered_again_on_its_own_shape() {
         assert_eq!((all(&ben, "tank", "y"), ben.mm(["B.y"])), (vec![5000.0, 0.0], [0.0]), "{op}");
         assert_eq!(ben.host.layout.problems(), [], "{op}");
     }
+}
+
+#[test]
+fn a_lost_shape_is_brought_back_on_its_own_neighbour() {
+    let (mut ana, mut ben) = apart();
+    let mut cat = Desk { host: Solo::new(3), editor: Editor::new(3) };
+    (cat.host.layout, cat.host.now_us) = (ben.host.layout.clone(), 3_000);
+    cat.editor.layout_reloaded(&cat.host.layout);
+    assert!(ben.set("L", "label", "Outlet"));
+    delete(&mut cat, &["L"]);
+    ben.host.watch.apply(&mut ben.host.layout, &cat.host.edits[0]);
+    ben.host.layout.solve();
+    let loss = ben.losses().remove(0);
+    let (text, identity) =
+        (loft_formats::edit_json(&loss.request().unwrap()), format!("{:?}", loss.identity));
+    let neighbours = Editor::neighbours(&ben.host.layout, &loss);
+    ana.host.watch.apply(&mut ana.host.layout, &ben.host.edits.remove(0));
+    ana.host.watch.apply(&mut ana.host.layout, &cat.host.edits[0]);
+    meet(&mut ana, &mut ben);
+    let args = json!({"text": text, "identity": identity, "neighbours": neighbours, "same": false});
+    assert_eq!(ben.call("takeBack", args), json!([]));
+    assert_eq!((all(&ben, "text", "y"), ben.equations().len()), (vec![5020.0, 20.0], 14));
 }

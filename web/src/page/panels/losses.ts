@@ -120,6 +120,7 @@ export function lossList(scope: string): HTMLElement[] {
     const refusals = await call("takeBack", {
       text: JSON.stringify(restore),
       identity: entry.identity,
+      neighbours: entry.neighbours,
       same,
     });
     if (!refusals) return askWhether(entry);
