@@ -8,6 +8,9 @@
 
 **Fix.** While a change waits, an arbiter makes way if a voter reaches all that it does and more. Passing on each fact that a step needs would have made every safety condition depend on hearsay.
 
+The tester `stall` showed that any other broken link at that voter defeated this, as when one server at each site is cut off from its neighbours. Now it is enough that the voter reaches more of the sites that change, and a majority
+of all voters. No two servers can each look better to the other, since one that reaches more of all reaches no fewer of those.
+
 **Cost.** An election or a few, 5 s apart, until one falls to the third site.
 
-**Test.** `a_server_is_replaced_at_a_site_that_the_arbiter_reaches_only_through_the_third`.
+**Tests.** `a_server_is_replaced_at_a_site_that_the_arbiter_reaches_only_through_the_third` and the two after it.

@@ -104,9 +104,9 @@ async fn needed_first(node: &Node) -> Option<String> {
         Some(format!(
             "{}: {}",
             peer.name,
-            problem
-                .as_deref()
-                .unwrap_or("it is restarting, or has yet to vote or to hear from its whole site")
+            problem.as_deref().unwrap_or(
+                "it is restarting, or has yet to vote, to reach the arbiter or to hear from its whole site"
+            )
         ))
     };
     lacking(&|site| site == node.own().site).or_else(|| lacking(&|_| true))

@@ -56,15 +56,24 @@ impl Server {
                 && (*trailing_rulings > own || is_blind && has_two_sites(cx, |it| !unreached.contains(&it)))
         };
         // The arbiter must hear for itself from the servers that a change waits for.
-        let reaches_more = |peer: usize| {
+        let reaches_more = |peer: usize, matters: &dyn Fn(usize) -> bool| {
             let Peer { is_hung, last_entry, unreached, .. } = &cx.peers[peer];
-            let own = Vec::from_iter(cx.config.peers().filter(|&it| !cx.reaches(it)));
+            let voters = &cx.panel().voters;
+            let could_win = 2 * voters.iter().filter(|it| !unreached.contains(it)).count() > voters.len();
+            let own = Vec::from_iter(cx.config.peers().filter(|&it| matters(it) && !cx.reaches(it)));
+            let its = Vec::from_iter(unreached.iter().filter(|&&it| matters(it)));
             !is_hung
                 && last_entry.is_some()
-                && unreached.len() < own.len()
-                && unreached.iter().all(|it| own.contains(it))
+                && could_win
+                && its.len() < own.len()
+                && its.iter().all(|it| own.contains(it))
         };
-        let is_outreached = self.steward.awaited().is_some() && cx.reachable().any(reaches_more);
+        let roster = &cx.config.roster;
+        let is_changing = |server: usize| {
+            roster.seats.get(server).is_some_and(|seat| roster.changing_sites().any(|site| site == seat.site))
+        };
+        let is_outreached = self.steward.awaited().is_some()
+            && cx.reachable().any(|peer| reaches_more(peer, &is_changing) || reaches_more(peer, &|_| true));
         let is_outrun = self.office.is_some() && (is_outreached || cx.reachable().any(is_better));
         let progress = if is_outreached { 0 } else { own };
         let since = self.outrun.filter(|&(it, _)| it == progress).unwrap_or((progress, cx.now_us()));

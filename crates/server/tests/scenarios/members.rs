@@ -80,6 +80,35 @@ fn a_server_is_replaced_at_a_site_that_the_arbiter_reaches_only_through_the_thir
 }
 
 #[test]
+fn and_while_a_server_of_the_third_is_cut_off_from_its_neighbours() {
+    let mut cluster = Cluster::new(3, 3);
+    let [near, far] = cluster.detour();
+    let third = (far[0] + 3) % 9;
+    cluster.crash(far[2]);
+    cluster.part(&near, &[9]);
+    cluster.part(&[third], &[third + 1, third + 2]);
+    begin(&mut cluster, &[far[2] / 3], &[far[2]]);
+    finish(&mut cluster, near[0]);
+    assert!(cluster.server(near[0]).roster().is_retired(far[2]));
+}
+
+#[test]
+fn the_arbiter_is_replaced_while_it_and_one_server_at_each_other_site_reach_no_neighbour() {
+    let mut cluster = Cluster::new(3, 3);
+    let arbiter = cluster.arbiter().unwrap();
+    for site in 0..3 {
+        let [lone, one, other] = [0, 1, 2].map(|step| 3 * site + (arbiter + step) % 3);
+        cluster.part(&[lone], &[one, other]);
+    }
+    cluster.part(&[arbiter], &[9]);
+    cluster.run(3 * SECOND);
+    assert_eq!(cluster.arbiter(), Some(arbiter));
+    begin(&mut cluster, &[arbiter / 3], &[arbiter]);
+    finish(&mut cluster, (arbiter + 4) % 9);
+    assert!(cluster.server((arbiter + 4) % 9).roster().is_retired(arbiter));
+}
+
+#[test]
 fn a_whole_site_moves_to_new_servers_only_once_they_hold_its_edits() {
     let mut cluster = Cluster::new(1, 3);
     let copy = cluster.open(0);
