@@ -27,6 +27,8 @@ pub(crate) struct Context {
     pub is_hung: bool,
     /// Whether it takes no more items, so that its disk keeps the room to catch up once a site that is away returns.
     pub is_full: bool,
+    /// Whether that room is all that it has, even if it takes items.
+    pub is_cramped: bool,
     /// How often it has heard of a new run at its site.
     pub starts_heard: u64,
     /// Whether a majority of its site has counted at once. Until then it may hold saved edits that it does not show.

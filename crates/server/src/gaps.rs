@@ -47,11 +47,12 @@ pub(crate) struct Gaps {
 
 impl Gaps {
     /// The most batches that it is quicker to read from a log than to get by a patch. That goes by their edits. A small
-    /// disk budget lowers it, since a patch spares this server's log.
+    /// disk budget or a nearly full disk lowers it, since a patch spares this server's log.
     pub fn most_batches(&self, cx: &Context) -> u64 {
         let affordable = (cx.config.disk_budget_bytes / BUDGET_BYTES_FOR_AN_EDIT).max(1);
         let most = cx.config.merge_after_batches.min(affordable) / self.batch_edits.max(1);
-        self.window_items.map_or(most, |items| most.min(items * MAX_WINDOWS))
+        let windows = if cx.is_cramped { 1 } else { MAX_WINDOWS };
+        self.window_items.map_or(most, |items| most.min(items * windows))
     }
 
     pub fn answered(&mut self, cx: &Context, peer: usize, id: u64, items: &[Arc<Item>]) {

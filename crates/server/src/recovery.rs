@@ -98,6 +98,7 @@ pub fn start(
         is_witness: false,
         is_hung: false,
         is_full: false,
+        is_cramped: false,
         starts_heard: 0,
         has_counted: false,
         arbiter_known_us: now.monotonic_us,

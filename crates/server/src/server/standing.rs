@@ -45,7 +45,8 @@ impl Server {
         if self.probation.take_if(|join| join.is_vouched_for(cx)).is_some() {
             (cx.is_witness, self.next_report_us) = (true, 0);
         }
-        cx.is_full = self.shelf.is_full() && is_a_site_away(cx);
+        cx.is_cramped = self.shelf.is_full();
+        cx.is_full = cx.is_cramped && is_a_site_away(cx);
         let own = self.settlement.place().done.rulings;
         // Where one site could commit alone, an arbiter must hear that two hold what it rules on.
         let is_blind = cx.members.is_lopsided

@@ -130,6 +130,38 @@ fn a_site_with_full_disks_catches_up_unaided_even_if_the_heal_is_only_through_th
 }
 
 #[test]
+fn a_full_disk_does_not_log_all_that_it_has_shed_at_the_heal() {
+    let (mut cluster, west) = with_small_disks_filled(|config| {
+        small_disk(config);
+        config.disk_margin_bytes = if config.me / 3 == 1 { u64::MAX } else { 0 };
+        (config.disk_budget_bytes, config.window_bytes) = (1 << 30, 16_000);
+    });
+    drag(&mut cluster, &[west], 600);
+    let before_bytes = cluster.status(3).disk_bytes;
+    cluster.cut.clear();
+    cluster.until("it has caught up", |it| it.status(3).latest_us == it.status(0).latest_us);
+    assert!(cluster.status(3).disk_bytes < 2 * before_bytes, "the heal fills its disk");
+    assert_all_catch_up(cluster, west);
+}
+
+/// A known issue: it sheds only while a site is out of reach.
+#[test]
+#[should_panic(expected = "its disk goes on filling")]
+fn a_full_disk_is_not_filled_while_settlement_waits_for_one_server() {
+    let mut cluster = Cluster::tuned(3, 3, |config| {
+        small_disk(config);
+        config.disk_margin_bytes = if config.me / 3 == 1 { u64::MAX } else { 0 };
+    });
+    let (west, _) = link(&mut cluster, 0, 1);
+    [7, 8].into_iter().for_each(|server| cluster.crash(server));
+    cluster.start(7);
+    drag(&mut cluster, &[west], 150);
+    let before_bytes = cluster.status(3).disk_bytes;
+    drag(&mut cluster, &[west], 150);
+    assert!(cluster.status(3).disk_bytes < before_bytes * 5 / 4, "its disk goes on filling");
+}
+
+#[test]
 fn one_full_disk_holds_up_neither_its_site_nor_verdicts() {
     let (mut cluster, west) = with_small_disks_filled(|config| {
         small_disk(config);
