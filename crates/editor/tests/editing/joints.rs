@@ -116,6 +116,20 @@ fn pipes_that_lie_over_each_other_are_listed_whichever_side_of_the_joint_follows
 }
 
 #[test]
+fn so_are_two_on_one_end_of_a_pipe_with_no_length() {
+    let mut ana = Desk::boxes(&[], &[]);
+    let pipes = ana.pipe(&[[0, 0], [800, 0], [800, 900]]);
+    ana.host.edits.clear();
+    let mut ben = ana.colleague();
+    ana.pipe(&[[800, 900], [1600, 900]]);
+    ben.pipe(&[[800, 900], [1900, 900]]);
+    ana.exchange(&mut ben);
+    let listed = ana.wrongs();
+    assert!(listed.len() == 1 && ana.set(&pipes[1], "y2", "0"));
+    assert_eq!((ana.mm([&format!("{}.y1", pipes[1])]), ana.wrongs()), ([0.0], listed));
+}
+
+#[test]
 fn what_two_people_put_in_one_place_is_listed() {
     let mut ana = Desk::boxes(&[(0, 0), (2000, 0)], &[]);
     let mut ben = ana.colleague();

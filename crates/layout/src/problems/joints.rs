@@ -188,20 +188,26 @@ impl Layout {
         parts.map(|(part, mount, _)| (part, mount)).filter(|&(part, _)| self.is_on(part, host)).collect()
     }
 
+    /// Whether an end is tied to the second end of a pipe with no length, which is another place than its first.
+    fn is_at_far_end_of_point(&self, part: Part, host: u32) -> bool {
+        let is_tied = || {
+            let (own, far) =
+                (self.shapes.attr(part.shape, &part.position()[0])?, self.shapes.attr(host, &ENDS[1][0])?);
+            Some(self.solver.constraints_at(own).any(|con| self.solver.terms(con).any(|term| term == far)))
+        };
+        self.pair(host, &ENDS[0]) == self.pair(host, &ENDS[1]) && is_tied() == Some(true)
+    }
+
     /// Adds the pipes that leave a shape at one place in one direction, and the fittings that overlap on it. The tools
     /// keep clear of what they can see, so these come from people who had not seen each other's work.
     pub(super) fn find_overlaps(&self, host: u32, guests: &[(Part, Attr)], found: &mut Vec<Problem>) {
-        if self.pair(host, &ENDS[0]).is_some_and(|start| Some(start) == self.pair(host, &ENDS[1])) {
-            // The two ends of a pipe with no length are not one place.
-            return;
-        }
         // Each is a line, and the stretch of it that the part takes up.
         let stretch = |(part, mount): (Part, Attr)| {
             let (line, span) = if part.is_end() {
                 let [at, far] = [part.index, 1 - part.index].map(|end| self.pair(part.shape, &ENDS[end]));
                 let (at, far) = at.zip(far).filter(|(at, far)| at != far)?;
                 let axis = self.line(part.shape)?.heading()?;
-                (Some((at, axis, far[axis] > at[axis])), [0, 1])
+                (Some((at, axis, far[axis] > at[axis], self.is_at_far_end_of_point(part, host))), [0, 1])
             } else {
                 let axis = self.line(host)?.heading()?;
                 self.holds_on(part, host, 1 - axis).then_some(())?;
