@@ -15,3 +15,6 @@ A second deletion removes every tie too, and must count for nothing.
 A removal that meets the deletion only inside a patch is not an edit that the list sees. If the constraint was older than the cut, it comes back with the shape, as it was when deleted.
 
 **Beside it,** two edits of one deleted shape gave two losses, and the second `restore` was refused as a duplicate, so its value stayed lost. Each now brings back all of its author's values. Merging the events would have dropped the `id` of one edit.
+
+The same tester then found a native `restore` refused whole, when its author's lost lock clashed with one that the shape had. The page already left such parts out. The client now tries the edit first, and names what it leaves out
+(`a_constraint_that_would_be_refused_does_not_keep_the_shape_away`).

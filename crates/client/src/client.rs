@@ -13,7 +13,7 @@ use anyhow::{Context as _, Result, bail};
 use futures_util::FutureExt;
 use loft_cluster::{ClusterFile, Node};
 use loft_copy::{Action, Applied, Config, Event, LocalCopy, Store, Witness};
-use loft_layout::{Layout, Refusal, Request, Writer};
+use loft_layout::{Layout, Loss, Refit, Refusal, Request, Writer};
 use loft_link::Connector;
 use loft_link::reqwest::{self, RequestBuilder, StatusCode};
 use rustix::time::{ClockId, clock_gettime};
@@ -286,6 +286,11 @@ impl Client {
     /// The layout, solved.
     pub fn layout(&self) -> &Layout {
         self.copy.layout()
+    }
+
+    /// The edit that would [bring lost work back](Layout::restoring) now.
+    pub fn restoring(&mut self, loss: &Loss) -> Option<Refit> {
+        self.copy.restoring(loss)
     }
 
     /// How many own edits are not yet saved.

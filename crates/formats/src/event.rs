@@ -56,7 +56,7 @@ pub fn unconfirmed(restated: &[Result<Request, String>], id: Option<&str>) -> Ob
 }
 
 /// Work that fell to an edit whose author had not seen it. `id` is that of the own edit.
-pub fn loss(layout: &Layout, loss: &Loss, id: Option<&str>) -> ObjectWriter {
+pub fn loss(loss: &Loss, restore: Option<Refit>, id: Option<&str>) -> ObjectWriter {
     let name = match loss.cause {
         Cause::Overridden => "overridden",
         Cause::Overwrote => "overwrote",
@@ -70,11 +70,11 @@ pub fn loss(layout: &Layout, loss: &Loss, id: Option<&str>) -> ObjectWriter {
         .field("constraints", &loss.constraints)
         .field("writer", &loss.colleague.map(|writer| format!("{:x}", writer.get())))
         .field("sure", &loss.sure);
-    let Some(Refit { requests, later, .. }) = loss.request().map(|request| layout.refit(&request, None))
-    else {
+    let Some(Refit { requests, later, left_out, .. }) = restore else {
         return event.raw("restore", "null");
     };
     let event = event.raw("restore", &crate::edit_json(&Request::Batch(requests)));
+    let event = event.optional("left_out", (!left_out.is_empty()).then_some(left_out));
     if later.is_empty() { event } else { event.raw("later", &crate::edit_json(&Request::Batch(later))) }
 }
 

@@ -14,10 +14,9 @@ fn parsed(text: &str) -> Json {
 }
 
 pub fn describe(layout: &Layout, loss: &Loss) -> Json {
-    let mut described = parsed(&loft_formats::event::loss(layout, loss, None).finish());
+    let mut described = parsed(&loft_formats::event::loss(loss, None, None).finish());
     // It is fitted to the layout when it is taken back.
     described["restore"] = loss.request().map(|request| parsed(&loft_formats::edit_json(&request))).into();
-    described.as_object_mut().map(|fields| fields.remove("later"));
     described["identity"] = format!("{:?}", loss.identity).into();
     described["neighbours"] = json!(Editor::neighbours(layout, loss));
     if let Some(as_of_us) = loss.as_of_us {

@@ -77,7 +77,7 @@ impl Editor {
             Err(error) => return Some(vec![error.to_string()]),
         };
         self.end_drag();
-        let Refit { requests, later, renamed, is_in_doubt } = host.layout().refit(&request, is_same);
+        let Refit { requests, later, renamed, is_in_doubt, .. } = host.layout().refit(&request, is_same);
         if is_in_doubt {
             return None;
         }

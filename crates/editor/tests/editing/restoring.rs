@@ -59,7 +59,8 @@ fn hand_down(earlier: &Desk, later: &mut Desk) {
 
 /// A loss's event, as a native client prints it.
 fn event(desk: &Desk, loss: &Loss) -> Json {
-    serde_json::from_str(&loft_formats::event::loss(&desk.host.layout, loss, None).finish()).unwrap()
+    let restore = desk.host.layout.clone().restoring(loft_layout::Writer::from_random(9), loss);
+    serde_json::from_str(&loft_formats::event::loss(loss, restore, None).finish()).unwrap()
 }
 
 /// Ben has a valve N1, and Ana an earlier pump N1 that he has not seen.

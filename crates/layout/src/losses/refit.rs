@@ -1,6 +1,9 @@
 //! Fitting the edit that brings lost work back to a layout that has moved on since.
 
-use crate::{Layout, Request, ShapeView, Value, attributes_in, rename_shapes, shown_values, split_attribute};
+use super::Loss;
+use crate::{
+    Layout, Request, ShapeView, Value, Writer, attributes_in, rename_shapes, shown_values, split_attribute,
+};
 
 /// What can be made now of a [loss's edit](super::Loss::request).
 #[derive(Default)]
@@ -9,6 +12,8 @@ pub struct Refit {
     pub requests: Vec<Request>,
     /// The definitions and checks that name another shape which is gone.
     pub later: Vec<Request>,
+    /// Why each definition that was [left out](Layout::restoring) would be refused.
+    pub left_out: Vec<String>,
     /// The shape's old id and its new one, if another shape has taken the old.
     pub renamed: Option<[String; 2]>,
     /// A shape of its kind has its id, and may be itself, brought back and changed since. The edit is left as it was.
@@ -47,6 +52,20 @@ pub fn free_id(id: &str, is_taken: impl Fn(&str) -> bool) -> String {
 }
 
 impl Layout {
+    /// A loss's edit, fitted, without the definitions that would have it all refused. It changes nothing.
+    pub fn restoring(&mut self, writer: Writer, loss: &Loss) -> Option<Refit> {
+        let mut refit = self.refit(&loss.request()?, None);
+        let is_definition = |it: &Request| matches!(it, Request::Define { .. });
+        while refit.requests.iter().any(is_definition)
+            && let Err(refusal) = self.foresee(writer, &Request::Batch(refit.requests.clone()), &mut |_| ())
+            && let Some(at) = refusal.item.filter(|&at| refit.requests.get(at).is_some_and(is_definition))
+        {
+            refit.requests.remove(at);
+            refit.left_out.push(refusal.message);
+        }
+        Some(refit)
+    }
+
     /// Fits a loss's edit to this layout. The layout does not say whether a shape with a deleted one's id is that shape
     /// again, so `is_same` gives a person's word on it.
     pub fn refit(&self, edit: &Request, is_same: Option<bool>) -> Refit {

@@ -201,9 +201,11 @@ impl Session {
                 self.answers.print(event::unconfirmed(&restated, id(ticket)))?;
             }
             Event::Verdict { verdict, .. } => self.answers.print(event::verdict(&verdict))?,
-            Event::Lost(loss) => {
-                self.answers.print(event::loss(self.client.layout(), &loss, loss.ticket.and_then(id)))?
-            }
+            Event::Lost(loss) => self.answers.print(event::loss(
+                &loss,
+                self.client.restoring(&loss),
+                loss.ticket.and_then(id),
+            ))?,
             Event::Belated { edits } => {
                 let event = event::plain("belated", None).field("edits", &edits);
                 self.answers.print(event.field("message", &Belated::message(edits)))?;

@@ -4,7 +4,7 @@ use loft_editor::{Editor, Host, Solo};
 use loft_layout::{Cause, Loss, Request};
 use serde_json::json;
 
-use super::{edit, heir_of, pair, receive, reopened_with, server_after};
+use super::{edit, event, heir_of, pair, receive, reopened_with, server_after};
 use crate::desk::Desk;
 
 /// The equations that a loss's edit would define.
@@ -101,4 +101,19 @@ fn each_loss_on_a_deleted_shape_restores_all_of_its_authors_values() {
     assert_eq!(losses.len(), 2);
     later.host.edit(&losses[0].request().unwrap()).unwrap();
     assert_eq!([later.text("B.label"), later.text("B.part")], ["Inlet", "KW-7"]);
+}
+
+#[test]
+fn a_constraint_that_would_be_refused_does_not_keep_the_shape_away() {
+    let (mut ana, mut ben) = pair(&[]);
+    assert!(ana.set("B", "label", "Inlet"));
+    define(&mut ana, "anas", "B.x = 500");
+    define(&mut ben, "bens", "B.x = 100");
+    edit(&mut ben, json!({"op": "delete", "shape": "B"}));
+    let mut later = reopened_with(&ana, &ben.host.layout);
+    let loss = later.losses().remove(0);
+    let mut event = event(&later, &loss);
+    edit(&mut later, event["restore"].take());
+    assert_eq!((later.text("B.label"), later.equations()), ("Inlet".into(), vec!["B.x = 100".into()]));
+    assert!(event["left_out"][0].as_str().unwrap().contains("anas"), "{event}");
 }
