@@ -8,6 +8,7 @@
 | Undo put a deleted valve on the colleague's pipe, and would not take back an import. | Steps, which were rewritten only when [an own edit](an-undo-that-went-to-a-namesake.md) passed an id on | Each notes what its ids stand for. If one that is about to be used has strayed, all are rewritten. |
 | **Replace** on a rejection's card tied the colleague's shape. | The equation as it was typed | It is kept with its shapes' identities. |
 | **Bring it back** tied a tag to the colleague's shape. | The entry in the list of lost work | It has its neighbours' identities, which count for as long as they are there. |
+| Two changed one gap, and the loser's card named no rival. | The verdict, from before the loser's id passed to that rival | A derived id is looked up by the identity in it. |
 
 Steps still hold by its id what is gone, since it may be brought back. Another shape with that id is known to be a namesake if it is older, or if the step had seen it.
 

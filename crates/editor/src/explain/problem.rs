@@ -2,7 +2,9 @@
 
 use std::collections::VecDeque;
 
-use loft_layout::{ConstraintView, Id, Layout, Reason, Refusal, Request, Verdict, attributes_in};
+use loft_layout::{
+    ConstraintView, Id, Layout, Reason, Refusal, Request, Verdict, attributes_in, identity_in,
+};
 use rustc_hash::FxHashSet;
 use serde::Serialize;
 
@@ -99,7 +101,11 @@ fn responsible<'a>(
     more: usize,
 ) -> (Vec<ConstraintView<'a>>, usize) {
     let traced = definition.filter(|_| more > 0).and_then(|definition| layout.obstacles(definition));
-    (traced.unwrap_or_else(|| layout.constraints_named(with.iter()).collect()), with.len() + more)
+    // The id of a rejected constraint passes to a rival that was given it too.
+    let shown = with.iter().map(|name| {
+        identity_in(name).and_then(|id| layout.constraint_with(id)).map_or(name.into(), |it| it.name())
+    });
+    (traced.unwrap_or_else(|| layout.constraints_named(shown).collect()), with.len() + more)
 }
 
 fn is_piping(constraint: &ConstraintView) -> bool {

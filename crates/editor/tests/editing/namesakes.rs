@@ -1,6 +1,7 @@
 //! A gesture and its undo stay with their own shapes when a colleague's edit changes who shows an id.
 
 use loft_editor::{Editor, Host, Solo};
+use loft_layout::Ruling;
 use serde_json::{Value as Json, json};
 
 use crate::desk::{Desk, RUN};
@@ -143,4 +144,24 @@ fn a_lost_shape_is_brought_back_on_its_own_neighbour() {
     let args = json!({"text": text, "identity": identity, "neighbours": neighbours, "same": false});
     assert_eq!(ben.call("takeBack", args), json!([]));
     assert_eq!((all(&ben, "text", "y"), ben.equations().len()), (vec![5020.0, 20.0], 14));
+}
+
+#[test]
+fn a_rejection_names_the_rival_that_its_id_has_passed_to() {
+    let mut ana = Desk::boxes(&[(0, 0), (300, 0)], &["B.x = A.right + 200"]);
+    let mut ben = ana.colleague();
+    ben.host.now_us = 1_000;
+    for (desk, typed) in [(&mut ana, "30"), (&mut ben, "50")] {
+        assert_eq!(desk.call("setGap", json!({"constraint": "c1", "typed": typed})), true);
+    }
+    let accepted = Ruling { verdicts: ben.host.layout.judge(&[]).unwrap(), ..Ruling::default() };
+    ana.exchange(&mut ben);
+    for desk in [&mut ana, &mut ben] {
+        desk.host.layout.apply_ruling(&accepted);
+        desk.host.layout.solve();
+    }
+    ben.judge_for(&mut ana);
+    assert_eq!(ana.problem()["fixes"][0]["eq"], "B.x = A.right + 50");
+    assert_eq!(ana.call("fix", json!({"index": 0})), true);
+    assert_eq!(ana.equations(), ["B.x = A.right + 30"]);
 }
