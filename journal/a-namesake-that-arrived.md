@@ -12,8 +12,9 @@
 
 Steps still hold by its id what is gone, since it may be brought back. Another shape with that id is known to be a namesake if it is older, or if the step had seen it.
 
-**Not covered.** A namesake that is newer, and arrives after the step's own shape has gone, looks just like that shape brought back by a colleague, and is taken for it.
-An entry's neighbours are noted when it is listed, so a namesake that arrives between the deletion and the listing is taken for the neighbour.
+**Still open,** each with a test that is expected to fail. A namesake that is newer, and arrives after the step's own shape has gone, looks just like that shape brought back by a colleague, and is taken for it.
+An entry's neighbours are noted when it is listed, so a namesake that arrives between the deletion and the listing is taken for the neighbour. A client's `restore` has only ids.
+Mending that takes identities in the servers' list of deleted shapes, and was not tried.
 
 **Cost.** A step takes more memory for each shape and constraint that it names, and a drag looks each up at every move.
 

@@ -165,3 +165,35 @@ fn a_rejection_names_the_rival_that_its_id_has_passed_to() {
     assert_eq!(ana.call("fix", json!({"index": 0})), true);
     assert_eq!(ana.equations(), ["B.x = A.right + 30"]);
 }
+
+/// A known issue. To Ana's steps, Ben's pipe looks just like her own, brought back by a colleague.
+#[test]
+#[should_panic(expected = "the valve is on his pipe")]
+fn a_fitting_is_not_put_on_a_newer_namesake_of_a_pipe_that_is_gone() {
+    let (mut ana, mut ben) = apart();
+    [["V"], ["P"]].iter().for_each(|shapes| delete(&mut ana, shapes));
+    delete(&mut ben, &["V"]);
+    meet(&mut ana, &mut ben);
+    (0..3).for_each(|_| drop(ana.run("undo")));
+    assert_ne!(all(&ana, "valve", "y"), [80.0], "the valve is on his pipe");
+}
+
+/// A known issue. The deleted shape's ties were noted by id, and the neighbours are looked up only when it is listed.
+#[test]
+#[should_panic(expected = "the neighbour is her valve")]
+fn a_namesake_that_arrives_before_a_loss_is_listed_is_not_its_neighbour() {
+    let (ana, mut ben) = apart();
+    let valve = ben.host.layout.shape("V").unwrap().id();
+    let mut cat = Desk { host: Solo::new(3), editor: Editor::new(3) };
+    (cat.host.layout, cat.host.now_us) = (ben.host.layout.clone(), 3_000);
+    cat.editor.layout_reloaded(&cat.host.layout);
+    assert!(ben.set("L", "label", "Outlet"));
+    delete(&mut cat, &["L"]);
+    for edit in cat.host.edits.iter().chain(&ana.host.edits) {
+        ben.host.watch.apply(&mut ben.host.layout, edit);
+    }
+    ben.host.layout.solve();
+    let loss = ben.losses().remove(0);
+    let neighbours = Vec::from_iter(Editor::neighbours(&ben.host.layout, &loss).into_values());
+    assert_eq!(neighbours, [format!("{valve:?}")], "the neighbour is her valve");
+}
