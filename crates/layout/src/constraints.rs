@@ -156,6 +156,7 @@ impl Layout {
 
     /// Tries the waiting constraints that are accepted again, after some have moved up the order.
     pub(crate) fn retry_accepted(&mut self) {
+        self.solver.forget_marks();
         let queue: Queue =
             self.waiting.keys().map(|&con| (self.order(con), con)).filter(|entry| !entry.0.0).collect();
         self.drain(queue);
@@ -173,6 +174,7 @@ impl Layout {
 
     /// Tries every waiting constraint again, and some that were set aside, after any change in the order.
     pub(crate) fn retry_all(&mut self, aside: &[Con]) {
+        self.solver.forget_marks();
         self.waiting.forget_shared();
         let queue = self.waiting.keys().chain(aside).map(|&con| (self.order(con), con)).collect();
         self.drain(queue);
@@ -208,7 +210,7 @@ impl Layout {
 
     fn deactivate(&mut self, con: Con, keep: Option<(Attr, Keep)>, queue: &mut Queue) {
         self.solver.deactivate(con, keep);
-        let freed = self.waiting.freed_by(&self.solver, con);
+        let freed = self.waiting.freed_by(&self.solver, con, self.order(con));
         queue.extend(freed.into_iter().map(|other| (self.order(other), other)));
     }
 
@@ -232,36 +234,31 @@ impl Layout {
     /// Why a constraint does not fit, naming at least so many of its obstacles that are last in order.
     fn trace_clash(&self, con: Con, newest: usize) -> Clash {
         let attrs: Vec<Attr> = self.solver.terms(con).collect();
-        let trace = |since, newest| {
-            let clash = self.solver.clash(&attrs, self.solver.adjustable(con), Naming { since, newest });
+        let adjustable = self.solver.adjustable(con);
+        let found = |clash: Option<Clash>| {
             let clash = clash.expect("it does not fit");
             #[cfg(test)]
             crate::heal_tests::NAMED.with(|named| named.update(|it| it + clash.with.len()));
             clash
         };
         // Naming every pending one costs the length of the loop, and the newest are nearly always the last.
-        let clash = trace(Rank::LOCKED.wish, newest);
+        let clash = found(self.solver.clash(&attrs, adjustable, Naming { since: Rank::LOCKED.wish, newest }));
         let Some(&since) = self.unjudged.keys().next().filter(|_| clash.more > 0) else { return clash };
-        // A short clash may be kept whole, so it is traced in full.
-        if clash.with.len() + clash.more > MAX_NAMED {
-            if self.names_the_last(&clash, newest, newest, since) {
-                return clash;
-            }
-            // A few of the newest may have been accepted ahead of the rest.
-            let clash = trace(Rank::LOCKED.wish, newest + MAX_NAMED);
-            if clash.more == 0 || self.names_the_last(&clash, newest + MAX_NAMED, newest, since) {
-                return clash;
-            }
+        if clash.with.len() + clash.more <= MAX_NAMED {
+            // A short clash may be kept whole, so it is traced in full.
+            found(self.solver.clash(&attrs, adjustable, Naming { since, newest }))
+        } else if self.names_the_last(&clash, newest, since) {
+            clash
+        } else {
+            found(self.solver.clash_marked(&attrs, adjustable, newest, |id| self.is_unjudged(id)))
         }
-        trace(since, newest)
     }
 
-    /// Whether a clash that names at least its `newest` has among those the `last` in order. None from before
-    /// `since` is pending.
-    fn names_the_last(&self, clash: &Clash, newest: usize, last: usize, since: Id) -> bool {
+    /// Whether a clash's `newest`, which it names, are also the last in order. None from before `since` is pending.
+    fn names_the_last(&self, clash: &Clash, newest: usize, since: Id) -> bool {
         let mut named: Vec<Id> = clash.with.iter().map(|&con| self.solver.priority(con)).collect();
         let (newer, &mut oldest, _) = named.select_nth_unstable_by_key(newest - 1, |&id| Reverse(id));
-        oldest < since || newer.iter().chain([&oldest]).filter(|&&id| self.is_unjudged(id)).count() >= last
+        oldest < since || newer.iter().chain([&oldest]).all(|&id| self.is_unjudged(id))
     }
 
     /// Checks that each waiting constraint really is kept out by active ones before it.
@@ -272,7 +269,7 @@ impl Layout {
             let is_obstacle = |&other: &Con| {
                 self.waiting
                     .get(&con)
-                    .is_some_and(|obstacles| self.waiting.may_hold(&self.solver, obstacles, other))
+                    .is_some_and(|obstacles| self.waiting.may_hold(obstacles, other, self.order(other)))
                     && self.order(other) < self.order(con)
             };
             let with: Vec<Con> = active.iter().copied().filter(is_obstacle).collect();

@@ -124,13 +124,12 @@ fn loops_through_a_newer_accepted_link_name_obstacles_in_proportion() {
 }
 
 #[test]
-#[should_panic(expected = "the work grows with the square")]
 fn loops_through_a_newer_accepted_link_check_bonds_in_proportion() {
-    assert_steady(|boxes| work_for_each(boxes, ZIGZAG, Heal::Bridged(1))[1]);
+    assert_steady(|boxes| work_for_each(boxes, ZIGZAG, Heal::Bridged(1))[1].max(1));
 }
 
 #[test]
-#[should_panic(expected = "the work grows with the square")]
 fn loops_through_many_newer_accepted_links_take_work_in_proportion() {
     assert_in_proportion(ZIGZAG, Heal::Bridged(MAX_NAMED + 1));
+    assert_steady(|boxes| work_for_each(boxes, ZIGZAG, Heal::Bridged(boxes / 2)).iter().sum());
 }

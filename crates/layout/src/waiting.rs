@@ -4,6 +4,7 @@
 //! through several groups, which make none, share one set, and those loops are remembered. So a thousand definitions that wait on a long loop take little more memory or time than one.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Included, Unbounded};
 
 use fixedbitset::FixedBitSet;
 use loft_solver::{Attr, Bond, Clash, Con, Solver};
@@ -16,8 +17,9 @@ use crate::{Id, MAX_NAMED};
 pub(crate) enum Obstacles {
     /// All of them.
     Few(Clash),
-    /// They make this bond, and are traced again if they are to be named. The newest has this priority.
-    Bonded(Bond, Id),
+    /// They make this bond, and are traced again if they are to be named. None that is accepted, and none that is
+    /// pending, is later in order than these.
+    Bonded(Bond, [Order; 2]),
     /// They are in the shared set, and are traced again likewise.
     Many,
 }
@@ -29,8 +31,8 @@ pub(crate) struct Waiting {
     by_attr: BTreeSet<(Attr, Con)>,
     /// Those with few obstacles by each of them, and those with many under `None`.
     by_obstacle: BTreeSet<(Option<Con>, Con)>,
-    /// Those with a bond by their newest obstacle, since losing a newer constraint cannot break it. Each is freed once.
-    by_newest: BTreeSet<(Id, Con)>,
+    /// Those with a bond by each of its bounds, since losing a later constraint of that kind cannot break it.
+    by_bound: BTreeSet<(Order, Con)>,
     /// At least the obstacles of each entry that has many, and the constraints on every route.
     shared: FixedBitSet,
     pub routes: Routes,
@@ -60,8 +62,10 @@ impl Waiting {
             Some(bond) => {
                 let newest =
                     clash.with.iter().map(|&other| solver.priority(other)).max().expect("it is named");
-                self.by_newest.insert((newest, con));
-                self.enter(solver, con, Obstacles::Bonded(bond, newest));
+                // Any that is pending may yet be accepted.
+                let bounds = [(false, newest), (true, if last.0 { last.1 } else { Id::default() })];
+                self.by_bound.extend(bounds.map(|bound| (bound, con)));
+                self.enter(solver, con, Obstacles::Bonded(bond, bounds));
             }
             None => {
                 self.routes.add(&clash.with, last);
@@ -87,8 +91,8 @@ impl Waiting {
         let Some(obstacles) = self.entries.remove(&con) else { return false };
         solver.terms(con).for_each(|attr| _ = self.by_attr.remove(&(attr, con)));
         obstacles.keys().into_iter().for_each(|key| _ = self.by_obstacle.remove(&(key, con)));
-        if let Obstacles::Bonded(_, newest) = obstacles {
-            self.by_newest.remove(&(newest, con));
+        if let Obstacles::Bonded(_, bounds) = obstacles {
+            bounds.into_iter().for_each(|bound| _ = self.by_bound.remove(&(bound, con)));
         }
         if self.entries.is_empty() {
             self.forget_shared();
@@ -115,22 +119,23 @@ impl Waiting {
     }
 
     /// Whether an active constraint may be one of those that keep a waiting one out.
-    pub fn may_hold(&self, solver: &Solver, obstacles: &Obstacles, active: Con) -> bool {
+    pub fn may_hold(&self, obstacles: &Obstacles, active: Con, order: Order) -> bool {
         match obstacles {
             Obstacles::Few(clash) => clash.with.contains(&active),
-            Obstacles::Bonded(_, newest) => solver.priority(active) <= *newest,
+            Obstacles::Bonded(_, bounds) => order <= bounds[usize::from(order.0)],
             Obstacles::Many => self.shared.contains(active.0 as usize),
         }
     }
 
     /// Those that may fit now that a constraint is no longer active. They must all be tried again.
-    pub fn freed_by(&mut self, solver: &Solver, con: Con) -> Vec<Con> {
-        let is_unbound = |&(_, other): &(Id, Con)| {
+    pub fn freed_by(&mut self, solver: &Solver, con: Con, order: Order) -> Vec<Con> {
+        let is_unbound = |&(_, other): &(Order, Con)| {
             #[cfg(test)]
             crate::heal_tests::CHECKED.with(|checked| checked.update(|it| it + 1));
             matches!(self.entries[&other], Obstacles::Bonded(bond, _) if !solver.still_binds(other, bond))
         };
-        let unbound = self.by_newest.extract_if((solver.priority(con), Con(0)).., is_unbound);
+        let end = if order.0 { Unbounded } else { Excluded(((true, Id::default()), Con(0))) };
+        let unbound = self.by_bound.extract_if((Included((order, Con(0))), end), is_unbound);
         let mut freed: Vec<Con> =
             listed_under(&self.by_obstacle, Some(con)).chain(unbound.map(|(_, other)| other)).collect();
         if self.shared.contains(con.0 as usize) {

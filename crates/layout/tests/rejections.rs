@@ -1,6 +1,6 @@
 //! What a rejection names, how large it is, and how long it is kept.
 
-use loft_layout::{Edit, Layout, MAX_NAMED, Reason, Rejection, Request, Ruling, Standing, Writer};
+use loft_layout::{Edit, Layout, MAX_NAMED, Reason, Rejection, Request, Ruling, Standing, Verdicts, Writer};
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
 
@@ -180,15 +180,53 @@ fn long_loops_of_pending_and_accepted_links_name_the_last_in_order() {
         layout.solve();
         layout.self_check().unwrap();
         assert_eq!(rejected.len(), 40);
-        let id = |name: &String| layout.constraint(name).unwrap().id();
-        for rejection in rejected {
-            let (to, from) = links[rejection.constraint[1..].parse::<usize>().unwrap()];
-            let all = layout.obstacles(&link("again", to, from)).unwrap();
-            let mut all: Vec<String> = all.iter().map(|it| it.name().into_owned()).collect();
-            all.sort_by_key(|name| (layout.standing(id(name)) == Standing::Pending, id(name)));
-            let mut last = all.split_off(all.len().saturating_sub(MAX_NAMED));
-            last.sort_by_key(id);
-            assert_eq!((rejection.with, rejection.more), (last, all.len()), "seed {seed}");
+        assert_name_the_last(&layout, &links, &rejected, seed);
+    }
+}
+
+fn assert_name_the_last(layout: &Layout, links: &[(usize, usize)], rejected: &[Rejection], seed: u64) {
+    let id = |name: &String| layout.constraint(name).unwrap().id();
+    for rejection in rejected {
+        let (to, from) = links[rejection.constraint[1..].parse::<usize>().unwrap()];
+        let all = layout.obstacles(&link("again", to, from)).unwrap();
+        let mut all: Vec<String> = all.iter().map(|it| it.name().into_owned()).collect();
+        all.sort_by_key(|name| (layout.standing(id(name)) == Standing::Pending, id(name)));
+        let mut last = all.split_off(all.len().saturating_sub(MAX_NAMED));
+        last.sort_by_key(id);
+        assert_eq!((&rejection.with, rejection.more), (&last, all.len()), "seed {seed}");
+    }
+}
+
+#[test]
+fn so_do_those_through_many_newer_accepted_links_while_verdicts_are_in_flight() {
+    const BOXES: usize = 400;
+    let create = |at| Request::Create { shape: format!("S{at}"), kind: "box".into(), values: vec![] };
+    let mut start = Layout::new();
+    edit(&mut start, 1, 1, &Request::Batch((0..BOXES).map(create).collect()));
+    for seed in 0..8 {
+        let (mut random, mut layout) = (ChaCha8Rng::seed_from_u64(seed), start.clone());
+        let mut links: Vec<_> = (1..BOXES).map(|at| (at, at - 1)).collect();
+        links.shuffle(&mut random);
+        links.extend((0..60).map(|at| (random.random_range(BOXES / 2..BOXES), at)));
+        let mut in_flight = Verdicts::default();
+        for (step, &(to, from)) in links.iter().enumerate() {
+            let time_us = random.random_range(10..1_000_000) + if step < BOXES / 2 { 1_000_000 } else { 0 };
+            let request = link(&format!("c{step}"), to, from);
+            layout.apply(&edit(&mut start.clone(), 2 + step as u64, time_us, &request));
+            if step == BOXES / 2 {
+                judge(&mut layout);
+            } else if step == BOXES - 20 * (1 + seed as usize) {
+                in_flight = layout.judge_after(&[]);
+            } else if step >= BOXES && step.is_multiple_of(5) {
+                layout.judge_after(&[&in_flight]);
+                layout.solve();
+                layout.self_check().unwrap();
+                assert_name_the_last(&layout, &links, &layout.judge(&[]).unwrap().rejected, seed);
+            }
         }
+        layout.apply_ruling(&Ruling { verdicts: in_flight, ..Ruling::default() });
+        layout.solve();
+        layout.self_check().unwrap();
+        assert_name_the_last(&layout, &links, &layout.judge(&[]).unwrap().rejected, seed);
     }
 }

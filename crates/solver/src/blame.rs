@@ -9,7 +9,7 @@ use fixedbitset::FixedBitSet;
 use crate::graph::PASSIVE;
 use crate::parts::Trail;
 use crate::slab::NONE;
-use crate::{Attr, Con, Priority, Solver};
+use crate::{Attr, Con, Priority, Rank, Solver};
 
 /// With more pairs of terms in one group, a search from each term beats tracing each pair.
 const MOST_PAIRS: usize = 16;
@@ -63,6 +63,31 @@ impl Naming {
 impl Solver {
     /// Why a constraint over these attributes, which may compute the first `adjustable`, would not fit.
     pub fn clash(&self, attrs: &[Attr], adjustable: usize, naming: Naming) -> Option<Clash> {
+        self.trace(attrs, adjustable, |trail| trail.name_newest(&self.groups.parts, &self.graph, naming))
+    }
+
+    /// The same, naming at least so many of the newest, and as many of the newest that the caller has marked.
+    ///
+    /// Parts remember their marks. Call [`forget_marks`](Self::forget_marks) when those of active constraints change.
+    pub fn clash_marked(
+        &self,
+        attrs: &[Attr],
+        adjustable: usize,
+        newest: usize,
+        is_marked: impl Fn(Priority) -> bool,
+    ) -> Option<Clash> {
+        self.trace(attrs, adjustable, |trail| {
+            trail.name_newest(&self.groups.parts, &self.graph, Naming { since: Rank::LOCKED.wish, newest });
+            trail.name_marked(&self.groups.parts, &self.graph, newest, is_marked);
+        })
+    }
+
+    /// See [`clash_marked`](Self::clash_marked).
+    pub fn forget_marks(&mut self) {
+        self.groups.parts.forget_marks();
+    }
+
+    fn trace(&self, attrs: &[Attr], adjustable: usize, name: impl FnOnce(&mut Trail)) -> Option<Clash> {
         let nodes: Vec<u32> = attrs.iter().map(|&attr| self.node_of(attr).unwrap_or(PASSIVE)).collect();
         let (outputs, mut trail) = (&nodes[..adjustable], Trail::default());
         let in_group = self.loop_in_group(&nodes, adjustable);
@@ -79,7 +104,7 @@ impl Solver {
         } else {
             return None;
         };
-        trail.name_newest(&self.groups.parts, &self.graph, naming);
+        name(&mut trail);
         Some(Clash { kind, with: trail.named.into_iter().map(Con).collect(), more: trail.unnamed, bond })
     }
 

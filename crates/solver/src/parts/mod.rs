@@ -76,6 +76,8 @@ struct Vertex {
     newest: Priority,
     /// Those two, if a long trail has crossed it since it changed and before it was summed up.
     measured: OnceLock<(u16, Priority)>,
+    /// The newest marked definition between its ends, if a trail has asked since it or the marks changed.
+    newest_marked: OnceLock<Option<Priority>>,
 }
 
 #[derive(Clone)]
@@ -106,6 +108,8 @@ pub(crate) struct Parts {
     touched: Vec<(u32, u32)>,
     /// Some of those have new ends, which do not know yet what they take.
     has_carved: bool,
+    /// Some vertex may know its newest marked definition.
+    has_marks: OnceLock<()>,
     /// Kept only for their room.
     pub tree: Tree,
     stack: Vec<u32>,
@@ -113,8 +117,8 @@ pub(crate) struct Parts {
 
 impl Default for Parts {
     fn default() -> Self {
-        let (slab, vertices, ends, touched, has_carved, tree, stack) = Default::default();
-        let mut parts = Self { slab, vertices, ends, touched, has_carved, tree, stack };
+        let (slab, vertices, ends, touched, has_carved, has_marks, tree, stack) = Default::default();
+        let mut parts = Self { slab, vertices, ends, touched, has_carved, has_marks, tree, stack };
         let passive = parts.add(i64::MIN, 0);
         debug_assert_eq!(passive, PASSIVE);
         parts
@@ -227,6 +231,7 @@ impl Parts {
             length: 0,
             newest: Priority::default(),
             measured: OnceLock::new(),
+            newest_marked: OnceLock::new(),
         });
         let kind = if wish.is_some() { Kind::Junction } else { Kind::Part };
         self.slab.insert(Part { order: vertex.into(), group, edges: 0, kind, is_touched: false })

@@ -76,6 +76,13 @@ impl Parts {
             let piece = &mut self.vertices[piece];
             (piece.is_summed, piece.is_tied, piece.length, piece.top) = (false, false, 0, Claim::LOCKED);
             piece.measured.take();
+            piece.newest_marked.take();
+        }
+    }
+
+    pub fn forget_marks(&mut self) {
+        if self.has_marks.take().is_some() {
+            (0..self.vertices.slots()).for_each(|vertex| _ = self.vertices[vertex].newest_marked.take());
         }
     }
 

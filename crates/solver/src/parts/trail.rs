@@ -7,7 +7,7 @@ use super::{PART_EDGES, Parts};
 use crate::graph::Graph;
 use crate::slab::NONE;
 use crate::tree::Tree;
-use crate::{Naming, Priority};
+use crate::{Naming, Priority, Rank};
 
 /// Some constraints.
 #[derive(Default)]
@@ -43,40 +43,91 @@ impl Trail {
         self.unnamed += usize::from(length);
     }
 
+    /// The constraints between two nodes of a part.
+    fn path<'a>(
+        tree: &'a mut Tree,
+        parts: &Parts,
+        graph: &Graph,
+        part: u32,
+        nodes: [u32; 2],
+    ) -> impl Iterator<Item = u32> + use<'a> {
+        parts.hang(graph, part, nodes[0], tree);
+        let last = tree.members.iter().position(|member| member.node == nodes[1]);
+        tree.path([0, last.expect("it is in the part")])
+    }
+
     fn name(&mut self, parts: &Parts, graph: &Graph, part: u32, nodes: [u32; 2]) {
-        parts.hang(graph, part, nodes[0], &mut self.tree);
-        let last = self.tree.members.iter().position(|member| member.node == nodes[1]);
-        self.named.extend(self.tree.path([0, last.expect("it is in the part")]));
+        self.named.extend(Self::path(&mut self.tree, parts, graph, part, nodes));
     }
 
     /// Names at least the constraints that are asked for.
     pub fn name_newest(&mut self, parts: &Parts, graph: &Graph, naming: Naming) {
-        let mut crossed = BinaryHeap::from(std::mem::take(&mut self.crossed));
+        let crossed = std::mem::take(&mut self.crossed);
+        self.crossed = self.name_from(parts, graph, crossed, naming, |_| true);
+    }
+
+    /// Names at least so many of the newest constraints that are marked.
+    pub fn name_marked(
+        &mut self,
+        parts: &Parts,
+        graph: &Graph,
+        newest: usize,
+        is_marked: impl Fn(Priority) -> bool,
+    ) {
+        parts.has_marks.get_or_init(|| ());
+        let mut marked = Vec::new();
+        for (_, part) in std::mem::take(&mut self.crossed) {
+            let piece = &parts.vertices[parts.vertex(part).expect("it has ends")];
+            let bound = piece.newest_marked.get_or_init(|| {
+                let path = Self::path(&mut self.tree, parts, graph, part, parts.both_ends(part));
+                path.map(|constraint| graph.priority(constraint)).filter(|&it| is_marked(it)).max()
+            });
+            marked.extend(bound.map(|bound| (bound, part)));
+        }
+        self.name_from(parts, graph, marked, Naming { since: Rank::LOCKED.wish, newest }, is_marked);
+    }
+
+    /// Takes crossed parts, each with a bound on the constraints that count, and returns those that need not be named.
+    fn name_from(
+        &mut self,
+        parts: &Parts,
+        graph: &Graph,
+        crossed: Vec<(Priority, u32)>,
+        naming: Naming,
+        counts: impl Fn(Priority) -> bool,
+    ) -> Vec<(Priority, u32)> {
+        let mut crossed = BinaryHeap::from(crossed);
         // The priorities of the newest that are named, the oldest of them on top, and how many have been looked at.
         let (mut newest, mut ranked) =
             (BinaryHeap::from(vec![Reverse(Priority::default()); naming.newest]), 0);
-        while let Some((bound, part)) = crossed.pop() {
+        while let Some(&(bound, part)) = crossed.peek() {
             if bound < naming.since {
                 for &constraint in &self.named[std::mem::replace(&mut ranked, self.named.len())..] {
                     let priority = graph.priority(constraint);
                     newest
                         .peek_mut()
-                        .filter(|oldest| oldest.0 < priority)
+                        .filter(|oldest| oldest.0 < priority && counts(priority))
                         .into_iter()
                         .for_each(|mut it| it.0 = priority);
                 }
                 if newest.peek().is_none_or(|oldest| oldest.0 > bound) {
-                    return;
+                    break;
                 }
             }
+            crossed.pop();
             let before = self.named.len();
-            self.name(parts, graph, part, [0, 1].map(|side| parts.ends[parts.ends_of(part)[side]].node));
+            self.name(parts, graph, part, parts.both_ends(part));
             self.unnamed -= self.named.len() - before;
         }
+        crossed.into_vec()
     }
 }
 
 impl Parts {
+    fn both_ends(&self, part: u32) -> [u32; 2] {
+        [0, 1].map(|side| self.ends[self.ends_of(part)[side]].node)
+    }
+
     /// The path between two nodes of one group.
     pub fn trace_path(&self, graph: &Graph, nodes: [u32; 2]) -> Trail {
         let mut trail = Trail::default();
