@@ -266,7 +266,9 @@ impl LocalCopy {
         let mut verdicts = reload.verdicts;
         if self.ready {
             let fed = BTreeSet::from_iter(verdicts.iter().map(|it| it.id));
-            let inside = self.own.unawaited_verdicts(&reload.layout, &self.layout.standings());
+            let mut standings = self.layout.standings();
+            self.outbox.edits().iter().for_each(|edit| standings.note_removals(&edit.decode()));
+            let inside = self.own.unawaited_verdicts(&reload.layout, &standings);
             verdicts.splice(..0, inside.into_iter().filter(|it| !fed.contains(&it.id)));
         }
         self.watch.lose_track(&mut self.layout);

@@ -2,7 +2,7 @@
 
 use rustc_hash::FxHashMap;
 
-use crate::{Id, Layout, Rejection, Sight, Verdict};
+use crate::{Edit, Id, Layout, Op, Rejection, Sight, Verdict};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Stage {
@@ -10,12 +10,26 @@ enum Stage {
     Accepted,
     /// A review after a fork may reject what was accepted.
     Rejected,
+    /// Judged, and then removed.
+    Ended,
 }
 
 /// Where a layout's definitions stood at some moment.
 pub struct Standings {
     stages: FxHashMap<Id, Stage>,
     sight: Sight,
+}
+
+impl Standings {
+    /// Takes an edit that the layout had, and a later one may lack. The constraints that it removed are no news, though
+    /// the sight cannot say so once their writer has been retired and has come back.
+    pub fn note_removals(&mut self, edit: &Edit) {
+        for op in &edit.ops {
+            if let Op::Remove { constraint, .. } = op {
+                self.stages.entry(constraint.resolve(edit.priority())).or_insert(Stage::Ended);
+            }
+        }
+    }
 }
 
 impl Rejection {

@@ -130,3 +130,42 @@ fn a_mismatch_reloads_and_keeps_unsaved_edits() {
     script.expect(&["reloaded", "connected", "send w1"]);
     assert_eq!((script.mm("A.x"), script.mm("B.x")), (5, 9));
 }
+
+#[test]
+fn a_verdict_is_not_repeated_when_its_retired_author_returns_while_its_removal_is_unsaved() {
+    for removal in [r#"{"op":"remove","constraint":"c"}"#, r#"{"op":"delete","shape":"B"}"#] {
+        let mut script = Script::open(|_| {});
+        let retired = vec![(loft_layout::Writer::from_random(99), 2)];
+        let feeds = [
+            script.colleague(&define("c", "B.x = A.x")),
+            script.judge(),
+            script.rule(Ruling { retired, ..Ruling::default() }),
+        ];
+        script.receive(feeds);
+        script.expect(&["c: accepted"]);
+        script.edit(removal);
+        script.colleague(&set("A.y", 1));
+        script.hang_up();
+        script.take_transcript();
+        script.serve();
+        script.expect(&["reloaded", "connected", "send w1"]);
+    }
+}
+
+#[test]
+fn nor_is_a_rejection_whose_removal_and_receipt_are_unsaved() {
+    let mut script = Script::open(|_| {});
+    script.colleague(&define("theirs", "A.x = B.x + 1"));
+    script.idle_ms(10);
+    script.edit(&define("c", "B.x = A.x + 1"));
+    script.save();
+    script.judge();
+    script.edit(r#"{"op":"remove","constraint":"c"}"#);
+    for times in [1, 0] {
+        script.colleague(&set("B.y", 1));
+        script.hang_up();
+        script.serve();
+        assert_eq!(script.take_transcript().iter().filter(|it| it.ends_with("c: cycle")).count(), times);
+        script.set("A.y", 1);
+    }
+}
