@@ -352,7 +352,7 @@ impl World<'_> {
             CopyEvent::Checked { matched } => {
                 self.tally.check("a copy's own digest check");
                 ensure!(
-                    matched || self.history.has_forked(),
+                    matched || self.history.is_fork(&desk.holds.edits),
                     Check::Convergence,
                     "c{copy} found its digest to differ from its server's"
                 );

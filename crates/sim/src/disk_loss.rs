@@ -18,6 +18,7 @@ impl World<'_> {
                 status.witness && status.serving && status.voting && status.unfinished.is_none()
             });
             self.machines[server].lost_state &= !recovered;
+            self.machines[server].lost_unseen &= !recovered;
             self.machines[server].lost_state && !self.administrator.roster().is_retired(server)
         });
         servers
@@ -39,6 +40,7 @@ impl World<'_> {
         self.stop_server(server, if unseen { Stop::PowerCut } else { Stop::Killed });
         let machine = &mut self.machines[server];
         machine.lost_state = true;
+        machine.lost_unseen |= fault == Fault::RollBackUnseen || fault == Fault::Damage && unseen;
         match (fault, self.dice.choose(&machine.backups).cloned()) {
             (Fault::Damage, _) => {
                 let file = machine.disk.damage();

@@ -138,12 +138,11 @@ impl History {
         self.is_fork(&self.saved)
     }
 
-    /// Whether two saved edits give one identity to different things, which takes the modified client.
-    pub fn has_clash(&self) -> bool {
-        let saved = self.saved.ones().filter(|&index| self.is_forged(index));
-        let mut spans: Vec<_> = saved.map(|index| self.edits[index].edit.span()).collect();
-        spans.sort_by_key(|span| span.start);
-        spans.windows(2).any(|pair| pair[1].start < pair[0].end)
+    /// Whether an edit shares identities with another that was saved, which takes the modified client.
+    pub fn clashes(&self, index: usize) -> bool {
+        let span = self.edits[index].edit.span();
+        let overlaps = |other: &Edit| other.span().start < span.end && span.start < other.span().end;
+        self.is_forged(index) && self.saved.ones().any(|it| it != index && overlaps(&self.edits[it].edit))
     }
 
     /// The edits saved through any of these servers.

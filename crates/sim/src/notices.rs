@@ -34,7 +34,13 @@ impl World<'_> {
         }
         for notice in notices {
             match notice {
-                Notice::Audited { mended: true } | Notice::Reloading => {
+                Notice::Audited { mended: true } => {
+                    let shown = self.process(server).server.status().visible;
+                    let has_cause = self.history.is_fork(&self.history.contents(&shown).edits);
+                    ensure!(has_cause, Check::Convergence, "s{server} has no fork, and says: {notice}");
+                    self.history.has_mended = true;
+                }
+                Notice::Reloading => {
                     let has_cause = self.history.has_forked();
                     ensure!(has_cause, Check::Convergence, "nobody forked, and s{server} says: {notice}");
                     self.history.has_mended = true;
@@ -63,17 +69,16 @@ impl World<'_> {
         self.check_caught_up(server)
     }
 
-    /// Where a disk may have gone back without a trace, only a witness can be held to this.
+    /// While a disk of its site has gone back without a trace, only a witness can be held to this.
     fn check_caught_up(&mut self, server: usize) -> Checked {
         let is_due = |it: &&Process| it.has_caught_up && !it.has_been_checked;
         let Some(process) = self.machines[server].process.as_ref().filter(is_due) else { return Ok(()) };
         let own = process.server.status();
-        if self.administrator.roster().is_retired(server)
-            || self.scenario.allows_unseen_loss() && !own.witness
-        {
+        let site = self.scenario.servers_at(self.scenario.site_of(server));
+        let may_be_misled = !own.witness && site.iter().any(|&it| self.machines[it].lost_unseen);
+        if may_be_misled || self.administrator.roster().is_retired(server) {
             return Ok(());
         }
-        let site = self.scenario.servers_at(self.scenario.site_of(server));
         let site: Vec<_> = site.into_iter().map(|each| self.status(each)).collect();
         self.tally.check("a server had caught up when it began to serve");
         recovery::caught_up(&self.history, server, &own, &site, &process.owes)?;

@@ -31,6 +31,8 @@ pub struct Machine {
     pub clock_jumped: bool,
     /// Its disk has lost something, and it has not yet caught up and rejoined.
     pub lost_state: bool,
+    /// That may have left no trace.
+    pub lost_unseen: bool,
     /// Its workers are slow until this time, by lane.
     pub slow_until_us: [u64; Lane::ALL.len()],
     /// Its disk hangs, since this time. The jobs that wait for it are kept until then.
@@ -79,6 +81,7 @@ impl Machine {
             clock_error_us: dice.signed(3 * MS as i64),
             clock_jumped: false,
             lost_state: false,
+            lost_unseen: false,
             slow_until_us: [0; _],
             hung: None,
             process: None,

@@ -1,6 +1,6 @@
 //! Forks: every side takes effect, the same everywhere, and so does every edit that a twin was told is saved.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use loft_layout::{Edit, Layout, Writer};
 use loft_server::Forks;
@@ -33,9 +33,15 @@ pub fn all_kept(history: &History, at_rest: &Layout, tally: &mut Tally) -> Check
         let has_it = at_rest.last_seq(edit.writer) >= edit.seq;
         ensure!(has_it, Check::Durability, "the saved edit {index} is not in the layout at rest");
     }
-    let saved = history.saved.ones().filter_map(|edit| history.marks.get(&edit));
-    let forged = saved.filter(|mark| mark.starts_with('R'));
-    for mark in forged.chain(&history.marks_saved) {
+    let unsaved = (0..history.edits.len()).filter(|&edit| !history.saved.contains(edit));
+    let unsaved = BTreeSet::from_iter(unsaved.map(|edit| history.edits[edit].edit.priority()));
+    // A twin may have put its mark on a receipt that was never saved. It is then not told that the edit is.
+    let is_owed = |&(&edit, mark): &(&usize, &String)| {
+        let has_no_receipt =
+            mark.starts_with('T') && history.edits[edit].edit.names_any(|it| unsaved.contains(&it));
+        history.saved.contains(edit) && !has_no_receipt
+    };
+    for mark in history.marks.iter().filter(is_owed).map(|it| it.1).chain(&history.marks_saved) {
         tally.check("a saved edit of a fork took effect");
         let count = count_marks(at_rest, mark);
         ensure!(

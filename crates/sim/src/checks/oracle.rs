@@ -66,13 +66,14 @@ fn each_of<'a>(history: &'a History, all: &Belated) -> impl Iterator<Item = &'a 
 
 /// The last resort is only for edits from before a past that had filled its budget.
 pub fn last_resort_had_cause(history: &History) -> Checked {
-    let mut least_bytes = u64::MAX;
-    for Ruled { decision, ruling, .. } in &history.rulings {
+    let (mut least_bytes, mut past) = (u64::MAX, Edits::new());
+    for Ruled { decision, ruling, cut, .. } in &history.rulings {
+        past.union_with(cut);
         if let Some(cut) = decision.cut {
             least_bytes = least_bytes.min(cut.retention.map_or(0, |retention| retention.total_bytes));
         }
         for belated in &ruling.belated {
-            let all = history.edits.iter().map(|made| made.bytes.len() as u64 + MOST_NOTED_BYTES);
+            let all = past.ones().map(|it| history.edits[it].bytes.len() as u64 + MOST_NOTED_BYTES);
             let has_cause = all.sum::<u64>() > least_bytes;
             ensure!(
                 has_cause && belated.last_us <= belated.at_us,

@@ -17,8 +17,7 @@ pub fn answered(history: &History, copy: usize, wanted: &Edits, holds: &Contents
     for index in wanted.ones() {
         let edit = &history.edits[index].edit;
         let is_judged = |id| rulings.iter().any(|ruled| ruled.ruling.verdicts.judges(id));
-        let is_seen = !history.is_forged(index) || super::verdicts::is_exact(history);
-        let has_verdicts = !is_seen || edit.definitions().all(is_judged);
+        let has_verdicts = edit.definitions().all(is_judged) || history.clashes(index);
         ensure!(has_verdicts, Check::Sync, "c{copy} was synced without the verdicts on edit {index}");
         let corrected = || rulings.iter().any(|ruled| ruled.released.contains(index));
         // An edit can change what any later removal keeps.

@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use loft_layout::{Id, Layout, Op, Reason, Rejection, Verdict, WrittenBy, model};
+use loft_layout::{Edit, Id, Layout, Op, Reason, Rejection, Verdict, WrittenBy, model};
 use loft_server::Decision;
 
 use super::{Check, Checked, ensure};
@@ -15,9 +15,17 @@ use crate::history::History;
 /// Every verdict, by definition. `None` is acceptance.
 pub type Verdicts<'a> = BTreeMap<Id, Option<&'a Rejection>>;
 
-/// Whether the arbiter could tell the sides of every fork apart.
-pub fn is_exact(history: &History) -> bool {
-    !history.has_clash()
+/// The priorities of the edits that share identities. Settlement gives one side's definitions other parts.
+fn shared(history: &History) -> BTreeSet<Id> {
+    let clashing = history.saved.ones().filter(|&index| history.clashes(index));
+    clashing.map(|index| history.edits[index].edit.priority()).collect()
+}
+
+/// Those, and the edits that name what they make. The arbiter cannot tell which side these mean.
+fn ambiguous(history: &History) -> BTreeSet<Id> {
+    let (shared, edits) = (shared(history), history.saved.ones().map(|index| &history.edits[index].edit));
+    let naming = edits.filter(|edit| edit.names_any(|id| shared.contains(&id)));
+    naming.map(Edit::priority).chain(shared.iter().copied()).collect()
 }
 
 /// Every saved definition was judged once, a rejection says who is responsible, and the layout at rest enforces
@@ -28,11 +36,10 @@ pub fn final_and_complete<'a>(
     tally: &mut Tally,
 ) -> Checked<Verdicts<'a>> {
     let mut verdicts = Verdicts::new();
-    let is_exact = is_exact(history);
     for index in history.saved.ones() {
         let edit = &history.edits[index].edit;
         let alike = history.saved.ones().filter(|&it| history.edits[it].edit.priority() == edit.priority());
-        let times = if is_exact || !history.is_forged(index) { 1..=1 } else { 0..=alike.count() };
+        let times = if history.clashes(index) { 0..=alike.count() } else { 1..=1 };
         for id in edit.definitions() {
             let rulings = history.rulings.iter().map(|ruled| &ruled.ruling.verdicts);
             let judging: Vec<_> = rulings.filter(|each| each.judges(id)).collect();
@@ -45,12 +52,10 @@ pub fn final_and_complete<'a>(
             verdicts.insert(id, judging.iter().find_map(|each| each.rejection(id)));
         }
     }
-    if is_exact {
-        if history.has_forked() {
-            tally.check("no verdict was overturned by a fork");
-        }
-        none_overturned_or_groundless(history, &verdicts)?;
+    if history.has_forked() {
+        tally.check("no verdict was overturned by a fork");
     }
+    none_overturned_or_groundless(history, &verdicts)?;
     let active = model::observe(at_rest).computes;
     for (id, rejection) in &verdicts {
         tally.work(match rejection.map(|rejection| rejection.reason) {
@@ -73,13 +78,21 @@ pub fn final_and_complete<'a>(
 }
 
 /// A definition is rejected only by the ruling that judges it, and as `missing` only if one of its shapes has been
-/// deleted, or was never saved.
+/// deleted, or was never saved. That holds unless it, or one that it clashes with, is ambiguous.
 fn none_overturned_or_groundless(history: &History, verdicts: &Verdicts) -> Checked {
-    for rejection in history.rulings.iter().flat_map(|ruled| &ruled.ruling.verdicts.rejected) {
-        let is_first = verdicts.get(&rejection.id) == Some(&Some(rejection));
-        ensure!(is_first, Check::Verdicts, "{rejection:?} overturned a verdict");
-    }
+    let ambiguous = ambiguous(history);
+    let rejections = history.rulings.iter().flat_map(|ruled| &ruled.ruling.verdicts.rejected);
     let parts = || history.saved.ones().flat_map(|index| history.edits[index].edit.parts());
+    let is_ambiguous = |blamed: &String| {
+        let is_named =
+            |op: &Op| matches!(op, Op::Define { name, .. } if blamed.split('~').next() == Some(name));
+        parts().any(|(id, op)| is_named(op) && ambiguous.contains(&id.with_part(0)))
+    };
+    for rejection in rejections.filter(|it| !ambiguous.contains(&it.id.with_part(0))) {
+        let is_first = verdicts.get(&rejection.id) == Some(&Some(rejection));
+        let may_be_late = || rejection.with.iter().any(is_ambiguous);
+        ensure!(is_first || may_be_late(), Check::Verdicts, "{rejection:?} overturned a verdict");
+    }
     let made = parts().filter(|(_, op)| matches!(op, Op::Create { .. })).map(|(id, _)| id);
     let mut lasting: BTreeSet<Id> = made.collect();
     for (at, op) in parts() {
@@ -87,7 +100,7 @@ fn none_overturned_or_groundless(history: &History, verdicts: &Verdicts) -> Chec
             lasting.remove(&shape.resolve(at.with_part(0)));
         }
     }
-    for (id, op) in parts() {
+    for (id, op) in parts().filter(|(id, _)| !ambiguous.contains(&id.with_part(0))) {
         if let (Op::Define { shapes, .. }, Some(Some(rejection))) = (op, verdicts.get(&id)) {
             let has_all = shapes.iter().all(|shape| lasting.contains(&shape.resolve(id.with_part(0))));
             let is_groundless = rejection.reason == Reason::Missing && has_all;
@@ -111,11 +124,10 @@ pub fn rests_on_two_sites(history: &History, decision: &Decision, sites: usize) 
     Ok(())
 }
 
-/// Whether it is the rejection of a constraint that had been accepted without one side of a fork.
+/// Whether it is the rejection of a constraint that had been accepted. [`final_and_complete`] demands a cause for that.
 fn is_overturned(history: &History, told: &Verdict) -> bool {
     let mut rulings = history.rulings.iter().map(|ruled| &ruled.ruling.verdicts);
-    !is_exact(history)
-        && told.rejection.is_some()
+    told.rejection.is_some()
         && rulings.any(|it| it.rejection(told.id) == told.rejection.as_ref() && !it.judges(told.id))
 }
 
@@ -127,34 +139,36 @@ pub fn reported(
     copy: usize,
     desk: &Desk,
 ) -> Checked {
-    let is_exact = is_exact(history);
-    for told in desk.verdicts.iter().filter(|told| is_exact || !history.forkers.contains(&told.id.writer())) {
+    let shared = shared(history);
+    let mut heard = BTreeSet::new();
+    for told in desk.verdicts.iter().filter(|told| !shared.contains(&told.id.with_part(0))) {
         let ruled = verdicts.get(&told.id);
         if is_overturned(history, told) {
             continue;
         }
+        let is_own = desk.own.iter().any(|&it| history.edits[it].edit.definitions().any(|id| id == told.id));
         // Its twin may have had the rejection, which is then forgotten.
         let is_forgotten = told.rejection.as_ref().is_some_and(|it| it.reason == Reason::Unknown)
             && history.forkers.contains(&told.id.writer())
+            && is_own
             && !at_rest.has_constraint(told.id);
         let agrees = ruled == Some(&told.rejection.as_ref()) || ruled.is_some() && is_forgotten;
         ensure!(agrees, Check::Verdicts, "c{copy} reported {told:?}, and the rejection ruled was {ruled:?}");
+        // Until a fork is mended, a colleague's constraint may go out of sight and come back.
+        let may_repeat = !is_own && history.has_forked();
+        ensure!(heard.insert(told.id) || may_repeat, Check::Verdicts, "c{copy} reported {told:?} twice");
     }
-    for &index in desk.own.iter().filter(|&&it| {
-        desk.copy.is_some() && !desk.restored.contains(it) && (is_exact || !history.is_forged(it))
-    }) {
-        for id in history.edits[index].edit.definitions() {
-            let told = desk.verdicts.iter().filter(|told| told.id == id);
-            let times =
-                told.clone().filter(|told| !is_overturned(history, told)).count().max(told.take(1).count());
-            // An edit that was handed back is owed no verdict.
-            let is_owed = desk.handed_back.iter().all(|it| it.0 != index);
-            ensure!(
-                times == 1 || times == 0 && !is_owed,
-                Check::Verdicts,
-                "c{copy} reported {times} verdicts on its own edit {index}"
-            );
-        }
+    // An earlier run may have had the verdict on an edit from the folder, and one that was handed back has none.
+    let is_owed = |&&index: &&usize| {
+        desk.copy.is_some()
+            && !desk.restored.contains(index)
+            && desk.handed_back.iter().all(|it| it.0 != index)
+    };
+    for &index in desk.own.iter().filter(is_owed) {
+        let mut owed =
+            history.edits[index].edit.definitions().filter(|id| !shared.contains(&id.with_part(0)));
+        let is_told = owed.all(|id| desk.verdicts.iter().any(|told| told.id == id));
+        ensure!(is_told, Check::Verdicts, "c{copy} reported no verdict on its own edit {index}");
     }
     Ok(())
 }
