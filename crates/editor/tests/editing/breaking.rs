@@ -99,9 +99,9 @@ impl Drawn {
         faults
     }
 
-    /// A pipe that has turned round may be listed even where it does no harm that is judged here.
-    fn has_turned(&self, desk: &Desk) -> bool {
-        self.ways.iter().any(|(pipe, run)| {
+    /// A pipe that has turned round may be listed, and so may one that it has led through a shape.
+    fn has_turned(&self, desk: &Desk, shape: &str) -> bool {
+        self.ways.iter().filter(|it| it.0 == shape).any(|(pipe, run)| {
             let [from, to] = ends(desk, pipe);
             (0..2).any(|axis| (to[axis] - from[axis]) * run[axis] < 0.0)
         })
@@ -226,10 +226,23 @@ fn whatever_is_broken_is_listed_and_sound_piping_is_not() {
                 assert!(is_listed, "seed {seed}, step {step}: {shapes:?} {kind}, but {listed:?}");
                 *seen.entry(*kind).or_default() += 1;
             }
-            if faults.is_empty() && !drawn.has_turned(&desk) {
+            if faults.is_empty() {
                 let pipes: Vec<_> = drawn.pipes.iter().map(|it| ends(&desk, &it.0)).collect();
-                assert!(listed.is_empty(), "seed {seed}, step {step}: {pipes:?} is sound, but {listed:?}");
-                sound += 1;
+                let has_turned = drawn.ways.iter().any(|it| drawn.has_turned(&desk, &it.0));
+                let is_true = |problem: &serde_json::Value| {
+                    let shapes = problem["shapes"].as_array().unwrap().iter().map(|it| it.as_str().unwrap());
+                    match Vec::from_iter(shapes)[..] {
+                        [host, pipe] if problem["name"].as_str().unwrap().starts_with("through:") => {
+                            has_turned && overlap(ends(&desk, pipe), ends(&desk, host))
+                        }
+                        ref shapes => shapes.iter().any(|it| drawn.has_turned(&desk, it)),
+                    }
+                };
+                assert!(
+                    listed.iter().all(is_true),
+                    "seed {seed}, step {step}: {pipes:?} is sound, but {listed:?}"
+                );
+                sound += usize::from(!has_turned);
             }
         }
     }

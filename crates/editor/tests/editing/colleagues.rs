@@ -339,6 +339,7 @@ impl Work {
     fn is_chance(&self, layout: &Layout) -> bool {
         let attributes = self.attributes(layout);
         self.hit_again
+            && !attributes.is_empty()
             && attributes.iter().all(|it| it.kept().unwrap_or(it.written()).writer() != self.edit.writer())
     }
 
@@ -510,10 +511,8 @@ impl Yard {
                     let hears =
                         |who: usize, cause| losses[who].iter().any(|it| it.cause == cause && is_about(it));
                     // Whoever has knowingly replaced it once need not hear of it again.
-                    let both = match work.replaced {
-                        true => hears(work.by, Cause::Overridden) || hears(work.by, Cause::Overwrote),
-                        false => hears(work.by, Cause::Overridden) && hears(by, Cause::Overwrote),
-                    };
+                    let both =
+                        hears(work.by, Cause::Overridden) && (work.replaced || hears(by, Cause::Overwrote));
                     assert!(both, "seed {seed}, {op} {serial} wiped {work:?}, and they heard {losses:?}");
                     told += 1;
                 }
