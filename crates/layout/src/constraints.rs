@@ -8,7 +8,7 @@ use std::borrow::Cow;
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
-use loft_solver::{Attr, Clash, Con, Keep, Naming, Rank, RelationId, reference};
+use loft_solver::{Attr, Bond, Clash, Con, Keep, Naming, Rank, RelationId, reference};
 
 use crate::waiting::Obstacles;
 use crate::{Id, Layout, MAX_NAMED};
@@ -143,6 +143,7 @@ impl Layout {
         let mut queue = Queue::new();
         if !self.waiting.remove(&self.solver, con) {
             self.deactivate(con, keep, &mut queue);
+            self.free_links(con, &mut queue);
         } else if let Some((attr, keep)) = keep {
             self.solver.set_keep(attr, Some(keep));
         }
@@ -205,12 +206,25 @@ impl Layout {
             };
             self.deactivate(later.1, None, queue);
             queue.insert(later);
+            let is_swap = matches!(clash.bond, Some(Bond::Group([0, 1])))
+                && [con, later.1].iter().all(|&it| self.solver.adjustable(it) == 2);
+            if is_swap && self.solver.activate(con).is_ok() {
+                let priorities = clash.with.iter().chain([&con]).map(|&it| self.solver.priority(it));
+                return self.waiting.note_swap(priorities.max().expect("it has one"));
+            }
+            self.free_links(later.1, queue);
         }
     }
 
     fn deactivate(&mut self, con: Con, keep: Option<(Attr, Keep)>, queue: &mut Queue) {
         self.solver.deactivate(con, keep);
         let freed = self.waiting.freed_by(&self.solver, con, self.order(con));
+        queue.extend(freed.into_iter().map(|other| (self.order(other), other)));
+    }
+
+    /// Call it after a deactivation, unless that was half of a swap.
+    fn free_links(&mut self, lost: Con, queue: &mut Queue) {
+        let freed = self.waiting.links_freed_by(&self.solver, self.order(lost));
         queue.extend(freed.into_iter().map(|other| (self.order(other), other)));
     }
 

@@ -27,6 +27,8 @@ enum Heal {
     Bridged(usize),
     /// The later site's links are accepted first, by a ruling that arrives after the other's links.
     Overruled,
+    /// The same, by a ruling for every fifty.
+    OverruledBitByBit,
 }
 
 /// The obstacles named and the bonds checked for each box, as the later site takes in the other's links and judges them all.
@@ -41,7 +43,7 @@ fn work_for_each(boxes: usize, leaders: Leaders, heal: Heal) -> [usize; 2] {
         computes: None,
     };
     let first = if let Heal::Bridged(links) = heal { links + 1 } else { 1 };
-    let [(_, earlier), (mut layout, _)] = [0, 1].map(|site| {
+    let [(_, earlier), (mut layout, later)] = [0, 1].map(|site| {
         let mut layout = start.clone();
         let author = |step| {
             let at = if site == 1 && heal == Heal::Backwards { boxes - step } else { step };
@@ -72,10 +74,15 @@ fn work_for_each(boxes: usize, leaders: Leaders, heal: Heal) -> [usize; 2] {
     if heal == Heal::Overruled {
         layout.apply_ruling(&Ruling { verdicts: own_verdicts, ..Ruling::default() });
     }
+    for some in later.chunks(50).filter(|_| heal == Heal::OverruledBitByBit) {
+        some.iter().for_each(|edit| _ = start.apply(edit));
+        let ruling = Ruling { verdicts: start.judge_after(&[]), ..Ruling::default() };
+        [&mut start, &mut layout].into_iter().for_each(|it| _ = it.apply_ruling(&ruling));
+    }
     layout.solve();
     let verdicts = layout.judge_after(&[]);
     assert_eq!(verdicts.rejected.len(), boxes - first);
-    if heal != Heal::Overruled {
+    if !matches!(heal, Heal::Overruled | Heal::OverruledBitByBit) {
         let longest = verdicts.rejected.iter().max_by_key(|rejection| rejection.more).unwrap();
         let newest: Vec<_> = (boxes - MAX_NAMED..boxes).map(|at| format!("c0_{at}")).collect();
         assert_eq!((&longest.with, longest.more), (&newest, boxes - 1 - MAX_NAMED));
@@ -132,4 +139,9 @@ fn loops_through_a_newer_accepted_link_check_bonds_in_proportion() {
 fn loops_through_many_newer_accepted_links_take_work_in_proportion() {
     assert_in_proportion(ZIGZAG, Heal::Bridged(MAX_NAMED + 1));
     assert_steady(|boxes| work_for_each(boxes, ZIGZAG, Heal::Bridged(boxes / 2)).iter().sum());
+}
+
+#[test]
+fn many_rulings_that_turn_the_order_round_take_work_in_proportion() {
+    [STAR, ZIGZAG].into_iter().for_each(|leaders| assert_in_proportion(leaders, Heal::OverruledBitByBit));
 }

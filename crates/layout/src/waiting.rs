@@ -31,8 +31,11 @@ pub(crate) struct Waiting {
     by_attr: BTreeSet<(Attr, Con)>,
     /// Those with few obstacles by each of them, and those with many under `None`.
     by_obstacle: BTreeSet<(Option<Con>, Con)>,
-    /// Those with a bond by each of its bounds, since losing a later constraint of that kind cannot break it.
-    by_bound: BTreeSet<(Order, Con)>,
+    /// Those with a bond by each of its bounds, since losing a later constraint of that kind cannot break it. The second
+    /// set has the **links**: those of just two terms, which are in one group. Each has exactly one loop.
+    by_bound: [BTreeSet<(Order, Con)>; 2],
+    /// The newest constraint that a [swap](Self::note_swap) may have put on a link's loop.
+    swapped_in: Id,
     /// At least the obstacles of each entry that has many, and the constraints on every route.
     shared: FixedBitSet,
     pub routes: Routes,
@@ -46,6 +49,10 @@ impl Obstacles {
             Self::Many => vec![None],
         }
     }
+}
+
+fn is_link(solver: &Solver, con: Con, bond: Bond) -> bool {
+    matches!(bond, Bond::Group(_)) && solver.terms(con).count() == 2
 }
 
 fn listed_under<K: Copy + Ord>(index: &BTreeSet<(K, Con)>, key: K) -> impl Iterator<Item = Con> {
@@ -64,7 +71,8 @@ impl Waiting {
                     clash.with.iter().map(|&other| solver.priority(other)).max().expect("it is named");
                 // Any that is pending may yet be accepted.
                 let bounds = [(false, newest), (true, if last.0 { last.1 } else { Id::default() })];
-                self.by_bound.extend(bounds.map(|bound| (bound, con)));
+                self.by_bound[usize::from(is_link(solver, con, bond))]
+                    .extend(bounds.map(|bound| (bound, con)));
                 self.enter(solver, con, Obstacles::Bonded(bond, bounds));
             }
             None => {
@@ -91,10 +99,12 @@ impl Waiting {
         let Some(obstacles) = self.entries.remove(&con) else { return false };
         solver.terms(con).for_each(|attr| _ = self.by_attr.remove(&(attr, con)));
         obstacles.keys().into_iter().for_each(|key| _ = self.by_obstacle.remove(&(key, con)));
-        if let Obstacles::Bonded(_, bounds) = obstacles {
-            bounds.into_iter().for_each(|bound| _ = self.by_bound.remove(&(bound, con)));
+        if let Obstacles::Bonded(bond, bounds) = obstacles {
+            let listed = &mut self.by_bound[usize::from(is_link(solver, con, bond))];
+            bounds.into_iter().for_each(|bound| _ = listed.remove(&(bound, con)));
         }
         if self.entries.is_empty() {
+            self.swapped_in = Id::default();
             self.forget_shared();
         }
         true
@@ -122,26 +132,46 @@ impl Waiting {
     pub fn may_hold(&self, obstacles: &Obstacles, active: Con, order: Order) -> bool {
         match obstacles {
             Obstacles::Few(clash) => clash.with.contains(&active),
-            Obstacles::Bonded(_, bounds) => order <= bounds[usize::from(order.0)],
+            Obstacles::Bonded(_, bounds) => {
+                order <= bounds[usize::from(order.0)].max((false, self.swapped_in))
+            }
             Obstacles::Many => self.shared.contains(active.0 as usize),
         }
     }
 
-    /// Those that may fit now that a constraint is no longer active. They must all be tried again.
+    /// Those that may fit now that a constraint is no longer active, but for the links. They must all be tried again.
     pub fn freed_by(&mut self, solver: &Solver, con: Con, order: Order) -> Vec<Con> {
-        let is_unbound = |&(_, other): &(Order, Con)| {
-            #[cfg(test)]
-            crate::heal_tests::CHECKED.with(|checked| checked.update(|it| it + 1));
-            matches!(self.entries[&other], Obstacles::Bonded(bond, _) if !solver.still_binds(other, bond))
-        };
-        let end = if order.0 { Unbounded } else { Excluded(((true, Id::default()), Con(0))) };
-        let unbound = self.by_bound.extract_if((Included((order, Con(0))), end), is_unbound);
-        let mut freed: Vec<Con> =
-            listed_under(&self.by_obstacle, Some(con)).chain(unbound.map(|(_, other)| other)).collect();
+        let mut freed = self.take_unbound(solver, false, order);
+        freed.extend(listed_under(&self.by_obstacle, Some(con)));
         if self.shared.contains(con.0 as usize) {
             freed.extend(listed_under(&self.by_obstacle, None));
             self.forget_shared();
         }
         freed
+    }
+
+    /// The same for the links.
+    pub fn links_freed_by(&mut self, solver: &Solver, order: Order) -> Vec<Con> {
+        let is_on_any = order <= (false, self.swapped_in);
+        self.take_unbound(solver, true, if is_on_any { Order::default() } else { order })
+    }
+
+    /// A constraint has taken the place of the last on its loop, and joined the same two halves of their group. So a link's
+    /// loop that ran through that one now runs through the rest of them, which are all earlier, and the link goes on waiting.
+    pub fn note_swap(&mut self, newest: Id) {
+        if !self.entries.is_empty() {
+            self.swapped_in = self.swapped_in.max(newest);
+        }
+    }
+
+    fn take_unbound(&mut self, solver: &Solver, are_links: bool, from: Order) -> Vec<Con> {
+        let is_unbound = |&(_, other): &(Order, Con)| {
+            #[cfg(test)]
+            crate::heal_tests::CHECKED.with(|checked| checked.update(|it| it + 1));
+            matches!(self.entries[&other], Obstacles::Bonded(bond, _) if !solver.still_binds(other, bond))
+        };
+        let end = if from.0 { Unbounded } else { Excluded(((true, Id::default()), Con(0))) };
+        let listed = &mut self.by_bound[usize::from(are_links)];
+        listed.extract_if((Included((from, Con(0))), end), is_unbound).map(|(_, other)| other).collect()
     }
 }

@@ -230,3 +230,46 @@ fn so_do_those_through_many_newer_accepted_links_while_verdicts_are_in_flight() 
         assert_name_the_last(&layout, &links, &layout.judge(&[]).unwrap().rejected, seed);
     }
 }
+
+#[test]
+fn links_that_are_displaced_ruled_on_and_removed_leave_what_a_fresh_load_would_choose() {
+    const BOXES: usize = 120;
+    let create = |at| Request::Create { shape: format!("S{at}"), kind: "box".into(), values: vec![] };
+    let mut start = Layout::new();
+    edit(&mut start, 1, 1, &Request::Batch((0..BOXES).map(create).collect()));
+    for seed in 0..30 {
+        let (mut random, mut layout, mut arbiter) =
+            (ChaCha8Rng::seed_from_u64(seed), start.clone(), start.clone());
+        let mut unruled = Vec::new();
+        for step in 0..400 {
+            let to = random.random_range(4..BOXES);
+            let from = if random.random_ratio(1, 10) { 0 } else { to - random.random_range(1..3) };
+            let eq = match random.random_range(0..if seed % 2 == 0 { 1 } else { 40 }) {
+                1 => format!("S{to}.x := 5"),
+                2 => format!("S{to}.x := S{from}.x + 1"),
+                3 => format!("S{to}.x = (S{from}.x + S1.x) / 2"),
+                _ => format!("S{to}.x = S{from}.x + 1"),
+            };
+            let time_us = random.random_range(10..1_000_000);
+            let made = edit(&mut start.clone(), 2 + step, time_us, &define(&format!("c{step}"), &eq));
+            layout.apply(&made);
+            unruled.push(made);
+            if random.random_ratio(1, 3) {
+                arbiter.apply(&unruled.swap_remove(random.random_range(0..unruled.len())));
+                let ruling = Ruling { verdicts: arbiter.judge_after(&[]), ..Ruling::default() };
+                [&mut arbiter, &mut layout].into_iter().for_each(|it| _ = it.apply_ruling(&ruling));
+            }
+            let accepted = arbiter.constraints().choose(&mut random).map(|it| it.name().into_owned());
+            if let Some(constraint) = accepted.filter(|_| random.random_ratio(1, 10)) {
+                layout.apply(&edit(&mut arbiter, 1, 2_000_000, &Request::Remove { constraint }));
+            }
+            if step % 10 == 9 {
+                layout.solve();
+                layout.self_check().unwrap_or_else(|problem| panic!("seed {seed}, step {step}: {problem}"));
+                let fresh = Layout::load(&layout.snapshot()).unwrap();
+                assert_eq!(layout.digest(), fresh.digest(), "seed {seed}, step {step}");
+                assert!(seed % 2 == 1 || layout.judge(&[]) == fresh.judge(&[]), "seed {seed}, step {step}");
+            }
+        }
+    }
+}
