@@ -28,4 +28,11 @@ step of the solver would stop it at every server, with no way to mend it.
 | A server that has found a difference stops serving until it is mended | The difference may be in the trailing copy. A fault that all servers share would stop the yard, and only servers that serve vouch for each other |
 | Hourly checkups during a long cut | One replays the whole cut, partly from peers, and a fork's audit waits behind it. A cut-off site has no majority to mend by |
 
-No check can close this: memory may change just after it, or in the answer's own buffer.
+**Holding each `sync` was then built, and not kept.** A `sync` asked for a checkup that may mend, and waited for it. The test that is expected to fail then passed. But:
+
+- The same copy showed the wrong value from its opening until the `sync` ended. That is the known issue itself, which is about reads without one.
+- While forks kept coming, no `sync` ended, since a checkup waits for every doubt to be settled. `forking_again_and_again_reloads_the_cluster_once_a_pause_and_starves_no_sync` failed.
+- It mended with nobody vouching for the trailing copy, so damage there would replace a sound layout. Asking a majority first would add that to every `sync`, beside the second layout and two digests.
+
+**No check can close this.** Memory may change just after it, or in the answer's own buffer. Only a reader that compares the answers of two machines can tell. A site may have one server, and must serve while it is cut off,
+so a copy cannot wait for that.

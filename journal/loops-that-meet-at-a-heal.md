@@ -1,6 +1,6 @@
 # Loops that meet at a heal
 
-**Found by** the model tester `t-core`. The case that it found is fixed, and a narrower one is open.
+**Found by** the model tester `t-core`. The case that it found is fixed here, and [narrower ones later](loops-through-accepted-links.md).
 
 **How it showed.** While the sites are apart, one links each of N boxes to the last but one, and another links each to the one before. At the heal a copy worked for 0.8 s at N = 2,250,
 2.5 s at 4,500, and 9 to 20 s at 9,000, and applied no own edit meanwhile. Every result was right.
@@ -31,12 +31,4 @@ on 150 seeded heals of three sites with 900 boxes, with locks, one-way links and
 
 **Wrong guesses.** An index of bonds by group seemed to be needed. Listing the smaller side of each split would be quadratic here too. The first two fixes looked complete in a test that solved after each edit.
 
-**Still open.** The loops may also run through accepted constraints that are newer than the pending ones.
-
-- With more than 64 of those on a loop, every pending one is named as before. A part would have to know its newest pending definition, which each verdict changes.
-- With even one, every bond is checked at each displacement, since its newest obstacle is newer than what is displaced.
-
-Each has a test that is expected to fail. The tester's star at N = 4,000 still stalls in up to half of its runs, by the order of arrival. A profile of that showed every pending obstacle being named
-during a ruling, which led to the second look. It then took up to 7 s where it had taken 19 to 24. What is left of it was not profiled.
-
-A trace also takes a step for each part that it crosses, about one in 64 links. No test shows that.
+A trace still takes a step for each part that it crosses, about one in 64 links. No test shows that.

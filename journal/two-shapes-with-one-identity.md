@@ -26,6 +26,19 @@ So either identities must differ from the start, for which a priority has 22 bit
 | Rename both sides | The colleague's saved edit would do nothing, which is a loss. |
 | Refuse the second | Two sites that are cut off from each other must both save. |
 
-Wider identities would do it, and change every stored format. Of the ideas above, none was built.
+Wider identities would do it, and change every stored format.
+
+**What was built, and not kept.** The third idea, since it needs nothing new in a stored layout. An edit ended with an op for each shape that it named, with a hash of that shape's id and kind. Where the hash did not fit,
+the trailing copy looked among the shapes of the same writer and time, and renamed the edit's target.
+
+| case | result |
+|---|---|
+| The test below: `West` and `East`, and a write to either | right |
+| Both sides call their box `A`, and differ in `y` | The write lands on the wrong one, as before. A modified client can always choose that, and two clones may pick the same next id |
+| A deletion of the renamed side | wrong, since its author no longer had the shape to hash. That could be mended |
+| One step of a drag | 81 bytes, where it was 59 |
+
+So it makes the test pass and leaves the fault. A hash of all that the making edit held would close it for shapes that are made from now on. Every layout, snapshot and patch would have to keep that for each shape and constraint,
+and verdicts would have to carry it too. Step 2 above still holds for any edit that 0.1.0 or 0.2.0 has stored.
 
 **Test.** `a_colleagues_write_keeps_to_its_shape_when_a_modified_client_gives_two_one_identity`, which is expected to fail.
