@@ -1,6 +1,6 @@
 # Loops through accepted links
 
-**Found by** the model tester `t-core`, as what was left of [loops that meet at a heal](loops-that-meet-at-a-heal.md). A model made this fix.
+**Found by** the model tester `t-core`, as what was left of [loops that meet at a heal](loops-that-meet-at-a-heal.md). A model fixed that tester's case, and a narrower one is open.
 
 **How it showed.** One site chains 4,000 boxes, and another ties each to the first. If the later site's links reached the arbiter first, copies and servers stalled for 5 to 10 s.
 
@@ -18,9 +18,12 @@ which are all earlier in order. So a waiting link of two terms stays where it is
 **A wrong guess.** The first two causes had tests that were expected to fail, and I took them for the stall. With both mended, 4 of 10 runs of the tester's script still stalled, against 3 of 10 before. A profile showed the third.
 The test of a ruling that turns the order round had used only one ruling.
 
+With all three, none of 14 runs stalled, though five had that order. The busiest process took at most 1.4 s of CPU, where it had taken up to 17.
+
 **Tests.** Three in `crates/layout/src/heal_tests.rs` count the work. Two in `crates/layout/tests/rejections.rs` compare with the whole loop and with a fresh load. One fails if parts keep their marks
 past a ruling, and the other if the bound is left out.
 
 **Cost.** A second index entry for each waiting constraint with a bond, and about 30 bytes for each part or junction of a large group.
 
-**Left.** Waiting constraints of three or more terms, and those that wait on locks, are still tried again at each such ruling. Nobody has shown a stall from that.
+**Still open.** Waiting constraints of three or more terms, such as `B.x = A.right`, and those that wait on locks, are still tried again at each such ruling. `so_do_those_on_links_from_edge_to_edge` is expected to fail.
+The same argument would leave the first kind waiting, by taking the count of terms out of `is_link`. The same constraints would be active. But one with a second loop could then be blamed on that, where it is shorter, so this was not done.

@@ -27,8 +27,8 @@ enum Heal {
     Bridged(usize),
     /// The later site's links are accepted first, by a ruling that arrives after the other's links.
     Overruled,
-    /// The same, by a ruling for every fifty.
-    OverruledBitByBit,
+    /// The same, by a ruling for every fifty. Each link names this attribute of its leader.
+    OverruledBitByBit(&'static str),
 }
 
 /// The obstacles named and the bonds checked for each box, as the later site takes in the other's links and judges them all.
@@ -36,9 +36,10 @@ fn work_for_each(boxes: usize, leaders: Leaders, heal: Heal) -> [usize; 2] {
     let create = |at| Request::Create { shape: format!("S{at}"), kind: "box".into(), values: vec![] };
     let mut start = Layout::new();
     start.author(Writer::from_random(1), 1, &Request::Batch((0..boxes).map(create).collect())).unwrap();
+    let side = if let Heal::OverruledBitByBit(side) = heal { side } else { "x" };
     let link = |site: usize, at: usize| Request::Define {
         constraint: format!("c{site}_{at}"),
-        eq: format!("S{at}.x = S{}.x + 1", leaders[site](at)),
+        eq: format!("S{at}.x = S{}.{side} + 1", leaders[site](at)),
         adjust: None,
         computes: None,
     };
@@ -74,7 +75,7 @@ fn work_for_each(boxes: usize, leaders: Leaders, heal: Heal) -> [usize; 2] {
     if heal == Heal::Overruled {
         layout.apply_ruling(&Ruling { verdicts: own_verdicts, ..Ruling::default() });
     }
-    for some in later.chunks(50).filter(|_| heal == Heal::OverruledBitByBit) {
+    for some in later.chunks(50).filter(|_| matches!(heal, Heal::OverruledBitByBit(_))) {
         some.iter().for_each(|edit| _ = start.apply(edit));
         let ruling = Ruling { verdicts: start.judge_after(&[]), ..Ruling::default() };
         [&mut start, &mut layout].into_iter().for_each(|it| _ = it.apply_ruling(&ruling));
@@ -82,7 +83,7 @@ fn work_for_each(boxes: usize, leaders: Leaders, heal: Heal) -> [usize; 2] {
     layout.solve();
     let verdicts = layout.judge_after(&[]);
     assert_eq!(verdicts.rejected.len(), boxes - first);
-    if !matches!(heal, Heal::Overruled | Heal::OverruledBitByBit) {
+    if !matches!(heal, Heal::Overruled | Heal::OverruledBitByBit(_)) {
         let longest = verdicts.rejected.iter().max_by_key(|rejection| rejection.more).unwrap();
         let newest: Vec<_> = (boxes - MAX_NAMED..boxes).map(|at| format!("c0_{at}")).collect();
         assert_eq!((&longest.with, longest.more), (&newest, boxes - 1 - MAX_NAMED));
@@ -143,5 +144,14 @@ fn loops_through_many_newer_accepted_links_take_work_in_proportion() {
 
 #[test]
 fn many_rulings_that_turn_the_order_round_take_work_in_proportion() {
-    [STAR, ZIGZAG].into_iter().for_each(|leaders| assert_in_proportion(leaders, Heal::OverruledBitByBit));
+    [STAR, ZIGZAG]
+        .into_iter()
+        .for_each(|leaders| assert_in_proportion(leaders, Heal::OverruledBitByBit("x")));
+}
+
+/// These read a width too, and so have three terms.
+#[test]
+#[should_panic(expected = "the work grows with the square")]
+fn so_do_those_on_links_from_edge_to_edge() {
+    assert_in_proportion(STAR, Heal::OverruledBitByBit("right"));
 }
