@@ -53,7 +53,7 @@ Each is the cost of a fix.
 | A `PN` column is a part number | It is not read | [part lists that wrote what nobody typed](part-lists-that-wrote-what-nobody-typed.md) |
 | A verified address links an administrator | Only in the first week | [the provider's word](the-providers-word.md) |
 
-Other new caveats state what was true before and not said, such as a ring of four sites, or a clock that runs fast while offline.
+Other new caveats state what was true before and not said, such as a long chain of sites, or a clock that runs fast while offline.
 
 ## The upgrade steps
 
