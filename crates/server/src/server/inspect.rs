@@ -78,7 +78,7 @@ impl Server {
             problem,
             witness: cx.is_witness,
             unfinished: self.whole().err(),
-            arbiter: consensus.and(self.chain.arbiter()),
+            arbiter: consensus.and(self.known_arbiter()),
             voting: consensus.is_some_and(Consensus::is_voting),
             roster: cx.config.roster.version,
             awaited: self.office.as_ref().and(self.steward.awaited().cloned()),

@@ -14,7 +14,7 @@ const FAR_REPORTS: usize = 6;
 
 impl Server {
     pub(super) fn report(&mut self) {
-        let whole = self.whole().ok();
+        let (whole, has_arbiter) = (self.whole().ok(), self.known_arbiter().is_some());
         let cx = &mut self.cx;
         let compact = |vector| cx.replica.ledger().compact(vector);
         let common = Report {
@@ -24,7 +24,7 @@ impl Server {
             is_hung: cx.cannot_log(),
             starts_heard: cx.starts_heard,
             last_entry: self.chain.last_entry(),
-            has_arbiter: self.chain.arbiter().is_some(),
+            has_arbiter,
             unreached: cx.config.peers().filter(|&peer| !cx.reaches(peer)).collect(),
             edition: cx.edition(),
             sent_us: cx.now_us(),

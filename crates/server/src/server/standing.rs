@@ -85,6 +85,11 @@ impl Server {
         }
     }
 
+    /// The arbiter that it can vouch for. While it cannot log, it hears neither that one nor the next.
+    pub(super) fn known_arbiter(&self) -> Option<usize> {
+        self.chain.arbiter().filter(|&arbiter| arbiter == self.cx.config.me || !self.cx.cannot_log())
+    }
+
     /// What verdicts wait for because this server has restarted, if anything. Replacing a server needs an arbiter.
     pub(super) fn awaited_by_vote(&self) -> Option<String> {
         let cx = &self.cx;

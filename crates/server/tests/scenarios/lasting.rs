@@ -174,6 +174,19 @@ fn a_server_that_restarts_at_such_a_site_says_that_nothing_waits_for_its_vote() 
     assert_eq!((status.voting, status.awaits), (false, None));
 }
 
+#[test]
+fn the_arbiter_that_a_hung_server_last_knew_hides_no_wait_for_votes() {
+    let mut cluster = Cluster::new(3, 3);
+    let arbiter = cluster.arbiter().unwrap();
+    let [lost, one, other] = [0, 1, 2].map(|step| (arbiter / 3 + step) % 3 * 3);
+    cluster.parts(one).0.set_disk_wait(10 * SECOND);
+    (lost..lost + 3).chain([one + 1, other]).for_each(|server| cluster.crash(server));
+    [one + 1, other].into_iter().for_each(|server| cluster.start(server));
+    cluster.run(10 * SECOND);
+    assert_eq!(cluster.status(one).arbiter, None);
+    assert!(cluster.status(other).awaits.unwrap().starts_with("verdicts, sync and settlement wait"));
+}
+
 /// Each site reaches only the one before it and the one after it.
 fn ring(sites: usize, servers: usize) -> Cluster {
     let mut cluster = Cluster::new(sites, servers);
