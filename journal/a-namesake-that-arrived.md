@@ -10,7 +10,7 @@
 | **Bring it back** tied a tag to the colleague's shape. | The entry in the list of lost work | It has its neighbours' identities, which count for as long as they are there. |
 | Two changed one gap, and the loser's card named no rival. | The verdict, from before the loser's id passed to that rival | A derived id is looked up by the identity in it. |
 
-Steps still hold by its id what is gone, since it may be brought back. Another shape with that id is known to be a namesake if it is older, or if the step had seen it.
+Steps still hold by its id what is gone, since it may be brought back. Another shape with that id is known to be a namesake if it is older than the shape, or than a colleague's deletion of it, or if the step had seen it.
 
 **Still open,** each with a test that is expected to fail. A namesake that is newer, and arrives after the step's own shape has gone, looks just like that shape brought back by a colleague, and is taken for it.
 An entry's neighbours are noted when it is listed, so a namesake that arrives between the deletion and the listing is taken for the neighbour. A client's `restore` has only ids.

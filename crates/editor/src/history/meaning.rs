@@ -6,7 +6,7 @@
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
-use loft_layout::{Id, Layout, free_id, identity_in, split_attribute};
+use loft_layout::{Id, Layout, Writer, WrittenBy, free_id, identity_in, split_attribute};
 
 use super::{History, Step};
 
@@ -73,7 +73,11 @@ impl Step {
         names.any(|name| identity_in(name).is_some())
     }
 
-    fn strays<'a>(&'a self, layout: &'a Layout) -> impl Iterator<Item = (Sort, &'a String, Stray)> {
+    fn strays<'a>(
+        &'a self,
+        layout: &'a Layout,
+        own: &'a [Writer],
+    ) -> impl Iterator<Item = (Sort, &'a String, Stray)> {
         let all =
             Sort::ALL.into_iter().flat_map(|sort| self.meant[sort as usize].iter().map(move |it| (sort, it)));
         all.filter_map(move |(sort, (name, meant))| {
@@ -81,7 +85,9 @@ impl Step {
                 Some(shown) => (shown != **name).then(|| Stray::Shows(shown.into()))?,
                 None => {
                     let other = sort.showing(layout, name)?;
-                    (other < meant.first || self.sight.includes(layout, other))
+                    // A colleague may have deleted it and brought it back before an own deletion that had not seen that.
+                    let deletion = layout.deletion_of(meant.first).filter(|it| !own.contains(&it.writer()));
+                    (other < deletion.unwrap_or(meant.first) || self.sight.includes(layout, other))
                         .then_some(Stray::Ousted(meant.now))?
                 }
             };
@@ -89,14 +95,14 @@ impl Step {
         })
     }
 
-    pub(super) fn has_strayed(&self, layout: &Layout) -> bool {
-        self.strays(layout).next().is_some()
+    pub(super) fn has_strayed(&self, layout: &Layout, own: &[Writer]) -> bool {
+        self.strays(layout, own).next().is_some()
     }
 }
 
 impl History {
     /// Gives every step the ids that its things show now.
-    pub(super) fn follow_ids(&mut self, layout: &Layout) {
+    pub(super) fn follow_ids(&mut self, layout: &Layout, own: &[Writer]) {
         let steps = || self.stacks.iter().flatten().chain(&self.open);
         let (mut free, mut given) = (BTreeMap::new(), BTreeSet::new());
         let mut new_id = |sort: Sort, old: &str, stray| match stray {
@@ -112,7 +118,7 @@ impl History {
         };
         let changes = Vec::from_iter(steps().map(|step| {
             let mut changes: [BTreeMap<String, String>; 3] = Default::default();
-            for (sort, old, stray) in step.strays(layout) {
+            for (sort, old, stray) in step.strays(layout, own) {
                 changes[sort as usize].insert(old.clone(), new_id(sort, old, stray));
             }
             changes

@@ -62,8 +62,10 @@ impl History {
     /// Notes what an edit is about to change, for [`record`](Self::record).
     pub fn before(&mut self, layout: &Layout, request: &Request, own: &[Writer]) -> Step {
         let mut edit = Step::before(layout, request);
-        if self.open.as_ref().is_some_and(|open| open.has_strayed(layout)) || edit.takes_away_a_namesake() {
-            self.follow_ids(layout);
+        if self.open.as_ref().is_some_and(|open| open.has_strayed(layout, own))
+            || edit.takes_away_a_namesake()
+        {
+            self.follow_ids(layout, own);
         }
         self.open.iter().for_each(|open| open.mark_interruptions(&mut edit, layout, own));
         edit

@@ -13,8 +13,8 @@ impl Editor {
         self.trouble.problem = None;
         let (verb, opposite) = if way == Way::Undo { ("undo", Way::Redo) } else { ("redo", Way::Undo) };
         for index in (0..self.history.stacks[way as usize].len()).rev() {
-            if self.history.stacks[way as usize][index].has_strayed(host.layout()) {
-                self.history.follow_ids(host.layout());
+            if self.history.stacks[way as usize][index].has_strayed(host.layout(), &self.writers) {
+                self.history.follow_ids(host.layout(), &self.writers);
             }
             let step = std::mem::take(&mut self.history.stacks[way as usize][index]);
             let done = self.revert(host, &step);
@@ -55,8 +55,8 @@ impl Editor {
 
     /// Takes back the open step, and leaves no record of it.
     pub(crate) fn abandon_step(&mut self, host: &mut impl Host) {
-        if self.history.open.as_ref().is_some_and(|open| open.has_strayed(host.layout())) {
-            self.history.follow_ids(host.layout());
+        if self.history.open.as_ref().is_some_and(|open| open.has_strayed(host.layout(), &self.writers)) {
+            self.history.follow_ids(host.layout(), &self.writers);
         }
         if let Some(step) = self.history.open.take() {
             match self.revert(host, &step) {

@@ -197,3 +197,14 @@ fn a_namesake_that_arrives_before_a_loss_is_listed_is_not_its_neighbour() {
     let neighbours = Vec::from_iter(Editor::neighbours(&ben.host.layout, &loss).into_values());
     assert_eq!(neighbours, [format!("{valve:?}")], "the neighbour is her valve");
 }
+
+#[test]
+fn a_fitting_is_not_put_on_the_heir_of_a_pipe_that_a_colleague_has_deleted() {
+    let (mut ana, mut ben) = apart();
+    [&mut ana, &mut ben].into_iter().for_each(|desk| delete(desk, &["V"]));
+    meet(&mut ana, &mut ben);
+    delete(&mut ben, &["P"]);
+    meet(&mut ana, &mut ben);
+    ana.run("undo");
+    assert_eq!(all(&ana, "valve", "y"), [5080.0]);
+}

@@ -208,6 +208,11 @@ impl Layout {
         }
     }
 
+    /// An edit that deleted a shape, if that was lately.
+    pub fn deletion_of(&self, shape: Id) -> Option<Priority> {
+        self.casualties.graveyard.get(shape).map(|it| it.deletion)
+    }
+
     /// Whether something that an edit makes is known to have been here, and removed.
     pub fn has_had(&self, edit: &Edit) -> bool {
         edit.parts().any(|(made, op)| op.makes_something() && self.has_removed(made))
