@@ -859,3 +859,22 @@ fn a_loss_that_is_held_during_a_drag_is_told_by_the_next_editor() {
     hand_down(&heir, &mut next);
     assert_eq!(next.editor.sift(&next.host, 0, Vec::new()), []);
 }
+
+/// A known issue. A patch has only the winning write, and its list of lost work drops the oldest past 1 MiB.
+#[test]
+#[should_panic(expected = "the winner is not told of 70")]
+fn a_winner_hears_of_all_that_it_replaced_inside_a_patch() {
+    for count in [10, 70] {
+        let (mut ana, mut ben) = pair(&[]);
+        let start = ana.host.layout.clone();
+        for (desk, letter) in [(&mut ana, "a"), (&mut ben, "b")] {
+            let values = Json::from_iter((0..count).map(|at| (format!("A.note{at}"), letter.repeat(16_000))));
+            edit(desk, json!({"op": "set", "values": values}));
+        }
+        let (server, Solo { watch, layout, .. }) = (server_after(&start, [&ben, &ana]), &mut ben.host);
+        watch.merge(layout, &server.patch(start.base())).unwrap();
+        layout.solve();
+        let told: usize = ben.losses().iter().map(|it| it.values.len()).sum();
+        assert_eq!(told, count, "the winner is not told of {count}");
+    }
+}
