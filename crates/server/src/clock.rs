@@ -9,8 +9,8 @@
 //! believes its own clock only as far as the last cut and its uptime bear it out.
 //!
 //! Clocks that are out of reach are counted on by the monotonic clock, which can be wrong too. So each server only *reckons*
-//! the time, and tells what most of its site reckon. A long step of the monotonic clock may be a pause or a jump. Until peers
-//! answer, its own site's clocks say which. Reports wait through a pause, so it tells no time until its site has answered anew.
+//! the time, and tells what most of its site reckon. A long step of the monotonic clock may be a pause or a jump, so
+//! it tells no time until peers have answered anew. Whatever their dates, their clocks have run on by as much as was a pause.
 //!
 //! A push can go as far as [`MAX_TIME_US`]. From then on the time is that much after the date, and no edit that would move it
 //! is taken. So it always runs on.
@@ -30,8 +30,26 @@ const WATCHED_STEP_US: u64 = 1_000_000;
 #[derive(Clone, Copy)]
 struct Step {
     length_us: i128,
+    ended_us: u64,
     median_us: i128,
     least_us: i128,
+}
+
+impl Step {
+    fn is_answered_by(self, cx: &Context, server: usize) -> bool {
+        server == cx.config.me || cx.peers[server].answered_us > Some(self.ended_us)
+    }
+
+    /// Whether its whole site has answered since, or most of it and the rest are silent. A step that could move the
+    /// cluster's time also takes two peers, who may have to be at other sites.
+    fn is_answered(self, cx: &Context) -> bool {
+        let has = |server| self.is_answered_by(cx, server);
+        let needed = if self.length_us < MAX_AHEAD_US.into() { 0 } else { cx.config.peers().count().min(2) };
+        cx.config.peers().filter(|&peer| cx.config.is_near(peer)).all(has)
+            && cx.config.peers().filter(|&peer| has(peer)).count() >= needed
+            || cx.since(self.ended_us) > cx.config.silence_us
+                && cx.majority_at(cx.config.site(), |it| has(it).into()) > 0
+    }
 }
 
 /// Offsets from the monotonic clock.
@@ -43,8 +61,9 @@ pub(crate) struct Clock {
     told_us: i128,
     date_us: i128,
     last_step: Option<Step>,
-    /// When that step ended, if its site has yet to answer since.
-    woke_us: Option<u64>,
+    /// Each clock's offset from before that step, until it is known how much of it was a pause.
+    waking: Option<Vec<Option<i128>>>,
+    has_quorum: bool,
     /// How far its own clock is ahead of a date that is not agreed yet.
     pub doubt_us: u64,
 }
@@ -59,23 +78,47 @@ impl Clock {
     /// Moves the server on to `now`.
     pub fn watch(&mut self, cx: &mut Context, now: Now) {
         let step_us = now.monotonic_us.saturating_sub(cx.now_us());
-        cx.now = now;
-        if step_us >= WATCHED_STEP_US {
-            let length_us = i128::from(step_us);
-            self.last_step = Some(Step { length_us, median_us: self.median_us, least_us: self.floor_us() });
-            self.least_us = i128::MIN;
-            for peer in &mut cx.peers {
-                peer.offset_us = peer.offset_us.map(|offset_us| offset_us - length_us);
-                peer.leeway_us += length_us;
-            }
-            self.woke_us = Some(now.monotonic_us);
-            self.adjust(cx);
+        if step_us < WATCHED_STEP_US {
+            cx.now = now;
+            return;
+        }
+        let (length_us, ended_us) = (i128::from(step_us), now.monotonic_us);
+        self.last_step = Some(match self.last_step.filter(|_| self.waking.is_some()) {
+            Some(open) => Step { length_us: open.length_us + length_us, ended_us, ..open },
+            None => Step { length_us, ended_us, median_us: self.median_us, least_us: self.floor_us() },
+        });
+        self.waking
+            .get_or_insert_with(|| (0..cx.peers.len()).map(|it| offset_us(cx, it, Bound::Least)).collect());
+        (cx.now, self.least_us) = (now, i128::MIN);
+        for peer in &mut cx.peers {
+            peer.offset_us = peer.offset_us.map(|offset_us| offset_us - length_us);
+            peer.leeway_us += length_us;
+        }
+        self.wake(cx);
+        self.adjust(cx);
+    }
+
+    /// Once enough peers have answered since the last step, counts as much of it for the silent ones as most clocks have run on.
+    pub fn wake(&mut self, cx: &mut Context) {
+        let Some(step) = self.last_step else { return };
+        let Some(before_us) = self.waking.take_if(|_| step.is_answered(cx)) else { return };
+        let (heard, silent): (Vec<_>, Vec<_>) = (before_us.into_iter().enumerate())
+            .filter_map(|(server, offset_us)| Some((server, offset_us? - step.length_us)))
+            .partition(|&(server, _)| step.is_answered_by(cx, server));
+        let run_on_us =
+            |&(server, jumped_us): &(usize, i128)| Some(offset_us(cx, server, Bound::Most)? - jumped_us);
+        let mut runs_us = Vec::from_iter(heard.iter().filter_map(run_on_us));
+        runs_us.sort_unstable();
+        let paused_us = median_of(&runs_us).clamp(0, step.length_us);
+        for (server, jumped_us) in silent {
+            let peer = &mut cx.peers[server];
+            (peer.offset_us, peer.leeway_us) = (peer.offset_us.max(Some(jumped_us + paused_us)), 0);
         }
     }
 
-    /// Whether it may have been paused, and has yet to learn for how long.
-    pub fn is_waking(&self) -> bool {
-        self.woke_us.is_some()
+    /// Whether it knows of any pause how long it was, and most of its site have had a vote in the time that it tells.
+    pub fn is_sure(&self) -> bool {
+        self.waking.is_none() && self.has_quorum
     }
 
     /// What the newest edit demands. As much of the last step counts as the median has borne out.
@@ -92,7 +135,7 @@ impl Clock {
     /// How far the time that it reckons is ahead of its wall clock, once it has heard enough clocks to serve.
     pub fn lead_us(&self, cx: &Context) -> Option<i64> {
         let lead_us = i128::from(cx.now_us()) + self.reckoned_us() - i128::from(cx.now.wall_us);
-        lead_us.try_into().ok().filter(|_| cx.is_member() && !self.is_waking())
+        lead_us.try_into().ok().filter(|_| cx.is_member() && self.waking.is_none())
     }
 
     /// The median of what it and the neighbours in reach reckon.
@@ -114,12 +157,8 @@ impl Clock {
 
     pub fn adjust(&mut self, cx: &Context) {
         let now_us = i128::from(cx.now_us());
-        let offsets = offsets_us(cx, Bound::Least);
-        // Of two middle clocks the earlier is taken: being behind does no lasting harm.
-        let median_of = |offsets: &[i128]| offsets[(offsets.len() - 1) / 2];
-        let borne_out_us = cx.majority_at(cx.config.site(), |server| shown_us(cx, server, Bound::Least));
-        self.median_us = (i128::from(borne_out_us) - now_us)
-            .clamp(median_of(&offsets), median_of(&offsets_us(cx, Bound::Most)));
+        let offsets = offsets_us(cx);
+        self.median_us = median_of(&offsets);
         if !are_enough(cx, &offsets) {
             // Most of the few that it has heard may be the wrong ones, so its own site must bear them out.
             // A clock that is behind the last cut is known to be wrong, and holds nothing back.
@@ -138,7 +177,9 @@ impl Clock {
         self.least_us =
             Some(self.least_us.max(demanded_us)).filter(|&it| it > self.median_us).unwrap_or(i128::MIN);
         self.told_us = self.vote_us(cx).max(demanded_us);
-        self.woke_us.take_if(|woke_us| has_site_answered(cx, *woke_us));
+        let votes =
+            |server| server == cx.config.me || cx.reaches(server) && cx.peers[server].lead_us.is_some();
+        self.has_quorum = cx.majority_at(cx.config.site(), |server| votes(server).into()) > 0;
         let agreed_us = agreed_date_us(cx);
         let date_us = agreed_us.unwrap_or_else(|| cautious_date_us(cx));
         self.date_us = i128::from(date_us) - now_us;
@@ -148,7 +189,7 @@ impl Clock {
     /// Whether a server that has just started may tell copies the time. The median of the first few clocks that it
     /// hears could be a wrong minority's, so most of all the clocks must agree, unless the rest cannot be heard.
     pub fn is_set(cx: &Context, waited_us: u64) -> bool {
-        let offsets = offsets_us(cx, Bound::Least);
+        let offsets = offsets_us(cx);
         let waits = if agree(&offsets) { 1 } else { DISAGREEING_WAITS };
         are_enough(cx, &offsets) || waited_us >= waits * cx.config.join_wait_us
     }
@@ -172,12 +213,9 @@ enum Bound {
     Most,
 }
 
-/// Whether its whole site has answered a report from after `woke_us`, or most of it and the rest are silent.
-fn has_site_answered(cx: &Context, woke_us: u64) -> bool {
-    let has = |server: usize| server == cx.config.me || cx.peers[server].answered_us > Some(woke_us);
-    cx.config.peers().filter(|&peer| cx.config.is_near(peer)).all(has)
-        || cx.since(woke_us) > cx.config.silence_us
-            && cx.majority_at(cx.config.site(), |it| has(it).into()) > 0
+/// Of two middle ones the earlier is taken: being behind does no lasting harm.
+fn median_of(sorted: &[i128]) -> i128 {
+    sorted[(sorted.len() - 1) / 2]
 }
 
 fn own_offset_us(cx: &Context) -> i128 {
@@ -194,8 +232,9 @@ fn offset_us(cx: &Context, server: usize, bound: Bound) -> Option<i128> {
 }
 
 /// Those of the clocks that it has heard, and of its own, in order.
-fn offsets_us(cx: &Context, bound: Bound) -> Vec<i128> {
-    let mut offsets = Vec::from_iter((0..cx.peers.len()).filter_map(|server| offset_us(cx, server, bound)));
+fn offsets_us(cx: &Context) -> Vec<i128> {
+    let mut offsets =
+        Vec::from_iter((0..cx.peers.len()).filter_map(|server| offset_us(cx, server, Bound::Least)));
     offsets.sort_unstable();
     offsets
 }
@@ -210,15 +249,10 @@ fn are_enough(cx: &Context, offsets: &[i128]) -> bool {
     offsets.len() >= servers || offsets.windows(servers / 2 + 1).any(agree)
 }
 
-/// What a server's clock shows, or 0 if it has not been heard.
-fn shown_us(cx: &Context, server: usize, bound: Bound) -> u64 {
-    let shown = |offset_us: i128| (i128::from(cx.now_us()) + offset_us).clamp(0, MAX_TIME_US.into()) as u64;
-    offset_us(cx, server, bound).map_or(0, shown)
-}
-
-/// The same, taking any step for a pause, so that nothing outlives its date.
+/// What a server's clock shows, or 0 if it has not been heard. It takes a step in doubt for a pause, so that nothing outlives its date.
 fn wall_us(cx: &Context, server: usize) -> u64 {
-    shown_us(cx, server, Bound::Most)
+    let shown = |offset_us: i128| (i128::from(cx.now_us()) + offset_us).clamp(0, MAX_TIME_US.into()) as u64;
+    offset_us(cx, server, Bound::Most).map_or(0, shown)
 }
 
 /// The date, once a majority of the servers at a majority of the sites have told theirs.

@@ -154,9 +154,8 @@ impl Server {
                 (!cx.has_counted).then(|| "the server has yet to hear what its site has saved".into())
             })
             .or_else(|| {
-                self.clock
-                    .is_waking()
-                    .then(|| "the server has paused, and is asking its site the time".into())
+                (!self.clock.is_sure())
+                    .then(|| "the server or its neighbour has paused, and is asking the time".into())
             })
             .or_else(|| self.shelf.is_out_of_room().then(|| OUT_OF_ROOM.into()))
     }

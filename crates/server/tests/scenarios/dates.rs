@@ -232,6 +232,18 @@ fn and_if_both_clocks_of_one_race() {
     assert!(error_of_two_us(3, 0, STEP_US as i64, STEP_US as i64) < SECOND / 5, "they are ahead");
 }
 
+/// A known issue: one that has been outvoted does not mend its own reckoning.
+#[test]
+#[should_panic(expected = "the time at 0 is out")]
+fn a_cut_off_site_keeps_the_time_though_two_of_three_are_suspended_in_turn() {
+    let mut cluster = cut_off_site();
+    for server in [1, 2] {
+        run_gaining(&mut cluster, server, -(STEP_US as i64));
+        cluster.run(SECOND);
+    }
+    assert_times_are_right(&mut cluster);
+}
+
 /// Runs until the first server serves again. Whenever it does, it must tell the time.
 fn assert_it_wakes_to_the_present(cluster: &mut Cluster) {
     for _ in 0..2 * SECOND / STEP_US {
@@ -250,6 +262,7 @@ fn assert_it_wakes_to_the_present(cluster: &mut Cluster) {
 fn a_server_that_wakes_serves_only_with_the_present_time() {
     for (site_size, down, slow) in [
         (1, None, None),
+        (1, None, Some(0)),
         (2, None, None),
         (3, None, None),
         (3, Some(2), None),
@@ -266,6 +279,41 @@ fn a_server_that_wakes_serves_only_with_the_present_time() {
         cluster.pause(0, 13 * SECOND, false);
         assert_it_wakes_to_the_present(&mut cluster);
     }
+}
+
+#[test]
+fn so_do_two_that_are_cut_off_and_paused_in_turn_though_one_has_a_slow_date() {
+    let mut cluster = Cluster::new(3, 3);
+    for server in cluster.servers().filter(|&server| server != 1) {
+        cluster.nodes[server].clock_error_us = 3_600 * SECOND;
+    }
+    cluster.run(SECOND);
+    cluster.isolate(&[0, 1, 2]);
+    cluster.crash(2);
+    cluster.pause(1, 15 * SECOND, false);
+    cluster.run(3 * SECOND);
+    cluster.pause(0, 15 * SECOND, false);
+    assert_it_wakes_to_the_present(&mut cluster);
+}
+
+#[test]
+fn so_does_one_that_was_set_right_by_a_neighbour_which_then_stalls() {
+    let mut cluster = cut_off_site();
+    cluster.crash(2);
+    run_gaining(&mut cluster, 0, -(STEP_US as i64));
+    cluster.run(SECOND);
+    cluster.pause(1, 2 * SECOND, false);
+    assert_it_wakes_to_the_present(&mut cluster);
+}
+
+#[test]
+fn so_does_the_only_server_of_a_site_when_its_two_clocks_jump() {
+    let mut cluster = Cluster::new(3, 1);
+    cluster.wan_us = SECOND / 25;
+    cluster.run(SECOND);
+    (cluster.nodes[0].jumped_us, cluster.nodes[0].clock_error_us) = (YEAR as i64, YEAR);
+    cluster.run(STEP_US);
+    assert_it_wakes_to_the_present(&mut cluster);
 }
 
 /// A known issue: until a neighbour's next report, it has no sign that time has passed.
