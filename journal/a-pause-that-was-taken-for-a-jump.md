@@ -14,6 +14,14 @@ A peer's run is read from the upper bound of its offset. The lower one has the r
 
 **Tests.** The three after `a_server_that_wakes_serves_only_with_the_present_time`, and a new case in that. Each failed before the fix.
 
-**Still open.** A server that was suspended during a cut is outvoted, but its reckoning stays behind. So after a second suspension, of another of the three, the wrong ones are the majority. In 0.2.0 only those two were wrong, but then one suspension was enough, so the vote stays.
-The tester's cure is to shift the silent offsets by what the vote corrects. But those offsets also make the date, and an edit from a year ahead that reaches two neighbours first would then move that by a year.
-What should work, and is untried, is to shift them only when every neighbour's offset *and* reckoning have gained alike. `a_cut_off_site_keeps_the_time_though_two_of_three_are_suspended_in_turn` is expected to fail.
+## Two suspensions in turn
+
+A server that was suspended during a cut was outvoted, but its reckoning stayed behind. So after another of the three was suspended, the wrong ones were the majority, and set the third back too.
+
+The tester's cure was to shift the silent offsets by what the vote corrects. But those also make the date, which no one site may push. So a server that is outvoted by a second or more keeps a separate floor under its median,
+as far as its site's dates bear that out, and drops it when it hears most clocks. `a_cut_off_site_keeps_the_time_though_two_of_three_are_suspended_in_turn` failed before.
+
+**Still open.** Two that are suspended together look just like a third whose monotonic clock raced. In 0.2.0 the third stayed right, but then one suspension was enough to do harm, so the vote stays. `and_though_they_are_suspended_together` is expected to fail.
+
+My first version left a pushed time where it was, which the test of two servers caught.
+The second went on mending after the heal, so three servers held each other a year ahead.

@@ -58,6 +58,8 @@ pub(crate) struct Clock {
     median_us: i128,
     /// What an edit from ahead of the median has demanded.
     least_us: i128,
+    /// The median as its site has corrected it, while most clocks are out of reach and were counted on too slowly.
+    mended_us: Option<i128>,
     told_us: i128,
     date_us: i128,
     last_step: Option<Step>,
@@ -90,6 +92,7 @@ impl Clock {
         self.waking
             .get_or_insert_with(|| (0..cx.peers.len()).map(|it| offset_us(cx, it, Bound::Least)).collect());
         (cx.now, self.least_us) = (now, i128::MIN);
+        self.mended_us = self.mended_us.map(|it| it - length_us);
         for peer in &mut cx.peers {
             peer.offset_us = peer.offset_us.map(|offset_us| offset_us - length_us);
             peer.leeway_us += length_us;
@@ -110,6 +113,7 @@ impl Clock {
         let mut runs_us = Vec::from_iter(heard.iter().filter_map(run_on_us));
         runs_us.sort_unstable();
         let paused_us = median_of(&runs_us).clamp(0, step.length_us);
+        self.mended_us = self.mended_us.map(|it| it + paused_us);
         for (server, jumped_us) in silent {
             let peer = &mut cx.peers[server];
             (peer.offset_us, peer.leeway_us) = (peer.offset_us.max(Some(jumped_us + paused_us)), 0);
@@ -159,6 +163,9 @@ impl Clock {
         let now_us = i128::from(cx.now_us());
         let offsets = offsets_us(cx);
         self.median_us = median_of(&offsets);
+        let are_most_silent = 2 * cx.reachable().count() < cx.config.peers().count();
+        self.mended_us.take_if(|it| !are_most_silent || *it < self.median_us + i128::from(WATCHED_STEP_US));
+        self.median_us = self.mended_us.unwrap_or(self.median_us);
         if !are_enough(cx, &offsets) {
             // Most of the few that it has heard may be the wrong ones, so its own site must bear them out.
             // A clock that is behind the last cut is known to be wrong, and holds nothing back.
@@ -180,6 +187,18 @@ impl Clock {
         let votes =
             |server| server == cx.config.me || cx.reaches(server) && cx.peers[server].lead_us.is_some();
         self.has_quorum = cx.majority_at(cx.config.site(), |server| votes(server).into()) > 0;
+        if are_most_silent && self.is_sure() {
+            // An edit from ahead moves only votes, and a date that is set moves only clocks.
+            let site_us = i128::from(cx.majority_at(cx.config.site(), |server| wall_us(cx, server))) - now_us;
+            let behind_us = (self.told_us - self.reckoned_us()).min(site_us - self.median_us);
+            if behind_us >= WATCHED_STEP_US.into() {
+                if self.floor_us() > self.median_us {
+                    self.least_us = self.floor_us() + behind_us;
+                }
+                self.median_us += behind_us;
+                self.mended_us = Some(self.median_us);
+            }
+        }
         let agreed_us = agreed_date_us(cx);
         let date_us = agreed_us.unwrap_or_else(|| cautious_date_us(cx));
         self.date_us = i128::from(date_us) - now_us;

@@ -232,9 +232,7 @@ fn and_if_both_clocks_of_one_race() {
     assert!(error_of_two_us(3, 0, STEP_US as i64, STEP_US as i64) < SECOND / 5, "they are ahead");
 }
 
-/// A known issue: one that has been outvoted does not mend its own reckoning.
 #[test]
-#[should_panic(expected = "the time at 0 is out")]
 fn a_cut_off_site_keeps_the_time_though_two_of_three_are_suspended_in_turn() {
     let mut cluster = cut_off_site();
     for server in [1, 2] {
@@ -242,6 +240,39 @@ fn a_cut_off_site_keeps_the_time_though_two_of_three_are_suspended_in_turn() {
         cluster.run(SECOND);
     }
     assert_times_are_right(&mut cluster);
+    (1..3).for_each(|server| cluster.pause(server, 10 * SECOND, false));
+    assert_times_are_right(&mut cluster);
+}
+
+/// A known issue: the two agree, and are most of the site.
+#[test]
+#[should_panic(expected = "the time at 0 is out")]
+fn and_though_they_are_suspended_together() {
+    let mut cluster = cut_off_site();
+    for _ in 0..20 * SECOND / STEP_US {
+        (1..3).for_each(|server| cluster.nodes[server].jumped_us -= STEP_US as i64);
+        cluster.run(STEP_US);
+    }
+    assert_times_are_right(&mut cluster);
+}
+
+#[test]
+fn one_that_two_wrong_neighbours_outvote_in_a_cut_keeps_its_date_and_is_right_at_the_heal() {
+    let mut cluster = cut_off_site();
+    for server in [1, 2] {
+        cluster.crash(server);
+        cluster.nodes[server].clock_error_us = YEAR;
+        cluster.start(server);
+    }
+    cluster.until("it is outvoted", |it| it.status(0).time_us > it.time_us() + YEAR / 2);
+    cluster.run(SECOND);
+    assert!(cluster.status(0).date_us.abs_diff(cluster.time_us()) < SECOND);
+    cluster.cut.clear();
+    cluster.run(2 * SECOND);
+    // A vote of its own that stayed ahead would now decide, beside a date that is.
+    cluster.crash(2);
+    cluster.run(2 * SECOND);
+    assert!(cluster.status(0).time_us.abs_diff(cluster.time_us()) < SECOND);
 }
 
 /// Runs until the first server serves again. Whenever it does, it must tell the time.
