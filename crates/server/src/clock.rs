@@ -66,7 +66,7 @@ pub(crate) struct Clock {
     /// Each clock's offset from before that step, until it is known how much of it was a pause.
     waking: Option<Vec<Option<i128>>>,
     has_quorum: bool,
-    /// How far its own clock is ahead of a date that is not agreed yet.
+    /// How far its own clock is ahead of a date that is not agreed yet, or else the length of a step that is in doubt.
     pub doubt_us: u64,
 }
 
@@ -89,11 +89,10 @@ impl Clock {
             Some(open) => Step { length_us: open.length_us + length_us, ended_us, ..open },
             None => Step { length_us, ended_us, median_us: self.median_us, least_us: self.floor_us() },
         });
-        self.waking
-            .get_or_insert_with(|| (0..cx.peers.len()).map(|it| offset_us(cx, it, Bound::Least)).collect());
+        self.waking.get_or_insert_with(|| (0..cx.peers.len()).map(|it| offset_us(cx, it)).collect());
         (cx.now, self.least_us) = (now, i128::MIN);
         self.mended_us = self.mended_us.map(|it| it - length_us);
-        for peer in &mut cx.peers {
+        for peer in cx.peers.iter_mut().filter(|it| it.offset_us.is_some()) {
             peer.offset_us = peer.offset_us.map(|offset_us| offset_us - length_us);
             peer.leeway_us += length_us;
         }
@@ -108,8 +107,9 @@ impl Clock {
         let (heard, silent): (Vec<_>, Vec<_>) = (before_us.into_iter().enumerate())
             .filter_map(|(server, offset_us)| Some((server, offset_us? - step.length_us)))
             .partition(|&(server, _)| step.is_answered_by(cx, server));
-        let run_on_us =
-            |&(server, jumped_us): &(usize, i128)| Some(offset_us(cx, server, Bound::Most)? - jumped_us);
+        let run_on_us = |&(server, jumped_us): &(usize, i128)| {
+            Some(offset_us(cx, server)? + cx.peers[server].leeway_us - jumped_us)
+        };
         let mut runs_us = Vec::from_iter(heard.iter().filter_map(run_on_us));
         runs_us.sort_unstable();
         let paused_us = median_of(&runs_us).clamp(0, step.length_us);
@@ -202,7 +202,8 @@ impl Clock {
         let agreed_us = agreed_date_us(cx);
         let date_us = agreed_us.unwrap_or_else(|| cautious_date_us(cx));
         self.date_us = i128::from(date_us) - now_us;
-        self.doubt_us = agreed_us.unwrap_or(cx.now.wall_us) - date_us;
+        let unsure_us = self.last_step.filter(|_| self.waking.is_some()).map_or(0, |it| it.length_us as u64);
+        self.doubt_us = agreed_us.map_or_else(|| cx.now.wall_us - date_us, |_| unsure_us);
     }
 
     /// Whether a server that has just started may tell copies the time. The median of the first few clocks that it
@@ -226,12 +227,6 @@ impl Clock {
     }
 }
 
-#[derive(Clone, Copy)]
-enum Bound {
-    Least,
-    Most,
-}
-
 /// Of two middle ones the earlier is taken: being behind does no lasting harm.
 fn median_of(sorted: &[i128]) -> i128 {
     sorted[(sorted.len() - 1) / 2]
@@ -241,19 +236,14 @@ fn own_offset_us(cx: &Context) -> i128 {
     i128::from(cx.now.wall_us) - i128::from(cx.now_us())
 }
 
-fn offset_us(cx: &Context, server: usize, bound: Bound) -> Option<i128> {
-    let peer = &cx.peers[server];
-    match bound {
-        _ if server == cx.config.me => Some(own_offset_us(cx)),
-        Bound::Least => peer.offset_us,
-        Bound::Most => peer.offset_us.map(|offset_us| offset_us + peer.leeway_us),
-    }
+/// A step that is in doubt counts as a jump, so that nothing is dated or deleted by it.
+fn offset_us(cx: &Context, server: usize) -> Option<i128> {
+    if server == cx.config.me { Some(own_offset_us(cx)) } else { cx.peers[server].offset_us }
 }
 
 /// Those of the clocks that it has heard, and of its own, in order.
 fn offsets_us(cx: &Context) -> Vec<i128> {
-    let mut offsets =
-        Vec::from_iter((0..cx.peers.len()).filter_map(|server| offset_us(cx, server, Bound::Least)));
+    let mut offsets = Vec::from_iter((0..cx.peers.len()).filter_map(|server| offset_us(cx, server)));
     offsets.sort_unstable();
     offsets
 }
@@ -268,10 +258,10 @@ fn are_enough(cx: &Context, offsets: &[i128]) -> bool {
     offsets.len() >= servers || offsets.windows(servers / 2 + 1).any(agree)
 }
 
-/// What a server's clock shows, or 0 if it has not been heard. It takes a step in doubt for a pause, so that nothing outlives its date.
+/// What a server's clock shows, or 0 if it has not been heard.
 fn wall_us(cx: &Context, server: usize) -> u64 {
     let shown = |offset_us: i128| (i128::from(cx.now_us()) + offset_us).clamp(0, MAX_TIME_US.into()) as u64;
-    offset_us(cx, server, Bound::Most).map_or(0, shown)
+    offset_us(cx, server).map_or(0, shown)
 }
 
 /// The date, once a majority of the servers at a majority of the sites have told theirs.

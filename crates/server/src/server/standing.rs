@@ -35,7 +35,7 @@ impl Server {
         hung.or(full).or((!self.cx.is_member()).then_some("the server is catching up"))
     }
 
-    /// How much later than [`date_us`](Self::date_us) it may be, until other sites have told their clocks.
+    /// How much later than [`date_us`](Self::date_us) it may be, until peers have told their clocks.
     pub fn date_doubt_us(&self) -> u64 {
         self.clock.doubt_us
     }

@@ -358,6 +358,25 @@ fn so_does_one_whose_machine_was_suspended() {
 }
 
 #[test]
+fn its_date_takes_no_step_until_peers_bear_that_out_and_is_in_doubt_meanwhile() {
+    let mut cluster = Cluster::new(3, 3);
+    cluster.wan_us = SECOND / 25;
+    cluster.run(SECOND);
+    (cluster.nodes[0].jumped_us, cluster.nodes[0].clock_error_us) = (YEAR as i64, YEAR);
+    cluster.run(STEP_US);
+    assert_dates_are_right(&cluster, SECOND);
+    assert!(cluster.server(0).date_doubt_us() >= YEAR);
+    for _ in 0..SECOND / STEP_US {
+        cluster.run(STEP_US);
+        assert_dates_are_right(&cluster, SECOND);
+    }
+    assert_eq!(cluster.server(0).date_doubt_us(), 0);
+    cluster.pause(1, 13 * SECOND, false);
+    cluster.run(SECOND);
+    assert_dates_are_right(&cluster, SECOND / 10);
+}
+
+#[test]
 fn a_server_whose_two_clocks_jump_to_where_a_neighbours_date_has_keeps_to_the_time() {
     let mut cluster = cut_off_site();
     cluster.nodes[0].clock_error_us = YEAR;
