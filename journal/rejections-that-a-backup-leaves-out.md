@@ -6,7 +6,7 @@
 
 | how it showed | fix | test |
 |---|---|---|
-| After a restore, a repeated import said `"rejected":[]`. A backup holds the trailing copy, which keeps no rejections. | It takes the live layout's, for the edits that it has. | `a_backup_has_the_rejections_that_a_repeated_import_lists` |
+| After a restore, a repeated import said `"rejected":[]`. A backup holds the trailing copy, which keeps no rejections. | It takes the live layout's, for the edits that it has. | `a_restored_cluster_has_the_rejections_that_a_repeated_import_lists` |
 | The same after 30 days, when the layout has forgotten them. | An import's record counts its definitions, and the repeat says how many are gone with no known cause. | `a_repeat_says_so_if_a_rejection_of_the_first_try_may_have_been_forgotten` |
 | A resent draft's definition was `accepted` if a twin of its writer had had the rejection. That takes a modified client. | As [at a copy](verdicts-at-a-copy-during-a-fork.md), it takes a sync, and is `unknown` if the writer has forked. | `a_definition_that_is_gone_is_not_accepted_if_its_writer_has_forked` |
 

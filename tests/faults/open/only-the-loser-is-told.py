@@ -4,6 +4,7 @@ See journal/only-the-loser-is-told.md. --control leaves the constraint in place.
 """
 
 import sys
+import time
 
 from loft import Cluster, Copy, given, need, sync
 
@@ -16,7 +17,9 @@ with Cluster("--sites", "1", "--servers", "1") as cluster:
     for copy in ann, bob:
         copy.ask("offline")
     ann.edit("set", values={"A.x": 100})
+    time.sleep(0.3)
     bob.edit("set", values={"B.x": 900})
+    time.sleep(0.3)
     if "--control" not in sys.argv:
         ann.edit("remove", constraint="gap")
     for copy in ann, bob:

@@ -176,6 +176,7 @@ fn a_disk_that_takes_seconds_to_sync_shows_in_the_status_until_it_is_quick_again
     assert!(cluster.log("a-3").contains("its disk is slow"));
     cluster.cut(&[]);
     eventually("it no longer is", || !is_called_slow());
+    cluster.wait_until_healthy();
 }
 
 #[test]

@@ -146,7 +146,10 @@ fn a_run_that_ends_just_after_it_finds_a_loss_prints_it() {
         ask(json!({"op": "sync"}), "synced");
         ben.go("online");
         let mark = format!("{shape}.y");
-        while ask(json!({"op": "get", "attrs": [mark]}), "values")["values"][&mark] != 7 {}
+        let deadline = Instant::now() + PATIENCE;
+        while ask(json!({"op": "get", "attrs": [mark]}), "values")["values"][&mark] != 7 {
+            assert!(Instant::now() < deadline, "his edit does not arrive");
+        }
         drop(input);
         events.extend(output.map(|line| line["event"].clone()));
         assert!(ana.wait().unwrap().success());
@@ -163,7 +166,10 @@ fn a_rejection_is_printed_though_the_run_that_emptied_the_journal_was_killed() {
     ben.boxes("A B");
     converge(&mut [&mut ana, &mut ben]);
     yard.isolate(0);
-    while ana.ask(json!({"op": "sync", "timeout_ms": 2000}))["event"] != "timeout" {}
+    let deadline = Instant::now() + PATIENCE;
+    while ana.ask(json!({"op": "sync", "timeout_ms": 2000}))["event"] != "timeout" {
+        assert!(Instant::now() < deadline, "the site is not cut off");
+    }
     ben.define("outside", "A.x = B.right");
     assert_eq!(ben.verdict("outside")["accepted"], true);
     ana.define("inside", "B.x = A.right");
@@ -172,7 +178,9 @@ fn a_rejection_is_printed_though_the_run_that_emptied_the_journal_was_killed() {
 
     let idle = yard.user_with(0, &["--dir", "folder"]);
     let journal = yard.dir.path().join("folder/journal");
+    let deadline = Instant::now() + PATIENCE;
     while std::fs::read(&journal).unwrap().windows(6).any(|it| it == b"inside") {
+        assert!(Instant::now() < deadline, "the journal is not emptied");
         std::thread::sleep(Duration::from_millis(10));
     }
     drop(idle);

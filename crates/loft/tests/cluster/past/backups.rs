@@ -221,7 +221,7 @@ fn a_restored_cluster_knows_the_keys_of_imports() {
 }
 
 #[test]
-fn a_backup_has_the_rejections_that_a_repeated_import_lists() {
+fn a_restored_cluster_has_the_rejections_that_a_repeated_import_lists() {
     let old = Cluster::start(&["--sites", "1", "--servers", "1"]);
     let mut deleter = old.copy("a");
     ["A", "B"].into_iter().for_each(|shape| deleter.save_box(shape, 0));
@@ -232,7 +232,11 @@ fn a_backup_has_the_rejections_that_a_repeated_import_lists() {
     definer.ask(json!({"op": "online"}), "online");
     definer.sync();
     run(&old, "backup create ship");
-    let layout = Backup::open(&beside(&old, "ship")).unwrap().layout().unwrap();
+    let backup = beside(&old, "ship");
+    let new = Cluster::start(&["--sites", "1", "--servers", "1", "--restore", backup.to_str().unwrap()]);
+    // This one takes them from the restored server's live layout, as an import does.
+    run(&new, "backup create again");
+    let layout = Backup::open(&beside(&new, "again")).unwrap().layout().unwrap();
     let rejections = layout.last_edits().flat_map(|(it, ..)| layout.rejections_once_judged(it).unwrap());
     assert_eq!(Vec::from_iter(rejections.map(|it| it.constraint)), ["level"]);
 }
