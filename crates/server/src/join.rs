@@ -8,6 +8,7 @@
 //! | sound | its whole site has confirmed; or, after a wait, sound peers that make a majority with it have |
 //! | old or blank | the same, but with enough sound peers to meet every majority that it was ever part of |
 //! | old or blank, and its site lacks that many | its whole site and someone at each other site have confirmed, and not all of them were blank |
+//! | any, if its site is being added and so has no majority yet | the same as that, since the site may have begun to save meanwhile |
 //!
 //! A blank server also needs half of some site to have folders, or an administrator's word. Fewer may all be servers that
 //! were retired while they were down, and would make a second cluster with it.
@@ -128,7 +129,7 @@ impl Join {
         let anyone_remembers = cx.standing == Standing::Old
             || confirmed().any(|peer| cx.peers[peer].standing != Standing::Blank);
         whole_site
-            && (cx.standing == Standing::Sound
+            && (cx.standing == Standing::Sound && !sets.is_empty()
                 || cx.members.serving_sites.iter().all(has_heard) && anyone_remembers)
     }
 

@@ -353,6 +353,24 @@ fn a_new_site_takes_no_copies_until_it_counts_and_then_sync_waits_for_it() {
 }
 
 #[test]
+fn a_server_whose_folder_says_that_its_site_is_being_added_does_not_catch_up_alone() {
+    let mut cluster = Cluster::new(1, 3);
+    begin(&mut cluster, &[1, 1, 1], &[]);
+    cluster.crash(5);
+    cluster.until("it has caught up", |it| it.status(3).role == Role::Member);
+    cluster.run(SECOND);
+    cluster.crash(3);
+    cluster.isolate(&[3]);
+    cluster.start(3);
+    cluster.run(15 * SECOND);
+    // For all that it knows, the site has long been saving, and this folder is an old copy.
+    assert_eq!((cluster.status(3).role, cluster.status(3).witness), (Role::CatchingUp, false));
+    cluster.cut.clear();
+    cluster.start(5);
+    finish(&mut cluster, 3);
+}
+
+#[test]
 fn sync_waits_for_a_new_site_from_when_it_could_learn_that_it_saves() {
     let mut cluster = Cluster::new(1, 3);
     let old = cluster.open(0);
