@@ -329,6 +329,21 @@ fn an_empty_disk_with_the_first_cluster_file_finds_the_servers_of_today() {
     assert_eq!(cluster.copies[copy].get("A.x"), Some(1));
 }
 
+/// A known issue: it makes way for any voter that reaches more, and the next is as likely to reach no more.
+#[test]
+#[should_panic(expected = "the arbiter stays")]
+fn an_arbiter_stays_while_a_change_waits_for_something_that_no_other_could_hasten() {
+    let mut cluster = Cluster::new(3, 3);
+    let arbiter = cluster.arbiter().unwrap();
+    let (old, voter) = ((arbiter + 3) % 9, (arbiter + 6) % 9);
+    cluster.part(&[old], &Vec::from_iter((0..9).filter(|&it| it != old && it != voter)));
+    cluster.run(2 * SECOND);
+    begin(&mut cluster, &[old / 3], &[old]);
+    cluster.crash(9);
+    cluster.run(20 * SECOND);
+    assert!(!cluster.noticed(arbiter, |it| matches!(it, Notice::Arbiter(false))), "the arbiter stays");
+}
+
 #[test]
 fn a_new_site_takes_no_copies_until_it_counts_and_then_sync_waits_for_it() {
     let mut cluster = Cluster::new(1, 3);
