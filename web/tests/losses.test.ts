@@ -117,6 +117,17 @@ scenario(
   },
 );
 
+scenario("a drag is watched by the next tab, however soon that opens", { layout }, async ({ ann, bob }) => {
+  await bob.setOnline(false);
+  await ann.move("A", [40, 0]);
+  await ann.selection();
+  await ann.sync();
+  await reload(ann);
+  await bob.move("A", [-60, 0]);
+  await bob.setOnline(true);
+  await counts(ann, 1);
+});
+
 const tied = [...layout, tie("level", "B.y = A.y + 150")];
 
 scenario(

@@ -28,9 +28,9 @@ impl Editor {
         keepsake.to_string()
     }
 
-    /// Changes whenever its part of a keepsake is out of date, unless that of the watch is too.
-    pub fn keepsake_mark(&self) -> (Option<Id>, bool) {
-        (self.revivals().last().copied(), self.quarrel.held.is_empty())
+    /// Changes whenever its part of a keepsake is out of date, unless that of the watch is too, and when a drag ends.
+    pub fn keepsake_mark(&self) -> (Option<Id>, [bool; 2]) {
+        (self.revivals().last().copied(), [self.quarrel.held.is_empty(), self.drag.is_some()])
     }
 
     /// Takes over from earlier copies of the same person.

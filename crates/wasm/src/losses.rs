@@ -31,7 +31,7 @@ pub struct Bequest {
     /// The number of claims, the time of the latest own edit and what was last told, when last looked at.
     claims: (usize, u64, [Option<Id>; 2]),
     changed_us: u64,
-    editors_mark: (Option<Id>, bool),
+    editors_mark: (Option<Id>, [bool; 2]),
     due_us: Option<u64>,
     /// The last keepsake had edits that are later than the copy's last contact with every site.
     was_apart: bool,
