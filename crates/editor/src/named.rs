@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use loft_layout::{Id, Layout, Loss, Request, attributes_in, identity_in};
+use loft_layout::{Id, Layout, Loss, Request, WrittenBy, attributes_in, identity_in};
 
 use crate::{Editor, items};
 
@@ -32,17 +32,25 @@ impl Named {
         Self(neighbours.into_iter().filter_map(|(name, text)| Some((name, identity(text)?))).collect())
     }
 
-    /// A request with the ids that they show now. One that is gone gets an id that no other shape shows.
+    /// A request with the ids that they show now. One that is gone gets an id that no other shape shows, unless whoever
+    /// deleted it has made it again.
     pub fn follow(&self, layout: &Layout, request: &Request) -> Request {
         if let Request::Batch(items) = request {
             return Request::Batch(items.iter().map(|item| self.follow(layout, item)).collect());
         }
         request.with_shapes(|name| match self.0.get(name).map(|&id| (id, layout.shape_with(id))) {
             Some((_, Some(shape))) => shape.name().into(),
-            Some((id, None)) if layout.shape(name).is_some() => format!("{name}~{id:?}"),
+            Some((id, None)) if layout.shape(name).is_some_and(|it| !is_remade_as(layout, id, it.id())) => {
+                format!("{name}~{id:?}")
+            }
             _ => name.into(),
         })
     }
+}
+
+/// Whether the shape that has a deleted one's id was made by the deleter afterwards, as their undo does.
+fn is_remade_as(layout: &Layout, gone: Id, other: Id) -> bool {
+    layout.deletion_of(gone).is_some_and(|deletion| deletion.writer() == other.writer() && deletion < other)
 }
 
 impl Editor {

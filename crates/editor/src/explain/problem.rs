@@ -58,8 +58,23 @@ struct Fix {
     eq: String,
     #[serde(skip)]
     identity: Id,
+    /// The constraint's definition, and the shapes in it.
+    #[serde(skip)]
+    stated: (Request, Named),
     #[serde(skip)]
     retry: Request,
+}
+
+impl Fix {
+    /// Its constraint, which may have been removed and made again on the same shapes.
+    fn target<'a>(&self, layout: &'a Layout) -> Option<ConstraintView<'a>> {
+        layout.constraint_with(self.identity).or_else(|| {
+            let stated = self.stated.1.follow(layout, &self.stated.0);
+            layout
+                .constraint(&self.constraint)
+                .filter(|it| definition(&stated, &self.constraint) == Some(&it.eq()))
+        })
+    }
 }
 
 #[derive(Default)]
@@ -203,7 +218,7 @@ impl Problem {
         // The nearest ties come first, as they free least. The lock may hold half the ship.
         let ties = path[..path.len() - 1].iter().filter(|it| !is_piping(it));
         for constraint in ties.take(MOST_FIXES - 1).chain([holder]) {
-            problem.add_fix(constraint, &Request::Batch(Vec::new()));
+            problem.add_fix(layout, constraint, &Request::Batch(Vec::new()));
         }
         problem.involve(layout, &path);
         Some(problem)
@@ -254,17 +269,20 @@ impl Problem {
         others.sort_by_cached_key(is_piping);
         for (other, (_, request)) in others.iter().take(MOST_FIXES).filter_map(|other| Some((other, tried?)))
         {
-            problem.add_fix(other, request);
+            problem.add_fix(layout, other, request);
         }
         Self { named, ..problem }
     }
 
-    fn add_fix(&mut self, remove: &ConstraintView, retry: &Request) {
+    fn add_fix(&mut self, layout: &Layout, remove: &ConstraintView, retry: &Request) {
         let described = describe(remove);
         let verb = if items(retry).is_empty() { "Remove" } else { "Replace" };
         let label = format!("{verb} “{}”", described.title);
         let (identity, retry) = (remove.id(), retry.clone());
-        self.fixes.push(Fix { label, constraint: described.name, eq: described.eq, identity, retry });
+        let definition = remove.request_for(None);
+        let named = Named::in_ties(layout, &definition);
+        let stated = (definition, named);
+        self.fixes.push(Fix { label, constraint: described.name, eq: described.eq, identity, stated, retry });
     }
 
     fn involve(&mut self, layout: &Layout, constraints: &[ConstraintView]) {
@@ -356,8 +374,7 @@ impl Editor {
     pub(crate) fn fix(&mut self, host: &mut impl Host, index: usize) -> bool {
         let Some(problem) = &self.trouble.problem else { return false };
         let Some(fix) = problem.fixes.get(index) else { return false };
-        let (removed, retry) =
-            (host.layout().constraint_with(fix.identity), problem.meant.follow(host.layout(), &fix.retry));
+        let (removed, retry) = (fix.target(host.layout()), problem.meant.follow(host.layout(), &fix.retry));
         // A check takes the place of a tie of piping.
         let check =
             removed.as_ref().filter(|it| is_piping(it)).and_then(|it| rules::watching(&describe(it).eq));

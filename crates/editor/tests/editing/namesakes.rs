@@ -208,3 +208,29 @@ fn a_fitting_is_not_put_on_the_heir_of_a_pipe_that_a_colleague_has_deleted() {
     ana.run("undo");
     assert_eq!(all(&ana, "valve", "y"), [5080.0]);
 }
+
+#[test]
+fn a_fix_still_applies_once_a_colleague_has_deleted_its_shape_and_undone_that() {
+    let mut ana = Desk::boxes(&[(0, 150), (300, 400)], &["A.y = 150", "B.y = 400"]);
+    let mut ben = ana.colleague();
+    assert!(!ana.define("B.y = A.y"));
+    delete(&mut ben, &["B"]);
+    meet(&mut ana, &mut ben);
+    assert_eq!(ben.run("undo"), Json::Null);
+    meet(&mut ana, &mut ben);
+    assert_eq!(ana.problem()["fixes"][0]["eq"], "B.y = 400");
+    assert_eq!(ana.call("fix", json!({"index": 0})), true);
+    assert_eq!(ana.equations(), ["A.y = 150", "B.y = A.y"]);
+}
+
+#[test]
+fn a_fix_does_not_pass_to_the_heir_of_a_deleted_shape() {
+    let (mut ana, mut ben) = apart();
+    meet(&mut ana, &mut ben);
+    assert!(ana.define("T.w = 300") && !ana.define("T.w = 500"));
+    meet(&mut ana, &mut ben);
+    delete(&mut ben, &["T"]);
+    meet(&mut ana, &mut ben);
+    assert_eq!(ana.call("fix", json!({"index": 0})), false);
+    assert_ne!(all(&ana, "tank", "w"), [500.0]);
+}
