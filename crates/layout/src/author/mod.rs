@@ -57,6 +57,8 @@ struct Draft<'a> {
     has_overflowed: bool,
     /// How many further attributes its new shapes have that are past [`MAX_WRITTEN_ATTRIBUTES`], between them.
     crowded: usize,
+    /// If present, a batch goes on past a refused definition or check, whose refusal is put here. It is not to be kept.
+    passed_over: Option<&'a mut Vec<Refusal>>,
 }
 
 impl Layout {
@@ -72,14 +74,14 @@ impl Layout {
         request: &Request,
         stakes: Stakes,
     ) -> Result<(Authored, Stakes), Refusal> {
-        let (authored, stakes) = self.draft(stamp, request, stakes, None)?;
+        let (authored, stakes) = self.draft(stamp, request, stakes, None, None)?;
         self.count_edit(&authored.edit);
         Ok((authored, stakes))
     }
 
     /// Works out the writer's next edit as [`author`](Self::author) does, and leaves the layout as it was.
     pub fn rehearse(&mut self, writer: Writer, now_us: u64, request: &Request) -> Result<Authored, Refusal> {
-        Ok(self.draft((writer, now_us, None), request, Stakes::default(), Some(&mut |_| {}))?.0)
+        Ok(self.draft((writer, now_us, None), request, Stakes::default(), Some(&mut |_| {}), None)?.0)
     }
 
     /// Lets `look` see the layout as the writer's next edit would leave it, solved, and leaves the layout as it was.
@@ -89,7 +91,15 @@ impl Layout {
         request: &Request,
         look: &mut dyn FnMut(&Layout),
     ) -> Result<(), Refusal> {
-        self.draft((writer, 0, None), request, Stakes::default(), Some(look)).map(drop)
+        self.draft((writer, 0, None), request, Stakes::default(), Some(look), None).map(drop)
+    }
+
+    /// The refusals of a flat batch's definitions and checks, in order, up to any other part that is refused. It takes
+    /// one rehearsal, in which a definition that clashes stays in the layout and has no effect.
+    pub(crate) fn refused_ties(&mut self, writer: Writer, batch: &Request) -> Vec<Refusal> {
+        let mut refusals = Vec::new();
+        _ = self.draft((writer, 0, None), batch, Stakes::default(), Some(&mut |_| {}), Some(&mut refusals));
+        refusals
     }
 
     fn draft(
@@ -98,6 +108,7 @@ impl Layout {
         request: &Request,
         stakes: Stakes,
         rehearsal: Option<&mut dyn FnMut(&Layout)>,
+        passed_over: Option<&mut Vec<Refusal>>,
     ) -> Result<(Authored, Stakes), Refusal> {
         let keep = rehearsal.is_none();
         let (seq, time) = (self.last_seq(writer) + 1, now_us.max(self.latest_time + 1));
@@ -123,6 +134,7 @@ impl Layout {
             most_bytes,
             has_overflowed,
             crowded: 0,
+            passed_over,
         };
         let outcome = start.into_iter().try_for_each(|at| draft.push(Op::Start { at }));
         let outcome = outcome.and_then(|()| draft.request(request, 0)).and_then(|()| draft.check_size());
@@ -187,7 +199,14 @@ impl Draft<'_> {
     }
 
     fn item(&mut self, index: usize, item: &Request, depth: usize) -> Result<(), Refusal> {
-        self.request(item, depth).map_err(|refusal| Refusal { item: Some(index), ..refusal })
+        let outcome = self.request(item, depth).map_err(|refusal| Refusal { item: Some(index), ..refusal });
+        match (outcome, &mut self.passed_over, item) {
+            (Err(refusal), Some(refusals), Request::Define { .. } | Request::Check { .. }) => {
+                refusals.push(refusal);
+                Ok(())
+            }
+            (outcome, ..) => outcome,
+        }
     }
 
     fn next_priority(&self) -> Priority {

@@ -103,9 +103,25 @@ impl Loss {
         (self.shape.as_ref().map_or_else(|| field.clone(), |it| attribute_name(it, field)), value.clone())
     }
 
+    /// A lost value, under a derived name if the deleted shape had a value of the other type under its own.
+    fn beside_remade(&self, (field, value): &(String, Value)) -> (String, Value) {
+        let made = self
+            .remake
+            .iter()
+            .find_map(|it| if let Request::Create { values, .. } = it { Some(values) } else { None });
+        let held = Vec::from_iter(made.into_iter().flatten().filter(|(name, _)| name == field));
+        let field = match (value, held.iter().any(|(_, it)| matches!(it, Value::Text(_)))) {
+            (Value::Text(_), false) if !held.is_empty() => crate::registry::derived(field, "text"),
+            (Value::Number(_), true) => crate::registry::derived(field, "number"),
+            _ => field.clone(),
+        };
+        (field, value.clone())
+    }
+
     /// The edit that brings the lost work back, if enough is known. It has to be [fitted](crate::Layout::refit) to the layout.
     pub fn request(&self) -> Option<Request> {
-        let values = Vec::from_iter(self.values.iter().chain(&self.other_values).map(|it| self.in_full(it)));
+        let lost = self.values.iter().chain(&self.other_values);
+        let values = Vec::from_iter(lost.map(|it| self.in_full(&self.beside_remade(it))));
         let set = (!values.is_empty()).then_some(Request::Set { values });
         let edits = || Request::Batch(self.remake.iter().cloned().chain(set).collect());
         (!self.deleted || !self.remake.is_empty()).then(edits)

@@ -1,8 +1,12 @@
 //! Fitting the edit that brings lost work back to a layout that has moved on since.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use super::Loss;
+use crate::field::PIPE_KIND;
 use crate::{
-    Layout, Request, ShapeView, Value, Writer, attributes_in, rename_shapes, shown_values, split_attribute,
+    Field, Layout, Reason, Refusal, Request, ShapeView, Value, Writer, attributes_in, rename_shapes,
+    shown_values, split_attribute,
 };
 
 /// What can be made now of a [loss's edit](super::Loss::request).
@@ -12,7 +16,7 @@ pub struct Refit {
     pub requests: Vec<Request>,
     /// The definitions and checks that name another shape which is gone.
     pub later: Vec<Request>,
-    /// Why each definition that was [left out](Layout::restoring) would be refused.
+    /// Why each definition or check that was [left out](Layout::restoring) would be refused.
     pub left_out: Vec<String>,
     /// The shape's old id and its new one, if another shape has taken the old.
     pub renamed: Option<[String; 2]>,
@@ -38,6 +42,16 @@ impl Request {
     }
 }
 
+/// The id and the text of a definition or a check.
+fn stated(request: &Request) -> Option<(&String, &String)> {
+    match request {
+        Request::Define { constraint: id, eq: text, .. } | Request::Check { check: id, rule: text } => {
+            Some((id, text))
+        }
+        _ => None,
+    }
+}
+
 /// Whether a shape has only the values that a deleted one had, or that were lost with it.
 fn is_back(shape: ShapeView, made: &[(String, Value)], lost: &[(String, Value)]) -> bool {
     shown_values(made).all(|(field, then)| {
@@ -52,18 +66,65 @@ pub fn free_id(id: &str, is_taken: impl Fn(&str) -> bool) -> String {
 }
 
 impl Layout {
-    /// A loss's edit, fitted, without the definitions that would have it all refused. It changes nothing.
+    /// A loss's edit, fitted, without the definitions and checks that would have it all refused. It changes nothing.
     pub fn restoring(&mut self, writer: Writer, loss: &Loss) -> Option<Refit> {
         let mut refit = self.refit(&loss.request()?, None);
-        let is_definition = |it: &Request| matches!(it, Request::Define { .. });
-        while refit.requests.iter().any(is_definition)
-            && let Err(refusal) = self.foresee(writer, &Request::Batch(refit.requests.clone()), &mut |_| ())
-            && let Some(at) = refusal.item.filter(|&at| refit.requests.get(at).is_some_and(is_definition))
-        {
-            refit.requests.remove(at);
-            refit.left_out.push(refusal.message);
-        }
+        refit.left_out = self.sift(writer, &[], &mut refit.requests, |_| true);
+        let before = [refit.requests.clone(), self.stand_ins(&refit)].concat();
+        // Any other refusal may be a stand-in's fault.
+        let is_clash = |it: &Refusal| matches!(it.reason, Reason::Cycle | Reason::Conflict);
+        refit.left_out.extend(self.sift(writer, &before, &mut refit.later, is_clash));
         Some(refit)
+    }
+
+    /// Takes out the definitions and checks that would be refused after some other requests, and says why.
+    fn sift(
+        &mut self,
+        writer: Writer,
+        before: &[Request],
+        items: &mut Vec<Request>,
+        counts: impl Fn(&Refusal) -> bool,
+    ) -> Vec<String> {
+        let mut reasons = Vec::new();
+        // A refused formula may have added an attribute that another needs, so what is left is tried again.
+        while items.iter().any(|it| stated(it).is_some()) {
+            let refusals = self.refused_ties(writer, &Request::Batch([before, items].concat()));
+            let placed = |it: Refusal| Some((it.item?.checked_sub(before.len())?, it.message));
+            let refused = BTreeMap::from_iter(refusals.into_iter().filter(&counts).filter_map(placed));
+            if refused.is_empty() {
+                break;
+            }
+            let mut places = 0..;
+            items.retain(|_| places.next().is_some_and(|at| !refused.contains_key(&at)));
+            reasons.extend(refused.into_values());
+        }
+        reasons
+    }
+
+    /// Requests for free shapes in the place of those that the `later` ties wait for, with the attributes that they name.
+    fn stand_ins(&self, refit: &Refit) -> Vec<Request> {
+        let mut gone = BTreeMap::<String, BTreeSet<String>>::new();
+        for (_, text) in refit.later.iter().filter_map(stated) {
+            for (shape, field) in attributes_in(text).unwrap_or_default() {
+                gone.entry(shape).or_default().insert(field);
+            }
+        }
+        for item in &refit.requests {
+            if let Request::Create { shape, .. } = item {
+                gone.remove(shape);
+            }
+        }
+        gone.retain(|shape, _| self.shape(shape).is_none());
+        let stand_in = |(shape, names): (String, BTreeSet<String>)| {
+            let fields = Vec::from_iter(names.iter().map(|name| Field::named(name, false)));
+            let is_pipe = fields
+                .iter()
+                .any(|it| it.standard_index(true).is_some() && it.standard_index(false).is_none());
+            let further = fields.iter().filter(|it| it.can_be_added());
+            let values = further.map(|it| (it.name().into(), Value::empty(it))).collect();
+            Request::Create { shape, kind: if is_pipe { PIPE_KIND } else { "box" }.into(), values }
+        };
+        gone.into_iter().map(stand_in).collect()
     }
 
     /// Fits a loss's edit to this layout. The layout does not say whether a shape with a deleted one's id is that shape
@@ -74,6 +135,7 @@ impl Layout {
             .iter()
             .find_map(|it| if let Request::Set { values } = it { Some(&values[..]) } else { None });
         let (mut refit, mut made) = (Refit::default(), None);
+        let mut own_ids = BTreeSet::from_iter(items.iter().filter_map(stated).map(|(id, _)| id.clone()));
         for item in items {
             if let Request::Create { shape, kind, values } = item {
                 let alike = |id: &str| self.shape(id).filter(|it| it.kind() == kind);
@@ -106,7 +168,8 @@ impl Layout {
                 if is_taken(id) && made.is_none() {
                     continue;
                 } else if is_taken(id) {
-                    *id = free_id(id, is_taken);
+                    *id = free_id(id, |id| is_taken(id) || own_ids.contains(id));
+                    own_ids.insert(id.clone());
                 }
                 let named = attributes_in(text).unwrap_or_default();
                 if named.iter().any(|(shape, _)| Some(shape) != made.as_ref() && self.shape(shape).is_none())

@@ -117,3 +117,86 @@ fn a_constraint_that_would_be_refused_does_not_keep_the_shape_away() {
     assert_eq!((later.text("B.label"), later.equations()), ("Inlet".into(), vec!["B.x = 100".into()]));
     assert!(event["left_out"][0].as_str().unwrap().contains("anas"), "{event}");
 }
+
+/// The event of Ana's loss, and her next copy, which has made its `restore`.
+fn restored(ana: &Desk, ben: &Desk) -> (serde_json::Value, Desk) {
+    let mut later = reopened_with(ana, &ben.host.layout);
+    let loss = later.losses().into_iter().find(|it| it.shape.as_deref() == Some("B")).unwrap();
+    let event = event(&later, &loss);
+    edit(&mut later, event["restore"].clone());
+    (event, later)
+}
+
+fn delete(desk: &mut Desk, shape: &str) {
+    edit(desk, json!({"op": "delete", "shape": shape}));
+}
+
+#[test]
+fn a_check_that_would_be_refused_does_not_keep_the_shape_away() {
+    let (mut ana, mut ben) = pair(&["B.y = A.y"]);
+    assert!(ana.set("B", "label", "Inlet"));
+    edit(&mut ben, json!({"op": "set", "values": {"C.q": 1}}));
+    edit(&mut ben, json!({"op": "check", "check": "k", "rule": "B.x <= C.q"}));
+    ["B", "C"].into_iter().for_each(|shape| delete(&mut ben, shape));
+    edit(&mut ben, json!({"op": "create", "shape": "C", "kind": "box"}));
+    let (event, later) = restored(&ana, &ben);
+    assert_eq!(later.equations(), ["B.y = A.y"]);
+    assert!(event["left_out"][0].as_str().unwrap().contains("no attribute q"), "{event}");
+}
+
+#[test]
+fn a_constraint_whose_id_is_taken_does_not_take_that_of_another_which_comes_back() {
+    let (mut ana, mut ben) = pair(&[]);
+    assert!(ana.set("B", "label", "Inlet"));
+    define(&mut ben, "t", "B.y = A.y");
+    define(&mut ben, "t_2", "B.x = A.x");
+    delete(&mut ben, "B");
+    define(&mut ben, "t", "C.y = 4");
+    assert_eq!(restored(&ana, &ben).1.equations().len(), 3);
+}
+
+#[test]
+fn sound_constraints_come_back_among_many_that_would_be_refused() {
+    let (mut ana, mut ben) = pair(&[]);
+    assert!(ana.set("B", "label", "Inlet"));
+    for at in 0..100 {
+        edit(&mut ben, json!({"op": "create", "shape": format!("S{at}"), "kind": "box"}));
+        let (eq, adjust) = (format!("S{at}.y = B.y"), [format!("S{at}.y")]);
+        edit(&mut ben, json!({"op": "define", "constraint": format!("b{at}"), "eq": eq, "adjust": adjust}));
+    }
+    delete(&mut ben, "B");
+    (0..100).step_by(2).for_each(|at| define(&mut ben, &format!("l{at}"), &format!("S{at}.y = 5")));
+    let (event, later) = restored(&ana, &ben);
+    assert_eq!((event["left_out"].as_array().unwrap().len(), later.equations().len()), (50, 100));
+}
+
+#[test]
+fn constraints_that_wait_for_another_shape_do_not_clash_with_each_other() {
+    let (mut ana, mut ben) = pair(&["B.y = A.y"]);
+    define(&mut ana, "anas", "B.w = A.w");
+    define(&mut ben, "bens", "B.w = A.w + 3");
+    ["B", "A"].into_iter().for_each(|shape| delete(&mut ben, shape));
+    let mut later = reopened_with(&ana, &ben.host.layout);
+    let loss = later.losses().into_iter().find(|it| equations_in(it).len() == 3).unwrap();
+    let mut event = event(&later, &loss);
+    edit(&mut later, event["restore"].take());
+    let other = if loss.shape.unwrap() == "A" { "B" } else { "A" };
+    edit(&mut later, json!({"op": "create", "shape": other, "kind": "box"}));
+    edit(&mut later, event["later"].take());
+    assert_eq!((event["left_out"].as_array().unwrap().len(), later.equations().len()), (1, 2));
+}
+
+#[test]
+fn a_lost_value_comes_back_where_a_colleague_had_one_of_the_other_kind() {
+    for (hers, his, name) in
+        [(json!("abc"), json!(3), "B.'foo~text'"), (json!(3), json!("abc"), "B.'foo~number'")]
+    {
+        let (mut ana, mut ben) = pair(&[]);
+        edit(&mut ana, json!({"op": "set", "values": {"B.foo": hers}}));
+        edit(&mut ben, json!({"op": "set", "values": {"B.foo": his}}));
+        let both = [&ana, &ben].map(|it| it.host.layout.get("B.foo"));
+        delete(&mut ben, "B");
+        let later = restored(&ana, &ben).1;
+        assert_eq!([name, "B.foo"].map(|it| later.host.layout.get(it)), both);
+    }
+}
