@@ -20,7 +20,7 @@ impl Ailment {
         }
     }
 
-    fn text(&self) -> MutexGuard<'_, Option<String>> {
+    pub fn text(&self) -> MutexGuard<'_, Option<String>> {
         self.0.lock().expect("nothing panics under this lock")
     }
 }

@@ -131,6 +131,7 @@ impl<'a> Engine<'a> {
         if self.findings.has_changed().is_ok_and(|has_changed| has_changed) {
             self.server.set_files(self.findings.borrow_and_update().files());
         }
+        self.watchdog.forget_old_slowness(Instant::now());
         self.server.set_disk_wait(self.watchdog.longest_wait().as_micros() as u64);
         let actions = self.server.poll(now(self.node));
         crate::access::heed(&self.node.gate, &self.server);

@@ -11,20 +11,22 @@ use crate::cuts::DiskDelay;
 
 /// A release waits 20 s for several syncs in a row.
 const SLOW_SYNC: Duration = Duration::from_secs(5);
+/// An idle server makes no sync that could show its disk to be quick again.
+const SLOWNESS_LASTS: Duration = Duration::from_secs(30);
 
 #[derive(Clone)]
 pub struct Watchdog {
     /// When each call that has yet to return began.
     calls: Arc<Mutex<Vec<Instant>>>,
     delay: DiskDelay,
-    /// When the first of the latest syncs ended, if they have all been slow.
-    slow_since: Arc<Mutex<Option<Instant>>>,
+    /// When the first and the last of the latest syncs ended, if they have all been slow.
+    slow_syncs: Arc<Mutex<Option<[Instant; 2]>>>,
     slowness: Ailment,
 }
 
 impl Watchdog {
     pub fn new(delay: DiskDelay, slowness: Ailment) -> Self {
-        Self { calls: Arc::default(), delay, slow_since: Arc::default(), slowness }
+        Self { calls: Arc::default(), delay, slow_syncs: Arc::default(), slowness }
     }
 
     pub fn watch(&self, disk: Arc<dyn Disk>) -> Arc<dyn Disk> {
@@ -34,6 +36,18 @@ impl Watchdog {
     /// How long the oldest call has been waiting.
     pub fn longest_wait(&self) -> Duration {
         self.calls().first().map_or(Duration::ZERO, Instant::elapsed)
+    }
+
+    /// Stops calling an idle disk slow. Its next slow sync brings that back.
+    pub fn forget_old_slowness(&self, now: Instant) {
+        let is_old = self.slow_syncs().is_some_and(|[_, last]| now >= last + SLOWNESS_LASTS);
+        if is_old && self.calls().is_empty() {
+            self.slowness.set(None);
+        }
+    }
+
+    fn slow_syncs(&self) -> MutexGuard<'_, Option<[Instant; 2]>> {
+        self.slow_syncs.lock().expect("nothing panics under this lock")
     }
 
     fn calls(&self) -> MutexGuard<'_, Vec<Instant>> {
@@ -61,10 +75,10 @@ impl Watchdog {
 
     /// One stall, as when the machine is paused, does not make a disk slow, however many syncs it holds up.
     fn slowness_after(&self, began: Instant, ended: Instant) -> Option<String> {
-        let mut slow_since = self.slow_since.lock().expect("nothing panics under this lock");
-        *slow_since = (ended - began >= SLOW_SYNC).then(|| slow_since.unwrap_or(ended));
+        let mut slow = self.slow_syncs();
+        *slow = (ended - began >= SLOW_SYNC).then(|| [slow.map_or(ended, |[first, _]| first), ended]);
         let seconds = (ended - began).as_secs();
-        slow_since.is_some_and(|since| since <= began).then(|| {
+        slow.is_some_and(|[first, _]| first <= began).then(|| {
             format!("its disk is slow, at {seconds} s for an fsync: verdicts and releases may time out")
         })
     }
@@ -154,5 +168,20 @@ mod tests {
         let syncs = [(0, 9), (1, 9), (9, 18), (18, 19), (19, 28)];
         let is_slow = syncs.map(|(began, ended)| watchdog.slowness_after(at(began), at(ended)).is_some());
         assert_eq!(is_slow, [false, false, true, false, false]);
+    }
+
+    #[test]
+    fn or_until_it_has_been_idle_for_a_while() {
+        let (watchdog, start) = (Watchdog::new(DiskDelay::default(), Ailment::default()), Instant::now());
+        let at = |seconds| start + Duration::from_secs(seconds);
+        for (began, ended) in [(0, 9), (9, 18)] {
+            watchdog.slowness.set(watchdog.slowness_after(at(began), at(ended)));
+        }
+        let is_slow = [47, 48].map(|seconds| {
+            watchdog.forget_old_slowness(at(seconds));
+            watchdog.slowness.text().is_some()
+        });
+        assert_eq!(is_slow, [true, false]);
+        assert!(watchdog.slowness_after(at(100), at(109)).is_some());
     }
 }

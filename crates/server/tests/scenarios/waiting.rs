@@ -161,6 +161,23 @@ fn a_full_disk_is_not_filled_while_settlement_waits_for_one_server() {
     assert!(cluster.status(3).disk_bytes < before_bytes * 5 / 4, "its disk goes on filling");
 }
 
+/// A known issue: a new run logs what it lacks before it knows how little room it has.
+#[test]
+#[should_panic(expected = "its disk goes on filling")]
+fn nor_when_its_server_restarts_during_the_cut() {
+    let (mut cluster, west) = with_small_disks_filled(|config| {
+        small_disk(config);
+        config.disk_margin_bytes = if config.me / 3 == 1 { u64::MAX } else { 0 };
+        config.disk_budget_bytes = 1 << 30;
+    });
+    drag(&mut cluster, &[west], 600);
+    let before_bytes = cluster.status(3).disk_bytes;
+    cluster.crash(3);
+    cluster.start(3);
+    cluster.run(10 * SECOND);
+    assert!(cluster.status(3).disk_bytes < before_bytes * 5 / 4, "its disk goes on filling");
+}
+
 #[test]
 fn one_full_disk_holds_up_neither_its_site_nor_verdicts() {
     let (mut cluster, west) = with_small_disks_filled(|config| {
