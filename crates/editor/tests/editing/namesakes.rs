@@ -234,3 +234,21 @@ fn a_fix_does_not_pass_to_the_heir_of_a_deleted_shape() {
     assert_eq!(ana.call("fix", json!({"index": 0})), false);
     assert_ne!(all(&ana, "tank", "w"), [500.0]);
 }
+
+/// A known issue. A shape that a third person has made again looks just like a namesake of theirs.
+#[test]
+#[should_panic(expected = "the fix is refused")]
+fn a_fix_still_applies_once_a_third_person_has_brought_its_shape_back() {
+    let mut ana = Desk::boxes(&[(0, 150), (300, 400)], &["A.y = 150", "B.y = 400"]);
+    let mut ben = ana.colleague();
+    let remake = ana.host.layout.shape("B").unwrap().request();
+    assert!(!ana.define("B.y = A.y"));
+    delete(&mut ben, &["B"]);
+    meet(&mut ana, &mut ben);
+    let mut cat = Solo::new(3);
+    cat.layout = ben.host.layout.clone();
+    cat.edit(&remake).unwrap();
+    ana.host.watch.apply(&mut ana.host.layout, &cat.edits[0]);
+    ana.host.layout.solve();
+    assert_eq!(ana.call("fix", json!({"index": 0})), true, "the fix is refused");
+}
