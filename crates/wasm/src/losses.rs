@@ -31,7 +31,6 @@ pub struct Bequest {
     /// The number of claims, the time of the latest own edit and what was last told, when last looked at.
     claims: (usize, u64, [Option<Id>; 2]),
     changed_us: u64,
-    was_dragging: bool,
     editors_mark: (Option<Id>, [bool; 2]),
     due_us: Option<u64>,
     /// The last keepsake had edits that are later than the copy's last contact with every site.
@@ -50,22 +49,18 @@ impl Bequest {
         if self.was_apart && !is_apart {
             self.hurry();
         }
-        self.follow(claims, editor.is_dragging(), now_us);
+        self.follow(claims, now_us);
         if std::mem::replace(&mut self.editors_mark, editor.keepsake_mark()) != self.editors_mark {
             self.hurry();
         }
         self.due_us.is_some_and(|due_us| due_us <= now_us) && copy.in_touch_us() > 0
     }
 
-    /// Puts a keepsake off while changes come quickly, but not past the end of a drag.
-    fn follow(&mut self, claims: (usize, u64, [Option<Id>; 2]), is_dragging: bool, now_us: u64) {
+    /// Puts a keepsake off while changes come quickly.
+    fn follow(&mut self, claims: (usize, u64, [Option<Id>; 2]), now_us: u64) {
         if std::mem::replace(&mut self.claims, claims) != claims {
             let was_still = now_us >= std::mem::replace(&mut self.changed_us, now_us) + STILL_US;
             self.due_us = Some(if was_still { now_us } else { now_us + STILL_US });
-        }
-        let has_dropped = std::mem::replace(&mut self.was_dragging, is_dragging) && !is_dragging;
-        if has_dropped && now_us < self.changed_us + STILL_US {
-            self.hurry();
         }
     }
 
@@ -107,25 +102,17 @@ pub fn notes(noted: &mut Noted, copy: &LocalCopy) -> Option<Json> {
 mod tests {
     use super::*;
 
-    /// Whether a keepsake is due after each of some edits that are a frame apart, given whether a drag goes on.
-    fn due_after<const N: usize>(dragging: [bool; N]) -> [bool; N] {
-        let (mut bequest, mut now_us) = (Bequest::default(), 1_000_000);
-        dragging.map(|is_dragging| {
-            now_us += 16_000;
-            bequest.follow((1, now_us, [None; 2]), is_dragging, now_us);
-            bequest.due_us.is_some_and(|due_us| due_us <= now_us)
-        })
-    }
-
-    #[test]
-    fn a_keepsake_is_due_as_soon_as_a_drag_ends() {
-        assert_eq!(due_after([true, true, true, false]), [true, false, false, true]);
-    }
-
     /// A known issue. Nothing says that an edit is the last of a quick run, such as an arrow key makes.
     #[test]
     #[should_panic(expected = "the last edit is in no keepsake yet")]
     fn a_keepsake_is_due_as_soon_as_a_run_of_edits_ends() {
-        assert!(due_after([false, false])[1], "the last edit is in no keepsake yet");
+        let mut bequest = Bequest::default();
+        for now_us in [1_000_000, 1_030_000] {
+            bequest.follow((1, now_us, [None; 2]), now_us);
+        }
+        assert!(
+            bequest.due_us.is_some_and(|due_us| due_us <= 1_030_000),
+            "the last edit is in no keepsake yet"
+        );
     }
 }

@@ -167,11 +167,6 @@ impl Editor {
         self.end_drag();
     }
 
-    /// Whether a drag has begun and not ended.
-    pub fn is_dragging(&self) -> bool {
-        self.drag.is_some()
-    }
-
     /// Takes the drag back.
     pub(crate) fn cancel_drag(&mut self, host: &mut impl Host) {
         if self.drag.is_some() {
