@@ -172,12 +172,12 @@ fn the_seeds_that_failed_in_the_last_long_run_pass() {
     assert!(failing.is_empty(), "these still fail: {failing:?}");
 }
 
-/// Plays the seed of a known issue. See journal/three-seeds-in-a-hundred-thousand.md.
 fn assert_passes(seed: u64) {
     let violation = run(seed, &Options::default()).violation;
     assert!(violation.is_none(), "{violation:?}");
 }
 
+/// This and the next two are known issues. See journal/three-seeds-in-a-hundred-thousand.md.
 #[test]
 #[should_panic(expected = "the servers are still changing")]
 fn a_lone_server_is_replaced_though_the_new_one_crashes_as_the_change_ends() {
@@ -194,4 +194,9 @@ fn a_copy_that_opened_at_a_retiring_server_saves_while_its_site_is_cut_off() {
 #[should_panic(expected = "twice")]
 fn a_clone_that_reloads_repeats_no_verdict() {
     assert_passes(2_990_015_937);
+}
+
+#[test]
+fn a_definition_on_two_shapes_with_one_identity_is_refused() {
+    assert_passes(2_999_200_780);
 }

@@ -55,7 +55,9 @@ impl Draft<'_> {
 
         let id = self.next_priority();
         self.push(op)?;
-        let con = self.layout.find_constraint(id).expect("its shapes and attributes were checked");
+        let cause = "two of its shapes have one identity, until a fork is mended";
+        let con =
+            self.layout.find_constraint(id).ok_or_else(|| explain(Refusal::new(Reason::Unknown, cause)))?;
         if let Some(clash) = self.layout.clash(con) {
             let refusal = Refusal {
                 with: clash.with.clone(),
