@@ -1,8 +1,7 @@
 //! Judging secrets and tokens, when they are shown and for as long as their connections last.
 
 use std::collections::HashMap;
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant, SystemTime};
 
 use loft_cluster::ClusterFile;
@@ -18,6 +17,8 @@ use crate::{Denied, Directory, NewToken, Pass, User};
 pub(crate) const SECRET_NAME: &str = "admin";
 /// A timer does not follow a date that is corrected.
 const EXPIRY_CHECK_INTERVAL_S: u64 = 10;
+/// The date is told more often than this, so a longer gap may be a jump of this machine's clocks.
+const COUNTED_ON: Duration = Duration::from_secs(5);
 
 /// One node's judge of callers. Clones share their state.
 #[derive(Clone)]
@@ -34,10 +35,15 @@ struct Inner {
     /// Why the node cannot learn of changes to the directory, if it cannot.
     outage: watch::Sender<Option<String>>,
     quotas: Mutex<HashMap<Author, Arc<Quota>>>,
-    started: Instant,
-    /// The date at that moment. It is this machine's only until the node has learnt the cluster's.
-    started_us: AtomicU64,
-    doubt_us: AtomicU64,
+    told: Mutex<Option<Told>>,
+}
+
+/// The cluster's date, as it was last heard.
+#[derive(Clone, Copy)]
+struct Told {
+    at: Instant,
+    date_us: u64,
+    doubt_us: u64,
 }
 
 impl Gate {
@@ -52,35 +58,37 @@ impl Gate {
             directory: watch::Sender::default(),
             outage: watch::Sender::default(),
             quotas: Mutex::default(),
-            started: Instant::now(),
-            started_us: SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_micros() as u64).into(),
-            doubt_us: AtomicU64::new(0),
+            told: Mutex::default(),
         }))
     }
 
     /// Takes the cluster's date, in microseconds since 1970, and how much later it may really be.
     pub fn set_date(&self, date_us: u64, doubt_us: u64) {
-        self.0.doubt_us.store(doubt_us, Ordering::Relaxed);
-        self.0.started_us.store(date_us.saturating_sub(self.uptime_us()), Ordering::Relaxed);
+        *self.told() = Some(Told { at: Instant::now(), date_us, doubt_us });
+    }
+
+    fn told(&self) -> MutexGuard<'_, Option<Told>> {
+        self.0.told.lock().expect("a panic ends the process")
+    }
+
+    /// The cluster's date, and how much later it may really be. It is this machine's until the node has learnt that.
+    pub fn date_and_doubt_us(&self) -> (u64, u64) {
+        let us = |duration: Duration| duration.as_micros() as u64;
+        let Some(Told { at, date_us, doubt_us }) = *self.told() else {
+            return (SystemTime::UNIX_EPOCH.elapsed().map_or(0, us), 0);
+        };
+        let since = at.elapsed();
+        (date_us + us(since.min(COUNTED_ON)), doubt_us + us(since.saturating_sub(COUNTED_ON)))
     }
 
     /// The cluster's date, in microseconds since 1970.
     pub fn date_us(&self) -> u64 {
-        self.0.started_us.load(Ordering::Relaxed) + self.uptime_us()
-    }
-
-    /// How much later it may really be.
-    pub fn doubt_us(&self) -> u64 {
-        self.0.doubt_us.load(Ordering::Relaxed)
+        self.date_and_doubt_us().0
     }
 
     /// The date in seconds.
     pub fn now_s(&self) -> u64 {
         self.date_us() / 1_000_000
-    }
-
-    fn uptime_us(&self) -> u64 {
-        self.0.started.elapsed().as_micros() as u64
     }
 
     pub(crate) fn layout(&self) -> &str {
@@ -126,7 +134,8 @@ impl Gate {
     pub fn confirm(&self, user: &User) -> Result<User, Denied> {
         let Some(claims) = user.claims else { return Ok(user.clone()) };
         let user = self.judge(claims)?;
-        if self.doubt_us() > 0 && (self.date_us() + self.doubt_us()) / 1_000_000 >= claims.expires_s {
+        let (date_us, doubt_us) = self.date_and_doubt_us();
+        if doubt_us > 0 && (date_us + doubt_us) / 1_000_000 >= claims.expires_s {
             let problem = "the sign-in may have expired: this node has yet to hear the date from other sites";
             return Err(Denied::Unavailable(problem.into()));
         }
@@ -269,10 +278,12 @@ mod tests {
         directory.add("ann", Role::Viewer).unwrap();
         let token = gate.issue(&directory.claims("ann", None, 0, 100_000, 1).unwrap()).token;
         gate.learn(1, directory);
-        let status = |date_s: u64, doubt_s: u64| {
-            gate.set_date(gate.uptime_us() + date_s * 1_000_000, doubt_s * 1_000_000);
+        let status = |date_s: u64, doubt_s: u64, jump_s: u64| {
+            gate.set_date(date_s * 1_000_000, doubt_s * 1_000_000);
+            gate.told().as_mut().unwrap().at -= Duration::from_secs(jump_s);
             gate.admit(&token, "main").map_or_else(|denied| denied.status().as_u16(), |_| 200)
         };
-        assert_eq!([status(10, 10), status(10, 200_000), status(200_000, 0)], [200, 503, 401]);
+        assert_eq!([status(10, 10, 0), status(10, 200_000, 0), status(200_000, 0, 0)], [200, 503, 401]);
+        assert_eq!([status(10, 0, 1_000), status(10, 0, 200_000)], [200, 503], "after its own clock jumps");
     }
 }

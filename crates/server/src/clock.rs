@@ -6,7 +6,7 @@
 //!
 //! A cut-off site or a modified client can push that time ahead for good, so nothing is dated or expired by it. The
 //! date is what most clocks at most sites have reached. A server that has not heard from that many since it started
-//! believes its own clock only as far as the last cut and its uptime bear it out.
+//! believes its own clock only as far as the last cut and its uptime, less any long steps, bear it out.
 //!
 //! Clocks that are out of reach are counted on by the monotonic clock, which can be wrong too. So each server only *reckons*
 //! the time, and tells what most of its site reckon. A long step of the monotonic clock may be a pause or a jump, so
@@ -65,6 +65,8 @@ pub(crate) struct Clock {
     last_step: Option<Step>,
     /// Each clock's offset from before that step, until it is known how much of it was a pause.
     waking: Option<Vec<Option<i128>>>,
+    /// The sum of such steps.
+    stepped_us: u64,
     has_quorum: bool,
     /// How far its own clock is ahead of a date that is not agreed yet, or else the length of a step that is in doubt.
     pub doubt_us: u64,
@@ -84,6 +86,7 @@ impl Clock {
             cx.now = now;
             return;
         }
+        self.stepped_us += step_us;
         let (length_us, ended_us) = (i128::from(step_us), now.monotonic_us);
         self.last_step = Some(match self.last_step.filter(|_| self.waking.is_some()) {
             Some(open) => Step { length_us: open.length_us + length_us, ended_us, ..open },
@@ -163,7 +166,7 @@ impl Clock {
         let now_us = i128::from(cx.now_us());
         let offsets = offsets_us(cx);
         self.median_us = median_of(&offsets);
-        let are_most_silent = 2 * cx.reachable().count() < cx.config.peers().count();
+        let are_most_silent = cx.are_most_silent();
         self.mended_us.take_if(|it| !are_most_silent || *it < self.median_us + i128::from(WATCHED_STEP_US));
         self.median_us = self.mended_us.unwrap_or(self.median_us);
         if !are_enough(cx, &offsets) {
@@ -200,10 +203,15 @@ impl Clock {
             }
         }
         let agreed_us = agreed_date_us(cx);
-        let date_us = agreed_us.unwrap_or_else(|| cautious_date_us(cx));
+        let date_us = agreed_us.unwrap_or_else(|| self.cautious_date_us(cx));
         self.date_us = i128::from(date_us) - now_us;
         let unsure_us = self.last_step.filter(|_| self.waking.is_some()).map_or(0, |it| it.length_us as u64);
         self.doubt_us = agreed_us.map_or_else(|| cx.now.wall_us - date_us, |_| unsure_us);
+    }
+
+    fn cautious_date_us(&self, cx: &Context) -> u64 {
+        let awake_us = cx.now_us() - self.stepped_us;
+        cut_date_us(cx).map_or(cx.now.wall_us, |cut_us| cx.now.wall_us.min(cut_us + awake_us))
     }
 
     /// Whether a server that has just started may tell copies the time. The median of the first few clocks that it
@@ -218,6 +226,10 @@ impl Clock {
         (i128::from(cx.now_us()) + self.date_us).clamp(0, MAX_TIME_US.into()) as u64
     }
 
+    pub fn settled_date_us(&self, cx: &Context) -> u64 {
+        self.date_us(cx).min(cut_date_us(cx).unwrap_or(u64::MAX))
+    }
+
     pub fn time_us(&self, cx: &Context) -> u64 {
         let (offset_us, most_us) = match cx.replica.ledger().latest_us {
             ..MAX_TIME_US => (self.told_us, MAX_TIME_US),
@@ -228,7 +240,7 @@ impl Clock {
 }
 
 /// Of two middle ones the earlier is taken: being behind does no lasting harm.
-fn median_of(sorted: &[i128]) -> i128 {
+pub(crate) fn median_of(sorted: &[i128]) -> i128 {
     sorted[(sorted.len() - 1) / 2]
 }
 
@@ -276,8 +288,4 @@ fn cut_date_us(cx: &Context) -> Option<u64> {
     let rulings = &cx.replica.ledger().rulings;
     let cut_us = rulings.last_cut().time_us;
     (cut_us > 0).then(|| Calendar::of(&rulings.register).noted_date_us(cut_us))
-}
-
-fn cautious_date_us(cx: &Context) -> u64 {
-    cut_date_us(cx).map_or(cx.now.wall_us, |cut_us| cx.now.wall_us.min(cut_us + cx.now_us()))
 }

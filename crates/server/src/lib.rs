@@ -43,6 +43,7 @@ mod join;
 mod ledger;
 mod members;
 mod message;
+mod pace;
 mod peers;
 mod recent;
 mod record;

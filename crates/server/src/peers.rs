@@ -14,6 +14,7 @@ use crate::holes::Holes;
 use crate::ledger::Ledger;
 use crate::members::Edition;
 use crate::message::{Extent, Report, Share, Standing, Stock};
+use crate::pace::Pace;
 
 #[derive(Clone, Default)]
 pub(crate) struct Peer {
@@ -48,6 +49,7 @@ pub(crate) struct Peer {
     pub leeway_us: i128,
     /// How far the time that it reckons is ahead of its wall clock.
     pub lead_us: Option<i64>,
+    pub pace: Pace,
     /// Whether its last message named an [origin](crate::seed).
     pub has_origin: bool,
     pub accepted: Vector,
@@ -157,6 +159,9 @@ impl Peer {
         let (least_us, most_us) = both.filter(|(least, most)| least <= most).unwrap_or((least_us, least_us));
         (self.offset_us, self.leeway_us) = (Some(least_us), most_us - least_us);
         self.lead_us = report.lead_us;
+        if let Some(echoed_us) = echoed_us {
+            self.pace.read(report.sent_us, echoed_us, now_us);
+        }
     }
 
     pub fn take_held(&mut self, held: &Vector, starts_heard: u64, ledger: &Ledger, now_us: u64) {

@@ -150,7 +150,7 @@ pub(super) fn recall(history: &History, layout: &Layout) {
 /// those that are now expiring were made.
 fn history_time_us(server: &Server) -> u64 {
     let calendar = server.register().map(|register| Calendar::of(register)).unwrap_or_default();
-    calendar.time_us(server.date_us().saturating_sub(RETENTION_US)) + RETENTION_US
+    calendar.time_us(server.settled_date_us().saturating_sub(RETENTION_US)) + RETENTION_US
 }
 
 /// Copies what peers have of some items. Returns the rest, and who may have that.

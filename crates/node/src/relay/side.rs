@@ -109,7 +109,8 @@ pub async fn serve_register<M: From<Bytes>>(
         let is_new = sent.replace(register.version()) != Some(register.version());
         Ok((is_new || Instant::now() >= date_due).then(|| {
             date_due = Instant::now() + DATE_INTERVAL;
-            (node.gate.date_us(), node.gate.doubt_us(), is_new.then_some(register))
+            let (date_us, doubt_us) = node.gate.date_and_doubt_us();
+            (date_us, doubt_us, is_new.then_some(register))
         }))
     };
     exchange(sink, source, say, |()| Err(anyhow!("a relay has nothing to say of the register"))).await

@@ -56,6 +56,11 @@ impl Server {
         self.clock.date_us(&self.cx)
     }
 
+    /// What to delete things by: the date, as far as the last cut bears it out. Clocks that jump in a cut cannot move that.
+    pub fn settled_date_us(&self) -> u64 {
+        self.clock.settled_date_us(&self.cx)
+    }
+
     /// The roster that it goes by.
     pub fn roster(&self) -> &Arc<Roster> {
         &self.cx.config.roster

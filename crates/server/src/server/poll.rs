@@ -229,6 +229,7 @@ impl Server {
 
     fn tick(&mut self) {
         self.clock.wake(&mut self.cx);
+        crate::pace::make_up(&mut self.cx);
         self.clock.adjust(&self.cx);
         self.tick_standing();
         self.tick_audit();

@@ -256,6 +256,65 @@ fn and_though_they_are_suspended_together() {
     assert_times_are_right(&mut cluster);
 }
 
+/// Three sites of which the last is cut off, and whose dates can be set back.
+fn beside_a_cut_off_site() -> Cluster {
+    let mut cluster = Cluster::new(3, 3);
+    cluster.wan_us = SECOND / 50;
+    cluster.nodes.iter_mut().for_each(|node| node.clock_error_us = 60 * SECOND);
+    cluster.run(SECOND);
+    cluster.isolate(&[6, 7, 8]);
+    cluster.run(2 * SECOND);
+    cluster
+}
+
+fn assert_it_keeps_to_the_cut_off_site(cluster: &mut Cluster, servers: &[usize]) {
+    cluster.run(2 * SECOND);
+    let right = cluster.status(8);
+    for &server in servers {
+        let status = cluster.status(server);
+        let error_us = status.time_us.abs_diff(right.time_us);
+        assert!(error_us < SECOND / 5, "the time at {server} is out by {error_us} µs");
+    }
+}
+
+#[test]
+fn a_site_in_touch_with_one_other_keeps_the_time_though_two_are_suspended_with_their_dates() {
+    for down in [None, Some(5)] {
+        let mut cluster = beside_a_cut_off_site();
+        down.into_iter().for_each(|server| cluster.crash(server));
+        for server in [1, 2] {
+            cluster.pause(server, 12 * SECOND, true);
+            cluster.nodes[server].clock_error_us -= 12 * SECOND;
+            assert_it_keeps_to_the_cut_off_site(&mut cluster, &[0, 1, 2, 3, 4]);
+        }
+    }
+}
+
+#[test]
+fn and_though_those_two_stop_together() {
+    let mut cluster = beside_a_cut_off_site();
+    for _ in 0..20 * SECOND / STEP_US {
+        for node in &mut cluster.nodes[1..3] {
+            node.jumped_us -= STEP_US as i64;
+            node.clock_error_us -= STEP_US;
+        }
+        cluster.run(STEP_US);
+    }
+    assert_it_keeps_to_the_cut_off_site(&mut cluster, &[0, 1, 2, 3, 4, 5]);
+}
+
+#[test]
+fn clocks_that_gained_long_apart_do_not_add_up_to_a_suspension() {
+    let mut cluster = beside_a_cut_off_site();
+    cluster.crash(1);
+    for server in 3..6 {
+        let node = &mut cluster.nodes[server];
+        (node.jumped_us, node.clock_error_us) = (YEAR as i64, YEAR);
+        cluster.run(40 * SECOND);
+    }
+    assert_it_keeps_to_the_cut_off_site(&mut cluster, &[0, 2]);
+}
+
 #[test]
 fn one_that_two_wrong_neighbours_outvote_in_a_cut_keeps_its_date_and_is_right_at_the_heal() {
     let mut cluster = cut_off_site();
@@ -374,6 +433,49 @@ fn its_date_takes_no_step_until_peers_bear_that_out_and_is_in_doubt_meanwhile() 
     cluster.pause(1, 13 * SECOND, false);
     cluster.run(SECOND);
     assert_dates_are_right(&cluster, SECOND / 10);
+}
+
+#[test]
+fn nor_does_that_of_one_which_has_restarted_at_a_cut_off_site() {
+    let mut cluster = Cluster::new(3, 3);
+    let copy = cluster.open(0);
+    cluster.save(copy, create("A", 1));
+    cluster.run(3 * SECOND);
+    cluster.isolate(&[0, 1, 2]);
+    cluster.crash(1);
+    cluster.start(1);
+    cluster.until("it serves", |it| it.status(1).serving);
+    let before_us = cluster.status(1).date_us;
+    (cluster.nodes[1].jumped_us, cluster.nodes[1].clock_error_us) = (2 * YEAR as i64, 2 * YEAR);
+    cluster.run(3 * SECOND);
+    assert!(cluster.status(1).date_us < before_us + 4 * SECOND);
+}
+
+/// A site's only server, cut off, whose two clocks have then jumped.
+fn alone_and_jumped() -> Cluster {
+    let mut cluster = Cluster::new(3, 1);
+    let copy = cluster.open(0);
+    cluster.save(copy, create("A", 1));
+    cluster.run(3 * SECOND);
+    cluster.isolate(&[0]);
+    cluster.run(2 * SECOND);
+    (cluster.nodes[0].jumped_us, cluster.nodes[0].clock_error_us) = (2 * YEAR as i64, 2 * YEAR);
+    cluster.run(3 * SECOND);
+    cluster
+}
+
+#[test]
+fn a_server_that_is_alone_when_its_two_clocks_jump_deletes_nothing_by_them() {
+    let cluster = alone_and_jumped();
+    assert!((1..cluster.time_us()).contains(&cluster.server(0).settled_date_us()));
+}
+
+/// A known issue: this looks just like a pause, after which it must tell the later time.
+#[test]
+#[should_panic(expected = "it tells the time of its clocks")]
+fn and_keeps_to_the_time() {
+    let cluster = alone_and_jumped();
+    assert!(cluster.status(0).time_us < cluster.time_us() + SECOND, "it tells the time of its clocks");
 }
 
 #[test]

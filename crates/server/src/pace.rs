@@ -1,0 +1,55 @@
+//! Finding out that this server's monotonic clock has lost time, as when its machine is suspended.
+//!
+//! It counts on the clocks that are out of reach, so they would all be slow by that much. The sign is that most of the
+//! monotonic clocks in reach have gained on it at about the same moment. Setting a date does not move those.
+
+use crate::context::Context;
+
+/// A smaller rise may be drift, which must not add up.
+const DRIFT_US: i128 = 5_000;
+
+/// A gain that most have not shared for this long was the peer's own doing.
+const SHARED_WITHIN_US: u64 = 30_000_000;
+
+/// How the monotonic clock of a peer's run goes beside ours.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Pace {
+    /// Its less ours. This starts as high as it can be, so that a report's delay never looks like a gain.
+    offset_us: Option<i128>,
+    gained_us: i128,
+    gained_at_us: u64,
+}
+
+impl Pace {
+    /// Takes a report that it made at `sent_us`, which on our clock was between the other two.
+    pub fn read(&mut self, sent_us: u64, echoed_us: u64, now_us: u64) {
+        let offset_at = |own_us: u64| i128::from(sent_us) - i128::from(own_us);
+        let before_us = self.offset_us.unwrap_or(offset_at(echoed_us));
+        let offset_us = before_us.min(offset_at(echoed_us)).max(offset_at(now_us));
+        (self.offset_us, self.gained_us) = (Some(offset_us), (self.gained_us + offset_us - before_us).max(0));
+        if offset_us - before_us >= DRIFT_US {
+            self.gained_at_us = now_us;
+        }
+    }
+}
+
+/// Counts what most have gained for those that have not shown it. One site alone cannot do that, as it moves the date.
+pub(crate) fn make_up(cx: &mut Context) {
+    let now_us = cx.now_us();
+    for peer in cx.peers.iter_mut().filter(|it| it.pace.gained_at_us + SHARED_WITHIN_US < now_us) {
+        peer.pace.gained_us = 0;
+    }
+    if cx.are_most_silent() {
+        return;
+    }
+    let mut gains_us = Vec::from_iter(cx.reachable().map(|peer| cx.peers[peer].pace.gained_us).chain([0]));
+    gains_us.sort_unstable();
+    let lost_us = crate::clock::median_of(&gains_us);
+    for peer in &mut cx.peers {
+        let shown_us = peer.pace.gained_us.min(lost_us);
+        peer.pace.gained_us -= shown_us;
+        for offset_us in [&mut peer.offset_us, &mut peer.pace.offset_us].into_iter().flatten() {
+            *offset_us += lost_us - shown_us;
+        }
+    }
+}

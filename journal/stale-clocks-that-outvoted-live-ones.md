@@ -1,0 +1,19 @@
+# Stale clocks that outvoted live ones
+
+**Found by** the model tester `last`.
+
+**How it showed.** Site c is cut off. a-2 and then a-3 are suspended for 12 s, and their dates stay slow. All of site a was then 12 s behind, so an edit through a-1 lost to one from 6 s before. In 0.2.0 a-1 stayed right.
+
+**Cause.** Each counts on c's three clocks by its own monotonic one, which had stopped. With two slow dates those made five of nine, so both reckoned the time wrongly, and outvoted a-1.
+
+**Fix.** A server watches its peers' *monotonic* clocks, which reports already carry (`pace.rs`). If most of those in reach have gained on it within half a minute, it has lost that much, and adds it to the clocks that it cannot hear.
+It does so only while it reaches most servers, since those offsets make the date too. A cut-off site keeps [its own correction](a-pause-that-was-taken-for-a-jump.md).
+
+**Tests.** `a_site_in_touch_with_one_other_keeps_the_time_though_two_are_suspended_with_their_dates` and `and_though_those_two_stop_together` failed before.
+`clocks_that_gained_long_apart_do_not_add_up_to_a_suspension` fails if gains are never forgotten.
+
+**Wrong guesses.**
+
+- Keeping the cut-off site's correction while any site is silent, as the tester and I first proposed. After the first suspension the median is still right, so there is nothing to correct. After the second, both are wrong at once.
+- Letting other sites vote. A site that has booted with wrong clocks would then push a healthy one's time at the heal.
+- Watching dates. A site's time server can step three of those in the same second.
