@@ -218,6 +218,23 @@ scenario("competing locks are shown, and one can be let go", { layout: locked },
 });
 
 scenario(
+  "an attribute goes from the inspector with its rejected formula",
+  { layout: row },
+  async ({ ann, bob }) => {
+    await ann.setOnline(false);
+    await ann.select("A");
+    await ann.define("A.flow := B.w * 2");
+    await ann.the("attr-flow").waitFor();
+    await bob.select("B");
+    await bob.press("Delete");
+    await bob.sync();
+    await ann.setOnline(true);
+    await ann.the("attr-flow").waitFor({ state: "detached" });
+    assert.deepEqual(await ann.selection(), ["A"]);
+  },
+);
+
+scenario(
   "of a ring made at three sites at once, one link is rejected",
   { layout: row, people: 3 },
   async (scene) => {

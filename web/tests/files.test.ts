@@ -78,6 +78,45 @@ scenario(
   },
 );
 
+scenario(
+  "says that a large file is imported, once, though the browser sends it twice",
+  {},
+  async ({ ann }) => {
+    await ann.page.route(/\/import\?/, async (route: Route) => {
+      const url = route
+        .request()
+        .url()
+        .replace(/return_up_to=\d+/, "return_up_to=1");
+      await route.fetch({ url, postData: text });
+      await route.continue({ url });
+    });
+    let text = "";
+    for (const [name, file, shape] of [
+      ["two.jsonl", [box("A", 0, 0), box("B", 200, 0)].map((it) => JSON.stringify(it)).join("\n"), "A"],
+      ["plant.drawio", DRAWING, "V"],
+    ]) {
+      text = file;
+      await drop(ann, name, file);
+      await ann.the("import-go").click();
+      await ann.says("import-summary", /has been imported, once/);
+      await ann.the("import-done").click();
+      await ann.sync();
+      assert.deepEqual(await ann.values(`${shape}.label`, `${shape}_2.label`), [
+        shape === "V" ? "Inlet" : "",
+        null,
+      ]);
+    }
+  },
+);
+
+scenario("reads a decimal comma in a scale, and guesses at none", {}, async ({ ann }) => {
+  await drop(ann, "plant.drawio", DRAWING);
+  await ann.enter("import-scale", "2,500");
+  await ann.says("import-state", /decimal comma or a thousands comma/);
+  await ann.enter("import-scale", "2,5");
+  await ann.has({ "V.w": 250 });
+});
+
 const layout = [box("A", 450, 150), box("B", 650, 150), box("Far", 40_000, 20_000)];
 
 scenario(
@@ -174,7 +213,7 @@ scenario("exports everything, the view or a region", { layout }, async ({ ann })
   await ann.select("B");
   await ann.choose("export");
   await ann.the("export-region").check();
-  await ann.the("export-right").fill("750.5");
+  await ann.the("export-right").fill("750,5");
   const [name, picture] = await exported(ann);
   assert.match(name, /\.svg$/);
   assert.match(picture, /viewBox="650 150 100.5 60"/);

@@ -102,6 +102,11 @@ pub(crate) fn repeated() -> Problem {
 }
 
 impl Import {
+    /// Whether this server has heard of an earlier try. That needs no arbiter.
+    pub fn is_known(&self, live: &Live) -> bool {
+        attempts(live.record(IMPORTS_KEY).as_deref()).iter().any(|it| it.request == shortened(self.request))
+    }
+
     /// Carries out this try, or finishes an earlier one.
     pub async fn run(&self, live: &Live, call: &Call, intent: Intent<'_>) -> Result<Outcome, Problem> {
         let awaited = "an earlier try of this import, which may yet be saved. Repeat the request when all \
@@ -209,13 +214,17 @@ impl Outline {
     }
 }
 
+fn attempts(stored: Option<&[u8]>) -> Vec<Attempt> {
+    stored.and_then(|it| postcard::from_bytes(it).ok()).unwrap_or_default()
+}
+
 /// Replaces a request's attempt in the record, which has the oldest first.
 fn update(
     stored: Option<&[u8]>,
     request: Hash,
     replace: impl FnOnce(Option<Attempt>) -> Option<Attempt>,
 ) -> Bytes {
-    let mut attempts: Vec<Attempt> = stored.and_then(|it| postcard::from_bytes(it).ok()).unwrap_or_default();
+    let mut attempts = attempts(stored);
     let earlier = attempts.extract_if(.., |it| it.request == request).last();
     attempts.extend(replace(earlier));
     let encode = |dropped| postcard::to_stdvec(&attempts[dropped..]).expect("they are plain data");

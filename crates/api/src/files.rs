@@ -155,16 +155,16 @@ pub async fn import(State(live): State<Live>, mut call: Call, headers: HeaderMap
     });
     drop(turn);
 
+    let import = Import { request: request.finalize(), seen };
     let intent = match &first_try {
         Ok(FirstTry::Saves(_, draft)) => Some(Intent::Save(draft)),
         _ if is_preview => None,
-        Ok(FirstTry::Matches(_)) if key.is_some() || is_list || most_returned == 0 => Some(Intent::Keep),
-        // The editor takes its edits back, and must be able to at a site that has no arbiter. A copy of a drawing is
-        // as large at every try, so if this one is handed back, none was saved.
-        _ if most_returned > 0 && (key.is_none() || again && !is_list) => None,
+        Ok(FirstTry::Matches(_)) if is_list || most_returned == 0 => Some(Intent::Keep),
+        // The editor takes its edits back, and must be able to at a site that has no arbiter. Any file but a list is
+        // as large at every try until one arrives, and that is recorded first.
+        _ if most_returned > 0 && (key.is_none() || !is_list) && !import.is_known(&live) => None,
         _ => Some(Intent::Leave),
     };
-    let import = Import { request: request.finalize(), seen };
     let outcome = match intent {
         Some(intent) => import.run(&live, &call, intent).await?,
         None => Outcome::Unsent,

@@ -36,6 +36,9 @@ pub trait Host: Send + Sync {
     /// writer, and then that it has none, saved or not.
     fn is_nowhere(&self, writer: Writer) -> BoxFuture<'_, bool>;
 
+    /// One record of the register, as far as this server has heard.
+    fn record(&self, key: &str) -> Option<Bytes>;
+
     /// Replaces one record of the register for an editor. `update` is called again after a conflict.
     fn update_record<'a>(
         &'a self,

@@ -9,6 +9,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use axum::http::StatusCode;
+use bytes::Bytes;
 use futures_util::future::try_join;
 use loft_access::User;
 use loft_exchange::{Incoming, Plan};
@@ -142,6 +143,10 @@ impl Live {
         update: Update<'_>,
     ) -> Result<(), Problem> {
         self.host.update_record(user, key, &mut |stored| update(stored)).await
+    }
+
+    pub(crate) fn record(&self, key: &str) -> Option<Bytes> {
+        self.host.record(key)
     }
 
     pub(crate) fn note_sending(&self, writer: Writer) -> Sending {

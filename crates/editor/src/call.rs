@@ -11,7 +11,7 @@ use crate::figure::{Figure, Symbol};
 use crate::geometry::{Axis, Point, Rect};
 use crate::gesture::Handle;
 use crate::history::Way;
-use crate::length::{parse_equation, parse_length};
+use crate::length::{parse_equation, parse_length, parse_number};
 use crate::recipes::Recipe;
 use crate::search::{Found, search};
 use crate::selection::Mode;
@@ -37,6 +37,9 @@ enum Op {
         query: String,
     },
     Complete {
+        typed: String,
+    },
+    ReadNumber {
         typed: String,
     },
     Why {
@@ -183,6 +186,7 @@ impl Editor {
             }
             Op::Search { query } => json!(search(layout, &query)),
             Op::Complete { typed } => json!(self.complete(layout, &typed)),
+            Op::ReadNumber { typed } => json!(parse_number(&typed)),
             Op::Why { attribute } => json!(why(layout, &attribute, &self.writers)),
             Op::Tally => json!(self.survey.tally()),
             Op::Problems => json!(self.survey.listed(layout)),

@@ -36,7 +36,12 @@ pub(crate) fn parse_length(typed: &str) -> Result<i64, String> {
 
 /// Reads an equation that is typed into the editor, whose lengths may be typed as anywhere else in it.
 pub(crate) fn parse_equation(typed: &str) -> Result<String, String> {
-    plain_equation(typed.trim(), |number| plain_number(number, '.').map_err(|unread| advice(number, unread)))
+    plain_equation(typed.trim(), parse_number)
+}
+
+/// A number that is typed into the editor, as digits with a decimal point, unrounded.
+pub(crate) fn parse_number(typed: &str) -> Result<String, String> {
+    plain_number(typed, '.').map_err(|unread| advice(typed, unread))
 }
 
 /// Whether it has the unit, or reads back digit for digit, as the codes `0042`, `1.10` and `12E3` would not.

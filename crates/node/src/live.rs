@@ -49,6 +49,10 @@ fn moment(status: Status) -> Result<Moment, Problem> {
 }
 
 impl Host for Server {
+    fn record(&self, key: &str) -> Option<Bytes> {
+        Some(self.0.register.read().ok()?.get(key)?.value.clone())
+    }
+
     fn update_record<'a>(
         &'a self,
         user: &'a User,

@@ -178,6 +178,7 @@ export type Calls = {
   shapes: [{ names: string[] }, Found[]];
   search: [{ query: string }, { found: Found[]; total: number }];
   complete: [{ typed: string }, Completion[]];
+  readNumber: [{ typed: string }, { Ok: string } | { Err: string }];
   why: [{ attribute: string }, Why | null];
   dragReach: [None, [number, number]];
   tally: [None, { count: number; complete: boolean; version: number }];

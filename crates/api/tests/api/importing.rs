@@ -300,6 +300,15 @@ async fn a_refusal_says_whether_the_import_has_been_carried_out() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn the_editor_is_told_that_a_file_which_no_longer_fits_has_been_imported() {
+    let server = Scripted::default();
+    let file = r#"{"shape":"A","kind":"box"}
+{"shape":"B","kind":"box"}"#;
+    assert_eq!(import(&server, true, "return_up_to=1", file).await, "200 imported");
+    assert_eq!(answer(&server, "return_up_to=1", file).await["imported"], true);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn the_editors_imports_need_no_arbiter() {
     let server = Scripted::default();
     assert_eq!(import(&server, true, "", FILE).await, "200 imported");
@@ -307,7 +316,9 @@ async fn the_editors_imports_need_no_arbiter() {
     let expect = expect_preview(&server).await;
     for (query, file, answer) in [
         ("", DRAWING, "200 planned"),
+        ("key=1", DRAWING, "200 planned"),
         ("again=true&key=1", DRAWING, "200 planned"),
+        ("key=1", FILE, "409 duplicate"),
         (&expect, LIST, "200 planned"),
         ("expect=0", LIST, "409 changed"),
     ] {

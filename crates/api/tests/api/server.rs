@@ -117,6 +117,10 @@ impl Host for Scripted {
         Box::pin(async move { !self.held.lock().unwrap().contains(&writer) })
     }
 
+    fn record(&self, _: &str) -> Option<Bytes> {
+        self.record.lock().unwrap().clone()
+    }
+
     fn update_record<'a>(
         &'a self,
         _: &'a User,

@@ -61,12 +61,12 @@ pub fn fit(
     for page in pages {
         let Some(bounds) = page.pieces.iter().map(Piece::area).reduce(Area::union) else { continue };
         // A page of Loft's own comes back exactly as it left, so it is known by its ids, and keeps its place.
-        let origin = (!page.is_export).then(|| origin(&page));
-        let is_there =
-            |piece: &Piece| layout.shape(&piece.id).is_some_and(|shape| shape.kind() == piece.kind);
-        if !options.again
-            && origin.as_ref().map_or_else(|| page.pieces.iter().all(is_there), |it| origins.contains(&**it))
-        {
+        // A piece whose id is that of another kind of shape could never be known so, and is given an origin.
+        let origin = origin(&page);
+        let has_origin = origins.contains(&*origin);
+        let is_there = |piece: &Piece| has_kind(layout, piece) == Some(true);
+        let is_known = |piece: &Piece| has_kind(layout, piece).is_some_and(|is_same| is_same || has_origin);
+        if !options.again && if page.is_export { page.pieces.iter().all(is_known) } else { has_origin } {
             let mut revised = page.is_export.then(|| revised(&page, layout)).into_iter().flatten().peekable();
             if revised.peek().is_none() {
                 report.note("pages left out, since the layout has them already", &page.name);
@@ -75,7 +75,7 @@ pub fn fit(
             continue;
         }
         let mut shift = options.at.map_or([0; 2], |at| at.0);
-        let may_move = options.at.is_none() && (origin.is_some() || page.pieces.iter().any(is_there));
+        let may_move = options.at.is_none() && (!page.is_export || page.pieces.iter().any(is_there));
         let wanted = shifted(bounds, shift);
         let covered =
             added.iter().chain(if may_move { &shapes[..] } else { &[] }).any(|area| wanted.meets(*area));
@@ -96,14 +96,19 @@ pub fn fit(
         added.push(bounds);
         extent = Some(extent.map_or(bounds, |extent| extent.union(bounds)));
 
-        edits.append(&mut requests(page, origin, shift, layout, &mut names, report));
+        edits.append(&mut requests(page, &origin, shift, layout, &mut names, report));
     }
     Ok(edits)
 }
 
+/// Whether the shape that has a piece's id, if any, is of its kind.
+fn has_kind(layout: &Layout, piece: &Piece) -> Option<bool> {
+    layout.shape(&piece.id).map(|shape| shape.kind() == piece.kind)
+}
+
 fn requests(
     page: Sketch,
-    origin: Option<String>,
+    origin: &str,
     shift: [i64; 2],
     layout: &Layout,
     [shape_names, constraint_names, check_names]: &mut [Names; 3],
@@ -112,13 +117,13 @@ fn requests(
     let is_own: Vec<bool> = page.pieces.iter().map(|piece| piece.is_own).collect();
     let (mut edits, mut names, mut renamed) = (Vec::new(), Vec::new(), FxHashMap::default());
     for mut piece in page.pieces {
+        if !page.is_export || has_kind(layout, &piece) == Some(false) {
+            piece.set(ORIGIN, Value::Text(origin.into()));
+        }
         let name = shape_names.fresh(&piece.id, |name| layout.shape(name).is_some());
         if name != piece.id {
             report.note("ids that were in use, and now end in a number", &name);
             renamed.insert(std::mem::take(&mut piece.id), name.clone());
-        }
-        if let Some(origin) = &origin {
-            piece.set(ORIGIN, Value::Text(origin.clone()));
         }
         edits.push(create(&piece, &name, shift));
         names.push(name);
@@ -256,7 +261,8 @@ fn revised<'a>(page: &'a Sketch, layout: &Layout) -> impl Iterator<Item = &'a Pi
             .into_iter()
             .flat_map(|it| it.constraints())
             .flat_map(|it| it.terms());
-        !terms.any(|term| term.shape().name() == page.pieces[shape].id)
+        has_kind(layout, &page.pieces[shape]) == Some(true)
+            && !terms.any(|term| term.shape().name() == page.pieces[shape].id)
     };
     let names: Vec<String> = page.pieces.iter().map(|piece| piece.id.clone()).collect();
     let connected = page.connections.iter().filter(is_untied).map(|it| it[0]);
@@ -269,7 +275,12 @@ fn revised<'a>(page: &'a Sketch, layout: &Layout) -> impl Iterator<Item = &'a Pi
             || ["label", "part"].into_iter().any(|name| piece.value(name).is_none() && has(name))
             || !is_made(layout, &create(piece, &piece.id, [0; 2]))
     };
-    page.pieces.iter().enumerate().filter(is_revised).map(|(_, piece)| piece)
+    page.pieces
+        .iter()
+        .enumerate()
+        .filter(is_revised)
+        .map(|(_, piece)| piece)
+        .filter(|it| has_kind(layout, it) == Some(true))
 }
 
 fn define(tie: &Tie, names: &[String]) -> Request {

@@ -236,6 +236,16 @@ fn a_revised_export_is_not_taken_for_the_layouts_own() {
 }
 
 #[test]
+fn an_export_is_added_once_though_a_shape_of_another_kind_has_one_of_its_ids() {
+    let (mut layout, _) = open("a.jsonl", r#"{"shape":"V1","kind":"tank","w":500,"h":500}"#);
+    let file = export(&open("ship.jsonl", SHIP).0, Format::Drawio, None);
+    assert!(import(&mut layout, "a.drawio", &file).unwrap().shapes > 0);
+    let report = import(&mut layout, "a.drawio", &file).unwrap();
+    assert!(report.shapes == 0 && report.notes.len() == 1, "{report:?}");
+    assert!(!note(&report, "pages left out").is_empty());
+}
+
+#[test]
 fn an_end_that_is_connected_in_draw_io_is_tied_and_pasted_cells_keep_their_constraints() {
     let (mut layout, _) = open("a.drawio", revised(r#" source="V1""#, r#" source="V1" target="T1""#));
     shift(&mut layout, "T1", [100, 0]);

@@ -135,6 +135,12 @@ export function attributesSection(): HTMLElement {
       why.toggle(null);
     }
     [shown, shape.name] = [shape, name];
+    const fields = new Set(attributes.map((it) => it.field));
+    for (const [field, { element }] of rows) {
+      if (fields.has(field)) continue;
+      rows.delete(field);
+      element.remove();
+    }
     let next = grid.lastElementChild;
     for (const attribute of attributes.toReversed()) {
       if (attribute.field === "system" && attribute.text) continue;

@@ -9,6 +9,7 @@ import { download } from "../download";
 import { request, sentence } from "../server";
 import { ask, latest } from "../worker";
 import { openSheet } from "./dialog";
+import { numberBox, numberIn } from "./number";
 import { toast } from "./toasts";
 
 const FORMATS = {
@@ -36,9 +37,7 @@ export function showExport(path = "export", name = layout): void {
     { testid: "export-format", autofocus: true },
     ...Object.entries(FORMATS).map(option),
   );
-  const corners = CORNERS.map((corner) =>
-    h("input", { type: "number", step: "any", required: true, testid: `export-${corner.toLowerCase()}` }),
-  );
+  const corners = CORNERS.map((corner) => numberBox(`export-${corner.toLowerCase()}`));
   const region = h(
     "div",
     { class: "fields", hidden: true },
@@ -66,7 +65,8 @@ export function showExport(path = "export", name = layout): void {
   let waits = path === "export";
   async function write(): Promise<void> {
     const query = new URLSearchParams({ format: format.value, timeout_ms: LONGEST_WAIT_MS });
-    if (new FormData(form).get("scope") !== "all") query.set("region", corners.map((it) => it.value).join());
+    if (new FormData(form).get("scope") !== "all")
+      query.set("region", (await Promise.all(corners.map(numberIn))).join());
     say("Writing the file…", "note busy");
     if (waits && latest.status?.state !== "refused" && !(await isSynced())) {
       [waits, go.textContent] = [false, "Export anyway"];

@@ -25,6 +25,21 @@ export type Answer = {
   isUnchecked?: boolean;
 };
 
+/** The report of a request that has changed nothing. */
+export const NOTHING: Report = {
+  shapes: 0,
+  constraints: 0,
+  checks: 0,
+  moved: 0,
+  updated: null,
+  changes: [],
+  clashed: 0,
+  clashes: [],
+  bounds: null,
+  notes: [],
+};
+const REPEATED = "The file has been imported, once. Its report was lost when the connection broke.";
+
 function summary({ shapes, constraints, checks, moved, updated }: Report): string {
   if (updated !== null) return `Updated ${count(updated, "value")}.`;
   if (shapes + constraints + checks === 0) return "Nothing was added.";
@@ -80,11 +95,14 @@ export function previewOf(report: Report): Child[] {
 }
 
 export function outcomeOf({ report, batch, rejected }: Answer): Child[] {
+  // Only an edit that the server has saved has verdicts.
+  const isRepeat =
+    rejected && report.shapes + report.constraints + report.checks + (report.updated ?? 0) === 0;
   return [
-    h("p", { testid: "import-summary" }, summary(report)),
+    h("p", { testid: "import-summary" }, isRepeat ? REPEATED : summary(report)),
     ...(rejected ?? []).slice(0, 5).map((text) => h("p", { class: "error" }, text)),
     ...clashesOf(report, "What the layout has was kept."),
-    notesOf(report),
+    !isRepeat && notesOf(report),
     !batch &&
       rejected &&
       h("p", { class: "note" }, "An import of this size is saved at once, and cannot be undone."),

@@ -11,7 +11,8 @@ import { Refused, requestJson, sentence } from "../server";
 import { ask, call, latest, send } from "../worker";
 import { button, openSheet } from "./dialog";
 import { isSynced, LONGEST_WAIT_MS } from "./export";
-import { type Answer, outcomeOf, previewOf } from "./import-report";
+import { type Answer, NOTHING, outcomeOf, previewOf } from "./import-report";
+import { numberBox, numberIn } from "./number";
 
 const MOST_PARTS_UNDONE = "50000";
 const MAX_FILE_MIB = 128;
@@ -41,6 +42,14 @@ function withMargin([left, top]: Point, [right, bottom]: Point): Rect {
   return { min: [left - across, top - down], max: [right + across, bottom + down] };
 }
 
+/** A browser sends a request again by itself if the connection breaks, and the first may have been carried out. */
+function asRepeat(error: unknown): Answer {
+  const body =
+    error instanceof Refused ? (error.body as { imported?: boolean; rejected?: string[] } | null) : null;
+  if (!body?.imported) throw error;
+  return { report: NOTHING, rejected: body.rejected ?? [] };
+}
+
 async function importFile(file: File, options: Record<string, string>): Promise<Answer> {
   await file
     .slice(0, 1)
@@ -58,7 +67,7 @@ async function importFile(file: File, options: Record<string, string>): Promise<
   await call("beginImport", {});
   const limits = { return_up_to: MOST_PARTS_UNDONE, timeout_ms: LONGEST_WAIT_MS };
   const query = new URLSearchParams({ name: file.name, sync, ...options, ...limits });
-  const answer = await requestJson<Answer>(`import?${query}`, { method: "POST", body: file });
+  const answer = await requestJson<Answer>(`import?${query}`, { method: "POST", body: file }).catch(asRepeat);
   answer.isUnchecked = sync === "false";
   if (answer.batch && !(await call("import", { text: JSON.stringify(answer.batch) })))
     throw new Error("the import was refused, and nothing has changed; close this to see why");
@@ -67,22 +76,10 @@ async function importFile(file: File, options: Record<string, string>): Promise<
   return answer;
 }
 
-/** Whether the server has taken a request for the repeat of one that it has carried out. */
-function isRepeat(error: unknown): boolean {
-  return error instanceof Refused && (error.body as { imported?: boolean } | null)?.imported === true;
-}
-
 export function showImport(dropped?: FileList): void {
   document.querySelector<HTMLDialogElement>("[data-testid=import]")?.close();
   const chooser = h("input", { type: "file", accept: EXTENSIONS, required: true, testid: "import-file" });
-  const scale = h("input", {
-    type: "number",
-    step: "any",
-    min: 0.001,
-    value: 1,
-    required: true,
-    testid: "import-scale",
-  });
+  const scale = numberBox("import-scale", "1");
   const again = h("input", { type: "checkbox", testid: "import-again" });
   const drawing = h(
     "fieldset",
@@ -130,34 +127,22 @@ export function showImport(dropped?: FileList): void {
   };
   const done = () => button("Done", () => dialog.close(), { class: "primary", testid: "import-done" });
 
-  /** With it, trying again in this dialog after a lost answer adds no further copy. */
+  /** With it, a request that is sent again after a lost answer adds no further copy. A list has its fingerprint. */
   const key = crypto.getRandomValues(new Uint32Array(4)).join("-");
-  /** The imports that this dialog has tried, and whether each has needed the key. */
-  const tried = new Map<string, boolean>();
-
-  /** A request with a key needs the arbiter, so it has one only if an earlier dialog has sent just the same. */
-  async function importOnce(file: File, options: Record<string, string>): Promise<Answer> {
-    const request = JSON.stringify([file.name, file.size, file.lastModified, options]);
-    const isFirst = !tried.has(request);
-    if (isFirst) tried.set(request, false);
-    return importFile(file, { ...options, ...(tried.get(request) && { key }) }).catch((error) => {
-      if (!isFirst || !isRepeat(error) || options.key || options.expect) throw error;
-      tried.set(request, true);
-      return importOnce(file, options);
-    });
-  }
 
   async function run(asked: Record<string, string>): Promise<void> {
     fill(form, ...choices);
     go.disabled = chooser.disabled = true;
     say(asked.preview ? "Comparing…" : "Importing…", "note busy");
-    const options = {
-      scale: drawing.hidden ? "1" : scale.value,
-      ...(!drawing.hidden && again.checked && { again: "true", key }),
-      encoding: encoding.value,
-      ...asked,
-    };
-    const answer = await importOnce(chooser.files?.[0] as File, options).catch(sentence);
+    const attempt = async () =>
+      importFile(chooser.files?.[0] as File, {
+        scale: drawing.hidden ? "1" : await numberIn(scale),
+        ...(!drawing.hidden && again.checked && { again: "true" }),
+        ...(!asked.preview && !asked.expect && { key }),
+        encoding: encoding.value,
+        ...asked,
+      });
+    const answer = await attempt().catch(sentence);
     if (asked.preview && !dialog.open) return;
     if (typeof answer === "string") {
       say(answer, "error");
