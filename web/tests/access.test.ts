@@ -433,6 +433,25 @@ scenario(
   },
 );
 
+scenario(
+  "a sign-in that ends tells of the edits that another tab has left",
+  { layout },
+  async ({ ann, cluster }) => {
+    const token = await addUser(cluster, "Ann", "editor");
+    const other = await Tab.blank(ann.page.context());
+    for (const tab of [ann, other]) await openAs(tab, pageAt(cluster, 0), token);
+    await ann.setOnline(false);
+    await ann.select("A");
+    await ann.enter("attr-label", "Bilge");
+    await ann.stored();
+    await ann.page.close();
+    await other.says("status", /1 unsaved edit from another tab/);
+    await loft(cluster, "token", "revoke", "--user", "Ann");
+    await other.says("signed-out", /1 unsaved edit, kept in this browser/);
+    await other.page.close();
+  },
+);
+
 scenario("signing out tells of the edits that another tab has left", { layout }, async ({ ann, openTab }) => {
   const other = await openTab(0);
   await ann.setOnline(false);

@@ -1,8 +1,8 @@
 //! Edits that are typed or clicked in a panel.
 
 use loft_layout::{
-    ConstraintView, Field, Layout, Request, ShapeView, Value, attribute_name, attributes_in, free_id,
-    mounts_around, mounts_on,
+    ConstraintView, Field, Layout, Request, ShapeView, Value, attribute_name, attributes_in, format_mm,
+    free_id, mounts_around, mounts_on,
 };
 
 use crate::explain::{Problem, eq_showing, noun};
@@ -99,6 +99,7 @@ impl Editor {
                 it.field().is_text()
             });
         let offset = attribute.filter(|it| it.is_locked()).and_then(offset_of);
+        let aim = length.clone().ok().filter(|_| offset.is_some()).map(|wanted| (name.clone(), wanted));
         let write = match (length, offset) {
             _ if is_text => Ok((name, Value::Text(typed.into()))),
             (Ok(..0), _) if ["w", "h", "bore"].contains(&field) => {
@@ -117,6 +118,12 @@ impl Editor {
         let request = write.map(|write| {
             let set = Request::Set { values: [vec![write], room].concat() };
             if retired.is_empty() { set } else { Request::Batch([vec![set], retired].concat()) }
+        });
+        let request = request.and_then(|request| match aim {
+            Some((name, wanted)) if misses(host, &request, &name, wanted) => {
+                Err(format!("the formula for {name} does not come to {}", format_mm(wanted)))
+            }
+            _ => Ok(request),
         });
         let sight = self.history.end_typing();
         self.history.enter(sight.filter(|_| request.is_ok()));
@@ -196,4 +203,13 @@ impl Editor {
         });
         self.commit_parsed(host, "Change gap", request)
     }
+}
+
+/// Whether an edit would leave an attribute further than a rounding from what is wanted.
+fn misses(host: &mut impl Host, request: &Request, name: &str, wanted: i64) -> bool {
+    let mut misses = false;
+    _ = host.foresee(request, &mut |layout| {
+        misses = !matches!(layout.get(name), Some(Value::Number(got)) if got.abs_diff(wanted) <= 1);
+    });
+    misses
 }

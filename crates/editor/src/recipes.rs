@@ -124,15 +124,21 @@ fn beside(shapes: &[Placed], axis: Axis, side: Side, gap: Option<i64>) -> Vec<Ti
     shapes.windows(2).map(tie).collect()
 }
 
+/// The ends of a pipe that runs along an axis, whose centre is no attribute.
+fn ends((shape, figure): &Placed, axis: Axis) -> Option<[String; 2]> {
+    (figure.symbol == Symbol::Pipe && figure.from[axis] != figure.to[axis])
+        .then(|| [false, true].map(|last| term(*shape, end_field(axis, last))))
+}
+
+fn place(placed: &Placed, axis: Axis, side: Side) -> String {
+    match ends(placed, axis).filter(|_| side == Side::Middle) {
+        Some([start, end]) => format!("({start} + {end}) / 2"),
+        None => side_term(placed, axis, side),
+    }
+}
+
 fn align(shapes: &[Placed], axis: Axis, side: Side) -> Vec<Tie> {
-    let place = |placed @ (shape, figure): &Placed| {
-        if side == Side::Middle && figure.symbol == Symbol::Pipe && figure.from[axis] != figure.to[axis] {
-            let [start, end] = [false, true].map(|last| term(*shape, end_field(axis, last)));
-            return format!("({start} + {end}) / 2");
-        }
-        side_term(placed, axis, side)
-    };
-    let tie = |shape| Tie::equal(place(shape), &place(&shapes[0]), 0);
+    let tie = |shape| Tie::equal(place(shape, axis, side), &place(&shapes[0], axis, side), 0);
     shapes.iter().skip(1).map(tie).collect()
 }
 
@@ -153,14 +159,19 @@ fn distribute(shapes: &[Placed], axis: Axis) -> Vec<Tie> {
     let mut shapes = shapes.to_vec();
     shapes.sort_by_key(|shape| shape.1.bounds().centre()[axis]);
     let [first, inner @ .., last] = &shapes[..] else { return Vec::new() };
-    let [first, last] = [first, last].map(|shape| side_term(shape, axis, Side::Middle));
-    let tie = |(shape, place): (&Placed, usize)| {
-        let own = side_term(shape, axis, Side::Middle);
-        let position = shape.0.attribute(shape.1.field(axis, Side::Middle)).map(|position| position.name());
-        let eq = format!("{own} = {first} + ({last} - {first}) * {place} / {}", inner.len() + 1);
-        Tie { eq, adjust: position, ..Tie::default() }
+    let [first, last] = [first, last].map(|shape| place(shape, axis, Side::Middle));
+    let ties = |(placed @ (shape, figure), rank): (&Placed, usize)| {
+        let centre = format!("{first} + ({last} - {first}) * {rank} / {}", inner.len() + 1);
+        let Some([start, end]) = ends(placed, axis) else {
+            let adjust = shape.attribute(figure.field(axis, Side::Middle)).map(|position| position.name());
+            return vec![Tie { adjust, ..Tie::equal(side_term(placed, axis, Side::Middle), &centre, 0) }];
+        };
+        let length = figure.to[axis] - figure.from[axis];
+        let tie =
+            |(own, gap): (String, i64)| Tie { adjust: Some(own.clone()), ..Tie::equal(own, &centre, gap) };
+        [(start, -length / 2), (end, length - length / 2)].map(tie).into()
     };
-    inner.iter().zip(1..).map(tie).collect()
+    inner.iter().zip(1..).flat_map(ties).collect()
 }
 
 /// Of two shapes, the last that has a symbol, and the other.

@@ -176,7 +176,7 @@ struct Sightings {
 }
 
 impl Sightings {
-    /// How the next write of an attribute overrode this one, if it did.
+    /// How the next write of an attribute, or a later deletion, overrode this one, if it did.
     fn overriding(&self, write: Priority, field: &Field, by: Priority, is_alone: bool) -> Option<Override> {
         // Thinning may have left a later frame in place of the one that says so.
         let is_seen = under(&self.rows, Key::Seen(write.time())).any(|row| {
@@ -364,16 +364,19 @@ impl Writes {
         let (mut changes, mut later) = (Vec::<Change>::new(), None::<Row>);
         for row in self.rows.into_values().flatten().rev() {
             let (Key::Writes(shape), Fact::Wrote(values)) = (row.key, &row.fact) else { continue };
-            let deletion = deletions.get(&shape).copied().filter(|&deletion| deletion < row.at);
+            let deletion = deletions.get(&shape).copied();
+            // Whoever can name a shape has seen the edit that made it.
+            let is_first = row.at.with_part(0) == shape.with_part(0);
             let fields = values.iter().map(|(field, _)| field.clone());
             let standing: Vec<_> =
                 fields.filter(|it| !self.next.contains_key(&(row.key, it.clone()))).collect();
             let overriding = |(field, _): &(Field, Value)| {
                 let next = self.next.insert((row.key, field.clone()), row.at);
-                let by = deletion.or(next).filter(|by| by.writer_number() != row.at.writer_number())?;
-                match deletion {
-                    Some(_) => Some(Override { field: field.clone(), by, may_be_seen: false }),
-                    None => sightings.overriding(row.at, field, by, values.len() == 1),
+                let by = deletion.into_iter().chain(next).min()?;
+                match by < row.at {
+                    _ if is_first || by.writer_number() == row.at.writer_number() => None,
+                    true => Some(Override { field: field.clone(), by, may_be_seen: false }),
+                    false => sightings.overriding(row.at, field, by, values.len() == 1),
                 }
             };
             let overridden: Vec<_> = values.iter().filter_map(overriding).collect();

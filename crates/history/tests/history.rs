@@ -162,6 +162,26 @@ fn a_write_is_overridden_only_by_an_edit_that_had_not_seen_it() {
     assert_eq!(sightings, [Sighting::Seen, Sighting::Unseen]);
 }
 
+#[test]
+fn so_is_one_that_a_later_deletion_had_not_seen() {
+    let mut past = Past::default();
+    past.edit(1, SECOND, Request::Batch(vec![create("A"), set("A.w", 1)]));
+    past.edit(1, 2 * SECOND, Request::Batch(vec![set("A.x", 2), set("A.y", 2)]));
+    past.edit(1, 3 * SECOND, set("A.h", 3));
+    let mut laptop = past.layout.clone();
+    past.edit(2, 4 * SECOND, set("A.x", 4));
+    let deletion = Request::Delete { shape: "A".into() };
+    past.edit(1, 6 * SECOND, set("A.x", 6));
+    past.save(&laptop.author(Writer::from_random(3), 5 * SECOND, &deletion).unwrap().edit);
+
+    let (_folder, history) = recorded(&past.items, ROOMY);
+    let marked = lines(history.ask(&about("A")).unwrap()).into_iter().filter(|it| it.contains("overridden"));
+    assert_eq!(
+        Vec::from_iter(marked),
+        ["1 set Number(6), overridden by 3", "2 set Number(4), overridden by 3"]
+    );
+}
+
 /// One server had the edits before its upgrade, and the other got them after it.
 #[test]
 fn servers_that_were_upgraded_at_different_points_mark_the_same_writes() {

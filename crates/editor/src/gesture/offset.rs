@@ -16,7 +16,7 @@ pub struct Offset<'a> {
     pub attribute: AttributeView<'a>,
     /// The value that puts the shape where it is.
     pub start: i64,
-    /// How far the shape moves when the attribute grows by a millimetre.
+    /// How far the shape moves when the attribute grows by a millimetre, which is as far in either direction.
     pub response: i64,
     pub room: Room,
 }
@@ -42,7 +42,7 @@ pub fn offset_of(position: AttributeView) -> Option<Offset> {
     let Some((pipe, (rule @ (Rule::BodyRides | Rule::CentreRides), axis))) =
         pipe.and_then(|pipe| Some((pipe, Rule::of(&constraint.eq())?)))
     else {
-        let response = constraint.response(attribute, MM).filter(|&response| response != 0)?;
+        let response = constraint.response(attribute, MM).filter(|&response| response.abs() == MM)?;
         return Some(Offset { attribute, start, response, room: ANYWHERE });
     };
     let [from, to] = [false, true].map(|end| number(pipe, end_field(axis, end)));

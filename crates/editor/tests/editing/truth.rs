@@ -120,6 +120,45 @@ fn a_copy_keeps_a_formula_that_reads_one_position() {
 }
 
 #[test]
+fn and_one_that_reads_several_into_a_further_attribute() {
+    let mut desk = Desk::boxes(&[(0, 0), (400, 0), (0, 200)], &[]);
+    assert!(desk.define("A.middle := (A.x + B.x) / 2") && desk.define("C.x := A.middle"));
+    desk.select(&["A", "B", "C"]);
+    desk.run("duplicate");
+    let copies = desk.selected();
+    assert_eq!(desk.mm([&format!("{}.middle", copies[0]), &format!("{}.x", copies[2])]), [224.0; 2]);
+}
+
+#[test]
+fn a_computed_value_is_set_as_typed_or_not_at_all() {
+    for (eq, is_set) in [
+        ("A.y := A.k + 50", true),
+        ("A.y := 50 - A.k", true),
+        ("A.y := A.k / A.w", false),
+        ("A.y := A.k * 600", false),
+        ("A.y := max(A.k, 690)", false),
+    ] {
+        let mut desk = Desk::new(&[r#"{"shape":"A","kind":"box","w":700,"h":60,"k":700}"#]);
+        assert!(desk.define(eq));
+        let before = desk.mm(["A.y", "A.k"]);
+        assert_eq!(desk.set("A", "y", "650"), is_set, "{eq}");
+        assert!(if is_set { desk.mm(["A.y"]) == [650.0] } else { desk.mm(["A.y", "A.k"]) == before }, "{eq}");
+        let [from] = desk.mm(["A.y"]);
+        desk.drag(&["A"], [10.0, 50.0]);
+        assert!([from, from + 50.0].contains(&desk.mm(["A.y"])[0]), "{eq}");
+    }
+}
+
+#[test]
+fn pipes_are_distributed_by_their_centres_and_keep_their_lengths() {
+    let mut desk = Desk::boxes(&[(0, 0), (200, 100)], &[]);
+    let [inner, outer] = [[480, 400], [900, 1300]]
+        .map(|[from, to]| draw(&mut desk, json!([[from, 900], [to, 900]])).remove(0));
+    assert!(desk.constrain(&["A", "B", &inner, &outer], "distribute-across"));
+    assert_eq!(desk.mm(["B.cx", &format!("{inner}.x1"), &format!("{inner}.x2")]), [400.0, 790.0, 710.0]);
+}
+
+#[test]
 fn why_names_the_input_that_decides_and_a_riders_offset() {
     let mut desk = Desk::boxes(&[(0, 0), (300, 0), (600, 0)], &["C.x := max(A.right, B.right) + 20"]);
     assert_eq!(desk.call("why", json!({"attribute": "C.x"}))["source"]["attribute"], "B.x");

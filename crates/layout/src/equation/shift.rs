@@ -107,10 +107,12 @@ pub fn shift_equation(text: &str, by: [i64; 2]) -> Option<String> {
     let relation = tokens.iter().position(|token| is_symbol(token, &["=", ":=", "<=", ">="]))?;
     let equation = parse(text, &tokens, |_, field| Some((0, Field::named(field, false)))).ok()?;
     let is_one_way = equation.sign == Sign::OneWay;
-    let is_text = matches!(&equation.left, Expr::Attribute((_, field)) if field.is_text());
+    // A text or a further number that is worked out from positions should give the new ones.
+    let is_readout = matches!(&equation.left, Expr::Attribute((_, field))
+        if field.is_text() || is_one_way && matches!(field, Field::Number(_)));
     let (left, right) = (growth(&equation.left, by), growth(&equation.right, by));
     match left.zip(right).and_then(|(left, right)| micrometres(left.plus(right.negated())?)) {
-        _ if is_text => return Some(text.into()),
+        _ if is_readout => return Some(text.into()),
         Some(0) => return Some(text.into()),
         Some(amount) => return Some(with_added(text, &tokens[relation..], amount)),
         None => {}

@@ -100,7 +100,8 @@ export async function signIn(): Promise<Welcome | null> {
 }
 
 function fateOfWork(): string {
-  const { cause = "", unsaved = 0, canStore = true } = latest.status ?? {};
+  const { cause = "", unsaved: own = 0, elsewhere = 0, canStore = true } = latest.status ?? {};
+  const unsaved = own + elsewhere;
   const where = canStore ? "in this browser" : "only in this tab, and closing it loses them";
   const kept = `You have ${count(unsaved, "unsaved edit")}, kept ${where}. Sign in again as ${me.name} to save your work. If the cluster has been restored from a backup, it cannot take it: download this copy first.`;
   const draft =
