@@ -274,6 +274,7 @@ impl Rows {
         let mut writes = BTreeMap::<Id, (Priority, BTreeMap<Field, Value>)>::new();
         for (at, op) in edit.parts() {
             match op {
+                Op::Write { field, .. } if field.is_hidden() => {}
                 Op::Write { shape, field, value } => {
                     let (last, values) = writes.entry(shape.resolve(here)).or_default();
                     *last = at;

@@ -20,6 +20,7 @@
 //! assert_eq!(theirs.digest(), mine.digest());
 //! ```
 
+mod anchors;
 mod apply;
 mod author;
 mod bounds;

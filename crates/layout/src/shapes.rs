@@ -120,6 +120,11 @@ impl Shapes {
         standard.map(move |(index, field)| (field, first.nth(index))).chain(self.further_attrs(shape))
     }
 
+    /// Those that users see.
+    pub fn shown_attrs(&self, shape: u32) -> impl Iterator<Item = (&Field, Attr)> {
+        self.attrs(shape).filter(|(field, _)| !field.is_hidden())
+    }
+
     pub fn further_attrs(&self, shape: u32) -> impl Iterator<Item = (&Field, Attr)> {
         let further = self.further_slots(shape).map(|slot| &self.further[slot]);
         further.map(|further| (&self.fields.slab[further.field].0, further.attr))
@@ -150,7 +155,7 @@ impl Shapes {
 
     /// The attribute that shows a name.
     pub fn attr_named(&self, shape: u32, name: &str) -> Option<(&Field, Attr)> {
-        self.attrs(shape).find(|(field, _)| self.field_name(shape, field) == name)
+        self.shown_attrs(shape).find(|(field, _)| self.field_name(shape, field) == name)
     }
 
     /// Points the list past `previous`, or its start, at `next`. Returns what it pointed at before.

@@ -44,7 +44,7 @@ impl<'a> ShapeView<'a> {
     pub fn values(&self) -> Vec<(Cow<'a, str>, Value)> {
         let shapes = &self.layout.shapes;
         let value = |(field, attr)| (shapes.field_name(self.shape, field), self.layout.shown(attr));
-        shapes.attrs(self.shape).map(value).collect()
+        shapes.shown_attrs(self.shape).map(value).collect()
     }
 
     /// The further attributes that hold text and are in error, whose type their value does not show.

@@ -238,25 +238,113 @@ fn a_fitting_is_loose_once_it_has_left_its_pipe_and_a_label_never_is() {
     }
 }
 
-/// A known issue. Only a mount tells such an end from one that was always open, and the deleter knew of no tie.
+fn as_a_script(layout: &mut Layout, writer: u64, requests: &[Request]) -> Edit {
+    let request = Request::Batch(requests.to_vec());
+    let mounts = layout.mounts_before(&request);
+    with_mounts(mounts, &request, |it| attempt(layout, writer, std::slice::from_ref(it))).unwrap()
+}
+
+fn loose_pipe() -> Layout {
+    let mut layout = two_boxes();
+    edit(&mut layout, 1, &[shape("P", "pipe", &[300, 90, 500, 90, 50])]);
+    layout
+}
+
+fn ties_to(host: &str) -> [Request; 2] {
+    ["x1 = _.right", "y1 = _.cy"]
+        .map(|eq| define(&eq.replace('_', host), &format!("P.{}", eq.replace('_', host))))
+}
+
+fn unties_from(host: &str) -> [Request; 2] {
+    ["x1 = _.right", "y1 = _.cy"].map(|eq| Request::Remove { constraint: eq.replace('_', host) })
+}
+
+/// Makes some edits while a colleague deletes A. Gives a copy that has it all, and agrees with those that got it in other ways.
+fn while_a_is_deleted(mut mine: Layout, edits: &[&[Request]]) -> Layout {
+    let mut theirs = mine.clone();
+    let own = Vec::from_iter(edits.iter().map(|it| as_a_script(&mut mine, 1, it)));
+    let deletion = as_a_script(&mut theirs, 2, &[delete("A")]);
+    let mut patched = theirs.clone();
+    patched.merge(&mine.patch(theirs.base())).unwrap();
+    own.iter().for_each(|it| assert!(theirs.apply(it)));
+    assert!(mine.apply(&deletion));
+    mine.solve();
+    for mut copy in [Layout::load(&mine.snapshot()).unwrap(), theirs, patched] {
+        copy.solve();
+        assert_eq!(copy.problems(), mine.problems());
+    }
+    mine
+}
+
+#[test]
+fn an_end_without_a_mount_is_listed_if_it_is_tied_to_a_shape_that_is_being_deleted() {
+    let (mut in_turn, [x, y]) = (loose_pipe(), ties_to("A"));
+    as_a_script(&mut in_turn, 1, &ties_to("A"));
+    as_a_script(&mut in_turn, 2, &[delete("A")]);
+    assert_eq!(listed(&in_turn), [("loose:P.start_on".into(), None)]);
+    for layout in [
+        while_a_is_deleted(loose_pipe(), &[&ties_to("A")]),
+        while_a_is_deleted(loose_pipe(), &[&[x], &[y]]),
+        while_a_is_deleted(two_boxes(), &[&[&[shape("P", "pipe", &[9, 9])], &ties_to("A")[..]].concat()]),
+    ] {
+        assert_eq!(listed(&layout), listed(&in_turn), "the open end is not listed");
+        assert_eq!(layout.problems()[0].message, "P has an open end, since A is gone");
+    }
+}
+
+#[test]
+fn so_is_a_fitting() {
+    let mut layout = Layout::new();
+    edit(&mut layout, 1, &[shape("A", "pipe", &[0, 0, 900, 0]), shape("V", "valve", &[300, 50, 100, 80])]);
+    let layout = while_a_is_deleted(layout, &[&[follow("across", "V.cy = A.y1", "V.y")]]);
+    assert_eq!(listed(&layout), [("loose:V.sits_on".into(), None)]);
+}
+
+#[test]
+fn such_an_end_is_listed_until_it_is_joined_or_said_to_be_open() {
+    let open = while_a_is_deleted(loose_pipe(), &[&ties_to("A")]);
+    let after = |edits: &[&[Request]]| {
+        let mut layout = open.clone();
+        edits.iter().for_each(|it| drop(as_a_script(&mut layout, 3, it)));
+        listed(&layout)
+    };
+    let square = [define("square", "P.y2 = P.y1"), Request::Remove { constraint: "square".into() }];
+    assert_eq!(after(&[&square[..1], &square[1..]]), listed(&open));
+    assert_eq!(
+        after(&[&[set("P.x1", 100), set("P.y1", 25), shape("A", "box", &[0, 0, 30, 50])]]),
+        one("loose:P.start_on", 70)
+    );
+    let empty = [Request::Set { values: vec![("P.start_on".into(), Value::Text(String::new()))] }];
+    assert_eq!(after(&[&empty]), []);
+    assert_eq!(after(&[&ties_to("B"), &unties_from("B")]), []);
+    assert_eq!(
+        after(&[&[&[shape("C", "box", &[0, 0, 9, 9])], &ties_to("C")[..]].concat(), &unties_from("C")]),
+        []
+    );
+}
+
+#[test]
+fn an_end_that_was_untied_or_only_aligned_is_not_listed() {
+    let untied = while_a_is_deleted(loose_pipe(), &[&ties_to("A"), &unties_from("A"), &[set("P.x1", 200)]]);
+    assert_eq!(listed(&untied), []);
+    assert_eq!(listed(&while_a_is_deleted(loose_pipe(), &[&ties_to("A")[..1]])), []);
+}
+
+#[test]
+fn a_tie_gives_a_pipe_no_attribute_that_shows() {
+    let (mut layout, mut plain) = (loose_pipe(), loose_pipe());
+    let tie = layout.author(Writer::from_random(1), 0, &Request::Batch(ties_to("A").into())).unwrap();
+    edit(&mut plain, 1, &[set("P.x1", 100), set("P.y1", 25)]);
+    let [pipe, untied] = [&layout, &plain].map(|it| it.shape("P").unwrap());
+    assert_eq!((pipe.values(), pipe.request()), (untied.values(), untied.request()));
+    assert_eq!((pipe.attributes().count(), tie.changed), (7, 2));
+    assert_eq!(layout.restate(&tie.edit, &mut Default::default()), ties_to("A").map(Ok));
+}
+
+/// A known issue. When it was tied, the end was only in line with the shape.
 #[test]
 #[should_panic(expected = "the open end is not listed")]
-fn an_end_without_a_mount_is_listed_if_it_is_tied_to_a_shape_that_is_being_deleted() {
-    let mut layout = two_boxes();
-    edit(&mut layout, 1, &[shape("P", "pipe", &[100, 25, 900, 25, 50])]);
-    let mut away = layout.clone();
-    let as_a_script = |layout: &mut Layout, writer, request: Request| {
-        let mounts = layout.mounts_before(&request);
-        let author = |it: &Request| attempt(layout, writer, std::slice::from_ref(it));
-        with_mounts(mounts, &request, author).unwrap()
-    };
-    let ties = vec![define("x", "P.x1 = A.right"), define("y", "P.y1 = A.cy")];
-    as_a_script(&mut layout, 1, Request::Batch(ties));
-    let mut in_turn = layout.clone();
-    as_a_script(&mut in_turn, 2, delete("A"));
-    assert_eq!(listed(&in_turn), [("loose:P.start_on".into(), None)]);
-
-    assert!(layout.apply(&as_a_script(&mut away, 2, delete("A"))));
-    layout.solve();
-    assert_eq!(listed(&layout), listed(&in_turn), "the open end is not listed");
+fn an_end_is_listed_if_it_slides_onto_a_shape_that_is_being_deleted() {
+    let layout = while_a_is_deleted(loose_pipe(), &[&ties_to("A")[..1], &[set("P.y1", 25)]]);
+    assert_eq!(listed(&layout), [("loose:P.start_on".into(), None)], "the open end is not listed");
 }

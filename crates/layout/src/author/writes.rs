@@ -5,6 +5,7 @@ use loft_solver::{MAX_TEXT_BYTES, in_range};
 use rustc_hash::FxHashSet;
 
 use super::{Draft, check_name};
+use crate::anchors::is_anchor;
 use crate::edit::{MAX_CROWDED_ATTRIBUTES, MAX_WRITTEN_ATTRIBUTES};
 use crate::equation::split_attribute;
 use crate::field::shorthand;
@@ -134,7 +135,7 @@ impl Draft<'_> {
         let known = shapes.attr_named(shape, name).map(|(field, _)| field.clone());
         let field = known.clone().unwrap_or_else(|| Field::named(name, matches!(value, Value::Text(_))));
         let shape_name = shapes.given_name(shape);
-        if known.is_none() && !field.can_be_added() {
+        if known.is_none() && (!field.can_be_added() || is_anchor(name)) {
             check_name("an attribute's name", name)?;
             let why = if shorthand(name).is_some() { ": that is shorthand in equations" } else { "" };
             let message =
@@ -183,7 +184,7 @@ impl Draft<'_> {
 
     pub(super) fn check_room(&self, shape: u32, field: &Field, most: usize) -> Result<(), Refusal> {
         let shapes = &self.layout.shapes;
-        if shapes.attr(shape, field).is_none() && shapes.attrs(shape).count() >= most {
+        if shapes.attr(shape, field).is_none() && shapes.shown_attrs(shape).count() >= most {
             let message = format!("{} would have more than {most} attributes", shapes.given_name(shape));
             return Err(Refusal::new(Reason::Limit, message));
         }

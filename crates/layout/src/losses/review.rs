@@ -230,6 +230,7 @@ impl Watch {
                 loss.recognise(note);
                 loss.as_of_us = Some(*as_of_us);
             }
+            loss.values.retain(|(field, _)| !crate::anchors::is_anchor(field));
             losses.extend((!loss.values.is_empty() || !loss.constraints.is_empty()).then_some(loss));
         }
         self.graves = Default::default();

@@ -8,7 +8,7 @@ use loft_solver::Attr;
 use super::piping::{ENDS, Point, distance, is_fitting};
 use super::{Problem, ProblemKind};
 use crate::field::PIPE_KIND;
-use crate::{Field, Layout, ShapeView, Value};
+use crate::{Field, Layout, ShapeView, Value, attribute_name};
 
 /// A port's place is rounded once by whoever chose it and once by the layout.
 const ROUNDING: i64 = 2;
@@ -22,7 +22,7 @@ impl Field {
 
 /// A pipe's start or end, or a fitting.
 #[derive(Clone, Copy)]
-pub(super) struct Part {
+pub(crate) struct Part {
     pub shape: u32,
     /// Its place in [`Field::MOUNTS`].
     pub index: usize,
@@ -42,15 +42,17 @@ impl<'a> ShapeView<'a> {
     /// Each mount that it could have, with the shapes that constraints hold that end or fitting on now.
     pub fn mountings(&self, layout: &'a Layout) -> Vec<(&'static str, Vec<ShapeView<'a>>)> {
         let held = |part: Part| {
-            let hosts = layout.tied_hosts(part).filter(|&host| layout.is_held_by(part, host));
-            (Field::MOUNTS[part.index], hosts.filter_map(|host| layout.shape_at(host)).collect())
+            (
+                Field::MOUNTS[part.index],
+                layout.holders(part).filter_map(|host| layout.shape_at(host)).collect(),
+            )
         };
         layout.parts_of(self.slot()).map(held).collect()
     }
 }
 
 impl Layout {
-    fn parts_of(&self, shape: u32) -> impl Iterator<Item = Part> + use<> {
+    pub(crate) fn parts_of(&self, shape: u32) -> impl Iterator<Item = Part> + use<> {
         let indices = match self.shapes.kind(shape) {
             PIPE_KIND => 0..2,
             kind if is_fitting(kind) => 2..3,
@@ -82,9 +84,14 @@ impl Layout {
     }
 
     /// The shapes that a part is tied to and is on.
-    pub(super) fn tied_hosts(&self, part: Part) -> impl Iterator<Item = u32> {
+    fn tied_hosts(&self, part: Part) -> impl Iterator<Item = u32> {
         let tied = (0..2).flat_map(move |axis| self.tied_on(part, axis));
         tied.map(|(host, _)| host).filter(move |&host| self.is_on(part, host))
+    }
+
+    /// Those of them that hold it there.
+    pub(crate) fn holders(&self, part: Part) -> impl Iterator<Item = u32> {
+        self.tied_hosts(part).filter(move |&host| self.is_held_by(part, host))
     }
 
     fn holds_on(&self, part: Part, host: u32, axis: usize) -> bool {
@@ -92,7 +99,7 @@ impl Layout {
     }
 
     /// A valve that rides up to the end of its pipe does not hold that end. A pipe that goes on from there does.
-    pub(super) fn is_held_by(&self, part: Part, host: u32) -> bool {
+    fn is_held_by(&self, part: Part, host: u32) -> bool {
         (part.is_end() && self.shapes.kind(host) == PIPE_KIND)
             || (0..2).any(|axis| self.holds_on(part, host, axis))
     }
@@ -139,10 +146,12 @@ impl Layout {
         judge().unwrap_or(false)
     }
 
-    /// Adds the parts of a shape that are neither on what their mounts name, nor on anything that they are tied to.
+    /// Adds the parts of a shape that are neither on what their mounts or lost anchors name, nor on anything that they are tied to.
     /// `known` is where the shape's problems begin in `found`.
     pub(super) fn find_unmounted(&self, shape: u32, known: usize, found: &mut Vec<Problem>) {
-        for (part, mount, name) in self.mounted(shape) {
+        let mounted = self.mounted(shape).map(|(part, mount, name)| (part, Some(mount), name));
+        let anchored = self.parts_of(shape).filter_map(|part| Some((part, None, self.lost_anchor(part)?)));
+        for (part, mount, name) in mounted.chain(anchored) {
             let host = self.shapes.named(&name);
             if host.is_some_and(|host| self.is_on(part, host))
                 || self.tied_hosts(part).any(|host| !part.is_end() || self.is_held_by(part, host))
@@ -154,7 +163,8 @@ impl Layout {
             {
                 continue;
             }
-            let subject = self.attr_name(mount);
+            let unwritten = || attribute_name(&self.shapes.name(shape), Field::MOUNTS[part.index]);
+            let subject = mount.map_or_else(unwritten, |mount| self.attr_name(mount));
             if let Some((host, nearest)) = host.and_then(|host| Some((host, self.nearest_on(host, at)?))) {
                 found.extend(self.loose(ProblemKind::Loose, subject, [shape, host], [at, nearest]));
                 continue;

@@ -30,7 +30,7 @@ impl Layout {
 
     /// The one pipe that an end is on, if it is on nothing else.
     fn only_pipe_at(&self, end: Part) -> Option<u32> {
-        let mut hosts = self.tied_hosts(end).filter(|&host| self.is_held_by(end, host));
+        let mut hosts = self.holders(end);
         hosts.next().filter(|&first| self.shapes.kind(first) == PIPE_KIND && hosts.all(|it| it == first))
     }
 

@@ -100,7 +100,7 @@ impl<'a> ShapeView<'a> {
     /// Its attributes, the standard ones first.
     pub fn attributes(&self) -> impl Iterator<Item = AttributeView<'a>> + use<'a> {
         let layout = self.layout;
-        layout.shapes.attrs(self.shape).map(move |(_, attr)| AttributeView { layout, attr })
+        layout.shapes.shown_attrs(self.shape).map(move |(_, attr)| AttributeView { layout, attr })
     }
 
     /// One attribute. A shorthand such as `right` gives its position.

@@ -18,7 +18,7 @@ impl ShapeView<'_> {
     /// The values in such a request, given what each attribute holds.
     pub(crate) fn values_to_make(&self, raw: impl Fn(Attr) -> i64) -> Vec<(String, Value)> {
         let (shapes, mut values) = (&self.layout.shapes, Vec::new());
-        for (field, attr) in shapes.attrs(self.slot()) {
+        for (field, attr) in shapes.shown_attrs(self.slot()) {
             let held = self.layout.typed(attr, raw(attr));
             let shown = held.clone().shown();
             // The error value shows neither its type nor the number that it may stand for, so those go beside it.
@@ -64,6 +64,7 @@ impl Layout {
                 shape().or_else(constraint).or_else(check).or_else(|| made.get(&id).cloned())
             };
             requests.extend(match op {
+                Op::Write { field, .. } if field.is_hidden() => None,
                 Op::Write { shape, field, value } => Some(match name_of(shape) {
                     Some(shape) => Ok(Request::Set {
                         values: vec![(attribute_name(&shape, field.name()), value.clone())],
