@@ -32,7 +32,7 @@ pub enum ProblemKind {
     Fitting,
     /// A pipe's end or a fitting was put on something that is gone, or that it has come away from.
     Loose,
-    /// Two pipes leave a shape along one line, or two fittings take up one stretch of a pipe.
+    /// Two pipes leave a shape along one line, a run doubles back on itself, or two fittings take up one stretch of a pipe.
     Overlap,
     /// A run passes through the shape that it leaves, and no check watches for that.
     Through,
@@ -172,6 +172,8 @@ impl Layout {
         let known = found.len();
         self.find_loose(shape, found);
         self.find_unmounted(shape, known, found);
+        let ends = self.parts_of(shape).filter(|part| part.is_end());
+        found.extend(ends.filter_map(|end| self.fold(end)));
         let guests = self.guests(shape);
         self.find_overlaps(shape, &guests, found);
         found.extend(guests.into_iter().filter_map(|guest| self.passage(shape, guest)));

@@ -1,6 +1,6 @@
 //! Checks and the problem list.
 
-use loft_layout::{Edit, Layout, Reason, Refusal, Request, Value, Writer, with_mounts};
+use loft_layout::{Edit, Layout, Reason, Refusal, Request, Value, Watch, Writer, with_mounts};
 
 fn shape(name: &str, kind: &str, numbers: &[i64]) -> Request {
     let fields = loft_layout::Field::standard(kind).iter().map(|field| field.name().to_owned());
@@ -238,6 +238,39 @@ fn a_fitting_is_loose_once_it_has_left_its_pipe_and_a_label_never_is() {
     }
 }
 
+#[test]
+fn a_run_that_doubles_back_on_itself_is_listed_once() {
+    // Each pipe may have been drawn either way round, and in either order.
+    for turned in 0..16 {
+        let mut layout = Layout::new();
+        let end = |pipe: usize, end: usize| 1 + (end ^ (turned >> pipe & 1));
+        let names = if turned < 8 { ["P", "Q", "R"] } else { ["R", "Q", "P"] };
+        let at = |pipe: usize, which, axis| format!("{}.{axis}{}", names[pipe], end(pipe, which));
+        edit(&mut layout, 1, &["P", "Q", "R"].map(|name| shape(name, "pipe", &[])));
+        for (pipe, axis) in [(0, "x"), (0, "y"), (1, "x"), (1, "y")] {
+            let eq = format!("{} = {}", at(pipe + 1, 0, axis), at(pipe, 1, axis));
+            edit(&mut layout, 1, &[define(&eq, &eq)]);
+        }
+        let mut through = |points: [[i64; 2]; 4]| {
+            for (point, (pipe, which)) in points.into_iter().zip([(0, 0), (0, 1), (1, 1), (2, 1)]) {
+                edit(
+                    &mut layout,
+                    1,
+                    &[set(&at(pipe, which, "x"), point[0]), set(&at(pipe, which, "y"), point[1])],
+                );
+            }
+            Vec::from_iter(layout.problems().into_iter().map(|it| it.message))
+        };
+        assert_eq!(through([[0, 0], [900, 0], [900, 1], [300, 1]]), [""; 0]);
+        assert_eq!(through([[0, 0], [900, 0], [900, 0], [950, 0]]), [""; 0]);
+        assert_eq!(through([[0, 0], [900, 0], [900, 0], [900, 50]]), [""; 0]);
+        assert_eq!(through([[0, 0], [900, 0], [900, 0], [300, 0]]), ["R doubles back over P"]);
+        assert_eq!(through([[0, 0], [90, 60], [90, 60], [30, 20]]), ["R doubles back over P"]);
+        let direct = if turned < 8 { "Q doubles back over P" } else { "R doubles back over Q" };
+        assert_eq!(through([[0, 0], [0, 900], [0, 400], [50, 400]]), [direct]);
+    }
+}
+
 fn as_a_script(layout: &mut Layout, writer: u64, requests: &[Request]) -> Edit {
     let request = Request::Batch(requests.to_vec());
     let mounts = layout.mounts_before(&request);
@@ -339,6 +372,21 @@ fn a_tie_gives_a_pipe_no_attribute_that_shows() {
     assert_eq!((pipe.values(), pipe.request()), (untied.values(), untied.request()));
     assert_eq!((pipe.attributes().count(), tie.changed), (7, 2));
     assert_eq!(layout.restate(&tie.edit, &mut Default::default()), ties_to("A").map(Ok));
+}
+
+#[test]
+fn nor_one_that_a_notice_names() {
+    for (theirs, notices) in [(ties_to("B").to_vec(), None), (vec![delete("P")], Some(1))] {
+        let (mut layout, mut watch) = (loose_pipe(), Watch::default());
+        let theirs = edit(&mut layout.clone(), 2, &theirs);
+        let ties = Request::Batch(ties_to("A").into());
+        watch.author(&mut layout, (Writer::from_random(3), 1, 50), &ties, None).unwrap();
+        watch.apply(&mut layout, &theirs);
+        layout.solve();
+        let losses = watch.take_losses(&mut layout);
+        assert!(!format!("{losses:?}").contains("start_on"), "{losses:?}");
+        assert!(notices.is_none_or(|count| count == losses.len()));
+    }
 }
 
 /// A known issue. When it was tied, the end was only in line with the shape.

@@ -1,4 +1,4 @@
-//! Runs that pass through the shape that they leave.
+//! Runs that pass through the shape that they leave, or double back on themselves.
 //!
 //! The tools add a check for each pipe that they can see. When two people each make part of a run apart, neither sees
 //! both the shape and the far pipes.
@@ -8,8 +8,8 @@ use loft_solver::Attr;
 use super::joints::Part;
 use super::piping::{ENDS, Point};
 use super::{Problem, ProblemKind};
-use crate::Layout;
 use crate::field::PIPE_KIND;
+use crate::{Layout, attribute_name};
 
 const MOST_PIPES: usize = 64;
 
@@ -38,8 +38,35 @@ impl Layout {
     fn next_in_run(&self, near: Part) -> Option<Part> {
         let far = Part { index: 1 - near.index, ..near };
         let (shape, at) = (self.only_pipe_at(far)?, self.spot(far)?);
-        let next = Part { shape, index: self.ends_of(shape)?.iter().position(|&end| end == at)? };
-        (self.only_pipe_at(next)? == near.shape).then_some(next)
+        let mut ends = [0, 1].map(|index| Part { shape, index }).into_iter();
+        ends.find(|&next| self.spot(next) == Some(at) && self.only_pipe_at(next) == Some(near.shape))
+    }
+
+    /// From an end of a pipe to its other, unless the pipe has no length.
+    fn way_from(&self, end: Part) -> Option<[i128; 2]> {
+        let ends = self.ends_of(end.shape).filter(|[start, end]| start != end)?;
+        Some([0, 1].map(|axis| i128::from(ends[1 - end.index][axis] - ends[end.index][axis])))
+    }
+
+    /// The run's next pipe past an end, but for any with no length, if it is older and goes back along this one.
+    pub(super) fn fold(&self, end: Part) -> Option<Problem> {
+        let Part { shape: pipe, index } = end;
+        let way = self.way_from(end)?;
+        let next = self.next_in_run(Part { index: 1 - index, ..end });
+        let mut run = std::iter::successors(next, |&near| self.next_in_run(near)).take(MOST_PIPES);
+        let (other, back) = run.find_map(|near| Some((near.shape, self.way_from(near)?)))?;
+        let is_along = way[0] * back[1] == way[1] * back[0] && way[0] * back[0] + way[1] * back[1] > 0;
+        (is_along && self.shapes.id(other) < self.shapes.id(pipe)).then_some(())?;
+        let shapes = [pipe, other].map(|shape| self.shapes.name(shape).into_owned());
+        Some(Problem {
+            kind: ProblemKind::Overlap,
+            message: format!("{} doubles back over {}", shapes[0], shapes[1]),
+            subject: attribute_name(&shapes[0], ENDS[index][0].name()),
+            id: self.shapes.id(pipe),
+            by: None,
+            shapes: shapes.into(),
+            gap: self.spot(end).map(|at| [at, at]),
+        })
     }
 
     /// The first pipe that passes through `host`, of the run that leaves it outwards by a mounted end.
