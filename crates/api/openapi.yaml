@@ -333,6 +333,10 @@ paths:
           in: query
           description: The `fingerprint` of a part list's preview. If its changes differ now, the answer is 409.
           schema: { type: string }
+        - name: partial
+          in: query
+          description: With `expect`, make the preview's other changes, and list as clashes the values that have changed since. The answer is still 409 if this node does not remember the preview.
+          schema: { type: boolean, default: false }
         - name: return_up_to
           in: query
           description: If the edit has no more parts than this, answer with it and do not save it.

@@ -145,7 +145,8 @@ scenario("shows a list's changes and clashes before it makes them", { layout }, 
   await ann.the("export-format").selectOption("csv");
   const [, list] = await exported(ann);
   await relabel("B", "Bob’s");
-  await drop(ann, "parts.csv", list.replace(/^([AB],box,,)[^,]*/gm, "$1Ann’s"));
+  const edited = list.replace(/^([AB],box,,)[^,]*/gm, "$1Ann’s");
+  await drop(ann, "parts.csv", edited);
   await ann.the("import-go").click();
   await ann.says("import-preview", /will change 1 value/);
   assert.deepEqual(await rows("import-changes"), ["2", "A.label", "", "Ann’s"]);
@@ -156,7 +157,13 @@ scenario("shows a list's changes and clashes before it makes them", { layout }, 
   await ann.says("import-preview", /will change 2 values/);
   await relabel("A", "Later");
   await ann.the("import-apply").click();
-  await ann.says("import-state", /Someone has changed these values since they were shown/);
+  await ann.says("import-summary", /Updated 1 value/);
+  assert.deepEqual(await rows("import-clashes"), ["2", "A.label", "Later", "Ann’s"]);
+  await becomes(() => bob.values("A.label", "B.label"), ["Later", "Ann’s"]);
+  await ann.the("import-done").click();
+
+  await ann.sync();
+  await drop(ann, "parts.csv", edited);
   await ann.the("import-go").click();
   await ann.says("import-preview", /changes nothing/);
   await ann.the("import-overwrite").click();

@@ -119,6 +119,7 @@ pub async fn import(State(live): State<Live>, mut call: Call, headers: HeaderMap
     let encoding = take(&mut call, "encoding")?.unwrap_or_default();
     let options = ImportOptions { scale, at, again, encoding, overwrite };
     let (is_preview, expected) = (call.take_flag("preview")?, call.take_text("expect")?);
+    let is_partial = call.take_flag("partial")?;
     let key = call.take("key", "text that is not empty", |it| (!it.is_empty()).then(|| it.to_owned()))?;
     let most_returned = call.take_number("return_up_to", 0..=MOST_PARTS_RETURNED)?.unwrap_or(0);
     catch_up(&live, &mut call).await?;
@@ -129,13 +130,17 @@ pub async fn import(State(live): State<Live>, mut call: Call, headers: HeaderMap
     let (file, size_bytes) =
         call.in_time("the request's body", receive(&headers, body, &mut request)).await?;
 
+    let fingerprint = expected.as_deref().and_then(|it| it.split('-').next());
+    // Without the preview, nothing says which values have changed since.
+    let shown = fingerprint.filter(|_| is_partial).and_then(|it| live.previews().get(it));
+    let fingerprint = fingerprint.filter(|_| shown.is_none());
     let drafting = async {
         let turn = IMPORT_TURN.acquire().await;
         let read = move || (Incoming::read(name.as_ref(), size_bytes, file, options), turn);
         let failed = |_| Problem::unavailable("the file could not be read");
         let (incoming, turn) = tokio::task::spawn_blocking(read).await.map_err(failed)?;
         let is_list = incoming.as_ref().is_ok_and(Incoming::is_list);
-        let (fitted, seen) = live.draft_import(call.user.author, incoming?).await?;
+        let (fitted, seen) = live.draft_import(call.user.author, incoming?.within(shown)).await?;
         let draft = fitted.as_ref().ok().and_then(|(_, draft)| draft.as_ref());
         let room = WAITING_ROOM.acquire_many(draft.map_or(0, |it| it.edit.len().min(WAITING_BYTES)) as u32);
         let room = room.await;
@@ -147,7 +152,10 @@ pub async fn import(State(live): State<Live>, mut call: Call, headers: HeaderMap
     let round = is_preview.then_some(seen.len());
     let first_try = fitted.and_then(|(mut plan, draft)| {
         let outdated = |error: FormatError| Problem::new(StatusCode::CONFLICT, "changed", error.to_string());
-        plan.report.expect(expected.as_deref().and_then(|it| it.split('-').next())).map_err(outdated)?;
+        plan.report.expect(fingerprint).map_err(outdated)?;
+        if is_preview {
+            live.previews().add(&plan.report);
+        }
         let most_returned = if size_bytes <= MOST_BYTES_RETURNED { most_returned } else { 0 };
         let first_try = FirstTry::of(&mut plan, draft, round, most_returned);
         tokio::task::spawn_blocking(move || drop(plan));

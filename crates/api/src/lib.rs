@@ -11,6 +11,7 @@ mod files;
 mod host;
 mod live;
 mod oversight;
+mod previews;
 mod problem;
 mod reads;
 mod routes;

@@ -19,6 +19,7 @@ use loft_wire::{
 };
 use tokio::sync::{Mutex, oneshot};
 
+use crate::previews::Previews;
 use crate::writers::{Writers, new_writer};
 use crate::{Draft, Host, Link, Moment, Problem, Update};
 
@@ -37,6 +38,7 @@ pub struct Live {
     host: Arc<dyn Host>,
     writers: Arc<std::sync::Mutex<Writers>>,
     sending: Arc<std::sync::Mutex<Vec<Weak<Writer>>>>,
+    previews: Arc<std::sync::Mutex<Previews>>,
     visit_turn: Arc<Mutex<()>>,
     clone_turn: Arc<Mutex<()>>,
 }
@@ -44,8 +46,8 @@ pub struct Live {
 impl Live {
     /// Make one for a server, and clone it for each user.
     pub fn new(host: impl Host + 'static) -> Self {
-        let (writers, sending, visit_turn, clone_turn) = Default::default();
-        Self { host: Arc::new(host), writers, sending, visit_turn, clone_turn }
+        let (writers, sending, previews, visit_turn, clone_turn) = Default::default();
+        Self { host: Arc::new(host), writers, sending, previews, visit_turn, clone_turn }
     }
 
     /// Reads from one state that holds every edit that this server has called saved. Be quick: snapshots wait.
@@ -111,6 +113,10 @@ impl Live {
             Ok((Draft::new(authored, visible), notes))
         })
         .await?
+    }
+
+    pub(crate) fn previews(&self) -> std::sync::MutexGuard<'_, Previews> {
+        self.previews.lock().expect("a panic ends the process")
     }
 
     /// Fits a file to a clone of the layout, and works out its edit there, if it makes one. Also gives the author's

@@ -17,7 +17,6 @@ const SITES_WAIT: Duration = Duration::from_secs(15);
 pub struct Import {
     path: PathBuf,
     file: Incoming,
-    expected: Option<String>,
 }
 
 /// What an import did.
@@ -87,7 +86,7 @@ impl Import {
     /// The same, with its user's choices.
     pub fn read_with(path: &Path, options: ImportOptions) -> Result<Import> {
         let file = Incoming::open(path, options).with_context(|| cannot_import(path))?;
-        Ok(Import { path: path.to_owned(), file, expected: None })
+        Ok(Import { path: path.to_owned(), file })
     }
 
     /// Whether it is a part list.
@@ -95,9 +94,9 @@ impl Import {
         self.file.is_list()
     }
 
-    /// It is refused unless its changes are still those of a preview.
+    /// It makes only the changes of a preview, and leaves the values that have changed since then.
     pub fn expecting(self, preview: &Report) -> Import {
-        Import { expected: Some(preview.fingerprint()), ..self }
+        Import { file: self.file.within(Some(preview.shown())), ..self }
     }
 
     /// What it would do to a layout. Nothing changes.
@@ -139,7 +138,6 @@ impl Import {
         let ((mut client, mut imported), is_list) = (self.open(cluster, site).await?, self.is_list());
         let plan =
             heavy(|| self.file.plan(client.layout())).await.with_context(|| cannot_import(&self.path))?;
-        plan.report.expect(self.expected.as_deref()).with_context(|| cannot_import(&self.path))?;
         imported.report = plan.report.clone();
         if plan.is_empty() {
             return Ok(imported);

@@ -11,7 +11,7 @@ use loft_layout::{Layout, Refusal, Request, Value, Writer, parse_mm};
 
 use crate::drawio::{self, Drawing};
 use crate::parts::PartList;
-use crate::{Area, Encoding, Report, text};
+use crate::{Area, Encoding, Report, Shown, text};
 
 /// What the user of an import has chosen.
 #[derive(Clone, Copy, Debug, Default)]
@@ -64,6 +64,7 @@ impl FromStr for Point {
 pub struct Incoming {
     content: Content,
     report: Report,
+    shown: Option<Shown>,
 }
 
 enum Content {
@@ -129,7 +130,7 @@ impl Incoming {
             }
             _ => Content::Parts(PartList::read(input, size_bytes, options, &mut report)?),
         };
-        Ok(Incoming { content, report })
+        Ok(Incoming { content, report, shown: None })
     }
 
     /// Whether it is a part list.
@@ -137,13 +138,18 @@ impl Incoming {
         matches!(self.content, Content::Parts(_))
     }
 
+    /// Holds a part list to the changes of a preview. A cell whose value has changed since then is a clash.
+    pub fn within(self, preview: Option<Shown>) -> Incoming {
+        Incoming { shown: preview, ..self }
+    }
+
     /// Works out what to add to a layout, or to change in it.
     pub fn plan(self, layout: &Layout) -> Result<Plan, FormatError> {
-        let Incoming { content, mut report } = self;
+        let Incoming { content, mut report, shown } = self;
         let (edits, lines) = match content {
             Content::Layout(file) => (file.edits, file.lines),
             Content::Drawing(drawing) => (drawing.fit(layout, &mut report)?, Vec::new()),
-            Content::Parts(list) => list.fit(layout, &mut report)?,
+            Content::Parts(list) => list.fit(layout, shown.as_ref(), &mut report)?,
         };
         for edit in &edits {
             match edit {

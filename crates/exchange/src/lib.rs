@@ -31,5 +31,5 @@ mod text;
 pub use area::Area;
 pub use export::{Exported, Format, export};
 pub use import::{ImportOptions, Incoming, Plan, Point, Scale};
-pub use report::{Change, Note, Report};
+pub use report::{Change, Note, Report, Shown};
 pub use text::Encoding;

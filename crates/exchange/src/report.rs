@@ -1,6 +1,7 @@
 //! What an import did, and what it could not carry over. Its notes do not grow with the file.
 
 use std::fmt::{self, Display};
+use std::sync::Arc;
 
 use loft_formats::FormatError;
 use serde::Serialize;
@@ -25,7 +26,7 @@ pub struct Report {
     pub updated: Option<usize>,
     /// Each of those.
     pub changes: Vec<Change>,
-    /// How many of its changes are not made, since someone has changed the same values since its export.
+    /// How many of its changes are not made, since someone has changed the same values since its export or preview.
     pub clashed: usize,
     /// Each of those.
     pub clashes: Vec<Change>,
@@ -46,6 +47,28 @@ pub struct Change {
     pub from: String,
     /// What the list has.
     pub to: String,
+}
+
+impl Change {
+    fn hash(&self) -> [u8; 16] {
+        let hash = blake3::hash(&serde_json::to_vec(self).expect("it is plain data"));
+        *hash.as_bytes().first_chunk().expect("a hash is longer")
+    }
+}
+
+/// The changes that a preview has shown, as sorted hashes.
+#[derive(Clone, Debug)]
+pub struct Shown(Arc<[[u8; 16]]>);
+
+impl Shown {
+    /// How many there are.
+    pub fn count(&self) -> usize {
+        self.0.len()
+    }
+
+    pub(crate) fn has(&self, change: &Change) -> bool {
+        self.0.binary_search(&change.hash()).is_ok()
+    }
 }
 
 /// One thing that happened, any number of times.
@@ -81,6 +104,13 @@ impl Report {
         let mut hasher = blake3::Hasher::new();
         serde_json::to_writer(&mut hasher, &self.changes).expect("they are plain data");
         hasher.finalize().to_hex()[..32].into()
+    }
+
+    /// A part list's changes, to [hold a later import to](crate::Incoming::within).
+    pub fn shown(&self) -> Shown {
+        let mut hashes = Vec::from_iter(self.changes.iter().map(Change::hash));
+        hashes.sort_unstable();
+        Shown(hashes.into())
     }
 
     /// Refuses changes that are not the ones that their user was shown.

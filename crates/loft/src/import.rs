@@ -57,7 +57,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     eprintln!("reading {}", args.file.display());
     let Args { scale, at, again, encoding, overwrite, .. } = args;
     let read = || Import::read_with(&args.file, ImportOptions { scale, at, again, encoding, overwrite });
-    let (mut import, mut is_shown, mut written) = (read()?, false, ExitCode::SUCCESS);
+    let (mut import, mut shown, mut written) = (read()?, None, ExitCode::SUCCESS);
     let imported = if let Some(cluster) = cluster {
         let (site, runtime) = (args.site.as_deref().unwrap_or(cluster.sites()[0]), crate::client::runtime()?);
         if args.dry_run || import.is_list() && !args.yes && stdin().is_terminal() {
@@ -68,7 +68,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
                 return show_preview(&preview, written);
             }
             confirm(&preview)?;
-            (import, is_shown) = (read()?.expecting(&preview), true);
+            (import, shown) = (read()?.expecting(&preview), Some(tables(&preview)));
         }
         let imported = runtime.block_on(import.send(&cluster, site, |stage| eprintln!("{stage}")))?;
         written = checked(imported.is_unchecked);
@@ -84,8 +84,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
         written = output.write(&layout)?;
         imported
     };
-    if !is_shown {
-        eprint!("{}", tables(&imported.report));
+    let outcome = tables(&imported.report);
+    if shown.is_none_or(|shown| shown != outcome) {
+        eprint!("{outcome}");
     }
     for rejection in &imported.rejected {
         eprintln!("loft: {}", rejection.message());

@@ -223,6 +223,30 @@ async fn a_list_is_imported_again_after_a_preview_that_shows_the_same_changes() 
     assert_eq!(server.script().sent.len(), 3);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_partial_import_leaves_only_the_values_that_have_changed_since_its_preview() {
+    let (server, list) = (Scripted::default(), "id,label,part\nV1,listed,K-1\n");
+    colleague(&server, r#"{"op":"create","shape":"V1","kind":"valve"}"#);
+    let routes = server.routes(Router::new());
+    let ask = async |query: &str| -> serde_json::Value {
+        let body = routes.ask(SECRET, &format!("POST import?{query}"), list).await.into_body();
+        serde_json::from_slice(&axum::body::to_bytes(body, usize::MAX).await.unwrap()).unwrap()
+    };
+    let expect = format!("expect={}", ask("preview=true").await["fingerprint"].as_str().unwrap());
+    let partial = format!("{expect}&partial=true");
+    colleague(&server, RELABEL);
+    assert_eq!(ask(&expect).await["reason"], "changed");
+    assert_eq!(answer(&server, &partial, list).await["reason"], "changed", "this node had no preview");
+    {
+        let mut script = server.script();
+        (script.saves, script.lines) = (true, [ToCopy::CaughtUp].into());
+    }
+    let report = &ask(&partial).await["report"];
+    assert_eq!([&report["updated"], &report["clashed"]], [1, 1]);
+    let shown = ["V1.label", "V1.part"].map(|name| server.script().layout.get(name));
+    assert_eq!(shown, ["theirs", "K-1"].map(|text| Some(loft_layout::Value::Text(text.into()))));
+}
+
 fn page(name: &str) -> String {
     format!(r#"<diagram name="{name}">{}</diagram>"#, DRAWING.replace(r#""V""#, &format!(r#""{name}""#)))
 }

@@ -13,10 +13,11 @@ use super::mangled::{is_ditto, is_formula_error, is_garbled, is_mangled, is_mang
 use super::stamp::{MARKED, Mark, Stamp};
 use super::{Cell, PartList, Row, trial};
 use crate::report::shown;
-use crate::{Change, Report};
+use crate::{Change, Report, Shown};
 
 const KEPT: &str = "newer values kept, since their cells are as they were exported";
 const CLASH: &str = "left as they are, since both the list and the layout have changed them since the export";
+const UNSEEN: &str = "left as they are, since someone has changed them since the preview";
 const FOREIGN: &str =
     "rows left out, since their as_exported cell is another shape's (if you mean the id, empty that cell)";
 
@@ -100,6 +101,16 @@ pub fn as_text(value: Option<&Value>) -> String {
     }
 }
 
+/// Leaves out the changes that their user has not been shown. Returns whether there were any.
+pub(super) fn leave_unseen(claims: &mut Vec<Claim>, preview: Option<&Shown>, report: &mut Report) -> bool {
+    let (count, Some(preview)) = (claims.len(), preview) else { return false };
+    for claim in claims.extract_if(.., |claim| !claim.holds() && !preview.has(&claim.change())) {
+        claim.note(UNSEEN, report);
+        report.clashes.push(claim.change());
+    }
+    claims.len() < count
+}
+
 impl Row {
     /// Whether its stamp fits nothing under this id, as when a spreadsheet has turned the id 1.10 into 1.1.
     fn is_of_another(&self, shape: ShapeView) -> bool {
@@ -116,6 +127,7 @@ impl PartList {
     pub fn fit(
         self,
         layout: &Layout,
+        preview: Option<&Shown>,
         report: &mut Report,
     ) -> Result<(Vec<Request>, Vec<usize>), FormatError> {
         let (mut claims, mut given, mut knows_some) = (Vec::new(), FxHashMap::default(), false);
@@ -171,7 +183,7 @@ impl PartList {
             return Err(FormatError::new(cause).on_line(*line));
         }
 
-        let following = trial::sift(layout, &mut claims, report);
+        let following = trial::sift(layout, &mut claims, preview, report);
         kept.iter().filter(|it| !following.contains(&it.key())).for_each(|it| it.note(KEPT, report));
         claims.retain(|claim| !claim.holds());
         let (edits, lines): (Vec<_>, _) =

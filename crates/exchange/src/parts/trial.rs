@@ -3,18 +3,20 @@
 use loft_layout::{AttributeView, Layout, Request, Value, Writer, attribute_name};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::merge::{Claim, as_text};
+use super::merge::{Claim, as_text, leave_unseen};
 use super::stamp::MARKED;
-use crate::Report;
+use crate::{Report, Shown};
 
 const TIED: &str = "left as they are, since they are tied to other cells of the list that say otherwise";
 const RUINOUS: &str = "left as they are, since a bore that follows them would not be more than 0";
 
-/// Leaves out every change that is to blame for a cell that would not hold, or for a bore that no pipe can have.
+/// Leaves out every change that is to blame for a cell that would not hold, or for a bore that no pipe can have,
+/// and then those that a preview did not show.
 /// Returns the other cells that the rest would change, and reports them, but for texts that formulas compute.
 pub fn sift<'a>(
     layout: &'a Layout,
     claims: &mut Vec<Claim<'a>>,
+    preview: Option<&Shown>,
     report: &mut Report,
 ) -> FxHashSet<(u32, &'static str)> {
     let is_tied = |claim: &Claim| claim.shape.constraints().next().is_some();
@@ -46,7 +48,7 @@ pub fn sift<'a>(
             let cause = blamed.get(&claim.key()).filter(|_| !claim.holds());
             cause.inspect(|cause| claim.note(cause, report)).is_none()
         });
-        if claims.len() == count {
+        if claims.len() == count && !leave_unseen(claims, preview, report) {
             let claimed: FxHashSet<_> = claims.iter().map(Claim::key).collect();
             changed.retain(|(shape, field, ..)| !claimed.contains(&(shape.slot(), *field)));
             for (shape, field, before, after) in &changed {
@@ -62,6 +64,7 @@ pub fn sift<'a>(
             return changed.into_iter().map(|(shape, field, ..)| (shape.slot(), field)).collect();
         }
     }
+    leave_unseen(claims, preview, report);
     FxHashSet::default()
 }
 

@@ -49,15 +49,32 @@ fn a_value_that_follows_a_change_is_reported_as_that_and_not_as_kept() {
     );
 }
 
-/// A known issue: a large list is refused each time while colleagues change any of its values.
+/// Previews a list, lets a colleague set a text, and imports it.
+fn after_preview(layout: &mut Layout, list: &str, (attribute, text): (&str, &str)) -> Report {
+    let preview = import(&mut layout.clone(), "parts.csv", list).unwrap();
+    colleague(layout, attribute, text);
+    let file = Incoming::read("parts.csv".as_ref(), 0, list.as_bytes(), ImportOptions::default()).unwrap();
+    file.within(Some(preview.shown())).plan(layout).unwrap().apply(layout).unwrap()
+}
+
 #[test]
-#[should_panic(expected = "the rest is imported")]
 fn a_clash_that_arises_after_the_preview_stops_only_its_own_cell() {
-    let (mut layout, list) = plant();
-    let list = list.replace("Inlet,K-1", "Sea chest,K-3");
-    let preview = import(&mut layout.clone(), "parts.csv", &list).unwrap().fingerprint();
-    colleague(&mut layout, "V1.part", "K-2");
-    import(&mut layout, "parts.csv", &list).unwrap().expect(Some(&preview)).expect("the rest is imported");
+    let stamped = plant().1.replace("Inlet,K-1", "Sea chest,K-3");
+    for list in [&*stamped, "id,label,part\nV1,Sea chest,K-3"] {
+        let report = after_preview(&mut plant().0, list, ("V1.part", "K-2"));
+        assert_eq!(listed(&report.changes), ["2 V1.label: Inlet > Sea chest"]);
+        assert_eq!((listed(&report.clashes), report.clashed), (vec!["2 V1.part: K-2 > K-3".into()], 1));
+        assert!(report.notes.iter().all(|note| !note.text.contains("follow")), "{report:?}");
+    }
+}
+
+#[test]
+fn a_cell_that_the_preview_did_not_show_is_not_written() {
+    let report = after_preview(&mut plant().0, "id,label,part\nV2,Drain,00420", ("V2.part", "K-2"));
+    assert_eq!((report.updated, listed(&report.clashes)), (Some(1), vec!["2 V2.part: K-2 > 00420".into()]));
+    // Cells that the preview had left out are not blamed on the colleague.
+    let report = after_preview(&mut plant().0, "id,label,part\nV1,New,K-3\nTag,K-4,", ("V2.part", "K-2"));
+    assert_eq!((report.updated, report.clashed), (Some(1), 0));
 }
 
 #[test]

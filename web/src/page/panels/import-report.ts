@@ -75,8 +75,8 @@ function tableOf(changes: Change[], total: number, testid: string): Child {
   );
 }
 
-function clashesOf({ clashed, clashes }: Report, fate: string): Child[] {
-  const text = `Someone has also changed ${count(clashed, "value")} since the list was exported. ${fate}`;
+function clashesOf({ clashed, clashes }: Report, since: string, fate: string): Child[] {
+  const text = `Someone has also changed ${count(clashed, "value")} since the list was ${since}. ${fate}`;
   return [clashed > 0 && h("p", { class: "caution" }, text), tableOf(clashes, clashed, "import-clashes")];
 }
 
@@ -89,7 +89,7 @@ export function previewOf(report: Report): Child[] {
       updated ? `The list will change ${count(updated, "value")}.` : "The list changes nothing.",
     ),
     tableOf(report.changes, updated, "import-changes"),
-    ...clashesOf(report, "What the layout has will stay."),
+    ...clashesOf(report, "exported", "What the layout has will stay."),
     notesOf(report),
   ];
 }
@@ -101,7 +101,7 @@ export function outcomeOf({ report, batch, rejected }: Answer): Child[] {
   return [
     h("p", { testid: "import-summary" }, isRepeat ? REPEATED : summary(report)),
     ...(rejected ?? []).slice(0, 5).map((text) => h("p", { class: "error" }, text)),
-    ...clashesOf(report, "What the layout has was kept."),
+    ...clashesOf(report, "exported or shown", "What the layout has was kept."),
     !isRepeat && notesOf(report),
     !batch &&
       rejected &&

@@ -154,7 +154,7 @@ export function showImport(dropped?: FileList): void {
   }
 
   function offer({ report, fingerprint = "", isUnchecked }: Answer, overwrite: string): void {
-    const apply = () => run({ overwrite, expect: fingerprint });
+    const apply = () => run({ overwrite, expect: fingerprint, partial: "true" });
     const replace = () => run({ overwrite: "true", preview: "true" });
     const buttons = [
       report.clashed > 0 && button("Use the list’s values…", replace, { testid: "import-overwrite" }),
