@@ -271,6 +271,24 @@ fn a_run_that_doubles_back_on_itself_is_listed_once() {
     }
 }
 
+#[test]
+fn a_run_is_followed_from_its_end_past_a_pipe_with_no_length() {
+    let mut layout = two_boxes();
+    let pipes = [
+        ("P", [50, 25, 50, 200]),
+        ("Q", [50, 200, 50, 200]),
+        ("R", [50, 200, 200, 25]),
+        ("S", [200, 25, 100, 25]),
+    ];
+    edit(&mut layout, 1, &pipes.map(|(name, at)| shape(name, "pipe", &at)));
+    let joints = [["P", "Q"], ["Q", "R"], ["R", "S"]].into_iter();
+    let joints = joints.flat_map(|[one, next]| ["x", "y"].map(|it| format!("{next}.{it}1 = {one}.{it}2")));
+    let ties = joints.chain(["S.x2 = A.right".into(), "S.y2 = A.cy".into()]).map(|eq| define(&eq, &eq));
+    let mount = Request::Set { values: vec![("S.end_on".into(), Value::Text("A".into()))] };
+    edit(&mut layout, 1, &Vec::from_iter(ties.chain([mount])));
+    assert_eq!(listed(&layout), [("through:S.end_on".into(), None)]);
+}
+
 fn as_a_script(layout: &mut Layout, writer: u64, requests: &[Request]) -> Edit {
     let request = Request::Batch(requests.to_vec());
     let mounts = layout.mounts_before(&request);

@@ -17,6 +17,8 @@ struct Drawn {
     equipment: Vec<String>,
     /// Each pipe, and how it ran when it was drawn.
     pipes: Vec<(String, Spot)>,
+    /// The pipes of each run, in order.
+    runs: Vec<Vec<String>>,
     /// How each pipe ran whenever a run was drawn.
     ways: Vec<(String, Spot)>,
     /// An end of a pipe, and the shape that it was put on.
@@ -99,6 +101,20 @@ impl Drawn {
         faults
     }
 
+    /// The pipes that go straight back along the last one in their run that has a length, each after that one.
+    fn folds(&self, desk: &Desk) -> Vec<[&String; 2]> {
+        let mut folds = Vec::new();
+        for run in &self.runs {
+            let pipes =
+                Vec::from_iter(run.iter().map(|it| (it, ends(desk, it))).filter(|(_, at)| at[0] != at[1]));
+            let back = pipes
+                .windows(2)
+                .filter(|it| !is_slanted(it[0].1) && leave_together((it[0].1, 1), (it[1].1, 0)));
+            folds.extend(back.map(|it| [it[0].0, it[1].0]));
+        }
+        folds
+    }
+
     /// A pipe that has turned round may be listed, and so may one that it has led through a shape.
     fn has_turned(&self, desk: &Desk, shape: &str) -> bool {
         self.ways.iter().filter(|it| it.0 == shape).any(|(pipe, run)| {
@@ -152,6 +168,7 @@ impl Drawn {
             (pipe.clone(), [to[0] - from[0], to[1] - from[1]])
         };
         self.pipes.extend(run.iter().map(way));
+        self.runs.push(run);
         self.ways.extend(self.pipes.iter().map(|it| way(&it.0)));
     }
 
@@ -193,7 +210,8 @@ impl Drawn {
 
 #[test]
 fn whatever_is_broken_is_listed_and_sound_piping_is_not() {
-    let (mut seen, mut sound) = (BTreeMap::<_, u32>::new(), 0);
+    let (mut seen, mut sound, mut folds) = (BTreeMap::<_, u32>::new(), 0, 0);
+    let is_fold = |problem: &serde_json::Value| problem["title"].as_str().unwrap().contains("doubles back");
     for seed in 0..300 {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let tank = |(name, x, y)| {
@@ -226,6 +244,14 @@ fn whatever_is_broken_is_listed_and_sound_piping_is_not() {
                 assert!(is_listed, "seed {seed}, step {step}: {shapes:?} {kind}, but {listed:?}");
                 *seen.entry(*kind).or_default() += 1;
             }
+            for [first, back] in drawn.folds(&desk) {
+                let is_listed = listed.iter().any(|it| is_fold(it) && it["shapes"][0] == **back);
+                assert!(
+                    is_listed,
+                    "seed {seed}, step {step}: {back} goes back along {first}, but {listed:?}"
+                );
+                folds += 1;
+            }
             if faults.is_empty() {
                 let pipes: Vec<_> = drawn.pipes.iter().map(|it| ends(&desk, &it.0)).collect();
                 let has_turned = drawn.ways.iter().any(|it| drawn.has_turned(&desk, &it.0));
@@ -235,6 +261,9 @@ fn whatever_is_broken_is_listed_and_sound_piping_is_not() {
                         [host, pipe] if problem["name"].as_str().unwrap().starts_with("through:") => {
                             has_turned && overlap(ends(&desk, pipe), ends(&desk, host))
                         }
+                        [one, other] if is_fold(problem) => (0..4).any(|which| {
+                            leave_together((ends(&desk, one), which % 2), (ends(&desk, other), which / 2))
+                        }),
                         ref shapes => shapes.iter().any(|it| drawn.has_turned(&desk, it)),
                     }
                 };
@@ -246,6 +275,7 @@ fn whatever_is_broken_is_listed_and_sound_piping_is_not() {
             }
         }
     }
-    println!("faults {seen:?}, sound states {sound}");
+    println!("faults {seen:?}, folds {folds}, sound states {sound}");
+    assert!(folds > 0);
     assert!(seen.len() == 6 && seen.values().all(|&count| count > 50) && sound > 500, "{seen:?} {sound}");
 }

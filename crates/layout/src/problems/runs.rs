@@ -4,6 +4,7 @@
 //! both the shape and the far pipes.
 
 use loft_solver::Attr;
+use rustc_hash::FxHashSet;
 
 use super::joints::Part;
 use super::piping::{ENDS, Point};
@@ -21,6 +22,10 @@ fn cuts([from, to]: [Point; 2], [low, high]: [Point; 2]) -> bool {
     let sides = [low, high, [low[0], high[1]], [high[0], low[1]]]
         .map(|corner| (along(to, 0) * along(corner, 1) - along(to, 1) * along(corner, 0)).signum());
     is_near && (from == to || sides.contains(&1) && sides.contains(&-1))
+}
+
+fn is_same_way(one: [i128; 2], other: [i128; 2]) -> bool {
+    one[0] * other[1] == one[1] * other[0] && one[0] * other[0] + one[1] * other[1] > 0
 }
 
 impl Layout {
@@ -48,15 +53,29 @@ impl Layout {
         Some([0, 1].map(|axis| i128::from(ends[1 - end.index][axis] - ends[end.index][axis])))
     }
 
-    /// The run's next pipe past an end, but for any with no length, if it is older and goes back along this one.
+    /// The ends of other pipes that are at an end, and that hold it as it holds them.
+    fn ends_joined_to(&self, end: Part) -> impl Iterator<Item = Part> {
+        let pipes = self.holders(end).filter(|&it| self.shapes.kind(it) == PIPE_KIND);
+        let ends = pipes.flat_map(|shape| [0, 1].map(|index| Part { shape, index }));
+        ends.filter(move |&it| self.spot(it) == self.spot(end) && self.holders(it).any(|it| it == end.shape))
+    }
+
+    /// The oldest pipe that leaves an end's joint along its pipe, if that is older. A pipe with no length is part of the joint.
     pub(super) fn fold(&self, end: Part) -> Option<Problem> {
-        let Part { shape: pipe, index } = end;
-        let way = self.way_from(end)?;
-        let next = self.next_in_run(Part { index: 1 - index, ..end });
-        let mut run = std::iter::successors(next, |&near| self.next_in_run(near)).take(MOST_PIPES);
-        let (other, back) = run.find_map(|near| Some((near.shape, self.way_from(near)?)))?;
-        let is_along = way[0] * back[1] == way[1] * back[0] && way[0] * back[0] + way[1] * back[1] > 0;
-        (is_along && self.shapes.id(other) < self.shapes.id(pipe)).then_some(())?;
+        let (Part { shape: pipe, index }, way) = (end, self.way_from(end)?);
+        let (mut ends, mut passed, mut along) = (vec![end], FxHashSet::default(), Vec::new());
+        while let Some(end) = ends.pop() {
+            for near in self.ends_joined_to(end) {
+                let far = Part { index: 1 - near.index, ..near };
+                match self.way_from(near) {
+                    Some(back) => along.extend(is_same_way(way, back).then_some(near.shape)),
+                    None => ends.extend(passed.insert((far.shape, far.index)).then_some(far)),
+                }
+            }
+            (passed.len() <= MOST_PIPES).then_some(())?;
+        }
+        let older = along.into_iter().filter(|&it| self.shapes.id(it) < self.shapes.id(pipe));
+        let other = older.min_by_key(|&it| self.shapes.id(it))?;
         let shapes = [pipe, other].map(|shape| self.shapes.name(shape).into_owned());
         Some(Problem {
             kind: ProblemKind::Overlap,
