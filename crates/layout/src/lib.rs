@@ -120,6 +120,8 @@ pub struct Layout {
     writers: rustc_hash::FxHashMap<Writer, writers::Progress>,
     latest_time: u64,
     casualties: losses::Casualties,
+    /// Whether edits that are made here write no [anchors]. It is no part of the state.
+    omits_anchors: bool,
 }
 
 impl Layout {
