@@ -7,13 +7,14 @@
 **Cause.** Each counts on c's three clocks by its own monotonic one, which had stopped. With two slow dates those made five of nine, so both reckoned the time wrongly, and outvoted a-1.
 
 **Fix.** A server watches its peers' *monotonic* clocks, which reports already carry (`pace.rs`). If most of those in reach have gained on it within half a minute, it has lost that much, and adds it to the clocks that it cannot hear.
-It does so only while it reaches most servers, since those offsets make the date too. A cut-off site keeps [its own correction](a-pause-that-was-taken-for-a-jump.md).
+Those offsets make the date too, so two sites must show the gain, and a peer that has just noticed a step of its own does not count. A cut-off site keeps [its own correction](a-pause-that-was-taken-for-a-jump.md).
 
 **Tests.** `a_site_in_touch_with_one_other_keeps_the_time_though_two_are_suspended_with_their_dates` and `and_though_those_two_stop_together` failed before.
-`clocks_that_gained_long_apart_do_not_add_up_to_a_suspension` fails if gains are never forgotten.
+`one_sites_clocks_that_gain_are_not_taken_for_a_suspension` and the test after it guard the limits.
 
 **Wrong guesses.**
 
 - Keeping the cut-off site's correction while any site is silent, as the tester and I first proposed. After the first suspension the median is still right, so there is nothing to correct. After the second, both are wrong at once.
 - Letting other sites vote. A site that has booted with wrong clocks would then push a healthy one's time at the heal.
 - Watching dates. A site's time server can step three of those in the same second.
+- Asking only that most servers be in reach. The model tester `t-time` showed that with a site cut off and a server down, one site's three are most of five. Their jump pushed the time for good.

@@ -166,7 +166,7 @@ impl Clock {
         let now_us = i128::from(cx.now_us());
         let offsets = offsets_us(cx);
         self.median_us = median_of(&offsets);
-        let are_most_silent = cx.are_most_silent();
+        let are_most_silent = 2 * cx.reachable().count() < cx.config.peers().count();
         self.mended_us.take_if(|it| !are_most_silent || *it < self.median_us + i128::from(WATCHED_STEP_US));
         self.median_us = self.mended_us.unwrap_or(self.median_us);
         if !are_enough(cx, &offsets) {
@@ -240,7 +240,7 @@ impl Clock {
 }
 
 /// Of two middle ones the earlier is taken: being behind does no lasting harm.
-pub(crate) fn median_of(sorted: &[i128]) -> i128 {
+fn median_of(sorted: &[i128]) -> i128 {
     sorted[(sorted.len() - 1) / 2]
 }
 

@@ -125,10 +125,6 @@ impl Context {
         self.config.peers().filter(|&peer| self.reaches(peer))
     }
 
-    pub fn are_most_silent(&self) -> bool {
-        2 * self.reachable().count() < self.config.peers().count()
-    }
-
     /// Whether it has known no arbiter for so long that its site seems to be cut off.
     pub fn is_cut_off(&self) -> bool {
         self.since(self.arbiter_known_us) > self.config.cut_off_us

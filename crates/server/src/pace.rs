@@ -4,6 +4,7 @@
 //! monotonic clocks in reach have gained on it at about the same moment. Setting a date does not move those.
 
 use crate::context::Context;
+use crate::message::Report;
 
 /// A smaller rise may be drift, which must not add up.
 const DRIFT_US: i128 = 5_000;
@@ -21,30 +22,34 @@ pub(crate) struct Pace {
 }
 
 impl Pace {
-    /// Takes a report that it made at `sent_us`, which on our clock was between the other two.
-    pub fn read(&mut self, sent_us: u64, echoed_us: u64, now_us: u64) {
-        let offset_at = |own_us: u64| i128::from(sent_us) - i128::from(own_us);
+    /// Takes a report, which on our clock was made between these two times.
+    pub fn read(&mut self, report: &Report, echoed_us: u64, now_us: u64) {
+        let offset_at = |own_us: u64| i128::from(report.sent_us) - i128::from(own_us);
         let before_us = self.offset_us.unwrap_or(offset_at(echoed_us));
         let offset_us = before_us.min(offset_at(echoed_us)).max(offset_at(now_us));
-        (self.offset_us, self.gained_us) = (Some(offset_us), (self.gained_us + offset_us - before_us).max(0));
+        self.offset_us = Some(offset_us);
+        // One that reckons no time has just made a long step, which may have been a jump.
+        self.gained_us = report.lead_us.map_or(0, |_| (self.gained_us + offset_us - before_us).max(0));
         if offset_us - before_us >= DRIFT_US {
             self.gained_at_us = now_us;
         }
     }
 }
 
-/// Counts what most have gained for those that have not shown it. One site alone cannot do that, as it moves the date.
+/// Counts what most have gained for those that have not shown it. That moves the date, so it takes two sites.
 pub(crate) fn make_up(cx: &mut Context) {
     let now_us = cx.now_us();
     for peer in cx.peers.iter_mut().filter(|it| it.pace.gained_at_us + SHARED_WITHIN_US < now_us) {
         peer.pace.gained_us = 0;
     }
-    if cx.are_most_silent() {
-        return;
-    }
-    let mut gains_us = Vec::from_iter(cx.reachable().map(|peer| cx.peers[peer].pace.gained_us).chain([0]));
-    gains_us.sort_unstable();
-    let lost_us = crate::clock::median_of(&gains_us);
+    let mut gains = Vec::from_iter(
+        cx.reachable().map(|it| (cx.peers[it].pace.gained_us, cx.config.roster.seats[it].site)),
+    );
+    gains.push((0, cx.config.site()));
+    gains.sort_unstable();
+    let (_, first_site) = gains[gains.len() - 1];
+    let at_two_sites_us = gains.iter().rfind(|&&(_, site)| site != first_site).map_or(0, |it| it.0);
+    let lost_us = gains[(gains.len() - 1) / 2].0.min(at_two_sites_us);
     for peer in &mut cx.peers {
         let shown_us = peer.pace.gained_us.min(lost_us);
         peer.pace.gained_us -= shown_us;

@@ -160,7 +160,7 @@ impl Peer {
         (self.offset_us, self.leeway_us) = (Some(least_us), most_us - least_us);
         self.lead_us = report.lead_us;
         if let Some(echoed_us) = echoed_us {
-            self.pace.read(report.sent_us, echoed_us, now_us);
+            self.pace.read(report, echoed_us, now_us);
         }
     }
 

@@ -303,16 +303,36 @@ fn and_though_those_two_stop_together() {
     assert_it_keeps_to_the_cut_off_site(&mut cluster, &[0, 1, 2, 3, 4, 5]);
 }
 
-#[test]
-fn clocks_that_gained_long_apart_do_not_add_up_to_a_suspension() {
+/// Both clocks of each group of servers gain in turn, at once or by racing. The first server must keep its date.
+fn assert_no_suspension_is_seen_in(groups: &[&[usize]], steps: u64) {
     let mut cluster = beside_a_cut_off_site();
     cluster.crash(1);
-    for server in 3..6 {
-        let node = &mut cluster.nodes[server];
-        (node.jumped_us, node.clock_error_us) = (YEAR as i64, YEAR);
+    for group in groups {
+        for _ in 0..steps {
+            for &server in *group {
+                let node = &mut cluster.nodes[server];
+                node.jumped_us += (20 * SECOND / steps) as i64;
+                node.clock_error_us += 20 * SECOND / steps;
+            }
+            cluster.run(STEP_US);
+        }
         cluster.run(40 * SECOND);
     }
-    assert_it_keeps_to_the_cut_off_site(&mut cluster, &[0, 2]);
+    assert!(cluster.status(0).date_us.abs_diff(cluster.status(8).date_us) < SECOND);
+    if !groups.concat().contains(&2) {
+        assert_it_keeps_to_the_cut_off_site(&mut cluster, &[0, 2]);
+    }
+}
+
+#[test]
+fn one_sites_clocks_that_gain_are_not_taken_for_a_suspension() {
+    [1, 2_000].into_iter().for_each(|steps| assert_no_suspension_is_seen_in(&[&[3, 4, 5]], steps));
+}
+
+#[test]
+fn nor_are_clocks_at_two_that_jump_together_or_race_long_apart() {
+    assert_no_suspension_is_seen_in(&[&[2, 3, 4]], 1);
+    assert_no_suspension_is_seen_in(&[&[2], &[3], &[4]], 2_000);
 }
 
 #[test]
