@@ -27,3 +27,7 @@ past a ruling, and the other if the bound is left out.
 
 **Still open.** Waiting constraints of three or more terms, such as `B.x = A.right`, and those that wait on locks, are still tried again at each such ruling. `so_do_those_on_links_from_edge_to_edge` is expected to fail.
 The same argument would leave the first kind waiting, by taking the count of terms out of `is_link`. The same constraints would be active. But one with a second loop could then be blamed on that, where it is shorter, so this was not done.
+
+**Tried, and left out.** A waiting constraint also counted as a link if nothing could compute the terms that it only reads. That ended the growth in `so_do_those_on_links_from_edge_to_edge`.
+Both rules then judged the same 120 random histories, and rejected the same definitions for the same reasons. With no computed width, all 289,809 rejections were the same in every part.
+Where a width came to be computed later, 6 of 278,300 named other constraints. A wait is not worth a changed verdict.
