@@ -264,7 +264,7 @@ impl Editor {
             Op::Watch => json!(self.watch(host)),
             Op::Fix { index } => json!(self.fix(host, index)),
             Op::TakeBack { text, identity, neighbours, same } => {
-                let neighbours = crate::named::Named::living(host.layout(), neighbours);
+                let neighbours = crate::named::Named::listed(neighbours);
                 json!(self.take_back(host, &text, &identity, &neighbours, same))
             }
             Op::Undo => json!(self.travel(host, Way::Undo)),

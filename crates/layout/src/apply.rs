@@ -49,6 +49,7 @@ impl Layout {
         let mut context = Context::new(edit.priority());
         self.note_strays(edit);
         self.note_late_removals(edit);
+        self.note_remakes(edit);
         let mut doomed = self.doomed_by(edit);
         let seen = LazyCell::new(|| Seen::by(edit));
         for (priority, op) in edit.parts() {

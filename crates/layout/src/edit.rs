@@ -121,6 +121,7 @@ pub enum Op {
     /// That edit is `age_us` older. `tag` has the last seven bits of its writer's number, and then whether this one
     /// only made its values follow constraints. Its upper bits are changed to mean only some of its ops. These come last.
     /// One that points to time 0 says that the edit moves no colleague's value but those that it names.
+    /// One that points before that says that it brings deleted shapes back.
     Saw { age_us: u64, tag: u8 },
     /// As the first op, numbers the ops from `at` and not from 0. That keeps their priorities, and so the identities
     /// of what they make, clear of those in another edit with the same writer and time.

@@ -2,11 +2,12 @@
 //! too, and are rewritten when one of them is about to be used and has strayed.
 //!
 //! What is gone is still held by its id, since it may be brought back. It gets a free one if something else has that.
+//! A newer shape with the id leaves the step as it is, and gets its ties only if it is the same shape brought back.
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
-use loft_layout::{Id, Layout, Writer, WrittenBy, free_id, identity_in, split_attribute};
+use loft_layout::{Id, Layout, Request, Writer, WrittenBy, free_id, identity_in, split_attribute};
 
 use super::{History, Step};
 
@@ -71,6 +72,25 @@ impl Step {
     pub(super) fn takes_away_a_namesake(&self) -> bool {
         let mut names = self.deleted.keys().chain(self.removed.keys()).chain(self.unchecked.keys());
         names.any(|name| identity_in(name).is_some())
+    }
+
+    /// The shapes that it deleted, and that some requests make again.
+    pub(super) fn remade_by(&self, requests: &[Request]) -> Vec<Id> {
+        let meant = |request: &Request| match request {
+            Request::Create { shape, .. } => self.meant[Sort::Shape as usize].get(shape),
+            _ => None,
+        };
+        requests.iter().filter_map(meant).map(|it| it.first).collect()
+    }
+
+    /// Whether the shape that shows an id is the one that it meant by that, or that one brought back.
+    pub(super) fn finds(&self, layout: &Layout, name: &str) -> bool {
+        let Some(shown) = layout.shape(name).map(|it| it.id()) else { return false };
+        self.meant[Sort::Shape as usize].get(name).is_none_or(|meant| {
+            [meant.now, meant.first]
+                .into_iter()
+                .any(|id| layout.shape_for(id).is_some_and(|it| it.id() == shown))
+        })
     }
 
     fn strays<'a>(

@@ -305,8 +305,12 @@ impl Planner<'_> {
         let change = |term: &String| self.step.values.get(term);
         let is_restored = |term: &String| change(term).is_some_and(|it| self.restored.contains(&*it.shape));
         let is_as_left = |term: &String| change(term).is_some_and(|it| self.can_restore(term, it));
+        let is_there = |term: &String| {
+            self.layout.get(term).is_some()
+                && change(term).is_none_or(|it| self.step.finds(self.layout, &it.shape))
+        };
         !self.held.ties.contains(name)
-            && removed.terms.iter().all(|term| is_restored(term) || self.layout.get(term).is_some())
+            && removed.terms.iter().all(|term| is_restored(term) || is_there(term))
             && (removed.terms[..removed.adjustable].iter().all(is_restored)
                 || removed.terms.iter().all(|term| is_restored(term) || is_as_left(term)))
     }
@@ -318,7 +322,7 @@ impl Planner<'_> {
                 continue;
             }
             let is_there =
-                |shape: &String| self.restored.contains(&**shape) || self.layout.shape(shape).is_some();
+                |shape: &String| self.restored.contains(&**shape) || self.step.finds(self.layout, shape);
             if now.is_none() && self.case.watch.was_removed_by_both(removed.id) {
                 self.leave(name, Deed::Removed);
             } else if let Some(gone) = removed.shapes.iter().find(|shape| !is_there(shape)) {

@@ -1,19 +1,17 @@
 //! Bringing back work that was lost to a concurrent edit.
 
-use loft_layout::{Layout, Refit, Request, Value, attribute_name, attributes_in, split_attribute};
+use loft_layout::{Id, Layout, Refit, Request, Value, attribute_name, attributes_in};
 
-use crate::named::Named;
+use crate::named::{Named, identity_of};
 use crate::{Editor, Host, items};
 
-/// The same edit for a shape that was there when it was worked out, whatever its id is now. If that one is gone, it
-/// is for the shape that has its id, as undo makes one, whose values the list shows.
-fn aimed_at(layout: &Layout, identity: &str, request: Request) -> Request {
-    let Some(Request::Set { values }) = items(&request).first() else { return request };
-    let named = values.first().and_then(|(name, _)| layout.shape(&split_attribute(name).ok()?.0));
-    let mut shapes = named.into_iter().chain(std::iter::once(()).flat_map(|()| layout.shapes()));
-    match shapes.find(|it| format!("{:?}", it.id()) == identity) {
-        Some(shape) => Request::Set { values: values.clone() }.with_shapes(|_| shape.name().into()),
-        None => request,
+/// The same edit for a shape that was there when it was worked out, whatever its id is now. If that one went so long
+/// ago that nothing is known of it, it is for the shape that has its id, whose values the list shows.
+fn aimed_at(layout: &Layout, shape: Option<Id>, request: Request) -> Request {
+    let is_known = |&id: &Id| layout.shape_with(id).is_some() || layout.deletion_of(id).is_some();
+    match items(&request) {
+        sets @ [Request::Set { .. }] => Request::Batch(layout.following(sets, |_| shape.filter(is_known))),
+        _ => request,
     }
 }
 
@@ -72,6 +70,7 @@ impl Editor {
         neighbours: &Named,
         is_same: Option<bool>,
     ) -> Option<Vec<String>> {
+        let identity = identity_of(identity);
         let request = match loft_formats::parse_edit(text) {
             Ok(request) => aimed_at(host.layout(), identity, neighbours.follow(host.layout(), &request)),
             Err(error) => return Some(vec![error.to_string()]),
@@ -96,7 +95,10 @@ impl Editor {
         }
         let mut refusals = sort_out(host, &mut parts);
         if !parts.is_empty() {
-            refusals.extend(self.edit(host, &Request::Batch(parts)).err().map(|refusal| refusal.to_string()));
+            let back = Vec::from_iter(identity.filter(|_| !shapes.is_empty()));
+            let made =
+                self.edit_from(host, &Request::Batch(parts), Some(host.layout().sight().bringing_back(back)));
+            refusals.extend(made.err().map(|refusal| refusal.to_string()));
         }
         let astray = |layout: &Layout| values.iter().find(|(name, it)| layout.get(name).as_ref() != Some(it));
         if astray(host.layout()).is_some() {

@@ -90,7 +90,7 @@ impl Editor {
         let definitions = requests.iter().filter(|it| matches!(it, Request::Define { .. })).count();
         let first = reversal.retyped_at.filter(|_| definitions <= host.room_for_definitions()).unwrap_or(0);
         for part in [&requests[..first], &requests[first..]].into_iter().filter(|it| !it.is_empty()) {
-            let sight = host.layout().sight().sparing_followers();
+            let sight = host.layout().sight().sparing_followers().bringing_back(step.remade_by(part));
             self.edit_from(host, &Request::Batch(part.to_vec()), Some(sight))?;
         }
         Ok(reversal)

@@ -1,7 +1,7 @@
 //! A gesture and its undo stay with their own shapes when a colleague's edit changes who shows an id.
 
 use loft_editor::{Editor, Host, Solo};
-use loft_layout::Ruling;
+use loft_layout::{Layout, Loss, Request, Ruling};
 use serde_json::{Value as Json, json};
 
 use crate::desk::{Desk, RUN};
@@ -25,6 +25,21 @@ fn apart() -> (Desk, Desk) {
 fn meet(ana: &mut Desk, ben: &mut Desk) {
     ana.exchange(ben);
     ana.judge_for(ben);
+}
+
+/// Somebody else, with the same layout.
+fn third(desk: &Desk) -> Desk {
+    let mut cat = Desk { host: Solo::new(3), editor: Editor::new(3) };
+    (cat.host.layout, cat.host.now_us) = (desk.host.layout.clone(), 3_000);
+    cat.editor.layout_reloaded(&cat.host.layout);
+    cat
+}
+
+/// Gives one all the edits of another that they lack.
+fn hear(desk: &mut Desk, other: &Desk) {
+    other.host.edits.iter().for_each(|edit| _ = desk.host.watch.apply(&mut desk.host.layout, edit));
+    desk.host.layout.solve();
+    desk.editor.layout_changed(&desk.host.layout);
 }
 
 /// One number of each shape of a kind, the oldest first.
@@ -127,9 +142,7 @@ fn a_constraint_that_was_turned_down_is_offered_again_on_its_own_shape() {
 #[test]
 fn a_lost_shape_is_brought_back_on_its_own_neighbour() {
     let (mut ana, mut ben) = apart();
-    let mut cat = Desk { host: Solo::new(3), editor: Editor::new(3) };
-    (cat.host.layout, cat.host.now_us) = (ben.host.layout.clone(), 3_000);
-    cat.editor.layout_reloaded(&cat.host.layout);
+    let mut cat = third(&ben);
     assert!(ben.set("L", "label", "Outlet"));
     delete(&mut cat, &["L"]);
     ben.host.watch.apply(&mut ben.host.layout, &cat.host.edits[0]);
@@ -166,27 +179,38 @@ fn a_rejection_names_the_rival_that_its_id_has_passed_to() {
     assert_eq!(ana.equations(), ["B.x = A.right + 30"]);
 }
 
-/// A known issue. To Ana's steps, Ben's pipe looks just like her own, brought back by a colleague.
 #[test]
-#[should_panic(expected = "the valve is on his pipe")]
 fn a_fitting_is_not_put_on_a_newer_namesake_of_a_pipe_that_is_gone() {
     let (mut ana, mut ben) = apart();
     [["V"], ["P"]].iter().for_each(|shapes| delete(&mut ana, shapes));
     delete(&mut ben, &["V"]);
     meet(&mut ana, &mut ben);
-    (0..3).for_each(|_| drop(ana.run("undo")));
-    assert_ne!(all(&ana, "valve", "y"), [80.0], "the valve is on his pipe");
+    let said = Vec::from_iter((0..2).map(|_| ana.run("undo").as_str().unwrap_or_default().to_owned()));
+    assert_eq!(all(&ana, "valve", "y"), [5080.0], "the valve is on his pipe");
+    assert!(said[1].starts_with("Left c4"), "{said:?}");
+    assert!(ana.set("P", "y2", "300"));
+    assert_eq!(all(&ana, "valve", "y"), [5080.0]);
 }
 
-/// A known issue. The deleted shape's ties were noted by id, and the neighbours are looked up only when it is listed.
 #[test]
-#[should_panic(expected = "the neighbour is her valve")]
+fn but_it_is_put_on_its_own_pipe_that_a_colleague_has_deleted_and_brought_back() {
+    let mut ana = Desk::new(&RUN);
+    let mut ben = ana.colleague();
+    delete(&mut ana, &["V"]);
+    for _ in 0..2 {
+        meet(&mut ana, &mut ben);
+        delete(&mut ben, &["P"]);
+        assert_eq!(ben.run("undo"), Json::Null);
+    }
+    meet(&mut ana, &mut ben);
+    assert_eq!((ana.run("undo"), ana.equations().len()), (Json::Null, 7));
+}
+
+#[test]
 fn a_namesake_that_arrives_before_a_loss_is_listed_is_not_its_neighbour() {
     let (ana, mut ben) = apart();
     let valve = ben.host.layout.shape("V").unwrap().id();
-    let mut cat = Desk { host: Solo::new(3), editor: Editor::new(3) };
-    (cat.host.layout, cat.host.now_us) = (ben.host.layout.clone(), 3_000);
-    cat.editor.layout_reloaded(&cat.host.layout);
+    let mut cat = third(&ben);
     assert!(ben.set("L", "label", "Outlet"));
     delete(&mut cat, &["L"]);
     for edit in cat.host.edits.iter().chain(&ana.host.edits) {
@@ -196,6 +220,9 @@ fn a_namesake_that_arrives_before_a_loss_is_listed_is_not_its_neighbour() {
     let loss = ben.losses().remove(0);
     let neighbours = Vec::from_iter(Editor::neighbours(&ben.host.layout, &loss).into_values());
     assert_eq!(neighbours, [format!("{valve:?}")], "the neighbour is her valve");
+    let restore = ben.host.layout.refit(&loss.request().unwrap(), Some(false)).requests;
+    ben.host.edit(&Request::Batch(restore)).unwrap();
+    assert_eq!(all(&ben, "text", "y"), [5020.0, 20.0]);
 }
 
 #[test]
@@ -235,9 +262,7 @@ fn a_fix_does_not_pass_to_the_heir_of_a_deleted_shape() {
     assert_ne!(all(&ana, "tank", "w"), [500.0]);
 }
 
-/// A known issue. A shape that a third person has made again looks just like a namesake of theirs.
 #[test]
-#[should_panic(expected = "the fix is refused")]
 fn a_fix_still_applies_once_a_third_person_has_brought_its_shape_back() {
     let mut ana = Desk::boxes(&[(0, 150), (300, 400)], &["A.y = 150", "B.y = 400"]);
     let mut ben = ana.colleague();
@@ -245,10 +270,86 @@ fn a_fix_still_applies_once_a_third_person_has_brought_its_shape_back() {
     assert!(!ana.define("B.y = A.y"));
     delete(&mut ben, &["B"]);
     meet(&mut ana, &mut ben);
-    let mut cat = Solo::new(3);
-    cat.layout = ben.host.layout.clone();
-    cat.edit(&remake).unwrap();
-    ana.host.watch.apply(&mut ana.host.layout, &cat.edits[0]);
-    ana.host.layout.solve();
-    assert_eq!(ana.call("fix", json!({"index": 0})), true, "the fix is refused");
+    let mut cat = third(&ben);
+    cat.host.edit(&remake).unwrap();
+    hear(&mut ana, &cat);
+    assert_eq!(ana.call("fix", json!({"index": 0})), true);
+    assert_eq!(ana.equations(), ["A.y = 150", "B.y = A.y"]);
+}
+
+#[test]
+fn a_fix_does_not_pass_to_another_shape_that_the_deleter_makes_under_its_id() {
+    let mut ana = Desk::boxes(&[(0, 150), (300, 400)], &["A.y = 150", "B.y = 400"]);
+    let mut ben = ana.colleague();
+    assert!(!ana.define("B.y = A.y"));
+    delete(&mut ben, &["B"]);
+    let other = json!({"op": "create", "shape": "B", "kind": "box", "x": 9_000, "y": 700}).to_string();
+    ben.host.edit(&loft_formats::parse_edit(&other).unwrap()).unwrap();
+    meet(&mut ana, &mut ben);
+    assert_eq!(ana.call("fix", json!({"index": 0})), false);
+    assert_eq!(ana.mm(["B.y"]), [700.0]);
+}
+
+/// Ben has labelled a tag, and a third person has deleted it and its valve. Returns its entry in his list.
+fn lose_tag(ben: &mut Desk, before_listing: impl FnOnce(&mut Desk, &mut Desk)) -> (Desk, Loss, Json) {
+    let mut cat = third(ben);
+    assert!(ben.set("L", "label", "Outlet"));
+    [["L"], ["V"]].iter().for_each(|shapes| delete(&mut cat, shapes));
+    hear(ben, &cat);
+    before_listing(ben, &mut cat);
+    let loss = ben.losses().remove(0);
+    let entry = json!({
+        "text": loft_formats::edit_json(&loss.request().unwrap()),
+        "identity": format!("{:?}", loss.identity),
+        "neighbours": Editor::neighbours(&ben.host.layout, &loss),
+        "same": false,
+    });
+    (cat, loss, entry)
+}
+
+#[test]
+fn a_lost_shape_is_not_tied_to_the_namesake_of_a_neighbour_that_is_gone() {
+    for arrives_first in [true, false] {
+        let (ana, mut ben) = apart();
+        let (_, loss, entry) = lose_tag(&mut ben, |ben, _| _ = arrives_first.then(|| hear(ben, &ana)));
+        hear(&mut ben, &ana);
+        let later = ben.host.layout.refit(&loss.request().unwrap(), Some(false)).later;
+        assert!(!arrives_first || later.len() == 2, "a client's `restore` leaves the ties for later");
+        assert_eq!(ben.call("takeBack", entry).as_array().unwrap().len(), 2);
+        assert_eq!(all(&ben, "text", "y"), [5020.0, 20.0]);
+    }
+}
+
+#[test]
+fn but_it_is_to_a_neighbour_that_has_been_brought_back_however_the_news_of_that_came() {
+    for way in ["feed", "patch", "snapshot"] {
+        let (_, mut ben) = apart();
+        let (mut cat, _, entry) = lose_tag(&mut ben, |_, _| ());
+        let mut server = ben.host.layout.clone();
+        assert_eq!(cat.run("undo"), Json::Null);
+        assert!(cat.set("V", "label", "Back"));
+        cat.host.edits.iter().for_each(|edit| _ = server.apply(edit));
+        match way {
+            "feed" => hear(&mut ben, &cat),
+            "patch" => ben.host.layout.merge(&server.patch(ben.host.layout.base())).unwrap(),
+            _ => ben.host.layout = Layout::load(&server.live_snapshot()).unwrap(),
+        }
+        ben.host.layout.solve();
+        ben.editor.layout_reloaded(&ben.host.layout);
+        assert_eq!((ben.call("takeBack", entry), ben.equations().len()), (json!([]), 7), "{way}");
+    }
+}
+
+#[test]
+fn a_lost_value_is_not_restored_to_the_namesake_of_its_deleted_shape() {
+    let (mut ana, mut ben) = apart();
+    let mut cat = third(&ben);
+    assert!(ben.set("T", "part", "TK-2") && cat.set("T", "part", "TK-3"));
+    hear(&mut ben, &cat);
+    let loss = ben.losses().remove(0);
+    delete(&mut ben, &["T"]);
+    ana.host.edits.truncate(1);
+    hear(&mut ben, &ana);
+    assert_eq!(ben.take_back(&loss).as_array().unwrap().len(), 1);
+    assert_eq!(ben.host.layout.get("T.part"), Some(loft_layout::Value::Text("TK-1".into())));
 }

@@ -105,7 +105,7 @@ impl Casualties {
         let removed = self.removed.values().copied().collect();
         let with_news = BTreeSet::from_iter(self.all().filter(|it| is_new(it.id)).map(|it| it.shape));
         let buried = self.graveyard.all().filter(|(it, _)| {
-            is_new(it.deletion) || with_news.contains(&it.shape) || it.has_removal_among(&is_new)
+            is_new(it.deletion) || with_news.contains(&it.shape) || it.has_news_among(&is_new)
         });
         let buried = buried.map(|(it, has_losses)| (it.clone(), has_losses)).collect();
         StoredCasualties {
@@ -270,6 +270,7 @@ impl Layout {
         let is_unseen = |(id, _): &(Id, Request)| ties.iter().any(|it| it.0 == *id);
         let view = self.shape_at(slot).filter(|_| by.is_none() && (1..MOST_TIES).contains(&ties.len()));
         let strays = Vec::from_iter(view.iter().flat_map(|it| it.remake_ties()).filter(is_unseen));
+        let neighbours = view.map(|it| it.neighbours()).unwrap_or_default();
         let ties =
             ties.into_iter().map(|(id, text)| Casualty { id, shape, work: Work::Tie(text), by, name: None });
         for casualty in Vec::from_iter(writes.chain(ties)) {
@@ -277,11 +278,16 @@ impl Layout {
             self.casualties.add(Casualty { name, ..casualty });
         }
         strays.into_iter().for_each(|(id, request)| self.casualties.graveyard.note_stray(shape, id, request));
+        self.casualties.graveyard.note_neighbours(shape, neighbours);
     }
 
     /// Call it before a new edit is applied.
     pub(crate) fn note_strays(&mut self, edit: &Edit) {
-        for Stray { id, shape, text, request } in self.strays_in(edit) {
+        let strays = self.strays_in(edit);
+        if !strays.is_empty() {
+            self.note_strays_neighbours(edit);
+        }
+        for Stray { id, shape, text, request } in strays {
             self.casualties.graveyard.note_stray(shape, id, request);
             self.casualties.add(Casualty { id, shape, work: Work::Tie(text), by: None, name: None });
         }

@@ -10,6 +10,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::others_edits::tie_in;
+use super::remakes::Neighbours;
 use super::stakes::Remains;
 use crate::{Edit, Id, Layout, Op, Priority, Request, ShapeView, Value};
 
@@ -20,21 +21,26 @@ const MOST_DELETIONS: usize = 8_192;
 pub(super) const MOST_TIES: usize = 1_024;
 /// Each new gap removes the last.
 const MOST_REMOVED_STRAYS: usize = 32;
+/// Of the shapes that one has been brought back as, by people who had not seen each other do so.
+const MOST_REMAKES: usize = 8;
 /// What a shape, a value or a constraint counts for, without its texts.
 const ITEM_BYTES: usize = 10;
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Buried {
     pub shape: Id,
     pub deletion: Priority,
     pub name: String,
-    kind: String,
-    values: Vec<(String, Value)>,
+    pub kind: String,
+    pub values: Vec<(String, Value)>,
     ties: Vec<(Id, Tie)>,
     /// The constraints and checks that were made for it without sight of the deletion.
     strays: BTreeMap<Id, Tie>,
     /// Those of either kind that were removed so, each with the edit that did it.
     removals: BTreeSet<(Id, Priority)>,
+    pub neighbours: Neighbours,
+    /// The shapes that it has been brought back as.
+    pub remakes: BTreeSet<Id>,
 }
 
 /// Unlike a [`Request`], it cannot nest, and so is safe to decode.
@@ -98,9 +104,9 @@ impl Buried {
         alike.peek().is_some() && alike.all(|(id, _)| self.is_removed(id))
     }
 
-    /// Whether one of some edits has removed a tie of it.
-    pub fn has_removal_among(&self, edits: impl Fn(Priority) -> bool) -> bool {
-        self.removals.iter().any(|&(_, by)| edits(by))
+    /// Whether one of some edits has removed a tie of it, or brought it back.
+    pub fn has_news_among(&self, edits: impl Fn(Priority) -> bool) -> bool {
+        self.removals.iter().map(|&(_, by)| by).chain(self.remakes.iter().copied()).any(edits)
     }
 
     fn all_ties(&self) -> impl Iterator<Item = (Id, &Tie)> {
@@ -122,7 +128,20 @@ impl Buried {
         let ties = self.all_ties().map(|(_, it)| it.name_and_text());
         let ties = ties.map(|(name, text)| name.len() + 2 * text.len());
         let items = values.chain(ties).chain([self.name.len(), self.kind.len()]);
+        let items = items.chain(self.neighbours.values().map(String::len));
         items.map(|it| it + ITEM_BYTES).sum::<usize>() + self.removals.len() * ITEM_BYTES
+    }
+
+    fn add_neighbours(&mut self, neighbours: Neighbours) {
+        self.neighbours.extend(neighbours.into_iter().take(MOST_TIES.saturating_sub(self.neighbours.len())));
+    }
+
+    /// They do not count as bytes, so that bringing shapes back has none forgotten.
+    fn add_remakes(&mut self, remakes: impl IntoIterator<Item = Id>) {
+        self.remakes.extend(remakes);
+        while self.remakes.len() > MOST_REMAKES {
+            self.remakes.pop_last();
+        }
     }
 
     fn add_stray(&mut self, id: Id, tie: Tie) {
@@ -197,6 +216,8 @@ impl Graveyard {
             self.change(buried.shape, has_losses, |known| {
                 buried.ties.into_iter().chain(buried.strays).for_each(|(id, tie)| known.add_stray(id, tie));
                 known.add_removals(buried.removals);
+                known.add_neighbours(buried.neighbours);
+                known.add_remakes(buried.remakes);
             });
         }
     }
@@ -208,8 +229,11 @@ impl Graveyard {
             let mut remake = remains.remake.iter().cloned();
             let Some(Request::Create { shape: name, kind, values }) = remake.next() else { continue };
             let ties = remains.ties.iter().copied().zip(remake.filter_map(Tie::of)).collect();
-            let (strays, removals) = Default::default();
-            self.add(Buried { shape: *shape, deletion, name, kind, values, ties, strays, removals }, false);
+            let (shape, neighbours) = (*shape, remains.neighbours.clone());
+            self.add(
+                Buried { shape, deletion, name, kind, values, ties, neighbours, ..Buried::default() },
+                false,
+            );
         }
     }
 
@@ -222,6 +246,16 @@ impl Graveyard {
         self.change(shape, true, |it| Tie::of(request).into_iter().for_each(|tie| it.add_stray(id, tie)));
     }
 
+    pub fn note_neighbours(&mut self, shape: Id, neighbours: Neighbours) {
+        if !neighbours.is_empty() {
+            self.change(shape, false, |it| it.add_neighbours(neighbours));
+        }
+    }
+
+    pub fn note_remake(&mut self, shape: Id, again: Id) {
+        self.change(shape, false, |it| it.add_remakes([again]));
+    }
+
     fn change(&mut self, shape: Id, has_losses: bool, change: impl FnOnce(&mut Buried)) {
         let has_losses = has_losses || self.with_losses.get(shape).is_some();
         if let Some(mut buried) = self.recent.take(shape).or_else(|| self.with_losses.take(shape)) {
@@ -231,9 +265,9 @@ impl Graveyard {
     }
 }
 
-/// The shapes that an edit deletes, with the ids and ties that they had before it.
+/// The shapes that an edit deletes, with the ids, ties and neighbours that they had before it.
 #[derive(Default)]
-pub(crate) struct Doomed(BTreeMap<Id, (String, Vec<(Id, Tie)>)>);
+pub(crate) struct Doomed(BTreeMap<Id, Buried>);
 
 impl Layout {
     /// Call it before a new edit is applied.
@@ -244,7 +278,13 @@ impl Layout {
         });
         let shapes = shapes.take(MOST_DELETIONS).filter(|it| it.constraints().nth(MOST_TIES).is_none());
         let ties = |it: ShapeView| it.remake_ties().filter_map(|(id, it)| Some((id, Tie::of(it)?))).collect();
-        Doomed(shapes.map(|it| (it.id(), (it.name().into(), ties(it)))).collect())
+        let doomed = |it: ShapeView| Buried {
+            name: it.name().into(),
+            ties: ties(it),
+            neighbours: it.neighbours(),
+            ..Buried::default()
+        };
+        Doomed(shapes.map(|it| (it.id(), doomed(it))).collect())
     }
 
     /// Notes which ties of deleted shapes a new edit removes. Call it before that is applied.
@@ -281,14 +321,12 @@ impl Layout {
 
     /// Call it just before a shape is deleted.
     pub(super) fn bury(&mut self, shape: Id, deletion: Priority, doomed: &mut Doomed) {
-        let Some(((name, ties), view)) = doomed.0.remove(&shape).zip(self.shape_with(shape)) else { return };
+        let Some((doomed, view)) = doomed.0.remove(&shape).zip(self.shape_with(shape)) else { return };
         let values = view.values_to_make(|attr| {
             let keep = self.solver.keep(attr).filter(|_| self.attribute_view(attr).kept().is_some());
             keep.map_or(self.solver.written(attr).0, |it| it.value)
         });
-        let (strays, removals) = Default::default();
-        let buried =
-            Buried { shape, deletion, name, kind: view.kind().into(), values, ties, strays, removals };
+        let buried = Buried { shape, deletion, kind: view.kind().into(), values, ..doomed };
         self.casualties.graveyard.add(buried, false);
     }
 }

@@ -238,7 +238,7 @@ impl Watch {
         let is_gone = |note: &mut Note| layout.shapes.find(note.identity).is_none();
         for Note { identity, shape, remake } in self.legacy.deleted.extract_if(.., is_gone) {
             if !self.deleted.entries.contains_key(&identity) {
-                let remains = Remains { name: shape, remake, ties: Vec::new() };
+                let remains = Remains { name: shape, remake, ..Remains::default() };
                 self.deleted.insert(identity, Grave { remains, by: None, ticket: None });
             }
         }

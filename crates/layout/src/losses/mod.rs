@@ -26,6 +26,7 @@ mod notes;
 mod others_edits;
 mod own_edits;
 mod refit;
+mod remakes;
 mod removals;
 mod review;
 mod seen;

@@ -43,15 +43,17 @@ impl Watch {
         let (mut followers, removals) = (self.followers(layout), layout.removals_in(request));
         let (mut authored, stakes) = layout.author_staking((writer, now_us, start), request, stakes)?;
         let edit = &mut authored.edit;
+        layout.casualties.graveyard.add_own(edit.priority(), stakes.remains.as_deref().unwrap_or_default());
         let mut names = self.names_for_keeps(layout, edit);
         names.extend(layout.names_for_stillborn(edit));
         followers.retain(|it| layout.was_taken_along(it));
         names.extend(names_for_followers(edit, &followers));
         names.extend(self.undos.take_receipts(edit));
+        names.extend(layout.marks_for_remakes(edit, sight.map_or(&[], |it| &it.brings_back)));
         names.extend(sight.is_some_and(|it| it.spares_followers).then(|| sparing_mark(edit)));
         names.truncate(MAX_NEW_OPS - edit.ops.len());
         edit.ops.extend(names);
-        layout.casualties.graveyard.add_own(edit.priority(), stakes.remains.as_deref().unwrap_or_default());
+        layout.note_remakes(edit);
         self.note_own(layout, &authored.edit, ticket, stakes, false);
         self.note_removals(removals);
         followers.iter().for_each(|it| self.release(layout, &it.priority));

@@ -223,6 +223,7 @@ impl Watch {
                     Cause::Overridden => self.is_own(edit),
                     Cause::Overwrote => Some(edit.writer()) == key.colleague,
                 });
+                loss.remake = layout.following(&loss.remake, |name| buried.neighbour(name));
                 loss.constraints.retain(|text| !buried.was_taken_back(text));
             }
             let note = self.legacy.shapes.get(&key.shape).filter(|_| loss.deleted && loss.remake.is_empty());

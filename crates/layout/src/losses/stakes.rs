@@ -6,6 +6,7 @@ use loft_solver::{Attr, Con};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
+use super::remakes::Neighbours;
 use crate::edit::PARTS_PER_OP;
 use crate::{Field, Id, Layout, Op, Priority, Request, ShapeView, Value, Writer, WrittenBy, shown_values};
 
@@ -14,6 +15,7 @@ use crate::{Field, Id, Layout, Op, Priority, Request, ShapeView, Value, Writer, 
 pub struct Sight {
     times: Arc<FxHashMap<Writer, u64>>,
     pub(super) spares_followers: bool,
+    pub(super) brings_back: Vec<Id>,
 }
 
 impl Sight {
@@ -21,6 +23,11 @@ impl Sight {
     /// Any other edit takes along whatever follows it, without looking.
     pub fn sparing_followers(self) -> Self {
         Self { spares_followers: true, ..self }
+    }
+
+    /// For an edit that makes some deleted shapes again, whatever values it gives them.
+    pub fn bringing_back(self, shapes: Vec<Id>) -> Self {
+        Self { brings_back: shapes, ..self }
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -69,6 +76,7 @@ pub(crate) struct Remains {
     pub remake: Vec<Request>,
     /// The identities of those, if this copy saw them.
     pub ties: Vec<Id>,
+    pub neighbours: Neighbours,
 }
 
 impl Remains {
@@ -240,7 +248,7 @@ impl Layout {
     /// The edits that it has applied by now.
     pub fn sight(&self) -> Sight {
         let times = self.writers.iter().map(|(&writer, progress)| (writer, progress.time)).collect();
-        Sight { times: Arc::new(times), spares_followers: false }
+        Sight { times: Arc::new(times), spares_followers: false, brings_back: Vec::new() }
     }
 
     /// Whoever can name a shape has seen the edit that made it, so its first values are never at stake.
@@ -282,7 +290,7 @@ impl Layout {
             ties.push(id);
             remake.push(tie);
         }
-        Remains { name: shape.name().into(), remake, ties }
+        Remains { name: shape.name().into(), remake, ties, neighbours: shape.neighbours() }
     }
 }
 

@@ -138,7 +138,7 @@ fn a_check_that_would_be_refused_does_not_keep_the_shape_away() {
     edit(&mut ben, json!({"op": "set", "values": {"C.q": 1}}));
     edit(&mut ben, json!({"op": "check", "check": "k", "rule": "B.x <= C.q"}));
     ["B", "C"].into_iter().for_each(|shape| delete(&mut ben, shape));
-    edit(&mut ben, json!({"op": "create", "shape": "C", "kind": "box"}));
+    edit(&mut ben, json!({"op": "create", "shape": "C", "kind": "box", "x": 600, "w": 100, "h": 60}));
     let (event, later) = restored(&ana, &ben);
     assert_eq!(later.equations(), ["B.y = A.y"]);
     assert!(event["left_out"][0].as_str().unwrap().contains("no attribute q"), "{event}");
