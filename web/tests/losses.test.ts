@@ -128,6 +128,27 @@ scenario("a drag is watched by the next tab, however soon that opens", { layout 
   await counts(ann, 1);
 });
 
+for (const isHeld of [true, false]) {
+  scenario(
+    `so is the last move of a key that is ${isHeld ? "held" : "tapped"}`,
+    { layout },
+    async ({ ann, bob }) => {
+      await bob.setOnline(false);
+      await ann.select("A");
+      const { keyboard } = ann.page;
+      for (let count = 0; count < 5; count++)
+        await (isHeld ? keyboard.down("ArrowRight") : keyboard.press("ArrowRight"));
+      if (isHeld) await keyboard.up("ArrowRight");
+      await ann.selection();
+      await ann.sync();
+      await reload(ann);
+      await bob.move("A", [-60, 0]);
+      await bob.setOnline(true);
+      await counts(ann, 1);
+    },
+  );
+}
+
 const tied = [...layout, tie("level", "B.y = A.y + 150")];
 
 scenario(

@@ -30,7 +30,12 @@ impl Editor {
 
     /// Changes whenever its part of a keepsake is out of date, unless that of the watch is too, and when a drag ends.
     pub fn keepsake_mark(&self) -> (Option<Id>, [bool; 2]) {
-        (self.revivals().last().copied(), [self.quarrel.held.is_empty(), self.drag.is_some()])
+        (self.revivals().last().copied(), [self.quarrel.held.is_empty(), self.is_dragging()])
+    }
+
+    /// Whether a drag is under way.
+    pub fn is_dragging(&self) -> bool {
+        self.drag.is_some()
     }
 
     /// Takes over from earlier copies of the same person.

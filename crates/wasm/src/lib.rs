@@ -143,6 +143,12 @@ impl Session {
         copy.postpone_check(now_us + PAUSE_US);
     }
 
+    /// Says that a key has begun to repeat, or has been let go.
+    #[wasm_bindgen(js_name = holdKey)]
+    pub fn hold_key(&mut self, is_held: bool) {
+        self.bequest.hold_key(is_held);
+    }
+
     /// Goes on watching what earlier tabs left in `watched` events. Text that cannot be read watches nothing.
     pub fn inherit(&mut self, keepsakes: Vec<String>) {
         for keepsake in &keepsakes {

@@ -35,6 +35,8 @@ pub struct Bequest {
     due_us: Option<u64>,
     /// The last keepsake had edits that are later than the copy's last contact with every site.
     was_apart: bool,
+    is_key_held: bool,
+    is_put_off: bool,
 }
 
 impl Bequest {
@@ -42,32 +44,42 @@ impl Bequest {
         self.due_us = Some(0);
     }
 
-    /// One is due when the claims have changed, but not at each step of a drag. It is renewed, since it says how long they were watched.
+    /// Says that a key has begun to repeat, or has been let go.
+    pub fn hold_key(&mut self, is_held: bool) {
+        if std::mem::replace(&mut self.is_key_held, is_held) && !is_held && self.is_put_off {
+            self.hurry();
+        }
+    }
+
+    /// One is due when the claims have changed, but not at each step of a drag or of a held key. It is renewed, since it says how long they were watched.
     pub fn is_due(&mut self, copy: &LocalCopy, editor: &Editor, now_us: u64) -> bool {
         let claims = Self::claims_of(copy.watch());
         let is_apart = claims.1 > copy.in_touch_us();
         if self.was_apart && !is_apart {
             self.hurry();
         }
-        self.follow(claims, now_us);
+        self.follow(claims, editor.is_dragging(), now_us);
         if std::mem::replace(&mut self.editors_mark, editor.keepsake_mark()) != self.editors_mark {
             self.hurry();
         }
         self.due_us.is_some_and(|due_us| due_us <= now_us) && copy.in_touch_us() > 0
     }
 
-    /// Puts a keepsake off while changes come quickly.
-    fn follow(&mut self, claims: (usize, u64, [Option<Id>; 2]), now_us: u64) {
-        if std::mem::replace(&mut self.claims, claims) != claims {
+    /// Puts a keepsake off while changes come quickly. An own edit waits only for the end of a drag or a held key.
+    fn follow(&mut self, claims: (usize, u64, [Option<Id>; 2]), is_dragging: bool, now_us: u64) {
+        let before = std::mem::replace(&mut self.claims, claims);
+        if before != claims {
             let was_still = now_us >= std::mem::replace(&mut self.changed_us, now_us) + STILL_US;
-            self.due_us = Some(if was_still { now_us } else { now_us + STILL_US });
+            let may_be_last = before.1 != claims.1 && !is_dragging && !self.is_key_held;
+            self.is_put_off = !was_still && !may_be_last && self.due_us != Some(0);
+            self.due_us = Some(if self.is_put_off { now_us + STILL_US } else { 0 });
         }
     }
 
     /// The keepsake that is due. The losses must have been reported.
     pub fn make(&mut self, copy: &LocalCopy, editor: &Editor, now_us: u64) -> Json {
         let watch = copy.watch();
-        self.was_apart = watch.latest_time() > copy.in_touch_us();
+        (self.was_apart, self.is_put_off) = (watch.latest_time() > copy.in_touch_us(), false);
         self.due_us = (watch.claims() > 0).then_some(now_us + RENEW_US);
         (self.claims, self.editors_mark) = (Self::claims_of(watch), editor.keepsake_mark());
         json!({"type": "watched", "keepsake": editor.keepsake(&copy.keepsake())})
@@ -102,17 +114,24 @@ pub fn notes(noted: &mut Noted, copy: &LocalCopy) -> Option<Json> {
 mod tests {
     use super::*;
 
-    /// A known issue. Nothing says that an edit is the last of a quick run, such as an arrow key makes.
+    /// Whether a keepsake is due at once after each of some own edits that are 30 ms apart.
+    fn dues(bequest: &mut Bequest, is_dragging: bool) -> [bool; 3] {
+        [1_000_000, 1_030_000, 1_060_000].map(|now_us| {
+            bequest.follow((1, now_us, [None; 2]), is_dragging, now_us);
+            bequest.due_us.take_if(|due_us| *due_us <= now_us).is_some()
+        })
+    }
+
     #[test]
-    #[should_panic(expected = "the last edit is in no keepsake yet")]
     fn a_keepsake_is_due_as_soon_as_a_run_of_edits_ends() {
+        assert_eq!(dues(&mut Bequest::default(), false), [true; 3], "the last edit is in no keepsake yet");
+        assert_eq!(dues(&mut Bequest::default(), true), [true, false, false]);
         let mut bequest = Bequest::default();
-        for now_us in [1_000_000, 1_030_000] {
-            bequest.follow((1, now_us, [None; 2]), now_us);
-        }
-        assert!(
-            bequest.due_us.is_some_and(|due_us| due_us <= 1_030_000),
-            "the last edit is in no keepsake yet"
-        );
+        bequest.hold_key(true);
+        assert_eq!(dues(&mut bequest, false), [true, false, false]);
+        bequest.hold_key(false);
+        // A colleague's edit takes a claim just then.
+        bequest.follow((0, 1_060_000, [None; 2]), false, 1_070_000);
+        assert_eq!(bequest.due_us, Some(0));
     }
 }

@@ -112,6 +112,8 @@ export type Requests = {
   setTool(tool: Tool, system: string): void;
   setOnline(online: boolean): void;
   inherit(keepsakes: string[]): void;
+  /** Says that a key has begun to repeat, or has been let go. */
+  holdKey(isHeld: boolean): void;
   /** Says whether so many more `unconfirmed` edits are now on disk in their list. */
   listed(edits: number, isStored: boolean): void;
   /** Answers once the page has a status that counts every edit so far. */

@@ -36,6 +36,7 @@ declare module "loft-wasm" {
     counts(): Uint32Array;
     writer(): string;
     inherit(keepsakes: string[]): void;
+    holdKey(isHeld: boolean): void;
 
     receive(now: number, link: number, message: Uint8Array): void;
     closed(link: number, cause: string): void;

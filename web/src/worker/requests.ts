@@ -97,6 +97,10 @@ export function requests({ stage, frames, connection, minimap, memory }: Parts):
     inherit(keepsakes) {
       if (keepsakes.length > 0) stage.session.inherit(keepsakes);
     },
+    holdKey(isHeld) {
+      stage.session.holdKey(isHeld);
+      connection.flush();
+    },
     listed: (edits, isStored) => connection.handover.end(edits, isStored),
     report: () => connection.advance(),
     kept: () => connection.kept(),

@@ -65,6 +65,18 @@ async function upToDate({ restore, shape, asOfUs: noted }: Entry): Promise<Entry
   }
 }
 
+/** A held key makes a run of edits, whose keepsake waits for its end. */
+function reportHeldKeys(): void {
+  let isHeld = false;
+  const report = (now: boolean) => {
+    if (now !== isHeld) send("holdKey", now);
+    isHeld = now;
+  };
+  addEventListener("keydown", (event) => report(event.repeat), { capture: true });
+  addEventListener("keyup", () => report(false), { capture: true });
+  addEventListener("blur", () => report(false));
+}
+
 export function lossList(scope: string): HTMLElement[] {
   const losses = new Losses(scope);
   const names = new Map<string, Promise<string>>();
@@ -207,7 +219,10 @@ export function lossList(scope: string): HTMLElement[] {
   losses.onChange = render;
   on("notes", (notes) => losses.note(notes));
   on("watched", (keepsake) => losses.bequeath(keepsake));
-  on("ready", async () => send("inherit", await losses.inherit()));
+  on("ready", async () => {
+    reportHeldKeys();
+    send("inherit", await losses.inherit());
+  });
   on("losses", async (news) => {
     const [first, ...rest] = await losses.add(news);
     const others = new Set(rest.map(({ identity }) => identity).filter((it) => it !== first.identity)).size;
