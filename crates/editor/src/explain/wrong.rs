@@ -1,5 +1,7 @@
 //! Checks, and the entries of the problem list, in words and as places.
 
+use std::collections::{BTreeMap, VecDeque};
+
 use loft_layout::{CheckView, Layout, Problem, ProblemKind, ShapeView, format_mm};
 use serde::Serialize;
 
@@ -11,6 +13,8 @@ use crate::rules::{Rule, in_words};
 /// The most checks of a shape that are shown, and the most of its constraints that are followed to its neighbours.
 const MOST_CHECKS: usize = 40;
 const MOST_CONSTRAINTS: usize = 100;
+/// As far as the problem list follows a run, both ways.
+const MOST_PIPES: usize = 128;
 
 /// An entry of the problem list.
 #[derive(Serialize)]
@@ -40,6 +44,21 @@ fn rule_of(layout: &Layout, problem: &Problem) -> Option<String> {
     layout.check_with(problem.id).filter(|_| problem.kind == ProblemKind::Check).map(|check| check.rule())
 }
 
+/// A shape and those that are tied to it, by their slots. For a pipe that takes in its run, with the shapes that the run serves.
+fn near(shape: ShapeView) -> BTreeMap<u32, ShapeView> {
+    let is_pipe = |it: ShapeView| it.kind() == "pipe";
+    let (mut near, mut next) = (BTreeMap::from([(shape.slot(), shape)]), VecDeque::from([shape]));
+    for _ in 0..MOST_PIPES {
+        let Some(from) = next.pop_front() else { break };
+        for tied in from.constraints().take(MOST_CONSTRAINTS).flat_map(|it| it.terms()).map(|it| it.shape()) {
+            if near.insert(tied.slot(), tied).is_none() && is_pipe(from) && is_pipe(tied) {
+                next.push_back(tied);
+            }
+        }
+    }
+    near
+}
+
 impl Wrong {
     pub fn of(layout: &Layout, problem: &Problem) -> Self {
         let (title, detail) = match rule_of(layout, problem) {
@@ -54,13 +73,9 @@ impl Wrong {
 
     /// The problems that concern a shape now, without waiting for the list.
     pub fn around(layout: &Layout, shape: ShapeView) -> Vec<Self> {
-        let ties = shape.constraints().take(MOST_CONSTRAINTS);
-        let mut near: Vec<ShapeView> = ties.flat_map(|it| it.terms()).map(|it| it.shape()).collect();
-        near.push(shape);
-        near.sort_unstable_by_key(ShapeView::slot);
-        near.dedup_by_key(|it| it.slot());
+        let near = near(shape);
         let others = near
-            .iter()
+            .values()
             .flat_map(ShapeView::problems)
             .filter(|it| it.shapes.iter().any(|it| *it == shape.name()));
         let problems = shape.checks().filter_map(|check| check.problem()).chain(others);

@@ -255,6 +255,11 @@ fn a_slanted_pipe_is_listed_only_if_its_line_passes_through() {
     assert_eq!(desk.wrongs(), NOTHING);
     assert!(desk.set("P3", "y2", "299"));
     assert_eq!(desk.wrongs(), ["P3 passes through T"]);
+    for (shape, count) in [("T", 1), ("P2", 0), ("P3", 1)] {
+        desk.select(&[shape]);
+        let problems = desk.run("panel")["shape"]["problems"].take();
+        assert_eq!(problems.as_array().unwrap().len(), count, "the inspector of {shape}");
+    }
 }
 
 #[test]
