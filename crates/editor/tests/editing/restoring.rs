@@ -654,6 +654,72 @@ fn and_any_number_of_them() {
     assert_eq!(shapes_to_bring_back(20_000), 20_000, "all can be brought back");
 }
 
+/// A known issue. Past the servers' list there is only her note, and no history has what a constraint did to a shape.
+#[test]
+#[should_panic(expected = "it comes back where it was, of 20000")]
+fn and_each_with_the_numbers_that_it_had() {
+    for count in [10, 20_000] {
+        let mut ana = Desk::boxes(&[(0, 0), (300, 0)], &[]);
+        let create = |at| Request::Create { shape: format!("S{at}"), kind: "box".into(), values: Vec::new() };
+        ana.host.edit(&Request::Batch((0..count).map(create).collect())).unwrap();
+        ana.host.edits.clear();
+        let (start, mut ben) = (ana.host.layout.clone(), ana.colleague());
+        assert!(ana.set("B", "label", "Ana’s") && ben.define("B.x = A.x + 700"));
+        edit(&mut ben, json!({"op": "delete", "shape": "B"}));
+        for some in Vec::from_iter(0..count).chunks(5_000) {
+            let deletions = some.iter().map(|at| Request::Delete { shape: format!("S{at}") });
+            ben.host.edit(&Request::Batch(deletions.collect())).unwrap();
+        }
+        let mut later = reopened_with(&ana, &server_after(&start, [&ben, &reopened(&start)]));
+        let keepsake = ana.host.watch.keepsake(&ana.host.layout, 0, &[]);
+        later.host.watch.inherit(&later.host.layout, &keepsake).unwrap();
+        let loss = later.losses().remove(0);
+        later.take_back(&loss);
+        assert_eq!(later.mm(["B.x"]), [700.0], "it comes back where it was, of {count}");
+    }
+}
+
+/// Ana's losses once Ben has deleted a shape that she had labelled. Before 0.3.0 a checkpoint had no lists, and a
+/// keepsake only writes.
+fn losses_across_an_upgrade(was_saved: bool, has_lists: bool) -> Vec<Loss> {
+    let (mut ana, mut ben) = pair(&[]);
+    assert!(ana.set("B", "label", "Ana’s"));
+    edit(&mut ben, json!({"op": "delete", "shape": "B"}));
+    if was_saved {
+        receive(&mut ben, &ana);
+        ana.host.edits.clear();
+    }
+    let stored = if has_lists { ben.host.layout.live_checkpoint() } else { ben.host.layout.checkpoint() };
+    let mut later = reopened_with(&ana, &Layout::load(&stored).unwrap());
+    let keepsake: Json = serde_json::from_str(&ana.host.watch.keepsake(&ana.host.layout, 0, &[])).unwrap();
+    let keepsake = json!({"until_us": 0, "writes": keepsake["writes"]}).to_string();
+    later.host.watch.inherit(&later.host.layout, &keepsake).unwrap();
+    later.losses()
+}
+
+/// A known issue. Nothing that was stored says whether the deleter had seen her work.
+#[test]
+#[should_panic(expected = "she is told, with lists: false")]
+fn saved_work_that_was_deleted_before_an_upgrade_is_told() {
+    for has_lists in [true, false] {
+        assert_eq!(
+            losses_across_an_upgrade(true, has_lists).len(),
+            1,
+            "she is told, with lists: {has_lists}"
+        );
+    }
+}
+
+/// A known issue. Nothing that was stored has the shape, unless the tab left a note of it.
+#[test]
+#[should_panic(expected = "it can come back, with lists: false")]
+fn a_shape_that_was_deleted_before_an_upgrade_can_be_brought_back() {
+    for has_lists in [true, false] {
+        let losses = losses_across_an_upgrade(false, has_lists);
+        assert!(losses[0].request().is_some(), "it can come back, with lists: {has_lists}");
+    }
+}
+
 /// A browser keeps what one address has stored from every other.
 #[test]
 #[should_panic(expected = "the author hears")]
