@@ -279,3 +279,29 @@ scenario(
     await becomes(() => gaps.first().inputValue(), "50");
   },
 );
+
+scenario(
+  "a gap's words follow the news while its box has the focus",
+  { layout: [box("A", 550, 150), box("B", 600, 350), tie("c", "B.x = A.x + 50")] },
+  async ({ ann, bob }) => {
+    await ann.select("B");
+    await ann.says("constraint", /right of/);
+    await ann.the("constraint-gap").click();
+    await bob.select("B");
+    await bob.enter("constraint-gap", "-50");
+    await ann.has({ "B.x": 500 });
+    await ann.says("constraint", /B is left of A|A is right of B/);
+  },
+);
+
+scenario("nothing is pasted behind a dialog", { layout: pair }, async ({ ann }) => {
+  await ann.select("A");
+  await ann.press("ControlOrMeta+c");
+  await eventually(async () =>
+    assert.match(await ann.page.evaluate(() => navigator.clipboard.readText()), /"A"/),
+  );
+  await ann.choose("import");
+  await ann.the("import").waitFor();
+  await ann.press("ControlOrMeta+v");
+  assert.deepEqual(await ann.selection(), ["A"]);
+});

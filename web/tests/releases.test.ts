@@ -125,3 +125,14 @@ scenario("a history says so until every site has answered", { layout }, async ({
   cluster.isolate();
   await ann.says("history", /^History\s+Set label to “Bilge”/);
 });
+
+scenario("a release whose name turns out to be taken is listed", { layout }, async ({ ann, bob }) => {
+  await ann.choose("releases");
+  await ann.says("release-list", /No releases yet/);
+  await bob.choose("releases");
+  await bob.enter("release-name", "r1");
+  await bob.says("release-progress", /Released r1/);
+  await ann.enter("release-name", "r1");
+  await ann.says("release-progress", /already/);
+  await ann.says("release", /r1/);
+});

@@ -1,6 +1,6 @@
 /** Copy, cut and paste through the system's clipboard. */
 
-import { isTyping } from "./dom";
+import { isCovered, isTyping } from "./dom";
 import { toast } from "./panels/toasts";
 import { call, send } from "./worker";
 
@@ -28,6 +28,7 @@ export async function copySelection(cut: boolean): Promise<void> {
 
 export function listenToPaste(): void {
   addEventListener("paste", (event) => {
-    if (!isTyping(event.target)) send("paste", event.clipboardData?.getData("text/plain") ?? "");
+    if (isTyping(event.target) || isCovered()) return;
+    send("paste", event.clipboardData?.getData("text/plain") ?? "");
   });
 }

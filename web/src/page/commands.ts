@@ -2,7 +2,7 @@
 
 import type { Point } from "../model/calls";
 import { copySelection } from "./clipboard";
-import { IS_MAC, isTyping } from "./dom";
+import { IS_MAC, isCovered, isTyping } from "./dom";
 import { focusEquation } from "./panels/equation";
 import { showHelp } from "./panels/help";
 import { toggleProblems } from "./panels/problem-list";
@@ -87,13 +87,7 @@ export function listenToKeys(): void {
     .filter((command) => command.run);
   addEventListener("keydown", (event) => {
     const onButton = event.target instanceof HTMLButtonElement && event.key === "Enter";
-    if (
-      isTyping(event.target) ||
-      onButton ||
-      event.altKey ||
-      document.querySelector("dialog[open], :popover-open:not(#losses)")
-    )
-      return;
+    if (isTyping(event.target) || onButton || event.altKey || isCovered()) return;
     const command = namesOf(event).flatMap((name) => runnable.filter(({ keys }) => keys.includes(name)))[0];
     if (event.key in ARROWS) send("nudge", ARROWS[event.key], event.shiftKey, event.repeat);
     else if (command) command.run?.();

@@ -41,6 +41,11 @@ export function isTyping(target: EventTarget | null): boolean {
   return target instanceof HTMLInputElement || target instanceof HTMLTextAreaElement;
 }
 
+/** Whether a dialog or a menu is in front of the canvas, and has the keys. */
+export function isCovered(): boolean {
+  return document.querySelector("dialog[open], :popover-open:not(#losses)") !== null;
+}
+
 export const IS_MAC = /Mac|iPhone|iPad/.test(navigator.platform);
 
 /** A shortcut such as `Mod+Shift+Z`, as keycaps. */

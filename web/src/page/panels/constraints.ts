@@ -33,32 +33,43 @@ function flow({ computes, from, oneWay, eq }: Constraint): string {
   return from ? `${from} → ${computes}${oneWay ? " · one-way" : ""}` : eq;
 }
 
-function row(constraint: Constraint, gaps: Map<string, (gap: string) => void>): HTMLElement {
-  const { name, title, family, pending, broken, computes, gap, eq } = constraint;
+function words(constraint: Constraint): HTMLElement[] {
+  const { title, pending, broken, computes } = constraint;
+  return [
+    h(
+      "span",
+      {},
+      title,
+      pending && h("em", {}, computes ? "Pending" : "Waiting"),
+      broken && h("em", { class: "error" }, "Error"),
+    ),
+    h("code", { testid: "constraint-flow" }, flow(constraint)),
+  ];
+}
+
+/** Adds a function to `rows` that shows the constraint's latest words and gap. */
+function row(constraint: Constraint, rows: Map<string, (latest: Constraint) => void>): HTMLElement {
+  const { name, family, pending, gap } = constraint;
   const gapField = field(
     { testid: "constraint-gap", "aria-label": "Gap in millimetres" },
     (typed) => call("setGap", { constraint: name, typed }),
     beginTyping,
   );
-  gapField.show(gap ?? "");
-  gaps.set(name, gapField.show);
+  const text = h("div", {});
+  const showWords = whenChanged(text, words);
+  const show = (latest: Constraint) => {
+    text.title = `${name}: ${latest.eq}`;
+    showWords(latest);
+    gapField.show(latest.gap ?? "");
+  };
+  show(constraint);
+  rows.set(name, show);
   const remove = () => call("pointAt", { constraints: [] }).then(() => call("remove", { constraint: name }));
   return h(
     "li",
     { testid: "constraint", "data-name": name, "data-pending": String(pending), on: pointing([name]) },
     icon(ICONS[family]),
-    h(
-      "div",
-      { title: `${name}: ${eq}` },
-      h(
-        "span",
-        {},
-        title,
-        pending && h("em", {}, computes ? "Pending" : "Waiting"),
-        broken && h("em", { class: "error" }, "Error"),
-      ),
-      h("code", { testid: "constraint-flow" }, flow(constraint)),
-    ),
+    text,
     gap !== null && gapField.input,
     canEdit() && iconButton("close", "Remove", remove, { testid: "constraint-remove" }),
   );
@@ -66,24 +77,24 @@ function row(constraint: Constraint, gaps: Map<string, (gap: string) => void>): 
 
 export function constraintsSection(): HTMLElement {
   const section = h("section", { hidden: true });
-  const gaps = new Map<string, (gap: string) => void>();
+  const rows = new Map<string, (latest: Constraint) => void>();
   const show = whenChanged(section, ([constraints, total]: [Constraint[], number]) => {
-    gaps.clear();
+    rows.clear();
     return [
       h("h3", {}, "Constraints", h("span", {}, total.toLocaleString("en"))),
-      h("ul", { class: "constraints" }, ...constraints.map((it) => row(it, gaps))),
+      h("ul", { class: "constraints" }, ...constraints.map((it) => row(it, rows))),
       total > constraints.length &&
         h("p", { class: "note" }, `and ${count(total - constraints.length, "newer one")}`),
     ];
   });
-  /** While a box has the focus the rows stay, and only their gaps follow the news. */
+  /** While a box has the focus the rows stay, and only their words and gaps follow the news. */
   function update(): void {
     const [shape, focus] = [latest.panel?.shape, document.activeElement];
     section.hidden = !shape?.constraintCount;
     if (!shape) return;
     const isTyping = focus instanceof HTMLInputElement && section.contains(focus);
     if (!isTyping) show([shape.constraints, shape.constraintCount]);
-    for (const { name, gap } of shape.constraints) gaps.get(name)?.(gap ?? "");
+    for (const constraint of shape.constraints) rows.get(constraint.name)?.(constraint);
   }
   on("panel", update);
   section.addEventListener("focusout", ({ relatedTarget }) => {

@@ -99,6 +99,8 @@ function form(made: () => Promise<void>, close: () => void): HTMLElement {
       const refusal = error instanceof Refused ? (error.body as Partial<Unaccepted> | null) : null;
       const { problems, count: total = 0 } = refusal ?? {};
       if (problems) await accepting.showRefused({ problems, count: total });
+      // The name may be taken by this very request, which a browser sends again if its connection is reset.
+      else if (error instanceof Refused) await made();
       say(
         problems ? `Nothing was released: ${count(total, "problem")} not accepted.` : sentence(error),
         "error",
