@@ -2,10 +2,10 @@
 
 use std::process::ExitCode;
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use serde_json::Value;
 
-use crate::remote::{Target, each, text};
+use crate::remote::{Target, advising, each, text};
 use crate::terminal::{exit_status, print, printable, table, to_the_second};
 
 /// List who changed a shape and when, the newest first, with the edits that were overridden
@@ -54,7 +54,8 @@ pub async fn run(Args { target, shape, limit, before, fold, sync, no_sync, json 
     let mut query = vec![("shape", shape), ("limit", limit.to_string())];
     query.extend([("fold", fold.to_string()), ("sync", sync.to_string())]);
     query.extend(before.map(|(parameter, time_us)| (parameter, time_us.to_string())));
-    let answer = remote.call(|node| node.get("history").query(&query)).await?.text().await?;
+    let answer = remote.call(|node| node.get("history").query(&query)).await;
+    let answer = answer.map_err(|error| anyhow!(advising(&error, Some("--no-sync"))))?.text().await?;
     let history: Value = serde_json::from_str(&answer)?;
     print(if json { answer } else { describe(&history) })?;
     Ok(exit_status(history["missing_batches"] == 0 && history["may_lack_ends"] != true && (sync || no_sync)))

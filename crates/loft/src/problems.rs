@@ -3,11 +3,11 @@
 use std::path::Path;
 use std::process::ExitCode;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use serde::Deserialize;
 
 use crate::release::parse_name;
-use crate::remote::Target;
+use crate::remote::{Target, advising};
 use crate::terminal::{print, table};
 
 /// List broken checks, error values, negative sizes and loose piping. The exit status is 0 only with none
@@ -48,7 +48,8 @@ pub async fn run(Args { target, release, no_sync, limit, json }: Args) -> Result
     let path = release.as_ref().map_or("problems".into(), |name| format!("releases/{name}/problems"));
     let query =
         [("limit", Some(limit.to_string())), ("sync", release.is_none().then(|| (!no_sync).to_string()))];
-    let answer = target.open().await?.call(|node| node.get(&path).query(&query)).await?.text().await?;
+    let answer = target.open().await?.call(|node| node.get(&path).query(&query)).await;
+    let answer = answer.map_err(|error| anyhow!(advising(&error, Some("--no-sync"))))?.text().await?;
     let list: List = serde_json::from_str(&answer)?;
     let status = if list.count == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE };
     print(if json { answer } else { describe(list) }).map(|_| status)

@@ -75,13 +75,24 @@ impl Remote {
     pub async fn can_sync(&self) -> bool {
         let query = [("limit", "1"), ("sync", "true"), ("timeout_ms", SYNC_PATIENCE_MS)];
         let outcome = self.call(|node| node.get("shapes").query(&query)).await;
-        outcome
-            .inspect_err(|error| eprintln!("loft: edits saved at other sites may be missing: {error:#}"))
-            .is_ok()
+        let complain = |error: &_| {
+            eprintln!("loft: edits saved at other sites may be missing: {}", advising(error, None));
+        };
+        outcome.inspect_err(complain).is_ok()
     }
 
     pub async fn call(&self, request: impl Fn(Endpoint) -> RequestBuilder) -> Result<Response> {
         self.connector.call(self.site.as_deref(), request).await
+    }
+}
+
+/// A server's error, with a command's own option for not waiting, or none, in place of the HTTP API's.
+pub fn advising(error: &anyhow::Error, option: Option<&str>) -> String {
+    let message = format!("{error:#}");
+    match (message.split_once(". `sync=false`"), option) {
+        (Some((cause, advice)), Some(option)) => format!("{cause}. `{option}`{advice}"),
+        (Some((cause, _)), None) => cause.into(),
+        (None, _) => message,
     }
 }
 
@@ -91,4 +102,19 @@ pub fn text(value: &Value) -> String {
 
 pub fn each(list: &Value) -> &[Value] {
     list.as_array().map_or(&[], Vec::as_slice)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_timeout_names_the_commands_own_option() {
+        let error = anyhow!("waited for every site. `sync=false` goes by what this server has");
+        let advice = "waited for every site. `--no-sync` goes by what this server has";
+        assert_eq!(
+            [advising(&error, Some("--no-sync")), advising(&error, None)],
+            [advice, "waited for every site"]
+        );
+    }
 }
