@@ -131,6 +131,17 @@ async fn a_definition_that_is_gone_is_not_accepted_if_its_writer_has_forked() {
     assert_eq!(rejection.map(|it| it.reason), Some(Reason::Unknown));
 }
 
+/// A known issue. The layout is then the same as if the definition had been accepted and removed.
+#[tokio::test]
+#[should_panic(expected = "it is called accepted")]
+async fn nor_if_a_modified_client_has_gone_on_under_its_writer() {
+    let (server, live, draft) = rejected_draft().await;
+    let writer = server.script().layout.last_edits().find(|it| it.1 == 2).unwrap().0;
+    server.script().layout.author(writer, 9, &loft_formats::parse_edit(CREATE_B).unwrap()).unwrap();
+    server.script().lines = [ToCopy::CaughtUp].into();
+    assert!(live.verdicts(&draft).await.unwrap()[0].rejection.is_some(), "it is called accepted");
+}
+
 #[tokio::test]
 async fn one_that_was_accepted_and_removed_stays_accepted() {
     let (server, _, draft, second) = second_draft().await;
