@@ -12,7 +12,7 @@ use std::time::Duration;
 use anyhow::{Context as _, Result, bail};
 use futures_util::FutureExt;
 use loft_cluster::{ClusterFile, Node};
-use loft_copy::{Action, Applied, Config, Event, LocalCopy, Store, Witness};
+use loft_copy::{Action, Applied, Config, Event, LocalCopy, Notice, Store, Witness};
 use loft_layout::{Layout, Loss, Refit, Refusal, Request, Writer};
 use loft_link::Connector;
 use loft_link::reqwest::{self, RequestBuilder, StatusCode};
@@ -24,6 +24,7 @@ use crate::journal::Journal;
 use crate::nodes::Nodes;
 use crate::notes::Notes;
 use crate::socket::Socket;
+use crate::untold::Untold;
 use crate::watched::Watched;
 use crate::{free_core, heavy};
 
@@ -80,6 +81,7 @@ pub struct Client {
     is_open: bool,
     notes: Option<Notes>,
     watched: Option<Watched>,
+    untold: Untold,
     renewing: Option<JoinHandle<Result<()>>>,
     epoch: Instant,
     timer: Pin<Box<Sleep>>,
@@ -119,6 +121,7 @@ impl Client {
             is_open: false,
             notes: options.dir.as_deref().map(Notes::open).transpose()?,
             watched: None,
+            untold: Untold::default(),
             renewing: None,
             epoch,
             timer: Box::pin(tokio::time::sleep_until(epoch)),
@@ -126,8 +129,11 @@ impl Client {
             in_use: 0,
         };
         client.wait_until_ready(site, options.open_timeout).await?;
-        client.watched = options.dir.map(|dir| Watched::inherit(&dir, &mut client.copy)).transpose()?;
+        let inherited = options.dir.map(|dir| Watched::inherit(&dir, &mut client.copy)).transpose()?;
+        let (watched, untold) = inherited.unzip();
+        client.watched = watched;
         client.copy.report_unheard();
+        client.copy.retell(client.now_us(), untold.unwrap_or_default());
         client.is_open = true;
         client.early_store.take().into_iter().for_each(|store| client.store(store));
         Ok(client)
@@ -140,10 +146,15 @@ impl Client {
         self.copy.handle_witness(uptime());
         let (now_us, mounts) = (self.now_us(), self.copy.layout().mounts_before(request));
         loft_layout::with_mounts(mounts, request, |request| self.copy.edit(now_us, request))
+            .inspect(|applied| self.untold.note_edit(applied.ticket))
     }
 
     /// Runs the copy until something happens. It is cancel-safe, and fails only if the journal does.
+    /// Pass on the events so far first: a later run does not repeat their notices.
     pub async fn next(&mut self) -> Result<Event> {
+        if self.untold.drop_told() {
+            self.watched.iter_mut().for_each(|it| it.is_stale = true);
+        }
         loop {
             if let Some(event) = self.try_next() {
                 return Ok(event);
@@ -166,10 +177,21 @@ impl Client {
         }
         self.report_losses();
         let event = self.try_next();
-        if let Some(watched) = self.watched.as_mut().filter(|_| event.is_none()) {
-            self.renewing = Some(tokio::task::spawn_blocking(watched.renewal(&self.copy)));
+        if event.is_none() {
+            self.renewing = self.renewal().map(tokio::task::spawn_blocking);
         }
         Ok(event)
+    }
+
+    /// The write that brings the keepsake up to date, with the notices that may not have been passed on.
+    fn renewal(&mut self) -> Option<impl FnOnce() -> Result<()> + use<>> {
+        let mut untold = Vec::from_iter(self.untold.all().chain(self.copy.queued_notices()));
+        for notice in &mut untold {
+            if let (Notice::Lost(loss), Some(notes)) = (notice, &self.notes) {
+                notes.fill_in(loss);
+            }
+        }
+        Some(self.watched.as_mut()?.renewal(&self.copy, untold))
     }
 
     /// Like [`next`](Client::next), but fails where waiting is pointless, as when the token has expired.
@@ -193,10 +215,8 @@ impl Client {
             }
             return self.try_next();
         }
-        if matches!(&event, Event::Lost(_) | Event::Belated { .. })
-            || matches!(&event, Event::Verdict { verdict, .. } if verdict.rejection.is_some())
-        {
-            self.watched.iter_mut().for_each(|it| it.is_stale = true);
+        if self.watched.is_some() {
+            self.untold.hear(&event, self.copy.notice_in(&event));
         }
         if let Event::Connected { server } = event {
             self.in_use = server;
@@ -268,12 +288,14 @@ impl Client {
     }
 
     /// Disconnects, and leaves the client folder with every unsaved edit, or empty if there is none. First
-    /// [report the losses](Self::report_losses) and take the events: a later run does not repeat them.
+    /// [report the losses](Self::report_losses) and take the events: those that are left are for a later run.
     pub async fn close(mut self) -> Result<()> {
         // Nobody hears of a loss that is found from here on, so it is left for the next run.
-        if let Some(mut watched) = self.watched.take() {
-            tokio::task::spawn_blocking(watched.renewal(&self.copy)).await??;
+        self.untold = Untold::default();
+        if let Some(write) = self.renewal() {
+            tokio::task::spawn_blocking(write).await??;
         }
+        self.watched = None;
         self.copy.set_online(false);
         self.copy.tidy_journal();
         self.has_input = true;
@@ -435,7 +457,7 @@ impl Client {
         if may_drop_edits {
             self.report_losses();
         }
-        let renewal = self.watched.as_mut().filter(|_| may_drop_edits).map(|it| it.renewal(&self.copy));
+        let renewal = may_drop_edits.then(|| self.renewal()).flatten();
         self.storing = Some(tokio::task::spawn_blocking(move || {
             renewal.map(|write| write()).transpose()?;
             note.map(|write| write()).transpose()?;

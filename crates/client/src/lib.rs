@@ -23,6 +23,7 @@ mod nodes;
 mod notes;
 mod presence;
 mod socket;
+mod untold;
 mod watched;
 
 use std::sync::LazyLock;

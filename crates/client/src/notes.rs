@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use loft_copy::{Event, LocalCopy, Store};
-use loft_layout::{Id, Note, Noted};
+use loft_layout::{Id, Loss, Note, Noted};
 
 pub(crate) struct Notes {
     path: PathBuf,
@@ -31,16 +31,20 @@ impl Notes {
         Ok(Self { path, earlier, noted: Noted::default() })
     }
 
-    /// Fills in a shape that was deleted before this run opened.
     pub(crate) fn hear(&mut self, event: &mut Event) {
         match event {
             Event::Saved { ticket, .. } => self.noted.saved(*ticket),
-            Event::Lost(loss) if loss.deleted && loss.remake.is_empty() => {
-                if let Some(note) = self.earlier.get(&loss.identity) {
-                    loss.recognise(note);
-                }
-            }
+            Event::Lost(loss) => self.fill_in(loss),
             _ => {}
+        }
+    }
+
+    /// Fills in a shape that was deleted before this run opened.
+    pub(crate) fn fill_in(&self, loss: &mut Loss) {
+        if let Some(note) =
+            self.earlier.get(&loss.identity).filter(|_| loss.deleted && loss.remake.is_empty())
+        {
+            loss.recognise(note);
         }
     }
 

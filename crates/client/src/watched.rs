@@ -1,6 +1,7 @@
 //! The client folder's `watched`: the [keepsake](LocalCopy::keepsake) by which a later run hears what became of saved edits.
 //!
-//! It is written before the journal drops any, soon after it has become stale, and when the client closes.
+//! It is written before the journal drops any, soon after it has become stale, and when the client closes. A line follows
+//! for each notice that is [untold](crate::untold).
 
 use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
@@ -8,7 +9,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use loft_copy::LocalCopy;
+use loft_copy::{LocalCopy, Notice};
 use loft_durable::Replacement;
 
 const RENEW_AFTER: Duration = Duration::from_millis(500);
@@ -25,19 +26,21 @@ pub(crate) struct Watched {
 }
 
 impl Watched {
-    /// Has a copy, whose layout is open, go on watching what earlier runs did.
-    pub(crate) fn inherit(dir: &Path, copy: &mut LocalCopy) -> Result<Self> {
+    /// Has a copy, whose layout is open, go on watching what earlier runs did. Also returns what they left untold.
+    pub(crate) fn inherit(dir: &Path, copy: &mut LocalCopy) -> Result<(Self, Vec<Notice>)> {
         let (path, renewed) = (dir.join("watched"), Instant::now());
         let watched =
             Self { path: path.clone(), is_stale: false, renewed, written: Arc::new(renewed.into()) };
         let bytes = match std::fs::read(&path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(watched),
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok((watched, Vec::new())),
             result => result.with_context(|| format!("cannot read {}", path.display()))?,
         };
-        if let Err(error) = copy.inherit(&String::from_utf8_lossy(&bytes)) {
+        let text = String::from_utf8_lossy(&bytes);
+        let mut lines = text.lines();
+        if let Err(error) = copy.inherit(lines.next().unwrap_or_default()) {
             tracing::warn!("{} is damaged, so earlier runs' edits are not watched: {error}", path.display());
         }
-        Ok(watched)
+        Ok((watched, lines.filter_map(|line| serde_json::from_str(line).ok()).collect()))
     }
 
     pub(crate) fn is_due(&self, copy: &LocalCopy) -> bool {
@@ -46,9 +49,13 @@ impl Watched {
     }
 
     /// The write that brings the file up to date.
-    pub(crate) fn renewal(&mut self, copy: &LocalCopy) -> impl FnOnce() -> Result<()> + use<> {
+    pub(crate) fn renewal(
+        &mut self,
+        copy: &LocalCopy,
+        untold: Vec<Notice>,
+    ) -> impl FnOnce() -> Result<()> + use<> {
         (self.is_stale, self.renewed) = (false, Instant::now());
-        let (path, keepsake, made, written) =
+        let (path, mut keepsake, made, written) =
             (self.path.clone(), copy.keepsake(), self.renewed, self.written.clone());
         move || {
             let mut written = written.lock().expect("a write does not panic");
@@ -56,6 +63,9 @@ impl Watched {
                 return Ok(());
             }
             *written = made;
+            for notice in &untold {
+                keepsake.extend(["\n", &serde_json::to_string(notice)?]);
+            }
             let write = || {
                 let replacement = Replacement::private(&path)?;
                 replacement.file().write_all(keepsake.as_bytes())?;

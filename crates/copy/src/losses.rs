@@ -1,7 +1,5 @@
 //! When a copy looks for [losses](loft_layout::Watch). The times here decide only how soon one is told.
 
-use std::collections::BTreeSet;
-
 use loft_layout::Watch;
 
 use crate::wait::Phase;
@@ -32,18 +30,6 @@ impl LocalCopy {
     /// Goes on watching the edits in an earlier copy's [keepsake](Self::keepsake). The layout must be open.
     pub fn inherit(&mut self, keepsake: &str) -> Result<(), impl std::error::Error + use<>> {
         self.watch.inherit(&self.layout, keepsake)
-    }
-
-    /// Reports the rejections that came while no earlier copy ran. Call it once, after inheriting from them all.
-    pub fn report_unheard(&mut self) {
-        let unheard = self.watch.unheard_rejections(&self.layout, self.own.writers());
-        // Some may have come just behind the layout.
-        let queued = BTreeSet::from_iter(self.events.iter().filter_map(|event| match event {
-            Event::Verdict { verdict, .. } => Some(verdict.id),
-            _ => None,
-        }));
-        let unheard = unheard.into_iter().filter(|it| !self.own.delivers(it.id) && !queued.contains(&it.id));
-        self.events.extend(unheard.map(|it| Event::Verdict { verdict: Box::new(it), own: false }));
     }
 
     /// Whether a server is taking its edits.

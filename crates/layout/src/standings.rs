@@ -33,7 +33,8 @@ impl Standings {
 }
 
 impl Rejection {
-    pub(crate) fn verdict(&self) -> Verdict {
+    /// The verdict that it is.
+    pub fn verdict(&self) -> Verdict {
         Verdict { id: self.id, constraint: self.constraint.clone(), rejection: Some(self.clone()) }
     }
 }

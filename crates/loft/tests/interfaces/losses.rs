@@ -1,7 +1,7 @@
 //! Both authors hear of work that one of them wiped unseen.
 
 use std::io::{BufRead, BufReader, Write};
-use std::process::Stdio;
+use std::process::{Child, Stdio};
 use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
@@ -229,4 +229,47 @@ fn runs_that_are_killed_hand_on_their_work_and_what_they_have_told() {
     let mut ana = yard.user_with(0, &["--dir", "folder"]);
     ana.sync();
     assert!(ana.client.unclaimed.iter().all(|it| it["event"] != "overridden"));
+}
+
+#[test]
+fn notices_that_a_killed_run_had_yet_to_print_are_printed_by_the_next() {
+    let yard = Yard::small();
+    let (mut ana, mut ben) = (yard.user_with(0, &["--dir", "folder"]), yard.user(0));
+    let shapes = Vec::from_iter((10..30).map(|number| format!("S{number}")));
+    ben.boxes(&shapes.join(" "));
+    converge(&mut [&mut ana, &mut ben]);
+    ben.go("offline");
+    ana.go("offline");
+    // A journal with over 1 MiB of saved edits is emptied as soon as a run opens.
+    for letter in ["a", "b", "c", "d"] {
+        ana.set(Value::from_iter(shapes.iter().map(|it| (format!("{it}.label"), letter.repeat(16_000)))));
+    }
+    drop(ana);
+    let journal = yard.dir.path().join("folder/journal");
+    let full = std::fs::read(&journal).unwrap();
+    let start = || {
+        let mut command = yard.command(&["client", "--site", &yard.site(0), "--dir", "folder"]);
+        command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap()
+    };
+    let finish = |mut run: Child| {
+        writeln!(run.stdin.take().unwrap(), "{}", json!({"op": "sync"})).unwrap();
+        let lines = json_lines(&success(run.wait_with_output().unwrap()));
+        Vec::from_iter(lines.iter().filter(|it| it["event"] == "overridden").map(|it| it["shape"].clone()))
+    };
+    assert_eq!(finish(start()), [""; 0]);
+    std::fs::write(&journal, &full).unwrap();
+    shapes.iter().for_each(|shape| ben.delete(shape));
+    ben.go("online");
+    ben.sync();
+
+    // Nobody reads its output, and the notices do not fit in the pipe.
+    let (mut stuck, deadline) = (start(), Instant::now() + PATIENCE);
+    while std::fs::read(&journal).unwrap().len() >= full.len() && Instant::now() < deadline {
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    stuck.kill().unwrap();
+    stuck.wait().unwrap();
+    assert!(std::fs::read(&journal).unwrap().len() < full.len(), "the journal is not emptied");
+    assert_eq!(finish(start()), shapes);
+    assert_eq!(finish(start()), [""; 0]);
 }
