@@ -75,7 +75,9 @@ pub fn loss(loss: &Loss, restore: Option<Refit>, id: Option<&str>) -> ObjectWrit
     };
     let event = event.raw("restore", &crate::edit_json(&Request::Batch(requests)));
     let event = event.optional("left_out", (!left_out.is_empty()).then_some(left_out));
-    if later.is_empty() { event } else { event.raw("later", &crate::edit_json(&Request::Batch(later))) }
+    // What holds once the other shapes are back is not known, so no tie is left to depend on another.
+    let later = Vec::from_iter(later.iter().map(crate::edit_json));
+    if later.is_empty() { event } else { event.raw("later", &format!("[{}]", later.join(","))) }
 }
 
 /// The values of some attributes, each once, with `null` for those that the layout lacks.

@@ -88,6 +88,8 @@ impl Layout {
         let mut reasons = Vec::new();
         // A refused formula may have added an attribute that another needs, so what is left is tried again.
         while items.iter().any(|it| stated(it).is_some()) {
+            #[cfg(test)]
+            tests::REHEARSALS.set(tests::REHEARSALS.get() + 1);
             let refusals = self.refused_ties(writer, &Request::Batch([before, items].concat()));
             let placed = |it: Refusal| Some((it.item?.checked_sub(before.len())?, it.message));
             let refused = BTreeMap::from_iter(refusals.into_iter().filter(&counts).filter_map(placed));
@@ -181,5 +183,28 @@ impl Layout {
             refit.requests.push(item);
         }
         refit
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    thread_local!(pub static REHEARSALS: Cell<usize> = const { Cell::new(0) });
+
+    #[test]
+    fn any_number_of_refused_ties_take_two_rehearsals() {
+        let lock = |at: usize| Request::Define {
+            constraint: format!("c{at}"),
+            eq: format!("A.x = {at}"),
+            adjust: None,
+            computes: None,
+        };
+        let shape = Request::Create { shape: "A".into(), kind: "box".into(), values: Vec::new() };
+        let mut ties = Vec::from_iter((0..100).map(lock));
+        let reasons = Layout::new().sift(Writer::from_random(1), &[shape], &mut ties, |_| true);
+        assert_eq!((ties, reasons.len(), REHEARSALS.get()), (vec![lock(0)], 99, 2));
     }
 }

@@ -182,8 +182,23 @@ fn constraints_that_wait_for_another_shape_do_not_clash_with_each_other() {
     edit(&mut later, event["restore"].take());
     let other = if loss.shape.unwrap() == "A" { "B" } else { "A" };
     edit(&mut later, json!({"op": "create", "shape": other, "kind": "box"}));
-    edit(&mut later, event["later"].take());
+    event["later"].as_array().unwrap().iter().for_each(|tie| edit(&mut later, tie.clone()));
     assert_eq!((event["left_out"].as_array().unwrap().len(), later.equations().len()), (1, 2));
+}
+
+#[test]
+fn a_tie_that_two_deleted_shapes_share_keeps_none_of_their_others_away() {
+    let (mut ana, mut ben) = pair(&["B.y = A.y", "C.w = A.w", "C.h = B.h"]);
+    assert!(["A", "B", "C"].iter().all(|shape| ana.set(shape, "label", "Inlet")));
+    let deletions = ["A", "B", "C"].map(|shape| json!({"op": "delete", "shape": shape}));
+    edit(&mut ben, json!({"op": "batch", "edits": deletions}));
+    ana.exchange(&mut ben);
+    let events = Vec::from_iter(ana.losses().iter().map(|loss| event(&ana, loss)));
+    events.iter().for_each(|event| edit(&mut ana, event["restore"].clone()));
+    for tie in events.iter().flat_map(|event| event["later"].as_array().expect("it is a list of edits")) {
+        _ = ana.host.edit(&loft_formats::parse_edit(&tie.to_string()).unwrap());
+    }
+    assert_eq!(ana.equations().len(), 3);
 }
 
 #[test]
