@@ -32,6 +32,7 @@ mod edit;
 mod envelope;
 mod equation;
 mod field;
+mod forgotten;
 mod forms;
 mod grounds;
 #[cfg(test)]
@@ -118,6 +119,7 @@ pub struct Layout {
     /// For each keep slot ever set, the removal or correction that set it last.
     slot_versions: rustc_hash::FxHashMap<loft_solver::Attr, Priority>,
     writers: rustc_hash::FxHashMap<Writer, writers::Progress>,
+    forgotten: forgotten::Forgotten,
     latest_time: u64,
     casualties: losses::Casualties,
     /// Whether edits that are made here write no [anchors]. It is no part of the state.

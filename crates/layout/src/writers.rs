@@ -14,6 +14,10 @@ impl Writer {
         Self((bits & Priority::MAX_WRITER).clamp(1, Priority::MAX_WRITER - 1))
     }
 
+    pub(crate) fn is_reserved(self) -> bool {
+        self != Self::from_random(self.0)
+    }
+
     /// Its number.
     pub fn get(self) -> u64 {
         self.0
@@ -68,7 +72,8 @@ impl Layout {
     /// Drops the retired writers, but for those that `own` accepts. For copies, whose servers keep retired
     /// writers' duplicates away from them.
     pub fn forget_retired(&mut self, own: impl Fn(Writer) -> bool) {
-        self.writers.retain(|&writer, progress| !progress.retired || own(writer));
+        let retired = self.writers.extract_if(|&writer, progress| progress.retired && !own(writer));
+        self.forgotten.extend(retired.map(|(writer, progress)| (writer, progress.time)));
     }
 
     /// The writers, not yet retired, whose last edit is from before a time, each with that edit's number.

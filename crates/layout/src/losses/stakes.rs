@@ -8,12 +8,14 @@ use serde::{Deserialize, Serialize};
 
 use super::remakes::Neighbours;
 use crate::edit::PARTS_PER_OP;
+use crate::forgotten::Forgotten;
 use crate::{Field, Id, Layout, Op, Priority, Request, ShapeView, Value, Writer, WrittenBy, shown_values};
 
 /// The edits that a layout had applied at some moment.
 #[derive(Clone, Debug, Default)]
 pub struct Sight {
     times: Arc<FxHashMap<Writer, u64>>,
+    forgotten: Forgotten,
     pub(super) spares_followers: bool,
     pub(super) brings_back: Vec<Id>,
 }
@@ -34,11 +36,14 @@ impl Sight {
         self.times.is_empty()
     }
 
-    /// Whether it had an edit that `layout` has now. One whose writer is retired, and so may have been forgotten, is long past.
+    /// Whether it had an edit that `layout` has now, even if its writer was retired then, or is now. A correction is no
+    /// writer's edit, and counts as had.
     pub fn includes(&self, layout: &Layout, priority: Priority) -> bool {
+        let is_edit =
+            || layout.writers.contains_key(&priority.writer()) || layout.forgotten.includes(priority);
         match self.times.get(&priority.writer()) {
             Some(&time) => priority.time() <= time,
-            None => layout.writers.get(&priority.writer()).is_none_or(|it| it.retired),
+            None => self.forgotten.includes(priority) || !is_edit(),
         }
     }
 }
@@ -248,7 +253,7 @@ impl Layout {
     /// The edits that it has applied by now.
     pub fn sight(&self) -> Sight {
         let times = self.writers.iter().map(|(&writer, progress)| (writer, progress.time)).collect();
-        Sight { times: Arc::new(times), spares_followers: false, brings_back: Vec::new() }
+        Sight { times: Arc::new(times), forgotten: self.forgotten.clone(), ..Sight::default() }
     }
 
     /// Whoever can name a shape has seen the edit that made it, so its first values are never at stake.

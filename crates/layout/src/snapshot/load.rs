@@ -5,6 +5,7 @@
 use loft_solver::{
     Attr, Con, ERROR, MAX_HANDLES, MAX_RAW, MAX_STAMPS, MAX_TEXT_BYTES, Texts, try_in_batches,
 };
+use rustc_hash::FxHashMap;
 
 use super::{Bookkeeping, COLUMNS, Col, HAS_SLOT, MAGIC, REWRITTEN, VALUE_COLUMNS, value_column};
 use crate::columns::Reader;
@@ -15,7 +16,7 @@ use crate::registry::Registry;
 use crate::shapes::append::{HeldField, HeldKind};
 use crate::unwritten::FIRST_WRITTEN;
 use crate::writers::Progress;
-use crate::{DecodeError, Field, Id, Layout, Priority, Template, WrittenBy, envelope};
+use crate::{DecodeError, Field, Id, Layout, Priority, Template, Writer, WrittenBy, envelope};
 
 /// For each constraint. A snapshot that states more must have them before it is given the room.
 const MOST_RESERVED_TERMS: usize = 8;
@@ -31,7 +32,13 @@ impl Layout {
             latest_time <= LATEST_TIME && writers.iter().all(|entry| in_range(&entry.1)),
             "a time is out of range",
         )?;
-        let mut loader = Loader { layout: Self::new(), columns, writers: Vec::new(), texts: Vec::new() };
+        let mut loader = Loader {
+            layout: Self::new(),
+            columns,
+            writers: Vec::new(),
+            texts: Vec::new(),
+            lasts: Lasts::default(),
+        };
         loader.layout.latest_time = latest_time;
         loader.layout.writers = writers.into_iter().collect();
         loader.layout.rejections = rejections.into_iter().map(|r| ((r.id.writer(), r.id), r)).collect();
@@ -88,7 +95,25 @@ fn load_texts(column: &mut Reader, most: usize, texts: &mut Texts) -> Result<Vec
     Ok(values)
 }
 
+/// The time of each writer's last edit of which the snapshot holds something.
+#[derive(Default)]
+struct Lasts {
+    times: FxHashMap<Writer, u64>,
+    edit: Priority,
+}
+
+impl Lasts {
+    #[inline]
+    fn note(&mut self, priority: Priority) {
+        if std::mem::replace(&mut self.edit, priority.with_part(0)) != self.edit {
+            let time = self.times.entry(priority.writer()).or_default();
+            *time = priority.time().max(*time);
+        }
+    }
+}
+
 struct Loader<'a> {
+    lasts: Lasts,
     layout: Layout,
     columns: Vec<Reader<'a>>,
     writers: Vec<u64>,
@@ -105,6 +130,7 @@ impl<'a> Loader<'a> {
     #[inline(always)]
     fn priority(&mut self, column: Col) -> Result<Priority, DecodeError> {
         let priority = self.columns[column as usize].take_priority(&mut self.writers)?;
+        self.lasts.note(priority);
         require(priority.time() <= self.layout.latest_time, "a priority is in the future").map(|()| priority)
     }
 
@@ -125,7 +151,12 @@ impl<'a> Loader<'a> {
         require(raw == ERROR || raw.abs() <= MAX_RAW, "a number is out of range").map(|()| raw)
     }
 
-    fn finish(self) -> Result<Layout, DecodeError> {
+    fn finish(mut self) -> Result<Layout, DecodeError> {
+        let Layout { checks, rejections, casualties, writers, forgotten, .. } = &mut self.layout;
+        let checks = checks.in_order().into_iter().map(|check| checks.get(check).id);
+        let ids = checks.chain(rejections.keys().map(|key| key.1)).chain(casualties.all().map(|it| it.id));
+        ids.for_each(|id| self.lasts.note(id));
+        forgotten.extend(self.lasts.times.into_iter().filter(|(writer, _)| !writers.contains_key(writer)));
         let is_read = self.columns.iter().all(|column| column.rest.is_empty());
         require(is_read, "bytes follow the snapshot").map(|()| self.layout)
     }
@@ -222,6 +253,8 @@ impl<'a> Loader<'a> {
 
     fn load_slot(&mut self, attr: Attr) -> Result<(), DecodeError> {
         let slot: Slot = self.column(Col::Slots).take()?;
+        self.lasts.note(slot.version);
+        slot.keep.iter().for_each(|(rank, _)| self.lasts.note(rank.lift));
         self.layout.set_slot(attr, Some(&slot));
         Ok(())
     }
