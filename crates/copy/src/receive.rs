@@ -357,7 +357,7 @@ fn merge<'a>(
         FeedItem::Ruling { number, ruling, .. } if *number > vector.rulings && !ruling.is_empty() => {
             let ruling: Ruling =
                 postcard::from_bytes(ruling).map_err(|error| format!("bad ruling {number}: {error}"))?;
-            layout.apply_ruling(&ruling).into_iter().map(Merged::Verdict).for_each(&mut report);
+            watch.apply_ruling(layout, &ruling).into_iter().map(Merged::Verdict).for_each(&mut report);
             if !ruling.retired.is_empty() {
                 report(Merged::Retirement);
             }

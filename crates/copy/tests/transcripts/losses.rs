@@ -1,6 +1,11 @@
 //! Who is told of a loss, by whichever way the other edit arrives.
 
-use crate::script::{Script, set};
+use std::collections::BTreeMap;
+
+use loft_layout::{Edit, Retention, Ruling, Trailing, Writer};
+use loft_wire::{FeedItem, ToCopy};
+
+use crate::script::{Script, define, set};
 
 const DELETE_A: &str = r#"{"op":"delete","shape":"A"}"#;
 
@@ -52,7 +57,7 @@ fn on_return(own: &str, theirs: &str, own_is_later: bool) -> [Vec<String>; 3] {
             _ => script.advance(),
         }
         match way {
-            0 => script.receive([script.welcome(), feed, loft_wire::ToCopy::CaughtUp]),
+            0 => script.receive([script.welcome(), feed, ToCopy::CaughtUp]),
             _ => script.serve(),
         }
         script.save_and_feed();
@@ -72,7 +77,7 @@ fn a_returning_laptop_hears_what_it_wiped() {
     assert_eq!(on_return(&set("A.x", 1), &set("A.x", 2), true), [["Overwrote #1 A.x"]; 3]);
     for own_is_later in [false, true] {
         assert_eq!(on_return(DELETE_A, &set("A.x", 2), own_is_later), [["Overwrote #1 A.x, deleted"]; 3]);
-        let tie = crate::script::define("c", "B.x = A.x");
+        let tie = define("c", "B.x = A.x");
         assert_eq!(on_return(DELETE_A, &tie, own_is_later), [["Overwrote #1 B.x = A.x, deleted"]; 3]);
     }
 }
@@ -110,4 +115,123 @@ fn a_snapshot_does_not_say_what_a_colleague_had_seen() {
     script.colleague(&set("A.x", 2));
     script.serve();
     assert_eq!(losses(&mut script), ["Overridden #1 A.x, perhaps knowingly"]);
+}
+
+/// The colleague has moved a value of their own by way of a constraint, long ago, and is retired.
+fn retire_after_a_move(script: &mut Script) -> Vec<ToCopy> {
+    let edits = [&set("A.x", 5), &define("c", "A.x = B.x"), &set("B.x", 7)];
+    let mut feeds = Vec::from_iter(edits.map(|edit| script.colleague(edit)));
+    let retired = vec![(Writer::from_random(99), 4)];
+    feeds.extend([script.judge(), script.rule(Ruling { retired, ..Ruling::default() })]);
+    feeds
+}
+
+#[test]
+fn old_work_of_a_writer_who_was_retired_and_has_come_back_is_not_taken_for_unseen() {
+    for was_open in [true, false] {
+        let mut script = if was_open { Script::open(|_| {}) } else { Script::dialling(|_| {}) };
+        let feeds = retire_after_a_move(&mut script);
+        if was_open {
+            script.receive(feeds)
+        } else {
+            script.serve()
+        }
+        script.idle_ms(10);
+        script.set("A.x", 9);
+        script.save_and_feed();
+        script.take_transcript();
+        script.colleague(&set("B.y", 1));
+        script.hang_up();
+        script.serve();
+        assert_eq!(losses(&mut script), [""; 0]);
+    }
+}
+
+#[test]
+fn work_by_a_writer_who_came_and_was_retired_while_a_copy_was_away_is_unseen() {
+    for is_retired in [false, true] {
+        let mut script = Script::open(|_| {});
+        let feeds = [script.colleague(&define("c", "A.x = B.x")), script.judge()];
+        script.receive(feeds);
+        let mut apart = script.saved.clone();
+        script.idle_ms(10);
+        let request = loft_formats::parse_edit(&set("B.x", 7)).unwrap();
+        let theirs =
+            apart.author(Writer::from_random(98), script.epoch_us + script.now_us, &request).unwrap();
+        script.idle_ms(10);
+        script.set("A.x", 9);
+        script.save_and_feed();
+        script.saved.apply(&theirs.edit);
+        script.batch(vec![theirs.edit.encode().into()]);
+        let retired = Vec::from_iter(is_retired.then_some((theirs.edit.writer, 1)));
+        script.rule(Ruling { retired, ..Ruling::default() });
+        script.hang_up();
+        script.serve();
+        assert_eq!(losses(&mut script), ["Overwrote #1 B.x"], "{is_retired}");
+    }
+}
+
+#[test]
+fn a_winner_hears_of_a_value_that_a_correction_moves_once_its_constraint_is_gone() {
+    let mut script = Script::open(|_| {});
+    let feeds = [script.colleague(&define("c", "B.x = A.x + 50")), script.judge()];
+    script.receive(feeds);
+    let (mut apart, mut trailing) = (script.saved.clone(), Trailing::rebase(script.saved.clone()));
+    let mut edit_apart = |script: &mut Script, json: &str| {
+        script.idle_ms(10);
+        let feed = script.saved_from(&mut apart, json);
+        script.idle_ms(10);
+        feed
+    };
+    let first = edit_apart(&mut script, &set("A.x", 100));
+    script.set("B.x", 900);
+    let feeds = [first, edit_apart(&mut script, r#"{"op":"remove","constraint":"c"}"#), script.save()];
+    for feed in &feeds {
+        let ToCopy::Feed(items) = feed else { unreachable!() };
+        let FeedItem::Batch { edits, .. } = &items[0] else { unreachable!() };
+        trailing.add(Edit::decode(&edits[0]).unwrap());
+    }
+    script.receive(feeds);
+    assert_eq!((losses(&mut script), script.mm("A.x")), (Vec::new(), 100));
+    let cut = trailing.cut(script.epoch_us + script.now_us, Some(Retention::ALL), &mut BTreeMap::new());
+    let ruling = script.rule(Ruling { corrections: cut.unwrap().corrections, ..Ruling::default() });
+    script.receive([ruling]);
+    assert_eq!((losses(&mut script), script.mm("A.x")), (vec!["Overwrote #1 A.x".into()], 850));
+}
+
+#[test]
+fn a_value_that_its_own_author_had_replaced_is_not_lost() {
+    let mut script = Script::open(|_| {});
+    let feeds = [script.colleague(&define("c", "B.x = A.x + 50")), script.judge()];
+    script.receive(feeds);
+    let mut apart = script.saved.clone();
+    let edits = [set("B.x", 1), set("B.x", 2), set("A.x", 3)];
+    let feeds = edits.map(|edit| script.saved_from(&mut apart, &edit));
+    script.idle_ms(10);
+    script.set("A.x", 9);
+    script.receive(feeds);
+    assert_eq!(losses(&mut script), ["Overwrote #1 A.x"]);
+}
+
+#[test]
+fn a_loss_is_not_told_again_at_each_reload_while_its_edit_is_unsaved() {
+    let (tie, first, second) = (define("c", "B.x = A.x"), set("A.x", 1), set("A.x", 2));
+    let clashes =
+        [(DELETE_A, &*tie), (&tie, DELETE_A), (DELETE_A, &second), (&first, DELETE_A), (&first, &second)];
+    for ((own, theirs), own_is_later) in clashes.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut script = Script::open(|_| {});
+        let early = own_is_later.then(|| script.colleague(theirs));
+        script.idle_ms(10);
+        script.edit(own);
+        script.idle_ms(10);
+        let feed = early.unwrap_or_else(|| script.colleague(theirs));
+        script.receive([feed]);
+        let told = [(); 3].map(|()| {
+            script.colleague(&set("B.y", 1));
+            script.hang_up();
+            script.serve();
+            script.take_transcript().iter().filter(|line| line.starts_with("Over")).count()
+        });
+        assert_eq!(told, [1, 0, 0], "{own} {theirs} {own_is_later}");
+    }
 }

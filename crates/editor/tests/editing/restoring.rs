@@ -138,7 +138,7 @@ fn a_shape_that_was_deleted_with_its_neighbour_can_be_restored_alone() {
     ana.exchange(&mut ben);
     let mut events = Vec::from_iter(ana.losses().iter().rev().map(|loss| event(&ana, loss)));
     events.iter_mut().for_each(|event| edit(&mut ana, event["restore"].take()));
-    edit(&mut ana, events[0]["later"].take());
+    events[0]["later"].as_array().unwrap().iter().for_each(|tie| edit(&mut ana, tie.clone()));
     assert_eq!([ana.text("A.label"), ana.text("B.label")], ["Inlet", "Outlet"]);
     assert_eq!(ana.equations().len(), 1);
 }
@@ -513,9 +513,8 @@ fn heard_elsewhere(hers: Json, his: Json, hers_is_later: bool) -> Vec<String> {
     heard
 }
 
-/// A known issue. Her newest keepsake says that she had seen his write, though her edit had not.
+/// Her second copy had seen his write, though her edit had not.
 #[test]
-#[should_panic(expected = "the winner is not told")]
 fn a_winner_who_edits_at_a_site_that_lacks_her_work_and_reopens_hears_what_it_moved() {
     for does_edit in [false, true] {
         let (mut ana, mut ben) = pair(&["B.x = A.right + 200"]);
@@ -528,9 +527,12 @@ fn a_winner_who_edits_at_a_site_that_lacks_her_work_and_reopens_hears_what_it_mo
         let mut server = server_after(&start, [&ana, &ben]);
         heir.host.edits.iter().for_each(|edit| _ = server.apply(edit));
         server.solve();
-        let told = heir_of(&heir, 3_000, &server).told();
-        assert!(!does_edit || !told.is_empty(), "the winner is not told");
-        assert_eq!(told, ["Overwrote B.x"]);
+        let idle = heir_of(&heir, 2_600, &heir.host.layout);
+        for earlier in [&heir, &idle] {
+            let mut last = heir_of(earlier, 3_000, &server);
+            assert_eq!(last.told(), ["Overwrote B.x"]);
+            assert_eq!(heir_of(&last, 4_000, &server).told(), [""; 0]);
+        }
     }
 }
 

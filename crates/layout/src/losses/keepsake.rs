@@ -17,6 +17,7 @@ const MOST_KEPT: usize = 1_000;
 const UNRETIRED_US: u64 = 3_600_000_000;
 /// Of deleted shapes, and of earlier writers that are owed no verdict.
 const FEW_KEPT: usize = 100;
+const MOST_SIGHTS: usize = 4;
 
 #[derive(Default, Serialize, Deserialize)]
 #[serde(default)]
@@ -31,6 +32,8 @@ struct Keepsake {
     writers: Vec<(Writer, u64)>,
     /// The time of each writer's last edit that it had.
     seen: Vec<(Writer, u64)>,
+    /// The same for earlier copies whose work it still awaited, each with the time of that copy's last edit.
+    earlier_seen: Vec<(u64, Vec<(Writer, u64)>)>,
     deleted: Vec<Note>,
     /// The shapes of the newest work, each with the time up to which it has colleagues' changes.
     shapes: Vec<(Note, u64)>,
@@ -56,6 +59,8 @@ pub(super) struct Legacy {
     pub shapes: BTreeMap<Id, (Note, u64)>,
     /// The time of each writer's last edit that any of them had.
     seen: BTreeMap<Writer, u64>,
+    /// The same for those that had seen less than a later one, by the times of their last edits.
+    earlier_seen: BTreeMap<u64, BTreeMap<Writer, u64>>,
     definers: BTreeSet<Writer>,
     rejected: BTreeSet<Id>,
     /// Some of their work may have arrived since the last look.
@@ -79,8 +84,12 @@ impl Reported {
         }
     }
 
+    pub fn contains(&self, id: Id) -> bool {
+        self.newest.contains(&id)
+    }
+
     pub fn may_contain(&self, id: Id) -> bool {
-        self.newest.contains(&id) || (self.newest.len() == MOST_KEPT && self.newest.first() > Some(&id))
+        self.contains(id) || (self.newest.len() == MOST_KEPT && self.newest.first() > Some(&id))
     }
 }
 
@@ -128,11 +137,22 @@ impl Watch {
             definers: definers.into_iter().collect(),
             rejected: rejected.into_iter().collect(),
             seen,
+            earlier_seen: self.sights_of_awaited(layout),
             writers,
             defined_us: self.defined_time,
             removed: self.removals_to_hand_on(layout),
         };
         serde_json::to_string(&keepsake).expect("it is plain data")
+    }
+
+    /// What the earlier copies had seen whose writes the layout has yet to get. This one may have seen more since.
+    fn sights_of_awaited(&self, layout: &Layout) -> Vec<(u64, Vec<(Writer, u64)>)> {
+        let is_awaited = |it: &&Priority| !layout.has_seen(**it) && !layout.forgotten.includes(**it);
+        let Some(oldest) = self.legacy.writes.keys().find(is_awaited) else { return Vec::new() };
+        let last = self.forebears.values().max().filter(|_| !self.writers.is_empty());
+        let all = self.legacy.earlier_seen.iter().chain(last.map(|time| (time, &self.legacy.seen)));
+        let awaited = all.filter(|&(&time, _)| time >= oldest.time()).rev().take(MOST_SIGHTS);
+        awaited.map(|(&time, seen)| (time, Vec::from_iter(seen.clone()))).collect()
     }
 
     /// Those of some writers, the newest first, whose definitions await a verdict in the layout, or did when an earlier
@@ -172,6 +192,7 @@ impl Watch {
             names,
             writers,
             seen,
+            earlier_seen,
             deleted,
             shapes,
             told,
@@ -194,6 +215,9 @@ impl Watch {
         for (writer, time) in seen {
             self.legacy.seen.entry(writer).and_modify(|it| *it = time.max(*it)).or_insert(time);
         }
+        self.legacy
+            .earlier_seen
+            .extend(earlier_seen.into_iter().map(|(time, it)| (time, BTreeMap::from_iter(it))));
         self.legacy.deleted.extend(deleted.into_iter().rev());
         self.legacy.shapes.extend(shapes.into_iter().map(|it| (it.0.identity, it)));
         let names = BTreeMap::from_iter(names);
@@ -263,15 +287,14 @@ impl Watch {
         if !std::mem::take(&mut self.was_absent) {
             return;
         }
-        if let Some(&latest_us) = self.legacy.seen.values().max() {
-            let until_us = self.forebears.values().copied().max().unwrap_or(0);
-            let is_unseen = |write: Priority| {
-                let seen_us = self.legacy.seen.get(&write.writer()).copied();
-                write.time() > seen_us.unwrap_or(latest_us.saturating_sub(UNRETIRED_US))
-            };
-            let moved = self.moved_by_constraints(layout, until_us, is_unseen);
-            self.late.extend(moved.into_iter().filter(|it| !self.reported.may_contain(it.priority)));
+        let last_us = self.forebears.values().copied().max().unwrap_or(0);
+        let mut moved = self.moved_unseen(layout, last_us, &self.legacy.seen);
+        for (&until_us, seen) in &self.legacy.earlier_seen {
+            let is_by_then =
+                |write: &Stake| layout.latest_behind(write).is_some_and(|it| it.time() <= until_us);
+            moved.extend(self.moved_unseen(layout, until_us, seen).into_iter().filter(is_by_then));
         }
+        self.late.extend(moved);
         let news = Vec::from_iter(layout.casualties.all().filter(|it| !self.reported.may_contain(it.id)));
         for casualty @ &Casualty { id, shape, by, .. } in news {
             let has_won = by.map_or(self.deleted.entries.contains_key(&shape), |it| self.is_own(it));
@@ -287,6 +310,17 @@ impl Watch {
                 _ => {}
             }
         }
+    }
+
+    /// The colleagues' writes up to some time that a constraint has moved, and that are neither among the `seen` nor told.
+    fn moved_unseen(&self, layout: &Layout, until_us: u64, seen: &BTreeMap<Writer, u64>) -> Vec<Stake> {
+        let Some(&latest_us) = seen.values().max() else { return Vec::new() };
+        let is_news = |write: Priority| {
+            write.time()
+                > seen.get(&write.writer()).copied().unwrap_or(latest_us.saturating_sub(UNRETIRED_US))
+                && !self.reported.may_contain(write)
+        };
+        self.moved_by_constraints(layout, until_us, is_news)
     }
 
     pub(super) fn note_listed_tie(

@@ -29,6 +29,7 @@ mod refit;
 mod remakes;
 mod removals;
 mod review;
+mod rulings;
 mod seen;
 mod stakes;
 mod surprises;

@@ -167,9 +167,15 @@ impl Watch {
                     .and_then(|attr| layout.solver.group_of(attr))
                     .is_some_and(|it| groups.contains(&it))
         };
-        Vec::from_iter(self.late.extract_if(recent, is_superseded))
-            .into_iter()
-            .for_each(|it| self.note_moved(it));
+        for write in Vec::from_iter(self.late.extract_if(recent, is_superseded)) {
+            // What it had replaced must not pass for its writer's last word.
+            let is_replaced = |it: &mut Stake| {
+                (it.shape, &it.field, it.priority.writer()) == (write.shape, &write.field, edit.writer)
+                    && it.priority < write.priority
+            };
+            self.late.extract_if(self.late.len().saturating_sub(MOST_FRESH).., is_replaced).for_each(drop);
+            self.note_moved(write);
+        }
     }
 
     pub(super) fn note_write(

@@ -61,6 +61,7 @@ impl Watch {
     }
 
     /// Puts an unsaved own edit on top of a layout that was loaded, and may hold more than its author had seen.
+    /// A loss that was found before the reload is not found again.
     pub fn reapply(&mut self, layout: &mut Layout, edit: &Edit, ticket: u64) {
         if !layout.is_new(edit) {
             return;
@@ -82,7 +83,9 @@ impl Watch {
                 Op::Delete { shape: id } => match find(id) {
                     Some(shape) => {
                         stakes.add_deleted(layout, here, shape);
-                        let ties = layout.ties_unseen(shape, |it| seen.includes(it) || self.is_own(it));
+                        let ties = layout.ties_unseen(shape, |it| {
+                            seen.includes(it) || self.is_own(it) || self.reported.contains(it)
+                        });
                         unseen.extend(ties.into_iter().map(|(tie, eq)| (id.resolve(here), tie, eq)));
                     }
                     None => {
@@ -98,7 +101,7 @@ impl Watch {
                 _ => {}
             }
         }
-        self.strays.extend(layout.strays_in(edit));
+        self.strays.extend(layout.strays_in(edit).into_iter().filter(|it| !self.reported.contains(it.id)));
         layout.apply(edit);
         layout.solve();
         stakes.settle(layout);
@@ -148,7 +151,7 @@ impl Watch {
             } else if layout.is_followed_to(&write) {
                 self.tied_time = self.tied_time.max(edit.time);
                 self.tied.push_back(write);
-            } else if !seen.includes(other) {
+            } else if !(seen.includes(other) || again && self.reported.contains(other)) {
                 self.note_overwritten(layout, write, Some(ticket));
             }
         }
@@ -167,7 +170,7 @@ impl Watch {
                     let shape = shape.resolve(here);
                     let write = Stake { shape, field: field.clone(), priority, value: value.clone() };
                     let fate = layout.fate(&write);
-                    if again || fate != Fate::Fallen {
+                    if fate != Fate::Fallen || again && !self.reported.contains(priority) {
                         let name = layout.shape_with(shape).map(|shape| shape.name().into());
                         let name =
                             name.or_else(|| self.graves.get(&shape).map(|it| (*it.remains.name).into()));

@@ -116,6 +116,8 @@ impl Watch {
             {
                 // Its value shows only for as long as a constraint gives it that.
                 self.note_tied(write);
+            } else {
+                self.note_survivor(layout, write);
             }
         }
         self.locked_out = Default::default();

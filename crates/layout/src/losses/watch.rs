@@ -118,6 +118,8 @@ pub struct Watch {
     pub(super) late: Vec<Stake>,
     /// Those of them that were locked when they arrived.
     pub(super) locked_out: FxHashSet<Priority>,
+    /// The latest late writes that still showed once they were judged.
+    pub(super) survivors: VecDeque<Stake>,
     pub(super) suspects: Vec<Suspect>,
     pub(super) undos: Undos,
     /// The values changed by the solves that finding suspects has taken since the last review.
