@@ -171,32 +171,40 @@ fn work_by_a_writer_who_came_and_was_retired_while_a_copy_was_away_is_unseen() {
     }
 }
 
-#[test]
-fn a_winner_hears_of_a_value_that_a_correction_moves_once_its_constraint_is_gone() {
+/// The losses before and after the correction that takes `A.x` from 100 to 850. Each run of edits is own, or made apart.
+fn around_a_correction(runs: &[(bool, &[String])]) -> [Vec<String>; 2] {
     let mut script = Script::open(|_| {});
     let feeds = [script.colleague(&define("c", "B.x = A.x + 50")), script.judge()];
     script.receive(feeds);
     let (mut apart, mut trailing) = (script.saved.clone(), Trailing::rebase(script.saved.clone()));
-    let mut edit_apart = |script: &mut Script, json: &str| {
+    let mut feeds = Vec::new();
+    for (is_own, edit) in runs.iter().flat_map(|(is_own, edits)| edits.iter().map(move |it| (*is_own, it))) {
         script.idle_ms(10);
-        let feed = script.saved_from(&mut apart, json);
-        script.idle_ms(10);
-        feed
-    };
-    let first = edit_apart(&mut script, &set("A.x", 100));
-    script.set("B.x", 900);
-    let feeds = [first, edit_apart(&mut script, r#"{"op":"remove","constraint":"c"}"#), script.save()];
-    for feed in &feeds {
-        let ToCopy::Feed(items) = feed else { unreachable!() };
-        let FeedItem::Batch { edits, .. } = &items[0] else { unreachable!() };
-        trailing.add(Edit::decode(&edits[0]).unwrap());
+        if is_own { script.edit(edit) } else { feeds.push(script.saved_from(&mut apart, edit)) }
     }
-    script.receive(feeds);
-    assert_eq!((losses(&mut script), script.mm("A.x")), (Vec::new(), 100));
+    feeds.push(script.save());
+    for feed in feeds {
+        let ToCopy::Feed(items) = &feed else { unreachable!() };
+        let FeedItem::Batch { edits, .. } = &items[0] else { unreachable!() };
+        edits.iter().for_each(|edit| trailing.add(Edit::decode(edit).unwrap()));
+        script.queue([feed]);
+    }
+    let before = losses(&mut script);
+    assert_eq!(script.mm("A.x"), 100);
     let cut = trailing.cut(script.epoch_us + script.now_us, Some(Retention::ALL), &mut BTreeMap::new());
     let ruling = script.rule(Ruling { corrections: cut.unwrap().corrections, ..Ruling::default() });
     script.receive([ruling]);
-    assert_eq!((losses(&mut script), script.mm("A.x")), (vec!["Overwrote #1 A.x".into()], 850));
+    assert_eq!(script.mm("A.x"), 850);
+    [before, losses(&mut script)]
+}
+
+#[test]
+fn both_hear_of_a_value_that_a_correction_moves_once_its_constraint_is_gone() {
+    let edits = [[set("A.x", 100)], [set("B.x", 900)], [r#"{"op":"remove","constraint":"c"}"#.to_owned()]];
+    for (has_won, told) in [(true, "Overwrote #1 A.x"), (false, "Overridden #1 A.x")] {
+        let runs = [(!has_won, &edits[0][..]), (has_won, &edits[1]), (!has_won, &edits[2])];
+        assert_eq!(around_a_correction(&runs), [vec![], vec![told]]);
+    }
 }
 
 #[test]
@@ -234,4 +242,12 @@ fn a_loss_is_not_told_again_at_each_reload_while_its_edit_is_unsaved() {
         });
         assert_eq!(told, [1, 0, 0], "{own} {theirs} {own_is_later}");
     }
+}
+
+#[test]
+fn a_value_that_its_author_had_moved_is_not_lost_when_it_shows_until_a_correction() {
+    let moves = [set("A.x", 100), set("B.x", 900)];
+    let removal = [r#"{"op":"remove","constraint":"c"}"#.to_owned()];
+    assert_eq!(around_a_correction(&[(true, &moves), (false, &removal)]), [[""; 0]; 2]);
+    assert_eq!(around_a_correction(&[(false, &moves), (true, &removal)]), [[""; 0]; 2]);
 }

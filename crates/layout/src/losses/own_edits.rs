@@ -155,6 +155,9 @@ impl Watch {
                 self.note_overwritten(layout, write, Some(ticket));
             }
         }
+        for write in &stakes.resting {
+            self.claims.entry(write.priority).and_modify(|claim| claim.is_meant = true);
+        }
         stakes.keeps.iter().chain(&stakes.resting).for_each(|it| self.release(layout, &it.priority));
         for write in Vec::from_iter(stakes.faded.into_iter().filter(|it| !self.is_own(it.priority))) {
             let latest = layout.attr_of(write.shape, &write.field).and_then(|attr| layout.latest_write(attr));

@@ -1,6 +1,8 @@
-//! Finding a colleague's write that outlived an own edit which had not seen it, and falls to that edit after all.
+//! Values that show only until a ruling: a removal's keep holds what its author saw until a correction comes, and a definition
+//! holds others out until its verdict.
 //!
-//! A removal's keep holds what its author saw until a correction comes, and a definition holds others out until its verdict.
+//! A colleague's write that outlived an own edit may then fall to it after all. One that had been moved knowingly has only
+//! shown again in passing, and is not lost.
 
 use super::Watch;
 use super::stakes::{Fate, Stake};
@@ -10,15 +12,25 @@ use crate::{Layout, Ruling, Verdict};
 impl Watch {
     /// Applies a ruling, as [`Layout::apply_ruling`] does.
     pub fn apply_ruling(&mut self, layout: &mut Layout, ruling: &Ruling) -> Vec<Verdict> {
-        if self.survivors.is_empty() || (ruling.corrections.is_empty() && ruling.verdicts.rejected.is_empty())
+        if (ruling.corrections.is_empty() && ruling.verdicts.rejected.is_empty())
+            || (self.survivors.is_empty() && self.claims.is_empty())
         {
             return layout.apply_ruling(ruling);
         }
         layout.solve();
-        self.survivors
-            .retain(|it| layout.fate(it) == Fate::Source && !self.reported.may_contain(it.priority));
+        let is_moved =
+            |write: &Stake| layout.casualties.named.was_moved_in_sight(write.priority) == Some(true);
+        let stands = |write: &Stake| layout.fate(write) == Fate::Source;
+        self.survivors.retain(|it| stands(it) && !is_moved(it) && !self.reported.may_contain(it.priority));
+        let corrected = ruling.corrections.iter().filter_map(|it| layout.attr_of(it.shape, &it.field));
+        let claims = corrected.filter_map(|attr| self.claims.get(&layout.solver.written(attr).1));
+        let passing =
+            claims.filter(|it| it.has_rested && !it.is_meant && stands(&it.write) && is_moved(&it.write));
+        let passing = Vec::from_iter(passing.map(|it| it.write.priority));
+
         let verdicts = layout.apply_ruling(ruling);
         layout.solve();
+        passing.iter().for_each(|claim| self.release(layout, claim));
         let is_fallen = |write: &Stake| layout.fate(write) == Fate::Fallen;
         self.late.extend(self.survivors.iter().filter(|it| is_fallen(it)).cloned());
         self.survivors.retain(|it| !is_fallen(it));

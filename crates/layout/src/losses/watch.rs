@@ -31,6 +31,8 @@ pub(super) struct Claim {
     /// Its value had been moved by then, and that is dealt with. It cannot be lost until it shows again.
     pub rests: bool,
     pub has_rested: bool,
+    /// An own edit has brought it back since.
+    pub is_meant: bool,
     /// It showed when its edit was applied. One that was put on top of a snapshot may have fallen to that same edit.
     pub showed: bool,
     /// A colleague's write has left its value as it was, and it has that write's priority.
@@ -265,7 +267,7 @@ impl Watch {
         let is_own = |it: &Stake| self.is_own(it.priority);
         let keep = layout.keep_at_stake(attr).filter(|it| it.is_like(&claim.write));
         if latest == *priority || layout.attribute_view(attr).kept() == Some(*priority) {
-            (claim.follows, claim.rests, claim.has_rested) = (true, true, true);
+            (claim.follows, claim.rests, claim.has_rested, claim.is_meant) = (true, true, true, false);
         } else if let Some(keep) = keep.filter(|it| layout.fate(it) != Fate::Fallen) {
             (claim.is_lent, claim.write) = (!is_own(&keep), keep);
             claim.still_shows(layout);
@@ -300,6 +302,7 @@ impl Claim {
             follows: false,
             rests: false,
             has_rested: false,
+            is_meant: false,
             showed: true,
             is_lent: false,
         }
