@@ -10,7 +10,7 @@
 | A lost text kept the shape away, where a colleague had a number under that name. | The write had the bare name. | It comes back beside the other value, with `~text` or `~number`. |
 | A constraint `t` whose id was taken became `t_2`, and the real `t_2` was left out. | The new id was free only in the layout. | It avoids the edit's own ids too. |
 
-Stand-ins have no constraints, so `later` can still be refused for what its shapes are tied to once they are back.
+Stand-ins have no constraints, and a tie between two deleted shapes is in the `later` of both. So as one batch it could still be refused whole, and it is now a list of edits.
 Replacing the colleague's value of the other type was my first plan, but their formulas would then have read the wrong one.
 
-**Tests.** The last five in `crates/editor/tests/editing/restoring/remaking.rs`. None times the rehearsal: the one with many refusals passed before too.
+**Tests.** The last six in `crates/editor/tests/editing/restoring/remaking.rs`. `any_number_of_refused_ties_take_two_rehearsals` counts the rehearsals.

@@ -15,3 +15,5 @@
 **Cost.** A resent draft waits for every site if one of its definitions has been removed and its writer has been used again. An import's record is a byte or two longer.
 
 **Not covered.** A modified client of the same user can go on under a draft's writer without forking, and say that it has had the rejection.
+`nor_if_a_modified_client_has_gone_on_under_its_writer` is expected to fail. The layout is then the same as after an acceptance and a removal. Calling both `unknown` would wrong honest callers.
+Marking drafts' writers, so that servers keep their rejections, would take random bits from them and make forks likelier.

@@ -21,6 +21,4 @@ A copy that has inherited looks once at every attribute, and again after each ar
 A list that starts afresh, as after a restore, would have made every older move look unseen, so it says from when it is whole. Older writes are still judged by the guess.
 
 **Limits.** A copy cannot tell a write that has yet to arrive from one by a retired writer, so it awaits both until 1,000 newer ones push them out.
-A winner who edits at the lagging site and reopens once more before the heal has a newer table of writers, and does not hear of a value that she moved by way of a constraint. Its author does.
-`a_winner_who_edits_at_a_site_that_lacks_her_work_…` is expected to fail. Keeping the older table while work is awaited would call each follower that she has since moved in plain sight a loss,
-and a wait can be in vain. The tester's script for the first row passes on real processes.
+A winner who edits at the lagging site and reopens once more needs [the older table of writers too](a-winner-who-reopened-twice.md). The tester's script for the first row passes on real processes.

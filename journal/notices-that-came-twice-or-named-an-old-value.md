@@ -1,0 +1,8 @@
+# Notices that came twice, or named an old value
+
+| found by | how it showed | cause | fix |
+|---|---|---|---|
+| a model that was testing verdicts | While an edit was unsaved, each reload told its losses again. | Putting it on top of a snapshot found them afresh. | What has been reported is passed over there. |
+| random edits by two real clients | `overwrote` named a value that its own author had replaced. | Only a writer's last word counts. When they had moved that too, it was dropped, and the word before took its place. | Both are dropped. |
+
+**Tests.** `a_loss_is_not_told_again_at_each_reload_while_its_edit_is_unsaved` and `a_value_that_its_own_author_had_replaced_is_not_lost`.
