@@ -251,3 +251,55 @@ fn a_value_that_its_author_had_moved_is_not_lost_when_it_shows_until_a_correctio
     assert_eq!(around_a_correction(&[(true, &moves), (false, &removal)]), [[""; 0]; 2]);
     assert_eq!(around_a_correction(&[(false, &moves), (true, &removal)]), [[""; 0]; 2]);
 }
+
+#[test]
+fn nor_is_one_that_its_author_had_moved_by_a_constraint_that_is_gone_here() {
+    let mut script = Script::open(|_| {});
+    let feeds = [script.colleague(&define("c", "B.x = A.x + 50")), script.judge()];
+    script.receive(feeds);
+    let mut apart = script.saved.clone();
+    let feeds = [set("B.x", 1), set("A.x", 2)].map(|edit| script.saved_from(&mut apart, &edit));
+    script.idle_ms(10);
+    script.edit(r#"{"op":"remove","constraint":"c"}"#);
+    script.set("B.x", 9);
+    script.receive(feeds);
+    assert_eq!(losses(&mut script), [""; 0]);
+}
+
+#[test]
+fn a_winner_hears_of_a_value_that_falls_when_its_waiting_definition_is_accepted() {
+    let mut script = Script::open(|_| {});
+    let mut apart = script.saved.clone();
+    let theirs = [define("theirs", "A.x = B.x + 1"), set("A.x", 100)];
+    let theirs = theirs.map(|it| loft_formats::parse_edit(&it).unwrap());
+    let theirs = theirs.map(|it| apart.author(Writer::from_random(98), script.epoch_us, &it).unwrap().edit);
+    script.idle_ms(10);
+    script.edit(&define("own", "A.x = B.x + 3"));
+    script.save_and_feed();
+    let verdicts = script.saved.judge(&[]).unwrap();
+    theirs.iter().for_each(|edit| _ = script.saved.apply(edit));
+    let feed = script.batch(theirs.map(|it| it.encode().into()).into());
+    script.receive([feed]);
+    assert_eq!((losses(&mut script), script.mm("A.x")), (Vec::new(), 100));
+    let ruling = script.rule(Ruling { verdicts, ..Ruling::default() });
+    script.receive([ruling]);
+    assert_eq!((losses(&mut script), script.mm("A.x")), (vec!["Overwrote A.x".into()], 3));
+}
+
+/// A known issue. The removal frees the value, so the definition moves one that shows.
+#[test]
+#[should_panic(expected = "it is called lost")]
+fn a_value_that_its_author_had_moved_is_not_lost_to_a_colleague_who_frees_it_and_ties_it() {
+    let mut script = Script::open(|_| {});
+    let feeds = [script.colleague(&define("c", "B.x = A.x + 50")), script.judge()];
+    script.receive(feeds);
+    let mut apart = script.saved.clone();
+    script.set("B.x", 1);
+    script.idle_ms(10);
+    let theirs = [r#"{"op":"remove","constraint":"c"}"#.into(), define("d", "B.x = A.x + 3")];
+    let feeds = theirs.map(|edit| script.saved_from(&mut apart, &edit));
+    script.idle_ms(10);
+    script.set("A.x", 9);
+    script.receive(feeds);
+    assert!(losses(&mut script).iter().all(|it| !it.contains("B.x")), "it is called lost");
+}

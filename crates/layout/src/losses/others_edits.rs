@@ -156,16 +156,16 @@ impl Watch {
             }
         }
         let written = attrs.into_iter().filter_map(|attr| layout.solver.group_of(attr));
-        // A name may stand for writes to other groups too.
         let (seen, groups) = (Seen::by(edit), FxHashSet::from_iter(written));
         let recent = self.late.len().saturating_sub(MOST_FRESH)..;
+        let is_named = |it: &Stake| it.priority.writer() == edit.writer && seen.names(it.priority, false);
+        let named =
+            Vec::from_iter(self.late[recent.clone()].iter().filter(|it| is_named(it)).map(|it| it.priority));
+        // A name may stand for several writes of a large edit, and then only the group tells which is meant.
         let is_superseded = |write: &mut Stake| {
-            write.priority.writer() == edit.writer
-                && seen.names(write.priority, false)
-                && layout
-                    .attr_of(write.shape, &write.field)
-                    .and_then(|attr| layout.solver.group_of(attr))
-                    .is_some_and(|it| groups.contains(&it))
+            let is_other = |it: &Priority| *it != write.priority && it.time() == write.priority.time();
+            let group = || layout.solver.group_of(layout.attr_of(write.shape, &write.field)?);
+            is_named(write) && (!named.iter().any(is_other) || group().is_some_and(|it| groups.contains(&it)))
         };
         for write in Vec::from_iter(self.late.extract_if(recent, is_superseded)) {
             // What it had replaced must not pass for its writer's last word.

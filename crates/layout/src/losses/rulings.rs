@@ -12,7 +12,8 @@ use crate::{Layout, Ruling, Verdict};
 impl Watch {
     /// Applies a ruling, as [`Layout::apply_ruling`] does.
     pub fn apply_ruling(&mut self, layout: &mut Layout, ruling: &Ruling) -> Vec<Verdict> {
-        if (ruling.corrections.is_empty() && ruling.verdicts.rejected.is_empty())
+        let may_swap = !ruling.verdicts.is_empty() && layout.waiting.keys().next().is_some();
+        if (!may_swap && ruling.corrections.is_empty() && ruling.verdicts.rejected.is_empty())
             || (self.survivors.is_empty() && self.claims.is_empty())
         {
             return layout.apply_ruling(ruling);
