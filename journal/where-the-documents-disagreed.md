@@ -16,7 +16,7 @@ where it could keep the stronger statement, and the words only where it could no
 | D9, rollbacks | [`sync` waits](a-sync-after-an-unseen-rollback.md). |
 | D10, trimming | Both pages now say that logs grow while settlement waits for a site. |
 | D11, a folder's edits | A folder [always opens](edits-that-are-set-aside.md). Promise 1 says when an edit is handed back. |
-| D12, lost work | Most cases are fixed. The rest are known issues, such as [only the loser is told](only-the-loser-is-told.md). |
+| D12, lost work | Most cases are fixed. So is [only the loser is told](only-the-loser-is-told.md). The rest are known issues. |
 | D13, undo | [Undo is tried out](trying-an-undo-out.md). What one made offline wipes is listed as lost. |
 | D14, history | It [lists both sides](a-history-with-one-side.md) of a fork, and the exception is gone. |
 | D15, backups | "Backup" meant both a Loft backup and a copy of the data folders' files. The second now has other words. Both pages say that a backup names what it lacks. |

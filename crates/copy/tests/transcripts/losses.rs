@@ -253,7 +253,7 @@ fn a_value_that_its_author_had_moved_is_not_lost_when_it_shows_until_a_correctio
 }
 
 #[test]
-fn nor_is_one_that_its_author_had_moved_by_a_constraint_that_is_gone_here() {
+fn a_value_that_its_author_had_moved_by_a_constraint_that_is_gone_here_is_not_lost() {
     let mut script = Script::open(|_| {});
     let feeds = [script.colleague(&define("c", "B.x = A.x + 50")), script.judge()];
     script.receive(feeds);
