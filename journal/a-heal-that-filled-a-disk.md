@@ -10,7 +10,7 @@
 
 **Wrong guess.** The report said that a heal by a patch failed too, so I blamed the volumes and nearly gave up. In a rerun two of three servers came through it. The third had filled before the heal, on an overloaded machine. I did not find out why.
 
-**Still open.**
+**Left open then.** [A later entry](room-for-the-cut.md) fixes the first.
 
 | case | why |
 |---|---|

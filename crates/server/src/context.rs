@@ -25,7 +25,7 @@ pub(crate) struct Context {
     pub is_witness: bool,
     /// Whether its disk has stopped answering.
     pub is_hung: bool,
-    /// Whether it takes no more items, so that its disk keeps the room to catch up once a site that is away returns.
+    /// Whether it takes no more items, so that its disk keeps the room to catch up once settlement can go on.
     pub is_full: bool,
     /// Whether that room is all that it has, even if it takes items.
     pub is_cramped: bool,

@@ -55,10 +55,19 @@ impl Gaps {
         self.window_items.map_or(most, |items| most.min(items * windows))
     }
 
-    pub fn answered(&mut self, cx: &Context, peer: usize, id: u64, items: &[Arc<Item>]) {
+    /// A nearly full disk takes about a segment of the items at most.
+    pub fn answered(&mut self, cx: &Context, peer: usize, id: u64, items: &mut Vec<Arc<Item>>) {
         let edits = |item: &Arc<Item>| if let Item::Batch(batch) = &**item { batch.edits.len() } else { 0 };
-        let is_full =
-            items.iter().map(|item| item.size_bytes()).sum::<usize>() > Purpose::Gap.window_bytes(&cx.config);
+        let (mut window_bytes, mut size_bytes) = (Purpose::Gap.window_bytes(&cx.config), 0);
+        if cx.is_cramped {
+            window_bytes = window_bytes.min(cx.config.segment_bytes as usize);
+        }
+        items.retain(|item| {
+            let is_taken = !cx.is_cramped || size_bytes <= window_bytes;
+            size_bytes += item.size_bytes();
+            is_taken
+        });
+        let is_full = size_bytes > window_bytes;
         self.batch_edits =
             if is_full { (items.iter().map(edits).sum::<usize>() / items.len()) as u64 } else { 0 };
         self.window_items = is_full.then_some(items.len() as u64);

@@ -95,6 +95,11 @@ impl Join {
         cx.members.sets[cx.config.site()].iter().all(has_enough)
     }
 
+    /// Whether a peer in its reach has yet to confirm.
+    pub fn is_behind(&self, cx: &Context) -> bool {
+        cx.reachable().any(|peer| !self.has_confirmed(cx, peer))
+    }
+
     /// How long peers have had to answer.
     pub fn waited_us(&self, cx: &Context) -> u64 {
         self.started_us.map_or(0, |started_us| cx.since(started_us))

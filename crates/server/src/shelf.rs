@@ -21,6 +21,8 @@ use crate::workers::{ArchiveTask, Blobs};
 const LARGE_SHARE: u64 = 16;
 /// Volumes of past edits are smaller than segments, since the newest is in memory and in every checkpoint.
 const VOLUMES_IN_A_SEGMENT: u64 = 4;
+/// However fast the log grows, it takes only one part in so many of the room before that is measured again.
+const UNMEASURED_SHARE: u64 = 32;
 
 /// A place in the log.
 #[derive(Clone, Default)]
@@ -60,11 +62,14 @@ pub(crate) struct Shelf {
     large: Option<loft_wire::Position>,
     /// The live layout or its ledger has changed in a way that the log does not show.
     is_outdated: bool,
-    /// When the disk's free space was last asked for, and whether the answer has yet to come.
+    /// When the disk's free space was last asked for, how much may be written before the next time, and whether the
+    /// answer has yet to come.
     measured_us: u64,
+    unmeasured_until_bytes: u64,
     is_measuring: bool,
     /// How much had been written when the disk ran out of room, while it is.
     out_of_room_at: Option<u64>,
+    is_cramped: bool,
     is_full: bool,
 }
 
@@ -190,16 +195,23 @@ impl Shelf {
         self.out_of_room_at.is_some()
     }
 
-    /// Whether what others save has gone on filling the disk since, down to the room for checkpoints.
+    /// Whether it is down to the room for the cut that ends the wait, however much other sites save until then.
+    pub fn is_cramped(&self) -> bool {
+        self.is_cramped
+    }
+
+    /// Whether it is, and what others save has gone on filling the disk since it ran out of room.
     pub fn is_full(&self) -> bool {
         self.is_full
     }
 
     /// Has the disk's free space measured now and then, while the log is held up by what `settled` lacks.
     pub fn watch_room(&mut self, cx: &mut Context, settled: &Vector) {
+        let is_due = cx.since(self.measured_us) >= cx.config.silence_us
+            || self.written_bytes > self.unmeasured_until_bytes;
         if self.unsettled_bytes(settled) < cx.config.segment_bytes {
-            (self.out_of_room_at, self.is_full) = (None, false);
-        } else if !self.is_measuring && cx.since(self.measured_us) >= cx.config.silence_us {
+            (self.out_of_room_at, self.is_cramped, self.is_full) = (None, false, false);
+        } else if !self.is_measuring && is_due {
             (self.is_measuring, self.measured_us) = (true, cx.now_us());
             cx.work(ArchiveTask::MeasureRoom);
         }
@@ -210,10 +222,15 @@ impl Shelf {
         let sites = cx.members.serving_sites.len() as u64;
         let needed_bytes = self.reserve_bytes(cx) + sites * self.unsettled_bytes(settled);
         let room_bytes = free_bytes.saturating_sub(cx.config.disk_margin_bytes);
+        self.unmeasured_until_bytes = self.written_bytes + room_bytes / UNMEASURED_SHARE;
         let since = self.out_of_room_at.unwrap_or(self.written_bytes);
         (self.is_measuring, self.out_of_room_at) = (false, (room_bytes < needed_bytes).then_some(since));
-        self.is_full =
-            room_bytes < self.reserve_bytes(cx) && self.written_bytes >= since + cx.config.segment_bytes;
+        // It may begin that cut and then take over a peer's copy, and keeps all three sets of volumes until then.
+        let volume_bytes = 2 * self.retention(cx).total_bytes;
+        let cut_bytes =
+            (self.reserve_bytes(cx) + volume_bytes).saturating_add(cx.config.history_budget_bytes);
+        self.is_cramped = room_bytes < needed_bytes.min(cut_bytes);
+        self.is_full = self.is_cramped && self.written_bytes >= since + cx.config.segment_bytes;
     }
 
     /// The size of the log from the first finished segment that has something which `settled` lacks.

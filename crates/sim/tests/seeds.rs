@@ -177,21 +177,17 @@ fn assert_passes(seed: u64) {
     assert!(violation.is_none(), "{violation:?}");
 }
 
-/// This and the next two are known issues. See journal/three-seeds-in-a-hundred-thousand.md.
 #[test]
-#[should_panic(expected = "the servers are still changing")]
 fn a_lone_server_is_replaced_though_the_new_one_crashes_as_the_change_ends() {
     assert_passes(1_730_017_865);
 }
 
 #[test]
-#[should_panic(expected = "has 1 unsaved edits")]
 fn a_copy_that_opened_at_a_retiring_server_saves_while_its_site_is_cut_off() {
     assert_passes(1_730_000_138);
 }
 
 #[test]
-#[should_panic(expected = "twice")]
 fn a_clone_that_reloads_repeats_no_verdict() {
     assert_passes(2_990_015_937);
 }

@@ -176,15 +176,18 @@ impl Annals {
     }
 
     /// Closes a volume if one is due, and drops the oldest, but for those that an edit at `needed_us` needs.
+    ///
+    /// A step can be of any size, so a volume that is dropped at once is not written.
     pub fn bind(
         &mut self,
         retention: Retention,
         needed_us: u64,
         library: &mut dyn Library,
     ) -> io::Result<()> {
-        if !self.open.is_empty() && self.open.len() as u64 >= retention.volume_bytes {
-            let (name, size_bytes) = (Volume::name_of(&self.open), self.open.len() as u64);
-            library.write(&name, std::mem::take(&mut self.open))?;
+        let is_due = !self.open.is_empty() && self.open.len() as u64 >= retention.volume_bytes;
+        let closed = is_due.then(|| std::mem::take(&mut self.open));
+        if let Some(contents) = &closed {
+            let (name, size_bytes) = (Volume::name_of(contents), contents.len() as u64);
             self.volumes.push_back(Volume { name, from_us: self.open_from_us, size_bytes });
             self.open_from_us = self.upto_us;
         }
@@ -198,7 +201,7 @@ impl Annals {
         if self.horizon_us() > horizon_us {
             self.lifts = 0;
         }
-        Ok(())
+        closed.zip(self.volumes.back()).map_or(Ok(()), |(contents, it)| library.write(&it.name, contents))
     }
 
     /// The index of the first volume that an edit at this time needs.

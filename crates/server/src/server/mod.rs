@@ -6,6 +6,7 @@ mod inspect;
 mod patches;
 mod poll;
 mod reports;
+mod room;
 mod standing;
 mod whole;
 
@@ -251,8 +252,8 @@ impl Server {
                     decline(cx, reader, after, upto);
                 }
             }
-            Message::Items { id, items } => {
-                self.gaps.answered(cx, from, id, &items);
+            Message::Items { id, mut items } => {
+                self.gaps.answered(cx, from, id, &mut items);
                 let count = if cx.is_backlogged() { 0 } else { cx.replica.offer(&cx.config, items) };
                 if count > 0 {
                     self.is_answered = true;

@@ -231,6 +231,7 @@ impl Server {
         self.clock.wake(&mut self.cx);
         crate::pace::make_up(&mut self.cx);
         self.clock.adjust(&self.cx);
+        self.tick_room();
         self.tick_standing();
         self.tick_audit();
         if let Some(problem) = self.problem() {

@@ -14,14 +14,6 @@ fn has_two_sites(cx: &Context, is_reached: impl Fn(usize) -> bool) -> bool {
     cx.members.serving_sites.iter().filter(has_majority).count() >= 2
 }
 
-/// Whether neither this server nor any in its reach is in touch with most of some site. No cut can come then.
-fn is_a_site_away(cx: &Context) -> bool {
-    let is_reached = |server| {
-        server == cx.config.me || cx.reachable().any(|peer| !cx.peers[peer].unreached.contains(&server))
-    };
-    cx.members.serving_sites.iter().any(|&site| cx.majority_at(site, |it| is_reached(it).into()) == 0)
-}
-
 impl Server {
     /// Takes how long the oldest unfinished call to its disk has been waiting.
     pub fn set_disk_wait(&mut self, wait_us: u64) {
@@ -45,8 +37,6 @@ impl Server {
         if self.probation.take_if(|join| join.is_vouched_for(cx)).is_some() {
             (cx.is_witness, self.next_report_us) = (true, 0);
         }
-        cx.is_cramped = self.shelf.is_full();
-        cx.is_full = cx.is_cramped && is_a_site_away(cx);
         let own = self.settlement.place().done.rulings;
         // Where one site could commit alone, an arbiter must hear that two hold what it rules on.
         let is_blind = cx.members.is_lopsided

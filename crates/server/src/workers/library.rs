@@ -54,6 +54,8 @@ pub(super) struct Shelved {
     incoming: Vec<String>,
     /// Whether it may have volumes that nothing needs.
     is_untidy: bool,
+    /// The trailing copy's oldest volume when it was last weeded.
+    oldest: Option<String>,
 }
 
 fn names_in(trailing: &Trailing) -> impl DoubleEndedIterator<Item = &String> {
@@ -65,7 +67,7 @@ impl Shelved {
         let names =
             folder.blobs().into_iter().filter_map(|(name, _)| Some(name.strip_prefix(PREFIX)?.into()));
         let saved = names_in(saved).cloned().collect();
-        Self { names: names.collect(), folder, saved, incoming: Vec::new(), is_untidy: true }
+        Self { names: names.collect(), folder, saved, incoming: Vec::new(), is_untidy: true, oldest: None }
     }
 
     /// Notes that a checkpoint of this trailing copy is on disk.
@@ -123,9 +125,11 @@ impl Shelved {
 
     /// Removes the volumes that neither the trailing copy, nor its checkpoint, nor a copy that is being taken over has.
     pub fn weed(&mut self, trailing: &Trailing) -> Result<(), Error> {
-        if !std::mem::take(&mut self.is_untidy) {
+        let oldest = names_in(trailing).next();
+        if !std::mem::take(&mut self.is_untidy) && self.oldest.as_ref() == oldest {
             return Ok(());
         }
+        self.oldest = oldest.cloned();
         let kept: BTreeSet<&String> = names_in(trailing).chain(&self.saved).chain(&self.incoming).collect();
         let mut dropped = self.names.extract_if(.., |name| !kept.contains(name));
         dropped.try_for_each(|name| self.folder.remove_blob(&format!("{PREFIX}{name}")))

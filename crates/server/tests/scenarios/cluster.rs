@@ -13,6 +13,7 @@ use loft_wire::ToServer;
 use tempfile::TempDir;
 
 use crate::copy::Copy;
+use crate::disk::SmallDisk;
 
 pub const SECOND: u64 = 1_000_000;
 pub const STEP_US: u64 = 5_000;
@@ -26,6 +27,8 @@ struct Running {
 
 pub struct Node {
     pub dir: TempDir,
+    /// The size of its disk from its next start, if that is limited.
+    pub disk_bytes: Option<u64>,
     /// The roster in its cluster file.
     roster: Arc<Roster>,
     running: Option<Running>,
@@ -42,6 +45,7 @@ impl Node {
         let dir = TempDir::new().unwrap();
         Node {
             dir,
+            disk_bytes: None,
             roster,
             running: None,
             stalled: None,
@@ -318,7 +322,7 @@ impl Cluster {
 
     pub fn boot(&mut self, server: usize, is_new: bool) {
         let identity = identity(server);
-        let folder = Folder::lock(self.nodes[server].dir.path()).unwrap();
+        let folder = SmallDisk::lock(self.nodes[server].dir.path(), self.nodes[server].disk_bytes);
         let store = if is_new { Store::create(folder, &identity) } else { Store::open(folder, &identity) };
         self.starts += 1;
         let mut config = Config::of(server, self.nodes[server].roster.clone(), self.starts);

@@ -144,9 +144,7 @@ fn a_full_disk_does_not_log_all_that_it_has_shed_at_the_heal() {
     assert_all_catch_up(cluster, west);
 }
 
-/// A known issue: it sheds only while a site is out of reach.
 #[test]
-#[should_panic(expected = "its disk goes on filling")]
 fn a_full_disk_is_not_filled_while_settlement_waits_for_one_server() {
     let mut cluster = Cluster::tuned(3, 3, |config| {
         small_disk(config);
@@ -161,9 +159,7 @@ fn a_full_disk_is_not_filled_while_settlement_waits_for_one_server() {
     assert!(cluster.status(3).disk_bytes < before_bytes * 5 / 4, "its disk goes on filling");
 }
 
-/// A known issue: a new run logs what it lacks before it knows how little room it has.
 #[test]
-#[should_panic(expected = "its disk goes on filling")]
 fn nor_when_its_server_restarts_during_the_cut() {
     let (mut cluster, west) = with_small_disks_filled(|config| {
         small_disk(config);

@@ -1,0 +1,26 @@
+//! When a server that is short of room stops logging, so that its disk can take the cut that ends the wait.
+//!
+//! It sheds items only while no cut could come if it took them. So it never keeps itself waiting.
+
+use super::Server;
+use crate::context::Context;
+
+/// Whether most of some site are out of every peer's reach, or are not witnesses. No cut can come then.
+fn is_a_site_awaited(cx: &Context) -> bool {
+    let may_count = |server| match server {
+        _ if server == cx.config.me => cx.is_witness,
+        _ if cx.reaches(server) => cx.peers[server].is_witness,
+        _ => cx.reachable().any(|peer| !cx.peers[peer].unreached.contains(&server)),
+    };
+    cx.members.serving_sites.iter().any(|&site| cx.majority_at(site, |it| may_count(it).into()) == 0)
+}
+
+impl Server {
+    pub(super) fn tick_room(&mut self) {
+        let cx = &mut self.cx;
+        // It becomes a witness by taking what its peers had when they first heard of it.
+        let is_joining = || self.join.iter().chain(&self.probation).any(|join| join.is_behind(cx));
+        cx.is_full = self.shelf.is_full() && is_a_site_awaited(cx) && !is_joining();
+        cx.is_cramped = self.shelf.is_cramped();
+    }
+}

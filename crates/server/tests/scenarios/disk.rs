@@ -1,0 +1,67 @@
+//! A data folder on a disk of some size. A write past that panics.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use loft_store::{Disk, DiskFile, Folder, Stamp};
+
+pub struct SmallDisk {
+    folder: Arc<Folder>,
+    path: PathBuf,
+    size_bytes: u64,
+}
+
+impl SmallDisk {
+    pub fn lock(path: &Path, size_bytes: Option<u64>) -> Arc<dyn Disk> {
+        let folder = Folder::lock(path).unwrap();
+        match size_bytes {
+            Some(size_bytes) => Arc::new(Self { folder, path: path.into(), size_bytes }),
+            None => folder,
+        }
+    }
+
+    fn check(&self) -> u64 {
+        let files = self.path.read_dir().unwrap().map(Result::unwrap);
+        let sizes = BTreeMap::from_iter(files.map(|it| (it.file_name(), it.metadata().unwrap().len())));
+        let free_bytes = self.size_bytes.checked_sub(sizes.values().sum());
+        free_bytes.unwrap_or_else(|| panic!("the disk has overflowed: {sizes:?}"))
+    }
+}
+
+impl Disk for SmallDisk {
+    fn list(&self) -> io::Result<Vec<String>> {
+        self.folder.list()
+    }
+
+    fn create(&self, name: &str) -> io::Result<Box<dyn DiskFile>> {
+        self.folder.create(name)
+    }
+
+    fn open(&self, name: &str) -> io::Result<Box<dyn DiskFile>> {
+        self.folder.open(name)
+    }
+
+    /// Every new file ends with one, that of the manifest if not its own.
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.check();
+        self.folder.rename(from, to)
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.folder.remove(name)
+    }
+
+    fn sync_names(&self) -> io::Result<()> {
+        self.folder.sync_names()
+    }
+
+    fn stamp(&self, name: &str) -> io::Result<Stamp> {
+        self.folder.stamp(name)
+    }
+
+    fn free_bytes(&self) -> io::Result<u64> {
+        Ok(self.check())
+    }
+}

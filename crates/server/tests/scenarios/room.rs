@@ -1,0 +1,117 @@
+//! A site with large disks does not fill those of a site with small ones, while settlement waits or when it goes on.
+
+use loft_layout::{Request, Value};
+use loft_server::Config;
+
+use crate::arbiter::link;
+use crate::cluster::{Cluster, SECOND, STEP_US};
+use crate::copy::{remove, set};
+
+const KB: u64 = 1_000;
+const DISK_BYTES: u64 = 2_400 * KB;
+
+fn scaled(config: &mut Config) {
+    (config.segment_bytes, config.checkpoint_bytes, config.index_step_bytes) = (40 * KB, 80 * KB, 10 * KB);
+    (config.window_bytes, config.recent_bytes) = (20_000, 20_000);
+    (config.disk_budget_bytes, config.disk_margin_bytes) = (1_600 * KB, 150 * KB);
+}
+
+/// The same with volumes of the usual size, a small part of the budget.
+fn in_short_steps(config: &mut Config) {
+    scaled(config);
+    config.cut_step_edits = 5;
+}
+
+/// Three sites of three, of which the second has small disks. The east has a copy too.
+fn unequal(tune: fn(&mut Config)) -> (Cluster, usize, usize) {
+    let mut cluster = Cluster::unstarted(3, 3, tune);
+    (3..6).for_each(|server| cluster.nodes[server].disk_bytes = Some(DISK_BYTES));
+    cluster.servers().for_each(|server| cluster.boot(server, true));
+    cluster.until("it is ready", |it| it.servers().all(|at| it.status(at).witness) && it.arbiter().is_some());
+    let (west, east) = link(&mut cluster, 0, 6);
+    (cluster, west, east)
+}
+
+/// Saves more than a small disk holds, over minutes. A trailing copy's checkpoint may have the last 30 s of it.
+fn flood(cluster: &mut Cluster, copy: usize) {
+    cluster.step_us = SECOND / 10;
+    for step in 0..320 {
+        let values = vec![("C.label".into(), Value::Text(format!("{step:>8000}")))];
+        cluster.save(copy, Request::Set { values });
+        cluster.run(SECOND);
+    }
+    cluster.step_us = STEP_US;
+}
+
+/// The east moves A while it is cut off, and the west frees B without having seen that.
+fn flooded_during_a_cut(tune: fn(&mut Config)) -> (Cluster, usize) {
+    let (mut cluster, west, east) = unequal(tune);
+    cluster.isolate(&[6, 7, 8]);
+    cluster.save(east, set("A.x", 7));
+    cluster.save(west, remove("ab"));
+    flood(&mut cluster, west);
+    (cluster, west)
+}
+
+fn assert_all_settle(cluster: &mut Cluster, west: usize) {
+    cluster.sync(west);
+    cluster.until("all serve, and have settled", |it| {
+        let rulings = it.status(0).visible.rulings;
+        it.servers().all(|at| it.status(at).serving && it.status(at).trailing_rulings >= rulings)
+    });
+    let middle = cluster.open(3);
+    cluster.assert_agreed(&[west, middle]);
+}
+
+fn heal((mut cluster, west): (Cluster, usize)) {
+    cluster.cut.clear();
+    assert_all_settle(&mut cluster, west);
+    assert_eq!(cluster.copies[west].get("B.x"), Some(7));
+}
+
+#[test]
+fn a_full_disk_has_room_left_for_the_volumes_of_the_cut_that_ends_the_wait() {
+    heal(flooded_during_a_cut(in_short_steps));
+}
+
+#[test]
+fn a_volume_that_is_larger_than_all_that_is_kept_is_never_written() {
+    heal(flooded_during_a_cut(scaled));
+}
+
+#[test]
+fn full_servers_may_restart_during_the_cut_in_turn_or_together() {
+    for groups in [&[&[3][..], &[4], &[5]][..], &[&[3, 4, 5]]] {
+        let (mut cluster, west) = flooded_during_a_cut(in_short_steps);
+        for group in groups {
+            group.iter().for_each(|&server| cluster.crash(server));
+            group.iter().for_each(|&server| cluster.start(server));
+            cluster.until("they are witnesses", |it| group.iter().all(|&at| it.status(at).witness));
+        }
+        flood(&mut cluster, west);
+        heal((cluster, west));
+    }
+}
+
+/// A site has no majority of witnesses while one of its servers is down and another has restarted.
+#[test]
+fn full_disks_wait_for_one_server_and_then_end_the_wait_even_if_it_is_one_of_their_own() {
+    for (restarted, down) in [(7, 8), (4, 5)] {
+        let (mut cluster, west, _) = unequal(in_short_steps);
+        [restarted, down].into_iter().for_each(|server| cluster.crash(server));
+        cluster.start(restarted);
+        flood(&mut cluster, west);
+        cluster.start(down);
+        assert_all_settle(&mut cluster, west);
+    }
+}
+
+/// A known issue: every server keeps the same volumes, as many as the arbiter's budget allows.
+#[test]
+#[should_panic(expected = "the disk has overflowed")]
+fn a_disk_that_is_smaller_than_its_budget_is_not_filled_at_the_heal() {
+    heal(flooded_during_a_cut(|config| {
+        in_short_steps(config);
+        config.disk_budget_bytes = 10 * DISK_BYTES;
+    }));
+}
