@@ -15,12 +15,16 @@
 //! # Ok::<(), std::io::Error>(())
 //! ```
 
+mod turn;
+
 use std::fs::{self, File, Permissions};
 use std::io;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use tempfile::NamedTempFile;
+
+pub use self::turn::Turn;
 
 const PREFIX: &str = ".loft-new-";
 

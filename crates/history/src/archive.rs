@@ -85,6 +85,7 @@ impl History {
         }
         let mut wanted = Coverage::of(reached);
         wanted.join(&visible);
+        let held = held.without(&self.lock().wanted_back);
         Ok(Archive { _upkeep, parts, missing: wanted.without(&held).count() })
     }
 

@@ -30,6 +30,8 @@ const JOURNAL: &str = "journal";
 const MAX_RECENT_BYTES: u64 = 12 << 20;
 /// The budget has room for at least this many times the recent rows.
 const RECENT_SHARE: u64 = 16;
+/// Room is left for the journal and for a segment being written, in units of the recent rows' bound.
+const RESERVE: u64 = 3;
 
 /// How much is remembered.
 #[derive(Clone, Copy, Debug)]
@@ -49,6 +51,14 @@ impl Limits {
     pub(crate) fn recent_bytes(&self) -> u64 {
         MAX_RECENT_BYTES.min(self.budget_bytes / RECENT_SHARE)
     }
+
+    pub(crate) fn is_full(&self, segment_bytes: u64) -> bool {
+        segment_bytes.saturating_add(RESERVE * self.recent_bytes()) > self.budget_bytes
+    }
+
+    pub(crate) fn has_expired(&self, time_us: u64, now_us: u64) -> bool {
+        now_us.saturating_sub(time_us) > self.retention_us
+    }
 }
 
 /// A segment that a peer may copy.
@@ -60,6 +70,10 @@ pub struct Offer {
     pub coverage: Coverage,
     /// Whether it only says that they are past the retention.
     pub is_expired: bool,
+    /// The time of its newest edit.
+    pub newest_us: u64,
+    /// The size of its file.
+    pub size_bytes: u64,
 }
 
 /// A server's index of past edits. Every call blocks.
@@ -79,8 +93,14 @@ pub(crate) struct State {
     /// Each with its number, in order of their newest edits.
     pub segments: Vec<(u64, Arc<Segment>)>,
     pub have: Coverage,
+    /// Of those, the ones that it has forgotten and is to [get back](crate::regain).
+    pub wanted_back: Coverage,
+    /// The items that it has forgotten for lack of room since it was opened.
+    pub crowded_out: Coverage,
     /// The time up to which another server recorded in format 1.
     pub doubted_us: u64,
+    /// The segments that it was opened with, and has yet to read back.
+    pub unchecked: Vec<u64>,
     next_number: u64,
 }
 
@@ -98,7 +118,10 @@ impl History {
             recent_since_us: None,
             segments,
             have,
+            wanted_back: Coverage::default(),
+            crowded_out: Coverage::default(),
             doubted_us: 0,
+            unchecked: Vec::new(),
             next_number: 0,
         };
         for number in names.iter().filter_map(|name| name.parse().ok()) {
@@ -108,6 +131,7 @@ impl History {
                 Err(error) => state.discard_if_damaged(number, error)?,
             }
         }
+        state.unchecked = state.segments.iter().map(|(number, _)| *number).collect();
         if state.journal.has_format_1 {
             let mut rows = std::mem::take(&mut state.recent);
             if !rows.coverage.is_empty() {
@@ -127,14 +151,15 @@ impl History {
             {
                 tracing::warn!("the history leaves out {:?} {}: {error}", item.source(), item.seq());
             }
+            // Upkeep needs room for a segment twice over, here and at any peer that copies it.
+            if rows.size_bytes() as u64 >= self.limits.recent_bytes().max(1) {
+                state.add(&segment::pack(&mut std::mem::take(&mut rows), Detail::Whole)?)?;
+            }
         }
         if rows.coverage.is_empty() {
             return Ok(());
         }
         let coverage = rows.coverage.clone();
-        if rows.size_bytes() as u64 >= self.limits.recent_bytes() {
-            return state.add(&segment::pack(&mut rows, Detail::Whole)?).map(drop);
-        }
         if state.recent.size_bytes() as u64 >= self.limits.recent_bytes() {
             state.flush()?;
         }
@@ -197,9 +222,10 @@ impl History {
         if state.recent.coverage.is_empty() { Ok(()) } else { state.flush() }
     }
 
-    /// The items of a vector, with its sealed streams listed, that it neither has nor has forgotten on purpose.
+    /// The items of a vector, with its sealed streams listed, that it neither has nor has forgotten for good.
     pub fn missing(&self, visible: &Vector) -> Coverage {
-        Coverage::of(visible).without(&self.lock().have)
+        let state = self.lock();
+        Coverage::of(visible).without(&state.have.without(&state.wanted_back))
     }
 
     /// The segments that have something which a peer lacks, the newest first.
@@ -214,21 +240,38 @@ impl History {
             number: *number,
             coverage: segment.footer.coverage.clone(),
             is_expired: segment.footer.detail == Detail::Remains,
+            newest_us: segment.footer.newest_us,
+            size_bytes: segment.size_bytes,
         };
         Ok(useful.map(offer).collect())
     }
 
-    /// A segment's file, for a peer to [`adopt`](Self::adopt).
+    /// A segment's file, for a peer to [`adopt`](Self::adopt). A damaged one is an error, and is not offered again.
     pub fn read_segment(&self, number: u64) -> io::Result<Vec<u8>> {
+        self.check(number)?;
         let path = self.lock().path(number);
         std::fs::read(path)
+    }
+
+    /// Reads a segment back, outside the lock, and removes it if it is damaged.
+    pub(crate) fn check(&self, number: u64) -> io::Result<()> {
+        let segment = self.lock().segments.iter().find(|(it, _)| *it == number).cloned();
+        let outcome = segment.map_or(Ok(()), |(_, segment)| segment.check());
+        outcome.or_else(|error| self.lock().discard_if_damaged(number, error))
+    }
+
+    /// Edits up to this time may have been forgotten.
+    pub fn forgotten_us(&self) -> Option<u64> {
+        self.lock().with_detail(Detail::Remains).map(|(_, it)| it.footer.newest_us).max()
     }
 
     /// Checks and adds a peer's segment.
     pub fn adopt(&self, file: &[u8]) -> io::Result<()> {
         let mut state = self.lock();
         let (number, segment) = state.add(file)?;
-        segment.each(drop).or_else(|error| state.remove(&[number]).and(Err(error)))
+        segment.each(drop).or_else(|error| state.remove(&[number]).and(Err(error)))?;
+        state.wanted_back = state.wanted_back.without(&segment.footer.coverage);
+        Ok(())
     }
 
     /// What its files take.

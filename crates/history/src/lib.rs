@@ -14,6 +14,7 @@ mod coverage;
 mod history;
 mod journal;
 mod query;
+mod regain;
 mod rows;
 mod segment;
 mod upkeep;

@@ -18,8 +18,6 @@ use crate::segment::{self, Detail, Segment};
 const WHOLE_SHARE: u64 = 4;
 /// The most segments that are thinned into one.
 const MAX_MERGED: usize = 32;
-/// Room is left for the journal and for a segment being written, in units of the recent rows' bound.
-const RESERVE: u64 = 3;
 
 type Numbered = (u64, Arc<Segment>);
 
@@ -27,18 +25,23 @@ impl History {
     /// Does what its limits call for at this time. Call it every few seconds.
     pub fn tidy(&self, now_us: u64) -> io::Result<()> {
         let Ok(_upkeep) = self.upkeep.try_lock() else { return Ok(()) };
+        let unchecked = self.lock().unchecked.pop();
+        unchecked.map_or(Ok(()), |number| self.check(number))?;
         let mut state = self.lock();
         if !state.recent.coverage.is_empty()
             && now_us.saturating_sub(*state.recent_since_us.get_or_insert(now_us)) > DAY_US
         {
             state.flush()?;
         }
+        while let Some(number) = state.needless_remains() {
+            state.remove(&[number])?;
+        }
         // One a call, so that an upgrade holds nothing up.
         let is_outdated =
             |(_, it): &&Numbered| it.footer.has_format_1() && it.footer.detail != Detail::Remains;
         let mut upgrade =
             state.segments.iter().rfind(is_outdated).map(|it| (it.1.footer.detail, vec![it.clone()]));
-        while let Some((detail, sources)) = upgrade.take().or_else(|| self.next_chore(&state, now_us)) {
+        while let Some((detail, sources)) = upgrade.take().or_else(|| self.next_chore(&mut state, now_us)) {
             drop(state);
             let mut rewrite = Rewrite::default();
             let failure = sources.iter().find_map(|(number, segment)| {
@@ -62,13 +65,13 @@ impl History {
     }
 
     /// The segments to rewrite next, and as what.
-    fn next_chore(&self, state: &State, now_us: u64) -> Option<(Detail, Vec<Numbered>)> {
+    fn next_chore(&self, state: &mut State, now_us: u64) -> Option<(Detail, Vec<Numbered>)> {
         // Rulings have no time, so a segment of nothing else is given today's.
         if let Some(undated) = state.with_detail(Detail::Whole).find(|(_, it)| it.footer.newest_us == 0) {
             return Some((Detail::Whole, vec![undated.clone()]));
         }
         let limits = self.limits;
-        let is_full = state.segment_bytes() + RESERVE * limits.recent_bytes() > limits.budget_bytes;
+        let is_full = limits.is_full(state.segment_bytes());
         let mut whole_bytes: u64 = state.with_detail(Detail::Whole).map(|(_, it)| it.size_bytes).sum();
         let is_spare = |(_, segment): &&Numbered| {
             let is_spare = is_full && whole_bytes > limits.budget_bytes / WHOLE_SHARE;
@@ -81,7 +84,11 @@ impl History {
             return Some((Detail::Thinned, spare));
         }
         let oldest = state.segments.iter().find(|(_, segment)| segment.footer.detail != Detail::Remains)?;
-        let is_due = is_full || now_us.saturating_sub(oldest.1.footer.newest_us) > limits.retention_us;
+        if is_full {
+            state.crowded_out.join(&oldest.1.footer.coverage.with_all_before());
+            state.wanted_back = state.wanted_back.without(&state.crowded_out);
+        }
+        let is_due = is_full || limits.has_expired(oldest.1.footer.newest_us, now_us);
         is_due
             .then(|| (Detail::Remains, state.with_detail(Detail::Remains).chain([oldest]).cloned().collect()))
     }

@@ -462,3 +462,71 @@ fn both_sides_of_a_fork_are_listed_alike_in_whatever_order_they_came() {
     });
     assert_eq!((answers[0].len(), &answers[0]), (3, &answers[1]));
 }
+
+/// Copies what a peer remembers and this history has forgotten, and returns how many items that was.
+fn regain(history: &History, peer: &History, vector: &Vector, now_us: u64) -> u64 {
+    history.want_back(&peer.offers(&history.forgotten_early(now_us)).unwrap(), now_us);
+    let count = history.missing(vector).count();
+    fill(history, peer, vector);
+    history.tidy(now_us).unwrap();
+    assert!(history.missing(vector).is_empty());
+    count
+}
+
+#[test]
+fn what_a_wrong_date_made_it_forget_is_missing_once_a_peer_offers_it_and_then_comes_back() {
+    let (past, year_us) = (Past::of_drags(200), Limits::within(0).retention_us);
+    for now_us in [1_000 * SECOND, year_us + 300 * SECOND] {
+        let [(_one, history), (_other, peer)] = [(); 2].map(|()| recorded(&past.items, 1 << 19));
+        history.flush().and_then(|()| history.tidy(3 * year_us)).unwrap();
+        peer.tidy(now_us).unwrap();
+        assert_eq!(regain(&history, &peer, &past.vector, 3 * year_us), 0, "not while the date is wrong");
+        assert_eq!(regain(&history, &peer, &past.vector, now_us), past.items.len() as u64);
+        assert_eq!(history.ask(&about("S3")).unwrap(), peer.ask(&about("S3")).unwrap());
+        assert_eq!(regain(&history, &peer, &past.vector, now_us), 0);
+    }
+}
+
+#[test]
+fn a_smaller_history_gets_back_what_fits_and_copies_nothing_in_a_loop() {
+    let past = Past::of_drags(500);
+    for (budget_bytes, peer_bytes) in [(1 << 13, 1 << 16), (1 << 13, ROOMY), (1 << 16, 1 << 19)] {
+        let [(folder, history), (_other, peer)] =
+            [budget_bytes, peer_bytes].map(|it| recorded(&past.items, it));
+        assert_eq!(regain(&history, &peer, &past.vector, 0), 0);
+        history.flush().and_then(|()| history.tidy(u64::MAX)).unwrap();
+        drop(history);
+        let history = History::open(folder.path(), Limits::within(budget_bytes)).unwrap();
+        let counts = [(); 20].map(|()| regain(&history, &peer, &past.vector, 0));
+        assert!(counts[19] == 0 && counts.iter().sum::<u64>() <= past.items.len() as u64, "{counts:?}");
+        assert!(history.size_bytes() <= budget_bytes && (counts[0] > 0 || peer_bytes == ROOMY));
+    }
+}
+
+#[test]
+fn a_burst_of_items_makes_no_larger_segments_than_a_trickle() {
+    let past = Past::of_drags(500);
+    let [(_one, trickled), (_other, flooded)] = [&past.items[..], &[]].map(|items| recorded(items, 1 << 20));
+    flooded.record(&past.items).unwrap();
+    let all = recorded(&[], ROOMY).1.missing(&past.vector);
+    let largest = |it: &History| it.offers(&all).unwrap().iter().map(|it| it.coverage.count()).max().unwrap();
+    assert!(largest(&flooded) <= largest(&trickled));
+    assert_eq!(flooded.ask(&about("S3")).unwrap(), trickled.ask(&about("S3")).unwrap());
+}
+
+#[test]
+fn a_damaged_segment_is_found_soon_after_a_start_or_when_a_peer_asks_for_it() {
+    let past = Past::of_drags(60);
+    for is_asked in [false, true] {
+        let (folder, history) = recorded(&past.items, 1 << 19);
+        drop(history);
+        let file = File::options().write(true).open(folder.path().join("history.0000000001")).unwrap();
+        file.write_all_at(b"harm", 20).unwrap();
+        let history = History::open(folder.path(), Limits::within(1 << 19)).unwrap();
+        match is_asked {
+            true => assert!(history.read_segment(1).is_err()),
+            false => (0..100).for_each(|_| history.tidy(0).unwrap()),
+        }
+        assert!(!history.missing(&past.vector).is_empty());
+    }
+}

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use loft_cluster::ClusterFile;
-use loft_durable::{Replacement, target_of};
+use loft_durable::{Replacement, Turn, target_of};
 use loft_layout::Layout;
 use loft_node::Restore;
 use loft_release::backup::{Backup, Manifest};
@@ -78,7 +78,7 @@ async fn create(target: Target, path: &Path) -> Result<(Backup, bool)> {
     ensure!(!path.exists() || Backup::is_one(path)?, "that file exists, and is not a backup");
     let path = &if path.is_symlink() { target_of(path)? } else { path.to_owned() };
     let replacement = Replacement::private(path)?;
-    let mut answer = target.open().await?.call(|node| node.get("backup")).await?;
+    let mut answer = target.open_for_history().await?.call(|node| node.get("backup")).await?;
     let stopped = "the server stopped sending it";
     while let Some(chunk) = timeout(STALL, answer.chunk()).await.context(stopped)?.context(stopped)? {
         replacement.file().write_all(&chunk)?;
@@ -86,7 +86,7 @@ async fn create(target: Target, path: &Path) -> Result<(Backup, bool)> {
     replacement.file().rewind()?;
     let backup = Backup::check(replacement.file().try_clone()?).and_then(|it| Ok((it.layout()?, it)));
     let (layout, backup) = backup.context("the server's answer is unusable")?;
-    let mut place = path.to_owned();
+    let (_turn, mut place) = (Turn::beside(path)?, path.to_owned());
     for number in 1.. {
         let Some(reason) = reason_to_keep(&place, &backup.manifest, &layout)? else { break };
         eprintln!("loft: {} stays as it is: {}", place.display(), printable(&reason));

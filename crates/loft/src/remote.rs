@@ -1,5 +1,6 @@
 //! What the commands for releases, history and backups share: asking a server, and reading its answer.
 
+use std::cmp::Reverse;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -33,12 +34,21 @@ impl Target {
     pub async fn open(self) -> Result<Remote> {
         Remote::open(ClusterFile::read(&self.cluster)?, self.site).await
     }
+
+    /// The same, but of servers that are as fit it prefers the one whose history has forgotten the least.
+    pub async fn open_for_history(self) -> Result<Remote> {
+        Remote::choose(ClusterFile::read(&self.cluster)?, self.site, true).await
+    }
 }
 
 impl Remote {
     /// A long request cannot tell a frozen server from a busy one, so short ones first find whom to ask first: a
     /// server that has room, serves, has caught up and has an arbiter, or else the nearest to that.
-    pub async fn open(mut cluster: ClusterFile, site: Option<String>) -> Result<Remote> {
+    pub async fn open(cluster: ClusterFile, site: Option<String>) -> Result<Remote> {
+        Self::choose(cluster, site, false).await
+    }
+
+    async fn choose(mut cluster: ClusterFile, site: Option<String>, is_for_history: bool) -> Result<Remote> {
         let nodes =
             site.as_deref().map_or(Ok(Vec::from_iter(&cluster.nodes)), |site| cluster.nodes_at(site))?;
         let (mut best, mut failure) = (None, anyhow!("the cluster file lists no server"));
@@ -55,10 +65,11 @@ impl Remote {
             let fitness = (
                 !status.is_full,
                 status.server.map(|it| (it.serving, it.arbiter.is_some(), it.unfinished.is_none())),
+                Reverse(status.forgotten_us.filter(|_| is_for_history)),
             );
             best.take_if(|(best, _)| fitness > *best);
             best.get_or_insert((fitness, node.name.clone()));
-            if fitness == (true, Some((true, true, true))) {
+            if fitness == (true, Some((true, true, true)), Reverse(None)) {
                 break;
             }
         }

@@ -62,6 +62,9 @@ pub struct NodeStatus {
     /// How many batches' history no server has.
     #[serde(default)]
     pub lost_history: u64,
+    /// The time up to which its history may have forgotten edits.
+    #[serde(default)]
+    pub forgotten_us: Option<u64>,
     /// Only if `digest_at_us` asked for it.
     pub settled_digest: Option<SettledDigest>,
     /// Only if an administrator's `checkup` asked for it.
@@ -146,6 +149,7 @@ async fn of(node: &Node) -> NodeStatus {
         layout_bytes: server.as_ref().map(|_| crate::size::layout_bytes()),
         lost_releases: node.past.lost_releases(),
         lost_history: node.past.lost_history(),
+        forgotten_us: node.past.forgotten_us(),
         server,
         relay,
         settled_digest: None,

@@ -177,7 +177,12 @@ impl Restore {
         if self.manifest().history.is_empty() {
             return history.begin_at(&self.layout, vector);
         }
-        let stream = vector.iter().next().expect("a seed has one stream").stream;
-        self.backup.history().zip(1..).try_for_each(|(file, seq)| history.restore(file?, stream, seq))
+        // What it lacked comes before the last file, and so passes the retention with that.
+        let last = vector.iter().next().expect("a seed has one stream");
+        let numbers = (1..self.manifest().history.len() as u64).chain([last.seq]);
+        self.backup
+            .history()
+            .zip(numbers)
+            .try_for_each(|(file, seq)| history.restore(file?, last.stream, seq))
     }
 }

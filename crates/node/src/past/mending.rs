@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::future::join_all;
 use loft_history::{Coverage, History, RETENTION_US};
 use loft_layout::Layout;
 use loft_release::Digest;
@@ -35,6 +36,9 @@ pub(crate) struct Findings {
     pub(super) lost_releases: Vec<String>,
     /// The batches whose history no peer has either.
     pub(super) lost_history: u64,
+    pub(super) forgotten_us: Option<u64>,
+    /// The releases' states that could not be read, here or at a peer, since the last look.
+    unread: BTreeSet<Digest>,
 }
 
 impl Findings {
@@ -84,16 +88,22 @@ pub(super) async fn mend_history(node: Arc<Node>) {
     until_caught_up(&node).await;
     let (mut lost, mut silent) = (Coverage::default(), Silent::default());
     let (mut pause, mut tried) = (Duration::ZERO, Instant::now());
-    let mut publishing: Option<JoinHandle<()>> = None;
+    let (mut publishing, mut surveyed) = (None::<JoinHandle<()>>, None::<Instant>);
     loop {
         sleep(std::mem::replace(&mut pause, LOOK_INTERVAL)).await;
         let read = inspect(&node, |server| (server.extent().0, history_time_us(server))).await;
         let (Ok((visible, now_us)), Ok(stores)) = (read, node.past.stores()) else { continue };
+        if surveyed.is_none_or(|at| at.elapsed() >= LOST_INTERVAL) {
+            survey_history(&node, &stores, now_us).await;
+            surveyed = Some(Instant::now());
+        }
         let (here, there, wanted) = (node.clone(), stores.clone(), visible.clone());
         let look = aside::light(move || {
             here.past.shown.empty_into(&there.history)?;
             let history = &there.history;
             history.tidy(now_us).map(|()| {
+                let forgotten_us = history.forgotten_us();
+                here.past.findings.send_modify(|findings| findings.forgotten_us = forgotten_us);
                 (history.missing(&wanted), history.size_bytes(), history.needs_recall(), history.doubted_us())
             })
         });
@@ -136,6 +146,21 @@ pub(super) async fn mend_history(node: Arc<Node>) {
         }
         (pause, tried) = (Duration::ZERO, Instant::now());
     }
+}
+
+/// Tells the history what the peers in reach remember of the items that it may have forgotten too soon.
+async fn survey_history(node: &Node, stores: &Arc<Stores>, now_us: u64) {
+    let there = stores.clone();
+    let forgotten = aside::light(move || there.history.forgotten_early(now_us)).await;
+    if forgotten.is_empty() {
+        return;
+    }
+    let reachable = inspect(node, |server| server.status().reachable).await.unwrap_or_default();
+    let peers =
+        Vec::from_iter(peers::others(node).into_iter().filter(|peer| reachable.contains(&peer.index)));
+    let answers = join_all(peers.iter().map(|peer| peer.offers(node, &forgotten))).await;
+    let there = stores.clone();
+    aside::light(move || answers.iter().flatten().for_each(|it| there.history.want_back(it, now_us))).await;
 }
 
 /// After a failure, the history still needs it at the next look.
@@ -215,7 +240,10 @@ pub(super) async fn mend_releases(node: Arc<Node>) {
         let there = stores.clone();
         let held =
             BTreeSet::from_iter(aside::blocking(move || there.vault.states()).await.unwrap_or_default());
-        sound.retain(|state| held.contains(state));
+        node.past.findings.send_modify(|findings| {
+            sound.retain(|state| held.contains(state) && !findings.unread.contains(state));
+            findings.unread.clear();
+        });
         lost.retain(|state| wanted.contains(state));
         let mut unfetched = None;
         for state in &wanted - &sound {
@@ -296,6 +324,7 @@ pub(super) async fn release_file(
         }
     }
     loft_link::warn_sparingly(format_args!("{}, and this one cannot read it: {cause}", not_found(state)));
+    node.past.findings.send_modify(|findings| _ = findings.unread.insert(state));
     Err(silent)
 }
 

@@ -84,6 +84,7 @@ impl Past {
     pub fn open(&self, dir: &Path, config: &mut Config) -> io::Result<()> {
         let limits = Limits::within(config.disk_budget_bytes / HISTORY_SHARE);
         config.disk_budget_bytes -= limits.budget_bytes;
+        config.history_budget_bytes = limits.budget_bytes;
         config.observe = true;
         let lock = || self.stores.write().expect("a panic ends the process");
         let is_free = |stores: &mut Option<Arc<Stores>>| match stores.take().map(Arc::try_unwrap) {
@@ -96,6 +97,7 @@ impl Past {
         // After a disk error, work that the last server began must end before its files are opened again.
         once_released("the history", || is_free(&mut lock()))?;
         self.findings.send_replace(Findings::default());
+        self.shown.clear();
         let stores = Stores {
             history: History::open(dir, limits)?,
             vault: Vault::open(dir)?,
@@ -130,6 +132,11 @@ impl Past {
     /// How many batches' history no server has.
     pub fn lost_history(&self) -> u64 {
         self.findings.borrow().lost_history
+    }
+
+    /// The time up to which this server's history may have forgotten edits.
+    pub fn forgotten_us(&self) -> Option<u64> {
+        self.findings.borrow().forgotten_us
     }
 
     /// Makes the history of all that has been shown durable, blocking.
@@ -203,4 +210,21 @@ fn disk_problem(error: io::Error) -> Problem {
 
 fn unknown(message: String) -> Problem {
     Problem::new(StatusCode::NOT_FOUND, "unknown", message)
+}
+
+#[cfg(test)]
+mod tests {
+    use loft_server::{Decision, Item};
+
+    use super::*;
+
+    /// On a full disk, each new server shows its whole log, and none of it can be recorded.
+    #[test]
+    fn nothing_stays_queued_from_a_server_that_has_failed() {
+        let (past, folder) = (Past::default(), tempfile::tempdir().unwrap());
+        let item = Arc::new(Item::Ruling(Decision::default()));
+        past.shown.add(vec![item.clone()]);
+        past.open(folder.path(), &mut Config::new(0, vec![0], 0)).unwrap();
+        assert_eq!(Arc::strong_count(&item), 1);
+    }
 }

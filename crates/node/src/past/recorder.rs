@@ -48,6 +48,14 @@ impl Queue {
         }
     }
 
+    /// Forgets the last server's items. The next one shows again all that no checkpoint has.
+    pub(super) fn clear(&self) {
+        let (receiver, taken) = &mut *self.receiver.lock().expect("a panic ends the process");
+        receiver.try_iter().for_each(drop);
+        taken.clear();
+        self.size_bytes.store(0, Ordering::Relaxed);
+    }
+
     /// A question that follows this call sees all earlier items.
     pub(super) fn empty_into(&self, history: &History) -> io::Result<()> {
         let (receiver, taken) = &mut *self.receiver.lock().expect("a panic ends the process");

@@ -240,3 +240,15 @@ fn a_restored_cluster_has_the_rejections_that_a_repeated_import_lists() {
     let rejections = layout.last_edits().flat_map(|(it, ..)| layout.rejections_once_judged(it).unwrap());
     assert_eq!(Vec::from_iter(rejections.map(|it| it.constraint)), ["level"]);
 }
+
+#[test]
+fn a_backup_does_not_replace_one_that_another_command_is_just_putting_in_place() {
+    let cluster = Cluster::start(&["--sites", "1", "--servers", "1"]);
+    let (path, unreadable) = (beside(&cluster, "ship"), b"LOFT BACKUP\n");
+    let turn = loft_durable::Turn::beside(&path).unwrap();
+    let mut create = command(&cluster, "backup create ship").spawn().unwrap();
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    fs::write(&path, unreadable).unwrap();
+    drop(turn);
+    assert_eq!((create.wait().unwrap().code(), fs::read(&path).unwrap()), (Some(3), unreadable.into()));
+}

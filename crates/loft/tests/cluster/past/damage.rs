@@ -88,3 +88,19 @@ fn an_export_passes_over_a_server_that_cannot_write_a_temporary_file_or_says_so(
     assert!(failure_of(&mut command(&cluster, "export --site a")).contains("cannot use a temporary file"));
     assert!(cluster.log("a-1").contains("cannot use a temporary file"));
 }
+
+#[test]
+fn a_release_that_turns_out_to_be_damaged_everywhere_is_reported_as_lost() {
+    let cluster = Cluster::start(&["--sites", "1", "--servers", "1"]);
+    cluster.copy("a").save_box("A", 1);
+    run(&cluster, "release create r1");
+    cluster.wait_until_healthy();
+    // The server reads a new file back once.
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    let files = cluster.folder("a-1").read_dir().unwrap().map(Result::unwrap);
+    for file in files.filter(|it| it.file_name().to_string_lossy().starts_with("release.")) {
+        fs::write(file.path(), "harm").unwrap();
+    }
+    assert!(super::run_incomplete(&cluster, "backup create ship").contains("release r1"));
+    eventually("the status says so", || cluster.status()["lost_releases"] == serde_json::json!(["r1"]));
+}

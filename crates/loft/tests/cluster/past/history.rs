@@ -2,9 +2,10 @@
 
 use std::path::PathBuf;
 
+use loft_history::{History, Limits};
 use serde_json::{Value, json};
 
-use super::{command, json_of, run, run_incomplete, wipe};
+use super::{beside, command, json_of, run, run_incomplete, wipe};
 use crate::harness::{Api, Cluster, eventually, failure_of};
 
 fn files(cluster: &Cluster, node: &str, prefix: &str) -> Vec<PathBuf> {
@@ -12,6 +13,16 @@ fn files(cluster: &Cluster, node: &str, prefix: &str) -> Vec<PathBuf> {
     all.filter(|file| file.file_name().to_string_lossy().starts_with(prefix))
         .map(|file| file.path())
         .collect()
+}
+
+fn restart_with_all_forgotten(cluster: &mut Cluster, name: &str) {
+    cluster.kill(name);
+    let history = History::open(&cluster.folder(name), Limits::within(1 << 30)).unwrap();
+    history.flush().and_then(|()| history.tidy(1 << 62)).unwrap();
+    history.tidy(u64::MAX).unwrap();
+    drop(history);
+    cluster.restart(name);
+    cluster.wait_until_healthy();
 }
 
 #[test]
@@ -105,4 +116,49 @@ fn a_gap_that_no_peer_can_fill_is_reported() {
     });
     assert!(run_incomplete(&cluster, "status").contains("No server has the history of"));
     assert!(run_incomplete(&cluster, "history A").contains("INCOMPLETE: this server lacks"));
+
+    cluster.copy("a").save_box("B", 1);
+    run_incomplete(&cluster, "backup create gap");
+    let backup = beside(&cluster, "gap");
+    let mut restored =
+        Cluster::start(&["--sites", "1", "--servers", "1", "--restore", backup.to_str().unwrap()]);
+    run_incomplete(&restored, "history B");
+    restart_with_all_forgotten(&mut restored, "a-1");
+    assert_eq!(json_of(&restored, "history B")["missing_batches"], 0, "the gap passes the retention too");
+}
+
+#[test]
+fn a_server_that_forgot_by_a_wrong_date_gets_back_what_its_peers_remember() {
+    let mut cluster = Cluster::start(&["--sites", "1"]);
+    let mut copy = cluster.copy("a");
+    copy.save_box("A", 1);
+    copy.save(json!({"op": "set", "values": {"A.x": 2}}));
+    let ask = |cluster: &Cluster| Api::at(cluster, "a-2").get("history?shape=A&sync=true");
+    let before = ask(&cluster);
+    assert_eq!(before["changes"].as_array().unwrap().len(), 2);
+    restart_with_all_forgotten(&mut cluster, "a-2");
+    eventually("it remembers", || ask(&cluster)["changes"] == before["changes"]);
+}
+
+#[test]
+fn a_backup_is_taken_from_the_server_that_has_forgotten_the_least() {
+    let mut cluster = Cluster::start(&["--sites", "1"]);
+    cluster.kill("a-1");
+    cluster.file.nodes[0].command.extend(["--disk-budget-mb".into(), "1".into()]);
+    cluster.restart("a-1");
+    let (mut copy, mut noise) = (cluster.copy("a"), 1_u64);
+    copy.save_box("A", 1);
+    for _ in 0..150 {
+        let mut next = || {
+            noise = noise.wrapping_mul(0x5851_f42d_4c95_7f2d).wrapping_add(1);
+            format!("{noise:x}")
+        };
+        copy.save(json!({"op": "set", "values": {"A.label": String::from_iter((0..500).map(|_| next()))}}));
+    }
+    eventually("it has forgotten some", || Api::at(&cluster, "a-1").get("status")["forgotten_us"].is_u64());
+    eventually("a backup is from another", || {
+        let output = command(&cluster, "backup create all").output().unwrap();
+        let said = String::from_utf8_lossy(&output.stdout);
+        output.status.success() && !said.contains("from a-1")
+    });
 }
