@@ -1,6 +1,6 @@
 //! Finding the verdicts that came inside a snapshot or a patch, by comparing a copy's layout with what it was before.
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::{Edit, Id, Layout, Op, Rejection, Sight, Verdict};
 
@@ -18,15 +18,20 @@ enum Stage {
 pub struct Standings {
     stages: FxHashMap<Id, Stage>,
     sight: Sight,
+    deleted: Vec<Id>,
 }
 
 impl Standings {
-    /// Takes an edit that the layout had, and a later one may lack. The constraints that it removed are no news, though
-    /// the sight cannot say so once their writer has been retired and has come back.
+    /// Takes an edit that the layout had, and a later one may lack. The constraints that it removed, by name or with
+    /// their shape, are no news, though the sight cannot say so once their writer has been retired and has come back.
     pub fn note_removals(&mut self, edit: &Edit) {
         for op in &edit.ops {
-            if let Op::Remove { constraint, .. } = op {
-                self.stages.entry(constraint.resolve(edit.priority())).or_insert(Stage::Ended);
+            match op {
+                Op::Remove { constraint, .. } => {
+                    self.stages.entry(constraint.resolve(edit.priority())).or_insert(Stage::Ended);
+                }
+                Op::Delete { shape } => self.deleted.push(shape.resolve(edit.priority())),
+                _ => {}
             }
         }
     }
@@ -48,15 +53,18 @@ impl Layout {
             self.unjudged.iter().flat_map(|(edit, all)| all.iter().map(|it| edit.with_part(it.part)));
         let rejected = self.rejections.keys().map(|&(_, id)| (id, Stage::Rejected));
         let stages = live.chain(unjudged.map(|id| (id, Stage::Pending))).chain(rejected).collect();
-        Standings { stages, sight: self.sight() }
+        Standings { stages, sight: self.sight(), deleted: Vec::new() }
     }
 
     /// The verdicts since then, in the order of their definitions. Nothing is left of a constraint that has been
     /// removed, or of a rejection that its author has had.
     pub fn verdicts_since(&self, earlier: &Standings) -> Vec<Verdict> {
+        let deleted = earlier.deleted.iter().filter_map(|&shape| self.shapes.find(shape));
+        let gone = deleted.flat_map(|shape| self.constraints_on(shape)).map(|con| self.solver.priority(con));
+        let gone = FxHashSet::from_iter(gone);
         let is_news = |id, now| match earlier.stages.get(&id) {
             Some(&then) => then < now,
-            None => !earlier.sight.includes(self, id),
+            None => !earlier.sight.includes(self, id) && !gone.contains(&id),
         };
         let accepted = self.constraints_in_order().into_iter().filter_map(|con| {
             let id = self.solver.priority(con);

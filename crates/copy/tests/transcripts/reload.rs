@@ -153,6 +153,30 @@ fn a_verdict_is_not_repeated_when_its_retired_author_returns_while_its_removal_i
 }
 
 #[test]
+fn nor_if_it_came_after_an_unsaved_deletion_of_its_shape() {
+    let mut script = Script::open(|_| {});
+    script.edit(r#"{"op":"delete","shape":"B"}"#);
+    script.take_transcript();
+    let retired = vec![(loft_layout::Writer::from_random(99), 2)];
+    let feeds = [
+        script.colleague(&define("c", "B.x = A.x")),
+        script.judge(),
+        script.rule(Ruling { retired, ..Ruling::default() }),
+    ];
+    script.receive(feeds);
+    script.expect(&["c: accepted"]);
+    script.colleague(&set("A.y", 1));
+    script.hang_up();
+    script.take_transcript();
+    script.serve();
+    let transcript = script.take_transcript();
+    assert!(
+        transcript[0] == "reloaded" && transcript.iter().all(|line| line != "c: accepted"),
+        "{transcript:?}"
+    );
+}
+
+#[test]
 fn nor_is_a_rejection_whose_removal_and_receipt_are_unsaved() {
     let mut script = Script::open(|_| {});
     script.colleague(&define("theirs", "A.x = B.x + 1"));
