@@ -1,11 +1,14 @@
 # An arbiter that made way for nothing
 
-**Found by** the model tester `disk`. **Still open,** and caused by letting an arbiter make way while a change waits.
+**Found by** the model tester `disk`. It was caused by [letting an arbiter make way](a-newcomer-out-of-the-arbiters-reach.md) while a change waits.
 
-**How it shows.** A `replace` waits for a newcomer that has not been started, and only one voter reaches the old server. There are ten elections a minute until that voter wins, and verdicts wait up to 0.8 s at each. Nothing is lost.
+**How it showed.** A `replace` waited for a newcomer that had not been started, and only one voter reached the old server. There were ten elections a minute until that voter won, and verdicts waited up to 0.8 s at each.
 
-**Cause.** The arbiter makes way if any voter reaches more than it does, whether or not the change waits for those servers, and hands over to nobody in particular.
+**Cause.** The arbiter made way if any voter reached more than it did, whether or not the change waited for those servers, and handed over to nobody in particular.
 
-**What to try.** Have the steward name the servers that it waits for, count only those, and have the other outreached voters abstain. Without making way, `replace` hung until the heal, which was worse.
+**Fix.** The steward names the servers that it waits for, and how many of them it needs. The arbiter makes way only for a voter that reaches that many, and one that it does not reach itself.
+During a change, a voter that reaches less than another stands a second later. It does not abstain, since the other's log may be too short to win.
 
-**Test.** `an_arbiter_stays_while_a_change_waits_for_something_that_no_other_could_hasten` is expected to fail.
+**Tests.** `an_arbiter_stays_while_a_change_waits_for_something_that_no_other_could_hasten`, and the next.
+
+**Cost.** During a change with some links down, an election takes up to a second longer if the best placed voter cannot win.

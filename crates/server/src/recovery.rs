@@ -249,7 +249,8 @@ impl Replay {
 
     fn follow_register(&mut self, config: &mut Config) {
         let register = &self.replica.ledger().rulings.register;
-        if let Some(news) = self.membership.following(register, &mut self.register_version) {
+        let news = self.membership.following(register, &mut self.register_version);
+        if let Some(news) = news.filter(|news| self.membership.heirs(news, config.site()).is_none()) {
             self.adopt(config, &news);
         }
     }

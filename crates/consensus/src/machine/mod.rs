@@ -26,6 +26,8 @@ const NEW_LEADER_GRACE_TICKS: u64 = 100;
 const STUCK_DISK_TICKS: u64 = 300;
 /// A server that has made way does not stand for this long.
 const MAKING_WAY_TICKS: u64 = 200;
+/// A server that defers to others stands this much later. One with a slow disk can win in that time.
+const DEFERRING_TICKS: usize = 100;
 
 /// One server's part in the arbiter's log. After any call that takes `&mut self`, drain [`Self::poll`].
 pub struct Consensus {
@@ -47,6 +49,7 @@ pub struct Consensus {
     /// The last tick at which the disk was idle or completed a record.
     disk_tick: u64,
     abstains_until_tick: u64,
+    defers: bool,
     #[cfg(feature = "planted")]
     trusts_any_disk: bool,
 }
@@ -89,6 +92,7 @@ impl Consensus {
             followed_tick: 0,
             disk_tick: 0,
             abstains_until_tick: 0,
+            defers: false,
             #[cfg(feature = "planted")]
             trusts_any_disk: false,
         };
@@ -167,6 +171,11 @@ impl Consensus {
     pub fn make_way(&mut self) {
         self.abstains_until_tick = self.ticks + MAKING_WAY_TICKS;
         self.replica.stand_down();
+    }
+
+    /// Says whether another server would make a better leader. If so, this one gives it a start at each election.
+    pub fn defer(&mut self, defers: bool) {
+        self.defers = defers;
     }
 
     /// The next thing for the caller to do.
@@ -262,7 +271,9 @@ impl Consensus {
             return;
         }
         self.followed_tick = self.ticks;
-        let is_due = self.sites.len() == 1 || self.timer.is_due(self.replica.silent_ticks());
+        let silent_ticks =
+            self.replica.silent_ticks().saturating_sub(usize::from(self.defers) * DEFERRING_TICKS);
+        let is_due = self.sites.len() == 1 || self.timer.is_due(silent_ticks);
         if is_due && is_synced && self.is_voting() && self.ticks >= self.abstains_until_tick {
             if role == StateRole::Candidate {
                 self.timer.election_stalled();

@@ -6,6 +6,7 @@
 //! - A server takes no report from a peer that knows a newer roster or panel until it has that too. So it
 //!   never counts a majority by an old roster with the help of a server that knows better.
 //! - What it adopts goes into the log ahead of all that it accepts or votes for afterwards.
+//! - A site tells its retired servers to stop only once those that stay would not need them after a crash.
 
 mod steward;
 
@@ -126,6 +127,19 @@ impl Membership {
         let has_changed = std::mem::replace(seen_version, register.version()) != register.version();
         let roster = has_changed.then(|| register.roster())??;
         Some(Membership { roster: Arc::new(roster), panel: self.panel.clone() })
+    }
+
+    /// The servers of a site that stay, if `next` is the step that ends this overlap and retires others there.
+    ///
+    /// One that restarts under the overlap waits for both sets. So the site takes that step from its register only once a
+    /// majority of these have it on disk. Another site may tell it sooner, and can then tell it again.
+    pub fn heirs(&self, next: &Membership, site: usize) -> Option<Vec<usize>> {
+        let (now, next) = (&self.roster, &next.roster);
+        let retires = now.present().any(|server| now.seats[server].site == site && next.is_retired(server));
+        let heirs =
+            Vec::from_iter(now.present().filter(|&it| now.seats[it].site == site && !next.is_retired(it)));
+        (now.is_overlapping && next.version == now.version + 1 && retires && !heirs.is_empty())
+            .then_some(heirs)
     }
 
     /// Roughly the memory that it takes.

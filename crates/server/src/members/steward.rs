@@ -22,8 +22,13 @@ use crate::register::Change;
 
 const COPY_ALL: &str = "copy the releases, the history and the stored past";
 
-/// What is waited for, for a person.
-type Awaited = String;
+/// What a step waits for: enough of some servers to do something.
+struct Awaited {
+    late: Vec<usize>,
+    needed: usize,
+    /// For a person.
+    text: String,
+}
 
 #[derive(Default)]
 pub(crate) struct Steward {
@@ -39,7 +44,16 @@ pub(crate) struct Steward {
 
 impl Steward {
     pub fn awaited(&self) -> Option<&String> {
-        self.awaited.as_ref()
+        self.awaited.as_ref().map(|it| &it.text)
+    }
+
+    /// Whether an arbiter that reaches all but `unreached` could hear enough to take the step, and something that this one cannot.
+    pub fn would_gain(&self, cx: &Context, unreached: &[usize]) -> bool {
+        self.awaited.as_ref().is_some_and(|Awaited { late, needed, .. }| {
+            let mut heard = late.iter().filter(|server| !unreached.contains(server));
+            heard.clone().count() >= *needed
+                && heard.any(|&server| server != cx.config.me && !cx.reaches(server))
+        })
     }
 
     /// `whole` is what this server would report of itself.
@@ -54,6 +68,11 @@ impl Steward {
         let is_in = if is_moving_on { Stage::is_new } else { Stage::is_old };
         let voters = Vec::from_iter(ordered.as_ref().unwrap_or(roster).servers(is_in));
         office.hand_over(None);
+        if roster.is_overlapping && register.roster().is_some_and(|next| next.version > roster.version) {
+            // The last step is taken, and has yet to reach the disks.
+            self.awaited = None;
+            return;
+        }
         if cx.panel().voters != voters && !(ordered.is_some() && must_revert_first(cx)) {
             let ready = match is_moving_on {
                 true => new_sets_answer(cx),
@@ -103,10 +122,8 @@ impl Steward {
     fn newcomers_keep_up(&mut self, cx: &Context, is_whole: &dyn Fn(usize) -> bool) -> Result<(), Awaited> {
         let roster = &*cx.config.roster;
         let newcomers = roster.servers(|stage| stage == Stage::Joining);
-        let all = |is_done: &dyn Fn(usize) -> bool, what| {
-            let is_done_by_all = newcomers.clone().all(is_done);
-            if is_done_by_all { Ok(()) } else { Err(awaited(roster, newcomers.clone(), is_done, what)) }
-        };
+        let all =
+            |is_done: &dyn Fn(usize) -> bool, what| all_but(0, roster, newcomers.clone(), is_done, what);
         all(&|server| cx.reaches(server), "start")?;
         all(&|server| answers(cx, server) && !cx.peers[server].stuck, "catch up")?;
         all(is_whole, COPY_ALL)?;
@@ -183,17 +200,25 @@ fn majority(
     is_done: &dyn Fn(usize) -> bool,
     what: &str,
 ) -> Result<(), Awaited> {
-    let is_majority = 2 * set.clone().filter(|&server| is_done(server)).count() > set.clone().count();
-    if is_majority { Ok(()) } else { Err(awaited(roster, set, is_done, what)) }
+    let spare = set.clone().count().saturating_sub(1) / 2;
+    all_but(spare, roster, set, is_done, what)
 }
 
-fn awaited(
+fn all_but(
+    spare: usize,
     roster: &Roster,
     servers: impl Iterator<Item = usize>,
     is_done: &dyn Fn(usize) -> bool,
     what: &str,
-) -> Awaited {
-    let late = servers.filter(|&server| !is_done(server));
-    let names: Vec<&str> = late.map(|server| roster.seats[server].name.as_str()).collect();
-    format!("waiting for {} to {what}", names.join(", "))
+) -> Result<(), Awaited> {
+    let late = Vec::from_iter(servers.filter(|&server| !is_done(server)));
+    if late.len() <= spare {
+        return Ok(());
+    }
+    let names = Vec::from_iter(late.iter().map(|&server| roster.seats[server].name.as_str()));
+    Err(Awaited {
+        text: format!("waiting for {} to {what}", names.join(", ")),
+        needed: late.len() - spare,
+        late,
+    })
 }

@@ -5,16 +5,30 @@ use loft_roster::Stage;
 
 use super::Server;
 use crate::Notice;
+use crate::context::majority_of;
 use crate::members::{Members, Membership};
 use crate::peers::Peer;
 use crate::record::Record;
 
 impl Server {
-    /// Adopts the register's roster, if the register has changed.
+    /// Adopts the register's roster, as soon as its [heirs](Membership::heirs) allow.
     pub(super) fn follow_register(&mut self) -> Result<(), String> {
-        let register = &self.cx.replica.ledger().rulings.register;
-        let news = self.cx.members.current.following(register, &mut self.register_version);
-        news.map_or(Ok(()), |news| self.adopt(&news))
+        let (cx, current) = (&self.cx, &self.cx.members.current);
+        if let Some(news) =
+            current.following(&cx.replica.ledger().rulings.register, &mut self.register_version)
+        {
+            self.next_roster = Some((news, cx.replica.visible().rulings));
+        }
+        let held_rulings = |server: usize| match server == cx.config.me {
+            true => cx.replica.held().rulings,
+            false => cx.peers[server].held.rulings,
+        };
+        let due = self.next_roster.take_if(|(news, rulings)| {
+            current
+                .heirs(news, cx.config.site())
+                .is_none_or(|heirs| majority_of(&heirs, held_rulings) >= *rulings)
+        });
+        due.map_or(Ok(()), |(news, _)| self.adopt(&news))
     }
 
     pub(super) fn adopt(&mut self, news: &Membership) -> Result<(), String> {

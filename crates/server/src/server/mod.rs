@@ -24,7 +24,7 @@ use crate::copies::{Copies, Feed};
 use crate::forks::{Audit, Forks};
 use crate::gaps::Gaps;
 use crate::join::Join;
-use crate::members::Steward;
+use crate::members::{Membership, Steward};
 use crate::message::{Message, Purpose};
 use crate::refill::Refill;
 use crate::register::{Change, Requests};
@@ -50,6 +50,8 @@ pub struct Server {
     disk: Disk,
     /// The register's version when its roster was last looked at.
     register_version: u64,
+    /// That roster while it waits to be adopted, and a number of rulings that has it.
+    next_roster: Option<(Membership, u64)>,
     /// Why it has stopped.
     failure: Option<String>,
     copies: Copies,
@@ -108,6 +110,7 @@ impl Server {
             outrun: None,
             disk: if is_founder { Disk::New } else { Disk::Intact },
             register_version: 0,
+            next_roster: None,
             failure: None,
             copies: Copies::new(feed),
             embargo: None,

@@ -104,8 +104,8 @@ impl Server {
 
     /// Makes visible whatever is saved, and passes it on to copies, the live lane and other sites.
     ///
-    /// While it serves, it shows nothing that a majority of its own site does not hold, wherever that was saved. Its copies
-    /// could otherwise build on what no server here has after a crash, and be unable to save.
+    /// While it serves or has copies left, it shows nothing that a majority of its own site does not hold, wherever that was
+    /// saved. Its copies could otherwise build on what no server here has after a crash, and be unable to save.
     fn show(&mut self) {
         let cx = &self.cx;
         let mut site_holds = Vector::default();
@@ -123,7 +123,7 @@ impl Server {
             cx.has_counted || cx.majority_at(cx.config.site(), |it| cx.held_by(it).is_some().into()) > 0;
         self.cx.has_counted = has_counted && self.cx.is_member();
         let cx = &self.cx;
-        let is_bound = !cx.replica.pending().is_empty() && self.is_serving();
+        let is_bound = !cx.replica.pending().is_empty() && (self.copies.len() > 0 || self.is_serving());
         let cx = &mut self.cx;
         cx.replica.learn_saved(&site_holds);
         let is_own =

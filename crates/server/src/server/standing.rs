@@ -14,6 +14,22 @@ fn has_two_sites(cx: &Context, is_reached: impl Fn(usize) -> bool) -> bool {
     cx.members.serving_sites.iter().filter(has_majority).count() >= 2
 }
 
+/// Whether a voter that could be elected reaches all that this server does and more, of the sites that change or of all.
+fn is_outreached_by(cx: &Context, peer: usize) -> bool {
+    let (Peer { is_hung, last_entry, unreached, .. }, voters) = (&cx.peers[peer], &cx.panel().voters);
+    let could_win = 2 * voters.iter().filter(|it| !unreached.contains(it)).count() > voters.len();
+    let reaches_more = |matters: &dyn Fn(usize) -> bool| {
+        let own = Vec::from_iter(cx.config.peers().filter(|&it| matters(it) && !cx.reaches(it)));
+        let its = Vec::from_iter(unreached.iter().filter(|&&it| matters(it)));
+        its.len() < own.len() && its.iter().all(|it| own.contains(it))
+    };
+    let roster = &cx.config.roster;
+    let is_changing = |server: usize| {
+        roster.seats.get(server).is_some_and(|seat| roster.changing_sites().any(|site| site == seat.site))
+    };
+    !is_hung && last_entry.is_some() && could_win && (reaches_more(&is_changing) || reaches_more(&|_| true))
+}
+
 impl Server {
     /// Takes how long the oldest unfinished call to its disk has been waiting.
     pub fn set_disk_wait(&mut self, wait_us: u64) {
@@ -47,24 +63,10 @@ impl Server {
                 && (*trailing_rulings > own || is_blind && has_two_sites(cx, |it| !unreached.contains(&it)))
         };
         // The arbiter must hear for itself from the servers that a change waits for.
-        let reaches_more = |peer: usize, matters: &dyn Fn(usize) -> bool| {
-            let Peer { is_hung, last_entry, unreached, .. } = &cx.peers[peer];
-            let voters = &cx.panel().voters;
-            let could_win = 2 * voters.iter().filter(|it| !unreached.contains(it)).count() > voters.len();
-            let own = Vec::from_iter(cx.config.peers().filter(|&it| matters(it) && !cx.reaches(it)));
-            let its = Vec::from_iter(unreached.iter().filter(|&&it| matters(it)));
-            !is_hung
-                && last_entry.is_some()
-                && could_win
-                && its.len() < own.len()
-                && its.iter().all(|it| own.contains(it))
-        };
-        let roster = &cx.config.roster;
-        let is_changing = |server: usize| {
-            roster.seats.get(server).is_some_and(|seat| roster.changing_sites().any(|site| site == seat.site))
-        };
-        let is_outreached = self.steward.awaited().is_some()
-            && cx.reachable().any(|peer| reaches_more(peer, &is_changing) || reaches_more(peer, &|_| true));
+        let is_changing = cx.config.roster.is_changing() || self.office.is_some();
+        let wider = Vec::from_iter(cx.reachable().filter(|&peer| is_changing && is_outreached_by(cx, peer)));
+        let is_outreached = wider.iter().any(|&peer| self.steward.would_gain(cx, &cx.peers[peer].unreached));
+        self.chain.with(|consensus| consensus.defer(!wider.is_empty()));
         let is_outrun = self.office.is_some() && (is_outreached || cx.reachable().any(is_better));
         let progress = if is_outreached { 0 } else { own };
         let since = self.outrun.filter(|&(it, _)| it == progress).unwrap_or((progress, cx.now_us()));

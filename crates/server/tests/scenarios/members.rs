@@ -130,6 +130,71 @@ fn a_whole_site_moves_to_new_servers_only_once_they_hold_its_edits() {
     assert_eq!(cluster.copies[copy].get("A.x"), Some(2));
 }
 
+/// With a power cut, the old servers' disks may be ahead of the new ones'.
+#[test]
+fn new_servers_that_crash_as_a_change_ends_wait_for_none_that_has_stopped() {
+    for (servers, is_power_cut) in [(1, false), (1, true), (3, false), (3, true)] {
+        for steps in 0..4 {
+            let mut cluster = Cluster::new(1, servers);
+            let (copy, old, new) = (cluster.open(0), 0..servers, servers..2 * servers);
+            cluster.save(copy, create("A", 1));
+            begin(&mut cluster, &vec![0; servers], &Vec::from_iter(old.clone()));
+            cluster.until("a new server shows the last step", |it| {
+                let mut rosters = new.clone().filter_map(|at| it.server(at).register()?.roster());
+                rosters.any(|roster| roster.is_retired(0))
+            });
+            cluster.run(steps * STEP_US);
+            new.clone().for_each(|at| cluster.nodes[at].stalled = Some(Lane::Log));
+            cluster.run(SECOND / 4);
+            let (stopped, running): (Vec<_>, Vec<_>) =
+                old.clone().partition(|&at| is_dismissed(&cluster, at));
+            let restarted = Vec::from_iter(running.into_iter().filter(|_| is_power_cut).chain(new.clone()));
+            stopped.iter().chain(&restarted).for_each(|&at| cluster.crash(at));
+            restarted.iter().for_each(|&at| cluster.start(at));
+            cluster.until("the new servers serve", |it| new.clone().all(|at| it.status(at).serving));
+            cluster.until("the old ones stop", |it| old.clone().all(|at| is_dismissed(it, at)));
+            let copy = cluster.open(servers);
+            cluster.save(copy, define("c", "A.y = A.x"));
+            cluster.sync(copy);
+            assert_eq!(cluster.copies[copy].get("A.y"), Some(1));
+        }
+    }
+}
+
+#[test]
+fn a_server_that_is_retired_shows_its_copies_nothing_that_its_heir_lacks() {
+    let mut cluster = Cluster::tuned(3, 1, |config| config.silence_us *= 10);
+    let (old, unaware, new) = (0, 1, 3);
+    let (copy, colleague) = (cluster.open(old), cluster.open(unaware));
+    cluster.save(colleague, create("A", 1));
+    begin(&mut cluster, &[old], &[old]);
+    cluster.until("the new server votes", |it| it.status(new).voting);
+    // The change ends out of the sight of two servers, and one gives the other an edit.
+    cluster.isolate(&[old, unaware]);
+    cluster.until("the new server serves", |it| it.status(new).serving);
+    cluster.save(colleague, set("A.x", 2));
+    cluster.run(SECOND / 20);
+    assert!(cluster.status(old).serving);
+    cluster.cut.remove(&(new, old));
+    cluster.cut.remove(&(old, new));
+    cluster.until("it stops", |it| is_dismissed(it, old));
+    cluster.connect(copy, new);
+    cluster.save(copy, set("A.y", 3));
+}
+
+#[test]
+fn nor_does_one_that_finds_itself_cut_off_from_its_site() {
+    let mut cluster = Cluster::new(2, 3);
+    let (copy, colleague) = (cluster.open(0), cluster.open(3));
+    cluster.save(colleague, create("A", 1));
+    cluster.sync(copy);
+    cluster.isolate(&[1, 2]);
+    cluster.save(colleague, set("A.x", 2));
+    cluster.until("the copy is sent away", |it| it.copies[copy].connection.is_none());
+    cluster.connect(copy, 1);
+    cluster.save(copy, set("A.y", 3));
+}
+
 #[test]
 fn a_server_is_not_retired_while_its_site_needs_it() {
     let mut cluster = Cluster::new(1, 5);
@@ -329,9 +394,7 @@ fn an_empty_disk_with_the_first_cluster_file_finds_the_servers_of_today() {
     assert_eq!(cluster.copies[copy].get("A.x"), Some(1));
 }
 
-/// A known issue: it makes way for any voter that reaches more, and the next is as likely to reach no more.
 #[test]
-#[should_panic(expected = "the arbiter stays")]
 fn an_arbiter_stays_while_a_change_waits_for_something_that_no_other_could_hasten() {
     let mut cluster = Cluster::new(3, 3);
     let arbiter = cluster.arbiter().unwrap();
@@ -342,6 +405,21 @@ fn an_arbiter_stays_while_a_change_waits_for_something_that_no_other_could_haste
     cluster.crash(9);
     cluster.run(20 * SECOND);
     assert!(!cluster.noticed(arbiter, |it| matches!(it, Notice::Arbiter(false))), "the arbiter stays");
+}
+
+#[test]
+fn an_arbiter_that_makes_way_for_a_change_is_followed_by_one_that_can_end_it() {
+    for delay in 0..8 {
+        let mut cluster = Cluster::new(3, 3);
+        let arbiter = cluster.arbiter().unwrap();
+        let site = (arbiter / 3 + 1) % 3;
+        cluster.crash(3 * site);
+        cluster.part(&[9], &Vec::from_iter((0..9).filter(|it| it / 3 != site)));
+        cluster.run(2 * SECOND + delay * 7 * STEP_US);
+        begin(&mut cluster, &[site], &[3 * site]);
+        cluster.until("another is the arbiter", |it| it.arbiter().is_some_and(|at| at != arbiter));
+        assert_eq!(cluster.arbiter().unwrap() / 3, site);
+    }
 }
 
 #[test]
