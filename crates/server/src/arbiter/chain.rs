@@ -210,6 +210,16 @@ impl Chain {
         (is_wanted && !cx.reaches(to)).then(|| able().max_by_key(|&peer| cx.peers[peer].heard_us)).flatten()
     }
 
+    /// A revert can retire voters before their panel has handed over. Once all the rest ignore those, none waits for them.
+    pub fn do_without_retired(&mut self, cx: &Context) {
+        let (roster, voters) = (&cx.config.roster, &self.panel.voters);
+        let gone = Vec::from_iter((0..voters.len()).filter(|&place| roster.is_retired(voters[place])));
+        let knows = |voter: usize| voter == cx.config.me || cx.peers[voter].edition.roster >= roster.version;
+        if !gone.is_empty() && voters.iter().all(|&voter| roster.is_retired(voter) || knows(voter)) {
+            self.with(|consensus| consensus.do_without(&gone));
+        }
+    }
+
     pub fn link_up(&mut self, peer: usize) {
         if let Some(peer) = self.panel.place_of(peer) {
             self.with(|consensus| consensus.link_up(peer));

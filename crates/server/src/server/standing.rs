@@ -53,6 +53,7 @@ impl Server {
         if self.probation.take_if(|join| join.is_vouched_for(cx)).is_some() {
             (cx.is_witness, self.next_report_us) = (true, 0);
         }
+        self.chain.do_without_retired(cx);
         let own = self.settlement.place().done.rulings;
         // Where one site could commit alone, an arbiter must hear that two hold what it rules on.
         let is_blind = cx.members.is_lopsided

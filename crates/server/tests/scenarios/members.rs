@@ -284,6 +284,30 @@ fn a_change_whose_new_servers_die_in_the_overlap_is_reverted_and_the_site_saves_
 }
 
 #[test]
+fn verdicts_resume_after_a_power_cut_between_such_a_revert_and_its_hand_over() {
+    let mut cluster = Cluster::new(2, 3);
+    begin(&mut cluster, &[0, 0], &[1, 2]);
+    cluster.until("the sets overlap", |it| it.server(6).roster().is_overlapping);
+    (6..8).for_each(|at| cluster.parts(at).0.set_files(Files::Unchecked));
+    cluster.until("the new servers vote", |it| it.status(6).voting && it.status(7).voting);
+    (6..8).for_each(|server| cluster.crash(server));
+    cluster.run(5 * SECOND);
+    order(&mut cluster, Roster::revert);
+    cluster.until("they are retired", |it| it.server(0).roster().is_retired(6));
+    cluster.is_lost = |message| format!("{message:?}").starts_with("PeerMessage(Consensus");
+    cluster.run(SECOND / 10);
+    assert!(!cluster.status(1).voting);
+    (0..6).for_each(|server| cluster.crash(server));
+    cluster.is_lost = |_| false;
+    (0..6).for_each(|server| cluster.start(server));
+    cluster.until("the old servers vote", |it| (0..6).all(|at| it.status(at).voting));
+    let copy = cluster.open(0);
+    cluster.save(copy, create("A", 1));
+    cluster.edit(copy, define("c", "A.y = A.x"));
+    cluster.assert_agreed(&[copy]);
+}
+
+#[test]
 fn new_servers_that_alone_vote_hand_back_before_a_revert_retires_them() {
     let mut cluster = Cluster::new(1, 3);
     begin(&mut cluster, &[0, 0, 0], &[0, 1, 2]);
