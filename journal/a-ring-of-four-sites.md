@@ -21,8 +21,8 @@ The lowest of them is then a true lowest mark. A site that has just been added n
 
 A question is given up for a new one only once its shares are all visible. A first share may name a batch that can never be saved, and needs time to narrow.
 
-**Left open.** A share makes one hop, and so does a request for a release's findings. Passing shares on would need a peer's own question to be newer than the asker's, and two peers can each wait for the other to renew theirs.
-It takes a ring of six to stop `sync`, and a line of four to stop a release at its ends. `a_sync_ends_in_a_ring_of_six_sites` is expected to fail.
+**Left open.** A share makes one hop. Passing shares on would need a peer's own question to be newer than the asker's, and two peers can each wait for the other to renew theirs.
+It takes a ring of six to stop `sync`. `a_sync_ends_in_a_ring_of_six_sites` is expected to fail.
 
 **Tests.** `settlement_goes_on_in_a_ring_of_four_sites`, `every_sync_in_a_ring_…` and `what_the_far_site_said_for_one_sync_…` in the server's scenarios. The simulator has seeds with a ring.
 

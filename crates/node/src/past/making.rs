@@ -163,7 +163,7 @@ async fn settle(node: &Arc<Node>) -> Result<(), Problem> {
 async fn agreement(node: &Node, servers: &[Peer], point: u64) -> Result<Contents, Problem> {
     let ask = async |peer: Peer, pause| {
         sleep(pause).await;
-        (peer.findings_by_any_way(node, point, true).await.unwrap_or_default(), peer)
+        (peer.findings_by_any_way(node, point, &[]).await.unwrap_or_default(), peer)
     };
     let mut asked = FuturesUnordered::new();
     for peer in servers {

@@ -88,30 +88,41 @@ impl Peer {
         Ok(serde_json::from_slice(&read(self.ask(node, request).await?).await?)?)
     }
 
-    /// Its findings. If it is out of reach, the servers that are in reach are asked to ask it too. For the server that
-    /// leads the release, which may reach only its neighbours, those do the same in turn.
+    /// Its findings. If it is out of reach, the servers in reach are asked to ask it too, and do the same in turn.
+    ///
+    /// They leave out `covered`: the servers before them on the way, and all in the reach of those. Only the first asks more than
+    /// one at a site, since the requests would multiply at each step. It asks again, so another gets its turn.
     pub async fn findings_by_any_way(
         &self,
         node: &Node,
         point: u64,
-        is_leading: bool,
+        covered: &[usize],
     ) -> Result<Vec<Finding>> {
         let mut reachable = inspect(node, |server| server.status().reachable).await.unwrap_or_default();
         if self.name == node.name() || reachable.contains(&self.index) {
             reachable.clear();
         }
-        let servers = present(&node.listing());
-        let site = servers.iter().find(|peer| peer.name == node.name()).map(|me| &me.site);
-        let detours = servers.iter().filter(|other| reachable.contains(&other.index)).map(|other| {
-            let onward = is_leading && Some(&other.site) == site;
-            other.findings_of(node, self, point, onward).boxed()
-        });
+        let mut others = present(&node.listing());
+        others.retain(|other| reachable.contains(&other.index) && !covered.contains(&other.index));
+        let further = Vec::from_iter(others.iter().map(|it| it.index).chain([node.seat()]));
+        let further = [covered, &further].concat();
+        if !covered.is_empty() {
+            others.sort_by_cached_key(|other| (other.site.clone(), rand::random::<u32>()));
+            others.dedup_by(|one, other| one.site == other.site);
+        }
+        let detours = others.iter().map(|other| other.findings_of(node, self, point, &further).boxed());
         Ok(select_ok(detours.chain([self.findings(node, point).boxed()])).await?.0)
     }
 
-    async fn findings_of(&self, node: &Node, other: &Peer, point: u64, onward: bool) -> Result<Vec<Finding>> {
-        let path = format!("peer/points/{point}/{}/{onward}", other.index);
-        let request = node.connector.at(&self.address).get(&path);
+    async fn findings_of(
+        &self,
+        node: &Node,
+        other: &Peer,
+        point: u64,
+        covered: &[usize],
+    ) -> Result<Vec<Finding>> {
+        let path = format!("peer/points/{point}/{}", other.index);
+        let request = node.connector.at(&self.address).post(&path).json(covered);
         Ok(serde_json::from_slice(&read(self.ask(node, request).await?).await?)?)
     }
 
@@ -151,7 +162,7 @@ async fn read(answer: Response) -> Result<Bytes> {
 pub(super) fn routes() -> Router<Arc<Node>> {
     Router::new()
         .route("/layouts/{layout}/peer/points/{id}", get(findings))
-        .route("/layouts/{layout}/peer/points/{id}/{server}/{onward}", get(findings_of))
+        .route("/layouts/{layout}/peer/points/{id}/{server}", post(findings_of))
         .route("/layouts/{layout}/peer/releases/{state}", get(release_file))
         .route("/layouts/{layout}/peer/history", post(offers))
         .route("/layouts/{layout}/peer/history/{number}", get(segment))
@@ -206,14 +217,12 @@ async fn release_file(
 async fn findings_of(
     _: FromNode,
     State(node): Asked,
-    Path((_, id, server, onward)): Path<(String, u64, usize, bool)>,
+    Path((_, id, server)): Path<(String, u64, usize)>,
+    Json(covered): Json<Vec<usize>>,
 ) -> Result<Json<Vec<Finding>>, Problem> {
     let peer = others(&node).into_iter().find(|peer| peer.index == server);
     let peer = peer.ok_or_else(|| unknown("there is no such server".into()))?;
-    let findings = match onward {
-        true => peer.findings_by_any_way(&node, id, false).await,
-        false => peer.findings(&node, id).await,
-    };
+    let findings = peer.findings_by_any_way(&node, id, &covered).await;
     findings.map(Json).map_err(|error| Problem::unavailable(error.to_string()))
 }
 

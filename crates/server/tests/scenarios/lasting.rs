@@ -244,6 +244,20 @@ fn a_sync_ends_in_a_ring_of_six_sites() {
     assert_eq!(cluster.copies[copy].synced, 100, "the sync waits");
 }
 
+/// A known issue: a change to the register, which a release needs, is handed on by one other site.
+#[test]
+#[should_panic(expected = "the change waits")]
+fn the_register_is_changed_from_the_far_end_of_a_line_of_five_sites() {
+    let mut cluster = Cluster::new(5, 1);
+    let arbiter = cluster.arbiter().unwrap();
+    let line = [4, 0, 1, 2, 3].map(|step| (arbiter + step) % 5);
+    (0..3).for_each(|place| cluster.part(&[line[place]], &line[place + 2..]));
+    cluster.run(3 * SECOND);
+    assert_eq!(cluster.arbiter(), Some(arbiter));
+    let id = cluster.ask(line[4], Vec::new());
+    assert!(cluster.outcome(id).is_ok(), "the change waits");
+}
+
 #[test]
 fn an_arbiter_whose_trailing_copy_stands_still_makes_way() {
     let mut cluster = Cluster::new(1, 3);

@@ -195,6 +195,20 @@ fn a_release_is_made_at_a_site_that_reaches_another_only_through_the_third() {
 }
 
 #[test]
+fn a_release_is_made_at_the_end_of_a_line_of_four_sites() {
+    let cluster = Cluster::start(&["--sites", "4", "--servers", "1", "--allow-faults"]);
+    cluster.copy("a").save_box("A", 7);
+    cluster.cut(&[("a", "c"), ("c", "a"), ("a", "d"), ("d", "a"), ("b", "d"), ("d", "b")]);
+    for (server, reachable) in [("a-1", json!([1])), ("b-1", json!([0, 2]))] {
+        eventually("the links are cut", || cluster.status_of(server)["server"]["reachable"] == reachable);
+    }
+    eventually("there is a release", || {
+        _ = command(&cluster, "release create r1 --site a").output().unwrap();
+        Api::at(&cluster, "c-1").get("releases")["releases"] != json!([])
+    });
+}
+
+#[test]
 fn each_site_of_such_a_cluster_gives_a_whole_list_of_releases_and_a_whole_backup() {
     let cluster = Cluster::start(&["--servers", "1", "--allow-faults"]);
     cluster.copy("a").save_box("A", 7);
