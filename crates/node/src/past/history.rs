@@ -91,10 +91,15 @@ async fn history(mut call: Call, State(node): State<Arc<Node>>) -> Result<Json, 
         stores.history.ask(&question).map(|answer| (now, answer, stores.history.missing(&visible).count()))
     });
     let (now, answer, missing) = asked.await.map_err(disk_problem)?;
+    let stamper = Stamper { gate: &node.gate, calendar };
     if !answer.is_known && missing == 0 {
-        return Err(unknown(format!("there is no shape {name:.80}, and the history knows of none")));
+        let forgotten = |time_us| format!(", but it has forgotten edits up to {}", stamper.date(time_us));
+        let forgotten = answer.forgotten_us.map(forgotten).unwrap_or_default();
+        return Err(unknown(format!(
+            "there is no shape {name:.80}, and the history knows of none{forgotten}"
+        )));
     }
-    Ok(Json(describe(&Stamper { gate: &node.gate, calendar }, &name, now.as_ref(), answer, missing)))
+    Ok(Json(describe(&stamper, &name, now.as_ref(), answer, missing)))
 }
 
 fn describe(
