@@ -8,6 +8,8 @@
 | By reading: so would a site's only server, whose clocks jump while it is cut off. | It cannot tell that from a pause. | The history ages by the date of the last cut, where that is earlier. No clock moves that during a cut. |
 | For 0.1 s after a jump of a day, a server said that valid sign-ins had expired. | The gate counted on from the server's date by a monotonic clock of its own. | It counts on for 5 s. Any more is doubt, so the answer is 503 and the caller tries another node. |
 
+The model tester `t-time` then found that a relay with no server took an expired token for its status, since that route ignored the doubt. Every route now heeds it.
+
 **Cost.** While nobody edits, nothing leaves the history for its age.
 
 **Tests.** `nor_does_that_of_one_which_has_restarted_at_a_cut_off_site`, `a_server_that_is_alone_when_its_two_clocks_jump_deletes_nothing_by_them` and

@@ -18,3 +18,4 @@ Those offsets make the date too, so two sites must show the gain, and a peer tha
 - Letting other sites vote. A site that has booted with wrong clocks would then push a healthy one's time at the heal.
 - Watching dates. A site's time server can step three of those in the same second.
 - Asking only that most servers be in reach. The model tester `t-time` showed that with a site cut off and a server down, one site's three are most of five. Their jump pushed the time for good.
+- That tester also showed two gaps, which now have tests. A cut-off site forgot its gains before another site could confirm them. And what was made up during a pause's reckoning was overwritten by that.

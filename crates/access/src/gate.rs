@@ -134,11 +134,6 @@ impl Gate {
     pub fn confirm(&self, user: &User) -> Result<User, Denied> {
         let Some(claims) = user.claims else { return Ok(user.clone()) };
         let user = self.judge(claims)?;
-        let (date_us, doubt_us) = self.date_and_doubt_us();
-        if doubt_us > 0 && (date_us + doubt_us) / 1_000_000 >= claims.expires_s {
-            let problem = "the sign-in may have expired: this node has yet to hear the date from other sites";
-            return Err(Denied::Unavailable(problem.into()));
-        }
         self.0.outage.borrow().clone().map_or(Ok(user), |outage| Err(Denied::Unavailable(outage)))
     }
 
@@ -248,7 +243,8 @@ impl Gate {
             directory.accounts.get(&claims.author).filter(|it| it.newest_generation() >= claims.generation);
         let account = account.ok_or(Denied::Unavailable("this node has not heard of the user yet".into()))?;
         // A node that has heard of users has learnt the date too.
-        if self.now_s() >= claims.expires_s {
+        let (date_us, doubt_us) = self.date_and_doubt_us();
+        if date_us / 1_000_000 >= claims.expires_s {
             return Err(Denied::SignIn("the sign-in has expired"));
         }
         let role = account.role.ok_or(Denied::SignIn("the user has been removed"))?;
@@ -260,6 +256,10 @@ impl Gate {
         let is_ended = |it: Ended| claims.generation < it.generation && claims.expires_s <= it.until_s;
         if account.ended.is_some_and(is_ended) && !directory.lists(&claims) {
             return Err(Denied::SignIn("the provider has ended the sign-in"));
+        }
+        if (date_us + doubt_us) / 1_000_000 >= claims.expires_s {
+            let problem = "the sign-in may have expired: this node has yet to hear the date from other sites";
+            return Err(Denied::Unavailable(problem.into()));
         }
         let (name, author) = (account.name.clone(), claims.author);
         Ok(User { name, role: role.min(claims.role), author, claims: Some(claims) })
@@ -285,5 +285,6 @@ mod tests {
         };
         assert_eq!([status(10, 10, 0), status(10, 200_000, 0), status(200_000, 0, 0)], [200, 503, 401]);
         assert_eq!([status(10, 0, 1_000), status(10, 0, 200_000)], [200, 503], "after its own clock jumps");
+        assert!(gate.recognise(&token, "main").is_err(), "nor does it do for the status");
     }
 }

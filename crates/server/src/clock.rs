@@ -103,8 +103,16 @@ impl Clock {
         self.adjust(cx);
     }
 
+    pub fn tick(&mut self, cx: &mut Context) {
+        self.wake(cx);
+        if self.waking.is_none() {
+            crate::pace::make_up(cx);
+        }
+        self.adjust(cx);
+    }
+
     /// Once enough peers have answered since the last step, counts as much of it for the silent ones as most clocks have run on.
-    pub fn wake(&mut self, cx: &mut Context) {
+    fn wake(&mut self, cx: &mut Context) {
         let Some(step) = self.last_step else { return };
         let Some(before_us) = self.waking.take_if(|_| step.is_answered(cx)) else { return };
         let (heard, silent): (Vec<_>, Vec<_>) = (before_us.into_iter().enumerate())

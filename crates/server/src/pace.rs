@@ -39,8 +39,14 @@ impl Pace {
 /// Counts what most have gained for those that have not shown it. That moves the date, so it takes two sites.
 pub(crate) fn make_up(cx: &mut Context) {
     let now_us = cx.now_us();
-    for peer in cx.peers.iter_mut().filter(|it| it.pace.gained_at_us + SHARED_WITHIN_US < now_us) {
-        peer.pace.gained_us = 0;
+    // Until another site is heard, nothing can show whose doing a real gain was.
+    let is_alone = cx.reachable().all(|peer| cx.config.is_near(peer));
+    for pace in cx.peers.iter_mut().map(|peer| &mut peer.pace) {
+        if pace.gained_at_us + SHARED_WITHIN_US < now_us {
+            pace.gained_us = 0;
+        } else if is_alone && pace.gained_us >= DRIFT_US {
+            pace.gained_at_us = now_us;
+        }
     }
     let mut gains = Vec::from_iter(
         cx.reachable().map(|it| (cx.peers[it].pace.gained_us, cx.config.roster.seats[it].site)),

@@ -61,12 +61,12 @@ pub fn fit(
     for page in pages {
         let Some(bounds) = page.pieces.iter().map(Piece::area).reduce(Area::union) else { continue };
         // A page of Loft's own comes back exactly as it left, so it is known by its ids, and keeps its place.
-        // A piece whose id is that of another kind of shape could never be known so, and is given an origin.
+        // A renamed piece that is not like the holder of its id could not be known so, and is given an origin.
         let origin = origin(&page);
-        let has_origin = origins.contains(&*origin);
         let is_there = |piece: &Piece| has_kind(layout, piece) == Some(true);
-        let is_known = |piece: &Piece| has_kind(layout, piece).is_some_and(|is_same| is_same || has_origin);
-        if !options.again && if page.is_export { page.pieces.iter().all(is_known) } else { has_origin } {
+        if !options.again
+            && (origins.contains(&*origin) || page.is_export && page.pieces.iter().all(is_there))
+        {
             let mut revised = page.is_export.then(|| revised(&page, layout)).into_iter().flatten().peekable();
             if revised.peek().is_none() {
                 report.note("pages left out, since the layout has them already", &page.name);
@@ -117,10 +117,10 @@ fn requests(
     let is_own: Vec<bool> = page.pieces.iter().map(|piece| piece.is_own).collect();
     let (mut edits, mut names, mut renamed) = (Vec::new(), Vec::new(), FxHashMap::default());
     for mut piece in page.pieces {
-        if !page.is_export || has_kind(layout, &piece) == Some(false) {
+        let name = shape_names.fresh(&piece.id, |name| layout.shape(name).is_some());
+        if !page.is_export || name != piece.id && has_kind(layout, &piece) != Some(true) {
             piece.set(ORIGIN, Value::Text(origin.into()));
         }
-        let name = shape_names.fresh(&piece.id, |name| layout.shape(name).is_some());
         if name != piece.id {
             report.note("ids that were in use, and now end in a number", &name);
             renamed.insert(std::mem::take(&mut piece.id), name.clone());

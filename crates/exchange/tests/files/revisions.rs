@@ -243,6 +243,9 @@ fn an_export_is_added_once_though_a_shape_of_another_kind_has_one_of_its_ids() {
     let report = import(&mut layout, "a.drawio", &file).unwrap();
     assert!(report.shapes == 0 && report.notes.len() == 1, "{report:?}");
     assert!(!note(&report, "pages left out").is_empty());
+    let deletion = loft_layout::Request::Delete { shape: "V1".into() };
+    layout.author(loft_layout::Writer::from_random(9), 0, &deletion).unwrap();
+    assert_eq!(import(&mut layout, "a.drawio", &file).unwrap().shapes, 0);
 }
 
 #[test]

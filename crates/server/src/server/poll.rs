@@ -228,9 +228,7 @@ impl Server {
     }
 
     fn tick(&mut self) {
-        self.clock.wake(&mut self.cx);
-        crate::pace::make_up(&mut self.cx);
-        self.clock.adjust(&self.cx);
+        self.clock.tick(&mut self.cx);
         self.tick_room();
         self.tick_standing();
         self.tick_audit();

@@ -19,7 +19,7 @@ pub const SECOND: u64 = 1_000_000;
 pub const STEP_US: u64 = 5_000;
 const EPOCH_US: u64 = 1_800_000_000 * SECOND;
 
-struct Running {
+pub struct Running {
     server: Server,
     workers: [Worker; Lane::ALL.len()],
     jobs: [Vec<Job>; Lane::ALL.len()],
@@ -31,7 +31,7 @@ pub struct Node {
     pub disk_bytes: Option<u64>,
     /// The roster in its cluster file.
     roster: Arc<Roster>,
-    running: Option<Running>,
+    pub running: Option<Running>,
     /// A lane that does no work for now.
     pub stalled: Option<Lane>,
     pub clock_error_us: u64,

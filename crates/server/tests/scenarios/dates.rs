@@ -291,6 +291,40 @@ fn a_site_in_touch_with_one_other_keeps_the_time_though_two_are_suspended_with_t
 }
 
 #[test]
+fn and_though_that_was_in_its_own_cut_long_before_it_met_the_other() {
+    let mut cluster = beside_a_cut_off_site();
+    let far_cut = cluster.cut.clone();
+    cluster.isolate(&[0, 1, 2]);
+    for server in [1, 2] {
+        cluster.pause(server, 12 * SECOND, true);
+        cluster.nodes[server].clock_error_us -= 12 * SECOND;
+        cluster.run(2 * SECOND);
+    }
+    cluster.run(40 * SECOND);
+    cluster.cut = far_cut;
+    assert_it_keeps_to_the_cut_off_site(&mut cluster, &[0, 1, 2]);
+}
+
+#[test]
+fn and_though_their_clocks_count_a_part_of_it() {
+    let mut cluster = beside_a_cut_off_site();
+    cluster.wan_us = 0;
+    for server in [1, 2] {
+        let running = cluster.nodes[server].running.take();
+        cluster.run(22 * SECOND);
+        let node = &mut cluster.nodes[server];
+        (node.running, node.jumped_us) = (running, -(12 * SECOND as i64));
+        node.clock_error_us -= 12 * SECOND;
+        // A neighbour that is silent keeps it waking while the others' reports come in.
+        let was_cut = cluster.cut.clone();
+        cluster.cut.extend([(server, 3 - server), (3 - server, server)]);
+        cluster.run(2 * SECOND);
+        cluster.cut = was_cut;
+        assert_it_keeps_to_the_cut_off_site(&mut cluster, &[0, 1, 2]);
+    }
+}
+
+#[test]
 fn and_though_those_two_stop_together() {
     let mut cluster = beside_a_cut_off_site();
     for _ in 0..20 * SECOND / STEP_US {
