@@ -125,6 +125,7 @@ fn a_gap_that_no_peer_can_fill_is_reported() {
     run_incomplete(&restored, "history B");
     restart_with_all_forgotten(&mut restored, "a-1");
     assert_eq!(json_of(&restored, "history B")["missing_batches"], 0, "the gap passes the retention too");
+    assert!(failure_of(&mut command(&restored, "history Z")).contains("it has forgotten edits up to"));
 }
 
 #[test]
