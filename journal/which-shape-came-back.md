@@ -6,7 +6,7 @@
 | how it showed | Undo, **Bring it back** and a `restore` tied a shape to a namesake of its neighbour. **Restore mine** wrote to a namesake of a deleted shape. A card's **Replace** moved an unrelated shape that the deleter had made under the old id, and refused the right one if a third person had brought it back. |
 | cause | A deleted shape's ties held their neighbours by id. And nothing said whether a new shape was a deleted one again, so each caller guessed from its age or its writer. |
 | fix | The list of deleted shapes has each one's neighbours by identity, and what it has been brought back as. An edit says that it brings shapes back with a `Saw` that points before time 0. Undo and **Bring it back** name those shapes. Any other edit of a copy counts if it makes a listed shape with the same id, kind and standard values. All callers ask `Layout::shape_for`. |
-| test | The last nine in `crates/editor/tests/editing/namesakes.rs`. Six of them failed first, and the rest show that true comebacks still count. |
+| test | Six in `crates/editor/tests/editing/namesakes.rs`, which failed first. Two more there, whose names begin with `but_it_is`, show that a shape which has come back still counts. |
 | cost | About 11 bytes on such an edit for each edit that had made its shapes, and a pass over the list where it is applied. A copy makes that pass for each own edit that creates shapes. Tied shapes take more room in the list. The list's layout in snapshot format 4 changes, which no release has written. |
 
 A shape that is made again through the HTTP API, or with other values, counts as another shape. Ties to it are left out, and the user is told.
