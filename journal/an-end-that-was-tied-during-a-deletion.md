@@ -18,8 +18,6 @@ the problem list takes it for a mount. It is an ordinary write, so it merges, is
 
 **Tests.** `an_end_without_a_mount_is_listed_if_it_is_tied_to_a_shape_that_is_being_deleted` and the five after it, in `crates/layout/tests/checks.rs`.
 
-The simulator's fixed ranges of seeds passed with anchors. But the further bytes gave its recorded seeds other runs, and one that shows a known issue no longer did. So its copies write none.
-
 **Cost.** One more write for each such end. An end whose tie was rejected is listed too once that shape is deleted, as drawn piping is. An export, a copy and an undone deletion of a listed pipe do not carry the anchor.
 
 **Still open.** An end that was only in line with the shape when it was tied, and slid onto it later, has no anchor. Writing one then would add a look at every moved pipe to each step of a drag.

@@ -27,9 +27,6 @@ pub struct Config {
     /// the last edits sent cannot always [confirm](crate::Event::Unconfirmed) the earlier ones. See
     /// `journal/from-hand-to-screen.md`.
     pub send_unstored: bool,
-    /// Whether a definition notes what it puts a pipe's end on, for the problem list. Only the simulator turns it off,
-    /// since a recorded seed replays only with edits of the same bytes.
-    pub anchors: bool,
     /// Whether to report each remote edit with [`Event::Applied`](crate::Event::Applied).
     pub report_applied: bool,
     /// A server that sends nothing for this long is left for another.
@@ -72,7 +69,6 @@ impl Config {
             seed,
             journal: false,
             send_unstored: false,
-            anchors: true,
             report_applied: false,
             silence_us: 100_000,
             stall_us: 150_000,

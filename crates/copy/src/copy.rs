@@ -148,7 +148,6 @@ impl LocalCopy {
         self.clock.watch(now_us);
         self.check_room(request)?;
         let stamp = (self.writer, self.outbox.last_ticket() + 1, self.server_time(now_us));
-        self.layout.set_anchoring(self.config.anchors);
         let authored = self.watch.author(&mut self.layout, stamp, request, sight)?;
         let edit = Bytes::from(authored.edit.encode());
         let ticket = self.outbox.push(&authored.edit, edit.clone());

@@ -22,11 +22,6 @@ impl Field {
 }
 
 impl Layout {
-    /// Says whether the edits that are made here from now on write anchors, as they do at first.
-    pub fn set_anchoring(&mut self, anchors: bool) {
-        self.omits_anchors = !anchors;
-    }
-
     fn text_named(&self, shape: u32, name: &str) -> Option<(Value, crate::Priority)> {
         let mut further = self.shapes.further_attrs(shape);
         let (_, attr) = further.find(|(field, _)| field.is_text() && field.name() == name)?;

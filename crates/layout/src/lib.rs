@@ -122,8 +122,6 @@ pub struct Layout {
     forgotten: forgotten::Forgotten,
     latest_time: u64,
     casualties: losses::Casualties,
-    /// Whether edits that are made here write no [anchors]. It is no part of the state.
-    omits_anchors: bool,
 }
 
 impl Layout {

@@ -78,7 +78,6 @@ impl World<'_> {
         (config.far, config.has_second) = (nodes.len() - near.len(), seed % 7 > 0);
         config.relays = self.relays_at(site).len();
         config.journal = folder.is_some();
-        config.anchors = false;
         config.send_unstored = config.seed.is_multiple_of(2);
         config.check_interval_us = self.dice.pick(&[0, SECOND]);
         config.max_pending_cut_off = self.dice.pick(&[2, config.max_pending_cut_off]);

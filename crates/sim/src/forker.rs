@@ -120,7 +120,6 @@ impl World<'_> {
         // Sides of one time share identities. Anywhere else, an edit to a shape of the loser could hit the winner's receipt.
         requests.insert(0, receipt);
         let request = Request::Batch(requests);
-        layout.set_anchoring(false);
         let Ok(authored) = layout.author(writer, time_us, &request) else { return Ok(None) };
         let (edit, bytes) = (&authored.edit, Bytes::from(authored.edit.encode()));
         note!(

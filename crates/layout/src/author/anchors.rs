@@ -15,7 +15,7 @@ impl Draft<'_> {
     pub(super) fn note_retied(&mut self, con: Con, is_removed: bool) {
         let layout = &*self.layout;
         let ids = || layout.shapes_of(con).map(|shape| layout.shapes.id(shape));
-        if layout.omits_anchors || ids().all(|id| id.with_part(0) == self.context.edit) {
+        if ids().all(|id| id.with_part(0) == self.context.edit) {
             return;
         }
         for shape in layout.shapes_of(con).filter(|&shape| layout.parts_of(shape).next().is_some()) {
