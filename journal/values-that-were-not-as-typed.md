@@ -11,4 +11,7 @@
 
 Each failed before its fix. **Cost:** a shape whose formula scales its offset can no longer be dragged. Set the offset in the inspector.
 
+**The third fix caused a worse bug,** which the model tester `t-pipe` found: a position that read such a number was shifted twice. A paste now tries its readouts first, and counts how far each has changed
+when it restates what reads them (`what_reads_such_an_attribute_moves_with_the_copy_and_no_further`).
+
 I first meant only to check typed values, and to leave drags alone as being in plain sight. The tester then showed one that overshot.

@@ -14,3 +14,5 @@
 Locking the folder itself: a server holds that lock on its data folder.
 
 **Cost.** Once a history has forgotten anything, a backup first asks every server for its status.
+
+**Still open.** If the servers that remember the most are down, the fuller backup is still replaced, for the reason above. `a_backup_stays_while_the_only_server_that_has_its_history_is_down` is expected to fail.

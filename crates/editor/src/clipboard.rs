@@ -2,8 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use loft_layout::{Field, Layout, Request, Value, attributes_in, rename_shapes, shift_equation};
-use rustc_hash::FxHashMap;
+use loft_layout::{
+    Field, Layout, Request, Value, attribute_name, attributes_in, rename_shapes, shift_equation,
+    split_attribute,
+};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::explain::Problem;
 use crate::figure::{Symbol, axis_of, term};
@@ -122,7 +125,6 @@ impl Editor {
                 Request::Define { eq, adjust, computes, .. } => {
                     let rename = |text: &String| rename_shapes(text, |shape| renamed.get(shape).cloned());
                     let Some(eq) = rename(eq) else { continue };
-                    let eq = shifted(eq, shift);
                     let adjust = adjust.as_ref().map(|list| list.iter().filter_map(rename).collect());
                     let (constraint, computes) =
                         (self.names.fresh(layout, "c"), computes.as_ref().and_then(rename));
@@ -132,7 +134,6 @@ impl Editor {
                     let Some(rule) = rename_shapes(rule, |shape| renamed.get(shape).cloned()) else {
                         continue;
                     };
-                    let rule = shifted(rule, shift);
                     requests.push(Request::Check { check: self.names.fresh(layout, "k"), rule });
                 }
                 _ => {}
@@ -153,18 +154,58 @@ impl Editor {
             self.trouble.problem = Some(Problem::malformed(message));
             return false;
         }
+        let changes = readout_changes(host, &requests);
+        for request in requests.iter_mut().filter(|it| readout_of(it).is_none()) {
+            if let Request::Define { eq: text, .. } | Request::Check { rule: text, .. } = request {
+                *text = shifted(text, shift, &changes);
+            }
+        }
         let pasted = self.commit(host, label, &Request::Batch(requests));
         self.select_named(host.layout(), &names);
         pasted
     }
 }
 
+/// The further number that a formula works out. Such a *readout* stays as it is, and so gives the copy's own figure.
+fn readout_of(request: &Request) -> Option<String> {
+    let Request::Define { eq, .. } = request else { return None };
+    let (shape, field) = split_attribute(eq.split_once(":=")?.0.trim()).ok()?;
+    let is_further = axis_of(&field).is_none() && matches!(Field::named(&field, false), Field::Number(_));
+    is_further.then(|| attribute_name(&shape, &field))
+}
+
+/// How far each readout that changes is from the value which its new shape is given.
+fn readout_changes(host: &mut impl Host, requests: &[Request]) -> FxHashMap<String, i64> {
+    let readouts = FxHashSet::from_iter(requests.iter().filter_map(readout_of));
+    let mut changes = FxHashMap::default();
+    if readouts.is_empty() {
+        return changes;
+    }
+    let is_tried = |it: &&Request| matches!(it, Request::Create { .. }) || readout_of(it).is_some();
+    _ = host.foresee(&Request::Batch(requests.iter().filter(is_tried).cloned().collect()), &mut |layout| {
+        for request in requests {
+            let Request::Create { shape, values, .. } = request else { continue };
+            for (field, value) in values {
+                let name = attribute_name(shape, field);
+                if let (Value::Number(given), Some(Value::Number(now))) = (value, layout.get(&name))
+                    && now != *given
+                    && readouts.contains(&name)
+                {
+                    changes.insert(name, now - given);
+                }
+            }
+        }
+    });
+    changes
+}
+
 /// An equation or a rule for a copy that is so far away. One that reads a single position, such as the limit of a
 /// bulkhead, says the same for the copy.
-fn shifted(text: String, shift: Point) -> String {
-    let named = attributes_in(&text).unwrap_or_default();
-    let is_single = named.iter().filter(|(_, field)| axis_of(field).is_some()).count() == 1;
-    shift_equation(&text, shift.0).filter(|_| !is_single).unwrap_or(text)
+fn shifted(text: &str, shift: Point, changes: &FxHashMap<String, i64>) -> String {
+    let change = |shape: &str, field: &str| changes.get(&attribute_name(shape, field)).copied().unwrap_or(0);
+    let named = attributes_in(text).unwrap_or_default();
+    let moved = named.iter().filter(|(shape, field)| axis_of(field).is_some() || change(shape, field) != 0);
+    shift_equation(text, shift.0, change).filter(|_| moved.count() != 1).unwrap_or_else(|| text.into())
 }
 
 /// The bounds of the shapes in a clip.

@@ -130,6 +130,25 @@ fn and_one_that_reads_several_into_a_further_attribute() {
 }
 
 #[test]
+fn what_reads_such_an_attribute_moves_with_the_copy_and_no_further() {
+    for equations in [
+        ["A.k := max(A.right, B.right)", "C.x := max(A.k, B.right) + 20"],
+        ["A.k := (A.x + B.x) / 2", "C.x := (A.k + B.x) / 2"],
+        ["A.k := A.x * B.x / 100", "C.x := A.k + B.x"],
+        ["A.k := B.x + 5", "C.x := A.x + A.k"],
+        ["A.k := B.x + 5", "C.x := max(A.k, 900) + A.x - B.x"],
+        ["A.k := B.x + 5", "C.w := A.k - A.x"],
+        ["A.k := B.x - A.x", "C.x := B.x + A.k"],
+    ] {
+        let mut desk = Desk::boxes(&[(100, 0), (400, 0), (0, 200)], &equations);
+        desk.select(&["A", "B", "C"]);
+        desk.run("duplicate");
+        let ([x, w], copy) = (desk.mm(["C.x", "C.w"]), desk.selected().remove(2));
+        assert_eq!(desk.of(&copy, ["x", "w"]), [x + 24.0, w], "{:?}", desk.equations());
+    }
+}
+
+#[test]
 fn a_computed_value_is_set_as_typed_or_not_at_all() {
     for (eq, is_set) in [
         ("A.y := A.k + 50", true),

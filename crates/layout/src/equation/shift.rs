@@ -30,8 +30,8 @@ fn constant(expr: &Expr) -> Option<Fraction> {
     }
 }
 
-/// How much an expression grows, if that is the same whatever its values are.
-fn growth(expr: &Expr, by: [i64; 2]) -> Option<Fraction> {
+/// How much an expression grows when its terms move `by` so much, if that is the same whatever their values are.
+fn growth(expr: &Expr, by: &[i64]) -> Option<Fraction> {
     let all_by = |items: &[Expr], amount: Fraction| {
         let agrees = |item| growth(item, by).and_then(|it| it.compare(amount)).is_some_and(|it| it.is_eq());
         items.iter().all(agrees).then_some(amount)
@@ -39,7 +39,7 @@ fn growth(expr: &Expr, by: [i64; 2]) -> Option<Fraction> {
     match expr {
         // A text that quotes a position should quote the new one.
         Expr::Number(_) | Expr::Text(_) | Expr::Join(_) => Some(ZERO),
-        Expr::Attribute((_, field)) => Some(Fraction::from_micrometres(distance(field, by))),
+        Expr::Attribute((term, _)) => Some(Fraction::from_micrometres(by[*term])),
         Expr::Negate(inner) => Some(growth(inner, by)?.negated()),
         Expr::Sum(items) => items.iter().try_fold(ZERO, |sum, item| sum.plus(growth(item, by)?)),
         Expr::Call(Function::Abs, items) => all_by(items, ZERO),
@@ -101,18 +101,23 @@ fn with_added(text: &str, tokens: &[Token], amount: i64) -> String {
 }
 
 /// An equation or a check's rule that says of shapes which have moved `by` so many micrometres what `text` said of them
-/// before. `None` if it cannot be read.
-pub fn shift_equation(text: &str, by: [i64; 2]) -> Option<String> {
+/// before. `further` gives how far a shape's further number has changed with that. `None` if it cannot be read.
+pub fn shift_equation(text: &str, by: [i64; 2], further: impl Fn(&str, &str) -> i64) -> Option<String> {
     let tokens = tokens(text).ok()?;
     let relation = tokens.iter().position(|token| is_symbol(token, &["=", ":=", "<=", ">="]))?;
-    let equation = parse(text, &tokens, |_, field| Some((0, Field::named(field, false)))).ok()?;
+    let moved = |shape: &str, field: &Field| distance(field, by) + further(shape, field.name());
+    let mut distances = Vec::new();
+    let resolve = |shape: &str, field: &str| {
+        let field = Field::named(field, false);
+        distances.push(moved(shape, &field));
+        Some((distances.len() - 1, field))
+    };
+    let equation = parse(text, &tokens, resolve).ok()?;
     let is_one_way = equation.sign == Sign::OneWay;
-    // A text or a further number that is worked out from positions should give the new ones.
-    let is_readout = matches!(&equation.left, Expr::Attribute((_, field))
-        if field.is_text() || is_one_way && matches!(field, Field::Number(_)));
-    let (left, right) = (growth(&equation.left, by), growth(&equation.right, by));
+    let is_text = matches!(&equation.left, Expr::Attribute((_, field)) if field.is_text());
+    let (left, right) = (growth(&equation.left, &distances), growth(&equation.right, &distances));
     match left.zip(right).and_then(|(left, right)| micrometres(left.plus(right.negated())?)) {
-        _ if is_readout => return Some(text.into()),
+        _ if is_text => return Some(text.into()),
         Some(0) => return Some(text.into()),
         Some(amount) => return Some(with_added(text, &tokens[relation..], amount)),
         None => {}
@@ -120,11 +125,11 @@ pub fn shift_equation(text: &str, by: [i64; 2]) -> Option<String> {
     // Each position is read as it would have been before the move.
     let (mut shifted, mut done) = (String::new(), 0);
     for token in &tokens[if is_one_way { relation } else { 0 }..] {
-        let Kind::Attribute { field, .. } = &token.kind else { continue };
+        let Kind::Attribute { shape, field, .. } = &token.kind else { continue };
         let field = shorthand(field).map_or_else(|| Field::named(field, false), |(position, ..)| position);
-        if distance(&field, by) != 0 {
+        if moved(shape, &field) != 0 {
             let (before, name) = (&text[done..token.span.start], &text[token.span.clone()]);
-            shifted += &format!("{before}({name}{})", signed(-distance(&field, by)));
+            shifted += &format!("{before}({name}{})", signed(-moved(shape, &field)));
             done = token.span.end;
         }
     }

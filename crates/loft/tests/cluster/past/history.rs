@@ -141,14 +141,19 @@ fn a_server_that_forgot_by_a_wrong_date_gets_back_what_its_peers_remember() {
     eventually("it remembers", || ask(&cluster)["changes"] == before["changes"]);
 }
 
-#[test]
-fn a_backup_is_taken_from_the_server_that_has_forgotten_the_least() {
+/// One site with a backup of a shape's history, which some servers have then forgotten for want of room.
+fn forgotten_by(names: &[&str]) -> Cluster {
     let mut cluster = Cluster::start(&["--sites", "1"]);
-    cluster.kill("a-1");
-    cluster.file.nodes[0].command.extend(["--disk-budget-mb".into(), "1".into()]);
-    cluster.restart("a-1");
+    for (index, name) in names.iter().enumerate() {
+        cluster.kill(name);
+        cluster.file.nodes[index].command.extend(["--disk-budget-mb".into(), "1".into()]);
+        cluster.restart(name);
+    }
     let (mut copy, mut noise) = (cluster.copy("a"), 1_u64);
     copy.save_box("A", 1);
+    eventually("there is a backup", || {
+        command(&cluster, "backup create all").output().unwrap().status.success()
+    });
     for _ in 0..150 {
         let mut next = || {
             noise = noise.wrapping_mul(0x5851_f42d_4c95_7f2d).wrapping_add(1);
@@ -156,7 +161,31 @@ fn a_backup_is_taken_from_the_server_that_has_forgotten_the_least() {
         };
         copy.save(json!({"op": "set", "values": {"A.label": String::from_iter((0..500).map(|_| next()))}}));
     }
-    eventually("it has forgotten some", || Api::at(&cluster, "a-1").get("status")["forgotten_us"].is_u64());
+    for name in names {
+        eventually("it has forgotten some", || {
+            Api::at(&cluster, name).get("status")["forgotten_us"].is_u64()
+        });
+    }
+    cluster
+}
+
+/// A known issue: any later backup may have forgotten more, by the retention.
+#[test]
+#[should_panic(expected = "it is replaced")]
+fn a_backup_stays_while_the_only_server_that_has_its_history_is_down() {
+    let mut cluster = forgotten_by(&["a-1", "a-2"]);
+    cluster.kill("a-3");
+    let before = std::fs::read(beside(&cluster, "all")).unwrap();
+    eventually("there is another", || {
+        command(&cluster, "backup create all").output().unwrap().status.success()
+            || beside(&cluster, "all.1").exists()
+    });
+    assert!(std::fs::read(beside(&cluster, "all")).unwrap() == before, "it is replaced");
+}
+
+#[test]
+fn a_backup_is_taken_from_the_server_that_has_forgotten_the_least() {
+    let cluster = forgotten_by(&["a-1"]);
     eventually("a backup is from another", || {
         let output = command(&cluster, "backup create all").output().unwrap();
         let said = String::from_utf8_lossy(&output.stdout);
