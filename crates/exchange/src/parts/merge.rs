@@ -27,6 +27,8 @@ pub(super) struct Claim<'a> {
     row: &'a Row,
     cell: &'a Cell,
     old: Option<Value>,
+    /// Whether a colleague's value stays. The claim is then to that value, so that no other cell may move it.
+    pub is_clash: bool,
 }
 
 impl Claim<'_> {
@@ -43,6 +45,9 @@ impl Claim<'_> {
     }
 
     pub fn is_met_by(&self, value: Option<&Value>) -> bool {
+        if self.is_clash {
+            return value == self.old.as_ref();
+        }
         let (value, new) = (as_text(value), as_text(Some(&self.cell.value)));
         value.trim() == new || value.trim().replace("\r\n", "\n") == new
     }
@@ -61,6 +66,12 @@ impl Claim<'_> {
     pub fn note(&self, text: &'static str, report: &mut Report) {
         let name = attribute_name(&self.shape.name(), self.cell.field);
         report.note(text, format_args!("{name} on line {}", self.row.line));
+    }
+
+    fn give_way(&mut self, cause: &'static str, report: &mut Report) {
+        self.note(cause, report);
+        report.clashes.push(self.change());
+        self.is_clash = true;
     }
 
     /// Why it is not to be written, whatever others have done.
@@ -101,14 +112,13 @@ pub fn as_text(value: Option<&Value>) -> String {
     }
 }
 
-/// Leaves out the changes that their user has not been shown. Returns whether there were any.
-pub(super) fn leave_unseen(claims: &mut Vec<Claim>, preview: Option<&Shown>, report: &mut Report) -> bool {
-    let (count, Some(preview)) = (claims.len(), preview) else { return false };
-    for claim in claims.extract_if(.., |claim| !claim.holds() && !preview.has(&claim.change())) {
-        claim.note(UNSEEN, report);
-        report.clashes.push(claim.change());
+/// Makes clashes of the changes that their user has not been shown. Returns whether there were any.
+pub(super) fn leave_unseen(claims: &mut [Claim], preview: Option<&Shown>, report: &mut Report) -> bool {
+    let (count, Some(preview)) = (report.clashes.len(), preview) else { return false };
+    for claim in claims.iter_mut().filter(|claim| !claim.holds() && !preview.has(&claim.change())) {
+        claim.give_way(UNSEEN, report);
     }
-    claims.len() < count
+    report.clashes.len() > count
 }
 
 impl Row {
@@ -148,7 +158,7 @@ impl PartList {
                 continue;
             }
             for cell in cells {
-                let claim = Claim { shape, row, cell, old: shape.value(cell.field) };
+                let mut claim = Claim { shape, row, cell, old: shape.value(cell.field), is_clash: false };
                 let was_exported = |text: &str| cell.exported == Some(Mark::of(id, text));
                 let is_newer = cell.exported.is_some() && !was_exported(&as_text(claim.old.as_ref()));
                 if cell.is_untouched {
@@ -169,8 +179,8 @@ impl PartList {
                 } else if let Some(trouble) = claim.trouble() {
                     claim.note(trouble, report);
                 } else if is_newer && !self.overwrite {
-                    claim.note(CLASH, report);
-                    report.clashes.push(claim.change());
+                    claim.give_way(CLASH, report);
+                    claims.push(claim);
                 } else if is_newer && may_be_mangled(&as_text(Some(&cell.value)), was_exported) {
                     claim.note(MANGLED, report);
                 } else {

@@ -7,7 +7,8 @@ use super::merge::{Claim, as_text, leave_unseen};
 use super::stamp::MARKED;
 use crate::{Report, Shown};
 
-const TIED: &str = "left as they are, since they are tied to other cells of the list that say otherwise";
+const TIED: &str =
+    "left as they are, since they are tied to other cells of the list that say otherwise, or that clash";
 const RUINOUS: &str = "left as they are, since a bore that follows them would not be more than 0";
 
 /// Leaves out every change that is to blame for a cell that would not hold, or for a bore that no pipe can have,
@@ -23,8 +24,11 @@ pub fn sift<'a>(
     while claims.iter().any(|claim| !claim.holds() && is_tied(claim)) {
         let mut tried = layout.clone();
         let sets = claims.iter().filter(|claim| !claim.holds()).map(Claim::request).collect();
-        // The import itself is then refused, with its line.
         if tried.author(Writer::from_random(1), 0, &Request::Batch(sets)).is_err() {
+            if leave_unseen(claims, preview, report) {
+                continue;
+            }
+            // The import itself is refused, with its line.
             break;
         }
         let after = |claim: &Claim| tried.shape(&claim.shape.name())?.value(claim.field());
@@ -49,7 +53,7 @@ pub fn sift<'a>(
             cause.inspect(|cause| claim.note(cause, report)).is_none()
         });
         if claims.len() == count && !leave_unseen(claims, preview, report) {
-            let claimed: FxHashSet<_> = claims.iter().map(Claim::key).collect();
+            let claimed: FxHashSet<_> = claims.iter().filter(|it| !it.is_clash).map(Claim::key).collect();
             changed.retain(|(shape, field, ..)| !claimed.contains(&(shape.slot(), *field)));
             for (shape, field, before, after) in &changed {
                 let text = match shape.attribute(field) {

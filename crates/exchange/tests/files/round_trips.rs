@@ -53,8 +53,58 @@ fn a_value_that_follows_a_change_is_reported_as_that_and_not_as_kept() {
 fn after_preview(layout: &mut Layout, list: &str, (attribute, text): (&str, &str)) -> Report {
     let preview = import(&mut layout.clone(), "parts.csv", list).unwrap();
     colleague(layout, attribute, text);
+    import_within(layout, list, Some(&preview))
+}
+
+fn import_within(layout: &mut Layout, list: &str, preview: Option<&Report>) -> Report {
     let file = Incoming::read("parts.csv".as_ref(), 0, list.as_bytes(), ImportOptions::default()).unwrap();
-    file.within(Some(preview.shown())).plan(layout).unwrap().apply(layout).unwrap()
+    file.within(preview.map(Report::shown)).plan(layout).unwrap().apply(layout).unwrap()
+}
+
+/// Three pipes, and a list that gives each a new bore and the first a label, both with and without stamps.
+fn three_bores(ties: &str) -> (Layout, [String; 2]) {
+    let pipes = r#"{"shape":"P","kind":"pipe","bore":51,"label":"Old"}
+        {"shape":"Q","kind":"pipe","bore":61}
+        {"shape":"R","kind":"pipe","bore":112}"#;
+    let (layout, _) = open("plant.jsonl", format!("{pipes}\n{ties}"));
+    let changes = [(",51,", ",80,"), (",61,", ",90,"), (",112,", ",170,"), (",Old,", ",New,")];
+    let stamped = changes.iter().fold(export(&layout, Format::Csv, None), |it, (a, b)| it.replace(a, b));
+    (layout, [stamped, "id,bore,label\nP,80,New\nQ,90,\nR,170,".into()])
+}
+
+fn colleague_edits(layout: &mut Layout, edit: &str) {
+    layout.author(Writer::from_random(2), 0, &loft_formats::parse_edit(edit).unwrap()).unwrap();
+}
+
+fn bores(layout: &Layout) -> [Option<Value>; 3] {
+    ["P", "Q", "R"].map(|it| layout.shape(it).unwrap().value("bore"))
+}
+
+#[test]
+fn a_clash_is_not_moved_by_a_cell_that_is_tied_to_it() {
+    let (layout, [stamped, plain]) = three_bores(r#"{"constraint":"sum","eq":"R.bore = P.bore + Q.bore"}"#);
+    for (list, is_previewed) in [(&plain, true), (&stamped, true), (&stamped, false)] {
+        let preview = import(&mut layout.clone(), "parts.csv", list).unwrap();
+        let mut layout = layout.clone();
+        colleague_edits(&mut layout, r#"{"op":"set","values":{"P.bore":55}}"#);
+        colleague_edits(&mut layout, r#"{"op":"set","values":{"R.bore":116}}"#);
+        let theirs = bores(&layout);
+        let report = import_within(&mut layout, list, is_previewed.then_some(&preview));
+        assert_eq!(bores(&layout), theirs, "{report:?}");
+        assert_eq!((listed(&report.changes), report.clashed), (vec!["2 P.label: Old > New".into()], 2));
+        assert!(note(&report, "left as they are, since they are tied").contains("Q.bore on line 3"));
+    }
+}
+
+#[test]
+fn nor_by_a_tie_that_is_newer_than_the_preview() {
+    let (mut layout, list) = (three_bores("").0, "id,bore\nP,80\nQ,80\nR,80");
+    let preview = import(&mut layout.clone(), "parts.csv", list).unwrap();
+    colleague_edits(&mut layout, r#"{"op":"define","constraint":"same","eq":"Q.bore = P.bore"}"#);
+    let theirs = bores(&layout);
+    let report = import_within(&mut layout, list, Some(&preview));
+    assert_eq!(bores(&layout)[..2], theirs[..2], "{report:?}");
+    assert_eq!((listed(&report.changes), report.clashed), (vec!["4 R.bore: 112 > 80".into()], 1));
 }
 
 #[test]
