@@ -235,8 +235,8 @@ impl Layout {
             }
             applied.push(Verdict { id, constraint, rejection });
         }
-        let is_left =
-            |it: &&Rejection| is_due(self, it.id) && !self.rejections.contains_key(&(it.id.writer(), it.id));
+        let is_done = |id: Id| self.rejections.contains_key(&(id.writer(), id)) && !self.has_constraint(id);
+        let is_left = |it: &&Rejection| is_due(self, it.id) && !is_done(it.id);
         let left: Vec<_> = verdicts.rejected.iter().filter(is_left).collect();
         self.drop_rejected(left, &mut applied);
         self.retry_accepted();

@@ -249,3 +249,45 @@ fn a_checkpoint_whose_counts_could_overflow_is_refused() {
         assert!(refusal.contains("out of range"), "{refusal}");
     }
 }
+
+/// A layout with a lock, a twin's edit with a lock that clashes, and the other twin's edit of the same time.
+fn a_clash_and_its_twin() -> ([Edit; 2], Edit, Edit) {
+    let mut copy = Copy::default();
+    let base = [copy.edit(1, create("A")), copy.edit(2, lock("A.x := 1"))];
+    let clash =
+        Request::Define { constraint: "d".into(), eq: "A.x := 2".into(), adjust: None, computes: None };
+    let mut unaware = Copy::default();
+    unaware.edit(1, create("A"));
+    (base, unaware.edit(5, clash), copy.edit(5, create("West")))
+}
+
+#[test]
+fn a_rejected_definition_stays_out_though_its_twin_of_the_same_time_is_settled_between_its_verdict_and_it() {
+    let (base, east, west) = a_clash_and_its_twin();
+    let mut judge = Trailing::new().understudy();
+    base.iter().cloned().for_each(|edit| judge.apply_judged(edit));
+    judge.apply(east.clone());
+    let verdicts = judge.layout_mut().judge_after(&[]);
+    assert_eq!(verdicts.rejected.len(), 1);
+    let mut server = Server::default();
+    server.settle(base, 3);
+    server.0.note(&Ruling { verdicts, ..Ruling::default() });
+    server.settle([west], 10);
+    server.settle([east], 20);
+    assert!(server.0.layout().constraint("d").is_none());
+}
+
+#[test]
+fn a_misfit_is_dropped_though_its_rejection_is_on_record_already() {
+    let (base, east, _) = a_clash_and_its_twin();
+    let id = east.definitions().next().unwrap();
+    let mut live = Trailing::new().understudy();
+    base.into_iter().for_each(|edit| live.apply_judged(edit));
+    let verdicts = Verdicts { edits: Vec::new(), rejected: vec![Rejection::forgotten(id, "d".into())] };
+    let ruling = Ruling { verdicts, ..Ruling::default() };
+    live.layout_mut().apply_ruling(&ruling);
+    live.apply_judged(east);
+    assert!(live.layout_mut().constraint("d").is_some());
+    live.layout_mut().apply_ruling(&ruling);
+    assert!(live.layout_mut().constraint("d").is_none());
+}

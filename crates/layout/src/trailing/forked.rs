@@ -107,6 +107,11 @@ impl Forked {
         !layout.has_seen(id) || self.prints_at(id).is_some_and(|mut prints| prints.next().is_none())
     }
 
+    /// Whether it could still tell a new edit with this priority from one that was sent again.
+    pub fn remembers(&self, priority: Id) -> bool {
+        self.prints_at(priority).is_some()
+    }
+
     /// Counts an edit if it is new, and returns it in the form that the layout must be given next.
     pub fn admit(&mut self, layout: &Layout, edit: Edit) -> Option<Edit> {
         if !self.is_new(layout, &edit) {

@@ -30,7 +30,9 @@ pub use self::stepper::RemovalOrder;
 use self::stepper::{Changes, Rule, Stepper};
 pub use self::understudy::Understudy;
 use crate::keeps::Slot;
-use crate::{Belated, Correction, DecodeError, Edit, Id, Layout, Op, Priority, Ruling, Trace, Writer};
+use crate::{
+    Belated, Correction, DecodeError, Edit, Id, Layout, Op, Priority, Ruling, Trace, Writer, WrittenBy,
+};
 
 /// The format of checkpoints. Format 1 has no annals, and remembers no edits for forks.
 const FORMAT: u8 = 2;
@@ -228,6 +230,9 @@ impl Trailing {
         buffered.dedup();
         self.progress.buffered = buffered.split_off(buffered.partition_point(|edit| edit.time <= bound_us));
         let mut draft = Draft::default();
+        // These were rejected late. An edit below may have the layout forget that.
+        let is_on_record = |id: &Id| self.layout.rejections.contains_key(&(id.writer(), *id));
+        let dropped = BTreeSet::from_iter(self.progress.rejected.iter().copied().filter(is_on_record));
         for edit in buffered {
             if self.layout.has_seen(edit.priority()) {
                 self.deferred.make_all(&mut self.layout);
@@ -242,9 +247,14 @@ impl Trailing {
         self.deferred.make_all(&mut self.layout);
         if draft.has_edits() {
             // After a fork, a definition may be rejected once it is settled. No replay must bring it back.
-            let settled =
-                self.progress.rejected.extract_if(.., |&id| !self.forked.may_come(&self.layout, id));
-            draft.notes.rejected.extend(settled);
+            self.progress.rejected.retain(|&id| {
+                if self.forked.may_come(&self.layout, id) {
+                    return true;
+                }
+                draft.notes.rejected.push(id);
+                // What was settled may have been a twin's edit of the same time.
+                !dropped.contains(&id) && self.forked.remembers(id)
+            });
         }
         let track = std::mem::take(&mut self.changes.track);
         draft.notes.tracks.extend((!track.is_empty()).then_some((self.annals.next_number, track)));
