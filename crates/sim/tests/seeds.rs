@@ -166,7 +166,7 @@ fn another_process_replays_a_seed_exactly() {
 fn the_seeds_that_failed_in_the_last_long_run_pass() {
     let forking = [2_500_006_094, 2_500_006_100, 2_500_006_649, 2_500_015_630, 3_500_001_863, 3_500_004_482];
     let fails = |&seed: &u64| run(seed, &Options::default()).violation.is_some();
-    let later = [2_800_014_406, 2_800_019_975, 3_800_001_033];
+    let later = [2_800_014_406, 2_800_019_975, 3_800_001_033, 2_750_001_006];
     let plain = [500_028_459, 500_048_649];
     let failing = Vec::from_iter(forking.into_iter().chain(later).chain(plain).filter(fails));
     assert!(failing.is_empty(), "these still fail: {failing:?}");

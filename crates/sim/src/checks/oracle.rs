@@ -46,15 +46,18 @@ pub fn settled(history: &History, kept: &Edits, at_rest: &Layout, tally: &mut Ta
     Ok(())
 }
 
-/// A ruling names a stretch of a writer's time. After a fork, that also has edits of another side, which came sooner.
+/// A ruling names a stretch of a writer's time. After a fork, that also has edits of another side, which came sooner or later.
 fn each_of<'a>(history: &'a History, all: &Belated) -> impl Iterator<Item = &'a Edit> + use<'a> {
     let is_earlier = |ruled: &&Ruled| ruled.decision.cut.is_some_and(|cut| cut.bound_us < all.cut_us);
     let earlier = history.rulings.iter().rfind(is_earlier);
+    let is_own = |ruled: &&Ruled| ruled.decision.cut.is_some_and(|cut| cut.bound_us >= all.cut_us);
+    let own = history.rulings.iter().find(is_own);
     let in_stretch = |&(&index, _): &(&usize, &u64)| {
         let edit = &history.edits[index].edit;
         edit.writer == all.writer
             && (all.first_us..=all.last_us).contains(&edit.time)
             && earlier.is_none_or(|it| !it.cut.contains(index))
+            && own.is_none_or(|it| it.cut.contains(index))
     };
     let came = history.batched_us.iter().filter(in_stretch);
     let mut came: Vec<_> = came.map(|(&index, &came_us)| (came_us, &history.edits[index].edit)).collect();
