@@ -307,6 +307,69 @@ fn verdicts_resume_after_a_power_cut_between_such_a_revert_and_its_hand_over() {
     cluster.assert_agreed(&[copy]);
 }
 
+/// Two sites, whose arbiter is about to retire two new voters that have been out of reach, and two of the old voters.
+fn about_to_retire_voters() -> (Cluster, [usize; 2]) {
+    let mut cluster = Cluster::new(2, 3);
+    begin(&mut cluster, &[0, 0], &[1, 2]);
+    cluster.until("the sets overlap", |it| it.server(6).roster().is_overlapping);
+    (6..8).for_each(|at| cluster.parts(at).0.set_files(Files::Unchecked));
+    cluster.until("the new servers vote", |it| it.status(6).voting && it.status(7).voting);
+    cluster.isolate(&[6, 7]);
+    cluster.run(5 * SECOND);
+    order(&mut cluster, Roster::revert);
+    let old = [0, cluster.arbiter().unwrap().max(3)];
+    (cluster, old)
+}
+
+/// The new voters are back just in time to commit their retirement with two others, which spread the roster and then
+/// lose their disks. Returns that ruling's number.
+fn lose_a_retirement() -> (Cluster, u64) {
+    let (mut cluster, wiped) = about_to_retire_voters();
+    cluster.cut.clear();
+    cluster.isolate(&[wiped[0], wiped[1], 6, 7]);
+    cluster.until("they are retired", |it| it.server(wiped[1]).roster().is_retired(6));
+    let number = cluster.status(wiped[1]).visible.rulings;
+    cluster.is_lost = |message| !format!("{message:?}").starts_with("PeerMessage(Membership");
+    cluster.cut.clear();
+    cluster.until("all know it", |it| (0..6).all(|at| it.server(at).roster().is_retired(6)));
+    wiped.into_iter().for_each(|at| cluster.wipe(at));
+    cluster.is_lost = |_| false;
+    wiped.into_iter().for_each(|at| cluster.start(at));
+    (cluster, number)
+}
+
+#[test]
+fn no_other_ruling_takes_the_number_of_one_that_only_retired_voters_and_two_lost_disks_held() {
+    let (mut cluster, number) = lose_a_retirement();
+    cluster.run(20 * SECOND);
+    let has_retirement =
+        |at| cluster.server(at).register().and_then(|it| it.roster()).is_some_and(|it| it.is_retired(6));
+    let goes_on =
+        |at| cluster.status(at).role == Role::Arbiter || cluster.status(at).visible.rulings >= number;
+    assert!((0..6).all(|at| has_retirement(at) || !goes_on(at)));
+}
+
+/// A known issue: only the retired have that ruling, and nobody listens to them.
+#[test]
+#[should_panic(expected = "waited in vain until verdicts resume")]
+fn verdicts_resume_after_such_a_loss() {
+    lose_a_retirement().0.until("verdicts resume", |it| it.arbiter().is_some());
+}
+
+#[test]
+fn no_ruling_follows_a_voters_retirement_until_the_arbiter_has_stopped_counting_it() {
+    let (mut cluster, _) = about_to_retire_voters();
+    let arbiter = cluster.arbiter().unwrap();
+    cluster.is_lost = |message| format!("{message:?}").starts_with("PeerMessage(Consensus");
+    cluster.until("it is proposed", |it| it.footprint(arbiter, "rulings in flight") == 1);
+    let write = cluster.server(arbiter).register().unwrap().replacing("key", Some(Default::default()));
+    let id = cluster.ask(arbiter, vec![write]);
+    cluster.run(SECOND / 10);
+    assert_eq!(cluster.footprint(arbiter, "rulings in flight"), 1);
+    cluster.is_lost = |_| false;
+    cluster.outcome(id).unwrap();
+}
+
 #[test]
 fn new_servers_that_alone_vote_hand_back_before_a_revert_retires_them() {
     let mut cluster = Cluster::new(1, 3);
