@@ -9,6 +9,6 @@ It then settled the definition as accepted, and layouts that were rebuilt from i
 
 **Fix.** The trailing copy keeps a rejection that it has not applied for as long as it could tell a twin's edit of that time from one that is sent again. A layout that has a constraint drops it at a rejection, whatever it has on record.
 
-**Tests.** `a_rejected_definition_stays_out_though_its_twin_of_the_same_time_is_settled_between_its_verdict_and_it`, and the next. The seed had stopped failing for other reasons, so I read the cause from its trace.
+**Tests.** `a_rejected_definition_stays_out_though_its_twin_of_the_same_time_is_settled_between_its_verdict_and_it`, and the next. The seed fails at `f1900709`, and passes there with this fix.
 
 **Cost.** After a fork, a rejection whose edit never comes is noted in each chapter of the annals until its writer's edits are forgotten.
