@@ -229,7 +229,7 @@ scenario("what is typed is read as it was meant", { layout: pair }, async ({ ann
   await ann.says("problem", /is the name of B’s left edge/);
   await ann.enter("attr-new-name", "serial");
   await bob.has({ "B.serial": "0042", "B.x": 610 });
-  assert.equal(await ann.the("attr-label").inputValue(), "KØLE VAND");
+  assert.equal(await ann.the("attr-label").inputValue(), "KØLE↵VAND");
 
   await bob.press("/");
   await bob.enter("search", "køle vand");
@@ -305,3 +305,23 @@ scenario("nothing is pasted behind a dialog", { layout: pair }, async ({ ann }) 
   await ann.press("ControlOrMeta+v");
   assert.deepEqual(await ann.selection(), ["A"]);
 });
+
+scenario(
+  "a label keeps its line breaks when it is edited",
+  { layout: [box("A", 550, 150, { label: "Pump 1\n\n10 ba" }), box("B", 750, 350, { label: "Press ↵" })] },
+  async ({ ann }) => {
+    await ann.select("A");
+    await ann.the("attr-label").click();
+    await ann.press("End", "r", "Enter");
+    await ann.has({ "A.label": "Pump 1\n\n10 bar" });
+    await ann.press("Enter");
+    await ann.the("prompt").waitFor();
+    await ann.press("End", "g", "Enter");
+    await ann.has({ "A.label": "Pump 1\n\n10 barg" });
+    await ann.select("B");
+    await becomes(() => ann.the("attr-label").inputValue(), "Press ↵");
+    await ann.the("attr-label").click();
+    await ann.press("End", "2", "Enter");
+    await ann.has({ "B.label": "Press ↵2" });
+  },
+);

@@ -136,3 +136,16 @@ scenario("a release whose name turns out to be taken is listed", { layout }, asy
   await ann.says("release-progress", /already/);
   await ann.says("release", /r1/);
 });
+
+scenario("a release that the browser asks for twice is said to be made", { layout }, async ({ ann }) => {
+  await ann.page.route("**/releases", async (route) => {
+    if (route.request().method() === "POST") await route.fetch();
+    await route.continue();
+  });
+  await ann.choose("releases");
+  await ann.enter("release-name", "r1");
+  await ann.says("release-progress", /^Released r1/);
+  await ann.says("release", /r1/);
+  await ann.enter("release-name", "r1");
+  await ann.says("release-progress", /already/);
+});

@@ -8,14 +8,17 @@ import { call } from "../worker";
 /** Tells the editor that a box has stopped showing news, so that what is entered is not taken to have seen it. */
 export const beginTyping = (shape?: string) => call("beginTyping", { shape });
 
+/** Stands for a line break, which a box would drop. */
+const BREAK = "↵";
+
 /** Enter or leaving it commits what was typed, and Escape takes it back. News never overwrites typing, from `begin` on. */
 export function field(options: Options, commit: (typed: string) => unknown, begin?: () => unknown) {
-  let [value, edited] = ["", false];
+  let [value, edited, hasBreaks] = ["", false, false];
   const finish = () => {
     const typed = input.value;
     // What is committed comes back as news, unless it is refused.
     input.value = value;
-    if (edited && typed !== value) commit(typed);
+    if (edited && typed !== value) commit(hasBreaks ? typed.replaceAll(BREAK, "\n") : typed);
     edited = false;
     delete input.dataset.edited;
   };
@@ -44,8 +47,8 @@ export function field(options: Options, commit: (typed: string) => unknown, begi
   return {
     input,
     show(latest: string): void {
-      // The box would drop a line break, and run two words together.
-      value = latest.replace(/[\r\n]+/g, " ");
+      value = latest.replace(/\r\n?|\n/g, BREAK);
+      hasBreaks = value !== latest || (edited && hasBreaks);
       if (edited || input.value === value) return;
       // A new value moves the caret to the end, where typing would add to it.
       const { selectionStart: start, selectionEnd: end } = input;

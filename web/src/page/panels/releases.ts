@@ -2,7 +2,7 @@
 
 import { type Release, releasePath, type Unaccepted } from "../../model/past";
 import { count, when } from "../../model/words";
-import { canEdit } from "../access/session";
+import { canEdit, me } from "../access/session";
 import { releaseLink } from "../address";
 import { fill, h } from "../dom";
 import { icon } from "../icons";
@@ -62,6 +62,24 @@ function row(release: Release, close: () => void): HTMLElement {
   );
 }
 
+const listReleases = () => requestJson<{ releases: Release[]; complete: boolean }>("releases");
+
+/** Makes a release, and says so. A browser sends a request again if its connection is reset, so the name may be taken by this very one. */
+async function makeRelease(asked: { name: string; note: string; accept: string[] }): Promise<string> {
+  const named = (releases: Release[]) => releases.find(({ name }) => name === asked.name);
+  const before = await listReleases();
+  try {
+    return `Released ${(await postJson<Release>("releases", asked)).name}.`;
+  } catch (error) {
+    const isTaken =
+      error instanceof Refused && (error.body as { reason?: string } | null)?.reason === "exists";
+    if (!isTaken || !before.complete || named(before.releases)) throw error;
+    const found = named((await listReleases()).releases);
+    if (found?.user !== me.name || found.note !== asked.note) throw error;
+    return `Released ${found.name}, by this or a simultaneous request under your name.`;
+  }
+}
+
 function form(made: () => Promise<void>, close: () => void): HTMLElement {
   const name = h("input", {
     testid: "release-name",
@@ -91,15 +109,15 @@ function form(made: () => Promise<void>, close: () => void): HTMLElement {
       // The release must have this tab's own edits, and the server can only know of those that are saved.
       if (!(await isSynced()))
         throw new Error("nothing was released: this tab is offline, or a site does not answer");
-      const release = await postJson<Release>("releases", asked);
+      const outcome = await makeRelease(asked);
       element.reset();
       await made();
-      say(`Released ${release.name}. It will never change.`);
+      say(`${outcome} It will never change.`);
     } catch (error) {
       const refusal = error instanceof Refused ? (error.body as Partial<Unaccepted> | null) : null;
       const { problems, count: total = 0 } = refusal ?? {};
       if (problems) await accepting.showRefused({ problems, count: total });
-      // The name may be taken by this very request, which a browser sends again if its connection is reset.
+      // The name may be taken by a release that the list lacks.
       else if (error instanceof Refused) await made();
       say(
         problems ? `Nothing was released: ${count(total, "problem")} not accepted.` : sentence(error),
@@ -122,9 +140,7 @@ export function showReleases(): void {
   );
   async function refresh(): Promise<void> {
     try {
-      const { releases, complete } = await requestJson<{ releases: Release[]; complete: boolean }>(
-        "releases",
-      );
+      const { releases, complete } = await listReleases();
       const rows = releases.map((release) => row(release, () => dialog.close()));
       const note = complete
         ? rows.length === 0 && "No releases yet."
