@@ -18,7 +18,8 @@ the problem list takes it for a mount. It is an ordinary write, so it merges, is
 
 **Tests.** `an_end_without_a_mount_is_listed_if_it_is_tied_to_a_shape_that_is_being_deleted` and the five after it, in `crates/layout/tests/checks.rs`.
 
-**Cost.** One more write for each such end. An end whose tie was rejected is listed too once that shape is deleted, as drawn piping is. An export, a copy and an undone deletion of a listed pipe do not carry the anchor.
+**Cost.** One more write for each such end. An end whose tie was rejected is listed too once that shape is deleted, as drawn piping is. An export and a copy of a listed pipe do not carry the anchor.
 
 **Still open.** An end that was only in line with the shape when it was tied, and slid onto it later, has no anchor. Writing one then would add a look at every moved pipe to each step of a drag.
 `an_end_is_listed_if_it_slides_onto_a_shape_that_is_being_deleted` is expected to fail.
+So are [three more](anchors-that-stay-or-go.md).

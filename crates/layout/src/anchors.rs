@@ -5,7 +5,7 @@
 //! identity, and is emptied with the tie's removal. So an anchor to a shape that is gone stands for a tie that was lost.
 
 use crate::problems::Part;
-use crate::{Field, Id, Layout, Value, identity_in};
+use crate::{Field, Id, Layout, Request, ShapeView, Value, identity_in};
 
 /// In the order of the mounts.
 const ANCHORS: [&str; 3] = ["\0start_on", "\0end_on", "\0sits_on"];
@@ -18,6 +18,20 @@ impl Field {
     /// Whether it is bookkeeping, which is shown to nobody.
     pub fn is_hidden(&self) -> bool {
         matches!(self, Self::Text(name) if is_anchor(name))
+    }
+}
+
+impl ShapeView<'_> {
+    /// Its [request](Self::request), with a mount for each anchor to a shape that is gone, so that its open ends are still listed.
+    pub fn request_with_open_ends(&self, layout: &Layout) -> Request {
+        let mut request = self.request();
+        for part in layout.parts_of(self.slot()) {
+            if let (Request::Create { values, .. }, Some(host)) = (&mut request, layout.lost_anchor(part)) {
+                values.retain(|(field, _)| field != Field::MOUNTS[part.index]);
+                values.push((Field::MOUNTS[part.index].into(), Value::Text(host)));
+            }
+        }
+        request
     }
 }
 

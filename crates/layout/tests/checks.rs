@@ -414,3 +414,27 @@ fn an_end_is_listed_if_it_slides_onto_a_shape_that_is_being_deleted() {
     let layout = while_a_is_deleted(loose_pipe(), &[&ties_to("A")[..1], &[set("P.y1", 25)]]);
     assert_eq!(listed(&layout), [("loose:P.start_on".into(), None)], "the open end is not listed");
 }
+
+/// A known issue. Each removal sees the other tie, and keeps the anchor.
+#[test]
+#[should_panic(expected = "a free end is listed")]
+fn an_end_is_not_listed_if_two_people_have_each_removed_one_of_its_ties() {
+    let (mut mine, [x, y]) = (loose_pipe(), unties_from("A"));
+    as_a_script(&mut mine, 1, &ties_to("A"));
+    let theirs = as_a_script(&mut mine.clone(), 2, &[y]);
+    as_a_script(&mut mine, 1, &[x]);
+    assert!(mine.apply(&theirs));
+    mine.solve();
+    as_a_script(&mut mine, 1, &[set("P.x1", 200)]);
+    as_a_script(&mut mine, 1, &[delete("A")]);
+    assert_eq!(listed(&mine), [], "a free end is listed");
+}
+
+/// A known issue. A move leaves the anchor as it is.
+#[test]
+#[should_panic(expected = "a free end is listed")]
+fn an_end_is_not_listed_if_it_slides_off_a_shape_that_is_being_deleted() {
+    let onto = [set("P.x1", 100), ties_to("A")[1].clone()];
+    let layout = while_a_is_deleted(loose_pipe(), &[&onto, &[set("P.x1", 200)]]);
+    assert_eq!(listed(&layout), [], "a free end is listed");
+}

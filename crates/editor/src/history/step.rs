@@ -117,7 +117,7 @@ impl Step {
                 }
                 Request::Delete { shape } => {
                     let Some(shape) = layout.shape(shape) else { continue };
-                    step.deleted.insert(shape.name().into(), shape.request());
+                    step.deleted.insert(shape.name().into(), shape.request_with_open_ends(layout));
                     step.deleting.push((shape.name().into(), shape.id()));
                     let mounts = Some(unwritten_mounts(layout, shape, |_| true)).filter(|it| !it.is_empty());
                     step.mounts.extend(mounts.map(|mounts| (shape.name().into(), mounts)));
