@@ -107,8 +107,11 @@ impl Step {
                     let other = sort.showing(layout, name)?;
                     // A colleague may have deleted it and brought it back before an own deletion that had not seen that.
                     let deletion = layout.deletion_of(meant.first).filter(|it| !own.contains(&it.writer()));
-                    (other < deletion.unwrap_or(meant.first) || self.sight.includes(layout, other))
-                        .then_some(Stray::Ousted(meant.now))?
+                    // Or before another colleague's.
+                    let is_back = sort == Sort::Shape
+                        && layout.shape_for(meant.first).is_some_and(|it| it.id() == other);
+                    let is_older = !is_back && other < deletion.unwrap_or(meant.first);
+                    (is_older || self.sight.includes(layout, other)).then_some(Stray::Ousted(meant.now))?
                 }
             };
             Some((sort, name, stray))

@@ -353,3 +353,68 @@ fn a_lost_value_is_not_restored_to_the_namesake_of_its_deleted_shape() {
     assert_eq!(ben.take_back(&loss).as_array().unwrap().len(), 1);
     assert_eq!(ben.host.layout.get("T.part"), Some(loft_layout::Value::Text("TK-1".into())));
 }
+
+#[test]
+fn a_tie_comes_back_to_a_shape_that_two_people_have_each_deleted_and_brought_back() {
+    let mut ana = Desk::boxes(&[(0, 0), (300, 0)], &["B.y = A.y"]);
+    delete(&mut ana, &["B"]);
+    let (mut ben, mut cat) = (ana.colleague(), third(&ana));
+    ben.host.now_us = 1_000;
+    for desk in [&mut ben, &mut cat] {
+        delete(desk, &["A"]);
+        assert_eq!(desk.run("undo"), Json::Null);
+    }
+    hear(&mut ana, &cat);
+    hear(&mut ana, &ben);
+    assert_eq!((ana.run("undo"), ana.equations()), (Json::Null, vec!["B.y = A.y".into()]));
+}
+
+/// A known issue. Nothing is left that tells the shape from a namesake.
+#[test]
+#[should_panic(expected = "the tie is left out, among 10000")]
+fn and_to_one_that_was_deleted_and_brought_back_with_thousands() {
+    for count in [100, 10_000] {
+        let mut ana = Desk::boxes(&[(0, 0), (300, 0)], &["B.y = A.y"]);
+        let names = Vec::from_iter((0..count).map(|it| format!("F{it}")));
+        let make =
+            |shape: &String| Request::Create { shape: shape.clone(), kind: "box".into(), values: vec![] };
+        ana.host.edit(&Request::Batch(names.iter().map(make).collect())).unwrap();
+        delete(&mut ana, &["B"]);
+        let mut ben = third(&ana);
+        delete(&mut ben, &Vec::from_iter(["A"].into_iter().chain(names.iter().map(String::as_str))));
+        assert_eq!(ben.run("undo"), Json::Null);
+        hear(&mut ana, &ben);
+        ana.run("undo");
+        assert_eq!(ana.equations(), ["B.y = A.y"], "the tie is left out, among {count}");
+    }
+}
+
+/// A known issue. What a shape has come back as is found by its id and kind.
+#[test]
+#[should_panic(expected = "the tie is left out, with a new id: true")]
+fn a_restored_shape_is_tied_to_a_neighbour_that_has_come_back_under_a_new_id() {
+    for is_taken in [false, true] {
+        let mut ana = Desk::boxes(&[(0, 0), (300, 0)], &["B.y = A.y"]);
+        let (mut ben, mut cat) = (ana.colleague(), third(&ana));
+        ana.host.now_us = 5_000;
+        assert!(ana.set("A", "label", "Tank") && ben.set("B", "label", "Inlet"));
+        [["B"], ["A"]].iter().for_each(|shapes| delete(&mut cat, shapes));
+        if is_taken {
+            cat.host
+                .edit(&Request::Create { shape: "A".into(), kind: "text".into(), values: vec![] })
+                .unwrap();
+        }
+        let restore = |desk: &mut Desk| {
+            let loss = desk.losses().remove(0);
+            let refit = desk.host.layout.refit(&loss.request().unwrap(), Some(false));
+            desk.host.edit(&Request::Batch(refit.requests)).unwrap();
+            refit.later.iter().for_each(|it| _ = desk.host.edit(it));
+        };
+        hear(&mut ana, &cat);
+        restore(&mut ana);
+        hear(&mut ben, &cat);
+        hear(&mut ben, &ana);
+        restore(&mut ben);
+        assert_eq!(ben.equations().len(), 1, "the tie is left out, with a new id: {is_taken}");
+    }
+}
