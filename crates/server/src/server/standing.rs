@@ -83,12 +83,14 @@ impl Server {
         self.chain.arbiter().filter(|&arbiter| arbiter == self.cx.config.me || !self.cx.cannot_log())
     }
 
+    fn hears_of_arbiter(&self) -> bool {
+        self.chain.arbiter().is_some() || self.cx.reachable().any(|peer| self.cx.peers[peer].has_arbiter)
+    }
+
     /// What verdicts wait for because this server has restarted, if anything. Replacing a server needs an arbiter.
     pub(super) fn awaited_by_vote(&self) -> Option<String> {
         let cx = &self.cx;
-        let is_stalled = self.chain.consensus().is_some_and(|it| !it.is_voting())
-            && self.chain.arbiter().is_none()
-            && !cx.reachable().any(|peer| cx.peers[peer].has_arbiter);
+        let is_stalled = self.chain.consensus().is_some_and(|it| !it.is_voting()) && !self.hears_of_arbiter();
         let silent = cx.names(cx.config.peers().filter(|&peer| !cx.reaches(peer)));
         (is_stalled && !silent.is_empty()).then(|| {
             format!(
@@ -104,10 +106,11 @@ impl Server {
         let is_witness = |server| cx.reaches(server) && cx.peers[server].is_witness;
         let is_needed = cx.majority_at(cx.config.site(), |server| is_witness(server).into()) == 0;
         let silent = cx.names(cx.config.peers().filter(|&peer| cx.config.is_near(peer) && !cx.reaches(peer)));
+        let or_replace = if self.hears_of_arbiter() { ", or replace it" } else { "" };
         (self.probation.is_some() && is_needed && !silent.is_empty()).then(|| {
             format!(
                 "sync and settlement wait for {silent}, without which this server cannot tell that its disk lost \
-                 nothing before it started: start it, if need be on an empty folder, or replace it"
+                 nothing before it started: start it, if need be on an empty folder{or_replace}"
             )
         })
     }

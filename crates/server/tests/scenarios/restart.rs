@@ -99,6 +99,15 @@ fn rolled_back_unseen() -> (Cluster, usize) {
 }
 
 #[test]
+fn a_restarted_server_advises_a_replacement_only_while_there_is_an_arbiter_to_make_it() {
+    let (mut cluster, _) = rolled_back_unseen();
+    assert!(cluster.status(1).awaits.unwrap().ends_with("or replace it"));
+    (6..9).chain([4, 5]).for_each(|server| cluster.crash(server));
+    cluster.run(10 * SECOND);
+    assert!(cluster.status(1).awaits.unwrap().ends_with("start it, if need be on an empty folder"));
+}
+
+#[test]
 fn after_a_restart_sync_waits_for_the_server_that_may_have_what_this_one_lost() {
     let (mut cluster, reader) = rolled_back_unseen();
     cluster.start(0);
