@@ -152,18 +152,36 @@ impl History {
         Ok(Answer { is_known, changes, has_more, forgotten_us, thinned_us, may_lack_ends, unended })
     }
 
-    /// For the last write of an attribute that now follows a constraint.
-    pub fn sighting_of(&self, write: Priority) -> io::Result<Sighting> {
+    /// For the last write of an attribute that now follows a constraint. `ties` has the other adjustable attributes of
+    /// each constraint that could move it when it was written.
+    pub fn sighting_of(&self, write: Priority, ties: &[Vec<(Id, Field)>]) -> io::Result<Sighting> {
         let mut state = self.lock();
-        let rows = state.sightings([write.time()].into_iter())?;
-        Ok(
-            match rows.iter().any(|row| matches!(row.fact, Fact::Saw(tag) if Op::is_tag_of_write(tag, write)))
-            {
-                true => Sighting::Seen,
-                false if write.time() <= state.legacy().until_us => Sighting::Unknown,
-                false => Sighting::Unseen,
-            },
-        )
+        let (legacy, rows) = (state.legacy(), state.sightings([write.time()].into_iter())?);
+        if rows.iter().any(|row| matches!(row.fact, Fact::Saw(tag) if Op::is_tag_of_write(tag, write))) {
+            return Ok(Sighting::Seen);
+        }
+        // If its edit went on to write all the others of a tie, it followed from the first. Edits name only those.
+        let mut writes = Writes { before_us: write.time() + 1, count: 1, ..Writes::default() };
+        let keys = BTreeSet::from_iter(ties.iter().flatten().map(|(shape, _)| Key::Writes(*shape)));
+        state.search(&Vec::from_iter(keys), &mut writes)?;
+        let later = writes.rows.values().flatten().filter(|row| row.at > write);
+        let later = Vec::from_iter(later.filter(|row| row.at.with_part(0) == write.with_part(0)));
+        let leads = |(shape, field): &(Id, Field)| {
+            let mut rows = later.iter().filter(|row| row.key == Key::Writes(*shape));
+            rows.any(|row| matches!(&row.fact, Fact::Wrote(all) if all.iter().any(|(it, _)| it == field)))
+        };
+        let sightings = Sightings { rows, legacy, thinned_us: None };
+        let is_spared = |(shape, field): &(Id, Field)| {
+            writes.next.get(&(Key::Writes(*shape), field.clone())).is_none_or(|&by| {
+                by.writer_number() == write.writer_number()
+                    || sightings.overriding(write, field, by, true).is_none()
+            })
+        };
+        Ok(match ties.iter().any(|tie| !tie.is_empty() && tie.iter().all(|it| leads(it) && is_spared(it))) {
+            true => Sighting::Seen,
+            false if write.time() <= legacy.until_us => Sighting::Unknown,
+            false => Sighting::Unseen,
+        })
     }
 }
 

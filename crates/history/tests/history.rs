@@ -158,12 +158,35 @@ fn a_write_is_overridden_only_by_an_edit_that_had_not_seen_it() {
     let (_folder, history) = recorded(&past.items, ROOMY);
     let marked = lines(history.ask(&about("A")).unwrap()).into_iter().filter(|it| it.contains("overridden"));
     assert_eq!(Vec::from_iter(marked), ["2 set Number(3), overridden by 3"]);
-    let sightings = [seen, written(&past)].map(|write| history.sighting_of(write).unwrap());
+    let sightings = [seen, written(&past)].map(|write| history.sighting_of(write, &[]).unwrap());
     assert_eq!(sightings, [Sighting::Seen, Sighting::Unseen]);
 }
 
 #[test]
-fn so_is_one_that_a_later_deletion_had_not_seen() {
+fn a_write_that_followed_from_the_first_shares_the_fate_of_what_it_followed() {
+    let sighting = |then: &[(u64, &str)], unseen: Option<&str>| {
+        let mut past = Past::default();
+        past.edit(1, SECOND, Request::Batch(vec![create("A"), create("B"), define("c", "B.x = A.right")]));
+        let mut laptop = past.layout.clone();
+        past.edit(1, 2 * SECOND, Request::Batch(vec![set("B.x", 1), set("A.x", 1)]));
+        let x = |shape| past.layout.shape(shape).unwrap().attribute("x").unwrap();
+        let (write, tie) = (x("B").written(), vec![(x("A").shape().id(), x("A").field().clone())]);
+        for (&(writer, attribute), step) in then.iter().zip(3..) {
+            past.edit(writer, step * SECOND, set(attribute, step));
+        }
+        if let Some(attribute) = unseen {
+            past.save(&laptop.author(Writer::from_random(2), 9 * SECOND, &set(attribute, 9)).unwrap().edit);
+        }
+        recorded(&past.items, ROOMY).1.sighting_of(write, &[tie]).unwrap()
+    };
+    for then in [&[(2, "A.x")][..], &[(2, "A.w")], &[(1, "A.x"), (2, "A.x")], &[(2, "A.x"), (3, "A.x")]] {
+        assert_eq!(sighting(then, None), Sighting::Seen, "{then:?}");
+    }
+    assert_eq!(sighting(&[], Some("A.x")), Sighting::Unseen);
+}
+
+#[test]
+fn a_write_is_overridden_by_a_later_deletion_that_had_not_seen_it() {
     let mut past = Past::default();
     past.edit(1, SECOND, Request::Batch(vec![create("A"), set("A.w", 1)]));
     past.edit(1, 2 * SECOND, Request::Batch(vec![set("A.x", 2), set("A.y", 2)]));
@@ -211,7 +234,7 @@ fn servers_that_were_upgraded_at_different_points_mark_the_same_writes() {
         Vec::from_iter(marked),
         ["2 set Number(2), overridden by 3", "1 set Number(1), overridden by 2"]
     );
-    assert_eq!(far.sighting_of(written).unwrap(), Sighting::Seen, "an edit after the upgrade says so");
+    assert_eq!(far.sighting_of(written, &[]).unwrap(), Sighting::Seen, "an edit after the upgrade says so");
 }
 
 #[test]

@@ -37,6 +37,8 @@ struct Follower {
     /// Its own last write, and whether that was seen before it gave way.
     written: Priority,
     sighting: Sighting,
+    /// The other adjustable attributes of each constraint from before that write that can move it.
+    ties: Vec<Vec<(Id, Field)>>,
 }
 
 /// A shape as the layout has it now.
@@ -48,6 +50,11 @@ struct Present {
 }
 
 fn present(layout: &Layout, name: &str) -> Option<Present> {
+    let shape = layout.shape(name)?;
+    let adjustable = Vec::from_iter(shape.constraints().map(|tie| {
+        let terms = tie.terms().take(tie.adjustable());
+        (tie.id(), Vec::from_iter(terms.map(|it| (it.shape().id(), it.field().clone()))))
+    }));
     let follower = |attribute: AttributeView| {
         let (source, at) = match attribute.derivation().last()? {
             (lock, None) => (lock.name().into(), lock.id()),
@@ -55,9 +62,11 @@ fn present(layout: &Layout, name: &str) -> Option<Present> {
         };
         let (field, value) = (attribute.field().clone(), attribute.value());
         let (written, sighting) = (attribute.written(), Sighting::Unknown);
-        Some(Follower { name: field.name().into(), field, value, source, at, written, sighting })
+        let own = (shape.id(), field.clone());
+        let ties = adjustable.iter().filter(|(tie, terms)| *tie < written && terms.contains(&own));
+        let ties = ties.map(|(_, terms)| terms.iter().filter(|&it| *it != own).cloned().collect()).collect();
+        Some(Follower { name: field.name().into(), field, value, source, at, written, sighting, ties })
     };
-    let shape = layout.shape(name)?;
     let rules = shape.constraints().map(|it| it.id()).chain(shape.checks().map(|it| it.id())).collect();
     Some(Present { id: shape.id(), followers: shape.attributes().filter_map(follower).collect(), rules })
 }
@@ -86,7 +95,7 @@ async fn history(mut call: Call, State(node): State<Arc<Node>>) -> Result<Json, 
         _ = here.past.shown.empty_into(&stores.history);
         stores.history.doubt_until(upgrade::doubted_us(&register));
         for follower in now.iter_mut().flat_map(|it| &mut it.followers) {
-            follower.sighting = stores.history.sighting_of(follower.written)?;
+            follower.sighting = stores.history.sighting_of(follower.written, &follower.ties)?;
         }
         stores.history.ask(&question).map(|answer| (now, answer, stores.history.missing(&visible).count()))
     });

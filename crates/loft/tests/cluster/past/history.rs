@@ -64,6 +64,12 @@ fn history_names_users_and_marks_the_edits_that_were_overridden() {
     let changes = &json_of(&cluster, "history A --sync")["changes"];
     assert_eq!([&changes[1]["overridden"], &changes[2]["overridden"]], [&json!([]); 2], "they were seen");
 
+    let sets = [json!({"A.y": 5}), json!({"B.y": 15})].map(|values| json!({"op": "set", "values": values}));
+    ann.sync().save(json!({"op": "batch", "edits": sets}));
+    admin.sync().save(json!({"op": "set", "values": {"B.y": 90}}));
+    let changes = &json_of(&cluster, "history A --sync")["changes"];
+    assert_eq!(changes[0]["overridden"], json!([]), "so was a write that followed from the first");
+
     admin.save(json!({"op": "delete", "shape": "A"}));
     let history = json_of(&cluster, "history A --site b --limit 1");
     assert_eq!((&history["exists"], &history["changes"][0]["did"]), (&json!(false), &json!("delete")));
