@@ -226,8 +226,12 @@ fn a_loss_is_not_told_again_at_each_reload_while_its_edit_is_unsaved() {
     let (tie, first, second) = (define("c", "B.x = A.x"), set("A.x", 1), set("A.x", 2));
     let clashes =
         [(DELETE_A, &*tie), (&tie, DELETE_A), (DELETE_A, &second), (&first, DELETE_A), (&first, &second)];
-    for ((own, theirs), own_is_later) in clashes.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+    let ways = [(false, false), (false, true), (true, false), (true, true)];
+    for ((own, theirs), (own_is_later, lists_losses)) in
+        clashes.into_iter().flat_map(|it| ways.map(|way| (it, way)))
+    {
         let mut script = Script::open(|_| {});
+        script.lists_losses = lists_losses;
         let early = own_is_later.then(|| script.colleague(theirs));
         script.idle_ms(10);
         script.edit(own);
@@ -302,4 +306,111 @@ fn a_value_that_its_author_had_moved_is_not_lost_to_a_colleague_who_frees_it_and
     script.set("A.x", 9);
     script.receive(feeds);
     assert!(losses(&mut script).iter().all(|it| !it.contains("B.x")), "it is called lost");
+}
+
+fn with_journal() -> Script {
+    let mut script = Script::open(|config| config.journal = true);
+    script.lists_losses = true;
+    script
+}
+
+/// Ends the run, and starts the next from its journal and keepsake.
+fn reopen(script: &mut Script, seed: u64) {
+    let keepsake = script.copy.keepsake();
+    script.restart(seed);
+    script.serve();
+    script.copy.inherit(&keepsake).unwrap();
+    script.copy.report_unheard();
+    script.advance();
+}
+
+#[test]
+fn a_value_that_an_own_edit_moves_by_an_unseen_constraint_is_lost_in_the_next_run_too() {
+    for (is_seen, expected) in [(false, &["Overridden #1 A.x"][..]), (true, &[])] {
+        let mut script = with_journal();
+        let feeds = [script.colleague(&define("c", "B.x = A.x + 50")), script.judge()];
+        script.receive(feeds.into_iter().filter(|_| is_seen));
+        script.idle_ms(10);
+        script.copy.set_online(false);
+        for (attribute, mm) in [("A.x", 100), ("B.x", 900)] {
+            script.set(attribute, mm);
+            script.stored();
+        }
+        reopen(&mut script, 7);
+        assert_eq!(losses(&mut script), expected);
+        script.hang_up();
+        script.serve();
+        assert_eq!(losses(&mut script), [""; 0], "it is told once");
+    }
+}
+
+#[test]
+fn a_winner_whose_edit_comes_from_the_journal_hears_of_what_a_correction_moves() {
+    let mut script = with_journal();
+    let feeds = [script.colleague(&define("c", "B.x = A.x + 50")), script.judge()];
+    script.receive(feeds);
+    let (mut apart, mut trailing) = (script.saved.clone(), Trailing::rebase(script.saved.clone()));
+    script.idle_ms(10);
+    let first = script.saved_from(&mut apart, &set("A.x", 100));
+    script.idle_ms(10);
+    script.set("B.x", 900);
+    script.stored();
+    script.idle_ms(10);
+    let removal = script.saved_from(&mut apart, r#"{"op":"remove","constraint":"c"}"#);
+    reopen(&mut script, 7);
+    let own = script.save();
+    for feed in [&first, &removal, &own] {
+        let ToCopy::Feed(items) = feed else { unreachable!() };
+        let FeedItem::Batch { edits, .. } = &items[0] else { unreachable!() };
+        trailing.add(Edit::decode(&edits[0]).unwrap());
+    }
+    script.receive([own]);
+    assert_eq!((losses(&mut script), script.mm("A.x")), (Vec::new(), 100));
+    let cut = trailing.cut(script.epoch_us + script.now_us, Some(Retention::ALL), &mut BTreeMap::new());
+    let ruling = script.rule(Ruling { corrections: cut.unwrap().corrections, ..Ruling::default() });
+    script.receive([ruling]);
+    assert_eq!((losses(&mut script), script.mm("A.x")), (vec!["Overwrote #1 A.x".into()], 850));
+}
+
+#[test]
+fn a_value_that_its_author_had_moved_is_not_lost_at_a_reload_or_the_next_opening() {
+    for is_fed in [true, false] {
+        let mut script = with_journal();
+        let feeds = [script.colleague(&define("c", "B.x = A.x + 50")), script.judge()];
+        script.receive(feeds);
+        let mut apart = script.saved.clone();
+        let feeds = [set("A.x", 100), set("B.x", 900)].map(|edit| script.saved_from(&mut apart, &edit));
+        script.idle_ms(10);
+        script.set("A.x", 7);
+        script.stored();
+        script.idle_ms(10);
+        let own = script.save();
+        if is_fed {
+            script.receive(feeds.into_iter().chain([own]));
+        } else {
+            script.hang_up();
+            script.serve();
+        }
+        assert_eq!(losses(&mut script), ["Overwrote #1 B.x"], "{is_fed}");
+        script.journal.clear();
+        reopen(&mut script, 7);
+        assert_eq!(losses(&mut script), [""; 0], "{is_fed}");
+    }
+}
+
+#[test]
+fn a_rejection_is_told_to_the_next_run_though_the_loss_of_its_definition_was_told() {
+    let mut script = with_journal();
+    script.edit(&define("t", "A.y = B.y"));
+    script.stored();
+    let feeds = [script.colleague(DELETE_A), script.save()];
+    script.receive(feeds);
+    assert_eq!(losses(&mut script).len(), 1);
+    script.judge();
+    script.journal.clear();
+    for (seed, times) in [(7, 1), (8, 0)] {
+        reopen(&mut script, seed);
+        let told = script.take_transcript();
+        assert_eq!(told.iter().filter(|it| it.ends_with("t: missing")).count(), times, "{told:?}");
+    }
 }

@@ -13,6 +13,8 @@ pub const HOUR_US: u64 = 3_600_000_000;
 pub struct Script {
     pub copy: LocalCopy,
     pub saved: Layout,
+    /// Whether its snapshots list the work that was lost.
+    pub lists_losses: bool,
     pub vector: Vector,
     pub journal: Vec<Record>,
     pub hello: Option<Hello>,
@@ -40,6 +42,7 @@ impl Script {
         let mut script = Script {
             copy: LocalCopy::new(config, Vec::new(), 0).unwrap(),
             saved: Layout::new(),
+            lists_losses: false,
             vector: Vector::default(),
             journal: Vec::new(),
             hello: None,
@@ -146,7 +149,8 @@ impl Script {
     }
 
     pub fn snapshot(&self) -> ToCopy {
-        ToCopy::Snapshot { vector: self.vector.clone(), layout: self.saved.snapshot().into(), mended_upto: 0 }
+        let layout = if self.lists_losses { self.saved.live_snapshot() } else { self.saved.snapshot() };
+        ToCopy::Snapshot { vector: self.vector.clone(), layout: layout.into(), mended_upto: 0 }
     }
 
     pub fn welcome(&self) -> ToCopy {

@@ -528,7 +528,13 @@ fn a_winner_who_edits_at_a_site_that_lacks_her_work_and_reopens_hears_what_it_mo
         heir.host.edits.iter().for_each(|edit| _ = server.apply(edit));
         server.solve();
         let idle = heir_of(&heir, 2_600, &heir.host.layout);
-        for earlier in [&heir, &idle] {
+        let mut busy = heir_of(&heir, 2_600, &heir.host.layout);
+        for run in 1..=5 {
+            busy = heir_of(&busy, 2_600 + 10 * run, &busy.host.layout);
+            busy.host.now_us = 2_605 + 10 * run;
+            assert!(busy.set("C", "y", &run.to_string()));
+        }
+        for earlier in [&heir, &idle, &busy] {
             let mut last = heir_of(earlier, 3_000, &server);
             assert_eq!(last.told(), ["Overwrote B.x"]);
             assert_eq!(heir_of(&last, 4_000, &server).told(), [""; 0]);

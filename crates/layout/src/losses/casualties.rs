@@ -142,6 +142,11 @@ impl Casualties {
         self.entries.values()
     }
 
+    /// Whether a write was not lost after all, since somebody had knowingly moved its value by way of a constraint.
+    pub fn was_given_up(&self, casualty: &Casualty) -> bool {
+        matches!(casualty.work, Work::Value(..)) && self.named.was_moved_in_sight(casualty.id) == Some(true)
+    }
+
     pub fn get(&self, id: Priority) -> Option<&Casualty> {
         self.entries.get(&id)
     }

@@ -104,6 +104,11 @@ impl Buried {
         alike.peek().is_some() && alike.all(|(id, _)| self.is_removed(id))
     }
 
+    /// The ids of its constraints and checks.
+    pub fn tie_names(&self) -> impl Iterator<Item = &str> {
+        self.all_ties().map(|(_, tie)| tie.name_and_text().0)
+    }
+
     /// Whether one of some edits has removed a tie of it, or brought it back.
     pub fn has_news_among(&self, edits: impl Fn(Priority) -> bool) -> bool {
         self.removals.iter().map(|&(_, by)| by).chain(self.remakes.iter().copied()).any(edits)

@@ -148,11 +148,15 @@ impl Watch {
     /// What the earlier copies had seen whose writes the layout has yet to get. This one may have seen more since.
     fn sights_of_awaited(&self, layout: &Layout) -> Vec<(u64, Vec<(Writer, u64)>)> {
         let is_awaited = |it: &&Priority| !layout.has_seen(**it) && !layout.forgotten.includes(**it);
-        let Some(oldest) = self.legacy.writes.keys().find(is_awaited) else { return Vec::new() };
+        let awaited = BTreeSet::from_iter(self.legacy.writes.keys().filter(is_awaited).map(|it| it.time()));
         let last = self.forebears.values().max().filter(|_| !self.writers.is_empty());
         let all = self.legacy.earlier_seen.iter().chain(last.map(|time| (time, &self.legacy.seen)));
-        let awaited = all.filter(|&(&time, _)| time >= oldest.time()).rev().take(MOST_SIGHTS);
-        awaited.map(|(&time, seen)| (time, Vec::from_iter(seen.clone()))).collect()
+        // Those that made an awaited write go first, and then the newest.
+        let last_write = |time| awaited.range(..=time).next_back();
+        let (since, mut writes) = (all.filter(|it| last_write(*it.0).is_some()), BTreeSet::new());
+        let (makers, others): (Vec<_>, Vec<_>) = since.partition(|it| writes.insert(last_write(*it.0)));
+        let kept = others.into_iter().chain(makers).rev().take(MOST_SIGHTS);
+        kept.map(|(&time, seen)| (time, Vec::from_iter(seen.clone()))).collect()
     }
 
     /// Those of some writers, the newest first, whose definitions await a verdict in the layout, or did when an earlier
@@ -234,8 +238,8 @@ impl Watch {
     /// The rejections of definitions by earlier copies, and by `others`, that none of them had.
     pub fn unheard_rejections(&self, layout: &Layout, others: &BTreeSet<Writer>) -> Vec<Verdict> {
         let writers = BTreeSet::from_iter(self.forebears.keys().chain(others).copied());
-        let is_told = |id| self.legacy.rejected.contains(&id) || self.reported.newest.contains(&id);
-        let unheard = layout.rejections_of(writers.into_iter()).filter(|it| !is_told(it.id));
+        let unheard =
+            layout.rejections_of(writers.into_iter()).filter(|it| !self.legacy.rejected.contains(&it.id));
         unheard.map(Rejection::verdict).collect()
     }
 
@@ -295,12 +299,17 @@ impl Watch {
             moved.extend(self.moved_unseen(layout, until_us, seen).into_iter().filter(is_by_then));
         }
         self.late.extend(moved);
+        for write in self.unseen_sources(layout, last_us, not_among(&self.legacy.seen)) {
+            self.note_survivor(layout, write);
+        }
         let news = Vec::from_iter(layout.casualties.all().filter(|it| !self.reported.may_contain(it.id)));
         for casualty @ &Casualty { id, shape, by, .. } in news {
             let has_won = by.map_or(self.deleted.entries.contains_key(&shape), |it| self.is_own(it));
             let (cause, colleague) = match (self.is_own(id), has_won) {
                 (true, false) => (Cause::Overridden, by.map(WrittenBy::writer)),
-                (false, true) => (Cause::Overwrote, Some(id.writer())),
+                (false, true) if !layout.casualties.was_given_up(casualty) => {
+                    (Cause::Overwrote, Some(id.writer()))
+                }
                 _ => continue,
             };
             self.dig_grave(casualty);
@@ -314,13 +323,8 @@ impl Watch {
 
     /// The colleagues' writes up to some time that a constraint has moved, and that are neither among the `seen` nor told.
     fn moved_unseen(&self, layout: &Layout, until_us: u64, seen: &BTreeMap<Writer, u64>) -> Vec<Stake> {
-        let Some(&latest_us) = seen.values().max() else { return Vec::new() };
-        let is_news = |write: Priority| {
-            write.time()
-                > seen.get(&write.writer()).copied().unwrap_or(latest_us.saturating_sub(UNRETIRED_US))
-                && !self.reported.may_contain(write)
-        };
-        self.moved_by_constraints(layout, until_us, is_news)
+        let is_unseen = not_among(seen);
+        self.moved_by_constraints(layout, until_us, |it| is_unseen(it) && !self.reported.may_contain(it))
     }
 
     pub(super) fn note_listed_tie(
@@ -341,6 +345,12 @@ impl Watch {
         let by = casualty.by.map(WrittenBy::writer);
         self.graves.entry(casualty.shape).or_insert(Grave { remains, by, ticket: None });
     }
+}
+
+/// Whether a write is news to a copy that had each writer's edits up to some time. None is if that is not known.
+fn not_among(seen: &BTreeMap<Writer, u64>) -> impl Fn(Priority) -> bool {
+    let unretired_us = seen.values().max().map_or(u64::MAX, |it| it.saturating_sub(UNRETIRED_US));
+    move |write| write.time() > seen.get(&write.writer()).copied().unwrap_or(unretired_us)
 }
 
 impl Layout {

@@ -142,7 +142,15 @@ impl Watch {
                 // Edits that were set aside have not seen what their own user did meanwhile.
                 self.note_overridden(layout, &write, edit.writer);
             }
-            self.release(layout, &other);
+            // An edit names the own values that it moves. If it has not, a colleague's constraint or value has led it there.
+            let is_surprise = again
+                && !defines
+                && other.writer() == edit.writer
+                && layout.rewriter(&write) == Some(other)
+                && layout.casualties.named.was_moved_in_sight(other) == Some(false);
+            if !is_surprise || self.reported.may_contain(other) {
+                self.release(layout, &other);
+            }
             if self.is_own(other) {
                 // An own write may only have repeated a colleague's value, which this edit now ties.
                 if layout.is_followed_to(&write) && self.tied.iter().any(|it| it.is_like(&write)) {

@@ -1,5 +1,6 @@
 //! Fitting the edit that brings lost work back to a layout that has moved on since.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Loss;
@@ -138,6 +139,10 @@ impl Layout {
             .find_map(|it| if let Request::Set { values } = it { Some(&values[..]) } else { None });
         let (mut refit, mut made) = (Refit::default(), None);
         let mut own_ids = BTreeSet::from_iter(items.iter().filter_map(stated).map(|(id, _)| id.clone()));
+        // Another loss may bring these back.
+        let buried_ids = LazyCell::new(|| {
+            BTreeSet::from_iter(self.casualties.graveyard.all().flat_map(|(it, _)| it.tie_names()))
+        });
         for item in items {
             if let Request::Create { shape, kind, values } = item {
                 let alike = |id: &str| self.shape(id).filter(|it| it.kind() == kind);
@@ -170,7 +175,7 @@ impl Layout {
                 if is_taken(id) && made.is_none() {
                     continue;
                 } else if is_taken(id) {
-                    *id = free_id(id, |id| is_taken(id) || own_ids.contains(id));
+                    *id = free_id(id, |id| is_taken(id) || own_ids.contains(id) || buried_ids.contains(id));
                     own_ids.insert(id.clone());
                 }
                 let named = attributes_in(text).unwrap_or_default();

@@ -251,6 +251,9 @@ impl Watch {
         let moved =
             self.moved_by_constraints(layout, self.latest_time, |write| !sight.includes(layout, write));
         self.late.extend(moved);
+        for write in self.unseen_sources(layout, self.latest_time, |write| !sight.includes(layout, write)) {
+            self.note_survivor(layout, write);
+        }
     }
 
     /// The colleagues' unseen writes, up to some time or to what is locked, that show another value, and that no edit is known to have named.
@@ -278,7 +281,8 @@ impl Watch {
             .casualties
             .all()
             .filter(|it| !self.is_own(it.id) && !was_seen(it.id) && !self.reported.may_contain(it.id));
-        let unseen = unseen.filter(|it| it.by.is_none_or(|by| self.is_own(by)));
+        let unseen =
+            unseen.filter(|it| it.by.is_none_or(|by| self.is_own(by)) && !layout.casualties.was_given_up(it));
         for casualty @ &Casualty { id, shape, .. } in Vec::from_iter(unseen) {
             match &casualty.work {
                 Work::Value(field, value) => self.note_write(layout, shape, field, value, id),

@@ -7,7 +7,7 @@
 use super::Watch;
 use super::stakes::{Fate, Stake};
 use super::watch::MOST_TIED;
-use crate::{Layout, Ruling, Verdict};
+use crate::{Layout, Priority, Ruling, Verdict};
 
 impl Watch {
     /// Applies a ruling, as [`Layout::apply_ruling`] does.
@@ -36,6 +36,21 @@ impl Watch {
         self.late.extend(self.survivors.iter().filter(|it| is_fallen(it)).cloned());
         self.survivors.retain(|it| !is_fallen(it));
         verdicts
+    }
+
+    /// The newest of the colleagues' unseen writes up to some time that are sources, the oldest first. Solve first.
+    pub(super) fn unseen_sources(
+        &self,
+        layout: &Layout,
+        until_us: u64,
+        is_unseen: impl Fn(Priority) -> bool,
+    ) -> Vec<Stake> {
+        let attrs = layout.shapes().flat_map(|shape| layout.shapes.attrs(shape.slot())).map(|(_, attr)| attr);
+        let writes = attrs.filter(|&it| layout.solver.is_source(it)).filter_map(|it| layout.latest_write(it));
+        let is_late = |it: Priority| it.time() <= until_us && !self.is_own(it) && is_unseen(it);
+        let mut writes = Vec::from_iter(writes.filter(|it| is_late(it.priority)));
+        writes.sort_unstable_by_key(|it| it.priority);
+        writes.split_off(writes.len().saturating_sub(MOST_TIED))
     }
 
     /// Takes a late write that no own edit has displaced. Solve first.

@@ -156,6 +156,19 @@ fn a_constraint_whose_id_is_taken_does_not_take_that_of_another_which_comes_back
 }
 
 #[test]
+fn nor_that_of_one_which_went_with_another_shape() {
+    let (mut ana, mut ben) = pair(&[]);
+    assert!(ana.set("B", "label", "Inlet"));
+    define(&mut ben, "t", "B.y = A.y");
+    define(&mut ben, "t_2", "C.x = A.x");
+    ["B", "C"].into_iter().for_each(|shape| delete(&mut ben, shape));
+    define(&mut ben, "t", "A.w = 4");
+    let later = restored(&ana, &ben).1;
+    assert_eq!(later.equations().len(), 2);
+    assert!(later.host.layout.constraint("t_2").is_none());
+}
+
+#[test]
 fn sound_constraints_come_back_among_many_that_would_be_refused() {
     let (mut ana, mut ben) = pair(&[]);
     assert!(ana.set("B", "label", "Inlet"));
