@@ -292,9 +292,7 @@ fn a_misfit_is_dropped_though_its_rejection_is_on_record_already() {
     assert!(live.layout_mut().constraint("d").is_none());
 }
 
-/// A known issue: the patch leaves out a write that the base seems to have, and gives its value as the shape's first.
 #[test]
-#[should_panic(expected = "left: Displaced")]
 fn a_patch_across_a_colleagues_fork_leaves_a_new_shape_as_its_maker_made_it() {
     let (mut near, mut far) = (Copy::default(), Copy::default());
     let made = near.0.author(Writer::from_random(2), 1, &create("A")).unwrap().edit;

@@ -145,7 +145,8 @@ impl Maker<'_> {
         for (index, (field, attr)) in layout.shapes.attrs(shape).enumerate() {
             let (raw, priority) = layout.solver.written(attr);
             let is_first = index < standard && priority == id.with_part(id.part() + index as u32);
-            let write = (!is_first && !layout.is_unwritten(attr) && self.is_new(priority))
+            // After a fork, the base can seem to have a write to a shape that it lacks.
+            let write = (!is_first && !layout.is_unwritten(attr) && (is_new || self.is_new(priority)))
                 .then(|| (priority, layout.typed(attr, raw)));
             let slot = layout.slot(attr).filter(|slot| self.is_new(slot.version));
             news.extend((write.is_some() || slot.is_some()).then_some((field, write, slot)));
