@@ -12,7 +12,7 @@ That found [one fault](a-verdict-that-came-back.md) in the product.
 | KB71 | Clones skip five checks | **Narrowed.** A saved edit owed its mark only if a clone had called it saved. 5 to 7 stay |
 | KB72 | Rebases, and the cause of belated edits | Rebases are gone. **Narrowed:** the cause now counts only the edits that had been cut by then. 8 stays |
 | KB73 | Faults that were left out | Unseen rollbacks, lasting faults and wrong clocks are in. **Narrowed:** a seed that might roll a disk back had held only witnesses to promise 6. 9 to 11 stay |
-| KB74 | Only seeds that pass | Gone. Each failure of a long run has a test, and no seed is known to fail |
+| KB74 | Only seeds that pass | Gone. Each failure of a long run has a test |
 | KB75 | `--any-overdue` | Gone. 12 stays |
 | KB76 | `elsewhere`, and copied folders | [Gone](faults-that-were-healed-before-the-judging.md) |
 | KB77 | Stalls, thinned histories, unjudged notices | Gone, there too. 13 stays |

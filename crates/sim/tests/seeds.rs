@@ -196,3 +196,10 @@ fn a_clone_that_reloads_repeats_no_verdict() {
 fn a_definition_on_two_shapes_with_one_identity_is_refused() {
     assert_passes(2_999_200_780);
 }
+
+/// A known issue. See journal/a-forkers-definition-without-a-verdict.md.
+#[test]
+#[should_panic(expected = "c45 is pending or does not fit")]
+fn a_definition_that_a_client_makes_after_its_fork_gets_a_verdict() {
+    assert_passes(2_771_005_503);
+}
