@@ -13,7 +13,7 @@ use bytes::Bytes;
 use futures_util::future::try_join;
 use loft_access::User;
 use loft_exchange::{Incoming, Plan};
-use loft_layout::{Id, Layout, Op, Refusal, Rejection, Request, Standing, Verdict, Writer, with_mounts};
+use loft_layout::{Id, Layout, Op, Refusal, Rejection, Request, Standing, Verdict, Writer};
 use loft_wire::{
     Author, ErrorKind, Evidence, FeedItem, Forked, Proof, Sent, ToCopy, ToServer, Unpacker, Vector,
 };
@@ -93,8 +93,7 @@ impl Live {
         let writers = self.writers.clone();
         self.visit(move |layout, Moment { visible, time_us }| {
             let mut writers = writers.lock().expect("a panic ends the process");
-            let mounts = layout.mounts_before(&request);
-            let authored = with_mounts(mounts, &request, |it| writers.rehearse(author, layout, time_us, it))?;
+            let authored = writers.rehearse(author, layout, time_us, &request)?;
             Ok(Draft::new(authored, visible))
         })
         .await?
@@ -108,8 +107,7 @@ impl Live {
     ) -> Result<(Draft, T), Problem> {
         self.visit_clone(move |layout, Moment { visible, time_us }| {
             let (request, notes) = plan(layout)?;
-            let (writer, mounts) = (new_writer(author, layout), layout.mounts_before(&request));
-            let authored = with_mounts(mounts, &request, |it| layout.author(writer, time_us, it))?;
+            let authored = layout.author(new_writer(author, layout), time_us, &request)?;
             Ok((Draft::new(authored, visible), notes))
         })
         .await?

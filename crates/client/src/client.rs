@@ -144,9 +144,7 @@ impl Client {
         self.has_input = true;
         self.watched.iter_mut().for_each(|it| it.is_stale = true);
         self.copy.handle_witness(uptime());
-        let (now_us, mounts) = (self.now_us(), self.copy.layout().mounts_before(request));
-        loft_layout::with_mounts(mounts, request, |request| self.copy.edit(now_us, request))
-            .inspect(|applied| self.untold.note_edit(applied.ticket))
+        self.copy.edit(self.now_us(), request).inspect(|applied| self.untold.note_edit(applied.ticket))
     }
 
     /// Runs the copy until something happens. It is cancel-safe, and fails only if the journal does.

@@ -2,7 +2,7 @@
 
 use loft_layout::{
     ConstraintView, Field, Layout, Request, ShapeView, Value, attribute_name, attributes_in, format_mm,
-    free_id, mounts_around, mounts_on,
+    free_id,
 };
 
 use crate::explain::{Problem, eq_showing, noun};
@@ -147,18 +147,12 @@ impl Editor {
 
     pub(crate) fn delete(&mut self, host: &mut impl Host) -> bool {
         let shapes = self.selection.shapes(host.layout());
-        let mounts = mounts_around(host.layout(), &shapes);
-        let requests: Vec<_> = mounts.into_iter().chain(in_deleting_order(shapes)).collect();
+        let requests = Vec::from_iter(in_deleting_order(shapes));
         !requests.is_empty() && self.commit(host, "Delete", &Request::Batch(requests))
     }
 
     pub(crate) fn remove(&mut self, host: &mut impl Host, constraint: String) -> bool {
-        let terms = host.layout().constraint(&constraint).into_iter().flat_map(|it| it.terms());
-        let tied: Vec<_> = terms.map(|term| term.shape()).collect();
-        let is_tied = |shape: ShapeView| tied.iter().any(|it| it.slot() == shape.slot());
-        let mounts = mounts_on(host.layout(), tied.iter().copied(), is_tied);
-        let requests = mounts.into_iter().chain([Request::Remove { constraint }]).collect();
-        self.commit(host, "Remove constraint", &Request::Batch(requests))
+        self.commit(host, "Remove constraint", &Request::Remove { constraint })
     }
 
     pub(crate) fn define(&mut self, host: &mut impl Host, eq: &str) -> bool {

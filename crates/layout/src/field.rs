@@ -37,6 +37,11 @@ static BOX: [Field; 6] = [Field::X, Field::Y, Field::W, Field::H, Field::Label, 
 static PIPE: [Field; 7] =
     [Field::X1, Field::Y1, Field::X2, Field::Y2, Field::Bore, Field::Label, Field::Part];
 
+/// Whether a name is one of three that stored layouts can have, and that mean nothing. They still count in digests.
+pub(crate) fn is_hidden(name: &str) -> bool {
+    ["\0start_on", "\0end_on", "\0sits_on"].contains(&name)
+}
+
 impl AsRef<str> for Field {
     fn as_ref(&self) -> &str {
         self.name()
@@ -90,6 +95,11 @@ impl Field {
             Self::Part => "part",
             Self::Number(name) | Self::Text(name) => name,
         }
+    }
+
+    /// Whether it is shown to nobody.
+    pub fn is_hidden(&self) -> bool {
+        matches!(self, Self::Text(name) if is_hidden(name))
     }
 
     /// Whether it holds text.

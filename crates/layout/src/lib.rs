@@ -20,7 +20,6 @@
 //! assert_eq!(theirs.digest(), mine.digest());
 //! ```
 
-mod anchors;
 mod apply;
 mod author;
 mod bounds;
@@ -43,7 +42,6 @@ mod losses;
 mod misfits;
 #[cfg(feature = "model")]
 pub mod model;
-mod mounts;
 mod patch;
 mod problems;
 mod records;
@@ -78,7 +76,6 @@ pub use field::Field;
 pub use grounds::Made;
 pub use loft_solver::{Changes, MAX_LENGTH, MAX_TEXT_BYTES, Mover, Priority, format_mm, recovers_from_panic};
 pub use losses::{Cause, Loss, Note, Noted, Refit, Sight, Watch, free_id};
-pub use mounts::{mounts_around, mounts_on, unwritten_mounts, with_mounts};
 pub use patch::Base;
 pub use problems::{Problem, ProblemKind};
 pub use registry::identity_in;

@@ -8,7 +8,6 @@ mod runs;
 
 use loft_solver::{Con, ERROR, in_range};
 
-pub(crate) use self::joints::Part;
 use crate::equation::Outcome;
 use crate::{CheckView, Field, Id, Layout, format_mm};
 

@@ -112,7 +112,6 @@ impl Step {
         rekey(&mut self.fallen, text, |_| {});
         rekey(&mut self.created, shape, restate);
         rekey(&mut self.deleted, shape, restate);
-        rekey(&mut self.mounts, shape, values);
         rekey(&mut self.typed, shape, values);
         rekey(&mut self.defined, constraint, |(_, eq)| *eq = text(eq));
         rekey(&mut self.removed, constraint, |Removed { definition, as_it_flowed, terms, .. }| {

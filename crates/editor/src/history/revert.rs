@@ -12,7 +12,7 @@
 //! This only proposes. A [trial](super::trial) finds what the edit would really move, and has it proposed again without that.
 
 use loft_layout::{
-    AttributeView, Field, Id, Layout, Request, ShapeView, Value, Watch, Writer, WrittenBy, shown_values,
+    AttributeView, Id, Layout, Request, ShapeView, Value, Watch, Writer, WrittenBy, shown_values,
 };
 use rustc_hash::FxHashSet;
 
@@ -74,16 +74,13 @@ struct Planner<'a> {
     restored: FxHashSet<&'a str>,
     /// The constraints that the step defined and that go.
     undefined: FxHashSet<&'a str>,
-    /// The shapes of the constraints that do not come back.
-    loosened: FxHashSet<&'a str>,
 }
 
 impl Case<'_> {
     pub fn reversal(self, held: &Held) -> Reversal {
         let (Self { step, layout, .. }, case) = (self, self);
-        let (reversal, doomed, spared, restored, undefined, loosened) = Default::default();
-        let mut planner =
-            Planner { case, step, layout, held, reversal, doomed, spared, restored, undefined, loosened };
+        let (reversal, doomed, spared, restored, undefined) = Default::default();
+        let mut planner = Planner { case, step, layout, held, reversal, doomed, spared, restored, undefined };
         planner.sort_shapes();
         planner.remove_ties();
         planner.swap_shapes();
@@ -107,10 +104,7 @@ impl Case<'_> {
     pub fn is_colleagues(&self, attribute: AttributeView, own_write: Option<Id>) -> bool {
         let is_chosen = match own_write {
             // A colleague who changed it and then took that back has not chosen it.
-            Some(write) => {
-                (self.watch.is_shared(attribute, write) && !is_mount(attribute))
-                    || self.is_new_shape(attribute.shape())
-            }
+            Some(write) => self.watch.is_shared(attribute, write) || self.is_new_shape(attribute.shape()),
             None => {
                 attribute.shows_its_write() && self.step.is_news(self.layout, self.own, attribute.written())
             }
@@ -119,11 +113,6 @@ impl Case<'_> {
             self.watch.meant_keep(attribute).filter(|&it| self.step.is_news(self.layout, self.own, it));
         is_chosen || keep.is_some() || attribute.ties().any(|id| self.is_new_tie(id))
     }
-}
-
-/// The editor writes these by itself, so two people who delete one shape write the same.
-fn is_mount(attribute: AttributeView) -> bool {
-    Field::MOUNTS.contains(&attribute.field().name())
 }
 
 fn blank_like(value: &Value) -> Value {
@@ -244,12 +233,7 @@ impl Planner<'_> {
                 continue;
             };
             let before = change.before.clone().unwrap_or_else(|| blank_like(after));
-            if self.loosened.contains(&*change.shape)
-                && before == blank_like(after)
-                && self.layout.attribute(name).is_some_and(is_mount)
-            {
-                // An empty mount would say that the end is meant to be open.
-            } else if self.can_restore(name, change) {
+            if self.can_restore(name, change) {
                 self.reversal.values.push((name.clone(), before, change.was_source));
             } else if self.layout.get(name) != change.before {
                 let deed = match self.layout.attribute(name) {
@@ -258,11 +242,6 @@ impl Planner<'_> {
                     Some(_) => Deed::Changed,
                 };
                 self.leave(&change.shape, deed);
-            }
-        }
-        for (shape, mounts) in &self.step.mounts {
-            if self.loosened.contains(&**shape) && self.restored.contains(&**shape) {
-                self.reversal.values.extend(mounts.iter().cloned().map(|(name, host)| (name, host, true)));
             }
         }
     }
@@ -284,12 +263,9 @@ impl Planner<'_> {
                 self.reversal
                     .requests
                     .push(if spares { &removed.as_it_flowed } else { &removed.definition }.clone());
-                continue;
             } else {
                 self.leave(name, Deed::Changed);
             }
-            self.loosened
-                .extend(removed.terms.iter().filter_map(|it| Some(&*self.step.values.get(it)?.shape)));
         }
     }
 

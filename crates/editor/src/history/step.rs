@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use loft_layout::{
     AttributeView, CheckView, ConstraintView, Id, Layout, Request, ShapeView, Sight, Value, Writer,
-    WrittenBy, attribute_name, attributes_in, unwritten_mounts,
+    WrittenBy, attribute_name, attributes_in,
 };
 
 use super::meaning::Meant;
@@ -59,9 +59,7 @@ pub struct Step {
     pub(super) deleted: BTreeMap<String, Request>,
     /// In the notes on one edit, the identities of those.
     pub(super) deleting: Vec<(String, Id)>,
-    /// For each of those, the mounts that it lacked, which say what its ends were on.
-    pub(super) mounts: BTreeMap<String, Vec<(String, Value)>>,
-    /// For each of those too, the attributes that somebody had set, with the values that they showed.
+    /// For each of those, the attributes that somebody had set, with the values that they showed.
     pub(super) typed: BTreeMap<String, Vec<(String, Value)>>,
     /// The constraints that it defined, with their identities and equations.
     pub(super) defined: BTreeMap<String, (Id, String)>,
@@ -117,10 +115,8 @@ impl Step {
                 }
                 Request::Delete { shape } => {
                     let Some(shape) = layout.shape(shape) else { continue };
-                    step.deleted.insert(shape.name().into(), shape.request_with_open_ends(layout));
+                    step.deleted.insert(shape.name().into(), shape.request());
                     step.deleting.push((shape.name().into(), shape.id()));
-                    let mounts = Some(unwritten_mounts(layout, shape, |_| true)).filter(|it| !it.is_empty());
-                    step.mounts.extend(mounts.map(|mounts| (shape.name().into(), mounts)));
                     let typed = shape.attributes().filter(|it| is_typed(*it));
                     let typed = Some(Vec::from_iter(
                         typed.filter(|it| it.value() != Value::Error).map(|it| (it.name(), it.value())),
@@ -216,7 +212,6 @@ impl Step {
         if edit.values.values().any(|change| change.interrupted) {
             self.fallen.clear();
         }
-        self.mounts.extend(edit.mounts);
         self.typed.extend(edit.typed);
         self.absorb_removals(edit.deleted, edit.removed, edit.unchecked);
         for (name, mut change) in edit.values {

@@ -4,7 +4,7 @@ use loft_editor::Host;
 use loft_layout::{Request, Value};
 use serde_json::{Value as Json, json};
 
-use crate::desk::{Desk, RUN};
+use crate::desk::Desk;
 
 fn pair(equations: &[&str]) -> (Desk, Desk) {
     let ana = Desk::boxes(&[(0, 0), (300, 100), (600, 200)], equations);
@@ -155,21 +155,6 @@ fn two_undos_of_one_deletion_keep_the_joints_whoever_is_judged_first() {
     ana.judge_for(&mut ben);
     assert!(ana.set("A", "x", "-300"));
     assert_eq!((ana.host.layout.shape_count(), ana.mm(["B.x", "C.x"])), (3, [0.0, 300.0]));
-}
-
-#[test]
-fn ends_that_an_undo_leaves_unjoined_stay_listed() {
-    for (deleted, moved) in [("T", "P"), ("P", "T")] {
-        let mut ana = Desk::new(&RUN);
-        let mut ben = ana.colleague();
-        assert!(delete(&mut ana, &[deleted]));
-        ana.exchange(&mut ben);
-        ben.drag(&[moved], [0.0, 500.0]);
-        ana.exchange(&mut ben);
-        assert_eq!(ana.run("undo"), "Left c2 alone, to keep a colleague’s later work.");
-        let problems = Vec::from_iter(ana.host.layout.problems().into_iter().map(|it| it.subject));
-        assert_eq!(problems, ["P.start_on"], "{deleted}");
-    }
 }
 
 #[test]

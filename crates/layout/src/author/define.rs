@@ -70,7 +70,6 @@ impl Draft<'_> {
             let is_rule = !statement.is_one_way() || solver.holds(con, solver.term(con, 0));
             return Err(if is_rule { refusal.offering(statement.as_rule()) } else { refusal });
         }
-        self.note_retied(con, false);
         let solver = &self.layout.solver;
         if !solver.holds(con, solver.term(con, 0)) {
             self.moved += 1;

@@ -3,7 +3,6 @@
 //! Each op is applied as it is made, by the code that other copies use, so the later requests of a batch see the
 //! earlier ones. If any is refused, all are undone.
 
-mod anchors;
 mod check;
 mod define;
 mod removals;
@@ -13,7 +12,6 @@ mod writes;
 use loft_solver::{Attr, RelationId};
 use rustc_hash::FxHashMap;
 
-use self::anchors::Retied;
 use self::undo::Undo;
 use crate::apply::Context;
 use crate::bounds::{MAX_DECODED_BYTES, MAX_NEW_OPS, TOO_HEAVY, TOO_MANY_PARTS, decoded_bytes};
@@ -59,7 +57,6 @@ struct Draft<'a> {
     has_overflowed: bool,
     /// How many further attributes its new shapes have that are past [`MAX_WRITTEN_ATTRIBUTES`], between them.
     crowded: usize,
-    retied: Retied,
     /// If present, a batch goes on past a refused definition or check, whose refusal is put here. It is not to be kept.
     passed_over: Option<&'a mut Vec<Refusal>>,
 }
@@ -137,11 +134,10 @@ impl Layout {
             most_bytes,
             has_overflowed,
             crowded: 0,
-            retied: Retied::new(),
             passed_over,
         };
         let outcome = start.into_iter().try_for_each(|at| draft.push(Op::Start { at }));
-        let outcome = outcome.and_then(|()| draft.request(request, 0)).and_then(|()| draft.write_anchors());
+        let outcome = outcome.and_then(|()| draft.request(request, 0));
         let outcome = outcome.and_then(|()| draft.check_size()).and_then(|()| draft.check_growth());
         let outcome = outcome.and_then(|()| if keep { draft.note_heard(writer) } else { Ok(()) });
         let outcome = outcome.and_then(|()| draft.note_seen());

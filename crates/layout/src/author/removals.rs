@@ -48,7 +48,6 @@ impl Draft<'_> {
     fn remove(&mut self, con: Con) -> Result<(), Refusal> {
         self.solve();
         self.stakes.add_removed(self.layout, con);
-        self.note_retied(con, true);
         let keep = self.layout.keep_for(con, self.next_priority()).map(Box::new);
         if let Some(keep) = &keep {
             let attr = self.layout.attr_of(keep.shape.resolve(self.context.edit), &keep.field);

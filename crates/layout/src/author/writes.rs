@@ -5,7 +5,6 @@ use loft_solver::{MAX_TEXT_BYTES, in_range};
 use rustc_hash::FxHashSet;
 
 use super::{Draft, check_name};
-use crate::anchors::is_anchor;
 use crate::edit::{MAX_CROWDED_ATTRIBUTES, MAX_WRITTEN_ATTRIBUTES};
 use crate::equation::split_attribute;
 use crate::field::shorthand;
@@ -135,7 +134,7 @@ impl Draft<'_> {
         let known = shapes.attr_named(shape, name).map(|(field, _)| field.clone());
         let field = known.clone().unwrap_or_else(|| Field::named(name, matches!(value, Value::Text(_))));
         let shape_name = shapes.given_name(shape);
-        if known.is_none() && (!field.can_be_added() || is_anchor(name)) {
+        if known.is_none() && (!field.can_be_added() || field.is_hidden()) {
             check_name("an attribute's name", name)?;
             let why = if shorthand(name).is_some() { ": that is shorthand in equations" } else { "" };
             let message =

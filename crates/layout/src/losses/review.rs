@@ -233,7 +233,7 @@ impl Watch {
                 loss.recognise(note);
                 loss.as_of_us = Some(*as_of_us);
             }
-            loss.values.retain(|(field, _)| !crate::anchors::is_anchor(field));
+            loss.values.retain(|(field, _)| !crate::field::is_hidden(field));
             losses.extend((!loss.values.is_empty() || !loss.constraints.is_empty()).then_some(loss));
         }
         self.graves = Default::default();

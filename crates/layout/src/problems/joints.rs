@@ -8,7 +8,7 @@ use loft_solver::Attr;
 use super::piping::{ENDS, Point, distance, is_fitting};
 use super::{Problem, ProblemKind};
 use crate::field::PIPE_KIND;
-use crate::{Field, Layout, ShapeView, Value, attribute_name};
+use crate::{Field, Layout, ShapeView, Value};
 
 /// A port's place is rounded once by whoever chose it and once by the layout.
 const ROUNDING: i64 = 2;
@@ -146,12 +146,10 @@ impl Layout {
         judge().unwrap_or(false)
     }
 
-    /// Adds the parts of a shape that are neither on what their mounts or lost anchors name, nor on anything that they are tied to.
+    /// Adds the parts of a shape that are neither on what their mounts name, nor on anything that they are tied to.
     /// `known` is where the shape's problems begin in `found`.
     pub(super) fn find_unmounted(&self, shape: u32, known: usize, found: &mut Vec<Problem>) {
-        let mounted = self.mounted(shape).map(|(part, mount, name)| (part, Some(mount), name));
-        let anchored = self.parts_of(shape).filter_map(|part| Some((part, None, self.lost_anchor(part)?)));
-        for (part, mount, name) in mounted.chain(anchored) {
+        for (part, mount, name) in self.mounted(shape) {
             let host = self.shapes.named(&name);
             if host.is_some_and(|host| self.is_on(part, host))
                 || self.tied_hosts(part).any(|host| !part.is_end() || self.is_held_by(part, host))
@@ -163,8 +161,7 @@ impl Layout {
             {
                 continue;
             }
-            let unwritten = || attribute_name(&self.shapes.name(shape), Field::MOUNTS[part.index]);
-            let subject = mount.map_or_else(unwritten, |mount| self.attr_name(mount));
+            let subject = self.attr_name(mount);
             if let Some((host, nearest)) = host.and_then(|host| Some((host, self.nearest_on(host, at)?))) {
                 found.extend(self.loose(ProblemKind::Loose, subject, [shape, host], [at, nearest]));
                 continue;
