@@ -82,7 +82,7 @@ pub struct Decision {
     /// The streams that it seals.
     pub sealed: Vec<Position>,
     /// A new cut.
-    #[serde(with = "crate::record::stored_cut")]
+    #[serde(with = "crate::stored::stored_cut")]
     pub cut: Option<Cut>,
     /// It carries the corrections of the cuts up to the ruling of this number. 0 if it carries none.
     pub released: u64,

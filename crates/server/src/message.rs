@@ -11,9 +11,9 @@ use crate::forks::Auditing;
 use crate::holes::Holes;
 use crate::item::Item;
 use crate::members::{Edition, Membership};
-use crate::record::Patch;
 use crate::register::Change;
 use crate::spool::Spool;
+use crate::stored::Patch;
 use crate::workers::Loan;
 
 const SMALL_BYTES: usize = 512;

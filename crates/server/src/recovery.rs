@@ -15,10 +15,10 @@ use crate::item::BySource;
 use crate::members::{Members, Membership};
 use crate::message::Standing;
 use crate::peers::Peer;
-use crate::record::{self, Checkpoint, LIVE_BLOB, Place, Record, TRAILING_BLOB, TrailingCheckpoint};
 use crate::replica::{Merged, Replica};
 use crate::runs::{RUNS_BLOB, Runs};
 use crate::shelf::Shelf;
+use crate::stored::{self, Checkpoint, LIVE_BLOB, Logged, Place, TRAILING_BLOB, TrailingCheckpoint};
 use crate::workers::{Archive, Blobs, Failure, Judge, Lane, Live, LiveTask, Log, Machine, Settler};
 use crate::{Action, Config, Notice, Now, Server, Worker};
 
@@ -54,7 +54,7 @@ pub fn start(
 ) -> Result<(Server, [Worker; Lane::ALL.len()]), StartError> {
     config.check().map_err(StartError::Config)?;
     let folder = store.handle().clone();
-    let (replica, layout) = match read_blob(&folder, LIVE_BLOB, record::decode::<Checkpoint>)? {
+    let (replica, layout) = match read_blob(&folder, LIVE_BLOB, stored::decode::<Checkpoint>)? {
         Some(it) => {
             let mut replica = Replica::at_checkpoint(it.ledger);
             replica.offer(&config, it.pending);
@@ -68,7 +68,7 @@ pub fn start(
         }
         None => (Place::default(), Trailing::new()),
     };
-    let runs = read_blob(&folder, RUNS_BLOB, record::decode::<Runs>)?.unwrap_or_default();
+    let runs = read_blob(&folder, RUNS_BLOB, stored::decode::<Runs>)?.unwrap_or_default();
     let mut shelf = Shelf::default();
     (shelf.live, shelf.trailing) = (replica.accepted().clone(), place.done.clone());
     shelf.blobs = Blobs::of(&folder);
@@ -181,16 +181,16 @@ impl Replay {
     }
 
     fn apply(&mut self, config: &mut Config, at: Position, bytes: &[u8]) -> Result<(), Failure> {
-        match record::decode(bytes)? {
-            Record::Consensus(record) => self.consensus.push(record),
-            Record::ConsensusState(records) => self.consensus = records,
-            Record::Membership(news) => self.adopt(config, &news),
-            Record::Refill(spool) => {
+        match stored::decode(bytes)? {
+            Logged::Consensus(record) => self.consensus.push(record),
+            Logged::ConsensusState(records) => self.consensus = records,
+            Logged::Membership(news) => self.adopt(config, &news),
+            Logged::Refill(spool) => {
                 // Were its merge trimmed, it would be behind the trailing copy.
                 let wanted = spool.stretches().filter(|it| it.last <= self.logged.at(it.source));
                 wanted.for_each(|stretch| self.replica.refilled(stretch, at))
             }
-            Record::Merge(patch) => {
+            Logged::Merge(patch) => {
                 self.skip_to(&patch.ledger.vector);
                 // The base was visible here, though nothing else in the log may show it to be saved.
                 self.replica.learn_saved(&patch.base);
@@ -207,7 +207,7 @@ impl Replay {
                     self.live.run(LiveTask::Apply(vec![shown]))?;
                 }
             }
-            Record::Item(item) => {
+            Logged::Item(item) => {
                 if !item.extends(&self.logged) {
                     let mut before = Vector::default();
                     before.raise(item.source(), item.seq().saturating_sub(1));

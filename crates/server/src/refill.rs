@@ -11,9 +11,9 @@ use crate::context::Context;
 use crate::holes::Stretch;
 use crate::item::{BySource, Source};
 use crate::message::Purpose;
-use crate::record::Record;
 use crate::request::Request;
 use crate::spool::Spool;
+use crate::stored::Logged;
 use crate::supply::ask_for_past;
 
 /// Whether this server would lack its past, with a trailing copy that has come to `done`.
@@ -48,7 +48,7 @@ impl Refill {
     }
 
     /// Returns a record for the log, if one is due. The trailing copy has come to `done`.
-    pub fn tick(&mut self, cx: &mut Context, chain: &Chain, done: &Vector) -> Option<Record> {
+    pub fn tick(&mut self, cx: &mut Context, chain: &Chain, done: &Vector) -> Option<Logged> {
         if self.is_writing || self.request.is_open(cx) {
             return None;
         }
@@ -65,6 +65,6 @@ impl Refill {
         if spool.is_none() {
             ask_for_past(cx, &mut self.request, Purpose::Refill, after, &upto);
         }
-        spool.map(Record::Refill)
+        spool.map(Logged::Refill)
     }
 }

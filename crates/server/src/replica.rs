@@ -20,7 +20,7 @@ use crate::holes::{Holes, Stretch};
 use crate::item::{BySource, Entry, Item, Source};
 use crate::ledger::Ledger;
 use crate::recent::Recent;
-use crate::record::{Patch, Record};
+use crate::stored::{Logged, Patch};
 use crate::workers::Synced;
 
 /// A patch that has become visible.
@@ -54,7 +54,7 @@ pub(crate) struct Replica {
     pending: Vec<Arc<Item>>,
     pending_bytes: usize,
     /// Accepted and not yet given to the log worker.
-    unlogged: Vec<Record>,
+    unlogged: Vec<Logged>,
     /// Whether it has merged a [seed](crate::seed) before any ruling. Only the log records that.
     pub has_merged_seed: bool,
 }
@@ -189,7 +189,7 @@ impl Replica {
         let shown = FeedItem::Patch { tally, retires, patch: patch.layout.clone() };
         self.pending.retain(|item| !item.is_in(&self.ledger.vector));
         self.pending_bytes = self.pending.iter().map(|item| item.size_bytes()).sum();
-        self.unlogged.push(Record::Merge(patch));
+        self.unlogged.push(Logged::Merge(patch));
         self.accept_early(config);
         Merged { shown, suits_copies }
     }
@@ -218,7 +218,7 @@ impl Replica {
     }
 
     /// The records for the log. Once they are synced, all that is accepted now is held.
-    pub fn take_unlogged(&mut self) -> Vec<Record> {
+    pub fn take_unlogged(&mut self) -> Vec<Logged> {
         std::mem::take(&mut self.unlogged)
     }
 
@@ -261,7 +261,7 @@ impl Replica {
         self.pending_bytes += item.size_bytes();
         self.pending.push(item.clone());
         self.recent.push(item.clone());
-        self.unlogged.push(Record::Item(item));
+        self.unlogged.push(Logged::Item(item));
     }
 
     fn keep_early(&mut self, config: &Config, item: Arc<Item>) {

@@ -21,8 +21,8 @@ use crate::context::Context;
 use crate::ledger::Ledger;
 use crate::message::{Message, PeerMessage, Standing};
 use crate::peers::Peer;
-use crate::record::{self, Checkpoint, LIVE_BLOB, Place, TRAILING_BLOB, TrailingCheckpoint};
 use crate::register::{Change, Register, Write};
+use crate::stored::{self, Checkpoint, LIVE_BLOB, Place, TRAILING_BLOB, TrailingCheckpoint};
 
 const UNSEEDED: u64 = 0;
 /// It makes an empty trailing copy as useless as one from before a rebase.
@@ -70,7 +70,7 @@ impl Seed {
         let trailing =
             TrailingCheckpoint { place, trailing: Trailing::rebase(layout.clone()).checkpoint().into() };
         let live = Checkpoint { ledger, layout: layout.checkpoint().into(), pending: Vec::new() };
-        Ok(Self { vector, live: record::encode(&live), trailing: record::encode(&trailing) })
+        Ok(Self { vector, live: stored::encode(&live), trailing: stored::encode(&trailing) })
     }
 
     /// What a server that starts from it shows.

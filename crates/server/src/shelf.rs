@@ -14,7 +14,7 @@ use crate::Notice;
 use crate::config::planted;
 use crate::context::Context;
 use crate::item::{BySource, Item};
-use crate::record::Checkpoint;
+use crate::stored::Checkpoint;
 use crate::workers::{ArchiveTask, Blobs};
 
 /// A batch is large if this many of them would make a checkpoint due.

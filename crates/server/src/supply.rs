@@ -14,9 +14,9 @@ use crate::Config;
 use crate::context::Context;
 use crate::item::{BySource, Item};
 use crate::message::{Extent, Message, Purpose, Stock};
-use crate::record::Patch;
 use crate::request::{Request, WHOLE_LAYOUT};
 use crate::shelf::Shelf;
+use crate::stored::Patch;
 use crate::workers::{ArchiveTask, LiveTask, Loan, Read, TrailingTask};
 
 /// Who a read is for. `server` may be this one.

@@ -22,7 +22,7 @@ use crate::context::Context;
 use crate::item::{Decision, Item, Source};
 use crate::members::{Membership, Panel};
 use crate::message::Message;
-use crate::record::{self, Record};
+use crate::stored::{self, Logged};
 use crate::workers::LogTask;
 
 /// Names one term of office.
@@ -61,7 +61,7 @@ struct Opening {
 
 /// The batches that a proposal depends on, and the ruling before it does not.
 fn deps_of(data: &[u8]) -> Vector {
-    match record::decode(data) {
+    match stored::decode(data) {
         Ok(Proposal { motion: Motion::Rule(Opening { deps, .. }), .. }) => deps,
         // One that cannot be read stops the server if it commits.
         _ => Vector::default(),
@@ -264,14 +264,14 @@ impl Chain {
     }
 
     fn submit(&mut self, proposal: &Proposal<&Decision>) -> bool {
-        let data = record::encode(proposal).into();
+        let data = stored::encode(proposal).into();
         self.consensus.as_mut().is_some_and(|consensus| consensus.propose(data).is_ok())
     }
 
     /// One record that replaces all the consensus records so far. Call it straight after `drain`.
-    pub fn state_record(&self) -> Record {
+    pub fn state_record(&self) -> Logged {
         let state = self.consensus.as_ref().map(|consensus| vec![consensus.durable_state()]);
-        Record::ConsensusState(state.unwrap_or_else(|| self.records.clone()))
+        Logged::ConsensusState(state.unwrap_or_else(|| self.records.clone()))
     }
 
     pub fn drain(&mut self, cx: &mut Context, log: &mut LogTask) -> Result<Vec<Event>, String> {
@@ -285,7 +285,7 @@ impl Chain {
             match output {
                 Output::Persist { ticket, record } => {
                     log.records.append(&mut cx.replica.take_unlogged());
-                    log.records.push(Record::Consensus(record));
+                    log.records.push(Logged::Consensus(record));
                     self.last_ticket = self.earlier_tickets + ticket;
                     log.consensus_ticket = Some(self.last_ticket);
                 }
@@ -301,7 +301,7 @@ impl Chain {
                 }
                 Output::Committed { index, data } => events.push(self.commit(cx, index, &data)?),
                 Output::Restored { state, .. } => {
-                    self.head = if state.is_empty() { self.panel.head } else { record::decode(&state)? };
+                    self.head = if state.is_empty() { self.panel.head } else { stored::decode(&state)? };
                     self.committed.clear();
                 }
                 Output::Leading(leading) => events.push(Event::Leading(leading)),
@@ -339,13 +339,13 @@ impl Chain {
         let count = self.committed.iter().take_while(|ruling| can_go(ruling)).count();
         let last = self.committed.drain(..count).next_back();
         if let Some(last) = last {
-            self.with(|consensus| consensus.compact(last.index, record::encode(&last.link).into()));
+            self.with(|consensus| consensus.compact(last.index, stored::encode(&last.link).into()));
         }
     }
 
     fn commit(&mut self, cx: &Context, index: u64, data: &[u8]) -> Result<Event, String> {
         let Proposal::<Decision> { after, tag, motion } =
-            record::decode(data).map_err(|cause| format!("cannot read a committed ruling: {cause}"))?;
+            stored::decode(data).map_err(|cause| format!("cannot read a committed ruling: {cause}"))?;
         if after != self.head {
             return Ok(Event::Ignored { tag });
         }

@@ -26,9 +26,9 @@ use crate::forks::{Sources, Span};
 use crate::item::{BySource, Cut, Decision, Source};
 use crate::ledger::{Rulings, add_overdue};
 use crate::members::Membership;
-use crate::record::{Place, TrailingCheckpoint};
 use crate::register::{Change, Register, Write};
 use crate::settlement::Settlement;
+use crate::stored::{Place, TrailingCheckpoint};
 use crate::workers::{Case, Judgement, Loan};
 
 /// The most rulings that may be made and not yet visible.

@@ -14,8 +14,8 @@ use bytes::Bytes;
 use loft_wire::{StreamId, Vector};
 
 use crate::item::{Item, Source};
-use crate::record::Place;
 use crate::spool::Spool;
+use crate::stored::Place;
 use crate::workers::RebuildTask;
 
 /// No more rulings are read while this many wait.

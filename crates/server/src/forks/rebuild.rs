@@ -12,11 +12,11 @@ use super::Merge;
 use crate::context::Context;
 use crate::item::{BySource, Source};
 use crate::message::{Message, Purpose};
-use crate::record::Place;
 use crate::request::Request;
 use crate::settlement::Settlement;
 use crate::shelf::Shelf;
 use crate::spool::Spool;
+use crate::stored::Place;
 use crate::supply::{Reader, Supply, past_at};
 use crate::workers::{JudgeTask, LiveTask, RebuildTask, TrailingTask};
 

@@ -8,7 +8,7 @@ use crate::Notice;
 use crate::context::majority_of;
 use crate::members::{Members, Membership};
 use crate::peers::Peer;
-use crate::record::Record;
+use crate::stored::Logged;
 
 impl Server {
     /// Adopts the register's roster, as soon as its [heirs](Membership::heirs) allow.
@@ -34,7 +34,7 @@ impl Server {
     pub(super) fn adopt(&mut self, news: &Membership) -> Result<(), String> {
         let Some(next) = self.cx.members.current.updated_by(news) else { return Ok(()) };
         let (before, cx) = (self.cx.members.current.clone(), &mut self.cx);
-        self.log.records.push(Record::Membership(next.clone()));
+        self.log.records.push(Logged::Membership(next.clone()));
         let is_new_roster = next.roster.version > before.roster.version;
         cx.config.roster = next.roster.clone();
         cx.members =

@@ -7,9 +7,9 @@ use crate::Notice;
 use crate::context::Context;
 use crate::forks::{Checkup, Forks, Rebuild, Sources};
 use crate::message::{Message, Purpose};
-use crate::record::Place;
 use crate::register::Change;
 use crate::spool::Spool;
+use crate::stored::Place;
 use crate::supply::Reader;
 
 /// A checkup replays all that is unsettled, so none is begun while settlement is further behind than this.

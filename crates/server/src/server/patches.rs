@@ -20,7 +20,7 @@ use loft_wire::Vector;
 use super::Server;
 use crate::item::{BySource, Item};
 use crate::message::Message;
-use crate::record::Patch;
+use crate::stored::Patch;
 use crate::workers::LiveTask;
 use crate::{Action, CopyId, Notice};
 

@@ -14,8 +14,8 @@ use crate::clock::Clock;
 use crate::context::Context;
 use crate::item::{BySource, Item, Source};
 use crate::message::{Message, Standing};
-use crate::record::Record;
 use crate::refill::lacks_past;
+use crate::stored::Logged;
 use crate::workers::{Condition, JudgeTask, LiveTask};
 use crate::{Action, Notice, Now};
 
@@ -269,7 +269,7 @@ impl Server {
         if let Some(first_kept) = self.shelf.trim(cx) {
             self.log
                 .records
-                .extend([Record::Membership(cx.members.current.clone()), self.chain.state_record()]);
+                .extend([Logged::Membership(cx.members.current.clone()), self.chain.state_record()]);
             self.log.first_kept = Some(first_kept);
         }
         self.chain.compact(cx);

@@ -11,9 +11,9 @@ use super::{Blobs, Failure, Finished, Task};
 use crate::CopyId;
 use crate::copies::vet;
 use crate::item::{BySource, Item};
-use crate::record::{self, Checkpoint, LIVE_BLOB, Record};
 use crate::runs::{RUNS_BLOB, Runs};
 use crate::spool::Spool;
+use crate::stored::{self, Checkpoint, LIVE_BLOB, Logged};
 use crate::supply::Reader;
 
 #[derive(Debug)]
@@ -85,19 +85,19 @@ impl Archive {
                 Finished::Read(reader, items)
             }
             ArchiveTask::ReadRefill(Read { reader, from, after, upto, .. }) => {
-                let Record::Refill(spool) = record::decode(&self.folder.read(from)?)? else {
+                let Logged::Refill(spool) = stored::decode(&self.folder.read(from)?)? else {
                     return Err("the log lacks a refill that was written to it".into());
                 };
                 Finished::Spooled(reader, spool.part(&after, &upto)?)
             }
             ArchiveTask::MeasureRoom => Finished::Room { free_bytes: self.folder.free_bytes()? },
             ArchiveTask::Save(checkpoint) => {
-                self.folder.write_blob(LIVE_BLOB, &record::encode(&checkpoint))?;
+                self.folder.write_blob(LIVE_BLOB, &stored::encode(&checkpoint))?;
                 results.push(Finished::Blobs(Blobs::of(&self.folder)));
                 Finished::LiveSaved { vector: checkpoint.covered() }
             }
             ArchiveTask::SaveRuns(runs) => {
-                return Ok(self.folder.write_blob(RUNS_BLOB, &record::encode(&runs))?);
+                return Ok(self.folder.write_blob(RUNS_BLOB, &stored::encode(&runs))?);
             }
             ArchiveTask::ReadVolume { peer, id, name } => Finished::VolumeRead {
                 peer,
@@ -118,7 +118,7 @@ impl Archive {
         let mut records = self.folder.records_from(from);
         while lacking > 0 && size_bytes <= window_bytes {
             let (_, bytes) = records.next().ok_or("the log lacks batches that were written to it")??;
-            if let Record::Item(item) = record::decode(&bytes)?
+            if let Logged::Item(item) = stored::decode(&bytes)?
                 && item.extends(&have)
                 && item.is_in(&upto)
             {

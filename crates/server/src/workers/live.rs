@@ -14,7 +14,7 @@ use crate::arbiter::Tag;
 use crate::copies::feed_item_bytes;
 use crate::item::Item;
 use crate::ledger::Ledger;
-use crate::record::{Checkpoint, Patch};
+use crate::stored::{Checkpoint, Patch};
 
 /// Solving is put off until something is read, but for no more than this many edits.
 const MAX_UNSOLVED_EDITS: usize = 4_096;

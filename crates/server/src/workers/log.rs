@@ -8,7 +8,7 @@ use loft_wire::Vector;
 
 use super::{Failure, Task};
 use crate::holes::Stretch;
-use crate::record::{self, Record};
+use crate::stored::{self, Logged};
 
 /// A change in how far the data folder can be trusted.
 #[derive(Clone, Copy, Debug)]
@@ -20,7 +20,7 @@ pub(crate) enum Condition {
 /// Records to append, and what will be true once they are on disk.
 #[derive(Debug, Default)]
 pub(crate) struct LogTask {
-    pub records: Vec<Record>,
+    pub records: Vec<Logged>,
     pub held: Vector,
     pub consensus_ticket: Option<u64>,
     pub condition: Option<Condition>,
@@ -34,13 +34,13 @@ impl LogTask {
     }
 
     pub(super) fn size_bytes(&self) -> usize {
-        let size_bytes = |record: &Record| match record {
-            Record::Item(item) => item.size_bytes(),
-            Record::Merge(checkpoint) => checkpoint.layout.len(),
-            Record::Membership(membership) => membership.size_bytes(),
-            Record::Refill(spool) => spool.size_bytes,
-            Record::Consensus(bytes) => bytes.len(),
-            Record::ConsensusState(records) => records.iter().map(|bytes| bytes.len()).sum(),
+        let size_bytes = |record: &Logged| match record {
+            Logged::Item(item) => item.size_bytes(),
+            Logged::Merge(checkpoint) => checkpoint.layout.len(),
+            Logged::Membership(membership) => membership.size_bytes(),
+            Logged::Refill(spool) => spool.size_bytes,
+            Logged::Consensus(bytes) => bytes.len(),
+            Logged::ConsensusState(records) => records.iter().map(|bytes| bytes.len()).sum(),
         };
         self.records.iter().map(size_bytes).sum()
     }
@@ -103,8 +103,8 @@ impl Log {
 
     pub fn append(&mut self, task: LogTask) -> Result<(), Failure> {
         for record in &task.records {
-            let position = self.store.append(&record::encode(record))?;
-            if let Record::Refill(spool) = record {
+            let position = self.store.append(&stored::encode(record))?;
+            if let Logged::Refill(spool) = record {
                 self.refills.extend(spool.stretches().map(|stretch| (stretch, position)));
             }
         }

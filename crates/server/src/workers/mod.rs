@@ -29,8 +29,8 @@ use crate::arbiter::Tag;
 use crate::copies::Vetted;
 use crate::item::Item;
 use crate::message::Purpose;
-use crate::record::{Checkpoint, Patch, Place};
 use crate::spool::Spool;
+use crate::stored::{Checkpoint, Patch, Place};
 use crate::supply::Reader;
 
 /// A queue of jobs, and the worker that does them. `lane as usize` is its index among the workers.

@@ -20,8 +20,8 @@ use super::library::Shelved;
 use super::{Blobs, Failure, Finished, Past, Task, decode_ruling};
 use crate::item::{BySource, Cut, Decision, Item, Source};
 use crate::message::Purpose;
-use crate::record::{self, Outcome, Place, TRAILING_BLOB, TrailingCheckpoint};
 use crate::spool::{Queue, Spool};
+use crate::stored::{self, Outcome, Place, TRAILING_BLOB, TrailingCheckpoint};
 
 const MAX_WATCHERS: usize = 32;
 
@@ -221,7 +221,7 @@ impl Settler {
     }
 
     fn save(&mut self, checkpoint: &TrailingCheckpoint, results: &mut Vec<Finished>) -> Result<(), Failure> {
-        self.folder.write_blob(TRAILING_BLOB, &record::encode(checkpoint))?;
+        self.folder.write_blob(TRAILING_BLOB, &stored::encode(checkpoint))?;
         self.library.saved(&self.trailing);
         results.push(Finished::TrailingSaved { done: checkpoint.place.done.clone() });
         Ok(())

@@ -25,7 +25,7 @@ pub(crate) const TRAILING_BLOB: &str = "trailing";
 
 /// One record of the log. Items and merges are in causal order.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Record {
+pub(crate) enum Logged {
     Item(Arc<Item>),
     /// A peer's patch, standing in for the items that it covers.
     Merge(Arc<Patch>),
