@@ -148,19 +148,20 @@ scenario(
   },
 );
 
-scenario("a second tab may deliver an offline tab's edits", { layout }, async ({ ann, bob, openTab }) => {
+scenario("Work offline holds for a tab that opens meanwhile", { layout }, async ({ ann, bob, openTab }) => {
   await ann.setOnline(false);
   await ann.move("A", [50, 0]);
   await ann.stored();
-  await openTab(0);
-  await bob.has({ "A.x": 500 });
-  await bob.move("A", [50, 0]);
+  const second = await openTab(0);
+  await second.says("status", /Offline · \d+ unsaved edits/);
+  await second.has({ "A.x": 500 });
+  await second.move("B", [0, 50]);
+  await second.stored();
   await bob.sync();
-  await ann.page.bringToFront();
-  await ann.move("B", [0, 50]);
-  await ann.setOnline(true);
-  await ann.has({ "A.x": 550 });
-  await bob.has({ "A.x": 550, "B.y": 350 });
+  await bob.has({ "A.x": 450, "B.y": 300 });
+  await second.setOnline(true);
+  await ann.is("saved");
+  await bob.has({ "A.x": 500, "B.y": 350 });
 });
 
 scenario(

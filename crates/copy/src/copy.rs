@@ -70,6 +70,8 @@ pub struct LocalCopy {
     pub(crate) messages: Vec<ToCopy>,
     pub(crate) actions: VecDeque<Action>,
     pub(crate) online: bool,
+    /// It is online only to fetch the layout.
+    opens_offline: bool,
     pub(crate) links: u64,
     /// From when the journal may be emptied.
     tidy_us: u64,
@@ -124,6 +126,7 @@ impl LocalCopy {
             messages: Vec::new(),
             actions: VecDeque::new(),
             online: true,
+            opens_offline: false,
             links: 0,
             tidy_us: now_us + TIDY_AFTER_US,
             clock: Clock::default(),
@@ -172,10 +175,15 @@ impl LocalCopy {
 
     /// Offline, a copy has no connection and goes on taking edits.
     pub fn set_online(&mut self, online: bool) {
-        self.online = online;
+        (self.online, self.opens_offline) = (online, false);
         if !online {
             self.disconnect("the copy went offline".into());
         }
+    }
+
+    /// Has the copy go offline as soon as the layout is open, before it sends any restored edit.
+    pub fn open_offline(&mut self) {
+        self.opens_offline = true;
     }
 
     /// Chooses among these nodes from now on, by the driver's indices. A list without a server is ignored.
@@ -249,6 +257,9 @@ impl LocalCopy {
         }
         if self.connection.as_ref().is_some_and(|connection| !connection.names(self.writer)) {
             self.disconnect("the copy has a new writer to introduce".into());
+        }
+        if self.ready && self.opens_offline {
+            self.set_online(false);
         }
         self.tend_second(now_us);
         self.watch_holdup(now_us);

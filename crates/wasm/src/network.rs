@@ -45,6 +45,12 @@ impl Session {
         self.copy.copy.set_online(online);
     }
 
+    /// Has it go offline as soon as the layout is open, with nothing sent.
+    #[wasm_bindgen(js_name = openOffline)]
+    pub fn open_offline(&mut self) {
+        self.copy.copy.open_offline();
+    }
+
     /// Chooses among these nodes from now on, by the page's indices.
     #[wasm_bindgen(js_name = setNodes)]
     pub fn set_nodes(&mut self, now: f64, relays: &[usize], servers: &[usize], far: &[usize]) {

@@ -34,6 +34,8 @@ export type Start = {
   /** The user's number. */
   user: number;
   readOnly: boolean;
+  /** Whether to go offline as soon as the layout is open, and send nothing. */
+  isOffline: boolean;
   /** A release's snapshot, to show instead of the layout. */
   release?: ArrayBuffer;
   /** The site's nodes, then other sites' servers. `origin` is that of its WebSockets, such as `ws://host:port`. */

@@ -13,6 +13,7 @@ import { listenToKeys } from "./commands";
 import { h } from "./dom";
 import { guardAgainstEviction } from "./eviction";
 import { mentionLeftBehind } from "./left-behind";
+import { Offline } from "./offline";
 import { cover, hideCover, showFailure } from "./panels/cover";
 import { emptyState } from "./panels/empty";
 import { header } from "./panels/header";
@@ -21,8 +22,10 @@ import { inspector } from "./panels/inspector";
 import { lossList } from "./panels/losses";
 import { minimapCanvas, navigator } from "./panels/navigator";
 import { problemCard } from "./panels/problem";
+import { problemCount } from "./panels/problem-list";
 import { listenToPrompts } from "./panels/prompt";
 import { fetchRelease, releaseBar } from "./panels/releases";
+import { status } from "./panels/status";
 import { toast, toasts } from "./panels/toasts";
 import { toolbar } from "./panels/toolbar";
 import { watchUnconfirmed } from "./panels/unconfirmed";
@@ -63,6 +66,10 @@ async function open(): Promise<void> {
     .map(dialled);
   const far = nodes.filter(({ site, role }) => site !== here.site && role === "server").map(dialled);
 
+  const prefix = `loft/${cluster}/${layout}/${user.number}`;
+  const offline = new Offline(prefix);
+  const isOffline = !release && (await offline.join());
+
   const ready = new Promise((resolve) => on("ready", resolve));
   const [main, minimap] = [canvas, minimapCanvas].map((element) => element.transferControlToOffscreen());
   const started = ask("start", {
@@ -73,11 +80,11 @@ async function open(): Promise<void> {
     secret,
     user: user.number,
     readOnly,
+    isOffline,
     release: release?.snapshot,
     nodes: [...neighbours, ...far],
   });
   // The panels are built while the worker connects. They hear none of its news before this task ends.
-  const prefix = `loft/${cluster}/${layout}/${user.number}`;
   const losses = release ? [] : lossList(prefix);
   if (!release) watchUnconfirmed(prefix);
   if (!release) void mentionLeftBehind(prefix);
@@ -85,7 +92,7 @@ async function open(): Promise<void> {
   cover.before(
     canvas,
     emptyState(),
-    ...header(here, nodes, ...losses),
+    ...header(...status(here, nodes, offline), problemCount(), ...losses),
     navigator(),
     inspector(),
     problemCard(),

@@ -72,6 +72,8 @@ export class Connection {
     private readonly store: Store | null,
   ) {
     this.nodes = new Nodes(start.nodes);
+    this.paused = start.isOffline;
+    if (start.isOffline) session.openOffline();
     if (store) store.onLost = () => (this.storeFailed = true);
   }
 

@@ -44,6 +44,7 @@ declare module "loft-wasm" {
     send(now: number): void;
     setNodes(now: number, relays: Uint32Array, servers: Uint32Array, far: Uint32Array): void;
     setOnline(online: boolean): void;
+    openOffline(): void;
     sync(): number;
     nextTimer(): number | undefined;
     advance(now: number): string;

@@ -396,3 +396,20 @@ fn a_saved_edit_behind_another_runs_unsent_one_is_reported_in_its_turn_and_not_a
     script.expect(&["saved #1", "saved #2", "rewrite journal"]);
     assert_eq!(script.copy.layout().digest(), script.saved.digest());
 }
+
+#[test]
+fn a_copy_that_opens_offline_sends_no_restored_edit_until_it_is_online() {
+    let mut script = Script::open(|config| config.journal = true);
+    script.copy.set_online(false);
+    script.set("A.x", 1);
+    script.stored();
+    script.restart(7);
+    script.copy.open_offline();
+    script.serve();
+    script.idle_ms(1000);
+    assert_eq!((script.mm("A.x"), script.sent.len()), (1, 0));
+    script.copy.set_online(true);
+    script.advance();
+    script.serve();
+    assert_eq!(script.sent.len(), 1);
+}

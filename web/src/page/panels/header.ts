@@ -1,7 +1,6 @@
 /** The two bars at the top: the layout and its state on the left, and people and utilities on the right. */
 
 import type { Camera } from "../../model/camera";
-import type { Node } from "../../model/messages";
 import { userBadge } from "../access/badge";
 import { layout, viewLink } from "../address";
 import { copyLink } from "../clipboard";
@@ -12,9 +11,8 @@ import { isDark, toggleTheme, watchTheme } from "../theme";
 import { latest, on } from "../worker";
 import { showHelp } from "./help";
 import { mainMenu } from "./menu";
-import { problemCount, problemList } from "./problem-list";
+import { problemList } from "./problem-list";
 import { openSearch } from "./search";
-import { status } from "./status";
 
 /** Where the people who are here are shown. */
 export const peopleSlot = h("div", { class: "people", testid: "people" });
@@ -28,7 +26,7 @@ function historyButton(way: "undo" | "redo", verb: string): HTMLElement {
   return button;
 }
 
-export function header(here: Node, nodes: Node[], ...beside: HTMLElement[]): HTMLElement[] {
+export function header(...states: HTMLElement[]): HTMLElement[] {
   const theme = iconButton("dark", "Light or dark", toggleTheme, { testid: "theme" });
   watchTheme(() => fill(theme, icon(isDark() ? "light" : "dark")));
   return [
@@ -36,9 +34,7 @@ export function header(here: Node, nodes: Node[], ...beside: HTMLElement[]): HTM
       "header",
       { class: "bar top-left" },
       ...mainMenu(h("img", { src: "icon.svg", alt: "Loft" }), h("h1", {}, layout)),
-      ...status(here, nodes),
-      problemCount(),
-      ...beside,
+      ...states,
       h("hr"),
       historyButton("undo", "Undo"),
       historyButton("redo", "Redo"),

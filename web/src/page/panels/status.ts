@@ -6,8 +6,9 @@ import { secret } from "../access/secret";
 import { canEdit } from "../access/session";
 import { linkThrough } from "../address";
 import { h, whenChanged } from "../dom";
+import type { Offline } from "../offline";
 import { keepEdits } from "../unsaved";
-import { latest, on, send } from "../worker";
+import { latest, on } from "../worker";
 import { button as action } from "./dialog";
 import { downloadCopy, showStranded } from "./stranded";
 
@@ -48,7 +49,7 @@ function explanation({ state, paused, cause, canStore, elsewhere }: Status): str
     : "All your edits are saved: most of this site’s servers have them on disk.";
 }
 
-export function status(here: Node, nodes: Node[]): HTMLElement[] {
+export function status(here: Node, nodes: Node[], offline: Offline): HTMLElement[] {
   const button = h("button", {
     type: "button",
     class: "status",
@@ -81,7 +82,7 @@ export function status(here: Node, nodes: Node[]): HTMLElement[] {
     class: "button",
     testid: "offline-toggle",
     popovertarget: "status-menu",
-    on: { click: () => send("setOnline", latest.status?.paused ?? true) },
+    on: { click: () => (latest.status?.paused ? offline.end() : offline.begin()) },
   });
   const others = nodes.filter(
     (node) => node.site !== here.site && node === nodes.find(({ site }) => site === node.site),
