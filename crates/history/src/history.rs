@@ -142,6 +142,15 @@ impl History {
         Ok(Self { limits, state: Mutex::new(state), upkeep: Mutex::default() })
     }
 
+    /// Lowers its budget, if need be, so that it keeps all that it has and grows by about `room_bytes` at most. Returns how
+    /// much it may grow.
+    pub fn confine(&mut self, room_bytes: u64) -> u64 {
+        let held_bytes = self.lock().segment_bytes();
+        let least_bytes = held_bytes.div_ceil(RECENT_SHARE - RESERVE) * RECENT_SHARE;
+        self.limits.budget_bytes = self.limits.budget_bytes.min(least_bytes.saturating_add(room_bytes));
+        self.limits.budget_bytes.saturating_sub(held_bytes)
+    }
+
     /// Takes items that have become visible. Any that it has already are passed over. After an error, give them again.
     pub fn record(&self, items: &[Arc<Item>]) -> io::Result<()> {
         let (mut state, mut rows) = (self.lock(), Rows::default());

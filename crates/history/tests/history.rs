@@ -511,6 +511,22 @@ fn what_a_wrong_date_made_it_forget_is_missing_once_a_peer_offers_it_and_then_co
 }
 
 #[test]
+fn a_history_on_a_full_disk_keeps_what_it_has_and_grows_no_further() {
+    let past = Past::of_drags(2_000);
+    let (early, late) = past.items.split_at(past.items.len() / 8);
+    let (folder, mut history) = recorded(early, ROOMY);
+    history.flush().unwrap();
+    let before = history.ask(&about("S3")).unwrap();
+    let size_bytes =
+        || folder.path().read_dir().unwrap().map(|it| it.unwrap().metadata().unwrap().len()).sum::<u64>();
+    let most_bytes = size_bytes() + history.confine(0);
+    history.tidy(0).unwrap();
+    assert_eq!(history.ask(&about("S3")).unwrap(), before);
+    history.record(late).and_then(|()| history.flush()).and_then(|()| history.tidy(0)).unwrap();
+    assert!(size_bytes() <= most_bytes, "{} of {most_bytes}", size_bytes());
+}
+
+#[test]
 fn a_smaller_history_gets_back_what_fits_and_copies_nothing_in_a_loop() {
     let past = Past::of_drags(500);
     for (budget_bytes, peer_bytes) in [(1 << 13, 1 << 16), (1 << 13, ROOMY), (1 << 16, 1 << 19)] {

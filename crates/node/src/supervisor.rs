@@ -72,7 +72,8 @@ impl Supervisor {
         let mut config = Config::of(node.seat(), node.listing().roster.clone(), rand::random());
         config.disk_budget_bytes = self.disk_budget_bytes.unwrap_or(config.disk_budget_bytes);
         config.segment_bytes = config.segment_bytes.min(config.disk_budget_bytes / MIN_SEGMENTS);
-        node.past.open(&self.dir, &mut config).with_context(context)?;
+        let free_bytes = store.handle().free_bytes().with_context(context)?;
+        node.past.open(&self.dir, free_bytes, &mut config).with_context(context)?;
         Engine::run(node, config, store, watchdog, &self.inputs, &mut self.peers).with_context(context)
     }
 }

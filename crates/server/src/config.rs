@@ -93,10 +93,10 @@ pub struct Config {
     /// their cost must keep in step with the log's.
     pub checkpoint_step_bytes: u64,
     /// The log is trimmed to keep the data folder under this, but for what settlement still needs. Up to half of it holds
-    /// the past edits from which settlement is taken up again.
+    /// the past edits from which settlement is taken up again. A small disk lowers it.
     pub disk_budget_bytes: u64,
-    /// What the history may take on the same disk, besides that.
-    pub history_budget_bytes: u64,
+    /// How much the history may yet grow on the same disk, besides that.
+    pub history_growth_bytes: u64,
     /// While settlement waits, edits are refused once the disk has only this much free besides the room to settle.
     pub disk_margin_bytes: u64,
 
@@ -198,7 +198,7 @@ impl Config {
             checkpoint_bytes: 64 << 20,
             checkpoint_step_bytes: 64 << 20,
             disk_budget_bytes: 4 << 30,
-            history_budget_bytes: 0,
+            history_growth_bytes: 0,
             disk_margin_bytes: 64 << 20,
             observe: false,
             #[cfg(feature = "planted")]

@@ -191,6 +191,8 @@ pub(crate) struct Report {
     pub lacks_past: bool,
     /// The last ruling that its trailing copy has worked through.
     pub trailing_rulings: u64,
+    /// How much of the past edits it has room for, once it has measured its disk.
+    pub volume_room_bytes: Option<u64>,
     pub auditing: Auditing,
     /// The number of rulings as of which it holds all that a server should, if it does.
     pub whole: Option<u64>,

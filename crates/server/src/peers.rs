@@ -1,6 +1,6 @@
 //! What is known of each other server, from its reports.
 //!
-//! Everything but what was `seen` and the clock offset is about the peer's current run, and is forgotten when a
+//! Everything but what was `seen`, its room and the clock offset is about the peer's current run, and is forgotten when a
 //! report names another. Within a run, knowledge only grows, so reports may come in any order.
 
 use std::collections::BTreeMap;
@@ -73,6 +73,7 @@ pub(crate) struct Peer {
     pub stuck: bool,
     pub lacks_past: bool,
     pub trailing_rulings: u64,
+    pub volume_room_bytes: Option<u64>,
     pub auditing: Auditing,
     pub whole: Option<u64>,
     /// When it last spoke from data of another origin.
@@ -106,6 +107,7 @@ impl Peer {
                 offset_us: self.offset_us,
                 leeway_us: self.leeway_us,
                 has_origin: self.has_origin,
+                volume_room_bytes: self.volume_room_bytes,
                 ..Peer::default()
             };
         }
@@ -122,6 +124,7 @@ impl Peer {
             if self.question.as_ref().map(|(question_us, _)| *question_us) != report.question_us {
                 self.question = report.question_us.map(|question_us| (question_us, Inquiry::new(now_us)));
             }
+            self.volume_room_bytes = report.volume_room_bytes.or(self.volume_room_bytes);
             (self.whole, self.auditing) = (report.whole, report.auditing);
             if !self.is_member() {
                 self.standing = report.standing;

@@ -132,7 +132,7 @@ impl Settlement {
             return;
         }
         if self.working == 0 {
-            self.volumes.poll(cx, &self.progress.past);
+            self.volumes.poll(cx, &self.progress.past, shelf.can_take_volume(cx));
         }
         if !self.is_in_cut() && self.wants_checkpoint(cx, shelf) {
             return self.work(cx, TrailingTask::Save);

@@ -2,6 +2,9 @@
 //!
 //! Nothing is trimmed before checkpoints of both the live layout and the trailing copy cover it, whatever the disk
 //! budget. Within the budget, trimming also waits for peers that are not long gone.
+//!
+//! All servers keep the same volumes of past edits. So each reports how much of them it has room for, by its budget and by
+//! its disk, and a cut keeps the least of those.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -23,6 +26,8 @@ const LARGE_SHARE: u64 = 16;
 const VOLUMES_IN_A_SEGMENT: u64 = 4;
 /// However fast the log grows, it takes only one part in so many of the room before that is measured again.
 const UNMEASURED_SHARE: u64 = 32;
+/// A server may begin a cut and then take over a peer's copy. Until then it keeps its checkpoint's volumes, the cut's, and the peer's.
+const SETS_OF_VOLUMES: u64 = 3;
 
 /// A place in the log.
 #[derive(Clone, Default)]
@@ -62,6 +67,8 @@ pub(crate) struct Shelf {
     large: Option<loft_wire::Position>,
     /// The live layout or its ledger has changed in a way that the log does not show.
     is_outdated: bool,
+    /// The most that the log and the blobs could take, by the last measure of the disk.
+    capacity_bytes: Option<u64>,
     /// When the disk's free space was last asked for, how much may be written before the next time, and whether the
     /// answer has yet to come.
     measured_us: u64,
@@ -102,10 +109,51 @@ impl Shelf {
             + self.blobs.volume_bytes
     }
 
-    /// Past edits get half of what the checkpoints leave. The rest is for a log that must outlast a partition.
+    /// What a cut may keep: the least that any serving server has room for.
     pub fn retention(&self, cx: &Context) -> Retention {
-        let total_bytes = cx.config.disk_budget_bytes.saturating_sub(self.reserve_bytes(cx)) / 2;
+        let (total_bytes, _) = self.least_room(cx);
         Retention { total_bytes, volume_bytes: cx.config.segment_bytes / VOLUMES_IN_A_SEGMENT }
+    }
+
+    /// The server that holds the retention well below what this one's budget allows, if one does.
+    pub fn shortened_by(&self, cx: &Context) -> Option<usize> {
+        let (least_bytes, server) = self.least_room(cx);
+        (least_bytes < self.share_of(cx, cx.config.disk_budget_bytes) / 4 * 3).then_some(server)
+    }
+
+    /// A server that is away counts by its last word, since it will have to take the volumes when it returns.
+    fn least_room(&self, cx: &Context) -> (u64, usize) {
+        let serving = cx.members.sets.iter().flatten().flatten();
+        let rooms = serving.filter_map(|&server| Some((cx.peers[server].volume_room_bytes?, server)));
+        let own_bytes = self.volume_room_bytes(cx).unwrap_or(self.share_of(cx, self.budget_bytes(cx)));
+        rooms.fold((own_bytes, cx.config.me), Ord::min)
+    }
+
+    /// How much of the past this server has room for, once it has measured its disk.
+    pub fn volume_room_bytes(&self, cx: &Context) -> Option<u64> {
+        let others_bytes = self.disk_bytes() - self.blobs.volume_bytes
+            + self.reserve_bytes(cx)
+            + cx.config.history_growth_bytes;
+        let left_bytes =
+            self.capacity_bytes?.saturating_sub(cx.config.disk_margin_bytes).saturating_sub(others_bytes);
+        Some(self.share_of(cx, self.budget_bytes(cx)).min(left_bytes / SETS_OF_VOLUMES))
+    }
+
+    /// Whether the disk can take another volume from a peer, whose copy may be from cuts that did not know its size.
+    pub fn can_take_volume(&self, cx: &Context) -> bool {
+        self.capacity_bytes.is_none_or(|it| self.disk_bytes() + self.reserve_bytes(cx) <= it)
+    }
+
+    /// Past edits get half of what the checkpoints leave. The rest is for a log that must outlast a partition.
+    fn share_of(&self, cx: &Context, budget_bytes: u64) -> u64 {
+        budget_bytes.saturating_sub(self.reserve_bytes(cx)) / 2
+    }
+
+    /// The disk budget, lowered on a small disk so that this holds every set of volumes.
+    fn budget_bytes(&self, cx: &Context) -> u64 {
+        let kept_bytes = cx.config.disk_margin_bytes.saturating_add(cx.config.history_growth_bytes);
+        let usable_bytes = self.capacity_bytes.unwrap_or(u64::MAX).saturating_sub(kept_bytes);
+        cx.config.disk_budget_bytes.min(usable_bytes / SETS_OF_VOLUMES * 2)
     }
 
     /// Takes an item that has become visible.
@@ -205,32 +253,43 @@ impl Shelf {
         self.is_full
     }
 
-    /// Has the disk's free space measured now and then, while the log is held up by what `settled` lacks.
+    /// Has the disk's free space measured now and then.
     pub fn watch_room(&mut self, cx: &mut Context, settled: &Vector) {
-        let is_due = cx.since(self.measured_us) >= cx.config.silence_us
-            || self.written_bytes > self.unmeasured_until_bytes;
-        if self.unsettled_bytes(settled) < cx.config.segment_bytes {
+        let is_held_up = self.is_held_up(cx, settled);
+        if !is_held_up {
             (self.out_of_room_at, self.is_cramped, self.is_full) = (None, false, false);
-        } else if !self.is_measuring && is_due {
+        }
+        let is_due = self.capacity_bytes.is_none()
+            || cx.since(self.measured_us) >= cx.config.silence_us
+            || is_held_up && self.written_bytes > self.unmeasured_until_bytes;
+        if !self.is_measuring && is_due {
             (self.is_measuring, self.measured_us) = (true, cx.now_us());
             cx.work(ArchiveTask::MeasureRoom);
         }
     }
 
     /// The cut that ends the wait may have to keep volumes of all that it settles, and every site may have saved as much.
-    pub fn measured(&mut self, cx: &Context, settled: &Vector, free_bytes: u64) {
+    pub fn measured(&mut self, cx: &Context, settled: &Vector, free_bytes: u64, used_bytes: u64) {
+        (self.is_measuring, self.capacity_bytes) = (false, Some(free_bytes.saturating_add(used_bytes)));
+        if !self.is_held_up(cx, settled) {
+            self.unmeasured_until_bytes = self.written_bytes;
+            return;
+        }
         let sites = cx.members.serving_sites.len() as u64;
         let needed_bytes = self.reserve_bytes(cx) + sites * self.unsettled_bytes(settled);
         let room_bytes = free_bytes.saturating_sub(cx.config.disk_margin_bytes);
         self.unmeasured_until_bytes = self.written_bytes + room_bytes / UNMEASURED_SHARE;
         let since = self.out_of_room_at.unwrap_or(self.written_bytes);
-        (self.is_measuring, self.out_of_room_at) = (false, (room_bytes < needed_bytes).then_some(since));
-        // It may begin that cut and then take over a peer's copy, and keeps all three sets of volumes until then.
-        let volume_bytes = 2 * self.retention(cx).total_bytes;
-        let cut_bytes =
-            (self.reserve_bytes(cx) + volume_bytes).saturating_add(cx.config.history_budget_bytes);
+        self.out_of_room_at = (room_bytes < needed_bytes).then_some(since);
+        let volume_bytes = (SETS_OF_VOLUMES - 1) * self.share_of(cx, self.budget_bytes(cx));
+        let cut_bytes = self.reserve_bytes(cx) + volume_bytes + cx.config.history_growth_bytes;
         self.is_cramped = room_bytes < needed_bytes.min(cut_bytes);
         self.is_full = self.is_cramped && self.written_bytes >= since + cx.config.segment_bytes;
+    }
+
+    /// Whether the log is held up by what `settled` lacks.
+    fn is_held_up(&self, cx: &Context, settled: &Vector) -> bool {
+        self.unsettled_bytes(settled) >= cx.config.segment_bytes
     }
 
     /// The size of the log from the first finished segment that has something which `settled` lacks.
@@ -261,7 +320,7 @@ impl Shelf {
 
     fn is_over_budget_from(&self, cx: &Context, start: &Mark) -> bool {
         let log_bytes = self.written_bytes - start.written_bytes;
-        log_bytes + self.blobs.volume_bytes + self.reserve_bytes(cx) > cx.config.disk_budget_bytes
+        log_bytes + self.blobs.volume_bytes + self.reserve_bytes(cx) > self.budget_bytes(cx)
     }
 }
 

@@ -74,6 +74,9 @@ pub struct Status {
     /// How late an edit can be, and still be settled in priority order from this server's past edits. `None` if
     /// they go back to the layout's beginning.
     pub reach_us: Option<u64>,
+    /// The server whose small disk or budget holds every server's reach well below what this one's budget allows.
+    #[serde(default)]
+    pub reach_shortened_by: Option<String>,
     /// How often settlement has restarted from the live layout.
     pub rebases: u64,
     /// Whether its live layout was last found to differ from its settled one.

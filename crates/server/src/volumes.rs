@@ -53,7 +53,8 @@ impl Volumes {
         }
     }
 
-    pub fn poll(&mut self, cx: &mut Context, past: &Past) {
+    /// A volume that there is no room for counts as one that no peer has.
+    pub fn poll(&mut self, cx: &mut Context, past: &Past, has_room: bool) {
         if past.lacking.is_empty() {
             self.missed.clear();
             self.denied.clear();
@@ -73,7 +74,7 @@ impl Volumes {
             self.paused_until_us = cx.now_us() + PAUSE_SILENCES * cx.config.silence_us;
             return;
         };
-        match self.request.choose(cx, cx.reachable().filter(|peer| !asked.contains(peer))) {
+        match self.request.choose(cx, cx.reachable().filter(|peer| has_room && !asked.contains(peer))) {
             Some(peer) => {
                 let id = self.request.open(cx, peer, WHOLE_LAYOUT);
                 cx.send(peer, Message::AskVolume { id, name: name.clone() });

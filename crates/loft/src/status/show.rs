@@ -1,6 +1,6 @@
 //! A survey as a table, and as JSON.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use comfy_table::{Table, presets};
@@ -57,6 +57,10 @@ fn summary(survey: &Survey) -> Vec<String> {
     let servers = survey.answers.iter().flatten().filter(|status| status.settled_digest.is_some());
     let unchecked = servers.filter(|status| status.live_layout.is_none()).count();
     sentences.extend((unchecked > 0).then(|| format!("{unchecked} live layouts could not be compared.")));
+    let servers = survey.answers.iter().flatten().filter_map(|status| status.server.as_ref());
+    for name in BTreeSet::from_iter(servers.filter_map(|server| server.reach_shortened_by.as_ref())) {
+        sentences.push(format!("The small disk or budget of {name} shortens every server's reach."));
+    }
     sentences.extend(survey.lost_releases().iter().map(|name| {
         format!(
             "No server has the snapshot of release {name}: only a backup may. Deleting the release ends this."

@@ -80,11 +80,11 @@ impl Default for Past {
 }
 
 impl Past {
-    /// Opens its part of a data folder that is known to be this server's, and takes its share of the budget.
-    pub fn open(&self, dir: &Path, config: &mut Config) -> io::Result<()> {
+    /// Opens its part of a data folder that is known to be this server's, and takes its share of the budget, or of the
+    /// disk's free space.
+    pub fn open(&self, dir: &Path, free_bytes: u64, config: &mut Config) -> io::Result<()> {
         let limits = Limits::within(config.disk_budget_bytes / HISTORY_SHARE);
         config.disk_budget_bytes -= limits.budget_bytes;
-        config.history_budget_bytes = limits.budget_bytes;
         config.observe = true;
         let lock = || self.stores.write().expect("a panic ends the process");
         let is_free = |stores: &mut Option<Arc<Stores>>| match stores.take().map(Arc::try_unwrap) {
@@ -98,11 +98,9 @@ impl Past {
         once_released("the history", || is_free(&mut lock()))?;
         self.findings.send_replace(Findings::default());
         self.shown.clear();
-        let stores = Stores {
-            history: History::open(dir, limits)?,
-            vault: Vault::open(dir)?,
-            grants: Annex::open(dir, "grant.")?,
-        };
+        let mut history = History::open(dir, limits)?;
+        config.history_growth_bytes = history.confine(free_bytes / HISTORY_SHARE);
+        let stores = Stores { history, vault: Vault::open(dir)?, grants: Annex::open(dir, "grant.")? };
         *lock() = Some(Arc::new(stores));
         Ok(())
     }
@@ -224,7 +222,7 @@ mod tests {
         let (past, folder) = (Past::default(), tempfile::tempdir().unwrap());
         let item = Arc::new(Item::Ruling(Decision::default()));
         past.shown.add(vec![item.clone()]);
-        past.open(folder.path(), &mut Config::new(0, vec![0], 0)).unwrap();
+        past.open(folder.path(), u64::MAX, &mut Config::new(0, vec![0], 0)).unwrap();
         assert_eq!(Arc::strong_count(&item), 1);
     }
 }

@@ -107,6 +107,7 @@ impl Server {
             reach_us: Some(self.settlement.reach_us())
                 .filter(|&from_us| from_us > 0)
                 .map(|from_us| self.clock.time_us(cx).saturating_sub(from_us)),
+            reach_shortened_by: self.shelf.shortened_by(cx).map(|server| cx.names([server].into_iter())),
             rebases: ledger.rulings.rebases,
             is_damaged: self.is_damaged(),
             in_doubt: ledger.doubts.is_open,

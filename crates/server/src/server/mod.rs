@@ -330,8 +330,8 @@ impl Server {
             Finished::LiveSaved { vector } => self.shelf.saved(cx, vector),
             Finished::TrailingSaved { done } => self.shelf.trailing = done,
             Finished::Blobs(blobs) => self.shelf.blobs = blobs,
-            Finished::Room { free_bytes } => {
-                self.shelf.measured(cx, &self.settlement.place().done, free_bytes)
+            Finished::Room { free_bytes, used_bytes } => {
+                self.shelf.measured(cx, &self.settlement.place().done, free_bytes, used_bytes)
             }
             Finished::VolumeRead { peer, id, contents } => self.supply.volume_read(cx, peer, id, contents),
             Finished::VolumeCopied => cx.notice(Notice::CopiedVolume),

@@ -44,6 +44,7 @@ impl Server {
             stuck: self.settlement.is_stuck(),
             lacks_past: cx.lacks_past,
             trailing_rulings: self.settlement.place().done.rulings,
+            volume_room_bytes: self.shelf.volume_room_bytes(cx),
             auditing: self.audit.state(),
             whole,
             awaits_bulk: cx.awaits_bulk(false),

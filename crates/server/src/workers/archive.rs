@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use loft_store::{Handle, Position};
+use loft_store::{Handle, Position, Usage};
 use loft_wire::Vector;
 
 use super::library::read_volume;
@@ -90,7 +90,10 @@ impl Archive {
                 };
                 Finished::Spooled(reader, spool.part(&after, &upto)?)
             }
-            ArchiveTask::MeasureRoom => Finished::Room { free_bytes: self.folder.free_bytes()? },
+            ArchiveTask::MeasureRoom => {
+                let Usage { log_bytes, blob_bytes } = self.folder.usage();
+                Finished::Room { free_bytes: self.folder.free_bytes()?, used_bytes: log_bytes + blob_bytes }
+            }
             ArchiveTask::Save(checkpoint) => {
                 self.folder.write_blob(LIVE_BLOB, &stored::encode(&checkpoint))?;
                 results.push(Finished::Blobs(Blobs::of(&self.folder)));

@@ -130,7 +130,7 @@ pub(crate) enum Finished {
     LiveSaved { vector: Vector },
     TrailingSaved { done: Vector },
     Blobs(Blobs),
-    Room { free_bytes: u64 },
+    Room { free_bytes: u64, used_bytes: u64 },
     VolumeRead { peer: usize, id: u64, contents: Option<Bytes> },
     VolumeCopied,
     Snapshot { vector: Vector, mended_upto: u64, frames: Vec<Bytes> },

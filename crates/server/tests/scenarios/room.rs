@@ -106,12 +106,45 @@ fn full_disks_wait_for_one_server_and_then_end_the_wait_even_if_it_is_one_of_the
     }
 }
 
-/// A known issue: every server keeps the same volumes, as many as the arbiter's budget allows.
+fn past_the_small_disks(config: &mut Config) {
+    in_short_steps(config);
+    config.disk_budget_bytes = 10 * DISK_BYTES;
+}
+
 #[test]
-#[should_panic(expected = "the disk has overflowed")]
 fn a_disk_that_is_smaller_than_its_budget_is_not_filled_at_the_heal() {
-    heal(flooded_during_a_cut(|config| {
-        in_short_steps(config);
-        config.disk_budget_bytes = 10 * DISK_BYTES;
-    }));
+    heal(flooded_during_a_cut(past_the_small_disks));
+}
+
+#[test]
+fn status_names_the_server_that_shortens_the_reach_even_while_it_is_away() {
+    let mut cluster = Cluster::tuned(1, 3, past_the_small_disks);
+    cluster.run(SECOND);
+    assert_eq!(cluster.status(0).reach_shortened_by, None);
+    cluster.crash(2);
+    cluster.nodes[2].disk_bytes = Some(DISK_BYTES);
+    cluster.start(2);
+    cluster.until("it is named", |it| it.status(0).reach_shortened_by.as_deref() == Some("s2"));
+    cluster.crash(2);
+    let (west, _) = link(&mut cluster, 0, 1);
+    flood(&mut cluster, west);
+    assert_eq!(cluster.status(0).reach_shortened_by.as_deref(), Some("s2"));
+    assert!(cluster.status(0).reach_us.is_some_and(|it| it > 20 * SECOND), "{:?}", cluster.status(0));
+    cluster.start(2);
+    cluster.until("it has the past", |it| it.status(2).unfinished.is_none());
+}
+
+#[test]
+fn a_small_disk_that_nobody_knew_of_takes_the_past_once_a_cut_has_made_that_fit() {
+    let mut cluster = Cluster::tuned(1, 3, past_the_small_disks);
+    cluster.wipe(2);
+    let (west, _) = link(&mut cluster, 0, 1);
+    flood(&mut cluster, west);
+    cluster.run(5 * SECOND);
+    cluster.nodes[2].disk_bytes = Some(DISK_BYTES);
+    cluster.start(2);
+    cluster.run(30 * SECOND);
+    assert_eq!(cluster.status(2).unfinished.as_deref(), Some("copy the stored past"));
+    cluster.save(west, set("A.x", 7));
+    cluster.until("it has the past", |it| it.status(2).unfinished.is_none());
 }

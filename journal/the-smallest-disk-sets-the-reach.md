@@ -1,0 +1,22 @@
+# The smallest disk sets the reach
+
+**The problem.** All servers must keep the same volumes of past edits, and the arbiter's budget said how many. A heal could then fill a smaller disk
+(`a_disk_that_is_smaller_than_its_budget_…` overflowed). [Three](disks-of-unequal-size.md) [earlier](a-heal-that-filled-a-disk.md) [fixes](room-for-the-cut.md) had each left this.
+
+**The rule.** Each server reports how many bytes of volumes it has room for. A cut keeps the least that a serving server last reported.
+
+| what a server could report | why not, or why |
+|---|---|
+| Half of its free space | Taking over a peer's volumes uses that space, so a server that is catching up would report nothing, and every server would drop its past |
+| Only a third of what the log and the checkpoints leave | The point at which a server stops logging during a cut is derived from its room. So the log would eat all of it, and the reach would be nil just when late edits come |
+| Its share of a budget that is at most two thirds of what the disk can hold, and no more than that third | Built. What the disk can hold is the free space plus the folder, which the server's own writes do not change. The third binds only if something else fills the disk during a cut |
+
+- **A server that is away counts by its last word.** Otherwise the past would grow while it was down, and it could not return.
+- **A server that is being added does not count.** A wrong disk then holds up the change, and shortens nobody's reach.
+- **A disk that nobody knew of** stops copying volumes before it is full, and takes a copy from after the next cut.
+- **The history** shares the disk. At each start its budget is lowered so that it keeps what it has and grows by at most a quarter of the free space. So an upgrade forgets nothing, which was the objection before.
+
+**Cost.** One small disk, or one that something else fills for a second, shortens every server's reach, and that takes as long to grow back as it took to build. `loft status` names the server.
+Each server asks for its free space once a second, off the log's lane.
+
+**Still possible.** A server that no arbiter has heard from, and that has the log for a cut that was made without it, works through that cut with the larger retention.
