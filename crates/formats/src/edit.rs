@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use loft_layout::{Request, Value, format_mm, parse_held_mm};
+use loft_layout::{Gesture, Request, Role, Value, format_mm, parse_held_mm, parse_identity};
 
 use crate::object::{quoted, read_value, wrong_type};
 use crate::{FormatError, Object, ObjectWriter};
@@ -46,6 +46,12 @@ fn read_nested(mut object: Object, depth: usize) -> Result<Request, FormatError>
         }
         "remove" => Request::Remove { constraint: object.require("constraint", Object::take_str)? },
         "delete" => Request::Delete { shape: object.require("shape", Object::take_str)? },
+        "origin" => Request::Origin {
+            shape: object.require("shape", Object::take_str)?,
+            origin: parse_identity(&object.require("origin", Object::take_str)?)
+                .ok_or_else(|| FormatError::new("\"origin\" must be a shape's origin, as Loft gave it"))?,
+        },
+        "gesture" => Request::Gesture(read_gesture(&mut object)?),
         "batch" if depth == MAX_BATCH_DEPTH => {
             return Err(FormatError::new(format!("batches nest more than {MAX_BATCH_DEPTH} deep")));
         }
@@ -62,6 +68,16 @@ fn read_nested(mut object: Object, depth: usize) -> Result<Request, FormatError>
     };
     object.finish()?;
     Ok(request)
+}
+
+fn read_gesture(object: &mut Object) -> Result<Gesture, FormatError> {
+    let number = u32::try_from(object.require("gesture", Object::take_u64)?)
+        .map_err(|_| FormatError::new(format!("\"gesture\" must be at most {}", u32::MAX)))?;
+    let role = object.take_str("role")?.map_or(Ok(Role::Do), |word| {
+        let unknown = || format!("\"role\" must be do, undo, redo or cancel, not {}", quoted(&word));
+        Role::ALL.into_iter().find(|it| it.as_str() == word).ok_or_else(|| FormatError::new(unknown()))
+    })?;
+    Ok(Gesture { number, role })
 }
 
 /// A script's `null` is more often a slip than an error value, so an edit has to [spell those out](read_create).
@@ -163,6 +179,12 @@ pub fn edit_json(request: &Request) -> String {
         Request::Check { check, rule } => op("check").field("check", check).field("rule", rule),
         Request::Uncheck { check } => op("remove").field("check", check),
         Request::Delete { shape } => op("delete").field("shape", shape),
+        Request::Origin { shape, origin } => {
+            op("origin").field("shape", shape).field("origin", &format!("{origin:?}"))
+        }
+        Request::Gesture(Gesture { number, role }) => {
+            op("gesture").field("gesture", number).field("role", role.as_str())
+        }
         Request::Batch(edits) => op("batch")
             .raw("edits", &format!("[{}]", edits.iter().map(edit_json).collect::<Vec<_>>().join(","))),
     };

@@ -11,7 +11,7 @@ pub fn problem_json(problem: &Problem) -> ObjectWriter {
         ProblemKind::Waiting => "constraint",
         ProblemKind::Error | ProblemKind::Negative | ProblemKind::Branch => "attr",
         ProblemKind::Loose | ProblemKind::Overlap | ProblemKind::Through => "attr",
-        ProblemKind::Fitting => "shape",
+        ProblemKind::Fitting | ProblemKind::Double => "shape",
     };
     let object = ObjectWriter::default().field(subject, &problem.subject);
     let object = match problem.by {

@@ -301,7 +301,7 @@ impl Rows {
                 Op::Saw { age_us, tag } => {
                     self.push(Key::Seen(edit.time.saturating_sub(*age_us)), here, &Fact::Saw(*tag));
                 }
-                Op::Template(_) | Op::Heard { .. } | Op::Start { .. } => {}
+                Op::Template(_) | Op::Heard { .. } | Op::Start { .. } | Op::Gesture(_) => {}
             }
         }
         for (shape, (at, values)) in writes {

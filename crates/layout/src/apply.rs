@@ -144,7 +144,7 @@ impl Layout {
                 }
             }
             Op::Uncheck { check } => self.remove_check(check.resolve(edit)),
-            Op::Saw { .. } => {}
+            Op::Saw { .. } | Op::Gesture(_) => {}
             Op::Start { .. } => context.removal = context.removal.max(priority),
         }
     }

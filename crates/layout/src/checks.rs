@@ -70,6 +70,10 @@ impl Checks {
         self.registry.find(id, |slot| self.slab[slot].id)
     }
 
+    pub fn given<'a>(&'a self, name: &'a str) -> impl Iterator<Item = u32> {
+        self.registry.given(name)
+    }
+
     pub fn named(&self, name: &str) -> Option<u32> {
         self.registry.named(name, |slot| self.slab[slot].id)
     }

@@ -7,7 +7,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
 use crate::bounds::{Bounds, MAX_DECODED_BYTES, clipped, take};
-use crate::{Field, Id, Priority, Template, Value, Writer};
+use crate::{Field, Gesture, Id, Priority, Template, Value, Writer};
 
 /// The largest encoded edit. An import is one edit.
 pub const MAX_EDIT_BYTES: usize = 512 << 20;
@@ -126,6 +126,8 @@ pub enum Op {
     /// As the first op, numbers the ops from `at` and not from 0. That keeps their priorities, and so the identities
     /// of what they make, clear of those in another edit with the same writer and time.
     Start { at: u32 },
+    /// Says which gesture the edit belongs to.
+    Gesture(Gesture),
 }
 
 impl Op {
@@ -133,14 +135,16 @@ impl Op {
         let past = |target: &Ref| target.0.time() < time;
         let fits = |value: &Value| !matches!(value, Value::Text(text) if text.len() > MAX_TEXT_BYTES);
         match self {
-            Self::Write { shape, value, .. } => past(shape) && fits(value),
+            Self::Write { shape, field, value } => {
+                past(shape) && fits(value) && (shape.0.time() == 0 || !field.is_origin())
+            }
             Self::Create { name, kind, values } => {
                 is_name(name)
                     && is_name(kind)
                     && values.len() == Field::standard(kind).len()
                     && values.iter().all(fits)
             }
-            Self::Template(_) | Self::Saw { .. } | Self::Start { .. } => true,
+            Self::Template(_) | Self::Saw { .. } | Self::Start { .. } | Self::Gesture(_) => true,
             Self::Define { name, shapes, gap, .. } | Self::Check { name, shapes, gap, .. } => {
                 is_name(name) && shapes.iter().all(past) && loft_solver::in_range(*gap)
             }
@@ -240,7 +244,8 @@ impl Edit {
                 | Op::Template(_)
                 | Op::Heard { .. }
                 | Op::Saw { .. }
-                | Op::Start { .. } => (None, &[]),
+                | Op::Start { .. }
+                | Op::Gesture(_) => (None, &[]),
             };
             one.into_iter().chain(more)
         });

@@ -99,7 +99,7 @@ impl Field {
 
     /// Whether it is shown to nobody.
     pub fn is_hidden(&self) -> bool {
-        matches!(self, Self::Text(name) if is_hidden(name))
+        self.is_origin() || matches!(self, Self::Text(name) if is_hidden(name))
     }
 
     /// Whether it holds text.

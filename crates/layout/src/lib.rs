@@ -33,6 +33,7 @@ mod equation;
 mod field;
 mod forgotten;
 mod forms;
+mod gesture;
 mod grounds;
 #[cfg(test)]
 mod heal_tests;
@@ -42,11 +43,13 @@ mod losses;
 mod misfits;
 #[cfg(feature = "model")]
 pub mod model;
+mod origins;
 mod patch;
 mod problems;
 mod records;
 mod registry;
 mod request;
+mod restore;
 mod routes;
 mod ruling;
 mod shapes;
@@ -73,13 +76,16 @@ pub use equation::{
 };
 pub use equation::{NormalForm, adds_constant, plain_equation};
 pub use field::Field;
+pub use gesture::{Gesture, Role};
 pub use grounds::Made;
 pub use loft_solver::{Changes, MAX_LENGTH, MAX_TEXT_BYTES, Mover, Priority, format_mm, recovers_from_panic};
-pub use losses::{Cause, Loss, Note, Noted, Refit, Sight, Watch, free_id};
+pub use losses::{Cause, Loss, Note, Noted, Refit, Sight, Watch};
+pub use origins::Handle;
 pub use patch::Base;
 pub use problems::{Problem, ProblemKind};
-pub use registry::identity_in;
+pub use registry::{identity_in, parse_identity};
 pub use request::{Reason, Refusal, Request};
+pub use restore::{Fit, Piece, Refitter, Restoration, free_id};
 pub use ruling::{
     Belated, Correction, MAX_NAMED, REJECTIONS_KEPT_US, Rejection, Ruling, Standing, Verdict, Verdicts,
 };

@@ -257,7 +257,8 @@ impl Model {
                 | Op::Define { .. }
                 | Op::Heard { .. }
                 | Op::Saw { .. }
-                | Op::Start { .. } => {}
+                | Op::Start { .. }
+                | Op::Gesture(_) => {}
             }
         }
     }

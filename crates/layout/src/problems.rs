@@ -35,6 +35,8 @@ pub enum ProblemKind {
     Overlap,
     /// A run passes through the shape that it leaves, and no check watches for that.
     Through,
+    /// Two people have each brought one deleted shape back, and this is the later of the two.
+    Double,
 }
 
 impl ProblemKind {
@@ -50,6 +52,7 @@ impl ProblemKind {
             Self::Loose => "loose",
             Self::Overlap => "overlap",
             Self::Through => "through",
+            Self::Double => "double",
         }
     }
 }
@@ -153,6 +156,7 @@ impl Layout {
     }
 
     pub(crate) fn find_problems_of(&self, shape: u32, found: &mut Vec<Problem>) {
+        found.extend(self.double_problem(shape));
         for (field, attr) in self.shapes.attrs(shape) {
             let raw = self.solver.value(attr);
             let is_error = raw == ERROR || !(field.is_text() || in_range(raw));

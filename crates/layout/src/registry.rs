@@ -23,7 +23,12 @@ pub(crate) fn derived(name: &str, suffix: &str) -> String {
 
 /// The identity that an id's `~` suffix spells out.
 pub fn identity_in(name: &str) -> Option<Id> {
-    let mut fields = name.rsplit_once('~')?.1.split('.').map(|it| u64::from_str_radix(it, 16).ok());
+    parse_identity(name.rsplit_once('~')?.1)
+}
+
+/// Reads an identity as `{:?}` writes it.
+pub fn parse_identity(text: &str) -> Option<Id> {
+    let mut fields = text.split('.').map(|it| u64::from_str_radix(it, 16).ok());
     Some(Id::new(fields.next()??, fields.next()??, fields.next()??.try_into().ok()?))
 }
 
@@ -80,6 +85,11 @@ impl<const HASH_ALL: bool> Registry<HASH_ALL> {
         let (given, id) = (self.given_name(slot), id_of(slot));
         let earliest = self.names.find(given).all(|other| id <= id_of(other));
         if earliest { given.into() } else { derived(given, &format!("{id:?}")).into() }
+    }
+
+    /// All that were given an id.
+    pub fn given<'a>(&'a self, name: &'a str) -> impl Iterator<Item = u32> {
+        self.names.find(name)
     }
 
     /// The one that shows `name`.

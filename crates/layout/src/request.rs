@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Value;
+use crate::{Gesture, Id, Value};
 
 /// An edit that names things by their ids, before an author has checked it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -27,6 +27,10 @@ pub enum Request {
     Check { check: String, rule: String },
     /// Removes a check.
     Uncheck { check: String },
+    /// Says that a shape which the same batch has created stands for a deleted one with this origin.
+    Origin { shape: String, origin: Id },
+    /// Says which gesture the batch that it is in belongs to.
+    Gesture(Gesture),
 }
 
 /// Why an edit is refused or a definition rejected.

@@ -12,9 +12,10 @@ use smallvec::SmallVec;
 
 use self::append::HeldKind;
 use self::shared::Shared;
-use crate::registry::{Registry, derived};
+use crate::origins::Lines;
+use crate::registry::{Registry, derived, identity_in, parse_identity};
 use crate::unwritten::{UNWRITTEN, unwritten_priority};
-use crate::{Field, Id, Layout, Priority, Value};
+use crate::{Field, Handle, Id, Layout, Priority, Value};
 
 const PIPE: u32 = 1 << 31;
 
@@ -55,6 +56,7 @@ pub(crate) struct Shapes {
     ids: Stamps,
     further: Slab<Further>,
     pub registry: Registry<true>,
+    pub lines: Lines,
     kinds: Shared<Box<str>>,
     fields: Shared<Field>,
 }
@@ -96,8 +98,14 @@ impl Shapes {
         self.registry.find(id, |slot| self.id(slot))
     }
 
+    /// The one that stands for a line.
+    pub fn of_origin(&self, origin: Id) -> Option<u32> {
+        self.find(origin).or_else(|| self.find(self.lines.earliest(origin)?))
+    }
+
+    /// The one that shows an id, or else the one that stands for the origin which that id ends with.
     pub fn named(&self, name: &str) -> Option<u32> {
-        self.registry.named(name, |slot| self.id(slot))
+        self.registry.named(name, |slot| self.id(slot)).or_else(|| self.of_origin(identity_in(name)?))
     }
 
     pub fn slots(&self) -> impl Iterator<Item = u32> {
@@ -237,6 +245,13 @@ impl Layout {
         let held = &shapes.fields.slab[field].0;
         let priority =
             if priority == UNWRITTEN { unwritten_priority(shapes.id(shape), held) } else { priority };
+        if held.is_origin() {
+            let (shape, origin) = (shapes.id(shape), self.solver.texts.get(raw).and_then(parse_identity));
+            origin
+                .filter(|&it| it < shape)
+                .into_iter()
+                .for_each(|origin| shapes.lines.insert(Handle { origin, shape }));
+        }
         let attr = self.solver.add_attributes(shape, priority, &[(raw, held.is_text())]);
         let slot = shapes.further.insert(Further { field, attr, next: NONE });
         shapes.further[slot].next = shapes.relink(shape, previous, slot);
@@ -245,6 +260,9 @@ impl Layout {
 
     /// Removes a further attribute that no constraint names.
     pub(crate) fn drop_further(&mut self, shape: u32, field: &Field) {
+        if field.is_origin() {
+            self.shapes.lines.remove(self.shapes.id(shape));
+        }
         let previous = self.shapes.before(shape, field);
         let slot = self.shapes.relink(shape, previous, NONE);
         let Further { field, attr, next } = self.shapes.further[slot];
@@ -261,10 +279,13 @@ impl Layout {
         self.solver.remove_attributes(first, count);
     }
 
-    /// Takes a write if it outranks the attribute's, adding the attribute if need be.
+    /// Takes a write if it outranks the attribute's, adding the attribute if need be. An origin never changes.
     pub(crate) fn merge_write(&mut self, shape: u32, field: &Field, value: &Value, priority: Priority) {
         let attr = self.shapes.attr(shape, field);
-        if attr.map_or_else(|| field.can_be_added(), |attr| priority > self.solver.written(attr).1) {
+        if attr.map_or_else(
+            || field.can_be_added(),
+            |attr| priority > self.solver.written(attr).1 && !field.is_origin(),
+        ) {
             let raw = value.to_raw(field.is_text(), &mut self.solver.texts);
             match attr {
                 Some(attr) => self.set_write(attr, raw, priority),

@@ -25,6 +25,10 @@ pub struct ShapeView<'a> {
 }
 
 impl<'a> ShapeView<'a> {
+    pub(crate) fn layout(&self) -> &'a Layout {
+        self.layout
+    }
+
     /// Its identity.
     pub fn id(&self) -> Id {
         self.layout.shapes.id(self.shape)
@@ -97,6 +101,12 @@ impl<'a> ConstraintView<'a> {
         let layout = self.layout;
         let template = layout.forms.template(layout.solver.equation(self.con).0);
         layout.names_in(template, layout.shapes_of(self.con).collect())
+    }
+
+    /// The shapes that it names, in the order of its equation.
+    pub fn shapes(&self) -> impl Iterator<Item = ShapeView<'a>> + use<'a> {
+        let layout = self.layout;
+        layout.shapes_of(self.con).map(move |shape| ShapeView { layout, shape })
     }
 
     /// Its equation as its author wrote it, with the ids that its shapes show now.

@@ -5,6 +5,7 @@
 
 mod check;
 mod define;
+mod origin;
 mod removals;
 mod undo;
 mod writes;
@@ -181,6 +182,8 @@ impl Draft<'_> {
             Request::Check { check, rule } => self.check(check, rule),
             Request::Uncheck { check } => self.uncheck(check),
             Request::Delete { shape } => self.delete(shape),
+            Request::Origin { shape, origin } => self.give_origin(shape, *origin),
+            Request::Gesture(gesture) => self.push(Op::Gesture(*gesture)),
             Request::Batch(_) if depth == MAX_NESTING => {
                 Err(Refusal::new(Reason::Limit, format!("batches are nested more than {MAX_NESTING} deep")))
             }

@@ -40,7 +40,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::casualties::{Casualties, Casualty, StoredCasualties};
 pub use self::notes::{Note, Noted};
-pub use self::refit::{Refit, free_id};
+pub use self::refit::Refit;
 pub(crate) use self::seen::Seen;
 pub use self::stakes::Sight;
 pub(crate) use self::stakes::Stakes;

@@ -6,8 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::Loss;
 use crate::field::PIPE_KIND;
 use crate::{
-    Field, Layout, Reason, Refusal, Request, ShapeView, Value, Writer, attributes_in, rename_shapes,
-    shown_values, split_attribute,
+    Field, Layout, Reason, Refusal, Request, ShapeView, Value, Writer, attributes_in, free_id, shown_values,
+    split_attribute,
 };
 
 /// What can be made now of a [loss's edit](super::Loss::request).
@@ -23,24 +23,6 @@ pub struct Refit {
     pub renamed: Option<[String; 2]>,
     /// A shape of its kind has its id, and may be itself, brought back and changed since. The edit is left as it was.
     pub is_in_doubt: bool,
-}
-
-impl Request {
-    /// The same creation, write, definition or check, with other ids for its shapes.
-    pub fn with_shapes(&self, rename: impl Fn(&str) -> String) -> Self {
-        let text = |text: &String| rename_shapes(text, |id| Some(rename(id))).unwrap_or_else(|| text.clone());
-        let mut request = self.clone();
-        match &mut request {
-            Self::Create { shape, .. } => *shape = rename(shape),
-            Self::Set { values } => values.iter_mut().for_each(|(name, _)| *name = text(name)),
-            Self::Define { eq, adjust, computes, .. } => {
-                adjust.iter_mut().flatten().chain(computes).chain([eq]).for_each(|it| *it = text(it))
-            }
-            Self::Check { rule, .. } => *rule = text(rule),
-            _ => {}
-        }
-        request
-    }
 }
 
 /// The id and the text of a definition or a check.
@@ -61,51 +43,20 @@ fn is_back(shape: ShapeView, made: &[(String, Value)], lost: &[(String, Value)])
     })
 }
 
-/// An id like another, which is not taken.
-pub fn free_id(id: &str, is_taken: impl Fn(&str) -> bool) -> String {
-    (2..).map(|count| format!("{id:.40}_{count}")).find(|id| !is_taken(id)).expect("ids are endless")
-}
-
 impl Layout {
     /// A loss's edit, fitted, without the definitions and checks that would have it all refused. It changes nothing.
     pub fn restoring(&mut self, writer: Writer, loss: &Loss) -> Option<Refit> {
         let mut refit = self.refit(&loss.request()?, None);
         refit.left_out = self.sift(writer, &[], &mut refit.requests, |_| true);
-        let before = [refit.requests.clone(), self.stand_ins(&refit)].concat();
+        let before = [refit.requests.clone(), self.old_stand_ins(&refit)].concat();
         // Any other refusal may be a stand-in's fault.
         let is_clash = |it: &Refusal| matches!(it.reason, Reason::Cycle | Reason::Conflict);
         refit.left_out.extend(self.sift(writer, &before, &mut refit.later, is_clash));
         Some(refit)
     }
 
-    /// Takes out the definitions and checks that would be refused after some other requests, and says why.
-    fn sift(
-        &mut self,
-        writer: Writer,
-        before: &[Request],
-        items: &mut Vec<Request>,
-        counts: impl Fn(&Refusal) -> bool,
-    ) -> Vec<String> {
-        let mut reasons = Vec::new();
-        // A refused formula may have added an attribute that another needs, so what is left is tried again.
-        while items.iter().any(|it| stated(it).is_some()) {
-            #[cfg(test)]
-            tests::REHEARSALS.set(tests::REHEARSALS.get() + 1);
-            let refusals = self.refused_ties(writer, &Request::Batch([before, items].concat()));
-            let placed = |it: Refusal| Some((it.item?.checked_sub(before.len())?, it.message));
-            let refused = BTreeMap::from_iter(refusals.into_iter().filter(&counts).filter_map(placed));
-            if refused.is_empty() {
-                break;
-            }
-            let mut places = 0..;
-            items.retain(|_| places.next().is_some_and(|at| !refused.contains_key(&at)));
-            reasons.extend(refused.into_values());
-        }
-        reasons
-    }
-
     /// Requests for free shapes in the place of those that the `later` ties wait for, with the attributes that they name.
-    fn stand_ins(&self, refit: &Refit) -> Vec<Request> {
+    fn old_stand_ins(&self, refit: &Refit) -> Vec<Request> {
         let mut gone = BTreeMap::<String, BTreeSet<String>>::new();
         for (_, text) in refit.later.iter().filter_map(stated) {
             for (shape, field) in attributes_in(text).unwrap_or_default() {
@@ -188,28 +139,5 @@ impl Layout {
             refit.requests.push(item);
         }
         refit
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::cell::Cell;
-
-    use super::*;
-
-    thread_local!(pub static REHEARSALS: Cell<usize> = const { Cell::new(0) });
-
-    #[test]
-    fn any_number_of_refused_ties_take_two_rehearsals() {
-        let lock = |at: usize| Request::Define {
-            constraint: format!("c{at}"),
-            eq: format!("A.x = {at}"),
-            adjust: None,
-            computes: None,
-        };
-        let shape = Request::Create { shape: "A".into(), kind: "box".into(), values: Vec::new() };
-        let mut ties = Vec::from_iter((0..100).map(lock));
-        let reasons = Layout::new().sift(Writer::from_random(1), &[shape], &mut ties, |_| true);
-        assert_eq!((ties, reasons.len(), REHEARSALS.get()), (vec![lock(0)], 99, 2));
     }
 }

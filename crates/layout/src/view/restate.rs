@@ -94,7 +94,7 @@ impl Layout {
                     filled("check", rule, &shapes, *gap).map(|rule| rule.map(check))
                 }
                 Op::Uncheck { check } => name_of(check).map(|check| Ok(Request::Uncheck { check })),
-                Op::Heard { .. } | Op::Saw { .. } | Op::Start { .. } => None,
+                Op::Heard { .. } | Op::Saw { .. } | Op::Start { .. } | Op::Gesture(_) => None,
             });
             if let Op::Create { name, .. } | Op::Define { name, .. } | Op::Check { name, .. } = op {
                 made.insert(id, name.to_string());
