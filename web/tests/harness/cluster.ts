@@ -92,6 +92,16 @@ export class Cluster {
     return new Cluster(folder, [up]);
   }
 
+  /** Runs `loft up` on a copy of the data folder of a stored sample. */
+  static async reopen(sample: string): Promise<Cluster> {
+    const folder = temporaryFolder();
+    cpSync(join(sample, "data"), join(folder, "data", "a-1"), { recursive: true });
+    cpSync(join(sample, "nodes.json"), join(folder, "data", "nodes.json"));
+    const up = start([LOFT, "up", "--dir", join(folder, "data"), "--port", String(await freePort())]);
+    assert.match(await up.line(), /^ready/);
+    return new Cluster(folder, [up]);
+  }
+
   /** The editor's address at the first server of a site. */
   urlAt(site: number): string {
     const url = new URL(this.url);
@@ -167,8 +177,8 @@ export class Cluster {
     renameSync(`${file}.new`, file);
   }
 
-  async native(site: number): Promise<NativeCopy> {
-    const program = start([LOFT, "client", "--cluster", this.file, "--site", this.sites[site]]);
+  async native(site: number, ...options: string[]): Promise<NativeCopy> {
+    const program = start([LOFT, "client", "--cluster", this.file, "--site", this.sites[site], ...options]);
     this.programs.push(program);
     assert.equal(JSON.parse(await program.line()).event, "ready");
     return new NativeCopy(program, join(this.folder, "export.jsonl"));

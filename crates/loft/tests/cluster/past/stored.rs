@@ -1,4 +1,4 @@
-//! What each release wrote still opens whole. `tests/stored/make` made the samples, and they never change.
+//! What each release wrote still opens whole. `web/stored/make.ts` makes the samples, and they never change.
 
 use std::fs;
 use std::io::Write;
@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use serde_json::{Value, json};
 
-use super::{beside, offline, output_of, run, run_incomplete};
+use super::{beside, command, offline, output_of, run, run_incomplete};
 use crate::harness::{Api, Cluster, Copy, assert_converged, eventually, free_address};
 
 const REV_A: &str = "f51c71bc52300ab06bea64fb25ecbb2446ad3693cce23ea27b40c647bf778ce7";
@@ -21,7 +21,7 @@ struct Sample {
     rev_b: &'static str,
 }
 
-const SAMPLES: [Sample; 2] = [
+const SAMPLES: [Sample; 3] = [
     Sample {
         version: "0.1.0",
         state: "d0a39bd563b72334be5f88ac8ad028c823ebcefb212ee43dab25d984dd8c6985",
@@ -33,6 +33,12 @@ const SAMPLES: [Sample; 2] = [
         state: "2cbd628a3b2317ec8c7ed05e4012a65499dbe3e3c400ebd54224d1115d3da271",
         state_with_unsaved: "85d5b1b2a2bf6dd0f15a40885f08913a72d36cbc11549003bf3610f61f606f7b",
         rev_b: "6177050870ae890835268a12024504e9eb0393b8db92d030fea6243f1cfb1931",
+    },
+    Sample {
+        version: "0.3.0",
+        state: "1bbf08b882e9da317187c380c28ba3395a7231445deae09a244cf6fcb6e65ff1",
+        state_with_unsaved: "641cfe93335cdab015a1b752ec9825a140b8852158082306038024a4503b6c37",
+        rev_b: "a34cc97787ae8be50912fd460bbe23cd7e97ea3aa002075463d3193b0056c76f",
     },
 ];
 
@@ -78,6 +84,10 @@ impl Sample {
 
 fn history(cluster: &Cluster) -> Value {
     Api::at(cluster, "a-1").get("history?shape=Valve&sync=true&timeout_ms=60000")
+}
+
+fn problems(cluster: &Cluster) -> Value {
+    serde_json::from_slice(&command(cluster, "problems --json").output().unwrap().stdout).unwrap()
 }
 
 /// Whether the valve's history has the end of its constraint with the pump.
@@ -157,7 +167,8 @@ fn a_stored_backup_restores_whole() {
 fn a_stored_export_imports_whole() {
     for sample in SAMPLES {
         let cluster = sample.new_cluster("--import", "main.jsonl");
-        assert!(run(&cluster, "release create again").contains(sample.rev_b));
+        fs::write(beside(&cluster, "problems.json"), problems(&cluster).to_string()).unwrap();
+        assert!(run(&cluster, "release create again --accept-listed problems.json").contains(sample.rev_b));
     }
 }
 
@@ -175,6 +186,41 @@ fn a_stored_client_folder_delivers_all_its_unsaved_edits() {
             [json!(3000), json!(3750), json!(800)]
         );
     }
+}
+
+/// The shapes whose ids end in 1 are in the checkpoints, and those that end in 2 only in the log.
+#[test]
+fn stored_rejections_lost_work_and_links_are_still_listed() {
+    let sample = &SAMPLES[2];
+    for cluster in [sample.cluster(), sample.new_cluster("--restore", "main.loftbackup")] {
+        eventually("the history is whole", || history(&cluster)["missing_batches"] == 0);
+        for n in [1, 2] {
+            assert!(run(&cluster, &format!("history Left{n}")).contains("would close a cycle"));
+            assert!(run(&cluster, &format!("history Vessel{n}")).contains("label overridden by ola"));
+            assert!(run(&cluster, &format!("history Doomed{n}")).contains("Bilge"));
+        }
+        assert!(run(&cluster, "user list --json").contains("ola-at-the-provider"));
+    }
+}
+
+#[test]
+fn a_stored_client_folder_tells_its_untold_notices_and_goes_on_watching() {
+    let sample = &SAMPLES[2];
+    let cluster = sample.cluster();
+    run(&cluster, "token create kari --out kari.json");
+    let open = |name, file: &Path| {
+        let folder = beside(&cluster, name);
+        sample.copy_folder(name, &folder);
+        Copy::open_with(file, "a", &["--dir", folder.to_str().unwrap()])
+    };
+    let has_lost = |copy: &mut Copy, lost: Value| {
+        copy.sync().has_heard(|it| it["event"] == "overridden" && it["lost"] == lost)
+    };
+    let mut kari = open("untold", &beside(&cluster, "kari.json"));
+    assert!(has_lost(&mut kari, json!({"D.label": "Kari’s"})));
+    assert!(kari.has_heard(|it| it["constraint"] == "late" && it["accepted"] == false));
+    assert_eq!(open("client", &cluster.path()).sync().get("F.label"), "Unsaved");
+    assert!(has_lost(&mut kari, json!({"E.label": "Kari’s"})));
 }
 
 #[test]

@@ -1,0 +1,261 @@
+/**
+ * `LOFT=PROGRAM npm run stored -- FOLDER` has that program write one sample of all that it stores.
+ *
+ * A release that changes a format adds a folder to crates/loft/tests/stored. It never rewrites an earlier one.
+ */
+
+import assert from "node:assert/strict";
+import { execFileSync, spawnSync } from "node:child_process";
+import { once } from "node:events";
+import { copyFileSync, mkdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { join, resolve } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+import { launch } from "../tests/harness/chromium";
+import { freePort, LOFT, NativeCopy, start, temporaryFolder } from "../tests/harness/cluster";
+import { CLIENT, startProvider } from "../tests/harness/provider";
+import { Tab } from "../tests/harness/tab";
+import { eventually } from "../tests/harness/wait";
+
+type Edit = Record<string, unknown>;
+
+const SECRET = "only-for-tests-and-not-a-secret";
+/** The history is written within 5 s. */
+const HISTORY_MS = 6000;
+
+const samples = resolve(process.argv[2]);
+const sample = (name: string) => join(samples, name);
+
+const create = (shape: string, kind: string, values: Edit = {}) => ({ op: "create", shape, kind, ...values });
+const define = (constraint: string, eq: string) => ({ op: "define", constraint, eq });
+const set = (values: Edit) => ({ op: "set", values });
+
+function loft(line: string, ...more: string[]): string {
+  return execFileSync(LOFT, [...line.split(" "), ...more], { encoding: "utf8", stdio: "pipe" });
+}
+
+function describeCluster(cluster: string, address: string): void {
+  const nodes = [{ name: "a-1", site: "a", role: "server", address }];
+  writeFileSync("cluster.json", `${JSON.stringify({ cluster, layout: "main", secret: SECRET, nodes })}\n`);
+}
+
+async function serve(...options: string[]) {
+  const server = start([LOFT, "serve", "--cluster", "cluster.json", "--name", "a-1", ...options]);
+  await eventually(() => loft("status --cluster cluster.json"));
+  return server;
+}
+
+async function open(user: string, folder?: string, wrapper: string[] = []) {
+  const options = ["--site", "a", "--cluster", `${user}.json`, ...(folder ? ["--dir", folder] : [])];
+  const program = start([...wrapper, LOFT, "client", ...options]);
+  const copy = new NativeCopy(program, "");
+  const edit = async (...edits: Edit[]) => {
+    for (const edit of edits) await copy.ask(edit, "applied");
+  };
+  await program.line();
+  await copy.digest();
+  return {
+    child: program.child,
+    edit,
+    save: (...edits: Edit[]) => edit(...edits).then(() => copy.digest()),
+    go: (op: "online" | "offline") => copy.ask({ op }, op),
+    async end() {
+      program.child.stdin.end();
+      await once(program.child, "exit");
+    },
+  };
+}
+
+/** The first cluster is only there to be restored from. */
+async function firstBackup(address: string): Promise<void> {
+  describeCluster("first-sample", address);
+  const server = await serve("--dir", "first", "--new");
+  loft("user add kari --role editor --out first.json");
+  const kari = await open("first");
+  await kari.save(
+    create("Pump", "pump", { x: 1000.5, w: 400, h: 300, label: "Kjølevann 1", mass: 85 }),
+    create("Valve", "valve", { w: 100, h: 100, system: "cooling" }),
+    create("P-101", "pipe", { x2: 900, bore: 50 }),
+    create("Gone", "box"),
+    define("gap", "Valve.x = Pump.right + 50"),
+    define("end", "'P-101'.x1 := Valve.right"),
+    define("level", "Valve.y = Pump.y + 100"),
+  );
+  await kari.end();
+  loft("release create rev-A --cluster first.json --note", "For the pipe shop");
+  loft("backup create first.loftbackup --cluster cluster.json");
+  await server.stop();
+}
+
+/** Kari and Ola work apart on shapes whose ids end in `n`. She loses work, and his definition is rejected. */
+async function workApart(n: number): Promise<void> {
+  const y = 2000 * n;
+  const pipe = (name: string, down: number, mounts: Edit = {}) =>
+    create(name + n, "pipe", { x1: 200, y1: y + down, x2: 900, y2: y + down, bore: 20, ...mounts });
+  const join = (name: string, host: string) =>
+    define(`${name.toLowerCase()}${n}`, `${name}${n}.x1 = ${host}${n}.right`);
+  const kari = await open("kari");
+  await kari.save(
+    create(`Vessel${n}`, "tank", { y, w: 200, h: 300 }),
+    create(`Doomed${n}`, "tank", { y: y + 400, w: 200, h: 300 }),
+    create(`Left${n}`, "box", { y: y + 1200 }),
+    create(`Right${n}`, "box", { y: y + 1400 }),
+    pipe("Mounted", 100, { start_on: `Vessel${n}` }),
+    pipe("Anchored", 200),
+    pipe("Loose", 500),
+    pipe("Orphan", 600),
+    pipe("Free", 900),
+    pipe("Open", 1000, { start_on: "", end_on: "" }),
+    create(`Fitting${n}`, "valve", { x: 500, y: y + 80, w: 40, h: 40, sits_on: `Mounted${n}` }),
+    join("Mounted", "Vessel"),
+    join("Anchored", "Vessel"),
+    join("Loose", "Doomed"),
+  );
+  const ola = await open("ola");
+  await ola.go("offline");
+  await kari.save(
+    set({ [`Doomed${n}.label`]: "Bilge", [`Vessel${n}.label`]: "Kari’s" }),
+    join("Orphan", "Doomed"),
+    define(`first${n}`, `Right${n}.x = Left${n}.x + 100`),
+  );
+  await kari.end();
+  await ola.edit(
+    set({ [`Vessel${n}.label`]: "Ola’s" }),
+    { op: "delete", shape: `Doomed${n}` },
+    define(`second${n}`, `Left${n}.x = Right${n}.x + 100`),
+  );
+  await ola.go("online");
+  await ola.save();
+  await ola.end();
+}
+
+/** A long drag in a small budget leaves checkpoints, and volumes of past edits. */
+async function drag(): Promise<void> {
+  const kari = await open("kari");
+  const isIn = (blob: string) => readFileSync(sample(`data/blob.${blob}`)).includes("Orphan1");
+  for (let part = 1; !isIn("live") || !isIn("trailing"); part++)
+    await kari.save(...Array.from({ length: 1000 }, (_, step) => set({ "Gone.x": part * 10_000 + step })));
+  await kari.save(
+    set({ "Pump.x": 2000, "Pump.y": 30 }),
+    { op: "remove", constraint: "level" },
+    { op: "delete", shape: "Gone" },
+    define("name", "Valve.label := Pump.label"),
+    { op: "check", check: "room", rule: "Valve.x >= Pump.right + 20" },
+    ...["A", "B", "C", "D", "E", "F"].map((id, at) =>
+      create(id, "box", { x: 450 + 80 * at, y: 300, w: 60, h: 60 }),
+    ),
+  );
+  await kari.end();
+}
+
+/** Nils's tab lists a loss on `A`, watches his label of `B`, and has not saved his move of `C`. */
+async function useBrowser(address: string): Promise<void> {
+  const token = JSON.parse(readFileSync("nils.json", "utf8")).secret;
+  const [browser, ola] = [await launch(), await open("ola")];
+  const context = await browser.newContext({ viewport: { width: 1280, height: 800 } });
+  const nils = await Tab.blank(context);
+  await nils.open(`http://${address}/#secret=${token}&view=0,0,1280,800`);
+  await ola.go("offline");
+  for (const shape of ["A", "B"]) {
+    await nils.select(shape);
+    await nils.enter("attr-label", "Nils’s");
+    await nils.has({ [`${shape}.label`]: "Nils’s" });
+  }
+  await nils.sync();
+  await ola.edit(set({ "A.label": "Ola’s" }));
+  await ola.go("online");
+  await nils.says("losses-open", /1 lost/);
+  await ola.end();
+  await nils.setOnline(false);
+  await nils.move("C", [0, 100]);
+  await nils.stored();
+  await sleep(HISTORY_MS);
+  const [stored] = (await context.storageState({ indexedDB: true })).origins;
+  writeFileSync(sample("browser.json"), `${JSON.stringify(stored)}\n`);
+  await browser.close();
+}
+
+/** Kari's run is killed while its disk holds up an edit, and behind it the notices of a loss and a rejection. */
+async function leaveNoticesUntold(): Promise<void> {
+  const folder = sample("untold");
+  const slowDisk = `strace -f -D -o /dev/null -e inject=fdatasync:delay_enter=4s -P ${folder}/journal`;
+  const [kari, ola] = [await open("kari", folder, slowDisk.split(" ")), await open("ola")];
+  await ola.go("offline");
+  await kari.save(set({ "D.label": "Kari’s", "E.label": "Kari’s" }));
+  const send = (edit: Edit) => kari.child.stdin.write(`${JSON.stringify(edit)}\n`);
+  send(define("late", "E.y = F.y + 10"));
+  await eventually(() => assert(readFileSync(join(folder, "journal")).includes("late")));
+  send(set({ "F.label": "Unsaved" }));
+  await ola.edit(define("early", "F.y = E.y + 10"), { op: "delete", shape: "D" });
+  await ola.go("online");
+  await ola.save();
+  await ola.end();
+  // An edit has the file written again.
+  await eventually(async () => {
+    send(set({ "F.label": "Unsaved" }));
+    await sleep(1000);
+    const watched = readFileSync(join(folder, "watched"), "utf8");
+    for (const notice of [/^{"Lost"/m, /^{"Rejected"/m]) assert.match(watched, notice);
+  });
+  kari.child.kill("SIGKILL");
+  await once(kari.child, "exit");
+}
+
+async function main(): Promise<void> {
+  const [work, address] = [temporaryFolder(), `127.0.0.1:${await freePort()}`];
+  mkdirSync(samples);
+  process.chdir(work);
+  await firstBackup(address);
+  describeCluster("stored-sample", address);
+  loft("restore first.loftbackup --cluster cluster.json --name a-1 --dir", sample("data"));
+  const server = await serve("--dir", sample("data"), "--disk-budget-mb", "1");
+
+  loft("token create kari --out kari.json");
+  loft("user add ola --role editor --out ola.json");
+  loft("user add nils --role editor --out nils.json");
+  const provider = await startProvider([`http://${address}/`], false);
+  writeFileSync("client-secret", CLIENT.secret);
+  const setting = start([
+    LOFT,
+    "user",
+    "provider",
+    provider.issuer,
+    "--client-id",
+    CLIENT.id,
+    "--client-secret-file",
+    "client-secret",
+  ]);
+  await once(setting.child, "exit");
+  loft("user link ola ola-at-the-provider");
+  provider.stop();
+
+  // The first is in the checkpoints, and the second only in the log.
+  await workApart(1);
+  await drag();
+  await workApart(2);
+
+  // Its edits replace labels that the browser and the killed run are watching.
+  const laptop = await open("cluster", sample("client"));
+  await laptop.go("offline");
+  await useBrowser(address);
+  await leaveNoticesUntold();
+  await laptop.edit(
+    create("Tank", "tank", { w: 800, h: 600 }),
+    define("feed", "Tank.x = Valve.right + 200"),
+    set({ "Pump.x": 3000 }),
+    set({ "B.label": "The laptop’s", "E.label": "The laptop’s" }),
+  );
+  await laptop.end();
+
+  const listed = spawnSync(LOFT, ["problems", "--json", "--cluster", "cluster.json"]).stdout;
+  writeFileSync(sample("problems.json"), listed);
+  loft("release create rev-B --cluster kari.json --accept-listed", sample("problems.json"));
+  loft("backup create --cluster cluster.json", sample("main.loftbackup"));
+  loft("export -o", sample("main.jsonl"));
+  await sleep(HISTORY_MS);
+  await server.stop();
+  for (const folder of ["client", "untold"]) rmSync(sample(`${folder}/lock`));
+  copyFileSync("cluster.json", sample("nodes.json"));
+  rmSync(work, { recursive: true });
+}
+
+void main();
