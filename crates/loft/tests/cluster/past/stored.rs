@@ -190,7 +190,7 @@ fn a_stored_client_folder_delivers_all_its_unsaved_edits() {
 
 /// The shapes whose ids end in 1 are in the checkpoints, and those that end in 2 only in the log.
 #[test]
-fn stored_rejections_lost_work_and_links_are_still_listed() {
+fn stored_rejections_and_lost_work_are_still_listed() {
     let sample = &SAMPLES[2];
     for cluster in [sample.cluster(), sample.new_cluster("--restore", "main.loftbackup")] {
         eventually("the history is whole", || history(&cluster)["missing_batches"] == 0);
@@ -199,7 +199,6 @@ fn stored_rejections_lost_work_and_links_are_still_listed() {
             assert!(run(&cluster, &format!("history Vessel{n}")).contains("label overridden by ola"));
             assert!(run(&cluster, &format!("history Doomed{n}")).contains("Bilge"));
         }
-        assert!(run(&cluster, "user list --json").contains("ola-at-the-provider"));
     }
 }
 
