@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use loft_layout::lost::Closing;
 use loft_layout::{Gesture, Request, Role, Value, format_mm, parse_held_mm, parse_identity};
 
 use crate::object::{quoted, read_value, wrong_type};
@@ -52,6 +53,7 @@ fn read_nested(mut object: Object, depth: usize) -> Result<Request, FormatError>
                 .ok_or_else(|| FormatError::new("\"origin\" must be a shape's origin, as Loft gave it"))?,
         },
         "gesture" => Request::Gesture(read_gesture(&mut object)?),
+        "close" => read_close(&mut object)?,
         "batch" if depth == MAX_BATCH_DEPTH => {
             return Err(FormatError::new(format!("batches nest more than {MAX_BATCH_DEPTH} deep")));
         }
@@ -68,6 +70,16 @@ fn read_nested(mut object: Object, depth: usize) -> Result<Request, FormatError>
     };
     object.finish()?;
     Ok(request)
+}
+
+fn read_close(object: &mut Object) -> Result<Request, FormatError> {
+    let (key, word) = (object.require("entry", Object::take_str)?, object.require("as", Object::take_str)?);
+    let key =
+        key.parse().map_err(|_| FormatError::new("\"entry\" must be an entry's key, as Loft gave it"))?;
+    let unknown =
+        || FormatError::new(format!("\"as\" must be loser, winner or restored, not {}", quoted(&word)));
+    let closing = Closing::ALL.into_iter().find(|it| it.as_str() == word).ok_or_else(unknown)?;
+    Ok(Request::Close { key, closing })
 }
 
 fn read_gesture(object: &mut Object) -> Result<Gesture, FormatError> {
@@ -184,6 +196,9 @@ pub fn edit_json(request: &Request) -> String {
         }
         Request::Gesture(Gesture { number, role }) => {
             op("gesture").field("gesture", number).field("role", role.as_str())
+        }
+        Request::Close { key, closing } => {
+            op("close").field("entry", &key.to_string()).field("as", closing.as_str())
         }
         Request::Batch(edits) => op("batch")
             .raw("edits", &format!("[{}]", edits.iter().map(edit_json).collect::<Vec<_>>().join(","))),

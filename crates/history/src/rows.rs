@@ -301,7 +301,12 @@ impl Rows {
                 Op::Saw { age_us, tag } => {
                     self.push(Key::Seen(edit.time.saturating_sub(*age_us)), here, &Fact::Saw(*tag));
                 }
-                Op::Template(_) | Op::Heard { .. } | Op::Start { .. } | Op::Gesture(_) => {}
+                Op::Template(_)
+                | Op::Heard { .. }
+                | Op::Start { .. }
+                | Op::Gesture(_)
+                | Op::Names(_)
+                | Op::Close { .. } => {}
             }
         }
         for (shape, (at, values)) in writes {

@@ -75,6 +75,7 @@ impl Op {
                     name.len() + kind.len() + size_of_val(&**values) + values.iter().map(text).sum::<usize>()
                 }
                 Self::Template(template) => equation(template),
+                Self::Names(runs) => size_of_val(&**runs),
                 Self::Define { name, shapes, .. } => listed(name, &**shapes),
                 Self::Check { name, rule, shapes, .. } => listed(name, &**shapes) + equation(rule),
                 Self::Remove { keep: Some(keep), .. } => {

@@ -7,7 +7,8 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
 use crate::bounds::{Bounds, MAX_DECODED_BYTES, clipped, take};
-use crate::{Field, Gesture, Id, Priority, Template, Value, Writer};
+use crate::lost::{Closing, Key};
+use crate::{Field, Gesture, Id, Priority, Run, Template, Value, Writer};
 
 /// The largest encoded edit. An import is one edit.
 pub const MAX_EDIT_BYTES: usize = 512 << 20;
@@ -128,6 +129,11 @@ pub enum Op {
     Start { at: u32 },
     /// Says which gesture the edit belongs to.
     Gesture(Gesture),
+    /// Names the writes that the edit has made cease to be sources in its author's sight, its own too, and the checks that
+    /// go with the shapes that it deletes. It leaves out a write that its own writer has replaced. See [`crate::lost`].
+    Names(#[serde(deserialize_with = "clipped")] Box<[Run]>),
+    /// Closes an entry of lost work.
+    Close { key: Key, closing: Closing },
 }
 
 impl Op {
@@ -145,6 +151,10 @@ impl Op {
                     && values.iter().all(fits)
             }
             Self::Template(_) | Self::Saw { .. } | Self::Start { .. } | Self::Gesture(_) => true,
+            Self::Names(runs) => {
+                runs.len() <= crate::names::MAX_RUNS && runs.iter().all(|run| past(&run.first))
+            }
+            Self::Close { .. } => true,
             Self::Define { name, shapes, gap, .. } | Self::Check { name, shapes, gap, .. } => {
                 is_name(name) && shapes.iter().all(past) && loft_solver::in_range(*gap)
             }
@@ -245,7 +255,9 @@ impl Edit {
                 | Op::Heard { .. }
                 | Op::Saw { .. }
                 | Op::Start { .. }
-                | Op::Gesture(_) => (None, &[]),
+                | Op::Gesture(_)
+                | Op::Names(_)
+                | Op::Close { .. } => (None, &[]),
             };
             one.into_iter().chain(more)
         });

@@ -40,9 +40,11 @@ mod heal_tests;
 mod identities;
 mod keeps;
 mod losses;
+pub mod lost;
 mod misfits;
 #[cfg(feature = "model")]
 pub mod model;
+mod names;
 mod origins;
 mod patch;
 mod problems;
@@ -68,7 +70,7 @@ mod writers;
 
 use std::collections::BTreeMap;
 
-pub use author::Authored;
+pub use author::{Author, Authored};
 pub use bounds::MAX_NEW_OPS;
 pub use edit::{CarriedKeep, DecodeError, Edit, MAX_EDIT_BYTES, MAX_NAME_BYTES, MAX_OPS, Op, Ref};
 pub use equation::{
@@ -80,6 +82,7 @@ pub use gesture::{Gesture, Role};
 pub use grounds::Made;
 pub use loft_solver::{Changes, MAX_LENGTH, MAX_TEXT_BYTES, Mover, Priority, format_mm, recovers_from_panic};
 pub use losses::{Cause, Loss, Note, Noted, Refit, Sight, Watch};
+pub use names::Run;
 pub use origins::Handle;
 pub use patch::Base;
 pub use problems::{Problem, ProblemKind};

@@ -258,7 +258,9 @@ impl Model {
                 | Op::Heard { .. }
                 | Op::Saw { .. }
                 | Op::Start { .. }
-                | Op::Gesture(_) => {}
+                | Op::Gesture(_)
+                | Op::Names(_)
+                | Op::Close { .. } => {}
             }
         }
     }

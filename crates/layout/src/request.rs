@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::lost::{Closing, Key};
 use crate::{Gesture, Id, Value};
 
 /// An edit that names things by their ids, before an author has checked it.
@@ -31,6 +32,8 @@ pub enum Request {
     Origin { shape: String, origin: Id },
     /// Says which gesture the batch that it is in belongs to.
     Gesture(Gesture),
+    /// Closes an entry of lost work. It changes nothing in the layout.
+    Close { key: Key, closing: Closing },
 }
 
 /// Why an edit is refused or a definition rejected.

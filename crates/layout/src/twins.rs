@@ -119,7 +119,12 @@ impl Layout {
         let (shape, constraint) = (self.shapes.find(priority), self.find_constraint(priority));
         let check = self.checks.find(priority);
         match op {
-            Op::Heard { .. } | Op::Saw { .. } | Op::Start { .. } | Op::Gesture(_) => Trace::Outranked,
+            Op::Heard { .. }
+            | Op::Saw { .. }
+            | Op::Start { .. }
+            | Op::Gesture(_)
+            | Op::Names(_)
+            | Op::Close { .. } => Trace::Outranked,
             Op::Check { name, shapes, .. } if shape.is_none() && constraint.is_none() => match check {
                 Some(check) => found_if(self.checks.given_name(check) == &**name),
                 None => gone_from(shapes),
@@ -245,7 +250,17 @@ impl Edit {
                     rename(constraint);
                     keep.iter_mut().flat_map(|keep| [&mut keep.shape, &mut keep.above]).for_each(&mut rename);
                 }
-                Op::Create { .. } | Op::Template(_) | Op::Saw { .. } | Op::Start { .. } | Op::Gesture(_) => {}
+                // What it names of other edits is nothing that it depends on.
+                Op::Names(runs) => {
+                    let own = runs.iter_mut().filter(|run| run.first.resolve(edit).with_part(0) == edit);
+                    own.for_each(|run| rename(&mut run.first));
+                }
+                Op::Create { .. }
+                | Op::Template(_)
+                | Op::Saw { .. }
+                | Op::Start { .. }
+                | Op::Gesture(_)
+                | Op::Close { .. } => {}
             }
         }
     }

@@ -198,7 +198,7 @@ impl Run {
             let step_us = bound_us.saturating_sub(self.random.random_range(1..400));
             self.trailing.step(step_us, retention, library).unwrap();
         }
-        let Settlement { corrections, overdue, belated } =
+        let Settlement { corrections, overdue, belated, .. } =
             self.trailing.cut(bound_us, retention, library).unwrap();
         self.propose(Ruling { corrections, belated, ..Ruling::default() });
         overdue

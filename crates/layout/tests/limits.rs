@@ -120,7 +120,7 @@ fn a_new_edit_is_refused_as_soon_as_it_is_past_a_limit_and_a_saved_one_is_still_
     let define = Request::Define { constraint: "c".into(), eq, adjust: None, computes: None };
     let mut edit =
         layout.author(Writer::from_random(1), 1, &Request::Batch(vec![create, define])).unwrap().edit;
-    let Some(Op::Define { shapes, .. }) = edit.ops.last_mut() else { panic!("it ends with the definition") };
+    let Op::Define { shapes, .. } = &mut edit.ops[2] else { panic!("the definition follows its template") };
     *shapes = vec![shapes[0]; 1_000_000].into();
     assert!(refusal(&edit.encode()).contains("more than 255 attributes"));
     let (saved, mut other) = (Edit::decode(&edit.encode()).unwrap(), Layout::new());

@@ -130,7 +130,7 @@ impl Step {
                 Request::Uncheck { check } => {
                     layout.check(check).into_iter().for_each(|it| step.note_unchecking(it))
                 }
-                Request::Origin { .. } | Request::Gesture(_) => {}
+                Request::Origin { .. } | Request::Gesture(_) | Request::Close { .. } => {}
                 Request::Move { .. } | Request::Batch(_) => {
                     unreachable!("the editor makes flat batches of sets")
                 }

@@ -5,6 +5,7 @@
 
 mod check;
 mod define;
+mod naming;
 mod origin;
 mod removals;
 mod undo;
@@ -13,16 +14,17 @@ mod writes;
 use loft_solver::{Attr, RelationId};
 use rustc_hash::FxHashMap;
 
+use self::naming::Exposed;
 use self::undo::Undo;
 use crate::apply::Context;
 use crate::bounds::{MAX_DECODED_BYTES, MAX_NEW_OPS, TOO_HEAVY, TOO_MANY_PARTS, decoded_bytes};
 use crate::edit::{LATEST_TIME, MAX_WRITTEN_ATTRIBUTES, crowds_a_shape, is_name, op_priority, start_of};
 use crate::losses::Stakes;
 use crate::size::{MAX_LAYOUT_BYTES, full};
-use crate::twins::STARTS;
+use crate::twins::{Lineage, STARTS};
 use crate::{
     Edit, Layout, MAX_EDIT_BYTES, MAX_NAME_BYTES, MAX_NESTING, MAX_OPS, Op, Priority, Reason, Ref, Refusal,
-    Request, Writer,
+    Request, Sight, Writer,
 };
 
 /// An edit that has been applied and solved on its author's copy.
@@ -45,6 +47,9 @@ const MOST_CHANGES_STAKED: usize = 20_000_000;
 struct Draft<'a> {
     layout: &'a mut Layout,
     stakes: Stakes,
+    exposed: Exposed,
+    /// What its author has seen, if that is less than the layout holds.
+    sight: Option<&'a Sight>,
     context: Context,
     ops: Vec<Op>,
     undo: Vec<Undo>,
@@ -60,6 +65,26 @@ struct Draft<'a> {
     crowded: usize,
     /// If present, a batch goes on past a refused definition or check, whose refusal is put here. It is not to be kept.
     passed_over: Option<&'a mut Vec<Refusal>>,
+}
+
+/// What a running copy makes its edits with. It keeps their identities clear of those of a [twin's](crate::Trace).
+#[derive(Clone, Copy, Default)]
+pub struct Author(Lineage);
+
+impl Author {
+    /// Makes an edit, as [`Layout::author`] does. A later step of a gesture is worked out from how things were when it
+    /// began, and an undo from how they were at its step. So each gives the `sight` of that moment, and names nothing newer.
+    pub fn edit(
+        &mut self,
+        layout: &mut Layout,
+        (writer, now_us): (Writer, u64),
+        request: &Request,
+        sight: Option<&Sight>,
+    ) -> Result<Authored, Refusal> {
+        let start = self.0.start(layout, writer, now_us, request);
+        let stakes = Stakes { sight: sight.cloned(), ..Stakes::default() };
+        Ok(layout.author_staking((writer, now_us, start), request, stakes)?.0)
+    }
 }
 
 impl Layout {
@@ -123,7 +148,10 @@ impl Layout {
         let most_bytes = self.size_bytes().max(MAX_LAYOUT_BYTES);
         let context = Context::new(Priority::new(time, writer.get(), 0));
         let (ops, undo, templates, changed, moved, has_overflowed) = Default::default();
+        let sight = stakes.sight.clone();
         let mut draft = Draft {
+            exposed: Exposed::default(),
+            sight: sight.as_ref(),
             layout: self,
             stakes,
             context,
@@ -139,7 +167,8 @@ impl Layout {
         };
         let outcome = start.into_iter().try_for_each(|at| draft.push(Op::Start { at }));
         let outcome = outcome.and_then(|()| draft.request(request, 0));
-        let outcome = outcome.and_then(|()| draft.check_size()).and_then(|()| draft.check_growth());
+        let outcome = outcome.and_then(|()| draft.check_growth()).and_then(|()| draft.name_displaced());
+        let outcome = outcome.and_then(|()| draft.check_size());
         let outcome = outcome.and_then(|()| if keep { draft.note_heard(writer) } else { Ok(()) });
         let outcome = outcome.and_then(|()| draft.note_seen());
         if let Some(look) = rehearsal.filter(|_| outcome.is_ok()) {
@@ -184,6 +213,7 @@ impl Draft<'_> {
             Request::Delete { shape } => self.delete(shape),
             Request::Origin { shape, origin } => self.give_origin(shape, *origin),
             Request::Gesture(gesture) => self.push(Op::Gesture(*gesture)),
+            &Request::Close { key, closing } => self.push(Op::Close { key, closing }),
             Request::Batch(_) if depth == MAX_NESTING => {
                 Err(Refusal::new(Reason::Limit, format!("batches are nested more than {MAX_NESTING} deep")))
             }
@@ -212,8 +242,12 @@ impl Draft<'_> {
         }
     }
 
+    fn first_op(&self) -> usize {
+        start_of(&self.ops)
+    }
+
     fn next_priority(&self) -> Priority {
-        op_priority(self.context.edit, start_of(&self.ops) + self.ops.len())
+        op_priority(self.context.edit, self.first_op() + self.ops.len())
     }
 
     fn push(&mut self, op: Op) -> Result<(), Refusal> {
@@ -278,6 +312,7 @@ impl Draft<'_> {
 
     /// Notes the writes that may give way when some attributes are written or computed.
     fn stake(&mut self, mut attrs: Vec<Attr>) {
+        self.expose(attrs.clone());
         let (layout, edit) = (&*self.layout, self.context.edit);
         attrs.retain(|&attr| layout.shapes.id(layout.solver.owner(attr)).with_part(0) != edit);
         if self.changed >= MOST_CHANGES_STAKED {

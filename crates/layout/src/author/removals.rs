@@ -46,6 +46,7 @@ impl Draft<'_> {
     }
 
     fn remove(&mut self, con: Con) -> Result<(), Refusal> {
+        self.expose_to_waiting();
         self.solve();
         self.stakes.add_removed(self.layout, con);
         let keep = self.layout.keep_for(con, self.next_priority()).map(Box::new);
@@ -62,6 +63,7 @@ impl Draft<'_> {
     pub(super) fn delete(&mut self, name: &str) -> Result<(), Refusal> {
         let shape = self.shape(name)?;
         self.solve();
+        self.expose_shape(shape);
         self.stakes.add_deleted(self.layout, self.context.edit, shape);
         for con in self.layout.constraints_to_remove(shape) {
             self.remove(con)?;

@@ -46,7 +46,13 @@ impl Draft<'_> {
                     .extend(shape.into_iter().flat_map(|shape| layout.checks.on(shape)).map(restore_check));
                 self.undo.extend(shape.map(|shape| Undo::RestoreShape(layout.shape_record(shape).into())));
             }
-            Op::Template(_) | Op::Heard { .. } | Op::Saw { .. } | Op::Start { .. } | Op::Gesture(_) => {}
+            Op::Template(_)
+            | Op::Heard { .. }
+            | Op::Saw { .. }
+            | Op::Start { .. }
+            | Op::Gesture(_)
+            | Op::Names(_)
+            | Op::Close { .. } => {}
         }
     }
 

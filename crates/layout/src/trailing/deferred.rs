@@ -56,6 +56,14 @@ impl Deferred {
         }
     }
 
+    /// Makes every write that can decide one of a shape's values.
+    pub fn make_for_shape(&mut self, layout: &mut Layout, shape: u32) {
+        layout.constraints_on(shape).into_iter().for_each(|con| self.make_for(layout, con));
+        for attr in Vec::from_iter(layout.shapes.attrs(shape).map(|(_, attr)| attr)) {
+            self.writes.remove(&attr).into_iter().for_each(|write| make(layout, attr, write));
+        }
+    }
+
     /// Makes every write if so many wait that looking through them costs more.
     pub fn shorten(&mut self, layout: &mut Layout) {
         if self.writes.len() > MAX_WAITING_WRITES {

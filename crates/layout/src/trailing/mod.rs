@@ -30,12 +30,13 @@ pub use self::stepper::RemovalOrder;
 use self::stepper::{Changes, Rule, Stepper};
 pub use self::understudy::Understudy;
 use crate::keeps::Slot;
+use crate::lost::{Recorder, Row};
 use crate::{
     Belated, Correction, DecodeError, Edit, Id, Layout, Op, Priority, Ruling, Trace, Writer, WrittenBy,
 };
 
-/// The format of checkpoints. Format 1 has no annals, and remembers no edits for forks.
-const FORMAT: u8 = 2;
+/// The format of checkpoints. Format 1 has no annals, and remembers no edits for forks. Format 2 watches no work.
+const FORMAT: u8 = 3;
 
 /// What a cut found.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,6 +47,8 @@ pub struct Settlement {
     pub overdue: u64,
     /// Those of them that were older than the horizon.
     pub belated: Vec<Belated>,
+    /// What to add to the record of lost work.
+    pub rows: Vec<Row>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -61,6 +64,25 @@ struct Progress {
     overdue_removals: u32,
 }
 
+/// Whether work is watched.
+#[derive(Clone, Serialize, Deserialize)]
+enum Watch {
+    Off,
+    On(Box<Recorder>),
+}
+
+impl Default for Watch {
+    fn default() -> Self {
+        Self::On(Box::default())
+    }
+}
+
+impl Watch {
+    fn recorder(&mut self) -> Option<&mut Recorder> {
+        if let Self::On(recorder) = self { Some(recorder) } else { None }
+    }
+}
+
 /// The layout as of the last cut, with the edits that wait for a later one.
 #[derive(Clone, Default)]
 pub struct Trailing {
@@ -69,6 +91,7 @@ pub struct Trailing {
     annals: Annals,
     deferred: Deferred,
     forked: Forked,
+    watch: Watch,
     /// Of the cut in hand.
     order: RemovalOrder,
     changes: Changes,
@@ -124,7 +147,18 @@ impl Trailing {
     pub fn note(&mut self, ruling: &Ruling) {
         self.progress.rejected.extend(ruling.verdicts.rejected.iter().map(|rejection| rejection.id));
         let is_late = |layout: &Layout, id: Id| layout.has_constraint(id) || !ruling.verdicts.judges(id);
+        if let Some(recorder) = self.watch.recorder() {
+            ruling.verdicts.rejected.iter().for_each(|it| recorder.note_rejection(&mut self.layout, it));
+        }
         self.layout.apply_verdicts(&ruling.verdicts, is_late);
+    }
+
+    /// States whether the next cut yields [rows](Settlement::rows), before its ruling is [noted](Self::note). One that an
+    /// older release made does not, so that the record begins at the same cut on every server.
+    pub fn set_watching(&mut self, is_watching: bool) {
+        if is_watching != self.watch.recorder().is_some() {
+            self.watch = if is_watching { Watch::default() } else { Watch::Off };
+        }
     }
 
     /// States the order for the cut that is about to begin.
@@ -189,6 +223,10 @@ impl Trailing {
         self.end_step(bound_us, replayed.keeps, retention, library)?;
         if has_waited {
             self.forked.end_cut();
+        }
+        if let Some(recorder) = self.watch.recorder() {
+            self.settlement.rows =
+                recorder.end_cut(&mut self.layout, |id| self.progress.rejected.contains(&id));
         }
         let belated = std::mem::take(&mut self.belated).into_values();
         self.settlement.belated = belated.map(|it| Belated { cut_us: bound_us, ..it }).collect();
@@ -278,8 +316,20 @@ impl Trailing {
             Rule::Exact
         };
         let (layout, deferred, changes) = (&mut self.layout, &mut self.deferred, &mut self.changes);
+        let mut watch = self.watch.recorder().map(|recorder| {
+            let deleted = Vec::from_iter(edit.deletions().filter_map(|(_, id)| layout.shapes.find(id)));
+            deleted.iter().for_each(|&shape| deferred.make_for_shape(layout, shape));
+            if !deleted.is_empty() {
+                layout.solve();
+            }
+            let is_belated = is_overdue && edit.time <= self.annals.horizon_us();
+            (recorder.begin(layout, edit, !is_belated), recorder)
+        });
         Stepper { layout, deferred, changes, rule, order: self.order }.apply(edit, |layout, id, op| {
             let is_rejected = matches!(op, Op::Define { .. }) && rejected.remove(&id);
+            if let Some((reading, recorder)) = &mut watch {
+                recorder.before(layout, reading, (id, op), is_rejected);
+            }
             match is_rejected {
                 true => draft.notes.rejected.push(id),
                 false => draft.notes.before(layout, edit.priority(), op),
@@ -304,8 +354,9 @@ impl Trailing {
     /// The whole state between two cuts, with the buffered edits and without the volumes' contents.
     pub fn checkpoint(&self) -> Vec<u8> {
         let layout = self.layout.checkpoint();
-        let mut bytes = postcard::to_stdvec(&(FORMAT, &self.progress, &self.annals, &self.forked))
-            .expect("a vector takes any bytes");
+        let mut bytes =
+            postcard::to_stdvec(&(FORMAT, &self.progress, &self.annals, &self.forked, &self.watch))
+                .expect("a vector takes any bytes");
         bytes.extend(layout);
         bytes
     }
@@ -325,8 +376,9 @@ impl Trailing {
             1 => ((Annals::starting_at(progress.bound_us), Forked::default()), rest),
             _ => postcard::take_from_bytes(rest)?,
         };
+        let (watch, rest) = if version < 3 { (Watch::Off, rest) } else { postcard::take_from_bytes(rest)? };
         let in_range = annals.lifts < Priority::MAX_PART && forked.is_in_range();
         crate::edit::require(in_range, "a count in the trailing copy is out of range")?;
-        Ok(Self { layout: Layout::load(rest)?, progress, annals, forked, ..Self::default() })
+        Ok(Self { layout: Layout::load(rest)?, progress, annals, forked, watch, ..Self::default() })
     }
 }

@@ -205,7 +205,7 @@ impl Layout {
         names.filter_map(move |name| Some(self.view_of(self.constraint_named(name.as_ref())?, &mut flow)))
     }
 
-    pub(super) fn view_of(&self, con: Con, flow: &mut Flow) -> ConstraintView<'_> {
+    pub(crate) fn view_of(&self, con: Con, flow: &mut Flow) -> ConstraintView<'_> {
         ConstraintView { layout: self, con, output: self.solver.is_active(con).then(|| flow.output(con)) }
     }
 }

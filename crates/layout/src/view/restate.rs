@@ -77,30 +77,49 @@ impl Layout {
                     Some(Ok(Request::Create { shape: name.to_string(), kind: kind.to_string(), values }))
                 }
                 Op::Template(template) => {
-                    templates.push(template);
+                    templates.push(&**template);
                     None
                 }
-                Op::Define { name, template, shapes, gap } => {
-                    let shapes: Vec<_> = shapes.iter().map(name_of).collect();
-                    templates.get(*template as usize).and_then(|it| definition(name, it, &shapes, *gap))
+                Op::Define { shapes, .. } | Op::Check { shapes, .. } => {
+                    op.tie_request(&templates, &Vec::from_iter(shapes.iter().map(name_of)))
                 }
                 Op::Remove { constraint, .. } => {
                     name_of(constraint).map(|constraint| Ok(Request::Remove { constraint }))
                 }
                 Op::Delete { shape } => name_of(shape).map(|shape| Ok(Request::Delete { shape })),
-                Op::Check { name, rule, shapes, gap } => {
-                    let shapes: Vec<_> = shapes.iter().map(name_of).collect();
-                    let check = |rule| Request::Check { check: name.to_string(), rule };
-                    filled("check", rule, &shapes, *gap).map(|rule| rule.map(check))
-                }
                 Op::Uncheck { check } => name_of(check).map(|check| Ok(Request::Uncheck { check })),
-                Op::Heard { .. } | Op::Saw { .. } | Op::Start { .. } | Op::Gesture(_) => None,
+                Op::Heard { .. }
+                | Op::Saw { .. }
+                | Op::Start { .. }
+                | Op::Gesture(_)
+                | Op::Names(_)
+                | Op::Close { .. } => None,
             });
             if let Op::Create { name, .. } | Op::Define { name, .. } | Op::Check { name, .. } = op {
                 made.insert(id, name.to_string());
             }
         }
         requests
+    }
+}
+
+impl Op {
+    /// The request for a definition or a check, given its edit's templates and the ids of its shapes that are known.
+    pub(crate) fn tie_request(
+        &self,
+        templates: &[&Template],
+        shapes: &[Option<String>],
+    ) -> Option<Result<Request, String>> {
+        match self {
+            Self::Define { name, template, gap, .. } => {
+                definition(name, templates.get(*template as usize)?, shapes, *gap)
+            }
+            Self::Check { name, rule, gap, .. } => {
+                let check = |rule| Request::Check { check: name.to_string(), rule };
+                filled("check", rule, shapes, *gap).map(|rule| rule.map(check))
+            }
+            _ => None,
+        }
     }
 }
 

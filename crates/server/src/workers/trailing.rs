@@ -286,7 +286,7 @@ impl Settler {
             let can_end =
                 |it: &mut Cutting| it.queues.is_empty() && self.library.lacked_by_cut(&self.trailing) == 0;
             if let Some(Cutting { cut, number, loaded, .. }) = self.cutting.take_if(can_end) {
-                let Settlement { corrections, overdue, belated } =
+                let Settlement { corrections, overdue, belated, .. } =
                     self.trailing.cut(cut.bound_us, cut.retention, &mut self.library)?;
                 self.place.done = loaded;
                 self.place.done.rulings = number;

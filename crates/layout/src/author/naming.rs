@@ -1,0 +1,107 @@
+//! Finding the writes that an edit makes cease to be sources, so that it can [name](crate::Op::Names) them.
+
+use loft_solver::Attr;
+use rustc_hash::FxHashSet;
+
+use super::Draft;
+use crate::names::ops_naming;
+use crate::{Field, Id, Layout, Op, Priority, Refusal, WrittenBy};
+
+/// A batch is solved before each write and definition, to see what that may displace, until it has changed this many
+/// attributes. It is then cheaper to note every source in the layout.
+const MOST_CHANGES_TRACED: usize = 20_000_000;
+
+/// The sources that an edit may have displaced so far.
+#[derive(Default)]
+pub(super) struct Exposed {
+    writes: Vec<(Priority, Id, Field)>,
+    /// The checks of the shapes that it deletes.
+    checks: Vec<Id>,
+    visited: FxHashSet<Attr>,
+    has_waiting: bool,
+    has_all: bool,
+}
+
+impl Exposed {
+    fn add(&mut self, layout: &Layout, attr: Attr) {
+        if let Some(write) = layout.write_in_force(attr) {
+            let (shape, field) = layout.place(attr);
+            let shape = layout.shapes.id(shape);
+            // Whoever can name a shape has seen its first values.
+            if write.with_part(0) != shape.with_part(0) {
+                self.writes.push((write, shape, field.clone()));
+            }
+        }
+    }
+}
+
+impl Layout {
+    /// An attribute's write, if that makes it a source. Solve first.
+    pub(crate) fn write_in_force(&self, attr: Attr) -> Option<Priority> {
+        let view = self.attribute_view(attr);
+        (view.is_source() && view.kept().is_none() && !self.is_unwritten(attr)).then(|| view.written())
+    }
+}
+
+impl Draft<'_> {
+    /// Notes the sources of which one gives way for each of some attributes that is written or computed.
+    pub(super) fn expose(&mut self, mut attrs: Vec<Attr>) {
+        let (layout, edit) = (&*self.layout, self.context.edit);
+        attrs.retain(|&attr| layout.shapes.id(layout.solver.owner(attr)).with_part(0) != edit);
+        if attrs.is_empty() || self.exposed.has_all {
+            return;
+        }
+        self.solve();
+        let (layout, exposed) = (&*self.layout, &mut self.exposed);
+        exposed.has_all = self.changed >= MOST_CHANGES_TRACED;
+        if exposed.has_all {
+            let all = layout.shapes.slots().flat_map(|shape| layout.shapes.attrs(shape));
+            return all.for_each(|(_, attr)| exposed.add(layout, attr));
+        }
+        for attr in attrs {
+            let sources = layout.solver.sources_behind(attr, &mut exposed.visited);
+            sources.into_iter().for_each(|source| exposed.add(layout, source));
+        }
+    }
+
+    /// Call it before a constraint is removed, which may let in any that is waiting.
+    pub(super) fn expose_to_waiting(&mut self) {
+        if !std::mem::replace(&mut self.exposed.has_waiting, true) {
+            let (solver, waiting) = (&self.layout.solver, self.layout.waiting.keys());
+            self.expose(waiting.flat_map(|&con| solver.terms(con).take(solver.adjustable(con))).collect());
+        }
+    }
+
+    /// Notes all that goes with a shape. Solve first.
+    pub(super) fn expose_shape(&mut self, shape: u32) {
+        let layout = &*self.layout;
+        layout.shapes.attrs(shape).for_each(|(_, attr)| self.exposed.add(layout, attr));
+        self.exposed.checks.extend(layout.checks.on(shape).into_iter().map(|it| layout.checks.get(it).id));
+    }
+
+    /// Names what has given way in its author's sight, and its own writes that are no sources.
+    ///
+    /// A write that its writer has replaced needs no name, so a later step of a drag has few or none.
+    pub(super) fn name_displaced(&mut self) -> Result<(), Refusal> {
+        self.solve();
+        let (layout, edit, exposed) = (&*self.layout, self.context.edit, &self.exposed);
+        let own = (self.first_op()..).zip(&self.ops).filter_map(|(index, op)| {
+            let Op::Write { shape, field, .. } = op else { return None };
+            let (write, shape) = (super::op_priority(edit, index), shape.resolve(edit));
+            (shape.with_part(0) != edit).then_some((write, shape, field))
+        });
+        let has_fallen = |&(write, shape, field): &(Priority, Id, &Field)| {
+            layout.attr_of(shape, field).is_none_or(|attr| {
+                let latest = layout.solver.written(attr).1;
+                let is_replaced = latest != write && latest.writer() == write.writer();
+                !is_replaced && layout.write_in_force(attr) != Some(write)
+            })
+        };
+        let is_seen = |it: &Priority| {
+            it.writer() == edit.writer() || self.sight.is_none_or(|sight| sight.includes(layout, *it))
+        };
+        let writes = exposed.writes.iter().map(|(write, shape, field)| (*write, *shape, field)).chain(own);
+        let named = writes.filter(has_fallen).map(|(write, ..)| write).chain(exposed.checks.iter().copied());
+        ops_naming(edit, named.filter(is_seen).collect()).into_iter().try_for_each(|op| self.push(op))
+    }
+}

@@ -1,0 +1,153 @@
+//! All that the rule asks of a solved layout.
+
+use std::borrow::Cow;
+
+use loft_solver::{Attr, Con, Flow};
+use rustc_hash::FxHashMap;
+
+use super::open::Write;
+use super::{Entry, Shape, Thing, Work};
+use crate::{Field, Id, Layout, Op, Piece, Priority, Template, Value, WrittenBy};
+
+pub(super) fn shows(layout: &Layout, shape: Id, field: &Field, value: &Value) -> bool {
+    layout.attr_of(shape, field).is_some_and(|attr| layout.shown(attr) == *value)
+}
+
+/// The same, and it notes where the attribute is, so that asking again takes no search.
+pub(super) fn still_shows(layout: &Layout, write: &mut Write) -> bool {
+    write.attr = write.attr.or_else(|| layout.attr_of(write.place.0, &write.place.1));
+    write.attr.is_some_and(|attr| match &write.value {
+        Value::Text(text) => layout.attribute_view(attr).text() == Some(text),
+        value => layout.shown(attr) == *value,
+    })
+}
+
+/// The id that something was given, and the one that it shows.
+pub(super) fn ids_of(layout: &Layout, thing: Thing, id: Id) -> Option<(&str, Cow<'_, str>)> {
+    match thing {
+        Thing::Shape => layout.shape_with(id).map(|shape| (shape.given_name(), shape.name())),
+        Thing::Constraint => {
+            let con = layout.find_constraint(id)?;
+            Some((layout.constraints.given_name(con.0), layout.constraint_name(con)))
+        }
+        Thing::Check => {
+            layout.checks.find(id).map(|it| (layout.checks.given_name(it), layout.checks.name(it)))
+        }
+    }
+}
+
+/// The one that shows an id.
+pub(super) fn holder_of(layout: &Layout, thing: Thing, name: &str) -> Option<Id> {
+    match thing {
+        Thing::Shape => layout.shape(name).map(|shape| shape.id()),
+        Thing::Constraint => layout.constraint_named(name).map(|con| layout.solver.priority(con)),
+        Thing::Check => layout.checks.named(name).map(|check| layout.checks.get(check).id),
+    }
+}
+
+/// What an op makes, and the id that it gives that.
+pub(super) fn made_by(op: &Op) -> Option<(Thing, &str)> {
+    match op {
+        Op::Create { name, .. } => Some((Thing::Shape, name)),
+        Op::Define { name, .. } => Some((Thing::Constraint, name)),
+        Op::Check { name, .. } => Some((Thing::Check, name)),
+        _ => None,
+    }
+}
+
+/// The entry for something that shows another id than it was given.
+pub(super) fn renaming(layout: &Layout, thing: Thing, id: Id) -> Option<Entry> {
+    let (from, to) = ids_of(layout, thing, id).filter(|(given, shown)| given != shown)?;
+    let work = Work::Renamed { thing, from: from.into(), to: to.into() };
+    Some(Entry { id, work, winner: holder_of(layout, thing, from), sure: true })
+}
+
+pub(super) fn shape(layout: &Layout, identity: Id) -> Shape {
+    layout.shape_with(identity).map_or_else(|| Shape::gone(identity), Shape::of)
+}
+
+/// A definition or a check as its op states it, given its edit's templates.
+pub(super) fn stated(layout: &Layout, edit: Priority, op: &Op, templates: &[&Template]) -> Option<Piece> {
+    let (Op::Define { shapes, .. } | Op::Check { shapes, .. }) = op else { return None };
+    let shapes = Vec::from_iter(shapes.iter().map(|it| shape(layout, it.resolve(edit))));
+    let names = Vec::from_iter(shapes.iter().map(|shape| Some(shape.name.clone())));
+    let request = op.tie_request(templates, &names)?.ok()?;
+    Piece::new(request, |name| shapes.iter().find(|shape| shape.name == name).map(|shape| shape.handle))
+}
+
+/// The pieces of shapes' constraints and checks, each with its identity. It pays for a rigid group's depth once.
+pub(super) struct Ties<'a>(&'a Layout, Flow<'a>);
+
+impl<'a> Ties<'a> {
+    pub fn new(layout: &'a Layout) -> Self {
+        Self(layout, layout.solver.flow())
+    }
+
+    /// Where a constraint may move the shape, that is the follower, so that its return moves little else.
+    pub fn on(&mut self, slot: u32) -> Vec<(Id, Thing, Piece)> {
+        let Self(layout, flow) = self;
+        let constraints = layout.constraints_on(slot).into_iter().map(|con| layout.view_of(con, flow));
+        let constraints = constraints.map(|constraint| {
+            let mut adjustable = constraint.terms().take(constraint.adjustable());
+            let follower = adjustable.find(|term| term.shape().slot() == slot);
+            (constraint.id(), Thing::Constraint, constraint.piece(follower))
+        });
+        let checks = layout.shape_at(slot).into_iter().flat_map(|shape| shape.checks());
+        constraints.chain(checks.map(|check| (check.id(), Thing::Check, check.piece()))).collect()
+    }
+}
+
+/// The entries for writes that do not show.
+///
+/// The winner is the wish that holds the attribute now. Where none does, or only one of the loser's own, it is the newest
+/// of the constraints that bring the attribute its value.
+pub(super) fn entries(layout: &mut Layout, writes: &[(Priority, &Write)]) -> Vec<Entry> {
+    let wish = |(_, write): &(_, &Write)| {
+        let attr = layout.attr_of(write.place.0, &write.place.1)?;
+        Some((attr, layout.solver.taken_at(attr)))
+    };
+    let wishes = Vec::from_iter(writes.iter().map(wish));
+    let mut newest = Newest { layout, flow: layout.solver.flow(), known: FxHashMap::default() };
+    let entries = writes.iter().zip(wishes).map(|(&(id, write), held)| {
+        let winner = held.and_then(|(attr, wish)| {
+            let wish = wish.filter(|wish| wish.time() > 0);
+            wish.filter(|wish| wish.writer() != id.writer()).or_else(|| newest.behind(attr)).or(wish)
+        });
+        let ((identity, field), value) = (write.place.clone(), write.value.clone());
+        let work = Work::Write { shape: shape(newest.layout, identity), field, value };
+        Entry { id, work, winner, sure: write.sure }
+    });
+    entries.collect()
+}
+
+/// Finds the newest constraint behind attributes, and follows no constraint twice.
+struct Newest<'a> {
+    layout: &'a Layout,
+    flow: Flow<'a>,
+    known: FxHashMap<Attr, Option<Priority>>,
+}
+
+impl Newest<'_> {
+    fn driver(&mut self, attr: Attr) -> Option<Con> {
+        self.layout.solver.constraints_at(attr).find(|&con| self.flow.output(con) == attr)
+    }
+
+    fn behind(&mut self, start: Attr) -> Option<Priority> {
+        let (solver, mut stack) = (&self.layout.solver, vec![start]);
+        while let Some(&attr) = stack.last() {
+            let driver = self.driver(attr);
+            let inputs = || {
+                let terms = driver.into_iter().flat_map(|con| solver.terms(con).take(solver.adjustable(con)));
+                terms.filter(|&term| term != attr)
+            };
+            let depth = stack.len();
+            stack.extend(inputs().filter(|input| !self.known.contains_key(input)));
+            if stack.len() == depth {
+                let behind = inputs().filter_map(|input| self.known[&input]).max();
+                self.known.insert(attr, behind.max(driver.map(|con| solver.priority(con))));
+                stack.pop();
+            }
+        }
+        self.known[&start]
+    }
+}
