@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use loft_layout::Layout;
+pub use loft_record::{RETENTION_DAYS, RETENTION_US};
 use loft_server::Item;
 use loft_store::{Annex, is_bad_sector};
 use loft_wire::Vector;
@@ -18,10 +19,6 @@ use crate::journal::Journal;
 use crate::rows::{Fact, Key, Rows};
 use crate::segment::{self, Detail, Segment};
 
-/// How long an edit is remembered, if there is room.
-pub const RETENTION_DAYS: u64 = 400;
-/// The same in microseconds.
-pub const RETENTION_US: u64 = RETENTION_DAYS * DAY_US;
 pub(crate) const DAY_US: u64 = 24 * 3600 * 1_000_000;
 
 const PREFIX: &str = "history.";

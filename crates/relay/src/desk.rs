@@ -3,9 +3,10 @@
 use bytes::Bytes;
 use loft_copy::Clock;
 use loft_server::serving::{Host, Limits, News, Vetted};
-use loft_wire::{Forked, Hello, Tally, ToServer, Vector, Writers};
+use loft_wire::{Forked, Hello, Reading, Tally, ToServer, Vector, Writers};
 
 use crate::line::Line;
+use crate::readings::Readings;
 use crate::syncs::Syncs;
 use crate::unsaved::Unsaved;
 use crate::{Action, Config, CopyId, Link, Purpose, Status};
@@ -18,6 +19,7 @@ pub(crate) struct Desk {
     pub tally: Tally,
     pub unsaved: Unsaved,
     pub syncs: Syncs,
+    pub readings: Readings,
     /// What a server last said of forks.
     pub forked: Forked,
     pub wants_snapshot: bool,
@@ -36,6 +38,7 @@ impl Desk {
             tally: Tally::default(),
             unsaved: Unsaved::default(),
             syncs: Syncs::default(),
+            readings: Readings::default(),
             forked: Forked::default(),
             wants_snapshot: false,
             counts: Status::default(),
@@ -126,6 +129,10 @@ impl Host for Desk {
 
     fn ask_sync(&mut self, copy: CopyId, id: u64) {
         self.syncs.ask(copy, id);
+    }
+
+    fn read_inbox(&mut self, copy: CopyId, reading: Reading) {
+        self.readings.ask(copy, reading);
     }
 
     fn ask_snapshot(&mut self) {

@@ -8,7 +8,7 @@ use loft_copy::wait::Phase;
 use loft_layout::{Edit, Ruling};
 use loft_server::Entry;
 use loft_server::serving::LARGE_BATCH_BYTES;
-use loft_wire::{FeedItem, Position, Tally, ToCopy, ToRelay};
+use loft_wire::{FeedItem, Page, Position, Tally, ToCopy, ToRelay};
 
 use crate::relay::{Relay, Uplink};
 use crate::{Action, Notice};
@@ -53,6 +53,8 @@ impl Relay {
                 desk.actions.push(Action::Notice(Notice::Connected(self.dialer.server())));
             }
             (_, ToCopy::Forked(forked)) => desk.forked = forked,
+            (_, ToCopy::Relay(ToRelay::Grown(growth))) => self.audience.record_grown(&growth),
+            (_, ToCopy::Relay(ToRelay::Page { ticket, page })) => self.page_read(ticket, page),
             (_, ToCopy::Synced { id, mended_upto }) => self.synced(id, mended_upto),
             // Each server numbers its own marks, and a copy must not pair one's mark with another's digest.
             (_, ToCopy::Mark { id, slice }) if uplink.arrears.is_clear() => {
@@ -76,6 +78,12 @@ impl Relay {
     pub(crate) fn synced(&mut self, id: u64, mended_upto: u64) {
         for (copy, id) in self.desk.syncs.answer(id, |copy| self.audience.is_live(copy)) {
             self.audience.synced(&mut self.desk, copy, id, mended_upto);
+        }
+    }
+
+    pub(crate) fn page_read(&mut self, ticket: u64, page: Page) {
+        if let Some(copy) = self.desk.readings.answered(ticket) {
+            self.audience.page_read(&mut self.desk, copy, ticket, page);
         }
     }
 

@@ -25,6 +25,7 @@ mod driver;
 mod fetch;
 mod follow;
 mod line;
+mod readings;
 mod relay;
 mod second;
 mod syncs;

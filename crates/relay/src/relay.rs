@@ -188,6 +188,10 @@ impl Relay {
         self.poll_uplink();
         self.finish_fetch();
         self.audience.poll(&mut self.desk);
+        if let Some(Uplink { line, phase: Phase::Live, .. }) = &self.uplink {
+            let readings = self.desk.readings.take_unsent();
+            self.desk.say(line, readings);
+        }
         if self.desk.wants_snapshot && self.fetch.is_none() && self.is_live() && now_us >= self.next_fetch_us
         {
             self.desk.wants_snapshot = false;
@@ -315,6 +319,7 @@ impl Relay {
         self.desk.actions.extend([Action::HangUp(uplink.line.link), Action::Notice(left)]);
         self.desk.unsaved.disconnect();
         self.desk.syncs.disconnect();
+        self.desk.readings.disconnect();
         self.abandon_fetch();
         (self.last_cause, self.standing) = (cause.into(), None);
         let (now_us, silence_us) = (self.desk.now_us, self.desk.config.silence_us);
@@ -375,6 +380,7 @@ impl Relay {
         let Self { desk, audience, .. } = self;
         audience.expire(desk);
         desk.syncs.retain(|copy| audience.has(copy));
+        desk.readings.retain(|copy, ticket| audience.awaits_page(copy, ticket));
         let (copies, least) = self.standing.unzip();
         // Copies draw their relays at random, and each move holds one up, so chance alone must not cause any.
         let least = least.map(|least| least.saturating_mul(UNEVENNESS));

@@ -35,6 +35,8 @@ impl Relay {
             }
             (_, ToCopy::Relay(ToRelay::Tally(_))) => return Err(NOT_FOR_A_SECOND.into()),
             (_, ToCopy::Forked(forked)) => self.desk.forked = forked,
+            (_, ToCopy::Relay(ToRelay::Grown(growth))) => self.audience.record_grown(&growth),
+            (_, ToCopy::Relay(ToRelay::Page { ticket, page })) => self.page_read(ticket, page),
             (_, ToCopy::Synced { id, mended_upto }) => self.synced(id, mended_upto),
             _ => {}
         }
@@ -75,6 +77,7 @@ impl Relay {
         }
         self.desk.unsaved.disconnect();
         self.desk.syncs.disconnect();
+        self.desk.readings.disconnect();
         self.wants_to_move = false;
         let first = self.uplink.as_mut().expect("the second connection was live");
         (first.line.progress_us, first.marked) = (self.desk.now_us, None);

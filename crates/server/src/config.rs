@@ -52,6 +52,8 @@ pub struct Config {
     pub retire_after_us: u64,
     /// A rejection that its author has not had is forgotten at this age.
     pub keep_rejections_us: u64,
+    /// How long the record keeps what a cut has found.
+    pub keep_record_us: u64,
     /// How long a silent peer keeps the log from being trimmed, within the disk budget.
     pub keep_for_absent_us: u64,
     /// How often the live layout is compared with the settled one.
@@ -95,6 +97,8 @@ pub struct Config {
     /// The log is trimmed to keep the data folder under this, but for what settlement still needs. Up to half of it holds
     /// the past edits from which settlement is taken up again. A small disk lowers it.
     pub disk_budget_bytes: u64,
+    /// The most that the record may take, but for inboxes. Past it, the oldest graves go.
+    pub record_budget_bytes: u64,
     /// How much the history may yet grow on the same disk, besides that.
     pub history_growth_bytes: u64,
     /// While settlement waits, edits are refused once the disk has only this much free besides the room to settle.
@@ -177,6 +181,7 @@ impl Config {
             cut_interval_us: 250 * MILLISECOND,
             reload_pause_us: 60 * SECOND,
             retire_after_us: 3_600 * SECOND,
+            keep_record_us: loft_record::RETENTION_US,
             keep_rejections_us: loft_layout::REJECTIONS_KEPT_US,
             keep_for_absent_us: 60 * SECOND,
             checkup_interval_us: 3_600 * SECOND,
@@ -198,6 +203,7 @@ impl Config {
             checkpoint_bytes: 64 << 20,
             checkpoint_step_bytes: 64 << 20,
             disk_budget_bytes: 4 << 30,
+            record_budget_bytes: 256 << 20,
             history_growth_bytes: 0,
             disk_margin_bytes: 64 << 20,
             observe: false,

@@ -66,6 +66,9 @@ pub struct Cut {
     pub retention: Option<Retention>,
     /// How it settles a deletion.
     pub order: loft_layout::RemovalOrder,
+    /// How the record is kept. A cut from before release 0.4.0 has none, and writes nothing there: servers come to that
+    /// release at different cuts, and must all begin their record at the same.
+    pub terms: Option<loft_record::Terms>,
 }
 
 /// A ruling, with the parts that concern servers and not layouts.

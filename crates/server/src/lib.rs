@@ -1,6 +1,6 @@
 //! Loft's server, as state machines with no sockets, threads or clock.
 //!
-//! [`start`] turns a data folder into a [`Server`] and four [`Worker`]s. The server is the path of an
+//! [`start`] turns a data folder into a [`Server`] and its [`Worker`]s. The server is the path of an
 //! edit: it holds no layout and never waits. Whatever takes time is a [`Job`] for a worker. A driver (the
 //! real process, or the simulator) only moves things between them:
 //!
@@ -77,7 +77,7 @@ pub use register::{Change, Register, RegisterError, Stored, Write};
 pub use seed::Seed;
 pub use server::{Files, MAX_REPLAYED_US, Server};
 pub use status::{Role, Status};
-pub use workers::{Done, Job, Lane, Worker};
+pub use workers::{Done, Job, Lane, Stacks, Worker};
 
 /// The part of serving copies that a relay shares with a server.
 pub mod serving {

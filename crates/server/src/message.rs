@@ -120,6 +120,11 @@ pub(crate) enum Message {
         id: u64,
         contents: Option<Bytes>,
     },
+    /// Asks the arbiter to cut these edits (compact) without waiting for the marks.
+    AskCut {
+        vector: Vector,
+        time_us: u64,
+    },
     /// Asks the arbiter to put this in a ruling.
     Change(Change),
     /// The same from a server that cannot reach the arbiter, for a peer to hand on. It makes one hop at most.

@@ -18,8 +18,8 @@ use crate::peers::Peer;
 use crate::replica::{Merged, Replica};
 use crate::runs::{RUNS_BLOB, Runs};
 use crate::shelf::Shelf;
-use crate::stored::{self, Checkpoint, LIVE_BLOB, Logged, Place, TRAILING_BLOB, TrailingCheckpoint};
-use crate::workers::{Archive, Blobs, Failure, Judge, Lane, Live, LiveTask, Log, Machine, Settler};
+use crate::stored::{self, Checkpoint, LIVE_BLOB, Logged, TRAILING_BLOB, TrailingCheckpoint};
+use crate::workers::{Archive, Blobs, Failure, Judge, Lane, Live, LiveTask, Log, Machine, Pager, Settler};
 use crate::{Action, Config, Notice, Now, Server, Worker};
 
 /// Why a server cannot start.
@@ -62,11 +62,13 @@ pub fn start(
         }
         None => (Replica::default(), Layout::new()),
     };
-    let (place, trailing) = match read_blob(&folder, TRAILING_BLOB, TrailingCheckpoint::decode)? {
+    let (place, trailing, record) = match read_blob(&folder, TRAILING_BLOB, TrailingCheckpoint::decode)? {
         Some(it) => {
-            (it.place, Trailing::load(&it.trailing).map_err(|cause| unusable("the trailing copy", cause))?)
+            let trailing =
+                Trailing::load(&it.trailing).map_err(|cause| unusable("the trailing copy", cause))?;
+            (it.place, trailing, it.record)
         }
-        None => (Place::default(), Trailing::new()),
+        None => Default::default(),
     };
     let runs = read_blob(&folder, RUNS_BLOB, stored::decode::<Runs>)?.unwrap_or_default();
     let mut shelf = Shelf::default();
@@ -111,14 +113,15 @@ pub fn start(
         actions: replay.actions,
         config,
     };
-    let settler = Settler::new(folder.clone(), cx.config.window_bytes, trailing, place);
+    let settler = Settler::new(folder.clone(), cx.config.window_bytes, trailing, place, record);
     let progress = settler.progress();
     let machines = [
         Machine::Log(Box::new(Log::new(store, cx.config.segment_bytes))),
-        Machine::Archive(Archive { folder }),
+        Machine::Archive(Archive { folder: folder.clone() }),
         Machine::Live(replay.live),
         Machine::Trailing(Box::new(settler)),
         Machine::Judge(Judge::default()),
+        Machine::Inbox(Pager { folder, page_bytes: cx.config.window_bytes / 16 }),
     ];
     let server =
         Server::new(cx, shelf, replay.feed, progress, replay.consensus, runs, condition == Condition::Fresh);

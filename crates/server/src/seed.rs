@@ -14,6 +14,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use loft_layout::{Layout, Trailing};
+use loft_record::Record;
 use loft_store::Store;
 use loft_wire::{StreamId, Vector};
 
@@ -28,7 +29,7 @@ const UNSEEDED: u64 = 0;
 /// It makes an empty trailing copy as useless as one from before a rebase.
 const EPOCH: u64 = 1;
 
-/// A settled layout and a register, for every founding server to start from.
+/// A settled layout, its record and a register, for every founding server to start from.
 pub struct Seed {
     vector: Vector,
     live: Vec<u8>,
@@ -44,6 +45,7 @@ impl Seed {
         id: u64,
         batches: u64,
         layout: &Layout,
+        record: Record,
         records: impl Iterator<Item = (String, Bytes)>,
     ) -> Result<Self, String> {
         if layout.unjudged_count() > 0 {
@@ -67,8 +69,11 @@ impl Seed {
 
         let vector = ledger.vector.clone();
         let place = Place { epoch: EPOCH, done: vector.clone(), judged: vector.clone(), ..Place::default() };
-        let trailing =
-            TrailingCheckpoint { place, trailing: Trailing::rebase(layout.clone()).checkpoint().into() };
+        let trailing = TrailingCheckpoint {
+            place,
+            trailing: Trailing::rebase(layout.clone()).checkpoint().into(),
+            record,
+        };
         let live = Checkpoint { ledger, layout: layout.checkpoint().into(), pending: Vec::new() };
         Ok(Self { vector, live: stored::encode(&live), trailing: stored::encode(&trailing) })
     }

@@ -13,6 +13,7 @@ use crate::Notice;
 use crate::context::Context;
 use crate::forks::Span;
 use crate::item::{BySource, Source};
+use crate::ledger::Reach;
 use crate::message::{Extent, Message, Purpose};
 use crate::refill::lacks_past;
 use crate::request::{Request, WHOLE_LAYOUT};
@@ -69,6 +70,13 @@ impl Settlement {
 
     pub fn has_settled(&self, span: &Span) -> bool {
         self.place().done.covers(&span.vector) && self.progress.bound_us >= span.time_us
+    }
+
+    /// Whether the record has what some edits came to.
+    pub fn has_recorded(&self, cx: &Context, edits: &Reach) -> bool {
+        self.is_current(cx)
+            && self.place().done.covers(&edits.batches)
+            && self.progress.recorded_us >= edits.time_us
     }
 
     pub fn is_stuck(&self) -> bool {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use loft_layout::{Belated, Correction};
+use loft_record::Record;
 use loft_wire::{Vector, bounded_count};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -14,7 +15,9 @@ use crate::members::Membership;
 use crate::message::Extent;
 use crate::spool::Spool;
 
-const FORMAT: u32 = 6;
+const FORMAT: u32 = 7;
+/// The last whose trailing copy has no record.
+const UNRECORDED_FORMAT: u32 = 6;
 /// The oldest that is read. A cut in it has no retention, and an outcome no belated edits.
 const RELEASED_FORMAT: u32 = 4;
 
@@ -70,18 +73,22 @@ pub(crate) struct Patch {
 pub(crate) struct TrailingCheckpoint {
     pub place: Place,
     pub trailing: Bytes,
+    pub record: Record,
 }
 
 impl TrailingCheckpoint {
     pub fn decode(bytes: &[u8]) -> Result<Self, String> {
-        if postcard::from_bytes(bytes) != Ok(RELEASED_FORMAT) {
+        let (format, record) = (postcard::from_bytes::<u32>(bytes), Record::default());
+        if format.as_ref().is_ok_and(|&format| format > UNRECORDED_FORMAT) {
             return decode(bytes);
+        } else if format != Ok(RELEASED_FORMAT) {
+            return decode(bytes).map(|(place, trailing)| Self { place, trailing, record });
         }
         let (epoch, done, judged, outcomes, trailing): (_, _, _, Vec<_>, _) = decode(bytes)?;
         let outcome =
             |(number, corrections, overdue)| Outcome { number, corrections, overdue, belated: vec![] };
         let outcomes = outcomes.into_iter().map(outcome).map(Arc::new).collect();
-        Ok(Self { place: Place { epoch, done, judged, outcomes }, trailing })
+        Ok(Self { place: Place { epoch, done, judged, outcomes }, trailing, record })
     }
 }
 
@@ -126,10 +133,11 @@ pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, String> {
     }
 }
 
-/// A ruling's cut, if any, in a form whose first two cases are format 4's, and first three format 5's.
+/// A ruling's cut, if any, in a form whose first two cases are format 4's, first three format 5's, and first four format 6's.
 pub(crate) mod stored_cut {
     use loft_layout::RemovalOrder::{OldestFirst, WaitingFirst};
     use loft_layout::Retention;
+    use loft_record::Terms;
     use loft_wire::bounded_count;
     use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -141,27 +149,41 @@ pub(crate) mod stored_cut {
         WithoutRetention(#[serde(deserialize_with = "bounded_count")] u64, u64, u64),
         OldestFirst(#[serde(deserialize_with = "bounded_count")] u64, u64, u64, Retention),
         WaitingFirst(#[serde(deserialize_with = "bounded_count")] u64, u64, u64, Retention),
+        Recorded(#[serde(deserialize_with = "bounded_count")] u64, u64, u64, Retention, Terms),
     }
 
     pub fn serialize<S: Serializer>(cut: &Option<Cut>, serializer: S) -> Result<S::Ok, S::Error> {
-        let stored = cut.map_or(Stored::None, |Cut { bound_us, step_edits, grace_us, retention, order }| {
-            match (retention, order) {
-                (None, _) => Stored::WithoutRetention(bound_us, step_edits, grace_us),
-                (Some(it), OldestFirst) => Stored::OldestFirst(bound_us, step_edits, grace_us, it),
-                (Some(it), WaitingFirst) => Stored::WaitingFirst(bound_us, step_edits, grace_us, it),
-            }
-        });
+        let stored = cut.map_or(
+            Stored::None,
+            |Cut { bound_us, step_edits, grace_us, retention, order, terms }| match (retention, order, terms)
+            {
+                (None, ..) => Stored::WithoutRetention(bound_us, step_edits, grace_us),
+                (Some(it), OldestFirst, _) => Stored::OldestFirst(bound_us, step_edits, grace_us, it),
+                (Some(it), WaitingFirst, None) => Stored::WaitingFirst(bound_us, step_edits, grace_us, it),
+                (Some(it), WaitingFirst, Some(terms)) => {
+                    Stored::Recorded(bound_us, step_edits, grace_us, it, terms)
+                }
+            },
+        );
         stored.serialize(serializer)
     }
 
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Cut>, D::Error> {
-        let (bound_us, step_edits, grace_us, retention, order) = match Stored::deserialize(deserializer)? {
-            Stored::None => return Ok(None),
-            Stored::WithoutRetention(bound, step, grace) => (bound, step, grace, None, OldestFirst),
-            Stored::OldestFirst(bound, step, grace, it) => (bound, step, grace, Some(it), OldestFirst),
-            Stored::WaitingFirst(bound, step, grace, it) => (bound, step, grace, Some(it), WaitingFirst),
-        };
-        Ok(Some(Cut { bound_us, step_edits, grace_us, retention, order }))
+        let (bound_us, step_edits, grace_us, retention, order, terms) =
+            match Stored::deserialize(deserializer)? {
+                Stored::None => return Ok(None),
+                Stored::WithoutRetention(bound, step, grace) => (bound, step, grace, None, OldestFirst, None),
+                Stored::OldestFirst(bound, step, grace, it) => {
+                    (bound, step, grace, Some(it), OldestFirst, None)
+                }
+                Stored::WaitingFirst(bound, step, grace, it) => {
+                    (bound, step, grace, Some(it), WaitingFirst, None)
+                }
+                Stored::Recorded(bound, step, grace, it, terms) => {
+                    (bound, step, grace, Some(it), WaitingFirst, Some(terms))
+                }
+            };
+        Ok(Some(Cut { bound_us, step_edits, grace_us, retention, order, terms }))
     }
 
     #[test]
@@ -188,8 +210,14 @@ mod tests {
     #[test]
     fn a_count_or_time_that_could_overflow_is_refused() {
         const MAX: u64 = u64::MAX;
-        let cut =
-            Cut { bound_us: MAX, step_edits: 1, grace_us: 1, retention: None, order: Default::default() };
+        let cut = Cut {
+            bound_us: MAX,
+            step_edits: 1,
+            grace_us: 1,
+            retention: None,
+            order: Default::default(),
+            terms: None,
+        };
         let refusals = [
             is_refused(|it: &mut Ledger| it.rulings.count = MAX),
             is_refused(|it: &mut Ledger| it.rulings.rebases = MAX),

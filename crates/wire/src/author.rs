@@ -4,6 +4,7 @@
 //! table to replicate, and a node need only check that a connection's writers are its user's.
 
 use std::fmt;
+use std::ops::RangeInclusive;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
@@ -32,6 +33,14 @@ impl Author {
     pub fn of_writer(writer: u64) -> Option<Self> {
         let Some(named) = writer.checked_sub(NAMED) else { return Some(Self::SECRET) };
         u16::try_from(named >> RUN_BITS).ok().map(Self).filter(|author| (1..=Self::MAX.0).contains(&author.0))
+    }
+
+    /// All of this user's writers.
+    pub fn writers(self) -> RangeInclusive<u64> {
+        match self {
+            Self::SECRET => 0..=NAMED - 1,
+            _ => self.writer(0)..=self.writer(u64::MAX),
+        }
     }
 
     /// One of this user's writers.
@@ -123,6 +132,7 @@ mod tests {
                 let writer = author.writer(random);
                 assert!((1..(1 << 48) - 1).contains(&writer));
                 assert_eq!(Author::of_writer(writer), Some(author));
+                assert!(author.writers().contains(&writer) && !Author(2).writers().contains(&writer));
             }
         }
         for nobodys in [NAMED, (1 << 48) - 1, 1 << 48, u64::MAX] {

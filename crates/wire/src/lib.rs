@@ -15,6 +15,7 @@
 mod author;
 mod bundle;
 mod frame;
+mod inbox;
 mod message;
 mod nodes;
 mod pack;
@@ -26,6 +27,7 @@ mod writers;
 pub use author::{Author, Claims, Role};
 pub use bundle::{BUNDLES_QUERY, bundle, unbundle};
 pub use frame::{Decoder, WireError, encode};
+pub use inbox::{Bookmark, Growth, InboxRequest, Page, Reading, Whose};
 pub use message::{ErrorKind, FeedItem, Hello, ToCopy, ToServer};
 pub use nodes::{ListedNode, NodeList};
 pub use pack::{Packer, Unpacker};

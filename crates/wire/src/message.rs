@@ -104,6 +104,8 @@ pub enum ToServer {
     },
     /// Asks whether the node shows all of this (compact). A copy cannot tell a sealed stream from a lost one.
     Has(Vector),
+    /// About the inbox.
+    Inbox(crate::InboxRequest),
 }
 
 /// What a server sends.
@@ -197,6 +199,13 @@ pub enum ToCopy {
     Has(bool),
     /// Unless it has nothing to say, it comes before each `Synced`.
     Forked(crate::Forked),
+    /// The next page of an inbox.
+    Inbox {
+        /// The id of the request to follow it.
+        id: u64,
+        /// The page.
+        page: crate::Page,
+    },
 }
 
 /// One step of the feed.

@@ -10,7 +10,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Seals, Vector, Writers};
+use crate::{Growth, Page, Reading, Seals, Vector, Writers};
 
 /// The path of the WebSocket on which a server serves relays.
 pub fn relay_path(layout: &str) -> String {
@@ -25,6 +25,8 @@ pub enum FromRelay {
         /// How many copies it serves.
         copies: usize,
     },
+    /// Asks for a [`ToRelay::Page`], for one of its copies.
+    Read(Reading),
 }
 
 /// What only a relay is sent.
@@ -36,6 +38,15 @@ pub enum ToRelay {
     Least {
         /// How many copies it serves.
         copies: usize,
+    },
+    /// The record has grown. This comes before any `Synced` that covers the new rows.
+    Grown(Growth),
+    /// A page of an inbox.
+    Page {
+        /// That of the request.
+        ticket: u64,
+        /// The page.
+        page: Page,
     },
 }
 

@@ -273,6 +273,7 @@ impl Script {
                 ToServer::After(vector) => format!("send after {}", vector.get(STREAM)),
                 ToServer::Become { second } => format!("become {}", if second { "second" } else { "first" }),
                 ToServer::Has(vector) => format!("send has {}", vector.get(STREAM)),
+                ToServer::Inbox(_) => return None,
                 ToServer::Sync { id } => format!("send sync {id}"),
                 ToServer::Edits(edits) => {
                     self.sent.extend(edits.clone());

@@ -141,8 +141,8 @@ impl Restore {
         // Each of the history's files stands for a batch, and what it lacked is still lacking.
         let Manifest { history, history_missing, register, .. } = &backup.manifest;
         let batches = (history.len() as u64).saturating_add(*history_missing).clamp(1, u32::MAX.into());
-        let seed =
-            Seed::new(backup.id(), batches, &layout, register.iter().cloned()).map_err(anyhow::Error::msg)?;
+        let seed = Seed::new(backup.id(), batches, &layout, Default::default(), register.iter().cloned())
+            .map_err(anyhow::Error::msg)?;
         Ok(Self { backup, layout, seed })
     }
 

@@ -45,13 +45,15 @@ impl Ageing {
             return None;
         }
         self.checked_us = cx.now_us();
-        let (now_us, calendar) = (agreed_date_us(cx)?, Calendar::of(&rulings.register));
-        let latest_us = cx.replica.ledger().latest_us;
-        let before =
-            |age_us| calendar.time_us(now_us.saturating_sub(age_us)).min(latest_us.saturating_sub(age_us));
         Some(Aged {
-            writers_us: before(cx.config.retire_after_us),
-            rejections_us: before(cx.config.keep_rejections_us),
+            writers_us: older_than(cx, rulings, cx.config.retire_after_us)?,
+            rejections_us: older_than(cx, rulings, cx.config.keep_rejections_us)?,
         })
     }
+}
+
+/// The time of edits that have an age both by the date and by the newest edit, if the date is agreed.
+pub(super) fn older_than(cx: &Context, rulings: &Rulings, age_us: u64) -> Option<u64> {
+    let by_date_us = Calendar::of(&rulings.register).time_us(agreed_date_us(cx)?.saturating_sub(age_us));
+    Some(by_date_us.min(cx.replica.ledger().latest_us.saturating_sub(age_us)))
 }

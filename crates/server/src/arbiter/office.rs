@@ -14,9 +14,10 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use loft_layout::{Belated, Correction, Retention, Verdicts};
+use loft_record::Terms;
 use loft_wire::{Position, Vector};
 
-use super::ageing::Ageing;
+use super::ageing::{Ageing, older_than};
 use super::chain::{Chain, Link, Tag};
 use super::docket::Docket;
 use super::marks::Marks;
@@ -24,7 +25,7 @@ use crate::config::planted;
 use crate::context::Context;
 use crate::forks::{Sources, Span};
 use crate::item::{BySource, Cut, Decision, Source};
-use crate::ledger::{Rulings, add_overdue};
+use crate::ledger::{Reach, Rulings, add_overdue};
 use crate::members::Membership;
 use crate::register::{Change, Register, Write};
 use crate::settlement::Settlement;
@@ -40,6 +41,9 @@ const MAX_CHANGES: usize = 32;
 /// Rulings are this far apart for each voter, since every voter tells every other of each. One that follows a pause
 /// does not wait.
 const INTERVAL_PER_VOTER_US: u64 = 500;
+
+/// Cuts that are asked for come up to this many times as often as others.
+const HURRY: u64 = 16;
 
 /// An administrator's order to rebase. The ruling that obeys or declines it removes it.
 const REBASE_KEY: &str = "settlement/rebase";
@@ -84,6 +88,8 @@ pub(crate) struct Office {
     /// The last doubt after which constraints that do not fit have been looked for.
     reviewed: Span,
     last_cut_us: u64,
+    /// The time up to which a `Sync` would have the next cut go.
+    asked_us: Option<u64>,
     ageing: Ageing,
 }
 
@@ -113,6 +119,7 @@ impl Office {
             has_handed_over: false,
             reviewed: Span::default(),
             last_cut_us: 0,
+            asked_us: None,
             ageing: Ageing::new(cx, rulings),
         })
     }
@@ -134,6 +141,15 @@ impl Office {
         let is_new = self.rulings.register.outcome(change.id).is_none() && !self.changes.contains(&change);
         if is_new && self.changes.len() < MAX_CHANGES && !change.is_too_large() {
             self.changes.push(change);
+        }
+    }
+
+    /// Takes a request for a cut of some edits, which a `Sync` has found to be all that any site had saved.
+    pub fn ask_cut(&mut self, cx: &Context, vector: &Vector, time_us: u64) {
+        let ledger = cx.replica.ledger();
+        let edits = Reach { batches: vector.iter().collect(), time_us: time_us.min(ledger.latest_us) };
+        if ledger.vector.covers(vector) && !self.rulings.last_cut().covers(&edits) {
+            self.asked_us = self.asked_us.max(Some(edits.time_us));
         }
     }
 
@@ -214,7 +230,7 @@ impl Office {
             let mut place = Place { epoch: decision.number, judged: self.heard.clone(), ..Place::default() };
             place.done.clone_from(&self.heard);
             place.done.rulings = decision.number;
-            let checkpoint = TrailingCheckpoint { place, trailing };
+            let checkpoint = TrailingCheckpoint { place, trailing, record: Default::default() };
             self.rebased = Some(Arc::new(Loan { checkpoint, volumes: Vec::new() }));
             self.awaited_ruling = decision.number;
         }
@@ -243,11 +259,13 @@ impl Office {
             let id = cx.stream.run.rotate_left(16) ^ register.version();
             self.changes.push(Change { id, writes: vec![register.replacing(REBASE_KEY, None)] });
         } else if self.docket.is_mended(cx)
-            && cx.since(self.last_cut_us) >= cx.config.cut_interval_us
+            && cx.since(self.last_cut_us)
+                >= cx.config.cut_interval_us / self.hurried_us(cx).map_or(1, |_| HURRY)
             && !is_cutting(cx, settlement)
         {
             self.last_cut_us = cx.now_us();
-            decision.cut = self.bound_us(cx, marks).map(|bound_us| cut(cx, bound_us, retention));
+            decision.cut = self.bound_us(cx, marks).map(|bound_us| self.cut(cx, bound_us, retention));
+            self.asked_us = None;
             decision.sealed = self.ended_streams(cx);
             // An understudy does not know who has been retired.
             aged = (!self.docket.has_understudy()).then(|| self.ageing.check(cx, &self.rulings)).flatten();
@@ -296,17 +314,41 @@ impl Office {
     fn bound_us(&self, cx: &Context, marks: &Marks) -> Option<u64> {
         let (last, all) = (self.rulings.last_cut(), cx.replica.ledger().reach());
         let bound_us = marks.bound_us().filter(|_| self.rulings.unreleased.len() < MAX_UNRELEASED)?;
-        if bound_us > last.time_us {
+        if let Some(asked_us) = self.hurried_us(cx) {
+            return Some(bound_us.max(asked_us).max(last.time_us + 1));
+        } else if bound_us > last.time_us {
             return Some(bound_us);
         }
         // Overdue edits alone move no mark.
         (bound_us >= all.time_us && !last.covers(&all)).then_some(last.time_us + 1)
     }
 
+    /// The time that a cut may go up to ahead of the marks, if one is asked for. Edits that are on their way then become
+    /// overdue. That costs no replay while nothing is being removed, so it is done only if all that settles has been cut.
+    fn hurried_us(&self, cx: &Context) -> Option<u64> {
+        self.asked_us.filter(|_| self.rulings.last_cut().covers(&cx.replica.ledger().settling))
+    }
+
+    fn cut(&self, cx: &Context, bound_us: u64, retention: Retention) -> Cut {
+        let terms = Terms {
+            forgotten_us: older_than(cx, &self.rulings, cx.config.keep_record_us).unwrap_or(0),
+            budget_bytes: cx.config.record_budget_bytes,
+            run_bytes: retention.volume_bytes,
+        };
+        Cut {
+            bound_us,
+            step_edits: cx.config.cut_step_edits,
+            grace_us: cx.config.grace_us,
+            retention: Some(retention),
+            order: Default::default(),
+            terms: Some(terms),
+        }
+    }
+
     fn rebase(&self, cx: &Context, retention: Retention, decision: &mut Decision) {
         let all = cx.replica.ledger().reach();
         decision.rebase = true;
-        decision.cut = Some(cut(cx, all.time_us.max(self.rulings.last_cut().time_us + 1), retention));
+        decision.cut = Some(self.cut(cx, all.time_us.max(self.rulings.last_cut().time_us + 1), retention));
         // Each batch has at least one edit, and an earlier cut may have left some unsettled.
         decision.overdue = all.batches.lead_over(&self.rulings.released.batches).max(1);
     }
@@ -337,14 +379,4 @@ fn is_routine(decision: &Decision) -> bool {
 fn is_cutting(cx: &Context, settlement: &Settlement) -> bool {
     let last = cx.replica.ledger().rulings.unreleased.back();
     last.is_some_and(|(number, _)| *number > settlement.place().done.rulings)
-}
-
-fn cut(cx: &Context, bound_us: u64, retention: Retention) -> Cut {
-    Cut {
-        bound_us,
-        step_edits: cx.config.cut_step_edits,
-        grace_us: cx.config.grace_us,
-        retention: Some(retention),
-        order: Default::default(),
-    }
 }

@@ -7,9 +7,13 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use loft_wire::{ErrorKind, FeedItem, Hello, LACKS_EDITS, Position, ToCopy, ToServer, Vector, WINDOW_BYTES};
+use loft_wire::{
+    ErrorKind, FeedItem, Growth, Hello, InboxRequest, LACKS_EDITS, MAX_HELLO_WRITERS, Page, Position, ToCopy,
+    ToServer, Vector, WINDOW_BYTES, Whose,
+};
 
 use super::feed::{Feed, feed_item_bytes};
+use super::followers::Followers;
 use super::host::{Host, News};
 use super::intake::{Vetted, vet};
 use super::rhythm::Rhythm;
@@ -35,6 +39,8 @@ struct Snapshot {
 #[derive(Default)]
 pub struct Audience {
     sessions: BTreeMap<CopyId, Session>,
+    /// The answer to a `Sync` is its id, and how far the copy must be mended.
+    followers: Followers<(u64, u64)>,
     feed: Feed,
     rhythm: Rhythm,
     /// When the next spare is overdue.
@@ -170,6 +176,17 @@ impl Audience {
             }
             (None, ToServer::Has(vector)) => session.send(host, &ToCopy::Has(host.visible().covers(&vector))),
             (None, ToServer::Sync { id }) => host.ask_sync(copy, id),
+            (None, ToServer::Inbox(InboxRequest::More)) => self.followers.more(copy),
+            (None, ToServer::Inbox(InboxRequest::Follow { id, whose, after, least })) => {
+                if matches!(&whose, Whose::Writers(writers) if writers.len() > MAX_HELLO_WRITERS) {
+                    let breach = format!("an inbox has at most {MAX_HELLO_WRITERS} writers");
+                    self.close(host, copy, ErrorKind::Protocol, breach)
+                } else if !whose.is_open_to(session.user) {
+                    self.close(host, copy, ErrorKind::Secret, "that inbox is another user's".into())
+                } else {
+                    self.followers.follow(copy, id, whose, after, least)
+                }
+            }
             (None, ToServer::Relay(_)) => {
                 self.close(host, copy, ErrorKind::Protocol, "only a relay may send that".into())
             }
@@ -303,6 +320,8 @@ impl Audience {
         left_out
             .into_iter()
             .for_each(|copy| self.close(host, copy, ErrorKind::Unavailable, ONLY_ONCE.into()));
+        self.followers.poll(host);
+        self.answer_syncs(host);
         if needs_snapshot && !self.is_making_snapshot {
             self.send_snapshots(host);
         }
@@ -312,8 +331,9 @@ impl Audience {
         }
     }
 
-    /// Drops a snapshot that has grown old.
+    /// Drops a snapshot that has grown old, and what it kept for connections that have gone.
     pub fn expire(&mut self, host: &impl Host) {
+        self.followers.retain(|copy| self.sessions.contains_key(&copy));
         let is_old = |made_us| host.now_us().saturating_sub(made_us) > host.limits().reuse_us;
         self.snapshot.take_if(|it| self.is_snapshot_stale || is_old(it.made_us));
     }
@@ -324,11 +344,42 @@ impl Audience {
         self.sessions.values_mut().for_each(|session| session.keep_alive(host, &heartbeat));
     }
 
-    /// Tells a live copy that what is visible answers its `Sync`.
+    /// Tells a live copy that what is visible answers its `Sync`, once it has been sent its inbox as far as that is known.
     pub fn synced(&mut self, host: &mut impl Host, copy: CopyId, id: u64, mended_upto: u64) {
-        self.snapshot.take_if(|snapshot| snapshot.mended_upto < mended_upto);
-        self.send_feed(host);
-        self.sessions.entry(copy).and_modify(|session| session.answer_sync(host, id, mended_upto));
+        self.followers.hold(copy, (id, mended_upto));
+        self.answer_syncs(host);
+    }
+
+    fn answer_syncs(&mut self, host: &mut impl Host) {
+        let is_live = |copy| self.sessions.get(&copy).is_some_and(Session::is_live);
+        for (copy, (id, mended_upto)) in self.followers.release(is_live) {
+            self.snapshot.take_if(|snapshot| snapshot.mended_upto < mended_upto);
+            self.send_feed(host);
+            self.sessions.entry(copy).and_modify(|session| session.answer_sync(host, id, mended_upto));
+        }
+    }
+
+    /// Whether a connection follows an inbox.
+    pub fn follows_inbox(&self, copy: CopyId) -> bool {
+        self.followers.has(copy)
+    }
+
+    /// Whether the page of a [reading](Host::read_inbox) is still wanted.
+    pub fn awaits_page(&self, copy: CopyId, ticket: u64) -> bool {
+        self.followers.awaits(copy, ticket)
+    }
+
+    /// Takes word that the record has grown.
+    pub fn record_grown(&mut self, growth: &Growth) {
+        self.followers.grown(growth);
+    }
+
+    /// Takes the page of a reading. It follows the feed, which has the edits that it speaks of if this node has.
+    pub fn page_read(&mut self, host: &mut impl Host, copy: CopyId, ticket: u64, page: Page) {
+        if let Some(message) = self.followers.read(copy, ticket, page) {
+            self.send_feed(host);
+            self.sessions.entry(copy).and_modify(|session| session.send(host, &message));
+        }
     }
 
     /// Tells every live copy that a digest will follow for what is visible.

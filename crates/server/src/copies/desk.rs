@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use loft_wire::Vector;
+use loft_wire::{Reading, Vector};
 
 use super::digests::Digests;
 use super::host::{Host, Limits, News};
 use super::intake::{Intake, Vetted};
+use super::readings::Readings;
 use super::sync::Syncs;
 use crate::context::Context;
 use crate::forks::Forks;
@@ -24,6 +25,7 @@ pub(super) struct Duties {
     pub intake: Intake,
     pub digests: Digests,
     pub syncs: BTreeMap<CopyId, Syncs>,
+    pub readings: Readings,
     /// The time that copies are told, as of the last input.
     pub time_us: u64,
 }
@@ -114,6 +116,10 @@ impl Host for Desk<'_> {
     fn ask_sync(&mut self, copy: CopyId, id: u64) {
         self.duties.intake.close(self.cx);
         self.duties.syncs.entry(copy).or_default().ask(self.cx, id);
+    }
+
+    fn read_inbox(&mut self, copy: CopyId, reading: Reading) {
+        self.duties.readings.ask(self.cx, copy, reading);
     }
 
     fn ask_snapshot(&mut self) {

@@ -1,7 +1,7 @@
 //! What serving copies needs from the node that does it, which is a server or a relay.
 
 use bytes::Bytes;
-use loft_wire::{ErrorKind, Forked, ToCopy, Vector, Writers};
+use loft_wire::{ErrorKind, Forked, Reading, ToCopy, Vector, Writers};
 
 use super::intake::Vetted;
 use crate::{CopyId, Entry};
@@ -53,6 +53,8 @@ pub trait Host {
     fn vet_later(&mut self, copy: CopyId, edits: Vec<Bytes>);
     /// Takes a copy's `Sync`, to be answered through [`Audience::synced`](super::Audience::synced).
     fn ask_sync(&mut self, copy: CopyId, id: u64);
+    /// Has a page of an inbox read, for [`Audience::page_read`](super::Audience::page_read).
+    fn read_inbox(&mut self, copy: CopyId, reading: Reading);
     /// Has a snapshot made that covers what is visible now, or that the feed still reaches back to, for
     /// [`Audience::snapshot_made`](super::Audience::snapshot_made).
     fn ask_snapshot(&mut self);

@@ -7,9 +7,11 @@ mod audience;
 mod desk;
 mod digests;
 mod feed;
+mod followers;
 mod host;
 mod intake;
 mod pace;
+mod readings;
 mod rhythm;
 mod session;
 mod spread;
@@ -18,7 +20,9 @@ mod sync;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use loft_wire::{ErrorKind, FeedItem, FromRelay, Hello, Position, ToCopy, ToRelay, ToServer, Vector};
+use loft_wire::{
+    ErrorKind, FeedItem, FromRelay, Growth, Hello, Page, Position, Reading, ToCopy, ToRelay, ToServer, Vector,
+};
 
 pub use self::audience::Audience;
 use self::desk::Duties;
@@ -30,7 +34,8 @@ pub(crate) use self::sync::{Inquiry, shares_for};
 use crate::context::Context;
 use crate::item::Item;
 use crate::replica::Merged;
-use crate::workers::LiveTask;
+use crate::settlement::Settlement;
+use crate::workers::{LiveTask, Progress};
 use crate::{CopyId, Entry};
 
 /// A batch this large may hold thousands of definitions.
@@ -53,6 +58,8 @@ pub(crate) struct Copies {
     spread: Spread,
     /// What its reports ask, for a `Sync` that cannot reach some site.
     question_us: Option<u64>,
+    /// When it last asked for a cut.
+    asked_cut_us: u64,
 }
 
 impl Copies {
@@ -129,6 +136,9 @@ impl Copies {
                     ToCopy::Relay(ToRelay::Least { copies: self.least_at_site(cx).unwrap_or(copies) });
                 self.duties.desk(cx).tell(copy, &message);
             }
+            ToServer::Relay(FromRelay::Read(reading)) if is_relay => {
+                self.duties.readings.ask(cx, copy, reading)
+            }
             message => self.audience.handle(&mut self.duties.desk_at(cx, time_us), copy, message),
         }
     }
@@ -193,23 +203,65 @@ impl Copies {
         self.audience.digest(&mut self.duties.desk(cx), id, digest);
     }
 
-    pub fn poll(&mut self, cx: &mut Context, time_us: u64) {
+    /// Takes the inboxes from what the trailing copy has reported.
+    pub fn recorded(&mut self, cx: &mut Context, progress: &mut Progress) {
+        let (inboxes, writers) = (std::mem::take(&mut progress.inboxes), progress.stirred.take());
+        if let Some(growth) = self.duties.readings.take(progress.place.epoch, inboxes, writers) {
+            self.audience.record_grown(&growth);
+            self.tell_relays(cx, Some(&growth));
+        }
+    }
+
+    fn tell_relays(&mut self, cx: &mut Context, latest: Option<&Growth>) {
+        for &relay in self.relays.keys().filter(|&&relay| self.audience.is_live(relay)) {
+            if let Some(growth) = self.duties.readings.news_for(relay, latest) {
+                self.duties.desk(cx).tell(relay, &ToCopy::Relay(ToRelay::Grown(growth)));
+            }
+        }
+    }
+
+    pub fn page_read(&mut self, cx: &mut Context, copy: CopyId, ticket: u64, page: Page) {
+        let desk = &mut self.duties.desk(cx);
+        match self.relays.contains_key(&copy) && self.audience.has(copy) {
+            true => desk.tell(copy, &ToCopy::Relay(ToRelay::Page { ticket, page })),
+            false => self.audience.page_read(desk, copy, ticket, page),
+        }
+    }
+
+    pub fn read_again(&mut self, copy: CopyId, reading: Reading) {
+        self.duties.readings.ask_again(copy, reading);
+    }
+
+    /// The edits (compact) that a `Sync` waits to have cut, and the time of the newest, if it is time to ask for that.
+    pub fn wanted_cut(&mut self, cx: &Context) -> Option<(Vector, u64)> {
+        let ledger = cx.replica.ledger();
+        let uncut = self.duties.syncs.values().filter_map(|syncs| syncs.uncut(cx));
+        let time_us = uncut.max().filter(|_| cx.since(self.asked_cut_us) >= cx.config.report_interval_us)?;
+        self.asked_cut_us = cx.now_us();
+        Some((ledger.compact(&ledger.vector), time_us))
+    }
+
+    pub fn poll(&mut self, cx: &mut Context, time_us: u64, settlement: &Settlement) {
         self.audience.poll_edits(&mut self.duties.desk_at(cx, time_us));
         self.audience.poll(&mut self.duties.desk(cx));
+        self.duties.readings.poll(cx, settlement);
         let loading = self.relays.keys().copied().filter(|&relay| self.audience.is_loading(relay));
         for relay in loading.collect::<Vec<_>>() {
             self.send_tally(cx, relay);
         }
     }
 
-    pub fn tick(&mut self, cx: &mut Context, time_us: u64, cut_off: bool) {
+    pub fn tick(&mut self, cx: &mut Context, time_us: u64, cut_off: bool, settlement: &Settlement) {
+        self.tell_relays(cx, None);
         let (load, is_crowded) = (self.load(), self.direct_room(cx) < 0);
         let Self { audience, duties, relays, spread, .. } = self;
         audience.expire(&duties.desk_at(cx, time_us));
         relays.retain(|&relay, _| audience.has(relay));
+        duties.readings.tick(|copy| relays.contains_key(&copy), |copy, it| audience.awaits_page(copy, it));
         let mut finished = Vec::new();
         duties.syncs.retain(|&copy, syncs| {
-            finished.extend(syncs.take_finished(cx, audience.is_live(copy)).map(|id| (copy, id)));
+            let record = (relays.contains_key(&copy) || audience.follows_inbox(copy)).then_some(settlement);
+            finished.extend(syncs.take_finished(cx, record, audience.is_live(copy)).map(|id| (copy, id)));
             audience.has(copy) && !syncs.is_empty()
         });
         self.question_us = sync::next_question(cx, self.question_us, duties.syncs.values());

@@ -15,8 +15,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use loft_wire::{
-    Forked, HEARTBEAT_US, Hello, Last, MAX_AHEAD_US, MAX_LIST_ITEMS, MAX_TIME_US, Position, ToCopy, ToServer,
-    Vector,
+    Author, Forked, HEARTBEAT_US, Hello, InboxRequest, Last, MAX_AHEAD_US, MAX_LIST_ITEMS, MAX_TIME_US,
+    Position, ToCopy, ToServer, Vector, Whose,
 };
 
 use super::host::{Host, News};
@@ -40,6 +40,8 @@ pub(super) enum Stage {
 
 pub(super) struct Session {
     id: CopyId,
+    /// Whom its secret stands for. The driver has checked that.
+    pub user: Author,
     pub is_relay: bool,
     pub is_second: bool,
     pub stage: Stage,
@@ -76,6 +78,9 @@ pub(super) fn message_bytes(message: &ToServer) -> usize {
             ENTRY_BYTES + edits.iter().map(|edit| ENTRY_BYTES + edit.len()).sum::<usize>()
         }
         ToServer::After(vector) | ToServer::Has(vector) => ENTRY_BYTES * (1 + vector.iter().len()),
+        ToServer::Inbox(InboxRequest::Follow { whose: Whose::Writers(writers), .. }) => {
+            ENTRY_BYTES + size_of_val(&writers[..])
+        }
         _ => ENTRY_BYTES,
     }
 }
@@ -84,6 +89,7 @@ impl Session {
     pub fn new(host: &impl Host, id: CopyId, hello: Hello, is_relay: bool) -> Self {
         Self {
             id,
+            user: Author::of_secret(&hello.secret),
             is_relay,
             is_second: hello.is_second,
             stage: Stage::Waiting { have: hello.have, needs: hello.needs },

@@ -6,6 +6,9 @@
 //! release of a cut that covers every definition and removal then visible, with every earlier edit, which can
 //! change what a removal keeps. It also waits until any doubt about a fork among those has been audited.
 //!
+//! For a relay, or a copy that follows an inbox, it also waits until this server's record has every edit then visible. It asks
+//! the arbiter for that cut, which would otherwise come a grace period later.
+//!
 //! A server that gets no such reports from some site puts a *question* in its own. Any peer that reaches every
 //! site answers with what it would wait for, had the request come to it, once it shows all that. A peer that cannot puts a question in turn,
 //! and meanwhile gives the *share* of each site that it does reach. Shares of every site, counted by one roster, are an answer too.
@@ -18,10 +21,13 @@ use crate::forks::Forks;
 use crate::item::BySource;
 use crate::ledger::Reach;
 use crate::message::Share;
+use crate::settlement::Settlement;
 
 enum Stage {
     Fetching(Inquiry),
     Settling(Reach),
+    /// Until this server's record has what the visible edits came to.
+    Recording,
     /// Until no doubt is open, or an audit that began after this stage did has ended, and no patch has undone it.
     Trusting {
         until_audits: u64,
@@ -44,9 +50,15 @@ impl Syncs {
         *(if self.is_empty() { &mut self.in_hand } else { &mut self.next }) = Some(Sync::new(cx, id));
     }
 
-    /// The id of a request that the visible items answer, if the copy is being sent them.
-    pub fn take_finished(&mut self, cx: &Context, is_live: bool) -> Option<u64> {
-        let finished = self.in_hand.take_if(|sync| sync.is_done(cx) && is_live)?;
+    /// The time of the newest edit that the record must have for the request in hand, unless a cut has all of those.
+    pub fn uncut(&self, cx: &Context) -> Option<u64> {
+        let edits = self.in_hand.as_ref()?.unrecorded.as_ref()?;
+        (!cx.replica.ledger().rulings.last_cut().covers(edits)).then_some(edits.time_us)
+    }
+
+    /// The id of a request that the visible items answer, if the copy is being sent them. `record` is given if it must too.
+    pub fn take_finished(&mut self, cx: &Context, record: Option<&Settlement>, is_live: bool) -> Option<u64> {
+        let finished = self.in_hand.take_if(|sync| sync.is_done(cx, record) && is_live)?;
         self.in_hand = self.next.take();
         Some(finished.id)
     }
@@ -57,15 +69,17 @@ struct Sync {
     /// The last batch of this server's stream then, by which it has the edits that the copy sent before.
     own_seq: u64,
     stage: Stage,
+    /// The edits that the record must have, once they are known.
+    unrecorded: Option<Reach>,
 }
 
 impl Sync {
     fn new(cx: &Context, id: u64) -> Self {
         let own_seq = cx.replica.accepted().get(cx.stream);
-        Self { id, own_seq, stage: Stage::Fetching(Inquiry::new(cx.now_us())) }
+        Self { id, own_seq, stage: Stage::Fetching(Inquiry::new(cx.now_us())), unrecorded: None }
     }
 
-    fn is_done(&mut self, cx: &Context) -> bool {
+    fn is_done(&mut self, cx: &Context, record: Option<&Settlement>) -> bool {
         let ledger = cx.replica.ledger();
         loop {
             self.stage = match &mut self.stage {
@@ -73,9 +87,17 @@ impl Sync {
                     if inquiry.shown(cx).is_none() || ledger.vector.get(cx.stream) < self.own_seq {
                         return false;
                     }
+                    self.unrecorded = record.map(|_| ledger.reach());
                     Stage::Settling(ledger.settling.clone())
                 }
-                Stage::Settling(reach) if ledger.rulings.released.covers(reach) => {
+                Stage::Settling(reach) if ledger.rulings.released.covers(reach) => Stage::Recording,
+                Stage::Recording => {
+                    if record
+                        .zip(self.unrecorded.as_ref())
+                        .is_some_and(|(it, edits)| !it.has_recorded(cx, edits))
+                    {
+                        return false;
+                    }
                     Stage::Trusting { until_audits: ledger.doubts.audits + 2 }
                 }
                 Stage::Settling(_) => return false,

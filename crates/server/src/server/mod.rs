@@ -96,12 +96,14 @@ impl Server {
         mut cx: Context,
         shelf: Shelf,
         feed: Feed,
-        progress: Progress,
+        mut progress: Progress,
         consensus: Vec<Bytes>,
         runs: Runs,
         is_founder: bool,
     ) -> Self {
         cx.replica.doubts_mut().audited_upto = cx.replica.visible().rulings;
+        let mut copies = Copies::new(feed);
+        copies.recorded(&mut cx, &mut progress);
         Self {
             clock: Clock::new(&cx),
             join: Some(Join::new(&cx)),
@@ -112,7 +114,7 @@ impl Server {
             register_version: 0,
             next_roster: None,
             failure: None,
-            copies: Copies::new(feed),
+            copies,
             embargo: None,
             gaps: Gaps::default(),
             supply: Supply::default(),
@@ -270,6 +272,9 @@ impl Server {
                 .send_each(|_, peer| peer == arbiter, &Message::Spool { id, purpose: Purpose::Judge, spool }),
             Message::Spool { id, purpose: Purpose::Refill, spool } => self.refill.answered(from, id, spool),
             Message::Spool { id, spool, .. } => self.settlement.read_there(cx, from, id, spool),
+            Message::AskCut { vector, time_us } => {
+                self.office.iter_mut().for_each(|office| office.ask_cut(cx, &vector, time_us))
+            }
             Message::Change(change) => {
                 if let Some(office) = &mut self.office {
                     office.request(change);
@@ -356,7 +361,12 @@ impl Server {
                 self.understudy_made(purpose, place, understudy, &forked)
             }
             Finished::Compared { differed } => self.compared(differed),
-            Finished::Progress(progress) => self.settlement.progressed(cx, progress),
+            Finished::Progress(mut progress) => {
+                self.copies.recorded(cx, &mut progress);
+                self.settlement.progressed(cx, progress)
+            }
+            Finished::Page { copy, ticket, page } => self.copies.page_read(cx, copy, ticket, page),
+            Finished::Outdated { copy, reading } => self.copies.read_again(copy, reading),
             Finished::Exported(loan) => self.supply.trailing_made(cx, loan),
         }
     }

@@ -70,7 +70,7 @@ impl Server {
         if self.cx.is_member() && ledger.rulings.released.time_us >= ledger.latest_us {
             self.quiet_us = time_us;
         }
-        self.copies.poll(&mut self.cx, time_us);
+        self.copies.poll(&mut self.cx, time_us, &self.settlement);
         if std::mem::take(&mut self.is_answered) || is_tick {
             self.gaps.poll(&mut self.cx);
         }
@@ -240,7 +240,16 @@ impl Server {
         if self.chain.arbiter().is_some() || self.chain.consensus().is_none() {
             cx.arbiter_known_us = cx.now_us();
         }
-        self.copies.tick(cx, self.clock.time_us(cx), cx.is_cut_off());
+        self.copies.tick(cx, self.clock.time_us(cx), cx.is_cut_off(), &self.settlement);
+        if let Some((vector, time_us)) = self.copies.wanted_cut(cx) {
+            match (&mut self.office, self.chain.arbiter()) {
+                (Some(office), _) => office.ask_cut(cx, &vector, time_us),
+                (None, Some(arbiter)) if arbiter != cx.config.me => {
+                    cx.send(arbiter, Message::AskCut { vector, time_us })
+                }
+                _ => {}
+            }
+        }
         if cx.is_member() {
             self.marks.tick(cx);
         }

@@ -1,10 +1,13 @@
-//! The trailing copy's volumes of past edits, each a blob in the data folder.
+//! The trailing copy's volumes, of past edits and of the record, each a blob in the data folder.
+//!
+//! It may lack some of its past edits. It never lacks any of its record.
 
 use std::collections::BTreeSet;
 use std::io;
 
 use bytes::Bytes;
 use loft_layout::{Library, Trailing, Volume};
+use loft_record::Record;
 use loft_store::{Error, Handle};
 
 const PREFIX: &str = "past-";
@@ -46,12 +49,28 @@ pub(super) fn read_volume(folder: &Handle, name: &str) -> Result<Option<Vec<u8>>
     folder.read_blob(&format!("{PREFIX}{name}"))
 }
 
+/// The volumes in a data folder, for any thread.
+pub struct Stacks(pub(crate) Handle);
+
+impl Library for Stacks {
+    fn read(&mut self, name: &str) -> io::Result<Vec<u8>> {
+        read_volume(&self.0, name).map_err(io::Error::other)?.ok_or(io::ErrorKind::NotFound.into())
+    }
+
+    fn write(&mut self, name: &str, contents: Vec<u8>) -> io::Result<()> {
+        self.0.write_blob(&format!("{PREFIX}{name}"), &contents).map_err(io::Error::other)
+    }
+}
+
 pub(super) struct Shelved {
     folder: Handle,
     names: BTreeSet<String>,
     /// Those of the trailing copy's checkpoint, oldest first, and of a copy that is being taken over.
     saved: Vec<String>,
     incoming: Vec<String>,
+    /// Those of the record, and of the record in the checkpoint.
+    recorded: Vec<String>,
+    saved_record: Vec<String>,
     /// Whether it may have volumes that nothing needs.
     is_untidy: bool,
     /// The trailing copy's oldest volume when it was last weeded.
@@ -63,16 +82,26 @@ fn names_in(trailing: &Trailing) -> impl DoubleEndedIterator<Item = &String> {
 }
 
 impl Shelved {
-    pub fn new(folder: Handle, saved: &Trailing) -> Self {
+    pub fn new(folder: Handle, saved: &Trailing, record: &Record) -> Self {
         let names =
             folder.blobs().into_iter().filter_map(|(name, _)| Some(name.strip_prefix(PREFIX)?.into()));
         let saved = names_in(saved).cloned().collect();
-        Self { names: names.collect(), folder, saved, incoming: Vec::new(), is_untidy: true, oldest: None }
+        let recorded = Vec::from_iter(record.volumes().cloned());
+        let (names, incoming, saved_record) = (names.collect(), Vec::new(), recorded.clone());
+        Self { names, folder, saved, incoming, recorded, saved_record, is_untidy: true, oldest: None }
+    }
+
+    /// Takes the record, whenever that has changed.
+    pub fn follow(&mut self, record: &Record) {
+        if !record.volumes().eq(&self.recorded) {
+            (self.recorded, self.is_untidy) = (record.volumes().cloned().collect(), true);
+        }
     }
 
     /// Notes that a checkpoint of this trailing copy is on disk.
     pub fn saved(&mut self, trailing: &Trailing) {
         (self.saved, self.is_untidy) = (names_in(trailing).cloned().collect(), true);
+        self.saved_record.clone_from(&self.recorded);
     }
 
     /// Takes the volumes of a copy that is to be taken over, in place of any other's.
@@ -84,9 +113,9 @@ impl Shelved {
         self.incoming.iter().all(|name| self.names.contains(name))
     }
 
-    /// The volumes of a trailing copy that it has.
+    /// The volumes of a trailing copy that it has, and those of the record.
     pub fn held_of(&self, trailing: &Trailing) -> Vec<String> {
-        names_in(trailing).filter(|&name| self.names.contains(name)).cloned().collect()
+        names_in(trailing).filter(|&name| self.names.contains(name)).chain(&self.recorded).cloned().collect()
     }
 
     fn lacks(&self, volume: &Volume) -> bool {
@@ -130,7 +159,8 @@ impl Shelved {
             return Ok(());
         }
         self.oldest = oldest.cloned();
-        let kept: BTreeSet<&String> = names_in(trailing).chain(&self.saved).chain(&self.incoming).collect();
+        let others = [&self.saved, &self.incoming, &self.recorded, &self.saved_record].into_iter().flatten();
+        let kept: BTreeSet<&String> = names_in(trailing).chain(others).collect();
         let mut dropped = self.names.extract_if(.., |name| !kept.contains(name));
         dropped.try_for_each(|name| self.folder.remove_blob(&format!("{PREFIX}{name}")))
     }
@@ -138,13 +168,13 @@ impl Shelved {
 
 impl Library for Shelved {
     fn read(&mut self, name: &str) -> io::Result<Vec<u8>> {
-        read_volume(&self.folder, name).map_err(io::Error::other)?.ok_or(io::ErrorKind::NotFound.into())
+        Stacks(self.folder.clone()).read(name)
     }
 
     fn write(&mut self, name: &str, contents: Vec<u8>) -> io::Result<()> {
         self.is_untidy = true;
         if self.names.insert(name.into()) {
-            self.folder.write_blob(&format!("{PREFIX}{name}"), &contents).map_err(io::Error::other)?;
+            Stacks(self.folder.clone()).write(name, contents)?;
         }
         Ok(())
     }

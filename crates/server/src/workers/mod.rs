@@ -1,9 +1,10 @@
-//! The work that takes time, in five lanes that may each run on a thread of their own.
+//! The work that takes time, in lanes that may each run on a thread of their own.
 //!
 //! A lane does its jobs in order, and gives one [`Done`] for each, or for several. Lanes share nothing
 //! but the data folder.
 
 mod archive;
+mod inboxes;
 mod judge;
 mod library;
 mod live;
@@ -15,10 +16,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use loft_layout::{Base, Layout, Ruling, Understudy, Writer};
-use loft_wire::Vector;
+use loft_record::Record;
+use loft_wire::{Page, Reading, Vector};
 
 pub(crate) use self::archive::{Archive, ArchiveTask, Read};
+pub(crate) use self::inboxes::{InboxTask, Pager};
 pub(crate) use self::judge::{Case, Cloned, Judge, JudgeTask, Judgement};
+pub use self::library::Stacks;
 pub(crate) use self::library::{Blobs, Past};
 pub(crate) use self::live::{Live, LiveTask};
 pub(crate) use self::log::{Condition, Log, LogTask, Synced};
@@ -46,15 +50,18 @@ pub enum Lane {
     Trailing,
     /// Keeps the arbiter's own layout, and makes rulings. Verdicts wait for this lane and the log's alone.
     Judge,
+    /// Reads inboxes from the record.
+    Inbox,
 }
 
 impl Lane {
     /// Every lane, in the order of the workers.
-    pub const ALL: [Lane; 5] = [Lane::Log, Lane::Archive, Lane::Live, Lane::Trailing, Lane::Judge];
+    pub const ALL: [Lane; 6] =
+        [Lane::Log, Lane::Archive, Lane::Live, Lane::Trailing, Lane::Judge, Lane::Inbox];
 
     /// A name for its thread.
     pub fn name(self) -> &'static str {
-        ["log", "archive", "live", "trailing", "judge"][self as usize]
+        ["log", "archive", "live", "trailing", "judge", "inbox"][self as usize]
     }
 }
 
@@ -65,6 +72,7 @@ pub(crate) enum Task {
     Live(LiveTask),
     Trailing(TrailingTask),
     Judge(JudgeTask),
+    Inbox(InboxTask),
 }
 
 /// Something for a [`Worker`] to do.
@@ -82,7 +90,7 @@ impl Job {
             Task::Log(task) => task.size_bytes(),
             Task::Archive(task) => task.size_bytes(),
             Task::Live(task) => task.size_bytes(),
-            Task::Trailing(_) => 0,
+            Task::Trailing(_) | Task::Inbox(_) => 0,
             Task::Judge(task) => task.size_bytes(),
         };
         Self { task, size_bytes: size_bytes.min(most_bytes) }
@@ -109,6 +117,7 @@ impl Job {
             Task::Live(_) => Lane::Live,
             Task::Trailing(_) => Lane::Trailing,
             Task::Judge(_) => Lane::Judge,
+            Task::Inbox(_) => Lane::Inbox,
         }
     }
 }
@@ -144,6 +153,8 @@ pub(crate) enum Finished {
     Compared { differed: bool },
     Progress(Progress),
     Exported(Arc<Loan>),
+    Page { copy: CopyId, ticket: u64, page: Page },
+    Outdated { copy: CopyId, reading: Reading },
 }
 
 /// Why a worker cannot go on. The server stops.
@@ -155,6 +166,7 @@ pub(crate) enum Machine {
     Live(Box<Live>),
     Trailing(Box<Settler>),
     Judge(Judge),
+    Inbox(Pager),
 }
 
 /// Does the jobs of one [`Lane`].
@@ -193,7 +205,7 @@ impl Worker {
         match self.machine.as_mut()? {
             Machine::Live(live) => Some(live.solved()),
             Machine::Trailing(settler) => Some(settler.layout()),
-            Machine::Log(_) | Machine::Archive(_) | Machine::Judge(_) => None,
+            Machine::Log(_) | Machine::Archive(_) | Machine::Judge(_) | Machine::Inbox(_) => None,
         }
     }
 
@@ -203,6 +215,12 @@ impl Worker {
             Machine::Live(live) => Some(live.solved()),
             _ => None,
         }
+    }
+
+    /// The record as of the last cut, and where its volumes are read, if this worker keeps the trailing copy.
+    pub fn record(&self) -> Option<(&Record, Stacks)> {
+        let Some(Machine::Trailing(settler)) = &self.machine else { return None };
+        Some(settler.record())
     }
 
     /// Shows `watcher` the trailing copy, and the rulings and batches that it has taken in, as soon as that is between
@@ -232,6 +250,7 @@ impl Machine {
                 (Machine::Live(live), Task::Live(task)) => results.extend(live.run(task)?),
                 (Machine::Trailing(settler), Task::Trailing(task)) => settler.run(task, results)?,
                 (Machine::Judge(judge), Task::Judge(task)) => results.extend(judge.run(task)?),
+                (Machine::Inbox(pager), Task::Inbox(task)) => results.push(pager.run(task)?),
                 _ => panic!("a job was given to another lane's worker"),
             }
         }

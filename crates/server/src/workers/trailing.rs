@@ -4,19 +4,21 @@
 //! so its batches are merged by time across their streams, a window at a time, and settled in steps. A
 //! batch's time is at least that of all it depends on, so each step takes in a causally closed set.
 //!
-//! A peer's copy takes this one's place only once its volumes of past edits are here too. Until then this one could make
+//! A peer's copy takes this one's place only once its volumes, of past edits and of the record, are here too. Until then this one could make
 //! them again, should the peer be lost.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use loft_layout::lost::Row;
 use loft_layout::{Edit, Layout, Settlement, Trailing};
+use loft_record::{Inboxes, Record};
 use loft_store::Handle;
 use loft_wire::{StreamId, Vector};
 use serde::{Deserialize, Serialize};
 
-use super::library::Shelved;
+use super::library::{Shelved, Stacks};
 use super::{Blobs, Failure, Finished, Past, Task, decode_ruling};
 use crate::item::{BySource, Cut, Decision, Item, Source};
 use crate::message::Purpose;
@@ -32,7 +34,7 @@ type KeyWatcher = Box<dyn FnMut(&str, &Layout, u64) + Send>;
 pub(crate) enum TrailingTask {
     /// Rulings or batches that were asked for. Any others are ignored.
     Take(Spool),
-    /// A copy to take over, and the peer that it is from.
+    /// A copy to take over, and the peer that it is from. One from no peer is this server's rebase, which keeps its record.
     Install(Option<usize>, Arc<Loan>),
     /// A volume from a peer.
     Shelve(Bytes),
@@ -75,6 +77,11 @@ pub(crate) struct Progress {
     pub incoming_rulings: u64,
     /// The peer whose copy has just been taken over.
     pub lender: Option<usize>,
+    /// The time up to which the record has what the edits in `place` came to.
+    pub recorded_us: u64,
+    pub inboxes: Inboxes,
+    /// The writers whose inboxes have changed since the last `Progress`, if that is known.
+    pub stirred: Option<BTreeSet<u64>>,
 }
 
 /// There is room for the items in `upto` and not in `after`, and no going on without `starved`'s next.
@@ -104,6 +111,10 @@ pub(crate) struct Settler {
     library: Shelved,
     window_bytes: usize,
     trailing: Trailing,
+    record: Record,
+    /// The bound of the last cut that has ended.
+    recorded_us: u64,
+    stirred: Option<BTreeSet<u64>>,
     place: Place,
     cutting: Option<Cutting>,
     /// The rulings after the one in hand.
@@ -118,9 +129,18 @@ pub(crate) struct Settler {
 }
 
 impl Settler {
-    pub fn new(folder: Handle, window_bytes: usize, trailing: Trailing, place: Place) -> Self {
+    pub fn new(
+        folder: Handle,
+        window_bytes: usize,
+        trailing: Trailing,
+        place: Place,
+        record: Record,
+    ) -> Self {
         Self {
-            library: Shelved::new(folder.clone(), &trailing),
+            library: Shelved::new(folder.clone(), &trailing, &record),
+            record,
+            recorded_us: trailing.bound(),
+            stirred: Some(BTreeSet::new()),
             folder,
             window_bytes,
             trailing,
@@ -139,6 +159,10 @@ impl Settler {
         self.trailing.layout()
     }
 
+    pub fn record(&self) -> (&Record, Stacks) {
+        (&self.record, Stacks(self.folder.clone()))
+    }
+
     pub fn progress(&self) -> Progress {
         let is_waiting = self.cutting.as_ref().is_some_and(|cutting| cutting.queues.is_empty());
         let past = self.library.past(&self.trailing, is_waiting);
@@ -150,6 +174,9 @@ impl Settler {
             past,
             incoming_rulings,
             lender: None,
+            recorded_us: self.recorded_us,
+            inboxes: self.record.inboxes(),
+            stirred: None,
         }
     }
 
@@ -196,7 +223,7 @@ impl Settler {
         let lender = self.take_over(results)?;
         self.library.weed(&self.trailing)?;
         self.make_understudy(results);
-        let progress = Progress { lender, ..self.progress() };
+        let progress = Progress { lender, stirred: self.stirred.replace(BTreeSet::new()), ..self.progress() };
         results.extend([Finished::Blobs(Blobs::of(&self.folder)), Finished::Progress(progress)]);
         Ok(())
     }
@@ -215,8 +242,13 @@ impl Settler {
         self.trailing = Trailing::load(&loan.checkpoint.trailing)?;
         (self.place, self.cutting) = (loan.checkpoint.place.clone(), None);
         self.rulings.clear();
+        if lender.is_some() {
+            self.record.clone_from(&loan.checkpoint.record);
+            self.library.follow(&self.record);
+        }
+        (self.recorded_us, self.stirred) = (self.trailing.bound(), None);
         self.export(results);
-        self.save(&loan.checkpoint, results)?;
+        self.save(&self.checkpoint_of(loan.checkpoint.trailing.clone()), results)?;
         Ok(lender)
     }
 
@@ -228,9 +260,11 @@ impl Settler {
     }
 
     fn checkpoint(&self) -> Option<TrailingCheckpoint> {
-        let checkpoint =
-            || TrailingCheckpoint { place: self.place.clone(), trailing: self.trailing.checkpoint().into() };
-        self.cutting.is_none().then(checkpoint)
+        self.cutting.is_none().then(|| self.checkpoint_of(self.trailing.checkpoint().into()))
+    }
+
+    fn checkpoint_of(&self, trailing: Bytes) -> TrailingCheckpoint {
+        TrailingCheckpoint { place: self.place.clone(), trailing, record: self.record.clone() }
     }
 
     fn export(&mut self, results: &mut Vec<Finished>) {
@@ -286,8 +320,9 @@ impl Settler {
             let can_end =
                 |it: &mut Cutting| it.queues.is_empty() && self.library.lacked_by_cut(&self.trailing) == 0;
             if let Some(Cutting { cut, number, loaded, .. }) = self.cutting.take_if(can_end) {
-                let Settlement { corrections, overdue, belated, .. } =
+                let Settlement { corrections, overdue, belated, rows } =
                     self.trailing.cut(cut.bound_us, cut.retention, &mut self.library)?;
+                self.write_record(rows, &cut)?;
                 self.place.done = loaded;
                 self.place.done.rulings = number;
                 self.place.outcomes.push(Arc::new(Outcome { number, corrections, overdue, belated }));
@@ -304,11 +339,23 @@ impl Settler {
         }
     }
 
+    fn write_record(&mut self, rows: Vec<Row>, cut: &Cut) -> Result<(), Failure> {
+        self.recorded_us = self.trailing.bound();
+        if let Some(terms) = cut.terms {
+            let (layout, library) = (self.trailing.layout(), &mut self.library);
+            let writers = self.record.write(rows, layout, self.recorded_us, terms, library)?;
+            self.stirred.iter_mut().for_each(|all| all.extend(writers.iter().map(|writer| writer.get())));
+            self.library.follow(&self.record);
+        }
+        Ok(())
+    }
+
     fn begin(&mut self, decision: &Decision) -> Result<(), Failure> {
         if let Some(watcher) = &mut self.key_watcher {
             let writes = decision.changes.iter().flat_map(|change| &change.writes);
             writes.for_each(|write| watcher(&write.key, self.trailing.layout(), decision.number));
         }
+        decision.cut.inspect(|cut| self.trailing.set_watching(cut.terms.is_some()));
         self.trailing.note(&decode_ruling(&decision.ruling)?);
         self.place.judged.join(&decision.deps);
         self.place.outcomes.retain(|outcome| outcome.number > decision.released);

@@ -1,6 +1,7 @@
 //! The plainest copy that speaks the protocol. It never reconnects by itself.
 
 use loft_layout::{Edit, Layout, Request, Value, Verdict, Writer};
+use loft_record::Inbox;
 use loft_wire::{Decoder, ErrorKind, FeedItem, Hello, ToCopy, ToServer, Unpacker, Vector};
 
 pub fn create(shape: &str, x: i64) -> Request {
@@ -23,6 +24,10 @@ pub struct Copy {
     pub writer: Writer,
     /// The further writers that its hello names.
     pub other_writers: Vec<u64>,
+    pub secret: String,
+    /// The inbox that it follows, and what it has yet to say about that.
+    pub inbox: Option<Inbox>,
+    inbox_request: Option<ToServer>,
     pub layout: Layout,
     vector: Option<Vector>,
     mended_upto: u64,
@@ -52,6 +57,9 @@ impl Copy {
         Self {
             writer: Writer::from_random(writer),
             other_writers: Vec::new(),
+            secret: String::new(),
+            inbox: None,
+            inbox_request: None,
             layout: Layout::new(),
             vector: None,
             mended_upto: 0,
@@ -93,10 +101,11 @@ impl Copy {
     pub fn dial(&mut self, server: usize, id: u64) -> Hello {
         (self.connection, self.decoder, self.error) = (Some((server, id)), Decoder::default(), None);
         (self.is_caught_up, self.sent_seq) = (false, 0);
+        self.inbox_request = None;
         self.vector.take_if(|_| std::mem::take(&mut self.must_reload));
         let (writers, have) = ([&[self.writer.get()], &self.other_writers[..]].concat(), self.vector.clone());
         Hello {
-            secret: String::new(),
+            secret: self.secret.clone(),
             layout: "main".into(),
             writers,
             makers: Vec::new(),
@@ -107,6 +116,9 @@ impl Copy {
     }
 
     pub fn take_unsent(&mut self) -> Option<ToServer> {
+        if let Some(request) = self.inbox_request.take().filter(|_| self.connection.is_some()) {
+            return Some(request);
+        }
         let last_seq = self.unsaved.last()?.seq;
         (self.connection.is_some() && self.is_caught_up && last_seq > self.sent_seq).then(|| {
             let sent_seq = std::mem::replace(&mut self.sent_seq, last_seq);
@@ -136,6 +148,11 @@ impl Copy {
             ToCopy::CaughtUp => {
                 self.unsaved.iter().for_each(|edit| _ = self.layout.apply(edit));
                 self.is_caught_up = true;
+                self.inbox_request = self.inbox.as_mut().map(Inbox::follow);
+            }
+            ToCopy::Inbox { id, page } => {
+                let taken = self.inbox.as_mut().unwrap().take(id, page).unwrap();
+                taken.into_iter().for_each(|(_, more)| self.inbox_request = Some(more));
             }
             ToCopy::Saved { prints, .. } => {
                 self.unsaved.retain(|edit| !prints.contains(&loft_wire::print(&edit.encode())))
@@ -145,7 +162,7 @@ impl Copy {
             ToCopy::Synced { mended_upto, .. } if self.mended_upto < mended_upto => self.must_reload = true,
             ToCopy::Synced { id, .. } => self.synced = id,
             ToCopy::Forked(forked) => self.forked = forked.writers,
-            ToCopy::Relay(loft_wire::ToRelay::Least { .. }) => {}
+            ToCopy::Relay(loft_wire::ToRelay::Least { .. } | loft_wire::ToRelay::Grown(_)) => {}
             ToCopy::Crowded => (self.error, self.connection) = (Some(ErrorKind::Unavailable), None),
             message @ (ToCopy::Relay(_) | ToCopy::Nodes(_) | ToCopy::Has(_)) => {
                 panic!("a copy was sent {message:?}")

@@ -9,6 +9,7 @@ mod dates;
 mod disk;
 mod forks;
 mod history;
+mod inbox;
 mod lasting;
 mod members;
 mod overdue;

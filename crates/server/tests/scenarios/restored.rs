@@ -9,7 +9,14 @@ use crate::copy::{create, set};
 fn seed(id: u64) -> Seed {
     let mut layout = Layout::new();
     layout.author(Writer::from_random(99), SECOND, &create("A", 1)).unwrap();
-    Seed::new(id, 1, &layout, [("releases/first".into(), id.to_string().into())].into_iter()).unwrap()
+    Seed::new(
+        id,
+        1,
+        &layout,
+        Default::default(),
+        [("releases/first".into(), id.to_string().into())].into_iter(),
+    )
+    .unwrap()
 }
 
 /// Checks that an edit settles on the restored layout at every server, and that each has the restored register.

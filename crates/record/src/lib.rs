@@ -1,0 +1,40 @@
+//! The record of what settlement has found, and each user's inbox of it. It has no I/O and no clock.
+//!
+//! ```text
+//! a cut's rows ── Record::write ── a series for each topic ── Inboxes::page ── Inbox::take ── entries
+//! ```
+//!
+//! A [`Record`] is a function of the cuts, so every server has the same one, in the same volumes. Nothing in it is ever
+//! rewritten: an entry is closed by a later row, and whole volumes pass the retention.
+
+mod entries;
+mod inbox;
+mod open;
+mod pages;
+mod record;
+mod series;
+
+pub use entries::{OpenEntry, Side};
+pub use inbox::{Change, Inbox};
+pub use pages::Inboxes;
+pub use record::{Record, Terms};
+
+/// How long the record and the history last.
+pub const RETENTION_DAYS: u64 = 400;
+/// The same in microseconds.
+pub const RETENTION_US: u64 = RETENTION_DAYS * 24 * 3600 * 1_000_000;
+
+/// Why a part of the record cannot be read or written.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The library failed, or lacks a volume.
+    #[error("cannot read or write a volume of the record: {0}")]
+    Library(#[from] std::io::Error),
+    /// Some rows are not what this program writes.
+    #[error("cannot use rows of the record: {0}")]
+    Decode(#[from] postcard::Error),
+}
+
+fn encode(value: &impl serde::Serialize) -> bytes::Bytes {
+    postcard::to_stdvec(value).expect("rows are plain data").into()
+}

@@ -1,0 +1,165 @@
+//! Which entries are open, and for whom. It turns the rows that may close something into the entries that they do close,
+//! so that an ordinary edit leaves nothing in the record.
+//!
+//! Memory is bounded by [`MAX_ENTRIES`]. An older entry stays in its inboxes, and is then closed only by hand.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use loft_layout::lost::{Closing, Entry, Key, Work};
+use loft_layout::{Field, Id, Priority, Writer, WrittenBy};
+use loft_wire::Author;
+use serde::{Deserialize, Serialize};
+
+use crate::Side;
+
+const MAX_ENTRIES: usize = 500_000;
+
+/// An entry, and the writer that it is filed under.
+pub(crate) type Closed = (Writer, Key, Side);
+
+/// Who a later write must be by, to close an entry. Many people may share the cluster's secret.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Person {
+    User(Author),
+    Writer(Writer),
+}
+
+impl Person {
+    fn of(writer: Writer) -> Self {
+        let user = Author::of_writer(writer.get()).filter(|&user| user != Author::SECRET);
+        user.map_or(Self::Writer(writer), Self::User)
+    }
+}
+
+fn have_one_user(a: Writer, b: Writer) -> bool {
+    Author::of_writer(a.get()) == Author::of_writer(b.get())
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Opening {
+    loser: Writer,
+    winner: Option<Writer>,
+    /// The sides that have yet to close it.
+    is_open_for: [bool; 2],
+    attribute: Option<(Id, Field)>,
+    time_us: u64,
+}
+
+impl Opening {
+    fn people(&self) -> impl Iterator<Item = (Writer, Side)> + use<> {
+        [(self.loser, Side::Loser)].into_iter().chain(self.winner.map(|winner| (winner, Side::Winner)))
+    }
+}
+
+/// The writers who are told of an entry. One who has displaced their own work is told once.
+pub(crate) fn people_of(entry: &Entry) -> impl Iterator<Item = (Writer, Side)> + use<> {
+    Opening::of(entry, 0).people()
+}
+
+impl Opening {
+    fn of(entry: &Entry, time_us: u64) -> Self {
+        let winner = entry.winner.map(|it| it.writer()).filter(|&winner| winner != entry.loser());
+        let attribute = match &entry.work {
+            Work::Write { shape, field, .. } => Some((shape.identity(), field.clone())),
+            _ => None,
+        };
+        Self { loser: entry.loser(), winner, is_open_for: [true, winner.is_some()], attribute, time_us }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Stored {
+    /// The oldest work first.
+    entries: BTreeMap<(Priority, Key), Opening>,
+    /// Entries for work up to this one may have been left out for lack of room.
+    crowded_out: Option<Priority>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(from = "Stored")]
+pub(crate) struct Open {
+    stored: Stored,
+    /// The lost writes.
+    writes: BTreeSet<(Id, Field, Person, Priority)>,
+}
+
+impl From<Stored> for Open {
+    fn from(stored: Stored) -> Self {
+        let writes = stored.entries.iter().filter_map(|(&(id, _), opening)| write_of(id, opening)).collect();
+        Self { stored, writes }
+    }
+}
+
+impl Serialize for Open {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.stored.serialize(serializer)
+    }
+}
+
+fn write_of(id: Priority, opening: &Opening) -> Option<(Id, Field, Person, Priority)> {
+    opening.attribute.clone().map(|(shape, field)| (shape, field, Person::of(opening.loser), id))
+}
+
+impl Open {
+    /// Returns the entries of an earlier entry with its key, which it takes the place of.
+    pub fn open(&mut self, entry: &Entry, time_us: u64) -> Vec<Closed> {
+        let (replaced, opening) = (self.close(entry.key()), Opening::of(entry, time_us));
+        self.writes.extend(write_of(entry.id, &opening));
+        self.stored.entries.insert((entry.id, entry.key()), opening);
+        replaced
+    }
+
+    pub fn named(&mut self, first: Priority, last: Priority) -> Vec<Closed> {
+        let later = self.stored.entries.range((first, Key::Work(first))..).map(|(&(_, key), _)| key);
+        let named = later.take_while(|key| key.priority() <= last).filter(|key| matches!(key, Key::Work(_)));
+        Vec::from_iter(named).into_iter().flat_map(|key| self.close(key)).collect()
+    }
+
+    pub fn wrote(&mut self, shape: Id, field: Field, write: Priority) -> Vec<Closed> {
+        let at = |priority| (shape, field.clone(), Person::of(write.writer()), priority);
+        let earlier = self.writes.range(at(Priority::default())..at(write)).map(|&(.., id)| Key::Work(id));
+        Vec::from_iter(earlier).into_iter().flat_map(|key| self.close(key)).collect()
+    }
+
+    /// Only the user who has a side may close it.
+    pub fn closed(&mut self, key: Key, closing: Closing, by: Writer) -> Vec<Closed> {
+        let is_theirs = |&(writer, side): &(Writer, Side)| {
+            have_one_user(writer, by) && [Closing::Restored, side.dismissal()].contains(&closing)
+        };
+        let Some(opening) = self.stored.entries.get_mut(&(key.priority(), key)) else {
+            let people = [(key.priority().writer(), Side::Loser), (by, Side::Winner)].into_iter();
+            let may_be_open = Some(key.priority()) <= self.stored.crowded_out;
+            return people
+                .filter(|it| may_be_open && is_theirs(it))
+                .map(|(it, side)| (it, key, side))
+                .collect();
+        };
+        let Some((writer, side)) = opening.people().find(is_theirs) else { return Vec::new() };
+        let is_last =
+            opening.people().all(|(_, other)| other == side || !opening.is_open_for[other as usize]);
+        if closing == Closing::Restored || is_last {
+            return self.close(key);
+        }
+        Vec::from_iter(std::mem::take(&mut opening.is_open_for[side as usize]).then_some((writer, key, side)))
+    }
+
+    /// Lets go of the entries that have passed the retention, and of the oldest that there is no room for.
+    pub fn forget(&mut self, upto_us: u64) {
+        while let Some((&(id, key), oldest)) = self.stored.entries.first_key_value() {
+            if oldest.time_us > upto_us {
+                if self.stored.entries.len() <= MAX_ENTRIES {
+                    return;
+                }
+                self.stored.crowded_out = self.stored.crowded_out.max(Some(id));
+            }
+            self.close(key);
+        }
+    }
+
+    fn close(&mut self, key: Key) -> Vec<Closed> {
+        let Some(opening) = self.stored.entries.remove(&(key.priority(), key)) else { return Vec::new() };
+        write_of(key.priority(), &opening).map(|write| self.writes.remove(&write));
+        let open = opening.people().filter(|&(_, side)| opening.is_open_for[side as usize]);
+        open.map(|(writer, side)| (writer, key, side)).collect()
+    }
+}

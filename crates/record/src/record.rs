@@ -1,0 +1,165 @@
+//! Writing a cut's rows into the record.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use loft_layout::lost::{Entry, Grave, Row};
+use loft_layout::{Id, Layout, Library, Writer};
+use serde::{Deserialize, Serialize};
+
+use crate::entries::{InboxRow, Lot};
+use crate::open::{Closed, Open, people_of};
+use crate::series::Series;
+use crate::{Error, Inboxes, encode};
+
+/// What the arbiter states with each cut, so that all servers keep the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Terms {
+    /// What cuts up to this time found has passed the retention.
+    pub forgotten_us: u64,
+    /// The most that the volumes may take, leaving out those of the inboxes. No entry is dropped for lack of room.
+    pub budget_bytes: u64,
+    /// How much of a topic is held in memory before it is bound into volumes.
+    pub run_bytes: u64,
+}
+
+/// What a series is about. New topics go at the end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum Topic {
+    /// [`InboxRow`]s, by the writer who is told.
+    Inboxes,
+    /// [`Grave`]s, by their shape's identity.
+    Graves,
+}
+
+/// The record, without its volumes' contents. Whoever has one must have all of those.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Record {
+    topics: BTreeMap<Topic, Arc<Series>>,
+    open: Open,
+}
+
+/// A key that sorts as identities do.
+fn key_of(id: Id) -> u128 {
+    let per_time = (u128::from(Id::MAX_WRITER) + 1) * (u128::from(Id::MAX_PART) + 1);
+    u128::from(id.time()) * per_time
+        + u128::from(id.writer_number()) * (u128::from(Id::MAX_PART) + 1)
+        + u128::from(id.part())
+}
+
+impl Record {
+    /// The names of its volumes.
+    pub fn volumes(&self) -> impl Iterator<Item = &String> {
+        self.topics.values().flat_map(|series| series.volumes())
+    }
+
+    /// All inboxes as they are now.
+    pub fn inboxes(&self) -> Inboxes {
+        Inboxes(self.topics.get(&Topic::Inboxes).cloned().unwrap_or_default())
+    }
+
+    /// Takes the rows of the cut that has settled a layout up to `bound_us`. Returns the writers whose inboxes it changes.
+    ///
+    /// The rule is a function of the set of edits, so a row closes an entry of its cut whichever comes first.
+    pub fn write(
+        &mut self,
+        rows: Vec<Row>,
+        layout: &Layout,
+        bound_us: u64,
+        terms: Terms,
+        library: &mut dyn Library,
+    ) -> Result<BTreeSet<Writer>, Error> {
+        let (mut entries, mut graves, mut closings) = (Vec::new(), BTreeMap::new(), Vec::new());
+        for row in rows {
+            match row {
+                Row::Lost(entry) => entries.push(*entry),
+                Row::Buried(grave) => _ = graves.insert(grave.shape.identity(), Arc::<Grave>::from(grave)),
+                Row::Named { .. } | Row::Wrote { .. } | Row::Closed { .. } => closings.push(row),
+            }
+        }
+        let buried = graves.iter().map(|(&shape, grave)| (key_of(shape), encode(grave)));
+        self.append(Topic::Graves, buried, bound_us, terms, library)?;
+        let is_unknown = |shape: &Id| !graves.contains_key(shape) && layout.shape_with(*shape).is_none();
+        let earlier = self.graves(entries.iter().flat_map(Entry::shapes).filter(is_unknown), library)?;
+        graves.extend(earlier.into_iter().map(|grave| (grave.shape.identity(), Arc::new(grave))));
+
+        let (mut replaced, mut opened) = (Vec::new(), BTreeMap::new());
+        for mut entry in entries {
+            entry.shapes().iter().filter_map(|shape| graves.get(shape)).for_each(|it| entry.recognise(it));
+            replaced.extend(self.open.open(&entry, bound_us));
+            opened.insert(entry.key(), entry);
+        }
+        let closed = Vec::from_iter(closings.into_iter().flat_map(|row| self.close(row)));
+        let closing = |(writer, key, side): Closed| (writer, InboxRow::Closed(key, side));
+        let lots = lots(opened.into_values(), &graves).map(|(writer, lot)| (writer, InboxRow::Opened(lot)));
+        let mut writers = BTreeSet::new();
+        let rows = replaced.into_iter().map(closing).chain(lots).chain(closed.into_iter().map(closing));
+        let rows = rows.inspect(|&(writer, _)| _ = writers.insert(writer));
+        let rows = rows.map(|(writer, row)| (writer.get().into(), encode(&row)));
+        self.append(Topic::Inboxes, rows, bound_us, terms, library)?;
+        self.keep_to(terms);
+        Ok(writers)
+    }
+
+    /// The graves that it has of some shapes.
+    pub fn graves(
+        &self,
+        shapes: impl IntoIterator<Item = Id>,
+        library: &mut dyn Library,
+    ) -> Result<Vec<Grave>, Error> {
+        let Some(series) = self.topics.get(&Topic::Graves) else { return Ok(Vec::new()) };
+        let found = series.find(shapes.into_iter().map(key_of).collect(), library)?;
+        found.iter().map(|body| Ok(postcard::from_bytes(body)?)).collect()
+    }
+
+    fn close(&mut self, row: Row) -> Vec<Closed> {
+        match row {
+            Row::Named { first, last } => self.open.named(first, last),
+            Row::Wrote { shape, field, write } => self.open.wrote(shape, field, write),
+            Row::Closed { key, closing, by } => self.open.closed(key, closing, by),
+            _ => Vec::new(),
+        }
+    }
+
+    fn append(
+        &mut self,
+        topic: Topic,
+        rows: impl Iterator<Item = (u128, Bytes)>,
+        time_us: u64,
+        terms: Terms,
+        library: &mut dyn Library,
+    ) -> Result<(), Error> {
+        Arc::make_mut(self.topics.entry(topic).or_default()).append(rows, time_us, terms.run_bytes, library)
+    }
+
+    fn keep_to(&mut self, terms: Terms) {
+        self.open.forget(terms.forgotten_us);
+        self.topics.values_mut().for_each(|series| Arc::make_mut(series).forget(terms.forgotten_us));
+        let spare = self.topics.iter_mut().filter(|(topic, _)| **topic != Topic::Inboxes);
+        let mut spare = Vec::from_iter(spare.map(|(_, series)| series));
+        while spare.iter().map(|series| series.bound_bytes()).sum::<u64>() > terms.budget_bytes
+            && let Some(largest) = spare.iter_mut().max_by_key(|series| series.bound_bytes())
+        {
+            Arc::make_mut(largest).drop_oldest_run();
+        }
+    }
+}
+
+/// Each writer's entries, with those about one deleted shape together.
+fn lots(
+    entries: impl Iterator<Item = Entry>,
+    graves: &BTreeMap<Id, Arc<Grave>>,
+) -> impl Iterator<Item = (Writer, Lot)> {
+    let mut lots = BTreeMap::new();
+    for entry in entries {
+        let grave = entry.shape().and_then(|shape| graves.get(&shape.identity()));
+        for (writer, side) in people_of(&entry) {
+            let about = grave.map_or(entry.id, |grave| grave.shape.identity());
+            let lot = || Lot { side, entries: Vec::new(), grave: grave.cloned() };
+            let place = (writer, side, grave.is_some(), about);
+            lots.entry(place).or_insert_with(lot).entries.push(entry.clone());
+        }
+    }
+    lots.into_iter().map(|((writer, ..), lot)| (writer, lot))
+}

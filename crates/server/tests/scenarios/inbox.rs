@@ -1,0 +1,187 @@
+//! The record, and the inboxes that copies read from it.
+
+use loft_layout::lost::{Closing, Work};
+use loft_layout::{Request, Value};
+use loft_record::{Inbox, Side};
+use loft_server::{Config, Lane, Notice};
+use loft_wire::{Author, Claims, ErrorKind, Role, Whose};
+
+use crate::cluster::{Cluster, SECOND};
+use crate::copy::{Copy, create, set};
+
+const ANN: Author = Author(1);
+const BOB: Author = Author(2);
+
+/// A few entries fill a run of volumes, and a page.
+fn small(config: &mut Config) {
+    (config.segment_bytes, config.window_bytes) = (4_000, 4_000);
+}
+
+/// Opens a user's copy, which follows an inbox.
+fn open_following(cluster: &mut Cluster, server: usize, user: Author, whose: Whose) -> usize {
+    let copy = cluster.copies.len();
+    cluster.copies.push(Copy::new(user.writer(copy as u64 + 1)));
+    let claims = Claims { author: user, role: Role::Editor, generation: 0, expires_s: 0, id: 0 };
+    cluster.copies[copy].secret = format!("{claims}.signature");
+    cluster.copies[copy].inbox = Some(Inbox::new(whose));
+    cluster.connect(copy, server);
+    cluster.until("the copy has caught up", |it| it.copies[copy].is_caught_up);
+    copy
+}
+
+fn open(cluster: &mut Cluster, server: usize, user: Author) -> usize {
+    open_following(cluster, server, user, Whose::User(user))
+}
+
+fn inbox(cluster: &Cluster, copy: usize) -> &Inbox {
+    cluster.copies[copy].inbox.as_ref().unwrap()
+}
+
+/// The lost writes in a copy's inbox.
+fn lost(cluster: &Cluster, copy: usize) -> Vec<(Side, String, Value)> {
+    let write = |it: &loft_record::OpenEntry| match &it.entry.work {
+        Work::Write { shape, field, value } => {
+            (it.side, format!("{}.{}", shape.name, field.name()), value.clone())
+        }
+        other => panic!("{other:?}"),
+    };
+    inbox(cluster, copy).entries().map(write).collect()
+}
+
+/// What a new copy of a user reads first.
+fn read_afresh(cluster: &mut Cluster, server: usize, user: Author) -> Vec<(Side, String, Value)> {
+    let copy = open(cluster, server, user);
+    cluster.until("the inbox is read", |it| inbox(it, copy).is_read());
+    lost(cluster, copy)
+}
+
+fn names(count: usize) -> impl Iterator<Item = String> {
+    (0..count).map(|index| format!("S{index}"))
+}
+
+/// Ann and Bob each write `x` of some new shapes, and Bob's writes are later.
+fn quarrel(cluster: &mut Cluster, [first, second]: [usize; 2], count: usize) -> [usize; 2] {
+    let [ann, bob] = [open(cluster, first, ANN), open(cluster, second, BOB)];
+    cluster.save(ann, Request::Batch(names(count).map(|name| create(&name, 0)).collect()));
+    cluster.sync(bob);
+    let all = |value| Request::Batch(names(count).map(|name| set(&format!("{name}.x"), value)).collect());
+    let time_us = cluster.time_us() + 1_000;
+    cluster.copies[ann].author(time_us, &all(1));
+    cluster.copies[bob].author(time_us + 1, &all(2));
+    [ann, bob, ann].into_iter().for_each(|copy| cluster.sync(copy));
+    [ann, bob]
+}
+
+fn close_all(cluster: &mut Cluster, copy: usize, of: usize, closing: Closing) {
+    let close = |it: &loft_record::OpenEntry| Request::Close { key: it.entry.key(), closing };
+    cluster.save(copy, Request::Batch(inbox(cluster, of).entries().map(close).collect()));
+    cluster.sync(copy);
+}
+
+#[test]
+fn loser_and_winner_have_one_entry_before_their_syncs_are_answered_and_at_any_server_later() {
+    let mut cluster = Cluster::new(3, 1);
+    let [ann, bob] = quarrel(&mut cluster, [0, 1], 1);
+    let told = |side| vec![(side, "S0.x".to_owned(), Value::Number(1))];
+    assert_eq!([lost(&cluster, ann), lost(&cluster, bob)], [told(Side::Loser), told(Side::Winner)]);
+    assert_eq!(read_afresh(&mut cluster, 2, ANN), told(Side::Loser));
+    assert_eq!(read_afresh(&mut cluster, 2, Author(3)), []);
+}
+
+#[test]
+fn each_side_is_closed_only_by_its_own_user_and_every_follower_hears_without_asking() {
+    let mut cluster = Cluster::new(3, 1);
+    let [ann, bob] = quarrel(&mut cluster, [0, 1], 2);
+    let (other_tab, stranger) = (open(&mut cluster, 2, ANN), open(&mut cluster, 2, Author(3)));
+    Closing::ALL.into_iter().for_each(|closing| close_all(&mut cluster, stranger, ann, closing));
+    close_all(&mut cluster, bob, ann, Closing::DismissedByLoser);
+    cluster.sync(ann);
+    assert_eq!([ann, bob, other_tab].map(|copy| lost(&cluster, copy).len()), [2; 3]);
+    close_all(&mut cluster, ann, ann, Closing::DismissedByLoser);
+    cluster.until("the other tab has heard", |it| lost(it, other_tab).is_empty());
+    assert_eq!(read_afresh(&mut cluster, 0, BOB).len(), 2);
+    close_all(&mut cluster, ann, bob, Closing::Restored);
+    cluster.until("the winner has heard", |it| lost(it, bob).is_empty());
+}
+
+#[test]
+fn a_user_cannot_follow_the_inbox_of_another() {
+    let mut cluster = Cluster::new(1, 1);
+    let [ann, _] = quarrel(&mut cluster, [0, 0], 1);
+    for whose in [Whose::User(ANN), Whose::Writers(vec![cluster.copies[ann].writer.get()])] {
+        let copy = open_following(&mut cluster, 0, BOB, whose);
+        cluster.until("it is refused", |it| it.copies[copy].error == Some(ErrorKind::Secret));
+        assert!(!inbox(&cluster, copy).is_read());
+    }
+}
+
+#[test]
+fn a_sync_asks_for_its_cut_and_does_not_wait_out_the_grace_period() {
+    let mut cluster = Cluster::tuned(3, 1, |config| config.grace_us = 3_600 * SECOND);
+    let [ann, _] = quarrel(&mut cluster, [0, 1], 1);
+    assert_eq!(lost(&cluster, ann).len(), 1);
+}
+
+#[test]
+fn a_server_that_has_lost_its_disk_answers_only_once_it_has_the_whole_record() {
+    let mut cluster = Cluster::tuned(1, 3, |config| {
+        small(config);
+        (config.disk_budget_bytes, config.checkpoint_bytes) = (20_000, 4_000);
+    });
+    let [ann, _] = quarrel(&mut cluster, [0, 1], 100);
+    for value in 0..300 {
+        cluster.save(ann, set("S0.y", value));
+    }
+    cluster.sync(ann);
+    cluster.wipe(2);
+    cluster.start(2);
+    cluster.nodes[2].stalled = Some(Lane::Trailing);
+    cluster.until("it serves", |it| it.status(2).serving);
+    let copy = open(&mut cluster, 2, ANN);
+    cluster.run(SECOND);
+    assert!(!inbox(&cluster, copy).is_read());
+    cluster.nodes[2].stalled = None;
+    cluster.until("the inbox is read", |it| inbox(it, copy).is_read());
+    assert!(cluster.noticed(2, |it| matches!(it, Notice::FetchedTrailing(_))));
+    assert_eq!((lost(&cluster, copy).len(), lost(&cluster, copy)), (100, lost(&cluster, ann)));
+}
+
+#[test]
+fn entries_outlast_a_restart_of_every_server_and_end_with_the_retention() {
+    let mut cluster = Cluster::tuned(1, 3, |config| {
+        small(config);
+        config.keep_record_us = 20 * SECOND;
+    });
+    quarrel(&mut cluster, [0, 1], 50);
+    cluster.servers().for_each(|server| cluster.crash(server));
+    cluster.servers().for_each(|server| cluster.start(server));
+    cluster.until("they serve", |it| it.servers().all(|server| it.status(server).serving));
+    assert_eq!(read_afresh(&mut cluster, 2, ANN).len(), 50);
+    cluster.run(21 * SECOND);
+    let copy = open(&mut cluster, 1, BOB);
+    cluster.save(copy, set("S0.y", 1));
+    cluster.sync(copy);
+    assert_eq!(read_afresh(&mut cluster, 1, ANN), []);
+    let (record, _) = cluster.parts(1).1[Lane::Trailing as usize].record().unwrap();
+    assert_eq!(record.volumes().count(), 0);
+}
+
+#[test]
+fn work_on_a_shape_that_was_deleted_many_volumes_ago_is_told_to_both_with_its_grave() {
+    let mut cluster = Cluster::tuned(1, 1, small);
+    let [ann, bob] = [ANN, BOB].map(|user| open(&mut cluster, 0, user));
+    cluster.save(bob, Request::Batch(names(200).map(|name| create(&name, 7)).collect()));
+    cluster.sync(ann);
+    cluster.copies[ann].connection = None;
+    for shape in names(200) {
+        cluster.save(bob, Request::Delete { shape });
+    }
+    cluster.sync(bob);
+    cluster.edit(ann, set("S0.y", 5));
+    cluster.connect(ann, 0);
+    [ann, bob].into_iter().for_each(|copy| cluster.sync(copy));
+    for (copy, side) in [(ann, Side::Loser), (bob, Side::Winner)] {
+        assert_eq!(lost(&cluster, copy), [(side, "S0.y".to_owned(), Value::Number(5))]);
+        assert_eq!(inbox(&cluster, copy).entries().next().unwrap().grave.as_ref().unwrap().shape.name, "S0");
+    }
+}
