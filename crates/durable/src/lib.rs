@@ -15,21 +15,17 @@
 //! # Ok::<(), std::io::Error>(())
 //! ```
 
-mod turn;
-
 use std::fs::{self, File, Permissions};
 use std::io;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
 use tempfile::NamedTempFile;
 
-pub use self::turn::Turn;
-
 const PREFIX: &str = ".loft-new-";
 
 /// The file that a path stands for, at the end of any links. It need not exist.
-pub fn target_of(path: &Path) -> io::Result<PathBuf> {
+fn target_of(path: &Path) -> io::Result<PathBuf> {
     let mut path = std::path::absolute(path)?;
     // The system refuses a loop here, and a link that it does not trust.
     path.try_exists()?;
@@ -37,6 +33,25 @@ pub fn target_of(path: &Path) -> io::Result<PathBuf> {
         path = path.with_file_name("").join(next);
     }
     Ok(path)
+}
+
+/// Writes a user's file, which keeps its owner and mode. A failure leaves it as it was. A device or a pipe is written
+/// through, as is an open file that has no name.
+pub fn write_over<T>(path: &Path, write: impl FnOnce(&File) -> io::Result<T>) -> io::Result<T> {
+    let old = path.metadata().ok();
+    if old.as_ref().is_some_and(|old| !old.is_file() || old.nlink() == 0) {
+        return write(&File::create(path)?);
+    }
+    let replacement = Replacement::with_permissions(path, Permissions::from_mode(0o666))?;
+    if let Some(old) = old {
+        // Only root may give a file away, and others only to a group of their own.
+        _ = fchown(replacement.file(), None, Some(old.gid()));
+        _ = fchown(replacement.file(), Some(old.uid()), None);
+        replacement.file().set_permissions(old.permissions())?;
+    }
+    let outcome = write(replacement.file())?;
+    replacement.commit()?;
+    Ok(outcome)
 }
 
 /// A file's next contents, beside it. A link to the file stays a link. Dropping it leaves the old file as it was.
@@ -74,9 +89,33 @@ impl Replacement {
         Ok(file)
     }
 
-    /// The same, under another name in that folder.
-    pub fn commit_as(self, path: &Path) -> io::Result<File> {
-        Self { path: target_of(path)?, ..self }.commit()
+    /// Gives the file its name, and destroys no other, whoever else is writing there. One that had the name
+    /// is moved to a free one, with `suffix` of its metadata added. Returns where those went.
+    pub fn commit_keeping(self, suffix: impl Fn(&fs::Metadata) -> String) -> io::Result<Vec<PathBuf>> {
+        self.file().sync_all()?;
+        let (mut file, mut kept) = (self.file, Vec::new());
+        loop {
+            file = match file.persist_noclobber(&self.path) {
+                Ok(_) => return File::open(folder_of(&self.path)?)?.sync_all().map(|()| kept),
+                Err(refusal) if refusal.error.kind() == io::ErrorKind::AlreadyExists => refusal.file,
+                Err(refusal) => return Err(refusal.error),
+            };
+            let moved = self.path.metadata().and_then(|old| {
+                let aside = reserve(&self.path, &suffix(&old))?;
+                fs::rename(&self.path, &aside).inspect_err(|_| _ = fs::remove_file(&aside)).map(|()| aside)
+            });
+            match moved {
+                // Another program has just moved it.
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                moved => kept.push(moved?),
+            }
+        }
+    }
+
+    /// Gives the file a free name, which is its own with a suffix. Returns that.
+    pub fn commit_beside(self, suffix: &str) -> io::Result<PathBuf> {
+        let path = reserve(&self.path, suffix)?;
+        Self { path: path.clone(), ..self }.commit().map(|_| path)
     }
 
     /// Removes those that a crash left in a folder, which nobody else may be writing in.
@@ -89,6 +128,20 @@ impl Replacement {
         }
         Ok(())
     }
+}
+
+/// Makes an empty file, called `PATH.SUFFIX` or else `PATH.SUFFIX-2` and so on, for its caller alone to replace.
+fn reserve(path: &Path, suffix: &str) -> io::Result<PathBuf> {
+    let mut name = path.with_added_extension(suffix);
+    for number in 2.. {
+        match File::create_new(&name) {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
+                name = path.with_added_extension(format!("{suffix}-{number}"));
+            }
+            made => return made.map(|_| name),
+        }
+    }
+    unreachable!("a folder has a free name")
 }
 
 fn folder_of(path: &Path) -> io::Result<&Path> {
@@ -112,6 +165,46 @@ mod tests {
         Replacement::private(&path("near")).unwrap().commit().unwrap();
         assert!(path("near").is_symlink() && path("far/link").is_symlink() && path("far/file").is_file());
         assert!(Replacement::private(&path("loop")).is_err());
+    }
+
+    #[test]
+    fn writing_over_a_linked_file_keeps_its_mode_and_a_failure_keeps_its_contents() {
+        let folder = tempfile::tempdir().unwrap();
+        let (file, link) = (folder.path().join("file"), folder.path().join("link"));
+        fs::write(&file, "old").unwrap();
+        fs::set_permissions(&file, Permissions::from_mode(0o662)).unwrap();
+        std::os::unix::fs::symlink("file", &link).unwrap();
+        let full =
+            |mut file: &File| file.write_all(b"half").and(Err::<(), _>(io::ErrorKind::StorageFull.into()));
+        assert!(write_over(&link, full).is_err());
+        assert_eq!(fs::read(&file).unwrap(), b"old");
+        write_over(&link, |mut file| file.write_all(b"new")).unwrap();
+        assert_eq!(
+            (fs::read(&file).unwrap(), file.metadata().unwrap().mode() & 0o777),
+            (b"new".into(), 0o662)
+        );
+        assert!(link.is_symlink());
+    }
+
+    #[test]
+    fn writers_that_race_for_one_name_all_keep_their_files() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("file");
+        let write = |number: u8| {
+            let replacement = Replacement::private(&path).unwrap();
+            replacement.file().write_all(&[number]).unwrap();
+            replacement.commit_keeping(|_| "old".into()).unwrap();
+        };
+        std::thread::scope(|scope| {
+            for first in (0..64).step_by(8) {
+                scope.spawn(move || (first..first + 8).for_each(write));
+            }
+        });
+        let files = fs::read_dir(folder.path()).unwrap().map(|it| fs::read(it.unwrap().path()).unwrap());
+        let mut contents = Vec::from_iter(files);
+        contents.sort();
+        assert_eq!(contents, Vec::from_iter((0..64).map(|number| vec![number])));
+        assert!(path.is_file());
     }
 
     #[test]

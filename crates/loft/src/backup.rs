@@ -1,15 +1,14 @@
-//! `loft backup` and `loft restore`. A file takes a backup's name only once it is checked and on disk, and never
-//! from a backup that has something which it lacks.
+//! `loft backup` and `loft restore`. A file takes a backup's name only once it is checked and on disk, and no
+//! earlier backup is ever destroyed.
 
 use std::io::{Seek, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use loft_cluster::ClusterFile;
-use loft_durable::{Replacement, Turn, target_of};
-use loft_layout::Layout;
+use loft_durable::Replacement;
 use loft_node::Restore;
 use loft_release::backup::{Backup, Manifest};
 use tokio::time::timeout;
@@ -33,7 +32,7 @@ enum Action {
     Create {
         #[command(flatten)]
         target: Target,
-        /// The file to write. If an earlier backup there has something that the new one lacks, the new one is FILE.1
+        /// The file to write. An earlier backup there is kept, as FILE.TIME
         file: PathBuf,
     },
     /// Check that a backup is whole and that its layout comes to its digest, with no cluster
@@ -61,22 +60,22 @@ pub struct RestoreArgs {
 
 #[tokio::main]
 pub async fn run(args: Args) -> Result<ExitCode> {
-    let (backup, is_in_place) = match args.action {
+    let backup = match args.action {
         Action::Create { target, file } => {
             create(target, &file).await.with_context(|| format!("cannot back up to {}", file.display()))?
         }
-        Action::Verify { file } => {
-            (Backup::open(&file).and_then(|backup| backup.layout().map(|_| backup))?, true)
-        }
+        Action::Verify { file } => Backup::open(&file).and_then(solved)?,
     };
     print(describe(&backup.manifest))?;
-    Ok(exit_status(is_in_place && backup.manifest.is_whole()))
+    Ok(exit_status(backup.manifest.is_whole()))
 }
 
-/// Returns the backup, and whether it has the name that was asked for.
-async fn create(target: Target, path: &Path) -> Result<(Backup, bool)> {
+fn solved(backup: Backup) -> Result<Backup> {
+    backup.layout().map(|_| backup)
+}
+
+async fn create(target: Target, path: &Path) -> Result<Backup> {
     ensure!(!path.exists() || Backup::is_one(path)?, "that file exists, and is not a backup");
-    let path = &if path.is_symlink() { target_of(path)? } else { path.to_owned() };
     let replacement = Replacement::private(path)?;
     let mut answer = target.open_for_history().await?.call(|node| node.get("backup")).await?;
     let stopped = "the server stopped sending it";
@@ -84,31 +83,23 @@ async fn create(target: Target, path: &Path) -> Result<(Backup, bool)> {
         replacement.file().write_all(&chunk)?;
     }
     replacement.file().rewind()?;
-    let backup = Backup::check(replacement.file().try_clone()?).and_then(|it| Ok((it.layout()?, it)));
-    let (layout, backup) = backup.context("the server's answer is unusable")?;
-    let (_turn, mut place) = (Turn::beside(path)?, path.to_owned());
-    for number in 1.. {
-        let Some(reason) = reason_to_keep(&place, &backup.manifest, &layout)? else { break };
-        eprintln!("loft: {} stays as it is: {}", place.display(), printable(&reason));
-        place = path.with_added_extension(number.to_string());
+    let backup = Backup::check(replacement.file().try_clone()?).and_then(solved);
+    let backup = backup.context("the server's answer is unusable")?;
+    if backup.manifest.is_whole() || !path.exists() {
+        let suffix = |old: &std::fs::Metadata| stamp(old.modified().unwrap_or(SystemTime::UNIX_EPOCH));
+        for kept in replacement.commit_keeping(suffix)? {
+            eprintln!("loft: the earlier backup is now {}", kept.display());
+        }
+    } else {
+        let place = replacement.commit_beside(&stamp(SystemTime::now()))?;
+        eprintln!("loft: the new backup lacks something, so it is {}", place.display());
     }
-    replacement.commit_as(&place)?;
-    if place != *path {
-        eprintln!("loft: the new backup is {}", place.display());
-    }
-    Ok((backup, place == *path))
+    Ok(backup)
 }
 
-/// Why a file must not be replaced by a new backup, if it must not.
-fn reason_to_keep(path: &Path, new: &Manifest, layout: &Layout) -> Result<Option<String>> {
-    if !path.exists() {
-        return Ok(None);
-    }
-    Ok(match Backup::open(path) {
-        Ok(old) => old.advantage_over(new, layout, loft_access::Directory::USERS),
-        Err(_) if path.metadata()?.len() == 0 => None,
-        Err(error) => Some(error.root_cause().to_string()),
-    })
+/// Such as `20270108T120000Z`, which sorts by time, and which any file system takes.
+fn stamp(time: SystemTime) -> String {
+    humantime::format_rfc3339_seconds(time.max(SystemTime::UNIX_EPOCH)).to_string().replace(['-', ':'], "")
 }
 
 pub fn restore(RestoreArgs { backup, cluster, name, dir }: RestoreArgs) -> Result<ExitCode> {

@@ -1,16 +1,14 @@
 //! `loft export`: writes a cluster's settled layout, or that of some files, in any format.
 
-use std::fs::Permissions;
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::PermissionsExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use loft_client::{Client, ClusterFile, Import, Options};
-use loft_durable::Replacement;
+use loft_durable::write_over;
 use loft_exchange::{Area, Exported, Format, export};
 use loft_layout::Layout;
 use tokio::time::timeout;
@@ -95,7 +93,7 @@ impl Output {
     pub fn write(&self, layout: &Layout) -> Result<ExitCode> {
         let format = self.format()?;
         let written = match &self.output {
-            Some(path) => replace(path, |file| export(layout, format, self.region, file)),
+            Some(path) => write_over(path, |file| export(layout, format, self.region, file)),
             None => export(layout, format, self.region, io::stdout().lock()),
         };
         if written.as_ref().is_err_and(|error| error.kind() == ErrorKind::BrokenPipe) {
@@ -111,19 +109,6 @@ impl Output {
         }
         Ok(crate::terminal::exit_status(left_out.is_empty()))
     }
-}
-
-/// A failure leaves an older file as it was. A link, a device or a pipe is written through.
-pub fn replace<T>(path: &Path, write: impl FnOnce(&std::fs::File) -> io::Result<T>) -> io::Result<T> {
-    let old = path.symlink_metadata().ok();
-    if old.as_ref().is_some_and(|old| !old.is_file()) {
-        return write(&std::fs::File::create(path)?);
-    }
-    let permissions = old.map_or(Permissions::from_mode(0o666), |old| old.permissions());
-    let replacement = Replacement::with_permissions(path, permissions)?;
-    let outcome = write(replacement.file())?;
-    replacement.commit()?;
-    Ok(outcome)
 }
 
 async fn sync(client: &mut Client) -> Result<()> {

@@ -9,7 +9,6 @@
 //! The head's hash is checked before its version, so a flipped bit is never taken for a newer format. No size is
 //! believed before that hash and the file's own size bear it out.
 
-use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, Read, Write};
 use std::os::unix::fs::FileExt;
@@ -68,31 +67,6 @@ impl Manifest {
     /// The releases whose snapshots no server could give.
     pub fn lost_releases(&self) -> impl Iterator<Item = Release> {
         self.releases().filter(|release| self.files.iter().all(|(state, _)| *state != release.contents.state))
-    }
-
-    /// A release or user that a later backup knows nothing of, or less. A deleted release keeps its name and digest, and a
-    /// removed user their name. But a cluster that has lost one may have given its key to another.
-    fn name_lacked_by(&self, later: &Manifest, prefix: &str) -> Option<String> {
-        #[derive(Deserialize)]
-        struct Identity {
-            name: String,
-            digest: Option<Digest>,
-            #[serde(default)]
-            revision: u64,
-            #[serde(default)]
-            generation: u64,
-        }
-        let read = |record: &Bytes| serde_json::from_slice::<Identity>(record).ok();
-        let later: BTreeMap<_, _> = later.register.iter().map(|(key, record)| (key, record)).collect();
-        self.register.iter().filter(|(key, _)| key.starts_with(prefix)).find_map(|(key, record)| {
-            let own = read(record)?;
-            let is_kept = later.get(key).and_then(|it| read(it)).is_some_and(|it| {
-                (&it.name, it.digest) == (&own.name, own.digest)
-                    && it.revision >= own.revision
-                    && it.generation >= own.generation
-            });
-            (!is_kept).then_some(own.name)
-        })
     }
 
     /// Its releases.
@@ -211,42 +185,10 @@ impl Backup {
         u64::from_le_bytes(*self.checksum.0.first_chunk().expect("32 bytes"))
     }
 
-    /// What it has that a later backup, with this layout, lacks. The keys of users' records start with `users`.
-    pub fn advantage_over(&self, later: &Manifest, layout: &Layout, users: &str) -> Option<String> {
-        let own = &self.manifest;
-        let is_origin = |(_, value): &(String, Bytes)| **value == self.id().to_le_bytes();
-        let has_file =
-            |release: &Release| own.files.iter().any(|(state, _)| *state == release.contents.state);
-        if later.cluster != own.cluster && !later.register.iter().any(is_origin) {
-            Some("it is of another cluster".into())
-        } else if let Some(release) = later.lost_releases().find(has_file) {
-            Some(format!("it has the snapshot of release {}", release.name))
-        } else if later.history_missing > own.history_missing {
-            Some("it has history that the server lacks".into())
-        } else if let Some(release) = own.name_lacked_by(later, AREA) {
-            Some(format!("it has release {release}"))
-        } else if let Some(user) = own.name_lacked_by(later, users) {
-            Some(format!("it has user {user}, or a later change to that user"))
-        } else if !later.has_every_site && own.has_every_site {
-            Some("it has every site's edits, settled".into())
-        } else {
-            let last: BTreeMap<_, _> = layout.last_edits().map(|(writer, seq, _)| (writer, seq)).collect();
-            match self.load() {
-                Ok(own) if own.last_edits().all(|(writer, seq, _)| last.get(&writer) >= Some(&seq)) => None,
-                Ok(_) => Some("it has edits that the cluster lacks".into()),
-                Err(error) => Some(format!("{error:#}")),
-            }
-        }
-    }
-
-    fn load(&self) -> Result<Layout> {
-        let checkpoint = read_at(&self.file, self.body_start, self.manifest.layout_bytes)?;
-        Layout::load(&checkpoint).context("cannot load the backup's layout")
-    }
-
     /// Loads and solves the layout, and checks that it comes to the recorded digest.
     pub fn layout(&self) -> Result<Layout> {
-        let layout = self.load()?;
+        let checkpoint = read_at(&self.file, self.body_start, self.manifest.layout_bytes)?;
+        let layout = Layout::load(&checkpoint).context("cannot load the backup's layout")?;
         let (found, recorded) = (Digest(layout.digest()), self.manifest.state);
         ensure!(found == recorded, "the backup's layout comes to the digest {found}, and not to {recorded}");
         Ok(layout)

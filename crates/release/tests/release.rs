@@ -193,56 +193,6 @@ fn a_backup_reads_back() {
 }
 
 #[test]
-fn a_backup_says_what_it_has_that_a_later_one_lacks() {
-    let mut old = opened(&backup_of(&sample())).unwrap();
-    let contents = Contents { state: Digest([1; 32]), ..Contents::of(&sample()) };
-    let record = json!({"name": "r", "note": "", "user": "", "time": "", "sites": []});
-    let mut record: serde_json::Map<_, _> = serde_json::from_value(record).unwrap();
-    record.extend(serde_json::from_value::<serde_json::Map<_, _>>(json!(contents)).unwrap());
-    old.manifest.register.push((loft_release::key_of("r"), serde_json::to_vec(&record).unwrap().into()));
-    old.manifest.register.push(("users/1".into(), r#"{"name":"kari","role":"editor"}"#.into()));
-    let advantage = |change: &dyn Fn(&mut Manifest)| {
-        let mut later = old.manifest.clone();
-        change(&mut later);
-        old.advantage_over(&later, &sample(), "users/").unwrap_or_default()
-    };
-    assert_eq!(advantage(&|it| it.server = "south-1".into()), "");
-    assert_eq!(advantage(&|it| it.files.clear()), "it has the snapshot of release r");
-    assert!(advantage(&|it| it.history_missing = 1).contains("history"));
-    assert!(advantage(&|it| it.has_every_site = false).contains("edits"));
-    assert!(advantage(&|it| it.cluster = "new".into()).contains("another cluster"));
-    assert_eq!(advantage(&|it| it.register.clear()), "it has release r");
-    let with_record = |key: &str, record: serde_json::Value| {
-        advantage(&|it| it.register.iter_mut().find(|it| it.0 == key).unwrap().1 = record.to_string().into())
-    };
-    assert_eq!(with_record("releases/r", json!({"name": "r", "digest": contents.digest})), "");
-    assert_eq!(
-        with_record("releases/r", json!({"name": "r", "digest": Digest([2; 32])})),
-        "it has release r"
-    );
-    assert_eq!(with_record("users/1", json!({"name": "kari", "role": null})), "");
-    assert_eq!(
-        with_record("users/1", json!({"name": "ola", "role": "editor"})),
-        "it has user kari, or a later change to that user"
-    );
-    let edited = edited(sample(), r#"{"op":"set","values":{"V1.x":11}}"#);
-    assert_eq!(old.advantage_over(&old.manifest, &edited, "users/"), None);
-    assert!(
-        opened(&backup_of(&edited))
-            .unwrap()
-            .advantage_over(&old.manifest, &sample(), "users/")
-            .unwrap()
-            .contains("edits")
-    );
-    let origin = ("members/origin".to_owned(), old.id().to_le_bytes().to_vec().into());
-    let restored = |it: &mut Manifest| {
-        it.cluster = "new".into();
-        it.register.push(origin.clone());
-    };
-    assert_eq!(advantage(&restored), "");
-}
-
-#[test]
 fn every_flipped_byte_and_every_early_end_of_a_backup_is_refused_with_the_cause() {
     let whole = backup_of(&sample());
     for at in 1..whole.len() {

@@ -146,7 +146,7 @@ impl Session {
             Ok(Command::Export(path)) => {
                 let write =
                     |file: &File| loft_formats::write_layout(self.client.layout(), BufWriter::new(file));
-                match crate::export::replace(path.as_ref(), write) {
+                match loft_durable::write_over(path.as_ref(), write) {
                     Ok(()) => event::plain("exported", id),
                     Err(error) => event::plain("refused", id)
                         .field("reason", "file")

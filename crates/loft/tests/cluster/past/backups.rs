@@ -1,5 +1,6 @@
 //! Backing up, and restoring into a new cluster.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::process::Command;
 
@@ -108,26 +109,21 @@ fn a_backup_goes_where_a_link_leads() {
 }
 
 #[test]
-fn a_backup_is_not_replaced_by_one_that_lacks_a_change_to_a_user() {
-    let mut cluster = Cluster::start(&["--sites", "1", "--servers", "1"]);
-    run(&cluster, "user add kari --role administrator");
-    run(&cluster, "backup create ship");
-    cluster.kill("a-1");
-    let (folder, old) = (cluster.folder("a-1"), beside(&cluster, "old"));
-    assert!(Command::new("cp").arg("-a").args([&folder, &old]).status().unwrap().success());
-    cluster.restart("a-1");
-    cluster.wait_until_healthy();
-    run(&cluster, "user role kari viewer");
-    run(&cluster, "backup create ship");
-
-    cluster.kill("a-1");
-    fs::remove_dir_all(&folder).unwrap();
-    fs::rename(old, folder).unwrap();
-    cluster.restart("a-1");
-    cluster.wait_until_healthy();
-    let output = command(&cluster, "backup create ship").output().unwrap();
-    let said = String::from_utf8_lossy(&output.stderr);
-    assert!(output.status.code() == Some(3) && said.contains("user kari"), "{said}");
+fn backups_under_one_name_all_stay_and_the_name_is_the_newest() {
+    let cluster = Cluster::start(&["--sites", "1", "--servers", "1"]);
+    fs::create_dir(beside(&cluster, "tape")).unwrap();
+    let unreadable = b"LOFT BACKUP\n".to_vec();
+    fs::write(beside(&cluster, "tape/ship"), &unreadable).unwrap();
+    let mut written = BTreeSet::from([unreadable]);
+    for shapes in 1..=3 {
+        cluster.copy("a").save_box(&format!("S{shapes}"), 1);
+        run(&cluster, "backup create tape/ship");
+        let said = output_of(offline(&cluster, "backup verify tape/ship"));
+        assert!(said.contains(&format!(" {shapes} shapes")), "{said}");
+        written.insert(fs::read(beside(&cluster, "tape/ship")).unwrap());
+    }
+    let files = fs::read_dir(beside(&cluster, "tape")).unwrap();
+    assert!(BTreeSet::from_iter(files.map(|it| fs::read(it.unwrap().path()).unwrap())) == written);
 }
 
 #[test]
@@ -148,7 +144,10 @@ fn the_last_site_left_can_be_backed_up_with_definitions_that_have_no_verdict() {
     assert!(said.contains("a site was out of reach"), "{said}");
     assert_eq!(output_of(offline(&old, "backup verify last")), whole);
 
-    let new = Cluster::start(&["--servers", "1", "--restore", beside(&old, "last.1").to_str().unwrap()]);
+    let mut files = fs::read_dir(beside(&old, "")).unwrap().map(|it| it.unwrap().path());
+    let lacking =
+        files.find(|path| path.extension().is_some() && path.file_stem().unwrap() == "last").unwrap();
+    let new = Cluster::start(&["--servers", "1", "--restore", lacking.to_str().unwrap()]);
     assert!(said.contains(assert_converged(&mut [new.copy("a")]).as_str().unwrap()));
     // Either may be the earlier, since each copy has its own reading of the time.
     let kept = Api::at(&new, "b-1").get("constraints")["constraints"][0]["constraint"].take();
@@ -239,16 +238,4 @@ fn a_restored_cluster_has_the_rejections_that_a_repeated_import_lists() {
     let layout = Backup::open(&beside(&new, "again")).unwrap().layout().unwrap();
     let rejections = layout.last_edits().flat_map(|(it, ..)| layout.rejections_once_judged(it).unwrap());
     assert_eq!(Vec::from_iter(rejections.map(|it| it.constraint)), ["level"]);
-}
-
-#[test]
-fn a_backup_does_not_replace_one_that_another_command_is_just_putting_in_place() {
-    let cluster = Cluster::start(&["--sites", "1", "--servers", "1"]);
-    let (path, unreadable) = (beside(&cluster, "ship"), b"LOFT BACKUP\n");
-    let turn = loft_durable::Turn::beside(&path).unwrap();
-    let mut create = command(&cluster, "backup create ship").spawn().unwrap();
-    std::thread::sleep(std::time::Duration::from_secs(2));
-    fs::write(&path, unreadable).unwrap();
-    drop(turn);
-    assert_eq!((create.wait().unwrap().code(), fs::read(&path).unwrap()), (Some(3), unreadable.into()));
 }

@@ -175,18 +175,16 @@ fn forgotten_by(names: &[&str]) -> Cluster {
     cluster
 }
 
-/// A known issue: any later backup may have forgotten more, by the retention.
 #[test]
-#[should_panic(expected = "it is replaced")]
 fn a_backup_stays_while_the_only_server_that_has_its_history_is_down() {
     let mut cluster = forgotten_by(&["a-1", "a-2"]);
     cluster.kill("a-3");
     let before = std::fs::read(beside(&cluster, "all")).unwrap();
     eventually("there is another", || {
-        command(&cluster, "backup create all").output().unwrap().status.success()
-            || beside(&cluster, "all.1").exists()
+        matches!(command(&cluster, "backup create all").output().unwrap().status.code(), Some(0 | 3))
     });
-    assert!(std::fs::read(beside(&cluster, "all")).unwrap() == before, "it is replaced");
+    let mut files = std::fs::read_dir(beside(&cluster, "")).unwrap().map(|it| it.unwrap().path());
+    assert!(files.any(|path| std::fs::read(path).is_ok_and(|it| it == before)), "it is replaced");
 }
 
 #[test]
