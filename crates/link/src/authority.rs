@@ -12,7 +12,7 @@ use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use time::{Duration, OffsetDateTime};
 
-use crate::scope::{hosts_in, scope_in, widen};
+use crate::scope::{fit, hosts_in, scope_in};
 use crate::tls::{name_in, parse};
 
 const FOLDER: &str = "certificates";
@@ -106,7 +106,7 @@ impl Authority {
         let files = std::fs::read_dir(self.cluster_file.with_file_name(FOLDER))?.flatten();
         let mut hosts: Vec<String> = files.flat_map(|file| hosts_at(&file.path())).collect();
         hosts.sort();
-        if !widen(&mut scope, &hosts) {
+        if !fit(&mut scope, &hosts) {
             return Ok(());
         }
         let mut params =

@@ -48,8 +48,13 @@ pub(crate) fn scope_in(certificate: &CertificateDer) -> Result<Vec<GeneralSubtre
     Ok(permitted.into_iter().flatten().filter_map(|it| subtree(&it.base)).collect())
 }
 
-/// Adds what the hosts need, and returns whether that was anything.
-pub(crate) fn widen(scope: &mut Vec<GeneralSubtree>, hosts: &[String]) -> bool {
+/// Whether strangers can have names directly under a domain, as under `co.uk`.
+fn is_public(domain: &str) -> bool {
+    psl::domain_str(&format!("any.{}", domain.to_lowercase())).is_none_or(|own| own.len() > domain.len())
+}
+
+/// Adds what the hosts need, and takes out any public suffix. Returns whether that changed anything.
+pub(crate) fn fit(scope: &mut Vec<GeneralSubtree>, hosts: &[String]) -> bool {
     let subnet = |text: &str| GeneralSubtree::IpAddress(text.parse().expect("it is a subnet"));
     let needed = |host: &str| match host.parse::<IpAddr>() {
         Ok(IpAddr::V4(it)) => (!it.is_private() && !it.is_loopback()).then(|| subnet(&format!("{it}/32"))),
@@ -57,18 +62,35 @@ pub(crate) fn widen(scope: &mut Vec<GeneralSubtree>, hosts: &[String]) -> bool {
             (!it.is_unique_local() && !it.is_loopback()).then(|| subnet(&format!("{it}/128")))
         }
         Err(_) => {
-            // A domain of two short labels, such as `co.uk`, may be a whole country's.
-            let is_own =
-                |domain: &&str| domain.matches('.').count() > usize::from(domain.len() <= "com.au".len());
-            let domain = host.split_once('.').map(|(_, domain)| domain).filter(is_own);
+            let domain = host.split_once('.').map(|(_, domain)| domain).filter(|it| !is_public(it));
             Some(GeneralSubtree::DnsName(domain.unwrap_or(host).into()))
         }
     };
-    let (size, hosts) = (scope.len(), hosts.iter().map(String::as_str).chain(["localhost"]));
+    let before = scope.clone();
+    scope.retain(|it| !matches!(it, GeneralSubtree::DnsName(name) if name.contains('.') && is_public(name)));
+    let hosts = hosts.iter().map(String::as_str).chain(["localhost"]);
     for subtree in PRIVATE.into_iter().map(subnet).chain(hosts.filter_map(needed)) {
         if !scope.contains(&subtree) {
             scope.push(subtree);
         }
     }
-    scope.len() > size
+    scope.len() != before.len() || scope.iter().any(|it| !before.contains(it))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_public_suffix_is_covered_even_if_it_was_before() {
+        for suffix in ["co.uk", "gouv.fr", "DuckDNS.org", "compute-1.amazonaws.com", "internal"] {
+            let (public, hosts) = (GeneralSubtree::DnsName(suffix.into()), [format!("yard.{suffix}")]);
+            let mut scope = Vec::from_iter(suffix.contains('.').then(|| public.clone()));
+            assert!(fit(&mut scope, &hosts) && !fit(&mut scope, &hosts), "{suffix}");
+            assert!(scope.contains(&GeneralSubtree::DnsName(hosts[0].clone())) && !scope.contains(&public));
+        }
+        let mut scope = Vec::new();
+        fit(&mut scope, &["a.kw.no".into()]);
+        assert!(scope.contains(&GeneralSubtree::DnsName("kw.no".into())));
+    }
 }
