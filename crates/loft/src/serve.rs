@@ -45,6 +45,9 @@ pub struct Args {
     /// The data folder's budget. The log is trimmed to fit it, except while settlement waits [default: 4096]
     #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u32).range(1..))]
     disk_budget_mb: Option<u32>,
+    /// End at `loft cluster restart`, for a service manager to start the node again with fresh copies of its files
+    #[arg(long)]
+    restart_by_exit: bool,
     /// For fault tests: drop messages on the links that this file lists, as [["from", "to"], ...]
     #[arg(long, value_name = "FILE")]
     cuts: Option<PathBuf>,
@@ -88,6 +91,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
             eprintln!("loft: this node has been taken out of its cluster; `loft cluster` adds new ones");
             Ok(ExitCode::from(REMOVED))
         }
+        Ending::Restart if args.restart_by_exit => Ok(ExitCode::SUCCESS),
         Ending::Restart => Err(start_again()),
     }
 }
