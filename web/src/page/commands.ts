@@ -78,10 +78,17 @@ function namesOf(event: KeyboardEvent): string[] {
   const shift = event.shiftKey && /^\w/.test(key) ? "Shift+" : "";
   const digit =
     event.shiftKey && event.code.startsWith("Digit") ? [`${mod}Shift+${event.code.slice(5)}`] : [];
-  return [mod + shift + key, ...digit];
+  // On a keyboard with another script, a key stands for the Latin letter in its place.
+  const isForeign = /^[^ -~]$/.test(event.key) && event.code.startsWith("Key");
+  const latin = isForeign ? [`${mod}${event.shiftKey ? "Shift+" : ""}${event.code.slice(3)}`] : [];
+  return [mod + shift + key, ...digit, ...latin];
 }
 
 export function listenToKeys(): void {
+  // While text is being composed, Enter, Escape and the arrows are the input method's, in every field.
+  addEventListener("keydown", (event) => event.isComposing && event.stopImmediatePropagation(), {
+    capture: true,
+  });
   const runnable = Object.values(commands())
     .flat()
     .filter((command) => command.run);

@@ -4,10 +4,13 @@ import { type Child, h, type Options } from "../dom";
 import { iconButton } from "../icons";
 
 export function openDialog(options: Options, ...children: Child[]): HTMLDialogElement {
-  const click = (event: Event) => event.target === dialog && dialog.close();
+  // A selection that is dragged out of the dialog also ends in a click on it.
+  let wasOutside = false;
+  const pointerdown = (event: Event) => (wasOutside = event.target === dialog);
+  const click = (event: Event) => wasOutside && event.target === dialog && dialog.close();
   const dialog: HTMLDialogElement = h(
     "dialog",
-    { ...options, tabindex: -1, on: { click, close: () => dialog.remove() } },
+    { ...options, tabindex: -1, on: { pointerdown, click, close: () => dialog.remove() } },
     h("div", {}, ...children),
   );
   // The close event comes a frame late, so one that this replaces may still be in the page.
@@ -30,6 +33,21 @@ export function openSheet(title: string, options: Options, ...children: Child[])
   );
   (dialog.querySelector<HTMLElement>("[autofocus]") ?? dialog).focus();
   return dialog;
+}
+
+/** Does something that cannot be undone, once the user has said so again. */
+export function askFirst(question: string, effect: string, verb: string, act: () => unknown): void {
+  const confirm = () => {
+    dialog.close();
+    act();
+  };
+  const footer = h(
+    "footer",
+    {},
+    button("Cancel", () => dialog.close(), { autofocus: true }),
+    button(verb, confirm, { class: "risky", testid: "confirm" }),
+  );
+  const dialog = openSheet(question, { testid: "question" }, h("p", {}, effect), footer);
 }
 
 export function button(label: string, click: () => unknown, options: Options = {}): HTMLButtonElement {

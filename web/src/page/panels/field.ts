@@ -24,7 +24,7 @@ export function field(options: Options, commit: (typed: string) => unknown, begi
   };
   const keydown = (event: KeyboardEvent) => {
     if (event.key === "Escape") edited = false;
-    if ((event.key === "Escape" || event.key === "Enter") && !event.isComposing) canvas.focus();
+    if (event.key === "Escape" || event.key === "Enter") canvas.focus();
   };
   const on = {
     input: () => {
