@@ -129,6 +129,8 @@ scenario(
     await bob.opened();
     assert.equal(await bob.the("tool-valve").count(), 0);
     await ann.the("user-remove").click();
+    await ann.says("question", /Remove Bob O'Neil\?/);
+    await ann.the("confirm").click();
     await bob.says("signed-out", /The user has been removed\./);
     await bob.page.close();
   },
@@ -175,6 +177,14 @@ scenario("people sign in through a provider, and out again", { layout }, async (
   await ann.says("sign-in-problem", /did not begin that sign-in/);
 
   await signInAs("kari");
+  await ann.page.getByText("is not linked to this account").waitFor();
+  const invitation = await loft(cluster, "user", "invite", "kari@yard.example");
+  async function acceptAs(link: string, login: string): Promise<void> {
+    await ann.page.goto(link);
+    await ann.page.getByText("You are invited").waitFor();
+    await signInAs(login);
+  }
+  await acceptAs(invitation, "kari");
   await ann.opened();
   await ann.says("me", /Kari@yard.example/);
   assert.doesNotMatch(ann.page.url(), /code|state/);
@@ -189,12 +199,14 @@ scenario("people sign in through a provider, and out again", { layout }, async (
   await ann.the("provider").waitFor();
   assert.equal(await status(), 401);
 
-  await signInAs("kari+heir");
-  await ann.page.getByText("is another account at the provider").waitFor();
+  await acceptAs(invitation, "kari+heir");
+  await ann.page.getByText("That invitation has been used").waitFor();
   await loft(cluster, "user", "add", "ola@yard.example", "--role", "editor");
-  await signInAs("ola+stated");
-  await ann.page.getByText("does not say that ola@yard.example is verified").waitFor();
-  await signInAs("ola+silent");
+  await bob.choose("users");
+  await bob.the("user-invite").last().click();
+  await bob.says("users-note", /is ola@yard.example from then on/);
+  const copied = await bob.page.evaluate(() => navigator.clipboard.readText());
+  await acceptAs(`${page}#${copied.split("#")[1]}`, "ola+stated");
   await ann.says("me", /ola@yard.example/);
   await ann.choose("sign-out");
   await loft(cluster, "user", "link", "kari@yard.example", "kari+heir");
@@ -220,6 +232,16 @@ scenario(
     assert.match(await loft(cluster, "user", "list"), /ola@yard.example\s+viewer/);
     await ann.open(JSON.parse(readFileSync(file, "utf8")).url);
     await ann.says("me", /ola@yard.example\s+View only/);
+
+    const link = await loft(cluster, "user", "add", "Kari", "--role", "editor");
+    const invited = start([LOFT, "sign-in", "--cluster", file, "--port", String(port), "--invitation", link]);
+    const accepted = once(invited.child, "exit");
+    await ann.page.context().clearCookies();
+    await ann.page.goto(await invited.line());
+    await logIn(ann.page, "kari");
+    assert.deepEqual(await accepted, [0, null], invited.errors());
+    await ann.open(JSON.parse(readFileSync(file, "utf8")).url);
+    await ann.says("me", /Kari/);
   },
 );
 
@@ -392,6 +414,7 @@ scenario(
     const page = pageAt(cluster, 0);
     await loft(cluster, "user", "add", "Kari@yard.example", "--role", "editor");
     await useProvider(cluster, [page], false);
+    await loft(cluster, "user", "link", "Kari@yard.example", "kari");
     await loft(cluster, "release", "create", "rev-A");
     await bob.move("A", [50, 0]);
     await bob.sync();

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::directory::{Account, Ended, Issued};
 use crate::gate::SECRET_NAME;
-use crate::{Directory, Grant, Provider};
+use crate::{Directory, Grant, NewInvitation, Provider};
 
 const MAX_NAME_CHARS: usize = 100;
 const MAX_TOKENS_PER_USER: usize = 100;
@@ -31,8 +31,10 @@ pub enum Change {
     CreateToken { user: String, role: Option<Role>, lifetime_s: u64 },
     /// Ends one token.
     RevokeToken { id: String },
-    /// Ends all of a user's tokens and sign-ins.
+    /// Ends all of a user's tokens and sign-ins, and any invitation.
     RevokeAll { user: String },
+    /// Makes an invitation, which links a user to whoever first signs in at the provider with it.
+    Invite { user: String },
     /// Says who a user is at the provider, by the `sub` that it gives.
     Link { user: String, subject: String },
     /// Sets or removes the OpenID Connect provider.
@@ -49,6 +51,7 @@ impl std::fmt::Display for Change {
             Self::CreateToken { user, .. } => write!(formatter, "made a token for {user}"),
             Self::RevokeToken { id } => write!(formatter, "revoked the token {id}"),
             Self::RevokeAll { user } => write!(formatter, "revoked all tokens of {user}"),
+            Self::Invite { user } => write!(formatter, "made an invitation for {user}"),
             Self::Link { user, subject } => write!(formatter, "linked {user} to the subject {subject:?}"),
             Self::SetProvider { .. } => write!(formatter, "changed the provider"),
         }
@@ -66,9 +69,19 @@ pub struct NewToken {
     pub expires_s: u64,
 }
 
+/// What a change has made, for its caller alone. A token is first its [`Claims`], and then a [`NewToken`].
+#[derive(Serialize, Deserialize)]
+#[serde(untagged)]
+#[expect(missing_docs, reason = "the names say it")]
+pub enum Made<Token> {
+    Token(Token),
+    Invitation(NewInvitation),
+    Nothing,
+}
+
 impl Directory {
-    /// Makes a change. If that is a new token, it gets the id `random`, and its claims come back to be signed.
-    pub fn apply(&mut self, change: &Change, now_s: u64, random: u64) -> Result<Option<Claims>> {
+    /// Makes a change. A new token's id and an invitation's code come from `random`.
+    pub fn apply(&mut self, change: &Change, now_s: u64, random: u128) -> Result<Made<Claims>> {
         self.prune(now_s);
         match change {
             Change::AddUser { user, role } => self.add(user, *role)?,
@@ -79,26 +92,24 @@ impl Directory {
                 self.account(author).role = None;
             }
             Change::CreateToken { user, role, lifetime_s } => {
-                let claims = self.claims(user, *role, now_s, *lifetime_s, random)?;
+                let claims = self.claims(user, *role, now_s, *lifetime_s, random as u64)?;
                 ensure!(
                     self.has_room_for(claims.author),
                     "a user can have {MAX_TOKENS_PER_USER} tokens, and a cluster {MAX_TOKENS}; each counts until a day after it expires"
                 );
                 self.record(&claims, false);
-                return Ok(Some(claims));
+                return Ok(Made::Token(claims));
             }
             Change::RevokeToken { id } => {
                 let issued = u64::from_str_radix(id, 16).ok().and_then(|id| self.tokens.get_mut(&id));
                 issued.context("no token has that id; `loft token list` shows the ids")?.revoked = true;
             }
             Change::RevokeAll { user } => self.revoke_all(self.present(user)?.0),
+            Change::Invite { user } => return self.invite(user, now_s, random).map(Made::Invitation),
             Change::Link { user, subject } => self.link(user, subject)?,
             Change::SetProvider { provider } => self.provider = provider.clone(),
         }
-        if let Change::AddUser { user, .. } | Change::SetRole { user, .. } = change {
-            self.account(self.present(user)?.0).appointed_s = Some(now_s);
-        }
-        Ok(None)
+        Ok(Made::Nothing)
     }
 
     /// Ends a sign-in. A token that an administrator made may be in use elsewhere, and stays.
@@ -168,8 +179,7 @@ impl Directory {
                         name: name.into(),
                         role: Some(role),
                         generation: 0,
-                        revision: 0,
-                        appointed_s: None,
+                        invited: None,
                         subject: None,
                         ended: None,
                     },
@@ -184,11 +194,8 @@ impl Directory {
         Ok((author, account.role.with_context(|| format!("the user {name} has been removed"))?))
     }
 
-    /// An account that is about to be changed.
     pub(crate) fn account(&mut self, author: Author) -> &mut Account {
-        let account = self.accounts.get_mut(&author).expect("accounts are never dropped");
-        account.revision += 1;
-        account
+        self.accounts.get_mut(&author).expect("accounts are never dropped")
     }
 
     fn has_room_for(&self, author: Author) -> bool {
@@ -202,7 +209,7 @@ impl Directory {
 
     pub(crate) fn revoke_all(&mut self, author: Author) {
         let account = self.account(author);
-        (account.generation, account.ended) = (account.newest_generation() + 1, None);
+        (account.generation, account.ended, account.invited) = (account.newest_generation() + 1, None, None);
         self.tokens.retain(|_, issued| issued.author != author);
     }
 
@@ -240,7 +247,7 @@ mod tests {
     fn expired_tokens_make_room_for_new_ones() {
         let (mut directory, create) =
             (with_ann(), Change::CreateToken { user: "ann".into(), role: None, lifetime_s: 10 });
-        (0..MAX_TOKENS_PER_USER as u64).for_each(|id| assert!(directory.apply(&create, 0, id).is_ok()));
+        (0..MAX_TOKENS_PER_USER as u128).for_each(|id| assert!(directory.apply(&create, 0, id).is_ok()));
         assert!(directory.apply(&create, 20, 500).is_err());
         let full = directory.clone();
         directory.apply(&create, 20 + KEPT_AFTER_EXPIRY_S, 500).unwrap();

@@ -6,7 +6,7 @@ use loft_wire::{Author, Claims, Role};
 use serde::{Deserialize, Serialize};
 
 use crate::Provider;
-use crate::link::Subject;
+use crate::link::{Invited, Subject};
 
 const USERS: &str = "access/users/";
 const TOKENS: &str = "access/tokens/";
@@ -21,13 +21,10 @@ pub(crate) struct Account {
     pub role: Option<Role>,
     /// Tokens of an earlier generation are revoked.
     pub generation: u32,
-    /// Rises with each change, so that two backups can be compared.
-    #[serde(default)]
-    pub revision: u64,
-    /// When an administrator last gave it a role.
+    /// The invitation to be this user.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub appointed_s: Option<u64>,
-    /// Who it is at the provider, from the first sign-in on.
+    pub invited: Option<Invited>,
+    /// Who it is at the provider.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub subject: Option<Subject>,
     /// The sign-ins that the provider has ended.

@@ -14,12 +14,12 @@ mod provider;
 mod quota;
 mod user;
 
-pub use change::{Change, NewToken};
+pub use change::{Change, Made, NewToken};
 pub use denied::Denied;
 pub use directory::{Directory, ListedToken, ListedUser, Listing};
 pub use gate::Gate;
 pub use grant::{Grant, Renewal};
-pub use link::Identity;
+pub use link::{Identity, NewInvitation};
 pub use loft_wire::{Author, Role};
 pub use provider::{Begin, Begun, Finish, Provider};
 pub use quota::Pass;

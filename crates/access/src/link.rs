@@ -1,18 +1,18 @@
 //! Which user somebody at the provider is.
 //!
 //! An address can pass to another person, and a provider's `sub` never does. So a user is **linked** to an issuer and
-//! a `sub` at the first sign-in, and is known by those alone from then on. Until then the name decides, but only if
-//! the provider vouches for it, and for an administrator only just after the appointment.
+//! a `sub`, and is known by those alone. Only an administrator links one who exists: by naming the `sub`, or by an
+//! **invitation**, which works once. A name from the provider only ever names a new user.
 
 use anyhow::{Context, Result, bail, ensure};
 use loft_wire::{Author, Role};
 use serde::{Deserialize, Serialize};
 
 use crate::Directory;
+use crate::directory::Account;
 
 /// The most that OpenID Connect allows.
 const MAX_SUBJECT_BYTES: usize = 255;
-/// Whoever appoints an administrator knows who has the address then, and not for long.
 const INVITATION_S: u64 = 7 * 24 * 3600;
 
 /// One person at one provider.
@@ -22,99 +22,102 @@ pub(crate) struct Subject {
     pub sub: String,
 }
 
-/// What a provider says of the name that it gives.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Name {
-    /// There is none, or the provider says that it is not verified.
-    Unusable,
-    /// The provider does not say whether it is this person's.
-    Stated(String),
-    /// It does not say so, but the person signs in with it.
-    Implied(String),
-    Vouched(String),
+/// An invitation that has yet to be used.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Invited {
+    /// Of its code.
+    hash: String,
+    expires_s: u64,
+}
+
+/// An invitation that has just been made. Its code is stored nowhere.
+#[derive(Serialize, Deserialize)]
+pub struct NewInvitation {
+    /// The code.
+    pub invitation: String,
+    /// When it stops working, in seconds since 1970.
+    pub expires_s: u64,
 }
 
 /// Somebody who has signed in at the provider.
 #[derive(Clone, Debug)]
 pub struct Identity {
     pub(crate) subject: Subject,
-    pub(crate) name: Name,
+    /// `None` if the provider gives none, or says that it is not verified.
+    pub(crate) name: Option<String>,
+    /// The code of the invitation that they came with.
+    pub(crate) invitation: Option<String>,
 }
 
-impl Name {
-    /// Some providers never say whether an address is verified. One that is also the name that the person signs in
-    /// with is unique there, and at most of them is not the person's to choose.
-    pub fn of_address(email: Option<&str>, is_verified: Option<bool>, username: Option<&str>) -> Self {
-        match (email, is_verified, username) {
-            (Some(email), Some(true), _) => Self::Vouched(email.into()),
-            (_, Some(false), _) => Self::Unusable,
-            (Some(email), None, Some(username)) if differ_only_in_case(email, username) => {
-                Self::Implied(email.into())
-            }
-            _ => email.or(username).map_or(Self::Unusable, |name| Self::Stated(name.into())),
-        }
-    }
-}
-
-/// Lower case alone would take the Kelvin sign for a K, and so one mailbox for another.
-fn differ_only_in_case(one: &str, other: &str) -> bool {
-    one.to_lowercase() == other.to_lowercase() && one.to_uppercase() == other.to_uppercase()
+fn hash_of(code: &str) -> String {
+    blake3::hash(code.as_bytes()).to_string()
 }
 
 impl Directory {
-    /// The name of the user who is linked to somebody.
-    pub fn linked(&self, identity: &Identity) -> Option<String> {
-        let subject = Some(&identity.subject).filter(|it| !it.sub.is_empty())?;
-        let account = self.accounts.values().find(|it| it.subject.as_ref() == Some(subject))?;
-        Some(account.name.clone())
+    /// The name of the user who is linked to somebody, unless they bring an invitation that still works.
+    pub fn linked(&self, identity: &Identity, now_s: u64) -> Option<String> {
+        let author = self.linked_to(&identity.subject).filter(|_| self.invited(identity, now_s).is_none())?;
+        Some(self.accounts[&author].name.clone())
     }
 
-    /// Links somebody to the user of that name, or else to a new user with a role. Returns the user's name.
+    fn linked_to(&self, subject: &Subject) -> Option<Author> {
+        let is_linked =
+            |account: &Account| account.subject.as_ref() == Some(subject) && !subject.sub.is_empty();
+        self.accounts.iter().find(|(_, account)| is_linked(account)).map(|(&author, _)| author)
+    }
+
+    fn invited(&self, identity: &Identity, now_s: u64) -> Option<Author> {
+        let hash = hash_of(identity.invitation.as_ref()?);
+        let is_open = |invited: &Invited| invited.hash == hash && now_s < invited.expires_s;
+        let mut accounts = self.accounts.iter();
+        accounts.find(|(_, it)| it.invited.as_ref().is_some_and(is_open)).map(|(&author, _)| author)
+    }
+
+    /// Invites whoever gets the code to be a user. That ends any earlier invitation.
+    pub(crate) fn invite(&mut self, name: &str, now_s: u64, random: u128) -> Result<NewInvitation> {
+        ensure!(self.provider.is_some(), "this cluster has no provider");
+        let (invitation, expires_s) = (format!("{random:032x}"), now_s + INVITATION_S);
+        self.account(self.present(name)?.0).invited = Some(Invited { hash: hash_of(&invitation), expires_s });
+        Ok(NewInvitation { invitation, expires_s })
+    }
+
+    /// Links somebody to the user whom they are invited to be, or else to a new user with a role. Returns the user's name.
     pub fn enrol(&mut self, identity: &Identity, new_users: Option<Role>, now_s: u64) -> Result<String> {
-        if let Some(name) = self.linked(identity) {
+        if let Some(name) = self.linked(identity, now_s) {
             return Ok(name);
         }
-        let Subject { issuer, sub } = &identity.subject;
-        let remedy =
-            format!("if that is you, an administrator can run `loft user link` with the name and {sub:?}");
-        let (Name::Stated(name) | Name::Implied(name) | Name::Vouched(name)) = &identity.name else {
-            bail!(
-                "the provider gave no verified email address or user name; an administrator can run `loft user link` with your name and {sub:?}"
-            );
-        };
-        match (self.find(name), new_users) {
-            (Some((_, account)), _) => {
-                let is_taken = account.subject.as_ref().is_some_and(|other| other.issuer == *issuer);
-                ensure!(!is_taken, "the user {name} is another account at the provider; {remedy}");
-                ensure!(
-                    differ_only_in_case(name, &account.name),
-                    "{name} only looks like a user's name; {remedy}"
-                );
-                let is_vouched = !matches!(identity.name, Name::Stated(_));
-                ensure!(is_vouched, "the provider does not say that {name} is verified; {remedy}");
-                let is_invited = matches!(identity.name, Name::Vouched(_))
-                    && account.appointed_s.is_some_and(|at_s| now_s < at_s + INVITATION_S);
-                ensure!(
-                    account.role < Some(Role::Administrator) || is_invited,
-                    "{name} is an administrator, whom a name alone does not prove; {remedy}"
-                );
+        let remedy = format!(
+            "ask an administrator for an invitation, or to run `loft user link` with your name and {:?}",
+            identity.subject.sub
+        );
+        let author = match (self.invited(identity, now_s), &identity.name, new_users) {
+            (Some(author), ..) => author,
+            _ if identity.invitation.is_some() => {
+                bail!("that invitation has been used, or has ended; {remedy}")
             }
-            (None, Some(role)) => self.add(name, role)?,
-            (None, None) => bail!("there is no user {name} here; an administrator can add you"),
+            (None, Some(name), _) if self.find(name).is_some() => {
+                bail!("the user {name} is not linked to this account at the provider; {remedy}")
+            }
+            (None, Some(name), Some(role)) => self.add(name, role).and_then(|()| self.present(name))?.0,
+            (None, Some(name), None) => bail!("there is no user {name} here; {remedy}"),
+            (None, None, _) => bail!("the provider gave no verified email address or user name; {remedy}"),
+        };
+        let name = self.accounts[&author].name.clone();
+        // Whoever tries out an invitation that they are about to send would lose their own user.
+        let own =
+            self.linked_to(&identity.subject).filter(|&own| own != author).map(|it| &self.accounts[&it]);
+        if let Some(Account { name: own, role: Some(_), .. }) = own {
+            bail!("that invitation is for {name}, and this account at the provider is {own} already");
         }
-        self.set_subject(self.present(name)?.0, identity.subject.clone())?;
-        Ok(name.clone())
+        self.set_subject(author, identity.subject.clone())?;
+        Ok(name)
     }
 
     /// Links a user to a `sub` at the present provider. Whoever signed in as that user before is signed out, and so
     /// is the user whom that `sub` was linked to.
     pub(crate) fn link(&mut self, name: &str, sub: &str) -> Result<()> {
         let issuer = self.provider.as_ref().context("this cluster has no provider")?.issuer.clone();
-        let (author, subject) = (self.present(name)?.0, Subject { issuer, sub: sub.into() });
-        if self.accounts[&author].subject.as_ref().is_some_and(|other| *other != subject) {
-            self.revoke_all(author);
-        }
-        self.set_subject(author, subject)
+        self.set_subject(self.present(name)?.0, Subject { issuer, sub: sub.into() })
     }
 
     fn set_subject(&mut self, author: Author, subject: Subject) -> Result<()> {
@@ -122,16 +125,15 @@ impl Directory {
             (1..=MAX_SUBJECT_BYTES).contains(&subject.sub.len()),
             "a subject has 1 to {MAX_SUBJECT_BYTES} bytes"
         );
-        let earlier = self
-            .accounts
-            .iter()
-            .find(|(other, it)| **other != author && it.subject.as_ref() == Some(&subject));
-        if let Some((&earlier, _)) = earlier {
+        if let Some(earlier) = self.linked_to(&subject).filter(|&earlier| earlier != author) {
             self.revoke_all(earlier);
-            // It stays linked, to nobody, or the next person with its address would get it.
-            self.account(earlier).subject = Some(Subject { sub: String::new(), ..subject.clone() });
+            self.account(earlier).subject = None;
         }
-        self.account(author).subject = Some(subject);
+        if self.accounts[&author].subject.as_ref().is_some_and(|other| *other != subject) {
+            self.revoke_all(author);
+        }
+        let account = self.account(author);
+        (account.subject, account.invited) = (Some(subject), None);
         Ok(())
     }
 }
@@ -159,103 +161,101 @@ mod tests {
         directory
     }
 
-    fn person(sub: &str, email: &str, is_verified: Option<bool>, username: Option<&str>) -> Identity {
+    fn person(sub: &str, name: &str, invitation: Option<&str>) -> Identity {
         let subject = Subject { issuer: "https://id".into(), sub: sub.into() };
-        Identity { subject, name: Name::of_address(Some(email), is_verified, username) }
+        Identity { subject, name: Some(name.into()), invitation: invitation.map(Into::into) }
     }
 
-    #[test]
-    fn a_user_follows_the_subject_and_not_the_address() {
+    fn invite(directory: &mut Directory, name: &str, random: u128) -> String {
+        directory.invite(name, 0, random).unwrap().invitation
+    }
+
+    fn with_kari_linked() -> Directory {
         let mut directory = with_kari();
-        assert_eq!(directory.enrol(&person("1", KARI, Some(true), None), None, 0).unwrap(), KARI);
-        assert_eq!(directory.enrol(&person("1", "married@yard.example", None, None), None, 0).unwrap(), KARI);
-        let heir = person("2", KARI, Some(true), None);
-        let refusal = directory.enrol(&heir, Some(Role::Viewer), 0).unwrap_err().to_string();
-        assert!(refusal.contains("another account") && refusal.contains(r#""2""#), "{refusal}");
-
-        directory.apply(&Change::Link { user: KARI.into(), subject: "2".into() }, 0, 0).unwrap();
-        assert_eq!(
-            (directory.linked(&heir).unwrap(), directory.accounts[&Author(1)].generation),
-            (KARI.into(), 1)
-        );
-        assert!(directory.enrol(&person("1", KARI, Some(true), None), None, 0).is_err());
+        let code = invite(&mut directory, KARI, 1);
+        assert_eq!(directory.enrol(&person("1", "any", Some(&code)), None, 0).unwrap(), KARI);
+        directory
     }
 
     #[test]
-    fn only_a_name_that_the_provider_vouches_for_claims_a_user() {
-        for (is_verified, username, is_let_in) in [
-            (None, Some("Kari@Yard.example"), true),
-            (None, Some("mallory@yard.example"), false),
-            (None, None, false),
-            (Some(false), Some(KARI), false),
-        ] {
-            let (mut directory, person) = (with_kari(), person("1", KARI, is_verified, username));
-            let outcome = directory.enrol(&person, Some(Role::Viewer), 0);
-            assert_eq!(outcome.is_ok(), is_let_in, "{is_verified:?} {username:?}");
+    fn no_name_claims_a_user() {
+        for name in [KARI, "KARI@yard.example", "\u{212a}ari@yard.example"] {
+            let mut directory = with_kari();
+            invite(&mut directory, KARI, 1);
+            let refusal = directory.enrol(&person("2", name, None), Some(Role::Viewer), 0).unwrap_err();
+            assert!(refusal.to_string().contains(r#"`loft user link` with your name and "2""#), "{refusal}");
         }
-        let newcomer = person("3", "ola@yard.example", None, None);
+        let newcomer = person("3", "ola@yard.example", None);
         assert!(with_kari().enrol(&newcomer, None, 0).is_err());
         assert_eq!(with_kari().enrol(&newcomer, Some(Role::Viewer), 0).unwrap(), "ola@yard.example");
     }
 
     #[test]
-    fn an_address_claims_an_administrator_only_if_it_is_verified_and_the_appointment_is_new() {
-        for (is_verified, appointed_s, is_let_in) in [
-            (Some(true), Some(1), true),
-            (Some(true), Some(0), false),
-            (Some(true), None, false),
-            (None, Some(1), false),
-        ] {
-            let (mut directory, person) = (with_kari(), person("1", KARI, is_verified, Some(KARI)));
-            directory.account(Author(1)).role = Some(Role::Administrator);
-            if let Some(at_s) = appointed_s {
-                directory
-                    .apply(&Change::SetRole { user: KARI.into(), role: Role::Administrator }, at_s, 0)
-                    .unwrap();
-            }
-            assert_eq!(directory.enrol(&person, None, INVITATION_S).is_ok(), is_let_in, "{appointed_s:?}");
-            directory.apply(&Change::Link { user: KARI.into(), subject: "1".into() }, 0, 0).unwrap();
-            assert_eq!(directory.enrol(&person, None, INVITATION_S).unwrap(), KARI);
+    fn an_invitation_works_once_and_the_user_then_follows_the_subject() {
+        let (mut directory, code) = (with_kari_linked(), format!("{:032x}", 1));
+        assert!(directory.enrol(&person("2", "new", Some(&code)), Some(Role::Viewer), 0).is_err());
+        for invitation in [None, Some(code.as_str())] {
+            assert_eq!(directory.linked(&person("1", "married@yard.example", invitation), 0).unwrap(), KARI);
         }
     }
 
-    /// A known issue. The provider says just what it would say of Kari herself.
     #[test]
-    #[should_panic(expected = "the heir got the user")]
-    fn whoever_inherits_an_address_before_its_users_first_sign_in_claims_nothing() {
-        let heir = person("2", KARI, Some(true), None);
-        assert!(with_kari().enrol(&heir, None, 0).is_err(), "the heir got the user");
+    fn an_invitation_ends_with_time_a_newer_one_a_link_a_revocation_or_a_removal() {
+        let user = || KARI.to_owned();
+        for (change, now_s) in [
+            (Change::SetRole { user: user(), role: Role::Viewer }, INVITATION_S),
+            (Change::Invite { user: user() }, 0),
+            (Change::Link { user: user(), subject: "9".into() }, 0),
+            (Change::RevokeAll { user: user() }, 0),
+            (Change::RemoveUser { user: user() }, 0),
+        ] {
+            let mut directory = with_kari();
+            let invited = person("1", KARI, Some(&invite(&mut directory, KARI, 1)));
+            assert!(directory.clone().enrol(&invited, None, INVITATION_S - 1).is_ok());
+            directory.apply(&change, 0, 2).unwrap();
+            assert!(directory.enrol(&invited, None, now_s).is_err(), "{change}");
+        }
     }
 
     #[test]
-    fn an_address_that_only_looks_like_a_users_claims_nothing() {
-        let kelvin = person("1", "\u{212a}ari@yard.example", Some(true), None);
-        assert!(with_kari().enrol(&kelvin, Some(Role::Viewer), 0).is_err());
-        assert!(with_kari().enrol(&person("1", "KARI@yard.example", Some(true), None), None, 0).is_ok());
+    fn a_new_invitation_signs_out_whoever_was_the_user() {
+        let mut directory = with_kari_linked();
+        let code = invite(&mut directory, KARI, 2);
+        assert_eq!(directory.enrol(&person("2", KARI, Some(&code)), None, 0).unwrap(), KARI);
+        assert_eq!(directory.accounts[&Author(1)].generation, 1);
+        assert!(directory.enrol(&person("1", KARI, None), None, 0).is_err());
+    }
+
+    #[test]
+    fn a_user_who_opens_a_colleagues_invitation_stays_who_they_are_and_leaves_it_unused() {
+        let mut directory = with_kari_linked();
+        directory.add("jon", Role::Viewer).unwrap();
+        let code = invite(&mut directory, "jon", 2);
+        let refusal = directory.enrol(&person("1", KARI, Some(&code)), None, 0).unwrap_err();
+        assert!(refusal.to_string().contains("is for jon"), "{refusal}");
+        assert_eq!(directory.enrol(&person("2", "any", Some(&code)), None, 0).unwrap(), "jon");
     }
 
     #[test]
     fn a_user_whose_link_moves_to_another_is_signed_out_and_cannot_be_claimed() {
-        let mut directory = with_kari();
-        directory.enrol(&person("1", KARI, Some(true), None), None, 0).unwrap();
-        directory.apply(&Change::AddUser { user: "jon".into(), role: Role::Viewer }, 0, 0).unwrap();
+        let mut directory = with_kari_linked();
+        directory.add("jon", Role::Viewer).unwrap();
         directory.apply(&Change::Link { user: "jon".into(), subject: "1".into() }, 0, 0).unwrap();
         assert_eq!(directory.accounts[&Author(1)].generation, 1);
         for sub in ["2", ""] {
-            assert!(directory.enrol(&person(sub, KARI, Some(true), None), None, 0).is_err());
+            assert!(directory.enrol(&person(sub, KARI, None), None, 0).is_err());
         }
     }
 
     #[test]
-    fn a_link_outlasts_removal_and_not_another_provider_or_being_added_again() {
-        let (mut directory, kari) = (with_kari(), person("1", KARI, Some(true), None));
-        directory.enrol(&kari, None, 0).unwrap();
+    fn a_link_outlasts_removal_and_not_being_added_again_and_holds_at_one_provider() {
+        let (mut directory, kari) = (with_kari_linked(), person("1", KARI, None));
         let moved =
-            Identity { subject: Subject { issuer: "https://new".into(), sub: "9".into() }, ..kari.clone() };
-        assert!(directory.clone().enrol(&moved, None, 0).is_ok());
+            Identity { subject: Subject { issuer: "https://new".into(), sub: "1".into() }, ..kari.clone() };
+        assert!(directory.enrol(&moved, None, 0).is_err());
         directory.apply(&Change::RemoveUser { user: KARI.into() }, 0, 0).unwrap();
-        assert_eq!(directory.linked(&kari).unwrap(), KARI);
+        assert_eq!(directory.linked(&kari, 0).unwrap(), KARI);
         directory.apply(&Change::AddUser { user: KARI.into(), role: Role::Viewer }, 0, 0).unwrap();
-        assert_eq!(directory.linked(&kari), None);
+        assert_eq!(directory.linked(&kari, 0), None);
     }
 }

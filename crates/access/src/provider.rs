@@ -9,8 +9,8 @@ use anyhow::{Context, Result, ensure};
 use loft_link::reqwest::{self, Url};
 use loft_wire::Role;
 use openidconnect::core::{
-    CoreAuthenticationFlow, CoreClient, CoreClientAuthMethod, CoreGenderClaim, CoreProviderMetadata,
-    CoreTokenResponse, CoreUserInfoClaims,
+    CoreAuthPrompt, CoreAuthenticationFlow, CoreClient, CoreClientAuthMethod, CoreGenderClaim,
+    CoreProviderMetadata, CoreTokenResponse, CoreUserInfoClaims,
 };
 use openidconnect::{
     AuthType, AuthorizationCode, ClientId, ClientSecret, CsrfToken, EndpointMaybeSet, EndpointNotSet,
@@ -19,7 +19,7 @@ use openidconnect::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::link::{Identity, Name, Subject};
+use crate::link::{Identity, Subject};
 use crate::{Grant, Renewal};
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
@@ -79,6 +79,9 @@ pub struct Finish {
     pub code: String,
     /// From [`Begun`].
     pub verifier: String,
+    /// The code of an invitation, at a first sign-in.
+    #[serde(default)]
+    pub invitation: Option<String>,
 }
 
 impl Provider {
@@ -97,20 +100,23 @@ impl Provider {
         let client = client.set_redirect_uri(RedirectUrl::new(redirect)?);
         let (challenge, verifier) = PkceCodeChallenge::new_random_sha256();
         let nonce = nonce_of(verifier.secret());
-        let (url, state, _) = client
+        let mut request = client
             .authorize_url(CoreAuthenticationFlow::AuthorizationCode, CsrfToken::new_random, || nonce)
             .add_scope(Scope::new("profile".into()))
             .add_scopes((!self.by_username).then(|| Scope::new("email".into())))
-            .add_scopes(offline)
-            .set_pkce_challenge(challenge)
-            .url();
+            .set_pkce_challenge(challenge);
+        // Without the prompt, the standard has a provider ignore that scope.
+        if let Some(offline) = offline {
+            request = request.add_scope(offline).add_prompt(CoreAuthPrompt::Consent);
+        }
+        let (url, state, _) = request.url();
         Ok(Begun { url: url.into(), state: state.into_secret(), verifier: verifier.into_secret() })
     }
 
     /// The second step. Returns who has signed in, and the means to ask again if the provider gives any.
     pub async fn finish(
         &self,
-        Finish { redirect, code, verifier }: Finish,
+        Finish { redirect, code, verifier, invitation }: Finish,
     ) -> Result<(Identity, Option<Renewal>)> {
         let (client, http, _) = self.discover(ANSWER_TIMEOUT).await?;
         let (client, nonce) = (client.set_redirect_uri(RedirectUrl::new(redirect)?), nonce_of(&verifier));
@@ -121,8 +127,7 @@ impl Provider {
         let claims =
             id_token.claims(&client.id_token_verifier(), &nonce).context("the ID token is no good")?;
         let mut name = self.name_in(claims.preferred_username(), claims.email(), claims.email_verified());
-        let is_final =
-            if self.by_username { name != Name::Unusable } else { matches!(name, Name::Vouched(_)) };
+        let is_final = name.is_some() && (self.by_username || claims.email_verified() == Some(true));
         if !is_final
             && claims.email_verified() != Some(false)
             && let Ok(request) =
@@ -130,12 +135,13 @@ impl Provider {
         {
             let info: CoreUserInfoClaims = request.request_async::<_, _, CoreGenderClaim>(&http).await?;
             let (username, email) = (info.preferred_username().or(claims.preferred_username()), info.email());
-            // A denial counts even if it does not repeat the address.
-            let is_verified = info.email_verified().filter(|&is_verified| !is_verified || email.is_some());
-            name = self.name_in(username, email.or(claims.email()), is_verified);
+            name = self.name_in(username, email.or(claims.email()), info.email_verified());
         }
         let subject = Subject { issuer: self.issuer.clone(), sub: claims.subject().to_string() };
-        Ok((Identity { subject, name }, answer.refresh_token().map(|token| renewal(&answer, token))))
+        Ok((
+            Identity { subject, name, invitation },
+            answer.refresh_token().map(|token| renewal(&answer, token)),
+        ))
     }
 
     /// Asks whether a grant's user may still be signed in. `None` is a no, and an error is no answer.
@@ -158,11 +164,11 @@ impl Provider {
         username: Option<&openidconnect::EndUserUsername>,
         email: Option<&openidconnect::EndUserEmail>,
         is_verified: Option<bool>,
-    ) -> Name {
-        let username = username.map(|name| name.as_str());
+    ) -> Option<String> {
+        let username = username.map(|name| name.to_string());
         match self.by_username {
-            true => username.map_or(Name::Unusable, |name| Name::Implied(name.into())),
-            false => Name::of_address(email.map(|email| email.as_str()), is_verified, username),
+            true => username,
+            false => email.map(|email| email.to_string()).or(username).filter(|_| is_verified != Some(false)),
         }
     }
 
@@ -208,30 +214,4 @@ fn nonce_of(verifier: &str) -> Nonce {
     Nonce::new(
         blake3::Hash::from(blake3::derive_key("loft 2027-01-05 nonces", verifier.as_bytes())).to_string(),
     )
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::Directory;
-
-    #[test]
-    fn a_user_name_claims_no_administrator() {
-        let (issuer, client_id) = ("https://id".into(), "loft".into());
-        let provider = Provider {
-            issuer,
-            client_id,
-            client_secret: None,
-            by_username: true,
-            new_users: None,
-            lifetime_s: 1,
-        };
-        let name = provider.name_in(Some(&openidconnect::EndUserUsername::new("kari".into())), None, None);
-        let identity = Identity { subject: Subject { issuer: provider.issuer, sub: "1".into() }, name };
-        for (role, is_let_in) in [(Role::Editor, true), (Role::Administrator, false)] {
-            let mut directory = Directory::default();
-            directory.add("kari", role).unwrap();
-            assert_eq!(directory.enrol(&identity, None, 0).is_ok(), is_let_in);
-        }
-    }
 }

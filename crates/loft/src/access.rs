@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use loft_access::{Change, Listing, NewToken};
+use loft_access::{Change, Listing, Made, NewToken};
 use loft_link::Connector;
 
 use crate::remote::Remote;
 
 pub const ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
 
-pub async fn change(link: &Connector, change: &Change) -> Result<Option<NewToken>> {
+pub async fn change(link: &Connector, change: &Change) -> Result<Made<NewToken>> {
     let link = Remote::open(link.cluster().clone(), None).await?;
     Ok(link.call(|node| node.post("access").json(change).timeout(ANSWER_TIMEOUT)).await?.json().await?)
 }

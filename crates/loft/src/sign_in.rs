@@ -29,6 +29,9 @@ pub struct Args {
     /// Your own cluster file. Its token may have expired
     #[arg(long, value_name = "FILE", default_value = "cluster.json")]
     cluster: PathBuf,
+    /// At your first sign-in, the link that an administrator sent you
+    #[arg(long, value_name = "LINK")]
+    invitation: Option<String>,
     /// The port on this machine that the browser comes back to
     #[arg(long, default_value_t = DEFAULT_PORT)]
     port: u16,
@@ -39,7 +42,7 @@ pub fn redirect(port: u16) -> String {
 }
 
 #[tokio::main(flavor = "current_thread")]
-pub async fn run(Args { cluster: path, port }: Args) -> Result<ExitCode> {
+pub async fn run(Args { cluster: path, invitation, port }: Args) -> Result<ExitCode> {
     let cluster = ClusterFile::read(&path)?;
     ensure!(
         cluster.secret.is_empty() || Author::of_secret(&cluster.secret) != Author::SECRET,
@@ -67,7 +70,8 @@ pub async fn run(Args { cluster: path, port }: Args) -> Result<ExitCode> {
     let code = answer
         .remove("code")
         .with_context(|| format!("the provider refused: {:?}", answer.get("error").map_or("", |it| it)))?;
-    let finish = Finish { redirect: begin.redirect, code, verifier };
+    let invitation = invitation.and_then(|link| Some(link.trim().rsplit('=').next()?.to_owned()));
+    let finish = Finish { redirect: begin.redirect, code, verifier, invitation };
     let made =
         link.call(None, |node| node.post("sign-in/finish").json(&finish).timeout(ANSWER_TIMEOUT)).await?;
     let NewToken { token, expires_s, .. } = made.json().await?;

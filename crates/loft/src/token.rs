@@ -5,8 +5,8 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Context, Result, ensure};
-use loft_access::{Change, NewToken, Role};
+use anyhow::{Result, bail, ensure};
+use loft_access::{Change, Made, NewToken, Role};
 use loft_cluster::ClusterFile;
 use loft_link::Connector;
 
@@ -93,7 +93,7 @@ pub async fn create(link: &Connector, user: String, role: Option<Role>, making: 
     making.check()?;
     let made =
         change(link, &Change::CreateToken { user, role, lifetime_s: making.expires.as_secs() }).await?;
-    let NewToken { token, id, expires_s } = made.context("the server sent no token")?;
+    let Made::Token(NewToken { token, id, expires_s }) = made else { bail!("the server sent no token") };
     eprintln!("Made the token {id}, which expires at {}.", date(expires_s));
     let Some(path) = making.out else { return Ok(writeln!(stdout(), "{token}")?) };
     with_token(link.cluster(), token).write(&path)?;

@@ -5,8 +5,8 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
-use loft_access::{Change, Listing, Provider, Role};
+use anyhow::{Context, Result, bail};
+use loft_access::{Change, Listing, Made, NewInvitation, Provider, Role};
 use loft_cluster::ClusterFile;
 use loft_link::Connector;
 
@@ -26,9 +26,9 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// Adds a user. With --out, also writes a cluster file for them, with a new token
+    /// Adds a user, and prints an invitation if there is a provider. With --out, also writes a cluster file for them, with a new token
     Add {
-        /// For somebody who will sign in through a provider, their email address there
+        /// Their name, such as an email address
         name: String,
         /// viewer, editor or administrator
         #[arg(long)]
@@ -50,7 +50,12 @@ enum Command {
         /// The user
         name: String,
     },
-    /// Says who a user is at the provider, where signing in could not tell. A refused sign-in shows the subject
+    /// Prints a link by which one person, within a week, signs in through the provider as this user from then on
+    Invite {
+        /// The user
+        name: String,
+    },
+    /// Says who a user is at the provider, with no invitation. A refused sign-in shows the subject
     Link {
         /// The user
         name: String,
@@ -76,7 +81,7 @@ struct ProviderArgs {
     /// Add anybody who signs in, with this role. Otherwise only users can sign in
     #[arg(long, value_name = "ROLE")]
     new_users: Option<Role>,
-    /// Know people by `preferred_username`, not by email. Only where they cannot change it themselves
+    /// Name new users by `preferred_username`, not by email
     #[arg(long)]
     by_username: bool,
     /// How long a sign-in lasts
@@ -96,9 +101,13 @@ pub async fn run(args: Args) -> Result<ExitCode> {
             change(&link, &Change::AddUser { user: name.clone(), role }).await?;
             eprintln!("Added {name}, with the {role} role.");
             if token.out.is_some() {
-                token::create(&link, name, None, token).await?;
+                token::create(&link, name.clone(), None, token).await?;
+            }
+            if listing(&link).await?.provider.is_some() {
+                invite(&link, name).await?;
             }
         }
+        Command::Invite { name } => invite(&link, name).await?,
         Command::List => {
             let Listing { users, provider, .. } = listing(&link).await?;
             let role = |role: Option<Role>| role.map_or("removed".into(), |role| role.to_string());
@@ -124,6 +133,16 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
+async fn invite(link: &Connector, user: String) -> Result<()> {
+    let made = change(link, &Change::Invite { user: user.clone() }).await?;
+    let Made::Invitation(NewInvitation { invitation, expires_s }) = made else {
+        bail!("the server sent no invitation")
+    };
+    let page = link.cluster().page_at(&link.cluster().nodes.first().context("there is no node")?.address);
+    eprintln!("Whoever first signs in by this link, until {}, is {user}:", token::date(expires_s));
+    Ok(writeln!(stdout(), "{page}#invitation={invitation}")?)
+}
+
 async fn set_provider(link: &Connector, args: ProviderArgs) -> Result<()> {
     let Some((issuer, client_id)) = args.issuer.zip(args.client_id) else {
         change(link, &Change::SetProvider { provider: None }).await?;
@@ -143,7 +162,9 @@ async fn set_provider(link: &Connector, args: ProviderArgs) -> Result<()> {
         lifetime_s: args.expires.as_secs(),
     };
     change(link, &Change::SetProvider { provider: Some(provider) }).await?;
-    eprintln!("People can sign in. The provider must allow each of these redirect addresses that they use:");
+    eprintln!(
+        "People can sign in, at first by `loft user invite`. The provider must allow each of these redirect addresses that they use:"
+    );
     let pages = link.cluster().nodes.iter().map(|node| link.cluster().page_at(&node.address));
     for address in pages.chain([crate::sign_in::redirect(crate::sign_in::DEFAULT_PORT)]) {
         writeln!(stdout(), "{address}")?;

@@ -1,6 +1,6 @@
 /**
- * The page's address. Its fragment, which browsers never send, can hold `secret`, `shape` and `view`.
- * The secret is taken out of it at once, so that a link copied from the page does not give it away.
+ * The page's address. Its fragment, which browsers never send, can hold `secret`, `invitation`, `shape` and `view`.
+ * The first two are taken out of it at once, so that a link copied from the page does not give them away.
  */
 
 import type { Rect } from "../model/calls";
@@ -16,12 +16,12 @@ function fragment(): URLSearchParams {
   return new URLSearchParams(location.hash.slice(1));
 }
 
-/** The secret that the address holds, if any, which it then no longer does. */
-export function takeSecret(): string | null {
+/** The secret or invitation that the address holds, if any, which it then no longer does. */
+export function takeFromAddress(name: "secret" | "invitation"): string | null {
   const rest = fragment();
-  const given = rest.get("secret");
+  const given = rest.get(name);
   if (given !== null) {
-    rest.delete("secret");
+    rest.delete(name);
     history.replaceState(null, "", `#${rest}`);
   }
   return given;

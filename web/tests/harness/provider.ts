@@ -8,11 +8,10 @@ import type { Page } from "playwright-core";
 
 export const CLIENT = { id: "loft", secret: "known-to-the-provider" };
 
-/** The logins `kari+heir`, `kari+silent` and `kari+stated` are other people with the address of `kari`. */
+/** The logins `kari+heir` and `kari+stated` are other people with the address of `kari`. */
 function addressOf(login: string): Record<string, string | boolean> {
   const [name, kind] = login.split("+");
   const email = `${name}@yard.example`;
-  if (kind === "silent") return { email, preferred_username: email };
   return kind === "stated" ? { email } : { email, email_verified: name !== "unverified" };
 }
 

@@ -129,7 +129,7 @@ impl Provider {
             let begun = step("begin", json!({"redirect": redirect})).await?;
             let url = Url::parse(begun["url"].as_str().unwrap()).unwrap();
             let query: HashMap<_, _> = url.query_pairs().collect();
-            assert!(query["scope"].contains("offline_access"));
+            assert!(query["scope"].contains("offline_access") && query["prompt"] == "consent");
             let code = format!("{name} {}", query["nonce"]);
             step("finish", json!({"redirect": redirect, "code": code, "verifier": begun["verifier"]})).await
         };
@@ -154,6 +154,7 @@ fn the_sign_ins_of_somebody_who_is_disabled_at_the_provider_end_and_nothing_else
     let cluster = Cluster::start(&ONE_SERVER);
     let (provider, address) = (Provider::of(&cluster), &cluster.node("a-1").address);
     let (_, scripts) = add(&cluster, "kari", "editor");
+    run(&cluster.path(), &["user", "link", "kari", "kari"]);
     let [earlier, kari, ola] = ["kari", "kari", "ola"].map(|name| provider.sign_in(address, name));
     let socket = connect(address, &kari, loft_wire::Author::of_secret(&kari).writer(1)).unwrap();
     provider.mind().disabled.insert("kari".into());

@@ -6,7 +6,7 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
-use loft_access::{Change, Denied, Directory, Listing, NewToken, Role, User};
+use loft_access::{Change, Denied, Directory, Listing, Made, NewToken, Role, User};
 use loft_server::{Register, RegisterError, Write};
 
 use super::directory_in;
@@ -54,23 +54,29 @@ pub async fn change(
     State(node): State<Arc<Node>>,
     user: User,
     Json(change): Json<Change>,
-) -> Result<Json<Option<NewToken>>, Failure> {
+) -> Result<Json<Made<NewToken>>, Failure> {
     user.require(Role::Administrator)?;
     if let Change::SetProvider { provider: Some(provider) } = &change {
         provider.check().await?;
     }
-    let mut claims = None;
+    let mut outcome = Made::Nothing;
     let update = node.update_as(&user, Role::Administrator, |register| {
         let (made, writes) = writes_for(register, |it| it.apply(&change, node.gate.now_s(), rand::random()))?;
-        claims = made;
         // A token is not made for a user who is being removed.
-        let guards = claims.iter().flat_map(Directory::keys_of).map(|key| keeping(register, key));
+        let keys =
+            if let Made::Token(claims) = &made { Directory::keys_of(claims).to_vec() } else { Vec::new() };
+        let guards = keys.into_iter().map(|key| keeping(register, key));
+        outcome = made;
         Ok::<_, Failure>(guards.chain(writes).collect())
     });
     update.await?;
     super::teach(&node.gate, &*node.register.read()?);
     tracing::info!("{} {change}", user.name);
-    Ok(Json(claims.map(|claims| node.gate.issue(&claims))))
+    Ok(Json(match outcome {
+        Made::Token(claims) => Made::Token(node.gate.issue(&claims)),
+        Made::Invitation(invitation) => Made::Invitation(invitation),
+        Made::Nothing => Made::Nothing,
+    }))
 }
 
 pub(super) fn writes_for<T>(

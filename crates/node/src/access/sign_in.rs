@@ -49,7 +49,7 @@ pub async fn finish(
     let (provider, _place) = provider(&node, &caller)?;
     let (identity, renewal) = provider.finish(request).await?;
     let now_s = node.gate.now_s();
-    let name = match node.gate.directory().linked(&identity) {
+    let name = match node.gate.directory().linked(&identity, now_s) {
         Some(name) => name,
         None => {
             // A refusal needs no arbiter.

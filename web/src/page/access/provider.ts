@@ -6,6 +6,7 @@ import { keepEdits } from "../unsaved";
 import { offerSecret } from "./secret";
 
 const KEY = `loft/${layout}/signing-in`;
+const INVITATION = `loft/${layout}/invitation`;
 const redirect = location.origin + location.pathname;
 
 type Begun = { url: string; state: string; verifier: string };
@@ -15,6 +16,13 @@ export async function providerName(): Promise<string | null> {
   const { provider } = await requestJson<{ provider: string | null }>("sign-in");
   return provider && new URL(provider).host;
 }
+
+/** Keeps an invitation for this tab's next sign-in through the provider. */
+export const holdInvitation = (code: string): void => sessionStorage.setItem(INVITATION, code);
+
+export const isInvited = (): boolean => sessionStorage.getItem(INVITATION) !== null;
+
+export const dropInvitation = (): void => sessionStorage.removeItem(INVITATION);
 
 export async function goToProvider(): Promise<void> {
   const { url, state, verifier } = await postJson<Begun>("sign-in/begin", { redirect });
@@ -36,5 +44,7 @@ export async function returnFromProvider(): Promise<void> {
   if (query.get("state") !== state) throw new Error("this tab did not begin that sign-in");
   const code = query.get("code");
   if (!code) throw new Error(`the provider refused: ${query.get("error_description") ?? query.get("error")}`);
-  offerSecret((await postJson<{ token: string }>("sign-in/finish", { redirect, code, verifier })).token);
+  const finish = { redirect, code, verifier, invitation: sessionStorage.getItem(INVITATION) };
+  dropInvitation();
+  offerSecret((await postJson<{ token: string }>("sign-in/finish", finish)).token);
 }

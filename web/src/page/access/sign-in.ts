@@ -1,7 +1,7 @@
 /** Signing in: before the layout opens, and again when a sign-in ends while it is open. */
 
 import { count } from "../../model/words";
-import { layout, releaseName, takeSecret } from "../address";
+import { layout, releaseName, takeFromAddress } from "../address";
 import { fill, h, whenChanged } from "../dom";
 import { cover, showCover } from "../panels/cover";
 import { button, openSheet } from "../panels/dialog";
@@ -9,7 +9,14 @@ import { Refused, requestJson, sentence } from "../server";
 import { finishTyping, hasDraft, keepEdits } from "../unsaved";
 import { latest, on } from "../worker";
 import { followDemotion, isDemotion } from "./demotion";
-import { goToProvider, providerName, returnFromProvider } from "./provider";
+import {
+  dropInvitation,
+  goToProvider,
+  holdInvitation,
+  isInvited,
+  providerName,
+  returnFromProvider,
+} from "./provider";
 import { chooseSecret, offerSecret, onForgotten, rememberSecret, secret, withdrawOffer } from "./secret";
 import { canEdit, leave, me, takeFarewell, type Welcome } from "./session";
 
@@ -18,15 +25,23 @@ const ASK_AGAIN_MS = 10_000;
 
 /** A tab's user is fixed as it loads, so it loads again. */
 async function signInWith(offered: string): Promise<void> {
+  dropInvitation();
   offerSecret(offered);
+  await keepEdits();
+  location.reload();
+}
+
+async function accept(invitation: string): Promise<void> {
+  holdInvitation(invitation);
   await keepEdits();
   location.reload();
 }
 
 /** A link that differs from the page's address only after the `#` does not load the page. */
 function followLink(): void {
-  const given = takeSecret();
-  if (given && (given !== secret() || me.name === "")) void signInWith(given);
+  const [given, invitation] = [takeFromAddress("secret"), takeFromAddress("invitation")];
+  if (invitation) void accept(invitation);
+  else if (given && (given !== secret() || me.name === "")) void signInWith(given);
 }
 
 function controls(problem: string): HTMLElement {
@@ -42,7 +57,9 @@ function controls(problem: string): HTMLElement {
   const submit = (event: Event) => {
     event.preventDefault();
     const typed = input.value.trim();
-    void signInWith(new URLSearchParams(typed.split("#")[1]).get("secret") ?? typed);
+    const link = new URLSearchParams(typed.split("#")[1]);
+    const invitation = link.get("invitation");
+    void (invitation ? accept(invitation) : signInWith(link.get("secret") ?? typed));
   };
   const element = h(
     "div",
@@ -52,7 +69,9 @@ function controls(problem: string): HTMLElement {
     h(
       "p",
       { class: "note" },
-      "An administrator can give you a token or a link. The cluster’s secret works too.",
+      isInvited()
+        ? "You are invited. The account that you sign in with at the provider is yours here from then on."
+        : "An administrator can give you an invitation, a token or a link. The cluster’s secret works too.",
     ),
   );
   const go = () => goToProvider().catch((cause) => fill(error, sentence(cause)));
@@ -80,10 +99,14 @@ export async function signIn(): Promise<Welcome | null> {
   addEventListener("hashchange", followLink);
   try {
     await returnFromProvider();
-    const given = takeSecret();
-    if (given) offerSecret(given);
+    const [given, invitation] = [takeFromAddress("secret"), takeFromAddress("invitation")];
+    if (invitation) holdInvitation(invitation);
+    if (given) {
+      dropInvitation();
+      offerSecret(given);
+    }
     if (/[^ -~]/.test(chooseSecret())) throw new Error("the secret is wrong");
-    if (secret()) {
+    if (secret() && !isInvited()) {
       const answer = await welcome();
       if (!rememberSecret(answer.cluster, answer.user.number)) throw new Error("you have signed out");
       Object.assign(me, answer.user);

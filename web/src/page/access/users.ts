@@ -1,8 +1,8 @@
 /** The administrator's dialog: users, their roles and their sign-ins. */
 
-import { copyLink } from "../clipboard";
+import { writeClipboard } from "../clipboard";
 import { fill, h } from "../dom";
-import { button, openSheet } from "../panels/dialog";
+import { askFirst, button, openSheet } from "../panels/dialog";
 import { postJson, requestJson, sentence } from "../server";
 import { ROLES, type Role } from "./session";
 
@@ -18,19 +18,35 @@ function roleSelect(chosen: Role, options: Parameters<typeof h>[1]): HTMLSelectE
 
 export function showUsers(): void {
   let users: Listed[] = [];
+  let hasProvider = false;
   const [rows, note] = [h("tbody"), h("p", { role: "status", testid: "users-note" })];
   const say = (text: string, tone = "note") => Object.assign(note, { className: tone, textContent: text });
 
   async function act(step: () => Promise<unknown>, done = ""): Promise<void> {
+    uncopied.hidden = true;
     await step().then(
       () => say(done),
       (cause) => say(sentence(cause), "error"),
     );
-    users = await requestJson<{ users: Listed[] }>("access").then(
-      (listing) => listing.users,
-      () => users,
+    const listing = await requestJson<{ users: Listed[]; provider: string | null }>("access").catch(
+      () => null,
     );
+    if (listing) [users, hasProvider] = [listing.users, listing.provider !== null];
     show();
+  }
+
+  /** A link that has been made and could not be copied. It cannot be asked for again. */
+  const uncopied = h("input", {
+    testid: "user-uncopied",
+    "aria-label": "The link",
+    readonly: true,
+    hidden: true,
+  });
+  function handOver(fragment: string): void {
+    const link = `${location.origin}${location.pathname}#${fragment}`;
+    if (writeClipboard(link)) return;
+    Object.assign(uncopied, { value: link, hidden: false }).select();
+    throw new Error("the link is not copied: copy it from here");
   }
   const change = (body: unknown, done: string) => act(() => postJson("access", body), done);
 
@@ -47,11 +63,22 @@ export function showUsers(): void {
     const link = async () => {
       const body = { op: "create_token", user, lifetime_s: LINK_DAYS * 86_400 };
       const { token } = await postJson<{ token: string }>("access", body);
-      await copyLink(`${location.origin}${location.pathname}#secret=${token}`);
+      handOver(`secret=${token}`);
     };
-    const linked = `Whoever has that link is ${user} for ${LINK_DAYS} days.`;
+    const invite = async () => {
+      const { invitation } = await postJson<{ invitation: string }>("access", { op: "invite", user });
+      handOver(`invitation=${invitation}`);
+    };
+    const invited = `Copied. Whoever first signs in by that link, within a week, is ${user} from then on.`;
+    const linked = `Copied. Whoever has that link is ${user} for ${LINK_DAYS} days.`;
     const revoke = () => change({ op: "revoke_all", user }, `${user} is signed out everywhere.`);
-    const remove = () => change({ op: "remove_user", user }, `Removed ${user}.`);
+    const remove = () =>
+      askFirst(
+        `Remove ${user}?`,
+        "Their tokens and sign-ins end at once. Their edits keep their name.",
+        "Remove",
+        () => change({ op: "remove_user", user }, `Removed ${user}.`),
+      );
     return h(
       "tr",
       { testid: "user-row" },
@@ -60,6 +87,7 @@ export function showUsers(): void {
       h(
         "td",
         {},
+        hasProvider && button("Copy an invitation", () => act(invite, invited), { testid: "user-invite" }),
         button("Copy a sign-in link", () => act(link, linked), { testid: "user-link" }),
         button("Sign out", revoke, { class: "risky", testid: "user-revoke" }),
         button("Remove", remove, { class: "risky", testid: "user-remove" }),
@@ -104,6 +132,6 @@ export function showUsers(): void {
     );
   };
   const form = h("form", { on: { submit } }, name, role, h("button", { class: "button primary" }, "Add"));
-  openSheet("Users", { testid: "users", class: "wide users" }, form, note, h("table", {}, rows));
+  openSheet("Users", { testid: "users", class: "wide users" }, form, note, uncopied, h("table", {}, rows));
   void act(() => requestJson("access"));
 }
