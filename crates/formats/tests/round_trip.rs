@@ -109,16 +109,12 @@ fn a_shape_that_concurrent_edits_gave_more_attributes_than_one_author_may_comes_
 }
 
 #[test]
-fn so_does_one_with_more_than_an_edit_may_write() {
+fn so_does_one_with_over_a_thousand() {
     round_trip(&crowded(5));
     round_trip(&crowded(12));
 }
 
 #[test]
-#[should_panic(expected = "have over 16384 between them")]
 fn and_one_that_eighty_authors_have_crowded() {
-    let values = Vec::from_iter((0..80 * 205).map(|index| format!(r#""f{index}":1"#)));
-    let file = format!(r#"{{"shape":"A","kind":"box",{}}}"#, values.join(","));
-    let batch = Request::Batch(read_layout(file.as_bytes()).unwrap().edits);
-    Layout::new().author(Writer::from_random(9), 1, &batch).unwrap();
+    round_trip(&crowded(80));
 }

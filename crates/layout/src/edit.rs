@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 
 use loft_solver::MAX_TEXT_BYTES;
-use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
 use crate::bounds::{Bounds, MAX_DECODED_BYTES, clipped, take};
@@ -16,12 +15,6 @@ pub const MAX_EDIT_BYTES: usize = 512 << 20;
 pub const MAX_OPS: usize = (1 << 24) - 1;
 /// The longest id, kind or attribute name.
 pub const MAX_NAME_BYTES: usize = 512;
-/// The most further attributes of one shape that an edit may write. An author can give a shape far fewer, but
-/// concurrent ones can add to that. Finding an attribute takes time in proportion to their number.
-pub(crate) const MAX_WRITTEN_ATTRIBUTES: usize = 1_024;
-/// An import makes each shape at once, with all that concurrent edits have given it. So the new shapes of an edit that
-/// are past that limit may have this many between them.
-pub(crate) const MAX_CROWDED_ATTRIBUTES: usize = 16_384;
 
 pub(crate) const PARTS_PER_OP: u32 = Priority::PARTS_PER_OP;
 
@@ -192,26 +185,6 @@ pub(crate) fn op_priority(edit: Priority, index: usize) -> Priority {
     edit.with_part(index as u32 * PARTS_PER_OP)
 }
 
-/// Whether the ops write more than [`MAX_WRITTEN_ATTRIBUTES`] of some shape, and [`MAX_CROWDED_ATTRIBUTES`] do not cover it.
-pub(crate) fn crowds_a_shape(edit: Priority, ops: &[Op]) -> bool {
-    let (mut written, mut counts) = (FxHashSet::default(), FxHashMap::<Id, usize>::default());
-    let mut crowded = 0;
-    ops.len() > MAX_WRITTEN_ATTRIBUTES
-        && ops.iter().any(|op| {
-            let Op::Write { shape, field: field @ (Field::Number(_) | Field::Text(_)), .. } = op else {
-                return false;
-            };
-            let shape = shape.resolve(edit);
-            let count = counts.entry(shape).or_default();
-            let is_first = written.insert((shape, field));
-            *count += usize::from(is_first);
-            is_first && *count > MAX_WRITTEN_ATTRIBUTES && {
-                crowded += if *count == MAX_WRITTEN_ATTRIBUTES + 1 { *count } else { 1 };
-                shape.with_part(0) != edit || crowded > MAX_CROWDED_ATTRIBUTES
-            }
-        })
-}
-
 impl Edit {
     /// Its priority, with part 0.
     pub fn priority(&self) -> Priority {
@@ -313,10 +286,6 @@ impl Edit {
         require(
             self.ops.iter().all(|op| op.is_valid(self.time)),
             "the edit is past a limit or names the future",
-        )?;
-        require(
-            !crowds_a_shape(self.priority(), &self.ops),
-            "the edit writes too many attributes of one shape",
         )
     }
 }

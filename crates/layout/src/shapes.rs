@@ -2,15 +2,18 @@
 
 pub(crate) mod append;
 mod changes;
+mod index;
 pub(crate) mod outline;
 mod shared;
 
 use std::borrow::Cow;
 
 use loft_solver::{Attr, NONE, Slab, Stamp, Stamps};
+use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use self::append::HeldKind;
+use self::index::Index;
 use self::shared::Shared;
 use crate::origins::Lines;
 use crate::registry::{Registry, derived, identity_in, parse_identity};
@@ -55,6 +58,7 @@ pub(crate) struct Shapes {
     slab: Slab<Shape>,
     ids: Stamps,
     further: Slab<Further>,
+    indexes: FxHashMap<u32, Index>,
     pub registry: Registry<true>,
     pub lines: Lines,
     kinds: Shared<Box<str>>,
@@ -117,7 +121,11 @@ impl Shapes {
     }
 
     fn further_slots(&self, shape: u32) -> impl Iterator<Item = u32> + '_ {
-        std::iter::successors(some(self.slab[shape].further), |&slot| some(self.further[slot].next))
+        self.slots_from(self.slab[shape].further)
+    }
+
+    fn slots_from(&self, first: u32) -> impl Iterator<Item = u32> + '_ {
+        std::iter::successors(some(first), |&slot| some(self.further[slot].next))
     }
 
     /// The shape's attributes: the standard ones in their order, and then the rest in order of field.
@@ -134,36 +142,49 @@ impl Shapes {
     }
 
     pub fn further_attrs(&self, shape: u32) -> impl Iterator<Item = (&Field, Attr)> {
-        let further = self.further_slots(shape).map(|slot| &self.further[slot]);
-        further.map(|further| (&self.fields.slab[further.field].0, further.attr))
+        self.further_slots(shape).map(|slot| self.in_slot(slot))
     }
 
     #[inline]
     pub fn attr(&self, shape: u32, field: &Field) -> Option<Attr> {
         match field.standard_index(self.slab[shape].is_pipe()) {
             Some(index) => Some(self.slab[shape].first.nth(index)),
-            None => self.further_attr(shape, field),
+            None => self.further_attr(shape, field).map(|(_, attr)| attr),
         }
-    }
-
-    fn further_attr(&self, shape: u32, field: &Field) -> Option<Attr> {
-        self.further_attrs(shape).find(|(other, _)| *other == field).map(|(_, attr)| attr)
     }
 
     /// The name that one of a shape's fields shows. Concurrent edits can give a shape both a number and a text of
     /// one name, and the text then shows a derived one.
     pub fn field_name<'a>(&self, shape: u32, field: &'a Field) -> Cow<'a, str> {
-        let rival =
-            |(other, _): (&Field, Attr)| matches!(other, Field::Number(name) if **name == *field.name());
         match field {
-            Field::Text(name) if self.attrs(shape).any(rival) => derived(name, "text").into(),
+            Field::Text(name) if self.has_number_named(shape, name) => derived(name, "text").into(),
             _ => field.name().into(),
         }
     }
 
+    fn has_number_named(&self, shape: u32, name: &str) -> bool {
+        // Numbers come before texts, and most lists have none.
+        let has_number =
+            self.further_attrs(shape).next().is_some_and(|(field, _)| !matches!(field, Field::Text(_)));
+        has_number && self.further_attr(shape, &Field::Number(name.into())).is_some()
+    }
+
     /// The attribute that shows a name.
     pub fn attr_named(&self, shape: u32, name: &str) -> Option<(&Field, Attr)> {
-        self.shown_attrs(shape).find(|(field, _)| self.field_name(shape, field) == name)
+        let mut standard = self.attrs(shape).take(Field::of_pipe_or_box(self.slab[shape].is_pipe()).len());
+        standard.find(|(field, _)| field.name() == name).or_else(|| {
+            let plain = [false, true]
+                .into_iter()
+                .filter_map(|text| self.further_attr(shape, &Field::named(name, text)));
+            // A long name is cut short in a derived one.
+            let derived = name.strip_suffix("~text").into_iter().flat_map(|stem| {
+                let from = self.further_from(shape, &Field::Text(stem.into()));
+                from.take_while(move |(field, _)| field.name().starts_with(stem))
+            });
+            let shows =
+                |(field, _): &(&Field, Attr)| !field.is_hidden() && self.field_name(shape, field) == name;
+            plain.chain(derived).find(shows)
+        })
     }
 
     /// Points the list past `previous`, or its start, at `next`. Returns what it pointed at before.
@@ -172,12 +193,6 @@ impl Shapes {
             Some(slot) => std::mem::replace(&mut self.further[slot].next, next),
             None => std::mem::replace(&mut self.slab[shape].further, next),
         }
-    }
-
-    fn before(&self, shape: u32, field: &Field) -> Option<u32> {
-        self.further_slots(shape)
-            .take_while(|&slot| self.fields.slab[self.further[slot].field].0 < *field)
-            .last()
     }
 }
 
@@ -215,6 +230,7 @@ impl Layout {
         while let Some(slot) = some(self.shapes.slab[shape].further) {
             self.drop_further(shape, &self.shapes.fields.slab[self.shapes.further[slot].field].0.clone());
         }
+        self.shapes.indexes.remove(&shape);
         let Shape { id, first, .. } = self.shapes.slab[shape];
         self.drop_attributes(first, Field::standard(self.shapes.kind(shape)).len());
         self.shapes.registry.remove(shape, self.shapes.id(shape));
@@ -228,10 +244,12 @@ impl Layout {
     fn add_further(&mut self, shape: u32, field: &Field, raw: i64, priority: Priority) -> Attr {
         let (previous, field) =
             (self.shapes.before(shape, field), self.shapes.fields.acquire(field, || field.clone()));
-        self.insert_further(shape, previous, field, raw, priority)
+        let slot = self.insert_further(shape, previous, field, raw, priority);
+        self.shapes.index(shape, slot);
+        self.shapes.further[slot].attr
     }
 
-    /// Puts an attribute in a shape's list, after `previous`. It takes over one use of its field.
+    /// Puts an attribute in a shape's list, after `previous`. It takes over one use of its field, and returns the slot.
     #[inline]
     fn insert_further(
         &mut self,
@@ -240,7 +258,7 @@ impl Layout {
         field: u32,
         raw: i64,
         priority: Priority,
-    ) -> Attr {
+    ) -> u32 {
         let shapes = &mut self.shapes;
         let held = &shapes.fields.slab[field].0;
         let priority =
@@ -255,7 +273,7 @@ impl Layout {
         let attr = self.solver.add_attributes(shape, priority, &[(raw, held.is_text())]);
         let slot = shapes.further.insert(Further { field, attr, next: NONE });
         shapes.further[slot].next = shapes.relink(shape, previous, slot);
-        attr
+        slot
     }
 
     /// Removes a further attribute that no constraint names.
@@ -265,6 +283,9 @@ impl Layout {
         }
         let previous = self.shapes.before(shape, field);
         let slot = self.shapes.relink(shape, previous, NONE);
+        if let Some(index) = self.shapes.indexes.get_mut(&shape) {
+            index.remove(field, self.shapes.further[slot].attr);
+        }
         let Further { field, attr, next } = self.shapes.further[slot];
         self.shapes.relink(shape, previous, next);
         self.shapes.fields.release(field);
@@ -302,7 +323,7 @@ impl Layout {
     /// The shape and field of an attribute.
     pub(crate) fn place(&self, attr: Attr) -> (u32, &Field) {
         let shape = self.solver.owner(attr);
-        (shape, self.shapes.attrs(shape).find(|&(_, other)| other == attr).expect("a live attribute").0)
+        (shape, self.shapes.field_of(shape, attr).expect("a live attribute"))
     }
 
     /// A raw value of the attribute's type.

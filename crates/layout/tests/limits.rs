@@ -10,7 +10,7 @@ fn set(numbers: std::ops::Range<u64>) -> Request {
 }
 
 #[test]
-fn one_edit_writes_no_more_than_1024_further_attributes_of_a_shape() {
+fn any_number_of_attributes_are_written_found_and_opened_again() {
     let writer = Writer::from_random(9);
     let mut layout = Layout::new();
     let create = Request::Create { shape: "A".into(), kind: "box".into(), values: vec![] };
@@ -20,11 +20,37 @@ fn one_edit_writes_no_more_than_1024_further_attributes_of_a_shape() {
     let edits = [0, 1, 2, 3, 4].map(|n| concurrent(n).unwrap().edit);
     edits.iter().for_each(|edit| assert!(layout.apply(edit)));
 
-    assert_eq!(layout.author(writer, 3, &set(0..1025)).unwrap_err().reason, Reason::Limit);
-    let twice = layout.author(writer, 3, &Request::Batch(vec![set(0..1024); 2])).unwrap().edit;
-    assert_eq!(Edit::decode(&twice.encode()), Ok(twice.clone()));
-    let forged = Edit { ops: edits.into_iter().flat_map(|edit| edit.ops).collect(), ..twice };
-    assert!(Edit::decode(&forged.encode()).unwrap_err().to_string().contains("too many attributes"));
+    assert_eq!(layout.author(writer, 3, &set(0..1026)).unwrap_err().reason, Reason::Limit);
+    let all = layout.author(writer, 3, &set(0..1025)).unwrap().edit;
+    assert_eq!(Edit::decode(&all.encode()), Ok(all));
+
+    // In no order, with a text beside each number, and with names so long that the derived ones are cut short.
+    let name =
+        |number: u64| format!("{:06}{}", number * 7919 % 100_003, "n".repeat(506 * usize::from(number < 9)));
+    let made = Request::Create { shape: "B".into(), kind: "box".into(), values: vec![] };
+    let shape = layout.author(writer, 4, &made).unwrap().edit;
+    let first = layout.author(writer, 5, &Request::Set { values: vec![("B.x".into(), Value::Number(1))] });
+    let Op::Write { shape: target, .. } = first.unwrap().edit.ops[0] else { panic!("{shape:?}") };
+    let both = |number| {
+        let write = |field, value| Op::Write { shape: target, field, value };
+        [
+            write(Field::Text(name(number).into()), Value::Text(number.to_string())),
+            write(Field::Number(name(number).into()), Value::Number(number as i64)),
+        ]
+    };
+    layout.apply(&Edit { writer, seq: 99, time: 9, ops: (0..100_000).flat_map(both).collect() });
+    layout.solve();
+    for mut layout in [Layout::load(&layout.snapshot()).unwrap(), layout] {
+        for number in 0..100_000 {
+            let (shape, name) = (layout.shape("B").unwrap(), name(number));
+            assert_eq!(shape.value(&name), Some(Value::Number(number as i64)));
+            let derived = format!("{}~text", &name[..name.len().min(MAX_NAME_BYTES - 5)]);
+            assert_eq!(shape.value(&derived), Some(Value::Text(number.to_string())));
+        }
+        let again = Request::Batch(vec![Request::Delete { shape: "B".into() }, made.clone()]);
+        layout.author(writer, 10, &again).unwrap();
+        assert_eq!(layout.shape("B").unwrap().value(&name(9)), None);
+    }
 }
 
 #[test]
@@ -158,25 +184,4 @@ fn a_checkpoint_does_not_grow_with_retired_writers() {
         layout.checkpoint().len()
     };
     assert!(bytes_after(10_000) < 2 * bytes_after(100), "retired writers take room");
-}
-
-#[test]
-fn new_shapes_that_are_past_that_have_16384_between_them() {
-    let values = Vec::from_iter((0..1025).map(|index| (format!("f{index}"), Value::Number(1))));
-    let create =
-        |index| Request::Create { shape: format!("S{index}"), kind: "box".into(), values: values.clone() };
-    let author = |shapes| {
-        Layout::new().author(Writer::from_random(9), 1, &Request::Batch((0..shapes).map(create).collect()))
-    };
-    assert_eq!(author(16).unwrap_err().reason, Reason::Limit);
-    let mut edit = author(15).unwrap().edit;
-    assert_eq!(Edit::decode(&edit.encode()).as_ref(), Ok(&edit));
-    let Some(&Op::Write { shape, .. }) = edit.ops.get(1) else { panic!("a write follows the first shape") };
-    let write = |index| Op::Write {
-        shape,
-        field: Field::named(&format!("g{index}"), false),
-        value: Value::Number(1),
-    };
-    edit.ops.extend((0..1025).map(write));
-    assert!(Edit::decode(&edit.encode()).unwrap_err().to_string().contains("too many attributes"));
 }

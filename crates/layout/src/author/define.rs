@@ -2,7 +2,6 @@
 
 use loft_solver::RelationId;
 
-use super::writes::MAX_ATTRIBUTES;
 use super::{Draft, Undo, check_name};
 use crate::equation::{Slotted, Statement, check_term_count, split_attribute};
 use crate::field::shorthand;
@@ -119,7 +118,7 @@ impl Draft<'_> {
         let text =
             statement.has_text() || inputs.any(|(shape, field)| self.is_text(shape, field).unwrap_or(false));
         let (_, field, _) = self.checked_write(shape, field, &Value::empty(&Field::named(field, text)))?;
-        self.check_room(shape, &field, MAX_ATTRIBUTES)?;
+        self.check_room(shape, &field)?;
         self.layout.attr_or_unwritten(shape, &field);
         self.undo.push(Undo::DropUnheld(self.layout.shapes.id(shape), field.into()));
         Ok(())

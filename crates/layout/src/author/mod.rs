@@ -18,7 +18,7 @@ use self::naming::Exposed;
 use self::undo::Undo;
 use crate::apply::Context;
 use crate::bounds::{MAX_DECODED_BYTES, MAX_NEW_OPS, TOO_HEAVY, TOO_MANY_PARTS, decoded_bytes};
-use crate::edit::{LATEST_TIME, MAX_WRITTEN_ATTRIBUTES, crowds_a_shape, is_name, op_priority, start_of};
+use crate::edit::{LATEST_TIME, is_name, op_priority, start_of};
 use crate::losses::Stakes;
 use crate::size::{MAX_LAYOUT_BYTES, full};
 use crate::twins::{Lineage, STARTS};
@@ -61,8 +61,6 @@ struct Draft<'a> {
     most_bytes: usize,
     /// Whether it has been so far past that on the way that texts were left uncomputed.
     has_overflowed: bool,
-    /// How many further attributes its new shapes have that are past [`MAX_WRITTEN_ATTRIBUTES`], between them.
-    crowded: usize,
     /// If present, a batch goes on past a refused definition or check, whose refusal is put here. It is not to be kept.
     passed_over: Option<&'a mut Vec<Refusal>>,
 }
@@ -162,7 +160,6 @@ impl Layout {
             moved,
             most_bytes,
             has_overflowed,
-            crowded: 0,
             passed_over,
         };
         let outcome = start.into_iter().try_for_each(|at| draft.push(Op::Start { at }));
@@ -302,10 +299,6 @@ impl Draft<'_> {
         // This leaves room for the notes that end an edit.
         if decoded_bytes(&self.ops) + (MAX_NEW_OPS - self.ops.len()) * size_of::<Op>() > MAX_DECODED_BYTES {
             return Err(Refusal::new(Reason::Limit, TOO_HEAVY));
-        }
-        if crowds_a_shape(self.context.edit, &self.ops) {
-            let message = format!("the edit sets more than {MAX_WRITTEN_ATTRIBUTES} attributes of one shape");
-            return Err(Refusal::new(Reason::Limit, message));
         }
         Ok(())
     }

@@ -2,16 +2,13 @@
 
 use loft_solver::{MAX_TEXT_BYTES, in_range};
 
-use rustc_hash::FxHashSet;
-
 use super::{Draft, check_name};
-use crate::edit::{MAX_CROWDED_ATTRIBUTES, MAX_WRITTEN_ATTRIBUTES};
 use crate::equation::split_attribute;
 use crate::field::shorthand;
 use crate::{Field, Op, Reason, Refusal, Value, attribute_name};
 
 /// The most attributes that an author may bring an existing shape to.
-pub(super) const MAX_ATTRIBUTES: usize = 255;
+const MAX_ATTRIBUTES: usize = 255;
 
 type Write = (u32, Field, Value);
 
@@ -55,7 +52,6 @@ impl Draft<'_> {
             return Err(Refusal::new(Reason::Duplicate, format!("there is a shape {name} already")));
         }
         let standard = Field::standard(kind);
-        self.count_crowded(name, standard, values)?;
         let initial = |field: &Field| match values.iter().rposition(|(name, _)| name == field.name()) {
             Some(at) => check_value(name, field, as_checked(values, at)).map(|()| values[at].1.clone()),
             None => Ok(Value::empty(field)),
@@ -67,31 +63,8 @@ impl Draft<'_> {
         for (at, (field, value)) in values.iter().enumerate() {
             if standard.iter().all(|known| known.name() != field) {
                 let (_, field, _) = self.checked_write(shape, field, as_checked(values, at))?;
-                self.write((shape, field, value.clone()), usize::MAX)?;
+                self.push(Op::Write { shape: self.shape_ref(shape), field, value: value.clone() })?;
             }
-        }
-        Ok(())
-    }
-
-    /// Refuses a new shape with too many attributes before any is written, since each takes longer than the last.
-    fn count_crowded(
-        &mut self,
-        name: &str,
-        standard: &[Field],
-        values: &[(String, Value)],
-    ) -> Result<(), Refusal> {
-        if values.len() > MAX_WRITTEN_ATTRIBUTES {
-            let fields = values.iter().map(|(field, _)| field);
-            let further =
-                FxHashSet::from_iter(fields.filter(|field| standard.iter().all(|it| it.name() != *field)))
-                    .len();
-            self.crowded += if further > MAX_WRITTEN_ATTRIBUTES { further } else { 0 };
-        }
-        if self.crowded > MAX_CROWDED_ATTRIBUTES {
-            let message = format!(
-                "new shapes with over {MAX_WRITTEN_ATTRIBUTES} attributes, such as {name}, have over {MAX_CROWDED_ATTRIBUTES} between them"
-            );
-            return Err(Refusal::new(Reason::Limit, message));
         }
         Ok(())
     }
@@ -173,18 +146,20 @@ impl Draft<'_> {
                 layout.shapes.attr(*shape, field).is_some_and(|attr| !layout.solver.is_source(attr))
             });
         }
-        writes.into_iter().rev().try_for_each(|write| self.write(write, MAX_ATTRIBUTES))
+        writes.into_iter().rev().try_for_each(|write| self.write(write))
     }
 
-    fn write(&mut self, (shape, field, value): Write, most: usize) -> Result<(), Refusal> {
-        self.check_room(shape, &field, most)?;
+    fn write(&mut self, (shape, field, value): Write) -> Result<(), Refusal> {
+        self.check_room(shape, &field)?;
         self.push(Op::Write { shape: self.shape_ref(shape), field, value })
     }
 
-    pub(super) fn check_room(&self, shape: u32, field: &Field, most: usize) -> Result<(), Refusal> {
+    pub(super) fn check_room(&self, shape: u32, field: &Field) -> Result<(), Refusal> {
         let shapes = &self.layout.shapes;
-        if shapes.attr(shape, field).is_none() && shapes.shown_attrs(shape).count() >= most {
-            let message = format!("{} would have more than {most} attributes", shapes.given_name(shape));
+        if shapes.attr(shape, field).is_none() && shapes.shown_attrs(shape).nth(MAX_ATTRIBUTES - 1).is_some()
+        {
+            let message =
+                format!("{} would have more than {MAX_ATTRIBUTES} attributes", shapes.given_name(shape));
             return Err(Refusal::new(Reason::Limit, message));
         }
         Ok(())

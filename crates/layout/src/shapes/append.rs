@@ -3,6 +3,7 @@
 use loft_solver::{Attr, NONE};
 
 use super::Shapes;
+use super::index::LONGEST_WALK;
 use crate::field::PIPE_KIND;
 use crate::{Field, Id, Layout, Priority};
 
@@ -60,6 +61,10 @@ impl Layout {
         let shape = shapes.slab.slots() - 1;
         let previous = (shapes.slab[shape].further != NONE).then(|| shapes.further.slots() - 1);
         shapes.fields.share(field.slot);
-        self.insert_further(shape, previous, field.slot, raw, priority)
+        let slot = self.insert_further(shape, previous, field.slot, raw, priority);
+        if (slot - self.shapes.slab[shape].further) as usize >= LONGEST_WALK {
+            self.shapes.index(shape, slot);
+        }
+        self.shapes.further[slot].attr
     }
 }
