@@ -3,6 +3,7 @@
 //! The file holds a secret, so it is written for its owner's eyes only. Readers ignore
 //! fields that they do not know.
 
+mod ports;
 mod roster;
 
 use std::io::Write;
@@ -10,6 +11,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use loft_durable::Replacement;
+pub use ports::Ports;
 use serde::{Deserialize, Serialize};
 
 /// The contents of `cluster.json`.

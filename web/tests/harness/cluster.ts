@@ -2,6 +2,8 @@
 
 import assert from "node:assert/strict";
 import { type ChildProcess, execFileSync, spawn } from "node:child_process";
+import { randomInt } from "node:crypto";
+import { createSocket } from "node:dgram";
 import { once } from "node:events";
 import { cpSync, mkdtempSync, readFileSync, renameSync, rmSync, writeFileSync } from "node:fs";
 import { createServer } from "node:net";
@@ -51,13 +53,15 @@ export function temporaryFolder(): string {
   return mkdtempSync(join(tmpdir(), "loft-browser-"));
 }
 
-/** The kernel hands these out to nobody, so one that is free stays so. Each process starts at another. */
-const [LOW_PORT, HIGH_PORT] = (process.env.LOFT_PORTS ?? "10000-12000").split("-").map(Number);
-let nextPort = process.pid * 7;
+const [LOW_PORT, HIGH_PORT] = (process.env.LOFT_PORTS ?? "12000-32000").split("-").map(Number);
+const CLAIM_OFFSET = 20_000;
 
+/** Claims a port until this process ends, as crates/cluster/src/ports.rs does. */
 export function freePort(): Promise<number> {
   return eventually(async () => {
-    const port = LOW_PORT + (nextPort++ % (HIGH_PORT - LOW_PORT));
+    const port = randomInt(LOW_PORT, HIGH_PORT);
+    const claim = createSocket("udp4").unref();
+    await once(claim.bind(port + CLAIM_OFFSET, "127.0.0.1"), "listening");
     const listener = createServer().listen(port, "127.0.0.1");
     await once(listener, "listening");
     await once(listener.close(), "close");

@@ -3,10 +3,9 @@
 //! A retired server's folder is deleted as soon as the command says that it can be.
 
 use std::fs;
-use std::net::{TcpListener, UdpSocket};
-use std::ops::Range;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
+use loft_cluster::Ports;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
@@ -16,8 +15,6 @@ use crate::roster::{Node, Roster};
 use crate::stage::insist;
 
 const NEW_SITE: &str = "added";
-/// Below the ports of outgoing connections.
-const PORTS: Range<u16> = 12_000..32_000;
 
 impl Injector<'_> {
     pub(super) fn change_servers(&self, roster: &Roster, fault: Fault, rng: &mut ChaCha8Rng) -> Result<()> {
@@ -103,15 +100,6 @@ impl Injector<'_> {
     }
 }
 
-/// Claims a port until this process ends, as `loft up` does: by holding the UDP port that is 20,000 higher.
 fn free_address(rng: &mut ChaCha8Rng) -> Result<String> {
-    let start = rng.random_range(PORTS);
-    let claim = |port| {
-        let address = format!("127.0.0.1:{port}");
-        let claim = UdpSocket::bind(("127.0.0.1", port + 20_000)).ok()?;
-        TcpListener::bind(&address).ok()?;
-        std::mem::forget(claim);
-        Some(address)
-    };
-    (start..PORTS.end).chain(PORTS).find_map(claim).context("found no free port on loopback")
+    Ok(format!("127.0.0.1:{}", Ports::claim(1, rng.random())?.keep().start))
 }

@@ -3,12 +3,12 @@
 //! `nodes.json` is written after the data folders, and a cluster is created only where there is neither. So a
 //! wiped data folder is never taken for a new one.
 
-use std::net::{Ipv4Addr, TcpListener, UdpSocket};
+use std::net::{Ipv4Addr, TcpListener};
 use std::ops::Range;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use loft_cluster::{ClusterFile, Node, Role};
+use loft_cluster::{ClusterFile, Node, Ports, Role};
 use loft_node::{Restore, once_released};
 use loft_roster::Roster;
 use loft_store::Folder;
@@ -21,10 +21,6 @@ const NODES_FILE: &str = "nodes.json";
 const CUTS_FILE: &str = "cuts.json";
 const DEFAULT_SITES: u8 = 3;
 const DEFAULT_SERVERS: u8 = 3;
-/// Below the ports that systems give to outgoing connections, one of which could otherwise take the port of a
-/// node that is down.
-const FREE_PORTS: Range<u16> = 12_000..32_000;
-const CLAIM_OFFSET: u16 = 20_000;
 
 /// Creates or reopens the cluster in `dir`. Every node comes back with its `dir` and `command`.
 pub fn prepare(args: &Args, dir: &Path) -> Result<ClusterFile> {
@@ -161,18 +157,8 @@ fn loopback(port: u16) -> String {
     format!("{}:{port}", Ipv4Addr::LOCALHOST)
 }
 
-/// A port looks free until its node listens, and while that node is down. So that another `loft up` does not
-/// choose it then, each is claimed by holding a UDP port that no node uses until this process ends.
 fn free_ports(count: usize) -> Result<Range<u16>> {
-    let claim = |port| {
-        let claim = UdpSocket::bind((Ipv4Addr::LOCALHOST, port + CLAIM_OFFSET)).ok()?;
-        TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok().then_some(claim)
-    };
-    let (ports, claims) = std::iter::repeat_with(|| rand::random_range(FREE_PORTS))
-        .take(100)
-        .map(|base| base..base + count as u16)
-        .find_map(|ports| Some((ports.clone(), ports.map(claim).collect::<Option<Vec<_>>>()?)))
-        .context("found no free ports on loopback; choose some with --port")?;
-    std::mem::forget(claims);
-    Ok(ports)
+    Ok(Ports::claim(count as u16, rand::random())
+        .context("cannot choose ports; give some with --port")?
+        .keep())
 }

@@ -1,7 +1,6 @@
 //! `loft cluster` on real processes.
 
 use std::collections::BTreeMap;
-use std::net::UdpSocket;
 use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -18,7 +17,7 @@ const REMOVED: i32 = 78;
 struct Administrator {
     file: PathBuf,
     started: BTreeMap<String, Process>,
-    claims: Vec<UdpSocket>,
+    claims: Vec<loft_cluster::Ports>,
 }
 
 impl Administrator {

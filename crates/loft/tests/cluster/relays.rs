@@ -1,7 +1,6 @@
 //! Copies, people and requests behind real relays.
 
 use std::io::Write;
-use std::net::TcpListener;
 
 use loft_client::{ClusterFile, Presence};
 use loft_link::Connector;
@@ -192,8 +191,7 @@ fn a_copy_that_stops_reading_is_dropped_by_its_relay_while_others_go_on() {
 fn a_relay_from_loft_init_serves_users_over_tls() {
     let root = tempfile::tempdir().unwrap();
     let start = |line: &str| Process::start(loft().current_dir(root.path()).args(line.split(' ')));
-    let [server, relay] =
-        [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap()).map(|it| it.local_addr().unwrap());
+    let [(server, _server), (relay, _relay)] = [(); 2].map(|()| crate::harness::free_address());
     assert!(start(&format!("init a={server} --relay a={relay}")).wait() && start("certificates").wait());
     let _nodes = ["--name a-1 --dir a-1 --new", "--name a-r1"]
         .map(|it| start(&format!("serve --cluster cluster.json {it}")));

@@ -1,7 +1,6 @@
 //! A cluster with certificates, made and started as on separate machines.
 
 use std::fs;
-use std::net::TcpListener;
 use std::path::Path;
 
 use futures_util::{SinkExt, StreamExt};
@@ -41,9 +40,8 @@ async fn pose(cluster: &ClusterFile, certificate: Option<&Path>) -> anyhow::Resu
 fn nodes_know_each_other_by_certificate_and_log_no_secret() {
     let root = tempfile::tempdir().unwrap();
     let (dir, path) = (root.path(), root.path().join("cluster.json"));
-    let ports =
-        [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap()).map(|it| it.local_addr().unwrap().port());
-    run(dir, &format!("init a=127.0.0.1:{} a=localhost:{}", ports[0], ports[1]));
+    let [(one, _one), (_, two)] = [(); 2].map(|()| free_address());
+    run(dir, &format!("init a={one} a=localhost:{}", two.first()));
     run(dir, "certificates");
     let serve = |name: &str| {
         let mut command =

@@ -5,7 +5,6 @@ mod cluster;
 mod copy;
 
 use std::io::{BufRead, BufReader, Read};
-use std::net::{TcpListener, UdpSocket};
 use std::process::{Child, Command, Stdio};
 use std::sync::mpsc::{self, Receiver};
 use std::time::{Duration, Instant};
@@ -13,6 +12,7 @@ use std::time::{Duration, Instant};
 pub use api::Api;
 pub use cluster::Cluster;
 pub use copy::{Copy, assert_converged};
+use loft_cluster::Ports;
 use rustix::process::{Pid, Signal, kill_process};
 
 pub const PATIENCE: Duration = Duration::from_secs(90);
@@ -39,17 +39,10 @@ pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
     }
 }
 
-/// An address on loopback, and a claim on its port such as `loft up` makes.
-pub fn free_address() -> (String, UdpSocket) {
-    loop {
-        let port: u16 = rand::random_range(12_000..32_000);
-        let address = format!("127.0.0.1:{port}");
-        if let (Ok(claim), Ok(_)) =
-            (UdpSocket::bind(("127.0.0.1", port + 20_000)), TcpListener::bind(&address))
-        {
-            return (address, claim);
-        }
-    }
+/// An address on loopback, and the claim on its port.
+pub fn free_address() -> (String, Ports) {
+    let claim = Ports::claim(1, rand::random()).unwrap();
+    (format!("127.0.0.1:{}", claim.first()), claim)
 }
 
 /// On a busy machine a process goes on for a while after `STOP`, so that is waited for.
