@@ -60,25 +60,6 @@ impl Message {
         24 + 6 * self.incarnations.len() + payload
     }
 
-    /// Whether it asks for a vote.
-    pub fn is_canvass(&self) -> bool {
-        matches!(self.body, Body::Raft { call: Call::Canvass { .. }, .. })
-    }
-
-    /// Whether it gives or refuses a vote.
-    pub fn is_vote(&self) -> bool {
-        matches!(self.body, Body::Raft { call: Call::Vote { .. }, .. })
-    }
-
-    /// Whether it is part of an election, or of coming to vote in one.
-    pub fn is_electoral(&self) -> bool {
-        match &self.body {
-            Body::Outdated | Body::Ask { .. } | Body::Answer { .. } => true,
-            Body::Raft { call, .. } => matches!(call, Call::Canvass { .. } | Call::Vote { .. }),
-            Body::Holds(_) => false,
-        }
-    }
-
     pub(crate) fn is_well_formed(&self, servers: usize) -> bool {
         let body = match &self.body {
             Body::Outdated | Body::Ask { .. } => true,

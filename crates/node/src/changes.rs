@@ -102,7 +102,7 @@ async fn abandon(
     step(&node, &user, |roster| {
         let next = roster.abandon(&site)?;
         let lost = Vec::from_iter(roster.present().filter(|&seat| next.is_retired(seat)));
-        let up = lost.iter().filter(|&&seat| seat == node.seat() || server.reachable.contains(&seat)).count();
+        let up = lost.iter().filter(|&&seat| seat == node.seat() || server.reaches(seat)).count();
         ensure!(2 * up < lost.len(), "most of site {site}'s servers are up, and may be saving edits");
         Ok(next)
     })

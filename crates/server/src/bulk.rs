@@ -39,7 +39,7 @@ impl Context {
     /// What is arriving from a peer, unless it has stalled.
     pub fn arriving_from(&self, peer: usize) -> Option<Arriving> {
         let patience_us = PATIENCE * self.config.request_timeout_us;
-        self.peers[peer].arriving.filter(|it| self.since(it.moved_us) < patience_us && self.reaches(peer))
+        self.peers[peer].arriving.filter(|it| self.since(it.moved_us) < patience_us && self.is_linked(peer))
     }
 
     /// Whether something that this server lacks is arriving from a peer of this site, or from one of another.
@@ -52,7 +52,7 @@ impl Context {
     pub fn site_awaits_bulk(&self) -> bool {
         let awaits =
             |peer: usize| self.config.is_near(peer) && self.now_us() < self.peers[peer].awaits_until_us;
-        self.awaits_bulk(false) || self.reachable().any(awaits)
+        self.awaits_bulk(false) || self.linked().any(awaits)
     }
 
     /// Notes that a peer of this site awaits something from another site. Its reports go on saying so.
@@ -75,7 +75,7 @@ impl Context {
     }
 
     fn one_at_each_far_site(&self) -> Vec<usize> {
-        let mut chosen: Vec<usize> = self.reachable().filter(|&peer| self.config.is_far(peer)).collect();
+        let mut chosen: Vec<usize> = self.linked().filter(|&peer| self.config.is_far(peer)).collect();
         chosen.sort_by_key(|&peer| (self.config.roster.seats[peer].site, !self.peers[peer].is_member()));
         chosen.dedup_by_key(|peer| self.config.roster.seats[*peer].site);
         chosen
@@ -90,7 +90,7 @@ impl Context {
         {
             let lacks = |peer: usize| !items.iter().all(|item| item.is_in(&self.peers[peer].accepted));
             let near: Vec<usize> =
-                self.reachable().filter(|&peer| self.config.is_near(peer) && lacks(peer)).collect();
+                self.linked().filter(|&peer| self.config.is_near(peer) && lacks(peer)).collect();
             self.send_each(|_, peer| near.contains(&peer), &Message::Push(items.clone()));
         }
     }

@@ -62,7 +62,14 @@ impl Context {
         self.now_us().saturating_sub(then_us)
     }
 
+    /// Sends over the link, or by the [route](crate::routes) round it.
     pub fn send(&mut self, to: usize, message: Message) {
+        if let Some(message) = self.send_round(to, message) {
+            self.send_directly(to, message);
+        }
+    }
+
+    pub fn send_directly(&mut self, to: usize, message: Message) {
         if self.is_bulky(&message) {
             self.announce_bulk(to, &message);
         }
@@ -71,12 +78,8 @@ impl Context {
 
     /// Sends to every peer that `pick` accepts.
     pub fn send_each(&mut self, pick: impl Fn(&Config, usize) -> bool, message: &Message) {
-        let (is_bulky, origin) = (self.is_bulky(message), self.origin());
         for to in self.config.peers().filter(|&peer| pick(&self.config, peer)).collect::<Vec<_>>() {
-            if is_bulky {
-                self.announce_bulk(to, message);
-            }
-            self.actions.push(Action::ToPeer { to, message: PeerMessage(message.clone(), origin) });
+            self.send(to, message.clone());
         }
     }
 
@@ -111,7 +114,7 @@ impl Context {
         self.members.serving_sites.iter().all(|&site| self.majority_at(site, is_in_reach) > 0)
     }
 
-    /// Whether messages have lately passed both ways.
+    /// Whether messages have lately passed both ways, by any route.
     ///
     /// One echo of an old report does not show that: after a partition, it is of the last that got through before.
     pub fn reaches(&self, peer: usize) -> bool {

@@ -56,7 +56,7 @@ impl Context {
         // One that is catching up sends nothing, but is sent to: it may have no neighbour that is further on.
         let is_at_work = |&server: &usize| {
             server == self.config.me
-                || self.reaches(server) && (self.config.is_far(server) || self.peers[server].is_member())
+                || self.is_linked(server) && (self.config.is_far(server) || self.peers[server].is_member())
         };
         let roster = &self.config.roster;
         let at = |site| roster.present().filter(move |&it| roster.seats[it].site == site).filter(is_at_work);

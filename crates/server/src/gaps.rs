@@ -124,7 +124,7 @@ impl Gaps {
     /// One patch serves a whole site, and a peer makes them one after another. So a site's servers ask in turn.
     fn has_turn(&self, cx: &Context) -> bool {
         let goes_first = |&other: &usize| other < cx.config.me && cx.config.is_near(other);
-        let wait_us = cx.reachable().filter(goes_first).count() as u64 * TURN * cx.config.request_timeout_us;
+        let wait_us = cx.linked().filter(goes_first).count() as u64 * TURN * cx.config.request_timeout_us;
         self.patch_needed_us.is_some_and(|since_us| cx.since(since_us) >= wait_us)
     }
 
@@ -144,7 +144,7 @@ impl Gaps {
             debt.as_ref()
                 .is_some_and(|debt| cx.since(debt.since_us) >= gap_us && peer.heard_us > debt.since_us)
         };
-        cx.reachable().filter(is_overdue).collect()
+        cx.linked().filter(is_overdue).collect()
     }
 }
 
@@ -158,7 +158,7 @@ fn log_will_do(cx: &Context, peer: usize, most_batches: u64) -> bool {
 fn another_log_will_do(cx: &Context, peer: usize, most_batches: u64) -> bool {
     let floor = &cx.peers[peer].floor;
     !cx.replica.accepted().covers(floor)
-        && cx.reachable().any(|other| {
+        && cx.linked().any(|other| {
             !cx.peers[other].is_hung
                 && log_will_do(cx, other, most_batches)
                 && cx.offer_of(other).covers(floor)

@@ -97,7 +97,7 @@ impl Join {
 
     /// Whether a peer in its reach has yet to confirm.
     pub fn is_behind(&self, cx: &Context) -> bool {
-        cx.reachable().any(|peer| !self.has_confirmed(cx, peer))
+        cx.linked().any(|peer| !self.has_confirmed(cx, peer))
     }
 
     /// How long peers have had to answer.

@@ -51,6 +51,7 @@ mod refill;
 mod register;
 mod replica;
 mod request;
+mod routes;
 mod runs;
 mod seed;
 mod server;

@@ -12,6 +12,7 @@ use crate::holes::Holes;
 use crate::item::Item;
 use crate::members::{Edition, Membership};
 use crate::register::Change;
+use crate::routes::Parcel;
 use crate::spool::Spool;
 use crate::stored::Patch;
 use crate::workers::Loan;
@@ -46,9 +47,10 @@ impl Message {
                 Message::Patch { patch, .. } => patch.layout.len(),
                 Message::Trailing(loan) => loan.checkpoint.trailing.len(),
                 Message::Volume { contents, .. } => contents.as_ref().map_or(0, Bytes::len),
-                Message::Consensus { message, .. } | Message::Via { message, .. } => message.size_bytes(),
+                Message::Consensus { message, .. } => message.size_bytes(),
+                Message::Parcel(parcel) => parcel.contents.len(),
                 Message::Membership(membership) => membership.size_bytes(),
-                Message::Change(change) | Message::Forward(change) => change.size_bytes(),
+                Message::Change(change) => change.size_bytes(),
                 _ => 0,
             }
     }
@@ -71,13 +73,7 @@ pub(crate) enum Message {
         panel: u64,
         message: loft_consensus::Message,
     },
-    /// A message of an election, between two servers that reach each other only through a third.
-    Via {
-        from: usize,
-        to: usize,
-        panel: u64,
-        message: loft_consensus::Message,
-    },
+    Parcel(Parcel),
     /// Asks for the items in `upto` that are not in `after`. Without `upto`, for all that may be given.
     Ask {
         id: u64,
@@ -127,8 +123,6 @@ pub(crate) enum Message {
     },
     /// Asks the arbiter to put this in a ruling.
     Change(Change),
-    /// The same from a server that cannot reach the arbiter, for a peer to hand on. It makes one hop at most.
-    Forward(Change),
     /// Server `to` is about to be sent a [bulky](crate::bulk) message. It says whether that has items or a patch.
     Coming {
         to: usize,
@@ -145,8 +139,6 @@ pub(crate) enum Purpose {
     /// For a [rebuild](crate::forks::Rebuild), of the live layout or of the judge's.
     Audit,
     Judge,
-    /// For the judge's rebuild at that server, which the asker passes them on to.
-    JudgeAt(usize),
     /// To [put back](crate::refill) what a patch has skipped.
     Refill,
 }
@@ -161,10 +153,9 @@ pub(crate) struct Report {
     pub is_hung: bool,
     /// How often it has heard of a new run at its site.
     pub starts_heard: u64,
-    /// The peers that it does not reach.
-    pub unreached: Vec<usize>,
-    /// How good its consensus log is, if it could stand.
-    pub last_entry: Option<(u64, u64)>,
+    /// The peers that it is not [linked](crate::routes) to, and whether the receiver's reports come to it directly.
+    pub unlinked: Vec<usize>,
+    pub hears_directly: bool,
     pub has_arbiter: bool,
     pub edition: Edition,
     /// The sender's monotonic clock, to be echoed.
@@ -183,14 +174,6 @@ pub(crate) struct Report {
     pub met: Vec<StreamId>,
     /// The time of the newest edit that was visible a grace period ago.
     pub mark_us: u64,
-    /// By site, a mark that it knows that site to have reached, with edits that are all in `accepted`.
-    pub site_marks_us: Vec<u64>,
-    /// It cannot reach some site for a `Sync`, and since this moment on its clock asks what has been saved.
-    pub question_us: Option<u64>,
-    /// The receiver's question, and a vector of saved items that covers all that any site had saved when that came.
-    pub answer: Option<(u64, Vector)>,
-    /// Until it has that, what it has heard itself from the sites that the receiver does not reach.
-    pub shares: Vec<Share>,
     /// Its trailing copy is stuck, or it lacks its past. Either way it would like a `Stock` with each report.
     pub stuck: bool,
     pub lacks_past: bool,
@@ -206,17 +189,6 @@ pub(crate) struct Report {
     pub copies: usize,
     /// The fewest copies that any of its relays has.
     pub least_relayed: Option<usize>,
-}
-
-/// One site's part of the answer to a question.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Share {
-    pub question_us: u64,
-    /// The version of the roster that the site's majority was counted by.
-    pub roster: u64,
-    pub site: usize,
-    /// Compact. It may name unsaved batches too.
-    pub saved: Vector,
 }
 
 /// How far a server's word can be taken. Within a run it moves only to `Old` or `Member`.

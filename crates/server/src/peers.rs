@@ -3,18 +3,16 @@
 //! Everything but what was `seen`, its room and the clock offset is about the peer's current run, and is forgotten when a
 //! report names another. Within a run, knowledge only grows, so reports may come in any order.
 
-use std::collections::BTreeMap;
-
 use loft_wire::{StreamId, Vector};
 
 use crate::bulk::Arriving;
-use crate::copies::Inquiry;
 use crate::forks::Auditing;
 use crate::holes::Holes;
 use crate::ledger::Ledger;
 use crate::members::Edition;
-use crate::message::{Extent, Report, Share, Standing, Stock};
+use crate::message::{Extent, Report, Standing, Stock};
 use crate::pace::Pace;
+use crate::routes::Link;
 
 #[derive(Clone, Default)]
 pub(crate) struct Peer {
@@ -27,8 +25,7 @@ pub(crate) struct Peer {
     pub standing: Standing,
     pub is_witness: bool,
     pub is_hung: bool,
-    pub unreached: Vec<usize>,
-    pub last_entry: Option<(u64, u64)>,
+    pub link: Link,
     pub has_arbiter: bool,
     /// The membership that it has, and when it was last sent a newer one.
     pub edition: Edition,
@@ -63,13 +60,6 @@ pub(crate) struct Peer {
     /// The runs that it has met at this site.
     pub met: Vec<StreamId>,
     pub mark_us: u64,
-    pub site_marks_us: Vec<u64>,
-    /// Its question, and the search for the answer.
-    pub question: Option<(u64, Inquiry)>,
-    /// The last of this server's questions that it has answered, and the answer.
-    pub answer: Option<(u64, Vector)>,
-    /// By site, the last part of an answer that it has given.
-    pub shares: BTreeMap<usize, Share>,
     pub stuck: bool,
     pub lacks_past: bool,
     pub trailing_rulings: u64,
@@ -117,13 +107,9 @@ impl Peer {
             (self.stuck, self.copies, self.least_relayed) =
                 (report.stuck, report.copies, report.least_relayed);
             (self.lacks_past, self.is_hung) = (report.lacks_past, report.is_hung);
-            (self.last_entry, self.has_arbiter) = (report.last_entry, report.has_arbiter);
-            self.unreached.clone_from(&report.unreached);
+            self.has_arbiter = report.has_arbiter;
+            self.link.unlinked.clone_from(&report.unlinked);
             self.met.clone_from(&report.met);
-            self.site_marks_us.clone_from(&report.site_marks_us);
-            if self.question.as_ref().map(|(question_us, _)| *question_us) != report.question_us {
-                self.question = report.question_us.map(|question_us| (question_us, Inquiry::new(now_us)));
-            }
             self.volume_room_bytes = report.volume_room_bytes.or(self.volume_room_bytes);
             (self.whole, self.auditing) = (report.whole, report.auditing);
             if !self.is_member() {
@@ -136,10 +122,6 @@ impl Peer {
         {
             self.answered_us = Some(sent_us);
             (self.echoed_before_us, self.echoed_us) = (self.echoed_us, now_us);
-            if report.answer.is_some() {
-                self.answer.clone_from(&report.answer);
-            }
-            self.shares.extend(report.shares.iter().map(|share| (share.site, share.clone())));
         }
         self.is_witness |= report.is_witness;
         self.mark_us = self.mark_us.max(report.mark_us);

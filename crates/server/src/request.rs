@@ -37,12 +37,12 @@ impl Request {
         self.missed
     }
 
-    /// The best peer to ask: not one whose disk hangs or that just failed, then one of this site, then the last heard from.
+    /// The best peer to ask: not one whose disk hangs or that just failed, then one that is linked, then one of this site, then the last heard from.
     pub fn choose(&self, cx: &Context, candidates: impl Iterator<Item = usize>) -> Option<usize> {
         let failed = self.peer.filter(|_| self.has_failed);
         candidates.max_by_key(|&peer| {
             let Peer { is_hung, heard_us, .. } = cx.peers[peer];
-            (!is_hung, Some(peer) != failed, cx.config.is_near(peer), heard_us)
+            (!is_hung, Some(peer) != failed, cx.is_linked(peer), cx.config.is_near(peer), heard_us)
         })
     }
 

@@ -41,8 +41,11 @@ pub struct Status {
     pub roster: u64,
     /// At the arbiter, what the change of servers in hand is waiting for.
     pub awaited: Option<String>,
-    /// The peers that it has heard from lately.
+    /// The peers that it has lately been in touch with directly.
     pub reachable: Vec<usize>,
+    /// Those that it is in touch with only through other servers.
+    #[serde(default)]
+    pub routed: Vec<usize>,
     /// The copies that are connected.
     pub copies: usize,
     /// What it has fsynced.
@@ -91,4 +94,11 @@ pub struct Status {
     /// Whether that is more than its disk budget, as when settlement waits.
     #[serde(default)]
     pub over_budget: bool,
+}
+
+impl Status {
+    /// Whether it is in touch with a peer, by any route.
+    pub fn reaches(&self, peer: usize) -> bool {
+        self.reachable.contains(&peer) || self.routed.contains(&peer)
+    }
 }

@@ -32,9 +32,7 @@ impl Purpose {
     pub fn window_bytes(self, config: &Config) -> usize {
         match self {
             Purpose::Gap | Purpose::Refill => config.window_bytes / 4,
-            Purpose::Trailing | Purpose::Audit | Purpose::Judge | Purpose::JudgeAt(_) => {
-                config.window_bytes / 2
-            }
+            Purpose::Trailing | Purpose::Audit | Purpose::Judge => config.window_bytes / 2,
         }
     }
 
@@ -174,7 +172,8 @@ pub(crate) fn ask_for_past(
     if after.covers(upto) {
         return;
     }
-    if let Some(peer) = holder(cx, request, &after, upto) {
+    let may_help = |&peer: &usize| !after.covers(&past_at(cx, peer, &after, upto));
+    if let Some(peer) = request.choose(cx, cx.reachable().filter(may_help)) {
         let (id, upto) = (request.open(cx, peer, WHOLE_LAYOUT), Some(past_at(cx, peer, &after, upto)));
         cx.send(peer, Message::Ask { id, purpose, after, upto });
     }
@@ -185,22 +184,6 @@ pub(crate) fn past_at(cx: &Context, peer: usize, after: &Vector, upto: &Vector) 
     let mut part = cx.peers[peer].missing.reach(after, upto);
     part.meet(cx.offer_of(peer));
     part
-}
-
-fn holder(cx: &Context, request: &Request, after: &Vector, upto: &Vector) -> Option<usize> {
-    request.choose(cx, cx.reachable().filter(|&peer| !after.covers(&past_at(cx, peer, after, upto))))
-}
-
-/// Answers a request that the log cannot. The arbiter's is passed on, since it may not reach the server that can.
-pub(crate) fn decline(cx: &mut Context, reader: Reader, after: Vector, upto: Option<Vector>) {
-    let onward = upto.as_ref().filter(|_| reader.purpose == Purpose::Judge);
-    match onward.and_then(|upto| holder(cx, &Request::default(), &after, upto)) {
-        Some(peer) => cx.send(
-            peer,
-            Message::Ask { id: reader.id, purpose: Purpose::JudgeAt(reader.server), after, upto },
-        ),
-        None => send_items(cx, reader, Vec::new()),
-    }
 }
 
 pub(crate) fn send_stock(cx: &mut Context, peer: usize, trailing: Option<Extent>) {

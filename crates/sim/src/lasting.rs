@@ -4,6 +4,7 @@
 use crate::checks::Checked;
 use crate::network::Network;
 use crate::queue::SECOND;
+use crate::rings::Shape;
 use crate::world::{World, note};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -45,10 +46,14 @@ impl World<'_> {
     }
 
     fn check_progress_in_a_ring(&mut self) -> Checked {
-        note!(self, Story, "FOR GOOD: the sites form a ring");
-        self.cut_across_the_ring(u64::MAX);
+        let shape = self.cut_across_the_ring(u64::MAX);
+        note!(self, Story, "FOR GOOD: the sites form a {shape:?}");
         self.edit_and_sync_everywhere()?;
-        self.tally.check("synced in a ring of four sites");
+        self.tally.check(match (shape, self.scenario.sites()) {
+            (_, ..5) => "synced in a ring or a line of four sites",
+            (Shape::Ring, _) => "synced in a ring of five or more sites",
+            (Shape::Line, _) => "synced in a line of five or more sites",
+        });
         self.network = Network::whole(self.scenario.servers());
         Ok(())
     }

@@ -1,24 +1,44 @@
-//! Clusters of four sites, in which none reaches all the others: each is cut off from the one opposite.
+//! Clusters of four to six sites, in which none reaches all the others: they stand in a ring or a line.
 
 use crate::changes::FIRST_CHANGING_SEED;
 use crate::world::World;
 
-/// From this seed on, within each [`FIRST_CHANGING_SEED`] seeds, the sites form a ring until the storm ends.
+/// From this seed on, within each [`FIRST_CHANGING_SEED`] seeds, the sites form a ring or a line until the storm ends.
 pub const FIRST_RING_SEED: u64 = 999_000_000;
-/// The servers at each site. Some site reaches a majority of them all.
-pub const RINGS: &[&[usize]] = &[&[1, 1, 1, 1], &[1, 1, 1, 1], &[3, 1, 1, 1], &[3, 1, 3, 1], &[3, 3, 3, 3]];
+/// The servers at each site.
+pub const RINGS: &[&[usize]] = &[
+    &[1, 1, 1, 1],
+    &[3, 1, 1, 1],
+    &[3, 1, 3, 1],
+    &[3, 3, 3, 3],
+    &[1, 1, 1, 1, 1],
+    &[3, 1, 1, 1, 3],
+    &[1, 1, 1, 1, 1, 1],
+    &[1, 3, 1, 1, 3, 1],
+];
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Shape {
+    Ring,
+    Line,
+}
 
 pub fn is_ring(seed: u64) -> bool {
     seed % FIRST_CHANGING_SEED >= FIRST_RING_SEED
 }
 
 impl World<'_> {
-    pub fn cut_across_the_ring(&mut self, until_us: u64) {
-        for site in 0..2 {
-            for one in self.scenario.servers_at(site) {
-                let opposite = self.scenario.servers_at(site + 2);
-                opposite.into_iter().for_each(|other| self.network.cut_between(one, other, until_us));
+    /// Leaves only the links between neighbouring sites. In a line the first and the last are not neighbours.
+    pub fn cut_across_the_ring(&mut self, until_us: u64) -> Shape {
+        let (sites, shape) = (self.scenario.sites(), self.dice.pick(&[Shape::Ring, Shape::Line]));
+        for (site, far) in (0..sites).flat_map(|site| (site + 2..sites).map(move |far| (site, far))) {
+            if shape == Shape::Line || far - site < sites - 1 {
+                for one in self.scenario.servers_at(site) {
+                    let others = self.scenario.servers_at(far);
+                    others.into_iter().for_each(|other| self.network.cut_between(one, other, until_us));
+                }
             }
         }
+        shape
     }
 }

@@ -85,13 +85,15 @@ fn changing_the_servers_during_the_storm_keeps_every_promise() {
 }
 
 #[test]
-fn a_ring_of_four_sites_keeps_every_promise() {
+fn a_ring_or_a_line_of_sites_keeps_every_promise() {
     let kinds = [(FIRST_RING_SEED, 150), (FIRST_CHANGING_SEED + FIRST_RING_SEED, 50)];
     let seeds = kinds.into_iter().flat_map(|(first, count)| first..first + count);
     let summary = run_many(seeds, &Options::default(), |_, _| {});
     let failures: Vec<_> = summary.violations.iter().take(5).collect();
     assert!(failures.is_empty(), "see `cargo run -p loft-sim -- replay SEED`: {failures:#?}");
-    assert!(summary.tally.times(Section::Check, "synced in a ring of four sites") > 0);
+    for check in ["synced in a ring of five or more sites", "synced in a line of five or more sites"] {
+        assert!(summary.tally.times(Section::Check, check) > 0, "{check}");
+    }
 }
 
 #[test]

@@ -26,8 +26,6 @@ const NEW_LEADER_GRACE_TICKS: u64 = 100;
 const STUCK_DISK_TICKS: u64 = 300;
 /// A server that has made way does not stand for this long.
 const MAKING_WAY_TICKS: u64 = 200;
-/// A server that defers to others stands this much later. One with a slow disk can win in that time.
-const DEFERRING_TICKS: usize = 100;
 
 /// One server's part in the arbiter's log. After any call that takes `&mut self`, drain [`Self::poll`].
 pub struct Consensus {
@@ -49,7 +47,6 @@ pub struct Consensus {
     /// The last tick at which the disk was idle or completed a record.
     disk_tick: u64,
     abstains_until_tick: u64,
-    defers: bool,
     #[cfg(feature = "planted")]
     trusts_any_disk: bool,
 }
@@ -92,7 +89,6 @@ impl Consensus {
             followed_tick: 0,
             disk_tick: 0,
             abstains_until_tick: 0,
-            defers: false,
             #[cfg(feature = "planted")]
             trusts_any_disk: false,
         };
@@ -173,11 +169,6 @@ impl Consensus {
         self.replica.stand_down();
     }
 
-    /// Says whether another server would make a better leader. If so, this one gives it a start at each election.
-    pub fn defer(&mut self, defers: bool) {
-        self.defers = defers;
-    }
-
     /// Stops waiting for the reports of servers that are gone for good. No other server may still take their messages.
     pub fn do_without(&mut self, gone: &[usize]) {
         self.round.iter_mut().for_each(|round| round.do_without(gone));
@@ -219,11 +210,6 @@ impl Consensus {
     /// Whether this server has rejoined: its disk again holds all that it ever promised.
     pub fn is_voting(&self) -> bool {
         self.phase == Phase::Voting
-    }
-
-    /// The term and index of its last entry. The higher they are, the better the log.
-    pub fn last_entry(&self) -> (u64, u64) {
-        (self.replica.last().term, self.replica.last().index)
     }
 
     /// The current Raft term.
@@ -277,9 +263,7 @@ impl Consensus {
             return;
         }
         self.followed_tick = self.ticks;
-        let silent_ticks =
-            self.replica.silent_ticks().saturating_sub(usize::from(self.defers) * DEFERRING_TICKS);
-        let is_due = self.sites.len() == 1 || self.timer.is_due(silent_ticks);
+        let is_due = self.sites.len() == 1 || self.timer.is_due(self.replica.silent_ticks());
         if is_due && is_synced && self.is_voting() && self.ticks >= self.abstains_until_tick {
             if role == StateRole::Candidate {
                 self.timer.election_stalled();

@@ -52,20 +52,17 @@ fn joined(problems: impl IntoIterator<Item = Option<String>>) -> Option<String> 
 /// What a node that has been started has yet to do, if anything, and what it waits for.
 pub fn unready(answer: &Result<NodeStatus>) -> Option<String> {
     let awaited = answer.as_ref().ok().and_then(|status| status.server.as_ref()?.awaits.clone());
-    joined([Some(unready_but_for(answer, false)?), awaited])
+    joined([Some(hindrance(answer)?), awaited])
 }
 
-/// With `is_relayed`, rulings come to it through a peer, so it needs no arbiter in reach.
-fn unready_but_for(answer: &Result<NodeStatus>, is_relayed: bool) -> Option<String> {
+fn hindrance(answer: &Result<NodeStatus>) -> Option<String> {
     let server = match answer {
         Err(error) => return Some(format!("{error:#}")),
         Ok(NodeStatus { problem: Some(problem), .. }) => return Some(problem.clone()),
         Ok(status) => status.server.as_ref()?,
     };
     let problems = [
-        (server.arbiter.is_none() && !is_relayed)
-            .then(|| "with no arbiter: verdicts and settlement wait".into()),
-        (is_relayed && !server.voting).then(|| "not voting until it reaches the arbiter".into()),
+        server.arbiter.is_none().then(|| "with no arbiter: verdicts and settlement wait".into()),
         server.unfinished.as_ref().map(|what| format!("not caught up: it has yet to {what}")),
         server.in_doubt.then(|| "auditing its layout for a fork: syncs wait".into()),
     ];
@@ -87,20 +84,10 @@ impl Survey<'_> {
         let expiry =
             |days| format!("its certificate expires in {days} days: renew it with `loft certificates`");
         let lasting = status.server.as_ref().and_then(|server| self.lasting(node, status, server));
-        let is_relayed = status.server.as_ref().is_some_and(|server| self.is_relayed(server));
-        let known = joined([unready_but_for(answer, is_relayed), lasting]).or_else(|| self.unchecked(status));
+        let known = joined([hindrance(answer), lasting]).or_else(|| self.unchecked(status));
         let fullness = status.is_full.then(|| "at its limit of connections: it closes new ones".into());
         let ailments = joined(status.ailments.iter().cloned().map(Some));
         joined([known, ailments, fullness, status.certificate_days.map(expiry)])
-    }
-
-    /// Whether a server reaches a peer that follows an arbiter, which it does not reach itself.
-    fn is_relayed(&self, server: &Status) -> bool {
-        let roster = self.cluster.roster();
-        let is_reached = |seat| server.reachable.contains(&seat);
-        let peers = self.nodes().filter(|(node, _)| roster.index_of(&node.name).is_some_and(is_reached));
-        let mut arbiters = peers.filter_map(|(_, answer)| answer.as_ref().ok()?.server.as_ref()?.arbiter);
-        arbiters.any(|arbiter| !is_reached(arbiter))
     }
 
     /// What is amiss with a server that waiting for it to start would not mend.

@@ -125,9 +125,8 @@ fn require_free(register: &Register, name: &str) -> Result<(), Problem> {
 
 /// Makes a point. Returns its time, and what enough servers have stored there.
 async fn find(node: &Node, servers: &[Peer]) -> Result<(String, Contents), Problem> {
-    let reachable = inspect(node, |server| server.status().reachable).await?;
-    let is_up =
-        |peer: &Peer| peer.stage.is_old() || peer.name == node.name() || reachable.contains(&peer.index);
+    let status = inspect(node, Server::status).await?;
+    let is_up = |peer: &Peer| peer.stage.is_old() || peer.name == node.name() || status.reaches(peer.index);
     if let Some(site) = lacking(servers, is_up).first() {
         return Err(late(format!(
             "site {site} is getting new servers, and too few of them are up to store it"
@@ -152,8 +151,8 @@ async fn settle(node: &Arc<Node>) -> Result<(), Problem> {
     if let Ok(outcome) = timeout_at(deadline, settled).await {
         return outcome;
     }
-    let reachable = inspect(node, |server| server.status().reachable).await?;
-    let is_heard = |peer: &Peer| peer.name == node.name() || reachable.contains(&peer.index);
+    let status = inspect(node, Server::status).await?;
+    let is_heard = |peer: &Peer| peer.name == node.name() || status.reaches(peer.index);
     Err(late(match &lacking(&peers::present(&node.listing()), is_heard)[..] {
         [] => format!("the edits saved so far did not settle within {SETTLING_PATIENCE:?}"),
         sites => format!("a release needs every site, and site {} is out of reach", sites.join(" and site ")),
@@ -163,7 +162,7 @@ async fn settle(node: &Arc<Node>) -> Result<(), Problem> {
 async fn agreement(node: &Node, servers: &[Peer], point: u64) -> Result<Contents, Problem> {
     let ask = async |peer: Peer, pause| {
         sleep(pause).await;
-        (peer.findings_by_any_way(node, point, &[]).await.unwrap_or_default(), peer)
+        (peer.findings(node, point).await.unwrap_or_default(), peer)
     };
     let mut asked = FuturesUnordered::new();
     for peer in servers {

@@ -155,9 +155,8 @@ async fn survey_history(node: &Node, stores: &Arc<Stores>, now_us: u64) {
     if forgotten.is_empty() {
         return;
     }
-    let reachable = inspect(node, |server| server.status().reachable).await.unwrap_or_default();
-    let peers =
-        Vec::from_iter(peers::others(node).into_iter().filter(|peer| reachable.contains(&peer.index)));
+    let Ok(status) = inspect(node, |server| server.status()).await else { return };
+    let peers = Vec::from_iter(peers::others(node).into_iter().filter(|peer| status.reaches(peer.index)));
     let answers = join_all(peers.iter().map(|peer| peer.offers(node, &forgotten))).await;
     let there = stores.clone();
     aside::light(move || answers.iter().flatten().for_each(|it| there.history.want_back(it, now_us))).await;

@@ -1,25 +1,25 @@
 //! What servers ask of each other: findings, releases' files, the history's segments, and whether they have an edit.
-//! Only nodes may ask.
+//! Only nodes may ask. A request takes the route of the server's own messages, so it gets round a link that is down.
 
 use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
+use axum::body::Body;
 use axum::extract::{FromRequestParts, Path, State};
-use axum::http::StatusCode;
-use axum::http::header::AUTHORIZATION;
+use axum::http::header::{AUTHORIZATION, CONTENT_TYPE};
 use axum::http::request::Parts;
-use axum::routing::{get, post};
+use axum::http::{Method, StatusCode};
+use axum::routing::{any, get, post};
 use axum::{Json, Router};
 use bytes::Bytes;
-use futures_util::FutureExt;
-use futures_util::future::{join_all, select_ok};
+use futures_util::future::join_all;
 use loft_api::Problem;
 use loft_history::{Coverage, Offer};
 use loft_layout::Writer;
 use loft_link::Caller;
-use loft_link::reqwest::{RequestBuilder, Response};
+use loft_link::reqwest::Response;
 use loft_release::Digest;
 use loft_roster::Stage;
 use tokio::time::timeout;
@@ -76,79 +76,60 @@ async fn may_have(node: &Arc<Node>, writer: Writer) -> Result<bool, Problem> {
 
 impl Peer {
     async fn may_have(&self, node: &Node, writer: Writer) -> Result<bool> {
-        let request = node.connector.at(&self.address).get(&format!("peer/writers/{}", writer.get()));
-        Ok(serde_json::from_slice(&read(self.ask(node, request).await?).await?)?)
+        let answer = self.get(node, format!("writers/{}", writer.get())).await?;
+        Ok(serde_json::from_slice(&read(answer).await?)?)
     }
 
     pub async fn findings(&self, node: &Node, point: u64) -> Result<Vec<Finding>> {
         if self.name == node.name() {
             return Ok(node.past.points.findings(point));
         }
-        let request = node.connector.at(&self.address).get(&format!("peer/points/{point}"));
-        Ok(serde_json::from_slice(&read(self.ask(node, request).await?).await?)?)
-    }
-
-    /// Its findings. If it is out of reach, the servers in reach are asked to ask it too, and do the same in turn.
-    ///
-    /// They leave out `covered`: the servers before them on the way, and all in the reach of those. Only the first asks more than
-    /// one at a site, since the requests would multiply at each step. It asks again, so another gets its turn.
-    pub async fn findings_by_any_way(
-        &self,
-        node: &Node,
-        point: u64,
-        covered: &[usize],
-    ) -> Result<Vec<Finding>> {
-        let mut reachable = inspect(node, |server| server.status().reachable).await.unwrap_or_default();
-        if self.name == node.name() || reachable.contains(&self.index) {
-            reachable.clear();
-        }
-        let mut others = present(&node.listing());
-        others.retain(|other| reachable.contains(&other.index) && !covered.contains(&other.index));
-        let further = Vec::from_iter(others.iter().map(|it| it.index).chain([node.seat()]));
-        let further = [covered, &further].concat();
-        if !covered.is_empty() {
-            others.sort_by_cached_key(|other| (other.site.clone(), rand::random::<u32>()));
-            others.dedup_by(|one, other| one.site == other.site);
-        }
-        let detours = others.iter().map(|other| other.findings_of(node, self, point, &further).boxed());
-        Ok(select_ok(detours.chain([self.findings(node, point).boxed()])).await?.0)
-    }
-
-    async fn findings_of(
-        &self,
-        node: &Node,
-        other: &Peer,
-        point: u64,
-        covered: &[usize],
-    ) -> Result<Vec<Finding>> {
-        let path = format!("peer/points/{point}/{}", other.index);
-        let request = node.connector.at(&self.address).post(&path).json(covered);
-        Ok(serde_json::from_slice(&read(self.ask(node, request).await?).await?)?)
+        Ok(serde_json::from_slice(&read(self.get(node, format!("points/{point}")).await?).await?)?)
     }
 
     /// `None` if it answers that it has no sound one.
     pub async fn release_file(&self, node: &Node, state: Digest) -> Result<Option<Bytes>> {
-        let request = node.connector.at(&self.address).get(&format!("peer/releases/{state}"));
-        match self.ask(node, request).await? {
+        match self.get(node, format!("releases/{state}")).await? {
             answer if answer.status() == StatusCode::NOT_FOUND => Ok(None),
             answer => read(answer).await.map(Some),
         }
     }
 
     pub async fn offers(&self, node: &Node, missing: &Coverage) -> Result<Vec<Offer>> {
-        let request = node.connector.at(&self.address).post("peer/history").json(missing);
-        Ok(serde_json::from_slice(&read(self.ask(node, request).await?).await?)?)
+        let answer = self.ask(node, "history".into(), Some(serde_json::to_vec(missing)?.into())).await?;
+        Ok(serde_json::from_slice(&read(answer).await?)?)
     }
 
     pub async fn segment(&self, node: &Node, number: u64) -> Result<Bytes> {
-        let request = node.connector.at(&self.address).get(&format!("peer/history/{number}"));
-        read(self.ask(node, request).await?).await
+        read(self.get(node, format!("history/{number}")).await?).await
     }
 
-    async fn ask(&self, node: &Node, request: RequestBuilder) -> Result<Response> {
-        ensure!(!node.cuts.is_cut(self.index), "the link from {} is cut", self.name);
-        Ok(timeout(ANSWER_TIMEOUT, request.send()).await??)
+    async fn get(&self, node: &Node, path: String) -> Result<Response> {
+        self.ask(node, path, None).await
     }
+
+    /// Each go-between is told in the path whom to ask next.
+    async fn ask(&self, node: &Node, mut path: String, json: Option<Bytes>) -> Result<Response> {
+        let mut first = self.index;
+        let go_betweens = inspect(node, move |server| server.go_betweens(first).to_vec()).await;
+        for &before in go_betweens.unwrap_or_default().iter().rev() {
+            (path, first) = (format!("via/{first}/{path}"), before);
+        }
+        ask_directly(node, first, &path, json).await
+    }
+}
+
+/// It is a `POST` if it has a body.
+async fn ask_directly(node: &Node, server: usize, path: &str, json: Option<Bytes>) -> Result<Response> {
+    let peer =
+        others(node).into_iter().find(|peer| peer.index == server).context("there is no such server")?;
+    ensure!(!node.cuts.is_cut(server), "the link from {} is cut", peer.name);
+    let (at, path) = (node.connector.at(&peer.address), format!("peer/{path}"));
+    let request = match json {
+        Some(json) => at.post(&path).header(CONTENT_TYPE, "application/json").body(json),
+        None => at.get(&path),
+    };
+    Ok(timeout(ANSWER_TIMEOUT, request.send()).await??)
 }
 
 async fn read(answer: Response) -> Result<Bytes> {
@@ -162,7 +143,7 @@ async fn read(answer: Response) -> Result<Bytes> {
 pub(super) fn routes() -> Router<Arc<Node>> {
     Router::new()
         .route("/layouts/{layout}/peer/points/{id}", get(findings))
-        .route("/layouts/{layout}/peer/points/{id}/{server}", post(findings_of))
+        .route("/layouts/{layout}/peer/via/{server}/{*path}", any(pass_on))
         .route("/layouts/{layout}/peer/releases/{state}", get(release_file))
         .route("/layouts/{layout}/peer/history", post(offers))
         .route("/layouts/{layout}/peer/history/{number}", get(segment))
@@ -214,16 +195,16 @@ async fn release_file(
     })
 }
 
-async fn findings_of(
+async fn pass_on(
     _: FromNode,
     State(node): Asked,
-    Path((_, id, server)): Path<(String, u64, usize)>,
-    Json(covered): Json<Vec<usize>>,
-) -> Result<Json<Vec<Finding>>, Problem> {
-    let peer = others(&node).into_iter().find(|peer| peer.index == server);
-    let peer = peer.ok_or_else(|| unknown("there is no such server".into()))?;
-    let findings = peer.findings_by_any_way(&node, id, &covered).await;
-    findings.map(Json).map_err(|error| Problem::unavailable(error.to_string()))
+    Path((_, server, path)): Path<(String, usize, String)>,
+    method: Method,
+    body: Bytes,
+) -> Result<(StatusCode, Body), Problem> {
+    let answer = ask_directly(&node, server, &path, (method == Method::POST).then_some(body)).await;
+    let answer = answer.map_err(|error| Problem::unavailable(error.to_string()))?;
+    Ok((answer.status(), Body::from_stream(answer.bytes_stream())))
 }
 
 async fn offers(

@@ -9,7 +9,7 @@
 //!
 //! A proposal may instead name the next panel. Nothing after that one is read, and the chain goes on in a new log.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -76,21 +76,6 @@ fn is_ready(cx: &mut Context, data: &[u8]) -> bool {
     cx.replica.accepted().covers(&deps) || planted!(cx.config, VoteWithoutBatches)
 }
 
-/// Whether this server must ask for votes through its peers, since those that could win have worse logs.
-///
-/// The best log may be at a server that reaches no majority itself. Elected this way, it hands its log to the servers
-/// that it does reach, and steps down for want of a majority. One of those can then be elected.
-fn is_in_the_way(cx: &Context, last_entry: (u64, u64)) -> bool {
-    let voters = &cx.panel().voters;
-    let could_win = |&peer: &usize| {
-        let can_vote =
-            |&&voter: &&usize| !cx.peers[peer].unreached.contains(&voter) && !cx.peers[voter].is_hung;
-        !cx.peers[peer].is_hung && 2 * voters.iter().filter(can_vote).count() > voters.len()
-    };
-    let best = cx.reachable().filter(could_win).filter_map(|peer| cx.peers[peer].last_entry).max();
-    cx.is_cut_off() && best.is_some_and(|best| best < last_entry)
-}
-
 pub(crate) enum Event {
     Leading(bool),
     Committed {
@@ -118,8 +103,6 @@ pub(crate) struct Chain {
     /// Until then, the records that it will start from.
     records: Vec<Bytes>,
     lobby: Lobby,
-    /// Those who have asked for a vote through a peer, and have yet to be answered.
-    asked_by_detour: BTreeSet<usize>,
     head: Link,
     /// The rulings that are still in the consensus log, with consecutive numbers.
     committed: VecDeque<Committed>,
@@ -168,11 +151,6 @@ impl Chain {
         self.consensus.as_mut().map(input);
     }
 
-    /// How good its consensus log is, if it could stand.
-    pub fn last_entry(&self) -> Option<(u64, u64)> {
-        self.consensus.as_ref().filter(|it| it.is_voting()).map(Consensus::last_entry)
-    }
-
     /// The server that leads the panel, if one is known.
     pub fn arbiter(&self) -> Option<usize> {
         Some(self.panel.voters[self.consensus.as_ref()?.leader()?])
@@ -183,31 +161,6 @@ impl Chain {
             let message = self.lobby.pass(from, message, |data| is_ready(cx, data));
             self.with(|consensus| consensus.handle(from, message));
         }
-    }
-
-    /// The same, for a message that a peer has passed on.
-    pub fn handle_detour(
-        &mut self,
-        cx: &mut Context,
-        from: usize,
-        panel: u64,
-        message: loft_consensus::Message,
-    ) {
-        self.asked_by_detour.extend(message.is_canvass().then_some(from));
-        self.handle(cx, from, panel, message);
-    }
-
-    /// A peer that is to pass on a message of an election to a server that is out of reach.
-    ///
-    /// A vote goes back only the way that it was asked for. A server that is heard and cannot hear would win again and again.
-    fn go_between(&mut self, cx: &Context, to: usize, message: &loft_consensus::Message) -> Option<usize> {
-        let is_wanted = match message {
-            it if it.is_vote() => self.asked_by_detour.remove(&to),
-            it if it.is_canvass() => is_in_the_way(cx, self.last_entry().unwrap_or_default()),
-            it => it.is_electoral(),
-        };
-        let able = || cx.reachable().filter(|&peer| !cx.peers[peer].unreached.contains(&to));
-        (is_wanted && !cx.reaches(to)).then(|| able().max_by_key(|&peer| cx.peers[peer].heard_us)).flatten()
     }
 
     /// A revert can retire voters before their panel has handed over. Once all the rest ignore those, and hold the
@@ -290,14 +243,7 @@ impl Chain {
                     log.consensus_ticket = Some(self.last_ticket);
                 }
                 Output::Send { to, message } => {
-                    let (to, panel) = (self.panel.voters[to], self.panel.number);
-                    if let Some(peer) = self.go_between(cx, to, &message) {
-                        cx.send(
-                            peer,
-                            Message::Via { from: cx.config.me, to, panel, message: message.clone() },
-                        );
-                    }
-                    cx.send(to, Message::Consensus { panel, message });
+                    cx.send(self.panel.voters[to], Message::Consensus { panel: self.panel.number, message })
                 }
                 Output::Committed { index, data } => events.push(self.commit(cx, index, &data)?),
                 Output::Restored { state, .. } => {

@@ -3,8 +3,7 @@
 //! A server's *mark* is the time of the newest edit that it was showing a grace period ago. Its copies have
 //! seen that edit, so all that they have made since is later. Any earlier edit that was not held up for
 //! longer than the grace period is among those that the server reports with its mark. Every server keeps
-//! track, so that a new arbiter knows which site is away. Each also passes on every
-//! site's mark, so cuts go on while the arbiter reaches a site only through another.
+//! track, so that a new arbiter knows which site is away.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -20,10 +19,10 @@ const MAX_AWAITED: usize = 32;
 
 #[derive(Clone, Default)]
 struct Tally {
-    /// The server's newest marks whose edits are all visible here.
-    marks_us: Vec<u64>,
+    /// The server's newest mark whose edits are all visible here.
+    mark_us: u64,
     /// Newer marks, each with the edits reported with it and when that was. Those may be slow to be saved, or never be.
-    awaited: VecDeque<(Vec<u64>, Vector, u64)>,
+    awaited: VecDeque<(u64, Vector, u64)>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -36,8 +35,8 @@ struct Site {
 pub(crate) struct Marks {
     /// When the newest visible edit changed, and its time, since this server became a member.
     history: VecDeque<(u64, u64)>,
-    /// For each server, its own mark and those that it knows of the sites.
-    tallies: Vec<[Tally; 2]>,
+    /// By server.
+    tallies: Vec<Tally>,
     /// The sites that serve, by number.
     sites: BTreeMap<usize, Site>,
 }
@@ -49,12 +48,6 @@ impl Marks {
         }
         let old_enough = self.history.partition_point(|&(at_us, _)| cx.since(at_us) >= cx.config.grace_us);
         old_enough.checked_sub(1).map_or(0, |index| self.history[index].1)
-    }
-
-    pub fn site_marks_us(&self, cx: &Context) -> Vec<u64> {
-        (0..cx.members.sets.len())
-            .map(|index| self.sites.get(&index).map_or(0, |site| site.mark_us))
-            .collect()
     }
 
     /// The time that a cut of all that is visible may go up to. `None` while a site must be waited for.
@@ -73,18 +66,15 @@ impl Marks {
         self.sites.retain(|site, _| cx.members.serving_sites.contains(site));
         cx.members.serving_sites.iter().for_each(|&site| _ = self.sites.entry(site).or_default());
         let own_mark_us = self.own_mark_us(cx);
-        for (server, [own, sites]) in self.tallies.iter_mut().enumerate() {
-            let peer = &cx.peers[server];
+        for (server, tally) in self.tallies.iter_mut().enumerate() {
             if server == cx.config.me {
-                own.update(cx, &[own_mark_us], cx.replica.accepted());
+                tally.update(cx, own_mark_us, cx.replica.accepted());
             } else {
-                own.update(cx, &[peer.mark_us], &peer.accepted);
-                sites.update(cx, &peer.site_marks_us, &peer.accepted);
+                tally.update(cx, cx.peers[server].mark_us, &cx.peers[server].accepted);
             }
         }
         for (&index, site) in &mut self.sites {
-            let hearsay_us = self.tallies.iter().map(|[_, sites]| sites.mark_us(index)).max().unwrap_or(0);
-            site.mark_us = cx.majority_at(index, |server| self.tallies[server][0].mark_us(0)).max(hearsay_us);
+            site.mark_us = cx.majority_at(index, |server| self.tallies[server].mark_us);
             // Only a peer's wrong number can be later than every visible edit.
             site.mark_us = site.mark_us.min(cx.replica.ledger().latest_us);
             site.is_behind = site.mark_us < oldest_us;
@@ -106,26 +96,17 @@ impl Marks {
 }
 
 impl Tally {
-    fn mark_us(&self, index: usize) -> u64 {
-        self.marks_us.get(index).copied().unwrap_or(0)
-    }
-
-    fn update(&mut self, cx: &Context, marks_us: &[u64], accepted: &Vector) {
-        let is_past = |known_us: &[u64]| {
-            marks_us.iter().enumerate().any(|(index, mark_us)| mark_us > known_us.get(index).unwrap_or(&0))
+    fn update(&mut self, cx: &Context, mark_us: u64, accepted: &Vector) {
+        let is_due = |&(last_us, _, since_us): &(u64, _, u64)| {
+            mark_us > last_us && cx.since(since_us) > cx.config.silence_us
         };
-        let is_due = |(last_us, _, since_us): &(Vec<u64>, _, u64)| {
-            is_past(last_us) && cx.since(*since_us) > cx.config.silence_us
-        };
-        if is_past(&self.marks_us) && self.awaited.back().is_none_or(is_due) {
+        if mark_us > self.mark_us && self.awaited.back().is_none_or(is_due) {
             self.awaited.drain(..self.awaited.len().saturating_sub(MAX_AWAITED - 1));
-            self.awaited.push_back((marks_us.to_vec(), accepted.clone(), cx.now_us()));
+            self.awaited.push_back((mark_us, accepted.clone(), cx.now_us()));
         }
         if let Some(index) = self.awaited.iter().rposition(|(_, edits, _)| cx.replica.visible().covers(edits))
         {
-            let marks_us = &self.awaited[index].0;
-            self.marks_us.resize(self.marks_us.len().max(marks_us.len()), 0);
-            self.marks_us.iter_mut().zip(marks_us).for_each(|(known_us, &it)| *known_us = it.max(*known_us));
+            self.mark_us = self.mark_us.max(self.awaited[index].0);
             self.awaited.drain(..=index);
         }
     }

@@ -30,7 +30,6 @@ pub(crate) use self::feed::{Feed, feed_item_bytes};
 pub use self::host::{Host, Limits, News};
 pub use self::intake::{Vetted, vet};
 pub use self::spread::Spread;
-pub(crate) use self::sync::{Inquiry, shares_for};
 use crate::context::Context;
 use crate::item::Item;
 use crate::replica::Merged;
@@ -56,8 +55,6 @@ pub(crate) struct Copies {
     /// snapshot from before them is not kept for later copies.
     unjudged: Option<Position>,
     spread: Spread,
-    /// What its reports ask, for a `Sync` that cannot reach some site.
-    question_us: Option<u64>,
     /// When it last asked for a cut.
     asked_cut_us: u64,
 }
@@ -83,10 +80,6 @@ impl Copies {
     /// The fewest copies that any of its relays has.
     pub fn least_relayed(&self) -> Option<usize> {
         self.relays.values().flatten().copied().min()
-    }
-
-    pub fn question_us(&self) -> Option<u64> {
-        self.question_us
     }
 
     pub fn feed_bytes(&self) -> usize {
@@ -264,7 +257,6 @@ impl Copies {
             finished.extend(syncs.take_finished(cx, record, audience.is_live(copy)).map(|id| (copy, id)));
             audience.has(copy) && !syncs.is_empty()
         });
-        self.question_us = sync::next_question(cx, self.question_us, duties.syncs.values());
         let mended_upto = sync::mended_upto(cx);
         for (copy, id) in finished {
             audience.synced(&mut duties.desk(cx), copy, id, mended_upto);
@@ -278,7 +270,7 @@ impl Copies {
             cx.work(LiveTask::Digest { id, slice });
         }
         let near = cx
-            .reachable()
+            .linked()
             .filter(|&peer| cx.config.is_near(peer) && cx.peers[peer].is_member() && cx.stage(peer).is_old());
         let least = near.map(|peer| cx.peers[peer].copies).min();
         let desk = &mut duties.desk(cx);
@@ -294,7 +286,7 @@ impl Copies {
 
     /// The fewest copies that any relay of the site has, if one is at work.
     fn least_at_site(&self, cx: &Context) -> Option<usize> {
-        let near = cx.reachable().filter(|&peer| cx.config.is_near(peer));
+        let near = cx.linked().filter(|&peer| cx.config.is_near(peer));
         near.filter_map(|peer| cx.peers[peer].least_relayed).chain(self.least_relayed()).min()
     }
 

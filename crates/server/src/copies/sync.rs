@@ -8,10 +8,6 @@
 //!
 //! For a relay, or a copy that follows an inbox, it also waits until this server's record has every edit then visible. It asks
 //! the arbiter for that cut, which would otherwise come a grace period later.
-//!
-//! A server that gets no such reports from some site puts a *question* in its own. Any peer that reaches every
-//! site answers with what it would wait for, had the request come to it, once it shows all that. A peer that cannot puts a question in turn,
-//! and meanwhile gives the *share* of each site that it does reach. Shares of every site, counted by one roster, are an answer too.
 
 use loft_wire::{Position, Vector};
 
@@ -20,7 +16,6 @@ use crate::context::{Context, majority_of};
 use crate::forks::Forks;
 use crate::item::BySource;
 use crate::ledger::Reach;
-use crate::message::Share;
 use crate::settlement::Settlement;
 
 enum Stage {
@@ -119,98 +114,44 @@ pub(super) fn mended_upto(cx: &Context) -> u64 {
 }
 
 /// The search for all that any site had saved at one moment.
-#[derive(Clone)]
-pub(crate) struct Inquiry {
+struct Inquiry {
     asked_us: u64,
     /// It covers that, and may name unsaved batches too.
     target: Option<Vector>,
 }
 
 impl Inquiry {
-    pub fn new(asked_us: u64) -> Self {
+    fn new(asked_us: u64) -> Self {
         Self { asked_us, target: None }
     }
 
     /// A vector that covers it, once all of that is visible.
-    pub fn shown(&mut self, cx: &Context) -> Option<&Vector> {
+    fn shown(&mut self, cx: &Context) -> Option<&Vector> {
         let is_shown = |target: &&Vector| cx.replica.visible().covers(target);
         if self.target.as_ref().filter(is_shown).is_none() {
-            let hearsay = last_answer(cx).filter(|(question_us, _)| *question_us > self.asked_us);
-            hearsay.into_iter().for_each(|(_, saved)| self.narrow(saved));
             saved_by(cx, self.asked_us).iter().for_each(|saved| self.narrow(saved));
         }
         self.target.as_ref().filter(is_shown)
     }
 
-    fn is_stuck(&self, cx: &Context) -> bool {
-        cx.since(self.asked_us) > cx.config.request_timeout_us
-            && self.target.as_ref().is_none_or(|target| !cx.replica.visible().covers(target))
-    }
-
-    /// Takes another vector that covers it.
+    /// Keeps what this and another vector that covers it agree on. Either may leave out a stream as sealed, so the later's
+    /// rulings stand for those.
     fn narrow(&mut self, other: &Vector) {
-        narrow(&mut self.target, other);
+        let target = self.target.get_or_insert_with(|| other.clone());
+        if !other.covers(target) {
+            let rulings = target.rulings.max(other.rulings);
+            target.meet(other);
+            target.rulings = rulings;
+        }
     }
 }
 
-/// Keeps what two vectors agree on. Either may leave out a stream as sealed, so the later's rulings stand for those.
-fn narrow(target: &mut Option<Vector>, other: &Vector) {
-    let target = target.get_or_insert_with(|| other.clone());
-    if !other.covers(target) {
-        let rulings = target.rulings.max(other.rulings);
-        target.meet(other);
-        target.rulings = rulings;
-    }
-}
-
-fn last_answer(cx: &Context) -> Option<&(u64, Vector)> {
-    cx.config
-        .peers()
-        .filter_map(|peer| cx.peers[peer].answer.as_ref())
-        .max_by_key(|(question_us, _)| *question_us)
-}
-
-/// The question to put next. One is kept until it is answered, however many requests come meanwhile.
-pub(super) fn next_question<'a>(
-    cx: &Context,
-    question_us: Option<u64>,
-    mut all: impl Iterator<Item = &'a Syncs>,
-) -> Option<u64> {
-    let is_stuck = |sync: &Sync| matches!(&sync.stage, Stage::Fetching(inquiry) if inquiry.is_stuck(cx));
-    let is_asked = |peer: usize| cx.peers[peer].question.as_ref().is_some_and(|(_, it)| it.is_stuck(cx));
-    let is_open = |&question_us: &u64| {
-        last_answer(cx).is_none_or(|answer| answer.0 < question_us)
-            && Inquiry::new(question_us.saturating_sub(1)).shown(cx).is_none()
-    };
-    let is_needed =
-        all.any(|syncs| syncs.in_hand.as_ref().is_some_and(is_stuck)) || cx.reachable().any(is_asked);
-    is_needed.then(|| question_us.filter(is_open).unwrap_or(cx.now_us()))
-}
-
-/// What this server has heard, since a peer's question, from each site that the peer does not wholly reach.
-pub(crate) fn shares_for(cx: &Context, peer: usize) -> Vec<Share> {
-    let peer = &cx.peers[peer];
-    let Some((question_us, inquiry)) = &peer.question else { return Vec::new() };
-    let is_wanted =
-        |&site: &usize| cx.members.sets[site].iter().flatten().any(|it| peer.unreached.contains(it));
-    let share = |site| {
-        let saved = cx.replica.ledger().compact(&saved_at(cx, site, inquiry.asked_us)?);
-        Some(Share { question_us: *question_us, roster: cx.config.roster.version, site, saved })
-    };
-    (0..cx.members.sets.len()).filter(is_wanted).filter_map(share).collect()
-}
-
-/// Covers all that any site had saved at `asked_us`, once a majority of each has reported since, here or to one peer.
+/// Covers all that any site had saved at `asked_us`, once a majority of each has reported since.
 fn saved_by(cx: &Context, asked_us: u64) -> Option<Vector> {
-    let counts = |share: &&Share| share.question_us > asked_us && share.roster == cx.config.roster.version;
     let mut target = Vector::default();
     // A site that is being added may hear that it can save before any other does.
     for site in (0..cx.members.sets.len()).filter(|&site| !cx.members.sets[site].is_empty()) {
-        let mut saved = saved_at(cx, site, asked_us);
-        for share in cx.config.peers().filter_map(|peer| cx.peers[peer].shares.get(&site)).filter(counts) {
-            narrow(&mut saved, &cx.replica.ledger().expand(&share.saved));
-        }
-        target.join(&saved?);
+        target.join(&saved_at(cx, site, asked_us)?);
     }
     Some(target)
 }

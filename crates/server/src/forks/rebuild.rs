@@ -1,7 +1,7 @@
 //! Rebuilding a layout that has every side of every fork: the trailing copy's, with all that is visible on top.
 //!
 //! What a patch has kept out of this server's log is read from its peers', so no cut is needed. It reads all that
-//! settlement could. A peer that lacks what the judge needs asks another, which the arbiter may not reach.
+//! settlement could.
 
 use std::collections::BTreeSet;
 
@@ -130,7 +130,7 @@ impl Rebuild {
                 }
                 Err(starved) => starved,
             };
-            let Some((server, upto)) = replay.next_read(cx, self.purpose, starved) else {
+            let Some((server, upto)) = replay.next_read(cx, starved) else {
                 replay.tried.clear();
                 replay.next_round_us = cx.now_us() + cx.config.request_timeout_us;
                 if !replay.merge.given().covers(&settlement.place().done) {
@@ -162,7 +162,7 @@ impl Rebuild {
 
 impl Replay {
     /// A server that has yet to be tried and may have the next of a source, and all that it may have.
-    fn next_read(&self, cx: &Context, purpose: Purpose, starved: Source) -> Option<(usize, Vector)> {
+    fn next_read(&self, cx: &Context, starved: Source) -> Option<(usize, Vector)> {
         let (after, me) = (self.merge.loaded(), cx.config.me);
         let wanted =
             cx.replica.visible().only(|source, _| self.merge.has_room(source, cx.config.window_bytes));
@@ -174,9 +174,6 @@ impl Replay {
         let may_help = |server: &usize| is_untried(server) && supply(*server).at(starved) > after.at(starved);
         let server = Some(me).filter(may_help);
         let server = server.or_else(|| self.request.choose(cx, cx.reachable().filter(may_help)));
-        server.map(|server| (server, supply(server))).or_else(|| {
-            let go_between = self.request.choose(cx, cx.reachable().filter(is_untried))?;
-            (purpose == Purpose::Judge).then(|| (go_between, wanted.only(|source, _| source == starved)))
-        })
+        server.map(|server| (server, supply(server)))
     }
 }

@@ -22,13 +22,8 @@ use crate::register::Change;
 
 const COPY_ALL: &str = "copy the releases, the history and the stored past";
 
-/// What a step waits for: enough of some servers to do something.
-struct Awaited {
-    late: Vec<usize>,
-    needed: usize,
-    /// For a person.
-    text: String,
-}
+/// What a step waits for, for a person.
+type Awaited = String;
 
 #[derive(Default)]
 pub(crate) struct Steward {
@@ -44,16 +39,7 @@ pub(crate) struct Steward {
 
 impl Steward {
     pub fn awaited(&self) -> Option<&String> {
-        self.awaited.as_ref().map(|it| &it.text)
-    }
-
-    /// Whether an arbiter that reaches all but `unreached` could hear enough to take the step, and something that this one cannot.
-    pub fn would_gain(&self, cx: &Context, unreached: &[usize]) -> bool {
-        self.awaited.as_ref().is_some_and(|Awaited { late, needed, .. }| {
-            let mut heard = late.iter().filter(|server| !unreached.contains(server));
-            heard.clone().count() >= *needed
-                && heard.any(|&server| server != cx.config.me && !cx.reaches(server))
-        })
+        self.awaited.as_ref()
     }
 
     /// `whole` is what this server would report of itself.
@@ -216,9 +202,5 @@ fn all_but(
         return Ok(());
     }
     let names = Vec::from_iter(late.iter().map(|&server| roster.seats[server].name.as_str()));
-    Err(Awaited {
-        text: format!("waiting for {} to {what}", names.join(", ")),
-        needed: late.len() - spare,
-        late,
-    })
+    Err(format!("waiting for {} to {what}", names.join(", ")))
 }

@@ -13,7 +13,7 @@ use std::ops::Bound::{Included, Unbounded};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::requests::Requests;
+pub(crate) use self::requests::{Requests, send_to_arbiter};
 
 const MAX_KEY_BYTES: usize = 256;
 const MAX_VALUE_BYTES: usize = 64 << 10;

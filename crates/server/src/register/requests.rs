@@ -1,7 +1,7 @@
 //! The changes to the register that were asked of this server, until each has an outcome.
 //!
 //! A change is sent to the arbiter again and again. Its outcome is read from this server's own register, so
-//! whoever hears of it can also see its effect here. With no arbiter in reach, every peer is asked to hand it on.
+//! whoever hears of it can also see its effect here.
 
 use super::{Change, RegisterError};
 use crate::context::Context;
@@ -13,7 +13,7 @@ const MAX_WAITING: usize = 64;
 struct Waiting {
     change: Change,
     since_us: u64,
-    /// The arbiter that was in reach when it was last sent, and when that was.
+    /// The arbiter that was known when it was last sent, and when that was.
     sent: Option<(Option<usize>, u64)>,
 }
 
@@ -36,7 +36,7 @@ impl Requests {
 
     /// Returns the changes for this server's own office, if it is the arbiter.
     pub fn poll(&mut self, cx: &mut Context, arbiter: Option<usize>) -> Vec<Change> {
-        let (mut own, arbiter) = (Vec::new(), arbiter.filter(|&it| it == cx.config.me || cx.reaches(it)));
+        let mut own = Vec::new();
         self.0.retain_mut(|Waiting { change, since_us, sent }| {
             let is_late = cx.since(*since_us) >= cx.config.change_timeout_us;
             let outcome = cx.replica.ledger().rulings.register.outcome(change.id);
@@ -49,14 +49,18 @@ impl Requests {
                 *sent = Some((arbiter, cx.now_us()));
                 match arbiter {
                     Some(arbiter) if arbiter == cx.config.me => own.push(change.clone()),
-                    Some(arbiter) => cx.send(arbiter, Message::Change(change.clone())),
-                    None => cx.send_each(|_, _| true, &Message::Forward(change.clone())),
+                    _ => send_to_arbiter(cx, arbiter, change.clone()),
                 }
             }
             true
         });
         own
     }
+}
+
+/// A server that does not vote may not know the arbiter, and so asks every peer. Only the one in office takes it.
+pub(crate) fn send_to_arbiter(cx: &mut Context, arbiter: Option<usize>, change: Change) {
+    cx.send_each(|_, peer| arbiter.is_none_or(|it| it == peer), &Message::Change(change));
 }
 
 fn answer(cx: &mut Context, id: u64, outcome: Result<u64, RegisterError>) {

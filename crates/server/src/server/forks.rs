@@ -6,8 +6,8 @@ use super::Server;
 use crate::Notice;
 use crate::context::Context;
 use crate::forks::{Checkup, Forks, Rebuild, Sources};
-use crate::message::{Message, Purpose};
-use crate::register::Change;
+use crate::message::Purpose;
+use crate::register::send_to_arbiter;
 use crate::spool::Spool;
 use crate::stored::Place;
 use crate::supply::Reader;
@@ -104,25 +104,10 @@ impl Server {
         if was_open && !cx.replica.ledger().doubts.is_open {
             self.shelf.outdate();
         }
-        let Some(change) = change else { return };
-        // Its syncs wait for this change, and must go on while a third site joins this one to the arbiter.
-        if !self.hand_to_arbiter(&change) {
-            let peers: Vec<usize> = self.cx.reachable().collect();
-            if let Some(turn) = change.id.checked_rem(peers.len() as u64) {
-                self.cx.send(peers[turn as usize], Message::Forward(change));
-            }
+        match (change, &mut self.office) {
+            (None, _) => {}
+            (Some(change), Some(office)) => office.request(change),
+            (Some(change), None) => send_to_arbiter(cx, self.chain.arbiter(), change),
         }
-    }
-
-    /// Returns whether the arbiter is within reach.
-    pub(super) fn hand_to_arbiter(&mut self, change: &Change) -> bool {
-        match (&mut self.office, self.chain.arbiter()) {
-            (Some(office), _) => office.request(change.clone()),
-            (None, Some(arbiter)) if arbiter != self.cx.config.me && self.cx.reaches(arbiter) => {
-                self.cx.send(arbiter, Message::Change(change.clone()))
-            }
-            _ => return false,
-        }
-        true
     }
 }

@@ -66,6 +66,11 @@ impl Server {
         &self.cx.config.roster
     }
 
+    /// The servers that messages to a peer go through, in order. There are none unless the link to it is down.
+    pub fn go_betweens(&self, peer: usize) -> &[usize] {
+        self.cx.peers.get(peer).map_or(&[], |peer| &peer.link.go_betweens)
+    }
+
     /// Its role, its vectors, and how far behind it and settlement are.
     pub fn status(&self) -> Status {
         let (cx, consensus) = (&self.cx, self.chain.consensus().filter(|_| self.failure.is_none()));
@@ -87,7 +92,8 @@ impl Server {
             voting: consensus.is_some_and(Consensus::is_voting),
             roster: cx.config.roster.version,
             awaited: self.office.as_ref().and(self.steward.awaited().cloned()),
-            reachable: cx.reachable().collect(),
+            reachable: cx.linked().collect(),
+            routed: cx.reachable().filter(|&peer| !self.go_betweens(peer).is_empty()).collect(),
             copies: self.copies.len(),
             held: ledger.compact(cx.replica.held()),
             visible: ledger.compact(&ledger.vector),
@@ -144,7 +150,7 @@ impl Server {
         let cx = &self.cx;
         let can_save = |server: usize| {
             let peer = &cx.peers[server];
-            server == cx.config.me || cx.reaches(server) && peer.is_member() && !peer.is_hung
+            server == cx.config.me || cx.is_linked(server) && peer.is_member() && !peer.is_hung
         };
         let is_cut_off = cx.majority_at(cx.config.site(), |server| can_save(server).into()) == 0;
         let is = |stage| cx.stage(cx.config.me) == stage;

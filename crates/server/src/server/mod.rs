@@ -31,7 +31,7 @@ use crate::register::{Change, Requests};
 use crate::runs::Runs;
 use crate::settlement::Settlement;
 use crate::shelf::Shelf;
-use crate::supply::{Reader, Supply, decline, send_items, send_stock};
+use crate::supply::{Reader, Supply, send_items, send_stock};
 use crate::workers::{ArchiveTask, Finished, LogTask, Progress, Synced};
 use crate::{CopyId, Done, Notice, Now, PeerMessage};
 
@@ -207,16 +207,20 @@ impl Server {
 
     /// Takes a message from the server of index `from`.
     pub fn handle_peer(&mut self, now: Now, from: usize, message: PeerMessage) {
-        if self.failure.is_some() {
-            return;
+        if self.failure.is_none() {
+            self.clock.watch(&mut self.cx, now);
+            self.take_message(from, message, true);
         }
-        self.clock.watch(&mut self.cx, now);
+    }
+
+    /// `is_direct` says whether it came over the link with its sender, and not in a parcel.
+    fn take_message(&mut self, from: usize, message: PeerMessage, is_direct: bool) {
         let is_peer = self.is_peer(from);
         let cx = &mut self.cx;
         if !cx.admits(from, &message) {
             return;
         }
-        let is_bulky = cx.is_bulky(&message.0);
+        let is_bulky = is_direct && cx.is_bulky(&message.0);
         if is_peer && !cx.config.roster.is_retired(from) && is_bulky {
             cx.bulk_came(from, &message.0);
         }
@@ -234,27 +238,26 @@ impl Server {
                 cx.replica.offer(&cx.config, items);
             }
             Message::Held { run, starts_heard, held, .. } => {
-                let peer = &mut cx.peers[from];
+                let (now_us, peer) = (cx.now_us(), &mut cx.peers[from]);
                 if peer.run == Some(run) {
-                    peer.take_held(&held, starts_heard, cx.replica.ledger(), now.monotonic_us);
+                    peer.take_held(&held, starts_heard, cx.replica.ledger(), now_us);
                 }
             }
-            Message::Report(report) => self.take_report(from, &report),
+            Message::Report(report) => self.take_report(from, &report, is_direct),
             // Its heartbeats would keep in office a leader that has no majority without it.
             Message::Consensus { .. } if cx.cannot_log() => {}
             Message::Consensus { panel, message } => self.chain.handle(cx, from, panel, message),
-            Message::Via { from, to, panel, message } if to == cx.config.me => {
-                self.chain.handle_detour(cx, from, panel, message)
+            Message::Parcel(_) if !is_direct => {}
+            Message::Parcel(parcel) => {
+                if let Some((sender, message)) = cx.open_or_pass_on(parcel) {
+                    self.take_message(sender, message, false);
+                }
             }
-            via @ Message::Via { from: sender, to, .. } if sender == from && to < cx.peers.len() => {
-                cx.send(to, via)
-            }
-            Message::Via { .. } => {}
             Message::Ask { id, purpose, after, upto } => {
                 let reader = Reader { server: from, purpose, id };
-                if !self.supply.ask(cx, &self.shelf, reader, after.clone(), upto.clone()) {
+                if !self.supply.ask(cx, &self.shelf, reader, after, upto) {
                     send_stock(cx, from, self.settlement.on_offer());
-                    decline(cx, reader, after, upto);
+                    send_items(cx, reader, Vec::new());
                 }
             }
             Message::Items { id, mut items } => {
@@ -268,8 +271,6 @@ impl Server {
             Message::Spool { id, purpose: purpose @ (Purpose::Audit | Purpose::Judge), spool } => {
                 self.rebuild_read(Reader { server: from, purpose, id }, spool)
             }
-            Message::Spool { id, purpose: Purpose::JudgeAt(arbiter), spool } => cx
-                .send_each(|_, peer| peer == arbiter, &Message::Spool { id, purpose: Purpose::Judge, spool }),
             Message::Spool { id, purpose: Purpose::Refill, spool } => self.refill.answered(from, id, spool),
             Message::Spool { id, spool, .. } => self.settlement.read_there(cx, from, id, spool),
             Message::AskCut { vector, time_us } => {
@@ -278,12 +279,6 @@ impl Server {
             Message::Change(change) => {
                 if let Some(office) = &mut self.office {
                     office.request(change);
-                }
-            }
-            Message::Forward(change) => {
-                // A neighbour may reach no other site, while this server reaches the arbiter's only through the third.
-                if !self.hand_to_arbiter(&change) && self.cx.config.is_near(from) {
-                    self.cx.send_each(|config, peer| !config.is_near(peer), &Message::Forward(change));
                 }
             }
             Message::Coming { to, fills_gap } if to == cx.config.me => {

@@ -76,7 +76,7 @@ impl Server {
         let is_past_log = !accepted.covers(&cx.peers[from].floor) && !accepted.covers(&patch.ledger.vector);
         let is_needed = is_past_log || is_long(accepted);
         if is_needed && cx.replica.visible().covers(&patch.base) {
-            let near = cx.reachable().filter(|&peer| cx.config.is_near(peer) && !cx.config.is_near(from));
+            let near = cx.linked().filter(|&peer| cx.config.is_near(peer) && !cx.config.is_near(from));
             for peer in near.filter(|&peer| is_long(&cx.peers[peer].accepted)).collect::<Vec<_>>() {
                 cx.send(peer, Message::Patch { patch: patch.clone(), pending: Vec::new() });
             }

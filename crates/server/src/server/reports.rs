@@ -3,7 +3,6 @@
 use loft_wire::StreamId;
 
 use super::Server;
-use crate::copies::shares_for;
 use crate::message::{Message, Report};
 use crate::supply::send_stock;
 use crate::workers::Condition;
@@ -16,6 +15,7 @@ impl Server {
     pub(super) fn report(&mut self) {
         let (whole, has_arbiter) = (self.whole().ok(), self.known_arbiter().is_some());
         let cx = &mut self.cx;
+        let unlinked = cx.find_routes();
         let compact = |vector| cx.replica.ledger().compact(vector);
         let common = Report {
             run: cx.stream.run,
@@ -23,9 +23,9 @@ impl Server {
             is_witness: cx.is_witness,
             is_hung: cx.cannot_log(),
             starts_heard: cx.starts_heard,
-            last_entry: self.chain.last_entry(),
             has_arbiter,
-            unreached: cx.config.peers().filter(|&peer| !cx.reaches(peer)).collect(),
+            unlinked,
+            hears_directly: false,
             edition: cx.edition(),
             sent_us: cx.now_us(),
             echo: None,
@@ -37,10 +37,6 @@ impl Server {
             seen: None,
             met: Vec::new(),
             mark_us: self.marks.own_mark_us(cx),
-            site_marks_us: self.marks.site_marks_us(cx),
-            question_us: self.copies.question_us(),
-            answer: None,
-            shares: Vec::new(),
             stuck: self.settlement.is_stuck(),
             lacks_past: cx.lacks_past,
             trailing_rulings: self.settlement.place().done.rulings,
@@ -57,17 +53,9 @@ impl Server {
         let turns = (far.len() / FAR_REPORTS).min(most_turns as usize).max(1);
         for to in near.into_iter().chain(far.into_iter().skip(self.reports_made % turns).step_by(turns)) {
             cx.inform(to);
-            let mut question = cx.peers[to].question.take();
-            let answer = question.as_mut().filter(|_| cx.is_member()).and_then(|(question_us, inquiry)| {
-                Some((*question_us, cx.replica.ledger().compact(inquiry.shown(cx)?)))
-            });
-            cx.peers[to].question = question;
-            let peer = &cx.peers[to];
-            let mut report =
-                Box::new(Report { echo: peer.run.map(|run| (run, peer.sent_us)), answer, ..common.clone() });
-            if report.answer.is_none() && cx.is_member() {
-                report.shares = shares_for(cx, to);
-            }
+            let (peer, hears_directly) = (&cx.peers[to], cx.hears_directly(to));
+            let echo = peer.run.map(|run| (run, peer.sent_us));
+            let mut report = Box::new(Report { echo, hears_directly, ..common.clone() });
             if !peer.is_member() {
                 report.seen = peer.seen_run.map(|run| (run, cx.replica.ledger().compact(&peer.seen)));
                 report.met.extend(cx.config.is_near(to).then_some(&self.runs.met).into_iter().flatten());
@@ -80,7 +68,7 @@ impl Server {
         }
     }
 
-    pub(super) fn take_report(&mut self, from: usize, report: &Report) {
+    pub(super) fn take_report(&mut self, from: usize, report: &Report, is_direct: bool) {
         let cx = &mut self.cx;
         let (run, now_us) = (cx.stream.run, cx.now_us());
         if cx.config.is_near(from) && cx.peers[from].run != Some(report.run) {
@@ -88,6 +76,9 @@ impl Server {
             self.runs.meet(cx, StreamId { server: from as u16, run: report.run });
         }
         cx.peers[from].take_report(report, run, cx.replica.ledger(), now_us);
+        if is_direct {
+            cx.peers[from].link.take_report(report, now_us);
+        }
         cx.replica.learn_saved(&cx.peers[from].visible);
         if report.awaits_bulk {
             cx.note_awaiting(from);

@@ -5,12 +5,11 @@
 use super::Server;
 use crate::context::Context;
 
-/// Whether most of some site are out of every peer's reach, or are not witnesses. No cut can come then.
+/// Whether most of some site are out of reach, or are not witnesses. No cut can come then.
 fn is_a_site_awaited(cx: &Context) -> bool {
-    let may_count = |server| match server {
-        _ if server == cx.config.me => cx.is_witness,
-        _ if cx.reaches(server) => cx.peers[server].is_witness,
-        _ => cx.reachable().any(|peer| !cx.peers[peer].unreached.contains(&server)),
+    let may_count = |server| match server == cx.config.me {
+        true => cx.is_witness,
+        false => cx.reaches(server) && cx.peers[server].is_witness,
     };
     cx.members.serving_sites.iter().any(|&site| cx.majority_at(site, |it| may_count(it).into()) == 0)
 }

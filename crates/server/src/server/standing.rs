@@ -1,34 +1,11 @@
 //! When a server's word counts, and when it steps aside for one that can do better.
 
 use super::Server;
-use crate::context::Context;
-use crate::peers::Peer;
 
 /// A disk hangs once one call to it has taken this many silences.
 const HUNG_SILENCES: u64 = 10;
 /// An arbiter makes way once a peer could have done better for this many, with no ruling worked through.
 const OUTRUN_SILENCES: u64 = 5;
-
-fn has_two_sites(cx: &Context, is_reached: impl Fn(usize) -> bool) -> bool {
-    let has_majority = |&&site: &&usize| cx.majority_at(site, |server| is_reached(server).into()) > 0;
-    cx.members.serving_sites.iter().filter(has_majority).count() >= 2
-}
-
-/// Whether a voter that could be elected reaches all that this server does and more, of the sites that change or of all.
-fn is_outreached_by(cx: &Context, peer: usize) -> bool {
-    let (Peer { is_hung, last_entry, unreached, .. }, voters) = (&cx.peers[peer], &cx.panel().voters);
-    let could_win = 2 * voters.iter().filter(|it| !unreached.contains(it)).count() > voters.len();
-    let reaches_more = |matters: &dyn Fn(usize) -> bool| {
-        let own = Vec::from_iter(cx.config.peers().filter(|&it| matters(it) && !cx.reaches(it)));
-        let its = Vec::from_iter(unreached.iter().filter(|&&it| matters(it)));
-        its.len() < own.len() && its.iter().all(|it| own.contains(it))
-    };
-    let roster = &cx.config.roster;
-    let is_changing = |server: usize| {
-        roster.seats.get(server).is_some_and(|seat| roster.changing_sites().any(|site| site == seat.site))
-    };
-    !is_hung && last_entry.is_some() && could_win && (reaches_more(&is_changing) || reaches_more(&|_| true))
-}
 
 impl Server {
     /// Takes how long the oldest unfinished call to its disk has been waiting.
@@ -55,22 +32,9 @@ impl Server {
         }
         self.chain.do_without_retired(cx);
         let own = self.settlement.place().done.rulings;
-        // Where one site could commit alone, an arbiter must hear that two hold what it rules on.
-        let is_blind = cx.members.is_lopsided
-            && !has_two_sites(cx, |server| server == cx.config.me || cx.reaches(server));
-        let is_better = |peer: usize| {
-            let Peer { trailing_rulings, is_hung, unreached, .. } = &cx.peers[peer];
-            !is_hung
-                && (*trailing_rulings > own || is_blind && has_two_sites(cx, |it| !unreached.contains(&it)))
-        };
-        // The arbiter must hear for itself from the servers that a change waits for.
-        let is_changing = cx.config.roster.is_changing() || self.office.is_some();
-        let wider = Vec::from_iter(cx.reachable().filter(|&peer| is_changing && is_outreached_by(cx, peer)));
-        let is_outreached = wider.iter().any(|&peer| self.steward.would_gain(cx, &cx.peers[peer].unreached));
-        self.chain.with(|consensus| consensus.defer(!wider.is_empty()));
-        let is_outrun = self.office.is_some() && (is_outreached || cx.reachable().any(is_better));
-        let progress = if is_outreached { 0 } else { own };
-        let since = self.outrun.filter(|&(it, _)| it == progress).unwrap_or((progress, cx.now_us()));
+        let is_ahead = |peer: usize| !cx.peers[peer].is_hung && cx.peers[peer].trailing_rulings > own;
+        let is_outrun = self.office.is_some() && cx.reachable().any(is_ahead);
+        let since = self.outrun.filter(|&(it, _)| it == own).unwrap_or((own, cx.now_us()));
         self.outrun = is_outrun.then_some(since);
         let is_late = is_outrun && cx.since(since.1) >= OUTRUN_SILENCES * cx.config.silence_us;
         if is_late || cx.cannot_log() && !cx.config.roster.present().eq([cx.config.me]) {

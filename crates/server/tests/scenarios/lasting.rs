@@ -163,7 +163,7 @@ fn the_register_is_changed_from_a_site_that_reaches_the_arbiter_only_through_the
 }
 
 #[test]
-fn a_server_that_restarts_at_such_a_site_says_that_nothing_waits_for_its_vote() {
+fn a_server_that_restarts_at_such_a_site_votes_again() {
     let mut cluster = Cluster::new(3, 3);
     let [near, far] = cluster.detour();
     cluster.crash(far[0]);
@@ -171,7 +171,7 @@ fn a_server_that_restarts_at_such_a_site_says_that_nothing_waits_for_its_vote() 
     cluster.start(far[0]);
     cluster.run(10 * SECOND);
     let status = cluster.status(far[0]);
-    assert_eq!((status.voting, status.awaits), (false, None));
+    assert_eq!((status.voting, status.awaits), (true, None));
 }
 
 #[test]
@@ -233,29 +233,60 @@ fn what_the_far_site_said_for_one_sync_does_not_answer_the_next() {
     assert_eq!(cluster.copies[reader].get("A.x"), Some(7));
 }
 
-/// A known issue: a site's share of an answer makes one hop.
-#[test]
-#[should_panic(expected = "the sync waits")]
-fn a_sync_ends_in_a_ring_of_six_sites() {
-    let mut cluster = ring(6, 1);
-    let copy = cluster.open(0);
-    cluster.send(copy, ToServer::Sync { id: 100 });
-    cluster.run(10 * SECOND);
-    assert_eq!(cluster.copies[copy].synced, 100, "the sync waits");
+/// Each site reaches only its neighbours, and the first does not reach the last.
+fn line(sites: usize, servers: usize) -> Cluster {
+    let mut cluster = ring(sites, servers);
+    cluster.part(&Vec::from_iter(0..servers), &Vec::from_iter((sites - 1) * servers..sites * servers));
+    cluster
 }
 
-/// A known issue: a change to the register, which a release needs, is handed on by one other site.
 #[test]
-#[should_panic(expected = "the change waits")]
-fn the_register_is_changed_from_the_far_end_of_a_line_of_five_sites() {
-    let mut cluster = Cluster::new(5, 1);
-    let arbiter = cluster.arbiter().unwrap();
-    let line = [4, 0, 1, 2, 3].map(|step| (arbiter + step) % 5);
-    (0..3).for_each(|place| cluster.part(&[line[place]], &line[place + 2..]));
-    cluster.run(3 * SECOND);
-    assert_eq!(cluster.arbiter(), Some(arbiter));
-    let id = cluster.ask(line[4], Vec::new());
-    assert!(cluster.outcome(id).is_ok(), "the change waits");
+fn verdicts_syncs_and_changes_get_to_every_site_of_a_ring_or_a_line() {
+    for mut cluster in [ring(6, 1), ring(6, 3), line(5, 1), line(5, 3), line(8, 1)] {
+        cluster.wan_us = 40_000;
+        cluster.run(3 * SECOND);
+        // The next arbiter is elected across the gaps.
+        cluster.until("there is an arbiter", |it| it.arbiter().is_some());
+        let arbiter = cluster.arbiter().unwrap();
+        cluster.crash(arbiter);
+        cluster.start(arbiter);
+        cluster.until("all vote", |it| it.servers().all(|at| it.status(at).voting) && it.arbiter().is_some());
+        let mut copies = Vec::new();
+        for server in cluster.servers() {
+            let (copy, shape) = (cluster.open(server), format!("S{server}"));
+            let tie = define(&shape, &format!("{shape}.y = {shape}.x"));
+            cluster.save(copy, Request::Batch(vec![create(&shape, 1), tie]));
+            cluster.sync(copy);
+            assert_eq!(cluster.copies[copy].verdicts.len(), 1);
+            let change =
+                cluster.ask(server, vec![Write { key: shape, expected: None, value: Some("c".into()) }]);
+            cluster.outcome(change).unwrap();
+            copies.push(copy);
+        }
+        cluster.assert_agreed(&copies[..2]);
+    }
+}
+
+#[test]
+fn a_route_is_used_only_while_the_link_is_down_in_either_direction() {
+    let mut cluster = Cluster::new(3, 3);
+    let is_direct = |it: &Cluster| {
+        it.servers()
+            .filter(|&at| it.nodes[at].running.is_some())
+            .all(|at| it.servers().all(|to| it.server(at).go_betweens(to).is_empty()))
+    };
+    cluster.run(SECOND);
+    assert!(is_direct(&cluster));
+    cluster.cut.insert((0, 3));
+    cluster.run(2 * SECOND);
+    assert_eq!((cluster.status(0).routed, cluster.status(3).routed), (vec![3], vec![0]));
+    assert!(matches!(cluster.server(0).go_betweens(3), [1 | 2 | 4 | 5]), "it crosses between sites once");
+    cluster.cut.clear();
+    cluster.run(SECOND / 10);
+    assert!(is_direct(&cluster));
+    cluster.crash(3);
+    cluster.run(2 * SECOND);
+    assert!(is_direct(&cluster), "nothing is sent round to a server that is down");
 }
 
 #[test]

@@ -195,17 +195,30 @@ fn a_release_is_made_at_a_site_that_reaches_another_only_through_the_third() {
 }
 
 #[test]
-fn a_release_is_made_at_the_end_of_a_line_of_four_sites() {
-    let cluster = Cluster::start(&["--sites", "4", "--servers", "1", "--allow-faults"]);
-    cluster.copy("a").save_box("A", 7);
-    cluster.cut(&[("a", "c"), ("c", "a"), ("a", "d"), ("d", "a"), ("b", "d"), ("d", "b")]);
-    for (server, reachable) in [("a-1", json!([1])), ("b-1", json!([0, 2]))] {
-        eventually("the links are cut", || cluster.status_of(server)["server"]["reachable"] == reachable);
+fn a_release_an_export_and_a_user_are_made_at_the_ends_of_a_line_of_five_sites() {
+    let cluster = Cluster::start(&["--sites", "5", "--servers", "1", "--allow-faults"]);
+    let sites = ["a", "b", "c", "d", "e"];
+    let pairs = (0..5usize).flat_map(|from| (0..5).map(move |to| (from, to)));
+    let cuts = pairs.filter(|(from, to)| from.abs_diff(*to) > 1).map(|(from, to)| (sites[from], sites[to]));
+    cluster.cut(&Vec::from_iter(cuts));
+    for (server, routed) in [("a-1", json!([2, 3, 4])), ("e-1", json!([0, 1, 2]))] {
+        eventually("there are routes", || cluster.status_of(server)["server"]["routed"] == routed);
     }
+    cluster.copy("a").save_box("A", 7);
     eventually("there is a release", || {
-        _ = command(&cluster, "release create r1 --site a").output().unwrap();
-        Api::at(&cluster, "c-1").get("releases")["releases"] != json!([])
+        _ = command(&cluster, "release create r1 --site e").output().unwrap();
+        Api::at(&cluster, "a-1").get("releases")["releases"] != json!([])
     });
+    assert_eq!(run(&cluster, "release show r1 A.x --site a").trim(), r#"{"A.x":7}"#);
+    assert!(run(&cluster, "export --site e").contains(r#""A""#));
+    for (server, user) in [("a-1", "ann"), ("e-1", "eve")] {
+        drop(cluster.copy_of(server));
+        let add = format!("user add {user} --role editor --cluster only-{server}.json");
+        eventually("the user is added", || {
+            _ = super::offline(&cluster, &add).output().unwrap();
+            run(&cluster, "user list").contains(user)
+        });
+    }
 }
 
 #[test]
