@@ -2,7 +2,9 @@
 //!
 //! An `id` is the JSON text of the request's own `id`, which is repeated untouched.
 
-use loft_layout::{Cause, Layout, Loss, Problem, Reason, Refit, Refusal, Request, Value, Verdict};
+use loft_layout::{
+    Cause, Layout, Loss, Problem, Reason, Refit, Refusal, Rejection, Request, Restoration, Value, Verdict,
+};
 
 use crate::{FormatError, ObjectWriter};
 
@@ -39,13 +41,17 @@ pub fn verdict(verdict: &Verdict) -> ObjectWriter {
     let event = plain("verdict", None).field("constraint", &verdict.constraint);
     match &verdict.rejection {
         None => event.field("accepted", &true),
-        Some(rejection) => event
-            .field("accepted", &false)
-            .field("reason", rejection.reason.as_str())
-            .field("with", &rejection.with)
-            .optional("more", (rejection.more > 0).then_some(rejection.more))
-            .field("message", &rejection.message()),
+        Some(rejection) => with_rejection(event.field("accepted", &false), rejection),
     }
+}
+
+/// Adds why a definition was rejected.
+pub fn with_rejection(object: ObjectWriter, rejection: &Rejection) -> ObjectWriter {
+    object
+        .field("reason", rejection.reason.as_str())
+        .field("with", &rejection.with)
+        .optional("more", (rejection.more > 0).then_some(rejection.more))
+        .field("message", &rejection.message())
 }
 
 /// An edit that may have been lost: requests that would make it again, and what none would.
@@ -53,6 +59,18 @@ pub fn unconfirmed(restated: &[Result<Request, String>], id: Option<&str>) -> Ob
     let edits: Vec<String> = restated.iter().flatten().map(crate::edit_json).collect();
     let left_out: Vec<&String> = restated.iter().filter_map(|it| it.as_ref().err()).collect();
     plain("unconfirmed", id).raw("edits", &format!("[{}]", edits.join(","))).field("left_out", &left_out)
+}
+
+/// Adds the edits that bring lost work back, if any can.
+pub fn with_restoration(object: ObjectWriter, back: Option<&Restoration>) -> ObjectWriter {
+    let Some(Restoration { requests, later, left_out, .. }) = back else {
+        return object.raw("restore", "null");
+    };
+    let object = object.raw("restore", &crate::edit_json(&Request::Batch(requests.clone())));
+    let object = object.optional("left_out", (!left_out.is_empty()).then_some(left_out));
+    // What holds once the other shapes are back is not known, so no tie is left to depend on another.
+    let later = Vec::from_iter(later.iter().map(crate::edit_json));
+    if later.is_empty() { object } else { object.raw("later", &format!("[{}]", later.join(","))) }
 }
 
 /// Work that fell to an edit whose author had not seen it. `id` is that of the own edit.

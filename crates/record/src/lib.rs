@@ -12,12 +12,14 @@ mod inbox;
 mod open;
 mod pages;
 mod record;
+mod report;
 mod series;
 
 pub use entries::{OpenEntry, Side};
 pub use inbox::{Change, Inbox};
 pub use pages::Inboxes;
 pub use record::{Record, Terms};
+pub use report::{Matter, Report};
 
 /// How long the record and the history last.
 pub const RETENTION_DAYS: u64 = 400;
