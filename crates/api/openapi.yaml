@@ -321,6 +321,14 @@ paths:
           in: query
           description: The encoding of a part list or drawing that has no byte order mark, such as `windows-1250`.
           schema: { type: string, default: utf-8 }
+        - name: take
+          in: query
+          description: For a part list, the cells of `clashes` and `offers` to write all the same, such as `12.part,15.bore`.
+          schema: { type: string }
+        - name: leave
+          in: query
+          description: For a part list, the cells not to write.
+          schema: { type: string }
         - name: overwrite
           in: query
           description: For a part list, also make the changes that clash with others' changes since its export.
@@ -364,7 +372,8 @@ paths:
                     type: object
                     description: >-
                       `shapes`, `constraints`, `checks`, `moved`, `errors`, `updated`, `clashed`, `bounds` and `notes`. `changes` and
-                      `clashes` list the first 10,000 of each, with `attribute`, `line`, `from` and `to`.
+                      `clashes` list the first 10,000 of each, with `attribute`, `line`, `cell`, `from` and `to`. So does `offers`, for the
+                      other cells that are held back, each with its `doubt`.
                   rejected: { type: array, items: { type: string }, description: Why constraints were rejected. }
                   batch: { $ref: "#/components/schemas/Edit" }
         default: { $ref: "#/components/responses/Refused" }

@@ -401,7 +401,8 @@ scenario("a sign-in link works wherever it is put", { layout }, async ({ ann, cl
 scenario("a double click on Remove removes one user", { layout }, async ({ ann, cluster }) => {
   for (const name of ["Ida", "Kari", "Ola"]) await loft(cluster, "user", "add", name, "--role", "editor");
   await ann.choose("users");
-  await ann.doubleClick(ann.the("user-remove").first(), () => becomes(() => ann.the("user-row").count(), 2));
+  await ann.doubleClick(ann.the("user-remove").first(), () => ann.says("question", /Remove Ida/));
+  await ann.doubleClick(ann.the("confirm"), () => becomes(() => ann.the("user-row").count(), 2));
   await ann.enter("user-name", "Per");
   await ann.says("users-note", /Added Per/);
   await becomes(() => ann.the("user-row").locator("td:first-child").allInnerTexts(), ["Kari", "Ola", "Per"]);

@@ -169,6 +169,17 @@ scenario("shows a list's changes and clashes before it makes them", { layout }, 
   await ann.the("import-overwrite").click();
   await ann.the("import-apply").click();
   await becomes(() => bob.values("A.label", "B.label"), ["Ann’s", "Ann’s"]);
+  await ann.the("import-done").click();
+
+  await ann.sync();
+  await drop(ann, "parts.csv", list);
+  await ann.the("import-go").click();
+  await ann.says("import-offers", /A\.label.*as it was exported/s);
+  await ann.the("import-cell-3.label").check();
+  await ann.the("import-chosen").click();
+  await ann.says("import-preview", /will change 1 value/);
+  await ann.the("import-apply").click();
+  await becomes(() => bob.values("A.label", "B.label"), ["Ann’s", ""]);
 });
 
 scenario("asks for the encoding of a list that is not Unicode", { layout }, async ({ ann, bob }) => {

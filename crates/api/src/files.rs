@@ -13,7 +13,7 @@ use axum::http::{HeaderMap, HeaderName, StatusCode};
 use axum::response::{IntoResponse, Response};
 use futures_util::StreamExt;
 use loft_access::Role;
-use loft_exchange::{Area, Exported, Format, ImportOptions, Incoming, Plan};
+use loft_exchange::{Area, Choices, Exported, Format, ImportOptions, Incoming, Plan};
 use loft_formats::{FormatError, ObjectWriter, edit_json, event};
 use loft_layout::{Layout, Rejection};
 use tokio::io::AsyncWriteExt;
@@ -118,6 +118,8 @@ pub async fn import(State(live): State<Live>, mut call: Call, headers: HeaderMap
     let (again, overwrite) = (call.take_flag("again")?, call.take_flag("overwrite")?);
     let encoding = take(&mut call, "encoding")?.unwrap_or_default();
     let options = ImportOptions { scale, at, again, encoding, overwrite };
+    let [taken, left] = ["take", "leave"].map(|name| take(&mut call, name).map(Option::unwrap_or_default));
+    let choices = Choices { take: taken?, leave: left? };
     let (is_preview, expected) = (call.take_flag("preview")?, call.take_text("expect")?);
     let is_partial = call.take_flag("partial")?;
     let key = call.take("key", "text that is not empty", |it| (!it.is_empty()).then(|| it.to_owned()))?;
@@ -126,7 +128,7 @@ pub async fn import(State(live): State<Live>, mut call: Call, headers: HeaderMap
     let mut request = blake3::Hasher::new();
     // Whoever has a new fingerprint has looked at the layout again, so that is a new request too.
     let mark = key.as_ref().or(expected.as_ref());
-    request.update(format!("{:?}", (call.user.author, &name, mark, options)).as_bytes());
+    request.update(format!("{:?}", (call.user.author, &name, mark, options, &choices)).as_bytes());
     let (file, size_bytes) =
         call.in_time("the request's body", receive(&headers, body, &mut request)).await?;
 
@@ -140,7 +142,8 @@ pub async fn import(State(live): State<Live>, mut call: Call, headers: HeaderMap
         let failed = |_| Problem::unavailable("the file could not be read");
         let (incoming, turn) = tokio::task::spawn_blocking(read).await.map_err(failed)?;
         let is_list = incoming.as_ref().is_ok_and(Incoming::is_list);
-        let (fitted, seen) = live.draft_import(call.user.author, incoming?.within(shown)).await?;
+        let (fitted, seen) =
+            live.draft_import(call.user.author, incoming?.choosing(choices).within(shown)).await?;
         let draft = fitted.as_ref().ok().and_then(|(_, draft)| draft.as_ref());
         let room = WAITING_ROOM.acquire_many(draft.map_or(0, |it| it.edit.len().min(WAITING_BYTES)) as u32);
         let room = room.await;
@@ -217,6 +220,7 @@ impl FirstTry {
         let fingerprint = round.map(|round| format!("{}-{round}", report.fingerprint()));
         report.changes.truncate(MOST_CHANGES_LISTED);
         report.clashes.truncate(MOST_CHANGES_LISTED);
+        report.offers.truncate(MOST_CHANGES_LISTED);
         let answer = |kind| event::plain(kind, None).field("report", &*report);
         if let Some(fingerprint) = fingerprint {
             return Self::Answers(answer("previewed").field("fingerprint", &fingerprint));

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use loft_cluster::ClusterFile;
-use loft_exchange::{ImportOptions, Incoming, Report};
+use loft_exchange::{Choices, ImportOptions, Incoming, Report};
 use loft_layout::{Cause, Layout, Reason, Rejection, Request, Value};
 
 use crate::{Client, Event, Options, heavy};
@@ -97,6 +97,11 @@ impl Import {
     /// It makes only the changes of a preview, and leaves the values that have changed since then.
     pub fn expecting(self, preview: &Report) -> Import {
         Import { file: self.file.within(Some(preview.shown())), ..self }
+    }
+
+    /// It writes some cells of a list that it would hold back, and leaves others.
+    pub fn choosing(self, choices: Choices) -> Import {
+        Import { file: self.file.choosing(choices), ..self }
     }
 
     /// What it would do to a layout. Nothing changes.

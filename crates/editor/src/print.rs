@@ -122,20 +122,24 @@ impl<'a> Print<'a> {
         if self.encloses() { Symbol::Box } else { self.figure.symbol }
     }
 
-    /// Its whole label.
+    /// Its whole label. A long one is folded to be legible.
     pub fn label(&self) -> Vec<LabelLine<'a>> {
-        self.lines(self.label_text())
+        self.fold(self.lines(self.label_text()))
     }
 
-    /// Its label for a screen, where a long one is folded to be legible. A file keeps it whole, so that a search finds it.
-    pub(crate) fn folded_label(&self) -> Vec<LabelLine<'a>> {
+    /// As much of that as a screen shows.
+    pub(crate) fn shown_label(&self) -> Vec<LabelLine<'a>> {
         let whole = self.label_text();
         let shown = &whole[..whole.floor_char_boundary(MOST_SHOWN_BYTES)];
         let mut lines = self.lines(shown);
         if let Some(last) = lines.last_mut().filter(|_| shown.len() < whole.len()) {
             last.text += "…";
         }
-        if let [line] = &lines[..] { folded(self, line).unwrap_or(lines) } else { lines }
+        self.fold(lines)
+    }
+
+    fn fold(&self, lines: Vec<LabelLine<'a>>) -> Vec<LabelLine<'a>> {
+        folded(self, &lines).unwrap_or(lines)
     }
 
     fn label_text(&self) -> &'a str {
@@ -236,25 +240,35 @@ fn wrap(whole: &str, chars: usize, word_chars: usize) -> impl Iterator<Item = &s
     })
 }
 
-/// A label that is inside its shape, on several lines, if that lets it be much larger than on one.
-fn folded<'a>(print: &Print, line: &LabelLine) -> Option<Vec<LabelLine<'a>>> {
+/// A label that is inside its shape, on more lines, if that lets it be much larger.
+fn folded<'a>(print: &Print, lines: &[LabelLine]) -> Option<Vec<LabelLine<'a>>> {
     const WORTHWHILE: f64 = 1.5;
+    let (line, last) = (lines.first()?, lines.last()?);
     let (figure, largest) = (&print.figure, fitted_place(print, 1, 1).1);
     if line.room == f64::MAX || largest <= line.font * WORTHWHILE {
         return None;
     }
     // An ellipse has less room in its corners, and a tank under its waves.
-    let share = if figure.symbol == Symbol::Box { INSIDE } else { 0.65 };
+    let share = match figure.symbol {
+        Symbol::Text => 1.0,
+        Symbol::Box => INSIDE,
+        _ => 0.65,
+    };
+    let length: usize = lines.iter().map(|line| line.text.chars().count()).sum();
     let [width, height] = figure.bounds().size().0.map(|side| mm(side) * share);
     let fonts = std::iter::successors(Some(largest), |font| Some(font * 0.9));
     fonts.take_while(|&font| font > line.font * WORTHWHILE).take(MOST_FOLDS).find_map(|font| {
         let (chars, step) = ((width / font / CHAR_WIDTH) as usize, font * LINE_HEIGHT);
         let most = ((height / step) as usize).min(MOST_FOLDS);
-        if chars * most < line.text.chars().count().saturating_sub(most) {
+        if chars * most < length.saturating_sub(most) {
             return None;
         }
-        let texts: Vec<&str> = wrap(&line.text, chars.max(2), MOST_WORD_CHARS).take(most + 1).collect();
-        let [x, top] = [line.centre[0], line.centre[1] - step * (texts.len() as f64 - 1.0) / 2.0];
+        let texts = lines.iter().flat_map(|line| wrap(&line.text, chars.max(2), MOST_WORD_CHARS));
+        let texts = Vec::from_iter(texts.take(most + 1));
+        let [x, top] = [
+            line.centre[0],
+            (line.centre[1] + last.centre[1]) / 2.0 - step * (texts.len() as f64 - 1.0) / 2.0,
+        ];
         let place = |(index, text): (usize, &&str)| LabelLine {
             text: text.to_string().into(),
             centre: [x, top + step * index as f64],
@@ -274,10 +288,7 @@ fn fitted_place(print: &Print, chars: usize, lines: usize) -> Place {
     // A label that is outside its shape grows away from it.
     let growth = |font: f64| font * LINE_HEIGHT * (lines - 1.0) / 2.0;
     let (y, font, room) = match figure.symbol {
-        Symbol::Text => {
-            let height = height / lines;
-            (y, (height * 0.8).min(fitted(f64::MAX, width).max(height * 0.5)), f64::MAX)
-        }
+        Symbol::Text => (y, fitted(height / lines * 0.8, width), width),
         Symbol::Box | Symbol::Tank | Symbol::Ellipse => {
             let tallest = height * (INSIDE / LINE_HEIGHT / lines).min(0.45);
             (y, fitted(tallest.min(USUAL_FONT_MM.max(width / 30.0)), width * INSIDE), width)

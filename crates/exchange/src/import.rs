@@ -11,7 +11,7 @@ use loft_layout::{Layout, Refusal, Request, Value, Writer, parse_mm};
 
 use crate::drawio::{self, Drawing};
 use crate::parts::PartList;
-use crate::{Area, Encoding, Report, Shown, text};
+use crate::{Area, Choices, Encoding, Report, Shown, text};
 
 /// What the user of an import has chosen.
 #[derive(Clone, Copy, Debug, Default)]
@@ -65,6 +65,7 @@ pub struct Incoming {
     content: Content,
     report: Report,
     shown: Option<Shown>,
+    choices: Choices,
 }
 
 enum Content {
@@ -130,7 +131,7 @@ impl Incoming {
             }
             _ => Content::Parts(PartList::read(input, size_bytes, options, &mut report)?),
         };
-        Ok(Incoming { content, report, shown: None })
+        Ok(Incoming { content, report, shown: None, choices: Choices::default() })
     }
 
     /// Whether it is a part list.
@@ -143,13 +144,18 @@ impl Incoming {
         Incoming { shown: preview, ..self }
     }
 
+    /// Has a part list write some cells that it would hold back, and leave others.
+    pub fn choosing(self, choices: Choices) -> Incoming {
+        Incoming { choices, ..self }
+    }
+
     /// Works out what to add to a layout, or to change in it.
     pub fn plan(self, layout: &Layout) -> Result<Plan, FormatError> {
-        let Incoming { content, mut report, shown } = self;
+        let Incoming { content, mut report, shown, choices } = self;
         let (edits, lines) = match content {
             Content::Layout(file) => (file.edits, file.lines),
             Content::Drawing(drawing) => (drawing.fit(layout, &mut report)?, Vec::new()),
-            Content::Parts(list) => list.fit(layout, shown.as_ref(), &mut report)?,
+            Content::Parts(list) => list.fit(layout, shown.as_ref(), &choices, &mut report)?,
         };
         for edit in &edits {
             match edit {
@@ -172,6 +178,11 @@ impl Incoming {
         report.bounds = bounds.map(|area| [area.min, area.max].map(|corner| corner.map(|at| at / 1000)));
         Ok(Plan { request: Request::Batch(edits), report, lines })
     }
+}
+
+/// Who makes the shapes of a layout that belongs to no cluster. Their identities only say where they stood in its files.
+pub(crate) fn file_writer() -> Writer {
+    Writer::from_random(1)
 }
 
 /// Where a request puts a shape.
@@ -205,7 +216,7 @@ impl Plan {
         if self.is_empty() {
             return Ok(self.report);
         }
-        let authored = layout.author(Writer::from_random(1), 0, &self.request);
+        let authored = layout.author(file_writer(), 0, &self.request);
         let moved = authored.map_err(|refusal| self.explain(&refusal))?.moved;
         Ok(Report { moved, ..self.report })
     }

@@ -31,5 +31,6 @@ mod text;
 pub use area::Area;
 pub use export::{Exported, Format, export};
 pub use import::{ImportOptions, Incoming, Plan, Point, Scale};
-pub use report::{Change, Note, Report, Shown};
+pub use parts::choices::{CellName, Cells, Choices};
+pub use report::{Change, Note, Offer, Report, Shown};
 pub use text::Encoding;

@@ -6,6 +6,8 @@ use std::sync::Arc;
 use loft_formats::FormatError;
 use serde::Serialize;
 
+use crate::CellName;
+
 const MOST_EXAMPLES: usize = 8;
 const MOST_EXAMPLE_CHARS: usize = 100;
 
@@ -26,10 +28,12 @@ pub struct Report {
     pub updated: Option<usize>,
     /// Each of those.
     pub changes: Vec<Change>,
-    /// How many of its changes are not made, since someone has changed the same values since its export or preview.
+    /// How many of its changes are not made, since the same values have changed since its export or preview.
     pub clashed: usize,
     /// Each of those.
     pub clashes: Vec<Change>,
+    /// The other cells that differ from the layout and are not written, unless their user [takes](crate::Choices) them.
+    pub offers: Vec<Offer>,
     /// Two corners of what encloses the new shapes, in whole millimetres.
     pub bounds: Option<[[i64; 2]; 2]>,
     /// Whatever else its user should know.
@@ -43,10 +47,22 @@ pub struct Change {
     pub attribute: String,
     /// The list's line.
     pub line: usize,
+    /// What to take or leave it by.
+    pub cell: CellName,
     /// What the layout has.
     pub from: String,
     /// What the list has.
     pub to: String,
+}
+
+/// A change that is made only if its user says so.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Offer {
+    /// The change.
+    #[serde(flatten)]
+    pub change: Change,
+    /// Why it is held back.
+    pub doubt: &'static str,
 }
 
 impl Change {

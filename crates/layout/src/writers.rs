@@ -92,7 +92,7 @@ impl Layout {
     }
 
     /// Whether the edit that made `id` has been applied.
-    pub(crate) fn has_seen(&self, id: Id) -> bool {
+    pub fn has_seen(&self, id: Id) -> bool {
         id.time() <= self.progress(id.writer()).time
     }
 }

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 
 use anyhow::{Result, ensure};
 use loft_client::{ClusterFile, Import, Imported};
-use loft_exchange::{Change, Encoding, ImportOptions, Point, Report, Scale};
+use loft_exchange::{Cells, Change, Choices, Encoding, ImportOptions, Point, Report, Scale};
 
 use crate::export::{Output, layout_from};
 use crate::terminal::{print, table};
@@ -41,6 +41,12 @@ pub struct Args {
     /// For a part list, also make the changes that clash with what others have changed since its export.
     #[arg(long)]
     overwrite: bool,
+    /// For a part list, also write these cells that it holds back, such as 12.part,15.bore.
+    #[arg(long, value_name = "CELLS")]
+    take: Option<Cells>,
+    /// For a part list, do not write these cells.
+    #[arg(long, value_name = "CELLS")]
+    leave: Option<Cells>,
     /// Only say what would change.
     #[arg(long)]
     dry_run: bool,
@@ -56,7 +62,11 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let cluster = args.output.is_none().then(|| ClusterFile::read(&args.cluster)).transpose()?;
     eprintln!("reading {}", args.file.display());
     let Args { scale, at, again, encoding, overwrite, .. } = args;
-    let read = || Import::read_with(&args.file, ImportOptions { scale, at, again, encoding, overwrite });
+    let choices = Choices { take: args.take.unwrap_or_default(), leave: args.leave.unwrap_or_default() };
+    let read = || {
+        Import::read_with(&args.file, ImportOptions { scale, at, again, encoding, overwrite })
+            .map(|it| it.choosing(choices.clone()))
+    };
     let (mut import, mut shown, mut written) = (read()?, None, ExitCode::SUCCESS);
     let imported = if let Some(cluster) = cluster {
         let (site, runtime) = (args.site.as_deref().unwrap_or(cluster.sites()[0]), crate::client::runtime()?);
@@ -106,18 +116,22 @@ fn checked(is_unchecked: bool) -> ExitCode {
     crate::terminal::exit_status(!is_unchecked)
 }
 
-/// A part list's changes and clashes.
+/// A part list's changes, and those that it holds back.
 fn tables(report: &Report) -> String {
     let row = |it: &Change| [it.line.to_string(), it.attribute.clone(), it.from.clone(), it.to.clone()];
     let mut text = String::new();
     if !report.changes.is_empty() {
         text += &(table(["line", "attribute", "from", "to"], report.changes.iter().map(row)) + "\n");
     }
-    if !report.clashes.is_empty() {
-        text += "These clash with changes made since the export. To replace those, add --overwrite.\n";
-        text +=
-            &(table(["line", "attribute", "the layout has", "the list has"], report.clashes.iter().map(row))
-                + "\n");
+    let clashes = report.clashes.iter().map(|it| (it, "it clashes with a change since the export"));
+    let held = Vec::from_iter(clashes.chain(report.offers.iter().map(|it| (&it.change, it.doubt))));
+    if !held.is_empty() {
+        text += "These are not written. To write some, name their cells after --take, or for every clash add --overwrite.\n";
+        let row = |(it, why): (&Change, &str)| {
+            [it.cell.to_string(), it.attribute.clone(), it.from.clone(), it.to.clone(), why.to_owned()]
+        };
+        let headings = ["cell", "attribute", "the layout has", "the list has", "why"];
+        text += &(table(headings, held.into_iter().map(row)) + "\n");
     }
     text
 }

@@ -93,7 +93,7 @@ impl Editor {
             if figure.bounds().grown(figure.bore / 2).meets(seen) {
                 picture.shapes.extend([symbol, colour, marks, x1, y1, x2, y2, detail]);
             }
-            let label = print.folded_label().into_iter();
+            let label = print.shown_label().into_iter();
             lines.extend(label.filter(|line| line.font * camera.scale >= SMALLEST_FONT_PX));
         }
         let font_px = |font: f64| ((font * camera.scale * 2.0).round() / 2.0).min(LARGEST_FONT_PX);

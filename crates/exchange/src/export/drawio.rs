@@ -144,6 +144,9 @@ fn style(print: &Print, layer: &Layer, weight: f64) -> String {
             Some("bottom") => "verticalAlign=bottom;",
             _ => "align=center;verticalAlign=middle;",
         };
+        if line.room < f64::MAX {
+            style += "whiteSpace=wrap;";
+        }
         style += &format!("fontSize={};", Mm(line.font));
     }
     style

@@ -3,10 +3,11 @@
 use std::io::{self, Write};
 
 use loft_editor::print::Print;
-use loft_layout::{Value, format_mm};
+use loft_layout::{Value, WrittenBy, format_mm};
 
 use super::sheet::Sheet;
 use crate::Area;
+use crate::import::file_writer;
 use crate::parts::merge::as_text;
 use crate::parts::stamp::{MARKED, Mark, NUL, STAMP, Stamp};
 
@@ -53,10 +54,12 @@ fn row(print: &Print) -> [String; 12] {
         "pipe" => [format_mm(length(print)), cell("x1"), cell("y1"), String::new(), String::new()],
         _ => [String::new(), cell("x"), cell("y"), cell("w"), cell("h")],
     };
-    let stamp = Stamp(MARKED.map(|field| match field {
+    let marks = MARKED.map(|field| match field {
         "rest" => Mark::of(&shape.name(), &[shape.kind().trim(), &length, &x, &y, &width, &height].join(" ")),
         _ => Mark::of(&shape.name(), &as_text(shape.value(field).as_ref())),
-    }));
+    });
+    let origin = Some(shape.origin()).filter(|origin| origin.writer() != file_writer());
+    let stamp = Stamp::new(&shape.name(), marks, origin);
     [
         id,
         kind,

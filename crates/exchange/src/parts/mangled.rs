@@ -75,6 +75,8 @@ pub fn may_be_mangled(cell: &str, was: impl Fn(&str) -> bool) -> bool {
         return true;
     }
     let mut forms = vec![cell.to_lowercase(), format!("+{cell}"), cell.replace(',', ".")];
+    forms.extend([cell, &forms[2]].map(|form| form.replacen('0', "", 1)));
+    forms.extend(cell.strip_prefix('-').into_iter().flat_map(|it| [format!("{it}-"), format!("({it})")]));
     for zeros in (1..=KEPT_DIGITS).map(|count| "0".repeat(count)) {
         forms.extend([format!("{zeros}{cell}"), format!("{}{zeros}", forms[2]), format!("{cell}.{zeros}")]);
     }
@@ -131,6 +133,9 @@ fn worths(text: &str) -> Vec<f64> {
     if let Some(inner) = text.strip_prefix('(').and_then(|rest| rest.strip_suffix(')')) {
         return worths(inner.trim_matches(['(', ')'])).into_iter().map(|worth| -worth).collect();
     }
+    if let Some(inner) = text.strip_suffix('-').filter(|inner| !inner.contains('-')) {
+        return worths(inner).into_iter().map(|worth| -worth).collect();
+    }
     if let Some((above, below)) = text.split_once('/') {
         let (whole, above) = above.split_once(' ').unwrap_or(("0", above));
         let parts = [whole, above, below].map(|part| part.parse::<u32>().map(f64::from));
@@ -141,7 +146,8 @@ fn worths(text: &str) -> Vec<f64> {
         };
     }
     let scale = if text.ends_with('%') { 0.01 } else { 1.0 };
-    let bare = text.trim_matches(['%', '$', '€', '£', ' ']).replace([' ', '\u{a0}', '\u{202f}'], "");
+    let bare =
+        text.trim_matches('%').replace(['$', '€', '£', '¥', ' ', '\u{a0}', '\u{202f}'], "").replace('−', "-");
     let readings = [(',', '.'), ('.', ',')].into_iter().filter_map(|(thousands, decimal)| {
         let mut groups = bare.split(decimal).next()?.split(thousands).skip(1);
         let is_sound = groups.all(|group| group.len() == 3)
@@ -164,6 +170,7 @@ fn is_renumbered(old: &str, cell: &str) -> bool {
     }
     // No spreadsheet adds zeros in front, or to a fraction: that is someone putting them back.
     let is_padded = cell.starts_with('0')
+        && !old.starts_with(['.', ','])
         && cell.trim_start_matches('0') == old.trim_start_matches('0')
         && cell.len() > old.len()
         || old.contains(['.', ','])

@@ -2,6 +2,7 @@
 //!
 //! A cell is written if its user changed it and nobody else has changed its attribute. In a row with no stamp, every
 //! cell counts as its user's. Whatever else is passed over is reported, so importing a list twice changes nothing.
+//! Where Loft can only guess what was meant, the cell is offered, and its user can take it.
 
 use std::collections::hash_map::Entry;
 
@@ -12,10 +13,18 @@ use rustc_hash::FxHashMap;
 use super::mangled::{is_ditto, is_formula_error, is_garbled, is_mangled, is_mangled_bore, may_be_mangled};
 use super::stamp::{MARKED, Mark, Stamp};
 use super::{Cell, PartList, Row, trial};
+use crate::export::parts::ERROR;
 use crate::report::shown;
-use crate::{Change, Report, Shown};
+use crate::{CellName, Change, Choices, Offer, Report, Shown};
 
-const KEPT: &str = "newer values kept, since their cells are as they were exported";
+/// A reason to hold a cell back that its user can overrule: a note for all such cells, and a word on one.
+type Doubt = (&'static str, &'static str);
+
+const KEPT: Doubt =
+    ("newer values kept, since their cells are as they were exported", "the cell is as it was exported");
+const MANGLED: Doubt = (MADE_NUMBER, "the spreadsheet may have made a number or a date of it");
+const MADE_NUMBER: &str = "left as they are, since the spreadsheet has turned them into numbers or dates (format the column as text)";
+const GONE: &str = "rows left out, since the shape that was exported has been deleted (if you mean the one that has its id now, empty the as_exported cell)";
 const CLASH: &str = "left as they are, since both the list and the layout have changed them since the export";
 const UNSEEN: &str = "left as they are, since someone has changed them since the preview";
 const FOREIGN: &str =
@@ -40,6 +49,10 @@ impl Claim<'_> {
         (self.shape.slot(), self.cell.field)
     }
 
+    fn name(&self) -> CellName {
+        CellName { line: self.row.line, field: self.cell.field }
+    }
+
     pub fn holds(&self) -> bool {
         self.is_met_by(self.old.as_ref())
     }
@@ -60,7 +73,7 @@ impl Claim<'_> {
     fn change(&self) -> Change {
         let attribute = attribute_name(&self.shape.name(), self.cell.field);
         let [from, to] = [self.old.as_ref(), Some(&self.cell.value)].map(as_text);
-        Change { attribute, line: self.row.line, from, to }
+        Change { attribute, line: self.row.line, cell: self.name(), from, to }
     }
 
     pub fn note(&self, text: &'static str, report: &mut Report) {
@@ -74,40 +87,59 @@ impl Claim<'_> {
         self.is_clash = true;
     }
 
-    /// Why it is not to be written, whatever others have done.
+    /// Why it cannot be written, whoever asks.
     fn trouble(&self) -> Option<&'static str> {
-        let old = as_text(self.old.as_ref());
         Some(match (&self.old, &self.cell.value) {
             _ if self.shape.attribute(self.cell.field).is_some_and(|it| it.is_locked()) => {
                 "left as they are, since a constraint computes them"
             }
-            (_, Value::Text(new)) if new.is_empty() => {
+            (_, Value::Text(new)) if new.is_empty() && !self.cell.is_untouched => {
                 "left as they are, since an emptied cell changes nothing"
             }
-            (_, Value::Text(new)) if is_formula_error(new) => {
-                "left as they are, since their cells hold a formula's error, such as #N/A"
-            }
-            (_, Value::Text(new)) if is_ditto(new) => "left as they are, since their cells hold a ditto mark",
-            (_, Value::Text(new)) if self.cell.field == "bore" || is_mangled(old.trim(), new) => MANGLED,
-            (_, Value::Text(new)) if is_garbled(old.trim(), new) => {
-                "left as they are, since the spreadsheet has lost their accents (save the list as CSV UTF-8)"
+            (_, Value::Text(new)) if self.cell.field == "bore" || self.cell.is_untouched && new == ERROR => {
+                self.doubt().map_or(MADE_NUMBER, |(note, _)| note)
             }
             (None, Value::Number(_)) => "left out, since only a pipe has a bore",
             (_, Value::Number(..=0)) => "left as they are, since a bore must be more than 0",
+            _ => return None,
+        })
+    }
+
+    /// Why its user may not mean it.
+    fn doubt(&self) -> Option<Doubt> {
+        let old = as_text(self.old.as_ref());
+        Some(match (&self.old, &self.cell.value) {
+            (_, Value::Text(new)) if is_formula_error(new) => (
+                "left as they are, since their cells hold a formula's error, such as #N/A",
+                "it looks like a formula's error",
+            ),
+            (_, Value::Text(new)) if is_ditto(new) => {
+                ("left as they are, since their cells hold a ditto mark", "it looks like a ditto mark")
+            }
+            (_, Value::Text(new)) if is_mangled(old.trim(), new) => MANGLED,
+            (_, Value::Text(new)) if is_garbled(old.trim(), new) => (
+                "left as they are, since the spreadsheet has lost their accents (save the list as CSV UTF-8)",
+                "the spreadsheet may have lost its accents",
+            ),
             (Some(Value::Number(_)), new) if is_mangled_bore(&old, &as_text(Some(new))) => MANGLED,
             _ => return None,
         })
     }
-}
 
-const MANGLED: &str = "left as they are, since the spreadsheet has turned them into numbers or dates (format the column as text)";
+    fn hold_back(&self, (note, doubt): Doubt, report: &mut Report) {
+        self.note(note, report);
+        if !self.holds() && self.trouble().is_none() {
+            report.offers.push(Offer { change: self.change(), doubt });
+        }
+    }
+}
 
 /// A value as a cell shows it.
 pub fn as_text(value: Option<&Value>) -> String {
     match value {
         Some(Value::Text(text)) => text.clone(),
         Some(Value::Number(number)) => format_mm(*number),
-        Some(Value::Error) => crate::export::parts::ERROR.into(),
+        Some(Value::Error) => ERROR.into(),
         None => String::new(),
     }
 }
@@ -122,6 +154,20 @@ pub(super) fn leave_unseen(claims: &mut [Claim], preview: Option<&Shown>, report
 }
 
 impl Row {
+    /// The shape that was exported, whatever its id is now. In another layout, or with no stamp, the one with that id.
+    fn shape<'a>(&self, layout: &'a Layout) -> Result<ShapeView<'a>, &'static str> {
+        let by_id = shape_named(layout, &self.id).ok_or("ids that the layout does not have");
+        match self.stamp.and_then(|stamp| stamp.origin(&self.id)).filter(|&origin| layout.has_seen(origin)) {
+            Some(origin) if by_id.is_ok_and(|shape| shape.origin() == origin) => by_id,
+            Some(origin) => layout.shape_of_origin(origin).map_or_else(|| by_id.and(Err(GONE)), Ok),
+            None => match by_id? {
+                shape if self.kind.as_ref().is_some_and(|kind| kind != shape.kind().trim()) => Err(GONE),
+                shape if self.is_of_another(shape) => Err(FOREIGN),
+                shape => Ok(shape),
+            },
+        }
+    }
+
     /// Whether its stamp fits nothing under this id, as when a spreadsheet has turned the id 1.10 into 1.1.
     fn is_of_another(&self, shape: ShapeView) -> bool {
         let fits = |stamp: Stamp, field| {
@@ -132,36 +178,53 @@ impl Row {
     }
 }
 
+fn shape_named<'a>(layout: &'a Layout, id: &str) -> Option<ShapeView<'a>> {
+    layout.shape(id).or_else(|| layout.shape(id.trim()))
+}
+
 impl PartList {
     /// A `set` for each value that changes, and its line.
     pub fn fit(
         self,
         layout: &Layout,
         preview: Option<&Shown>,
+        Choices { take, leave }: &Choices,
         report: &mut Report,
     ) -> Result<(Vec<Request>, Vec<usize>), FormatError> {
         let (mut claims, mut given, mut knows_some) = (Vec::new(), FxHashMap::default(), false);
         let mut kept = Vec::new();
-        let find = |id: &str| layout.shape(id).or_else(|| layout.shape(id.trim()));
+        let mut chosen = &take.0 | &leave.0;
+        for row in &self.rows {
+            row.cells
+                .iter()
+                .for_each(|cell| _ = chosen.remove(&CellName { line: row.line, field: cell.field }));
+        }
+        if let Some(CellName { line, field }) = chosen.first() {
+            return Err(
+                FormatError::new(format!("the list has no {field} here to take or leave")).on_line(*line)
+            );
+        }
         for row @ Row { line, id, cells, swallowed, .. } in &self.rows {
-            if let Some(other) = swallowed.iter().find(|other| find(other).is_some()) {
+            if let Some(other) = swallowed.iter().find(|other| shape_named(layout, other).is_some()) {
                 let cause = format!("a cell opens a quote (\") that takes in the row of {}", shown(other));
                 return Err(FormatError::new(cause).on_line(*line));
             }
-            let Some(shape) = find(id) else {
-                report.note("ids that the layout does not have", format_args!("{id:.60} on line {line}"));
+            let found = row.shape(layout);
+            knows_some |= found.is_ok() || shape_named(layout, id).is_some();
+            let Ok(shape) =
+                found.inspect_err(|why| report.note(why, format_args!("{id:.60} on line {line}")))
+            else {
                 continue;
             };
-            knows_some = true;
-            if row.is_of_another(shape) {
-                report.note(FOREIGN, format_args!("{id:.60} on line {line}"));
-                continue;
-            }
             for cell in cells {
                 let mut claim = Claim { shape, row, cell, old: shape.value(cell.field), is_clash: false };
                 let was_exported = |text: &str| cell.exported == Some(Mark::of(id, text));
                 let is_newer = cell.exported.is_some() && !was_exported(&as_text(claim.old.as_ref()));
-                if cell.is_untouched {
+                let is_taken = take.0.contains(&claim.name());
+                if leave.0.contains(&claim.name()) {
+                    continue;
+                }
+                if cell.is_untouched && !is_taken {
                     kept.extend(is_newer.then_some(claim));
                     continue;
                 }
@@ -178,11 +241,15 @@ impl PartList {
                     claims.push(claim);
                 } else if let Some(trouble) = claim.trouble() {
                     claim.note(trouble, report);
+                } else if is_taken {
+                    claims.push(claim);
+                } else if let Some(doubt) = claim.doubt() {
+                    claim.hold_back(doubt, report);
                 } else if is_newer && !self.overwrite {
                     claim.give_way(CLASH, report);
                     claims.push(claim);
                 } else if is_newer && may_be_mangled(&as_text(Some(&cell.value)), was_exported) {
-                    claim.note(MANGLED, report);
+                    claim.hold_back(MANGLED, report);
                 } else {
                     claims.push(claim);
                 }
@@ -194,7 +261,7 @@ impl PartList {
         }
 
         let following = trial::sift(layout, &mut claims, preview, report);
-        kept.iter().filter(|it| !following.contains(&it.key())).for_each(|it| it.note(KEPT, report));
+        kept.iter().filter(|it| !following.contains(&it.key())).for_each(|it| it.hold_back(KEPT, report));
         claims.retain(|claim| !claim.holds());
         let (edits, lines): (Vec<_>, _) =
             claims.iter().map(|claim| (claim.request(), claim.row.line)).unzip();

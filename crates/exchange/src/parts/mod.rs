@@ -3,6 +3,7 @@
 //! An empty cell leaves its attribute alone. A row that cannot be trusted stops the whole import.
 
 mod bores;
+pub(crate) mod choices;
 mod mangled;
 pub(crate) mod merge;
 pub(crate) mod stamp;
@@ -35,6 +36,8 @@ struct Row {
     id: String,
     cells: Vec<Cell>,
     stamp: Option<Stamp>,
+    /// The kind of the shape that was exported, if the row still says so.
+    kind: Option<String>,
     /// What would be the ids of its further lines, if they were rows that a stray quote has taken in.
     swallowed: Vec<String>,
 }
@@ -111,7 +114,10 @@ fn read_row(
         let (text, exported) = (&*at(column), stamp.map(|stamp| stamp.mark(field)));
         let is_exported = |text: &str| exported.is_some_and(|mark| mark == Mark::of(id, text));
         let (value, is_untouched) = match text {
-            _ if is_exported(text) => (Value::Text(String::new()), true),
+            _ if is_exported(text) => {
+                let bore = length(text).filter(|_| field == "bore").map(Value::Number);
+                (bore.unwrap_or_else(|| Value::Text(text.replace("\r\n", "\n"))), true)
+            }
             ERROR => continue,
             "" if stamp.is_none() => continue,
             _ if field == "bore"
@@ -129,10 +135,13 @@ fn read_row(
         };
         cells.push(Cell { field, value, exported, is_untouched });
     }
+    let mut exported_kind = None;
     if let Some((stamp, [kind, lengths @ ..])) = stamp.zip(table.fixed.map(|columns| columns.map(at))) {
         let tidied = lengths.each_ref().map(|text| length(text).map_or(text.clone(), format_mm));
         let forms = [lengths.join(" "), tidied.join(" ")];
-        if !forms.iter().any(|form| stamp.mark("rest") == Mark::of(id, &format!("{kind} {form}"))) {
+        if forms.iter().any(|form| stamp.mark("rest") == Mark::of(id, &format!("{kind} {form}"))) {
+            exported_kind = Some(kind);
+        } else {
             let text = "rows whose id, kind, length, place or size was edited, which a list cannot change";
             report.note(text, format_args!("{id:.60} on line {line}"));
         }
@@ -141,7 +150,7 @@ fn read_row(
     let is_whole =
         cells.iter().any(|cell| cell.is_untouched) && table.stamp > table.fields.iter().map(|it| it.1).max();
     let swallowed = if is_whole { Vec::new() } else { table.further_ids(record)? };
-    Ok(Row { line, id: id.clone(), cells, stamp, swallowed })
+    Ok(Row { line, id: id.clone(), cells, stamp, kind: exported_kind, swallowed })
 }
 
 /// A cell's text, without the apostrophe or the `="…"` that keeps a spreadsheet from changing it.

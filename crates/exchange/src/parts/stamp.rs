@@ -2,8 +2,11 @@
 //!
 //! It is a short hash of each, so an import needs no history to tell a cell that its user changed from one that a
 //! colleague has changed since. Each hash covers the row's id, so a stamp that lands in another row matches nothing.
+//! After those comes the shape's origin, since an id can pass to another shape.
 
 use std::fmt;
+
+use loft_layout::{Id, parse_identity};
 
 /// The column's heading.
 pub const STAMP: &str = "as_exported";
@@ -27,26 +30,46 @@ impl Mark {
 }
 
 #[derive(Clone, Copy)]
-pub struct Stamp(pub [Mark; MARKED.len()]);
+pub struct Stamp {
+    marks: [Mark; MARKED.len()],
+    /// With its own mark. A layout file's shapes have none that lasts.
+    origin: Option<(Id, Mark)>,
+}
 
 impl Stamp {
+    pub fn new(id: &str, marks: [Mark; MARKED.len()], origin: Option<Id>) -> Stamp {
+        Stamp { marks, origin: origin.map(|origin| (origin, Mark::of(id, &format!("{origin:?}")))) }
+    }
+
     pub fn parse(cell: &str) -> Option<Stamp> {
-        let digits = cell.strip_prefix(PREFIX).filter(|digits| digits.len() == 8 * MARKED.len())?;
+        let (digits, origin) = cell.strip_prefix(PREFIX)?.split_at_checked(8 * MARKED.len())?;
+        let mark = |digits: Option<&str>| u32::from_str_radix(digits?, 16).ok().map(Mark);
         let mut marks = [Mark(0); MARKED.len()];
-        for (index, mark) in marks.iter_mut().enumerate() {
-            mark.0 = u32::from_str_radix(digits.get(8 * index..8 * index + 8)?, 16).ok()?;
+        for (index, it) in marks.iter_mut().enumerate() {
+            *it = mark(digits.get(8 * index..8 * index + 8))?;
         }
-        Some(Stamp(marks))
+        let origin = match origin {
+            "" => None,
+            _ => Some((parse_identity(origin.get(8..)?.strip_prefix('_')?)?, mark(origin.get(..8))?)),
+        };
+        Some(Stamp { marks, origin })
+    }
+
+    /// The origin of the shape that was exported under this id.
+    pub fn origin(&self, id: &str) -> Option<Id> {
+        let (origin, mark) = self.origin?;
+        (mark == Mark::of(id, &format!("{origin:?}"))).then_some(origin)
     }
 
     pub fn mark(&self, field: &str) -> Mark {
-        self.0[MARKED.iter().position(|&marked| marked == field).expect("a list has no other field")]
+        self.marks[MARKED.iter().position(|&marked| marked == field).expect("a list has no other field")]
     }
 }
 
 impl fmt::Display for Stamp {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{PREFIX}")?;
-        self.0.iter().try_for_each(|mark| write!(formatter, "{:08x}", mark.0))
+        self.marks.iter().try_for_each(|mark| write!(formatter, "{:08x}", mark.0))?;
+        self.origin.iter().try_for_each(|(origin, mark)| write!(formatter, "{:08x}_{origin:?}", mark.0))
     }
 }

@@ -190,3 +190,19 @@ fn a_drawio_export_puts_the_label_of_an_upright_valve_beside_it() {
     let (layout, _) = open("riser.jsonl", r#"{"shape":"V","kind":"valve","w":180,"h":270,"label":"SW-101"}"#);
     assert!(export(&layout, Format::Drawio, None).contains("labelPosition=right;align=left;"));
 }
+
+#[test]
+fn a_long_label_is_folded_within_its_shape_and_loses_no_word() {
+    let label = "Fresh water expansion tank, port side, with level switch and sight glass";
+    for (kind, label) in [("box", label.into()), ("text", label.into()), ("box", format!("T-1\\n{label}"))] {
+        let shape = format!(r#"{{"shape":"A","kind":"{kind}","w":600,"h":400,"label":"{label}"}}"#);
+        let (layout, _) = open("a.jsonl", shape);
+        let lines = loft_editor::print::prints(&layout).next().unwrap().label();
+        for line in &lines {
+            let width = line.text.chars().count() as f64 * line.font * 0.5;
+            assert!(line.font > 35.0 && width <= 600.0 && (0.0..400.0).contains(&line.centre[1]), "{kind}");
+            assert!(export(&layout, Format::Svg, None).contains(&format!(">{}<", line.text)));
+        }
+        assert_eq!(Vec::from_iter(lines.iter().map(|it| &*it.text)).join(" "), label.replace("\\n", " "));
+    }
+}

@@ -1,5 +1,6 @@
 //! Imports and exports, from bytes to a layout and back.
 
+mod choices;
 mod damage;
 mod drawings;
 mod dxf;

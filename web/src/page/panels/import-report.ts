@@ -4,7 +4,9 @@ import type { Point } from "../../model/calls";
 import { count } from "../../model/words";
 import { type Child, h } from "../dom";
 
-type Change = { attribute: string; line: number; from: string; to: string };
+type Change = { attribute: string; line: number; cell: string; from: string; to: string; doubt?: string };
+/** Hears that the user has ticked or unticked a cell. */
+type Choose = (cell: string, isWanted: boolean) => void;
 export type Report = {
   shapes: number;
   constraints: number;
@@ -14,6 +16,7 @@ export type Report = {
   changes: Change[];
   clashed: number;
   clashes: Change[];
+  offers: Change[];
   bounds: [Point, Point] | null;
   notes: { text: string; count: number; examples: string[] }[];
 };
@@ -35,6 +38,7 @@ export const NOTHING: Report = {
   changes: [],
   clashed: 0,
   clashes: [],
+  offers: [],
   bounds: null,
   notes: [],
 };
@@ -59,10 +63,24 @@ function notesOf({ notes }: Report): Child {
   return notes.length > 0 && h("div", { class: "notes", testid: "import-notes" }, ...notes.map(note));
 }
 
-function tableOf(changes: Change[], total: number, testid: string): Child {
-  const row = (tag: "th" | "td", cells: string[]) => h("tr", {}, ...cells.map((cell) => h(tag, {}, cell)));
-  const rows = changes.map(({ line, attribute, from, to }) => row("td", [String(line), attribute, from, to]));
-  const head = h("thead", {}, row("th", ["Line", "Attribute", "The layout has", "The list has"]));
+function tableOf(changes: Change[], total: number, testid: string, choose?: Choose): Child {
+  const box = ({ cell, attribute }: Change) => {
+    const change = () => choose?.(cell, input.checked);
+    const checked = testid === "import-changes";
+    const options = { type: "checkbox", checked, "aria-label": `Write ${attribute}`, on: { change } };
+    const input: HTMLInputElement = h("input", { ...options, testid: `import-cell-${cell}` });
+    return h("label", {}, input, cell.split(".")[0]);
+  };
+  const row = (tag: "th" | "td", cells: Child[]) => h("tr", {}, ...cells.map((cell) => h(tag, {}, cell)));
+  const why = (text?: string) => (changes[0]?.doubt ? [text] : []);
+  const rows = changes.map((it) =>
+    row("td", [choose ? box(it) : String(it.line), it.attribute, it.from, it.to, ...why(it.doubt)]),
+  );
+  const head = h(
+    "thead",
+    {},
+    row("th", ["Line", "Attribute", "The layout has", "The list has", ...why("Why")]),
+  );
   const rest = total - changes.length;
   return (
     total > 0 &&
@@ -75,12 +93,15 @@ function tableOf(changes: Change[], total: number, testid: string): Child {
   );
 }
 
-function clashesOf({ clashed, clashes }: Report, since: string, fate: string): Child[] {
-  const text = `Someone has also changed ${count(clashed, "value")} since the list was ${since}. ${fate}`;
-  return [clashed > 0 && h("p", { class: "caution" }, text), tableOf(clashes, clashed, "import-clashes")];
+function clashesOf({ clashed, clashes }: Report, since: string, fate: string, choose?: Choose): Child[] {
+  const text = `The layout has also changed in ${count(clashed, "value")} since the list was ${since}. ${fate}`;
+  return [
+    clashed > 0 && h("p", { class: "caution" }, text),
+    tableOf(clashes, clashed, "import-clashes", choose),
+  ];
 }
 
-export function previewOf(report: Report): Child[] {
+export function previewOf(report: Report, choose: Choose): Child[] {
   const updated = report.updated ?? 0;
   return [
     h(
@@ -88,8 +109,10 @@ export function previewOf(report: Report): Child[] {
       { testid: "import-preview" },
       updated ? `The list will change ${count(updated, "value")}.` : "The list changes nothing.",
     ),
-    tableOf(report.changes, updated, "import-changes"),
-    ...clashesOf(report, "exported", "What the layout has will stay."),
+    tableOf(report.changes, updated, "import-changes", choose),
+    ...clashesOf(report, "exported", "What it has will stay, unless you tick the row.", choose),
+    report.offers.length > 0 && h("p", {}, "These differ too, and are written only if you tick them."),
+    tableOf(report.offers, report.offers.length, "import-offers", choose),
     notesOf(report),
   ];
 }
@@ -101,7 +124,7 @@ export function outcomeOf({ report, batch, rejected }: Answer): Child[] {
   return [
     h("p", { testid: "import-summary" }, isRepeat ? REPEATED : summary(report)),
     ...(rejected ?? []).slice(0, 5).map((text) => h("p", { class: "error" }, text)),
-    ...clashesOf(report, "exported or shown", "What the layout has was kept."),
+    ...clashesOf(report, "exported or shown", "What it has was kept."),
     !isRepeat && notesOf(report),
     !batch &&
       rejected &&

@@ -150,25 +150,38 @@ export function showImport(dropped?: FileList): void {
       show(...choices);
     } else if (!asked.preview) show(...outcomeOf(answer), h("footer", {}, done()));
     else if (answer.report.updated === null) await run({});
-    else offer(answer, asked.overwrite ?? "false");
+    else offer(answer, { overwrite: "false", take: "", leave: "", ...asked });
   }
 
-  function offer({ report, fingerprint = "", isUnchecked }: Answer, overwrite: string): void {
-    const apply = () => run({ overwrite, expect: fingerprint, partial: "true" });
-    const replace = () => run({ overwrite: "true", preview: "true" });
-    const buttons = [
+  /** Ticks change what else follows, so the list is compared again before anything is written. */
+  function offer({ report, fingerprint = "", isUnchecked }: Answer, asked: Record<string, string>): void {
+    const { overwrite, take, leave } = asked;
+    const [taken, left] = [take, leave].map((cells) => new Set(cells.split(",").filter(Boolean)));
+    const ticked = () => ({ take: [...taken].join(), leave: [...left].join(), preview: "true" });
+    const apply = () => run({ overwrite, take, leave, expect: fingerprint, partial: "true" });
+    const replace = () => run({ overwrite: "true", ...ticked() });
+    const cancel = () => button("Cancel", () => dialog.close(), { testid: "import-cancel" });
+    const footer = h(
+      "footer",
+      {},
       report.clashed > 0 && button("Use the list’s values…", replace, { testid: "import-overwrite" }),
-      !!report.updated && button("Cancel", () => dialog.close(), { testid: "import-cancel" }),
+      !!report.updated && cancel(),
       report.updated
         ? button("Make the changes", apply, { class: "primary", testid: "import-apply" })
         : done(),
-    ];
-    const caution = "Not every site has answered, so the list may replace values that were saved there.";
-    show(
-      ...previewOf(report),
-      isUnchecked && h("p", { class: "caution" }, caution),
-      h("footer", {}, ...buttons),
     );
+    const choose = (cell: string, isWanted: boolean) => {
+      // One that was taken is held back again.
+      if (!(isWanted ? left : taken).delete(cell)) (isWanted ? taken : left).add(cell);
+      const compare = () => run({ overwrite, ...ticked() });
+      fill(
+        footer,
+        cancel(),
+        button("Go on with these…", compare, { class: "primary", testid: "import-chosen" }),
+      );
+    };
+    const caution = "Not every site has answered, so the list may replace values that were saved there.";
+    show(...previewOf(report, choose), isUnchecked && h("p", { class: "caution" }, caution), footer);
   }
 
   const submit = (event: Event) => {

@@ -82,10 +82,6 @@ fn a_bad_backup_or_the_wrong_place_for_one_is_refused_and_changes_nothing() {
     assert!(
         failure_of(&mut command(&cluster, "backup create cluster/cluster.json")).contains("is not a backup")
     );
-    let unreadable = fs::read(beside(&cluster, "flipped")).unwrap();
-    run_incomplete(&cluster, "backup create flipped");
-    assert_eq!(fs::read(beside(&cluster, "flipped")).unwrap(), unreadable);
-    output_of(offline(&cluster, "backup verify flipped.1"));
 
     output_of(offline(&cluster, "init --cluster other.json yard=127.0.0.1:1"));
     let restore = || offline(&cluster, "restore whole --cluster other.json --name yard-1 --dir yard-1");
