@@ -191,6 +191,11 @@ impl Live {
                     weigh_feed(sent, &unpacker.unpack(&packed).expect("this server packed it"))
                 }
                 ToCopy::Feed(items) => weigh_feed(sent, &items),
+                ToCopy::Early { left_us, .. } if left_us > loft_wire::EARLY_WAIT_US => {
+                    let message = "a wrong clock has dated this draft ahead of the cluster's time, so this server \
+                                   does not save it: look at the layout, and draft again what it lacks";
+                    return Err(Problem::new(StatusCode::CONFLICT, "early", message));
+                }
                 _ => continue,
             };
             match proof {

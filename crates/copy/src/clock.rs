@@ -1,6 +1,6 @@
 //! The server's time, as a copy knows it.
 //!
-//! An edit keeps the time that it was made with, and servers take it as it is. So this clock must neither run far
+//! An edit keeps the time that it was made with, and nodes hold back one from their future. So this clock must neither run far
 //! ahead of a time that a server has told it, nor fall behind while the machine sleeps:
 //! - By the monotonic clock it counts only time that it has watched pass. Of longer steps, which a jump cannot be
 //!   told from, it counts only as much as keeps it within [`UNWATCHED_US`] of what a server has borne out.

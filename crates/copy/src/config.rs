@@ -33,6 +33,8 @@ pub struct Config {
     pub silence_us: u64,
     /// So is one that takes this long to answer a hello or to save an edit.
     pub stall_us: u64,
+    /// An edit from a node's future is handed back once it has waited there for this long.
+    pub early_wait_us: u64,
     /// The least time between background checks of the whole digest, and from opening to the first.
     pub check_interval_us: u64,
     /// With this many unsaved edits, new ones are refused.
@@ -72,6 +74,7 @@ impl Config {
             report_applied: false,
             silence_us: 100_000,
             stall_us: 150_000,
+            early_wait_us: loft_wire::EARLY_WAIT_US,
             check_interval_us: Self::CHECK_INTERVAL_US,
             max_unsaved_edits: 1_000_000,
             max_unsaved_bytes: 256 << 20,

@@ -47,6 +47,8 @@ pub struct LocalCopy {
     pub(crate) syncs: Syncs,
     pub(crate) parting: Parting,
     pub(crate) trial: Trial,
+    /// The time of an [early](crate::early) edit that has waited in vain.
+    pub(crate) too_early_us: Option<u64>,
     /// The edits that were reported as unconfirmed, each with the last ticket by then. So is one up to that which names
     /// what they make. A later one can name only what the layout has.
     pub(crate) unconfirmed: BTreeMap<Priority, u64>,
@@ -111,6 +113,7 @@ impl LocalCopy {
             syncs: Syncs::default(),
             parting: Parting::No,
             trial: Trial::default(),
+            too_early_us: None,
             unconfirmed: BTreeMap::new(),
             dialer: Dialer::new(config.servers, config.relays, config.far, &mut random),
             connection: None,

@@ -27,6 +27,7 @@ mod connection;
 mod copy;
 mod courtesy;
 mod dialer;
+mod early;
 mod holdup;
 mod losses;
 mod notices;

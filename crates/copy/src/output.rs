@@ -94,7 +94,7 @@ pub enum Event {
     },
     /// In place of [`Saved`](Self::Saved), for an edit that may have been saved and cannot be sent: a clone has taken its
     /// number, or its writer has gone on elsewhere and the layout does not show it, or it follows or names an edit
-    /// that is lost.
+    /// that is lost, or a wrong clock has dated it too far ahead.
     Unconfirmed {
         /// Its ticket.
         ticket: u64,

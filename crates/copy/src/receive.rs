@@ -134,6 +134,7 @@ impl LocalCopy {
             ToCopy::Reached { writer, last } => self.reach(now_us, Writer::from_random(writer), last)?,
             ToCopy::Forked(forked) => self.own.hear_of_forks(forked),
             ToCopy::Heartbeat { cut_off, .. } => self.set_cut_off(cut_off),
+            ToCopy::Early { time_us, waited_us, .. } => self.wait_for_time(now_us, time_us, waited_us)?,
             ToCopy::Synced { id: PARTING_SYNC, mended_upto } if self.parting == Parting::Waiting => {
                 (self.parting, self.wants_snapshot) = (Parting::Settled { mended_upto }, true);
                 return Err(Failure::own(

@@ -28,7 +28,11 @@ impl LocalCopy {
             match (second.phase, message) {
                 (
                     _,
-                    ToCopy::Heartbeat { .. } | ToCopy::Mark { .. } | ToCopy::Digest { .. } | ToCopy::Crowded,
+                    ToCopy::Heartbeat { .. }
+                    | ToCopy::Mark { .. }
+                    | ToCopy::Digest { .. }
+                    | ToCopy::Crowded
+                    | ToCopy::Early { .. },
                 ) => {}
                 (_, ToCopy::Nodes(nodes)) => self.events.push_back(Event::Nodes(nodes)),
                 (Phase::Greeting, ToCopy::Welcome { .. }) => second.phase = Phase::CatchingUp,

@@ -80,6 +80,7 @@ impl LocalCopy {
             self.give_up(now_us, |_, edit, _| past_gaps.contains(&(edit.writer, edit.seq)));
         }
         self.end_trial(now_us);
+        self.give_up_early(now_us);
         self.report_finished(now_us);
         let has_lost = self.outbox.edits().iter().any(|it| it.is_open() && forked.contains(&it.writer));
         if forked.contains(&self.writer) {

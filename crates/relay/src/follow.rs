@@ -13,6 +13,10 @@ use loft_wire::{FeedItem, Page, Position, Tally, ToCopy, ToRelay};
 use crate::relay::{Relay, Uplink};
 use crate::{Action, Notice};
 
+/// A relay takes no edit that is early by its own time. So one that its server holds for longer than this shows that time
+/// to be wrong. No less would make its clock start afresh.
+const MAX_LEAD_US: u64 = 1_000_000;
+
 impl Relay {
     /// Acts on one frame of the feed's connection. An error ends that.
     pub(crate) fn receive(&mut self, uplink: &mut Uplink, frame: &[u8]) -> Result<(), String> {
@@ -55,6 +59,8 @@ impl Relay {
             (_, ToCopy::Forked(forked)) => desk.forked = forked,
             (_, ToCopy::Relay(ToRelay::Grown(growth))) => self.audience.record_grown(&growth),
             (_, ToCopy::Relay(ToRelay::Page { ticket, page })) => self.page_read(ticket, page),
+            (_, ToCopy::Early { left_us, .. }) if left_us > MAX_LEAD_US => self.is_ahead_in_time = true,
+            (_, ToCopy::Early { .. }) => uplink.line.progress_us = now_us,
             (_, ToCopy::Synced { id, mended_upto }) => self.synced(id, mended_upto),
             // Each server numbers its own marks, and a copy must not pair one's mark with another's digest.
             (_, ToCopy::Mark { id, slice }) if uplink.arrears.is_clear() => {

@@ -61,6 +61,8 @@ pub struct Relay {
     fetch: Option<Fetch>,
     next_fetch_us: u64,
     pub(crate) cut_off: bool,
+    /// Its server's time is well behind the one by which it has taken edits.
+    pub(crate) is_ahead_in_time: bool,
     pub(crate) marks: u64,
     pub(crate) awaits_verdicts: bool,
     /// Its own copies, and the fewest that any relay of the site had at the same time.
@@ -94,6 +96,7 @@ impl Relay {
             fetch: None,
             next_fetch_us: now_us,
             cut_off: false,
+            is_ahead_in_time: false,
             marks: 0,
             awaits_verdicts: false,
             standing: None,
@@ -236,10 +239,17 @@ impl Relay {
         let has_lost_count = self.desk.clock.would_lose_count(now_us);
         self.desk.clock.watch(now_us);
         if has_lost_count && self.uplink.is_some() {
-            self.close_second();
-            self.leave_server("the relay was paused, or its clock jumped");
-            self.give_up();
+            self.start_afresh("the relay was paused, or its clock jumped");
+        } else if std::mem::take(&mut self.is_ahead_in_time) {
+            self.start_afresh("the relay's time was ahead of its server's");
         }
+    }
+
+    /// Ends every connection, and drops the edits that it holds.
+    fn start_afresh(&mut self, cause: &str) {
+        self.close_second();
+        self.leave_server(cause);
+        self.give_up();
     }
 
     fn is_live(&self) -> bool {
@@ -371,9 +381,7 @@ impl Relay {
         }
         let (config, unsaved_bytes) = (&self.desk.config, self.desk.unsaved.size_bytes());
         if now_us >= self.saved_us + config.forget_us + time_to_save_us(unsaved_bytes) && unsaved_bytes > 0 {
-            self.close_second();
-            self.leave_server("no server saves the relay's edits");
-            self.give_up();
+            self.start_afresh("no server saves the relay's edits");
         } else if now_us >= self.served_us + config.give_up_us {
             self.give_up();
         }

@@ -356,3 +356,29 @@ fn after_a_pause_or_a_jump_of_its_clock_a_relay_tells_only_a_time_that_a_new_con
         assert!(time_us.abs_diff(true_us) < 100 * MS);
     }
 }
+
+fn edit_at(writer: u64, time: u64) -> Bytes {
+    Edit { writer: Writer::from_random(writer), seq: 1, time, ops: Vec::new() }.encode().into()
+}
+
+#[test]
+fn an_edit_from_the_future_waits_at_the_relay_and_holds_up_nobody_else() {
+    let mut bench = Bench::serving([1, 2]);
+    bench.say(1, ToServer::Edits(vec![edit_at(1, 60_000 * MS)]));
+    bench.say(2, ToServer::Edits(vec![edit(2, 1)]));
+    assert_eq!(bench.sent_up(), [ToServer::Edits(vec![edit(2, 1)])]);
+    assert!(matches!(bench.told(1)[..], [ToCopy::Early { time_us: 60_000_000, .. }]));
+}
+
+#[test]
+fn a_relay_whose_server_finds_its_edit_far_too_early_drops_it_and_asks_the_time_again() {
+    for (left_us, is_dropped) in [(MS, false), (60_000 * MS, true)] {
+        let mut bench = Bench::serving([1]);
+        bench.say(1, ToServer::Edits(vec![edit(1, 1)]));
+        bench.hear([ToCopy::Early { time_us: 1, left_us, waited_us: 0 }]);
+        assert_eq!(
+            (bench.relay.status().unsaved == 0, bench.relay.status().copies == 0),
+            (is_dropped, is_dropped)
+        );
+    }
+}

@@ -2,9 +2,9 @@
 //!
 //! The time orders edits. It is the median of the cluster's wall clocks, so a minority of wrong ones cannot move it. It is never
 //! more than [`MAX_AHEAD_US`] behind the newest edit, so an edit that was stamped by a wrong time beats only
-//! those made before it was seen. A copy's own clock cannot get that far ahead, so no copy can drag it along.
+//! those made before it was seen. No node takes a copy's edit from that far ahead, so no copy can drag it along.
 //!
-//! A cut-off site or a modified client can push that time ahead for good, so nothing is dated or expired by it. The
+//! A cut-off site can push that time ahead for good, so nothing is dated or expired by it. The
 //! date is what most clocks at most sites have reached. A server that has not heard from that many since it started
 //! believes its own clock only as far as the last cut and its uptime, less any long steps, bear it out.
 //!
@@ -12,8 +12,7 @@
 //! the time, and tells what most of its site reckon. A long step of the monotonic clock may be a pause or a jump, so
 //! it tells no time until peers have answered anew. Whatever their dates, their clocks have run on by as much as was a pause.
 //!
-//! A push can go as far as [`MAX_TIME_US`]. From then on the time is that much after the date, and no edit that would move it
-//! is taken. So it always runs on.
+//! A push can go as far as [`MAX_TIME_US`]. From then on the time is that much after the date, so it always runs on.
 
 use loft_wire::{LAST_TIME_US, MAX_AHEAD_US, MAX_TIME_US};
 

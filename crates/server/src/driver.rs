@@ -81,8 +81,8 @@ pub enum Notice {
         /// Whether the disk budget took edits that a peer still needed.
         forced: bool,
     },
-    /// An edit was this many microseconds ahead of the cluster's time, which will follow it.
-    EditAhead(u64),
+    /// A copy's edit is from the future, and must wait for this many microseconds.
+    EditEarly(u64),
     /// A ruling reported this many overdue edits.
     Overdue(u64),
     /// A ruling restarted settlement from the live layout.
@@ -166,8 +166,8 @@ impl fmt::Display for Notice {
             Notice::Checkpointed => write!(f, "wrote a checkpoint"),
             Notice::Trimmed { forced: false } => write!(f, "trimmed the log"),
             Notice::Trimmed { forced: true } => write!(f, "trimmed the log early, for the disk budget"),
-            Notice::EditAhead(us) => {
-                write!(f, "an edit moves the time on by {} s: check the clocks", us / 1_000_000)
+            Notice::EditEarly(us) => {
+                write!(f, "an edit has come {} s too early, and waits: check the clocks", us / 1_000_000)
             }
             Notice::Overdue(count) => write!(f, "{count} edits missed their cut"),
             Notice::Rebased => write!(f, "settlement restarted from the live layout, as ordered"),

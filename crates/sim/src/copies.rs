@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::hash::Hasher;
 
 use bytes::Bytes;
-use loft_copy::{Action, Config, Event as CopyEvent, Link, LocalCopy, Record, Store};
+use loft_copy::{Action, Config, Event as CopyEvent, Link, LocalCopy, Record, Store, Witness};
 use loft_layout::{Trace, Verdict};
-use loft_wire::{Decoder, ToCopy, ToServer, Vector};
+use loft_wire::{Decoder, MAX_AHEAD_US, ToCopy, ToServer, Vector};
 
 use crate::checks::{Check, Checked, convergence, durability, ensure, forks, order, sync};
 use crate::connections::{Callee, Caller, Direction};
@@ -14,6 +14,9 @@ use crate::faults::Ambush;
 use crate::history::{Contents, Edits};
 use crate::queue::{MS, SECOND};
 use crate::world::{Event, World, note};
+
+/// Less than a real copy waits, so that a run can end.
+const EARLY_WAIT_US: u64 = 2 * SECOND;
 
 /// One run of one copy.
 #[derive(Clone)]
@@ -26,6 +29,8 @@ pub struct Desk {
     pub storing: Option<Store>,
     /// How far its monotonic clock has jumped.
     pub clock_ahead_us: u64,
+    /// How far its second clock has.
+    pub slept_us: u64,
     /// Its own edits, by ticket.
     pub own: Vec<usize>,
     /// Those that came from its folder.
@@ -38,6 +43,8 @@ pub struct Desk {
     pub verdicts: Vec<Verdict>,
     /// The edits that it has handed back, each with how many it had by then.
     pub handed_back: Vec<(usize, usize)>,
+    /// Its own edits that it has taken out of its layout, since they were from the future.
+    pub withdrawn: Edits,
     /// The edits from its folder, while they are set aside.
     aside: Vec<usize>,
     /// Its memory is a clone, or has been cloned.
@@ -78,6 +85,7 @@ impl World<'_> {
         (config.far, config.has_second) = (nodes.len() - near.len(), seed % 7 > 0);
         config.relays = self.relays_at(site).len();
         config.journal = folder.is_some();
+        config.early_wait_us = EARLY_WAIT_US;
         config.send_unstored = config.seed.is_multiple_of(2);
         config.check_interval_us = self.dice.pick(&[0, SECOND]);
         config.max_pending_cut_off = self.dice.pick(&[2, config.max_pending_cut_off]);
@@ -97,12 +105,14 @@ impl World<'_> {
             folder,
             storing: None,
             clock_ahead_us: 0,
+            slept_us: 0,
             restored: own.iter().copied().collect(),
             own,
             holds: Contents::default(),
             syncs: Vec::new(),
             verdicts: Vec::new(),
             handed_back: Vec::new(),
+            withdrawn: Edits::new(),
             aside: Vec::new(),
             is_twin: false,
             saved_tickets: 0,
@@ -120,8 +130,11 @@ impl World<'_> {
         (0..self.desks.len()).filter(|&copy| self.desks[copy].copy.is_some()).collect()
     }
 
-    pub fn copy_clock_us(&self, copy: usize) -> u64 {
-        self.now_us() + self.desks[copy].clock_ahead_us
+    /// Shows a copy its second clock, and returns its first.
+    pub fn copy_clock_us(&mut self, copy: usize) -> u64 {
+        let (now_us, desk) = (self.now_us(), &mut self.desks[copy]);
+        desk.copy.iter_mut().for_each(|it| it.handle_witness(Witness::Uptime(now_us + desk.slept_us)));
+        now_us + desk.clock_ahead_us
     }
 
     pub fn set_online(&mut self, copy: usize, online: bool) -> Checked {
@@ -194,6 +207,9 @@ impl World<'_> {
         let running = desk.copy.as_ref().expect("the copy is running");
         if loaded || (running.is_ready() && *running.vector() != desk.vector) {
             desk.vector.clone_from(running.vector());
+            if loaded {
+                self.note_withdrawn(copy);
+            }
             let has_met_twin = self.has_met_twin(copy);
             self.take_stock(copy, has_met_twin, &events)?;
             // Which of its unsaved edits a clone shows depends on what it has found out.
@@ -244,6 +260,19 @@ impl World<'_> {
         relays.chain(self.scenario.servers_at(site).into_iter().map(Callee::Server)).collect()
     }
 
+    /// Finds the own edits that a freshly loaded layout lacks, and that some server's time has yet to come to.
+    fn note_withdrawn(&mut self, copy: usize) {
+        let running = self.machines.iter().filter_map(|machine| machine.process.as_ref());
+        let due_us = running.map(|it| it.server.status().time_us + MAX_AHEAD_US - EARLY_WAIT_US).min();
+        let desk = &mut self.desks[copy];
+        let shown_us = desk.copy().layout().latest_time().max(due_us.unwrap_or(0));
+        for &edit in desk.own.iter().filter(|&&edit| self.history.edits[edit].edit.time > shown_us) {
+            desk.withdrawn.grow_and_insert(edit);
+            self.history.withdrawn.grow_and_insert(edit);
+        }
+        desk.holds.edits.difference_with(&desk.withdrawn);
+    }
+
     /// Works out what a copy holds now that its vector has moved, and checks that against what it held.
     fn take_stock(&mut self, copy: usize, has_met_twin: bool, events: &[CopyEvent]) -> Checked {
         let desk = &mut self.desks[copy];
@@ -259,8 +288,8 @@ impl World<'_> {
                 for &edit in &early {
                     durability::acknowledged_is_saved(&self.history, copy, edit)?;
                 }
-                let unsaved =
-                    Vec::from_iter(desk.own[saved..].iter().copied().filter(|it| !early.contains(it)));
+                let is_open = |it: &usize| !early.contains(it) && !desk.withdrawn.contains(*it);
+                let unsaved = Vec::from_iter(desk.own[saved..].iter().copied().filter(is_open));
                 let layout = desk.copy.as_ref().expect("the copy is running").layout();
                 let trace = |&edit: &usize| layout.trace(&self.history.edits[edit].edit);
                 // A server that has yet to mend may have applied an edit without the shape that it names. The copy then
@@ -273,7 +302,7 @@ impl World<'_> {
                     Vec::from_iter(unsaved.filter(|it| !is_waiting || trace(it) != Trace::Outranked));
                 convergence::applied_once(copy, &holds.edits, &applied)?;
             }
-            holds.edits.extend(desk.own.iter().copied());
+            holds.edits.extend(desk.own.iter().copied().filter(|&it| !desk.withdrawn.contains(it)));
         }
         self.tally.check("a copy is causally closed and has lost nothing");
         order::never_back(copy, &desk.holds, &holds)?;
@@ -312,8 +341,14 @@ impl World<'_> {
                     let is_twins =
                         |other: usize| made(other).writer == made(edit).writer && !desk.own.contains(&other);
                     let is_displaced = is_twin && self.history.saved.ones().any(is_twins);
-                    let has_cause =
-                        is_displaced || desk.restored.contains(edit) || desk.handed_back.iter().any(rests_on);
+                    let is_early = desk.withdrawn.contains(edit);
+                    if is_early {
+                        self.tally.path("an edit from the future was handed back");
+                    }
+                    let has_cause = is_displaced
+                        || is_early
+                        || desk.restored.contains(edit)
+                        || desk.handed_back.iter().any(rests_on);
                     ensure!(has_cause, Check::Durability, "c{copy} gave up its own edit {edit}");
                     desk.handed_back.push((edit, desk.own.len()));
                     self.history.handed_back.grow_and_insert(edit);
@@ -324,7 +359,7 @@ impl World<'_> {
                 } else if let Some(mark) = self.history.marks.get(&edit) {
                     self.history.marks_saved.insert(mark.clone());
                 }
-                if !is_twin || matches!(event, CopyEvent::Saved { .. }) {
+                if !is_twin && !desk.withdrawn.contains(edit) || matches!(event, CopyEvent::Saved { .. }) {
                     durability::acknowledged_is_saved(&self.history, copy, edit)?;
                 }
                 let server = match desk.nodes[desk.node] {
@@ -339,7 +374,10 @@ impl World<'_> {
             CopyEvent::Verdict { verdict, .. } => desk.verdicts.push(*verdict),
             CopyEvent::Synced { id } => {
                 for (_, mut wanted, tickets) in desk.syncs.extract_if(.., |(asked, ..)| *asked <= id) {
-                    let is_kept = |edit: &usize| !is_twin || desk.handed_back.iter().all(|it| it.0 != *edit);
+                    let is_kept = |&edit: &usize| {
+                        !is_twin && !desk.withdrawn.contains(edit)
+                            || desk.handed_back.iter().all(|it| it.0 != edit)
+                    };
                     wanted.extend(desk.own[..tickets].iter().copied().filter(is_kept));
                     self.tally.check("a sync had all that it should");
                     sync::answered(&self.history, copy, &wanted, &desk.holds)?;

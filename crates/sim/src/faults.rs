@@ -209,8 +209,10 @@ impl World<'_> {
                 // A connected copy would be told the right time again within a heartbeat.
                 self.set_online(copy, false)?;
                 if fault == Fault::CopyClock {
-                    self.desks[copy].clock_ahead_us +=
-                        self.dice.pick(&[SECOND, 6 * SECOND, 3_600 * SECOND, YEAR_US]);
+                    let jump_us = self.dice.pick(&[SECOND, 6 * SECOND, 3_600 * SECOND, YEAR_US]);
+                    self.desks[copy].clock_ahead_us += jump_us;
+                    // If its second clock jumps too, it takes that for a sleep.
+                    self.desks[copy].slept_us += if until_us.is_multiple_of(2) { jump_us } else { 0 };
                 }
                 Ok(())
             }

@@ -84,6 +84,8 @@ pub struct History {
     pub has_mended: bool,
     /// The edits that some copy has handed back.
     pub handed_back: Edits,
+    /// The edits that some copy has given up, since they were from the future.
+    pub withdrawn: Edits,
     /// For each `sync` that ended after a fork, its copy and the marks that it lacked.
     pub syncs_after_forks: Vec<(usize, Vec<String>)>,
     /// All that each site's servers have been seen to have on disk.

@@ -145,7 +145,7 @@ fn path(notice: &Notice) -> Option<&'static str> {
         Notice::Checkpointed => "wrote a checkpoint",
         Notice::Trimmed { forced: false } => "trimmed the log",
         Notice::Trimmed { forced: true } => "trimmed the log early for the disk budget",
-        Notice::EditAhead(_) => "took an edit from far ahead",
+        Notice::EditEarly(_) => "held an edit from the future",
         Notice::Overdue(_) => "reported overdue edits",
         Notice::VerdictsWait => "held verdicts back while in doubt",
         Notice::Doubted => "doubted an edit",

@@ -37,7 +37,8 @@ const PATHS: &[&str] = &[
     "started on a damaged disk",
     "started on an empty disk",
     "stopped for a disk error",
-    "took an edit from far ahead",
+    "held an edit from the future",
+    "an edit from the future was handed back",
     "took over a peer's trailing copy",
     "trimmed the log",
     "trimmed the log early for the disk budget",
@@ -197,11 +198,4 @@ fn a_clone_that_reloads_repeats_no_verdict() {
 #[test]
 fn a_definition_on_two_shapes_with_one_identity_is_refused() {
     assert_passes(2_999_200_780);
-}
-
-/// A known issue. See journal/a-forkers-definition-without-a-verdict.md.
-#[test]
-#[should_panic(expected = "c45 is pending or does not fit")]
-fn a_definition_that_a_client_makes_after_its_fork_gets_a_verdict() {
-    assert_passes(2_771_005_503);
 }

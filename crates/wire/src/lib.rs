@@ -59,8 +59,11 @@ pub const LACKS_EDITS: &str = "the server lacks edits that this copy has seen";
 pub const MAX_TIME_US: u64 = 1 << 52;
 /// The latest that the time can run on to from there. Times must be exact as JavaScript numbers, with room to count on.
 pub const LAST_TIME_US: u64 = (1 << 53) - (1 << 49);
-/// An edit that is further than this ahead of the cluster's time moves that time on.
+/// A node takes no edit that is further than this ahead of its time, unless that only counts on from the newest edit.
+/// One that a peer has saved moves the time on.
 pub const MAX_AHEAD_US: u64 = 5_000_000;
+/// How long an author waits for the time of an [early](ToCopy::Early) edit to come.
+pub const EARLY_WAIT_US: u64 = 60_000_000;
 
 /// The path of the WebSocket on which a node serves copies of `layout`.
 pub fn copy_path(layout: &str) -> String {

@@ -206,6 +206,16 @@ pub enum ToCopy {
         /// The page.
         page: crate::Page,
     },
+    /// The next edit is from the node's future. It is held, with all after it, until its time comes or the connection
+    /// ends. This is repeated as often as heartbeats are.
+    Early {
+        /// The edit's time.
+        time_us: u64,
+        /// How much longer it must wait, unless the node's time moves.
+        left_us: u64,
+        /// How long it has waited on this connection.
+        waited_us: u64,
+    },
 }
 
 /// One step of the feed.

@@ -67,6 +67,15 @@ async fn another_edit_with_its_number_does_not_save_a_draft() {
 }
 
 #[tokio::test]
+async fn a_draft_from_the_future_waits_for_a_minute_at_most() {
+    let (server, _, draft, second) = second_draft().await;
+    for (left_us, status) in [(59_000_000, 200), (61_000_000, 409)] {
+        let early = ToCopy::Early { time_us: second.time, left_us, waited_us: 0 };
+        assert_eq!(server.answer(&draft, [ToCopy::CaughtUp, early, reached(&second)]).await, status);
+    }
+}
+
+#[tokio::test]
 async fn a_definition_has_no_verdict_until_it_has_arrived_and_been_judged() {
     let (server, _, draft, second) = second_draft().await;
     let (live, layout) = (Live::new(server.clone()), || server.script());

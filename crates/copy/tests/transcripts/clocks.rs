@@ -1,6 +1,7 @@
 //! The times that edits are given.
 
 use loft_copy::Witness;
+use loft_wire::{EARLY_WAIT_US, ToCopy};
 
 use crate::script::{HOUR_US, Script};
 
@@ -114,15 +115,34 @@ fn a_date_that_is_set_online_or_back_or_years_ahead_changes_nothing() {
     }
 }
 
-/// A page sees just what it would after a sleep.
+/// A page sees just what it would after a sleep, so only a node can tell.
 #[test]
-#[should_panic(expected = "the edit is ahead")]
-fn nor_does_one_that_is_set_hours_ahead_offline() {
+fn an_edit_after_a_date_is_set_hours_ahead_offline_waits_and_is_then_handed_back() {
     let mut script = witnessed(Witness::Wall);
+    let before = script.mm("A.x");
     script.copy.set_online(false);
     script.wait_ms(1_000);
     script.copy.handle_witness(Witness::Wall(9 * HOUR_US));
-    assert_eq!(hours_of_an_edit(&mut script), 0, "the edit is ahead");
+    script.set("A.x", 71);
+    let time_us = script.copy.layout().latest_time();
+    script.copy.set_online(true);
+    script.advance();
+    script.receive([script.welcome(), ToCopy::CaughtUp]);
+    script.take_transcript();
+    for waited_us in (0..EARLY_WAIT_US).step_by(50_000) {
+        script.receive([ToCopy::Early { time_us, left_us: 9 * HOUR_US, waited_us }]);
+        script.wait_ms(50);
+    }
+    assert_eq!(script.mm("A.x"), 71);
+    script.receive([ToCopy::Early { time_us, left_us: 9 * HOUR_US, waited_us: EARLY_WAIT_US }]);
+    script.set("A.x", 72);
+    script.serve();
+    let cause = "an edit is dated ahead of the cluster's time, so a clock is wrong";
+    let told = script.take_transcript();
+    assert_eq!(told[..2], [format!("not saving: {cause}"), format!("left: {cause}")]);
+    assert_eq!(told[3..6], ["unconfirmed #1", "unconfirmed #2", "reloaded"]);
+    assert_eq!((script.mm("A.x"), script.copy.unsaved()), (before, 0));
+    assert_eq!(hours_of_an_edit(&mut script), 0);
 }
 
 #[test]

@@ -23,7 +23,7 @@ use crate::{CopyId, Entry};
 /// More than this is not sent twice: a second connection is closed, and comes back when it has passed.
 const MAX_SECOND_BYTES: usize = 1 << 20;
 const ONLY_ONCE: &str = "the first connection must bring what this one lacks";
-/// How long, and how much, may wait for what a copy has from another node.
+/// How long, and how much, may wait for what a copy has from another node. As much may wait behind an early edit.
 const MAX_AWAIT_US: u64 = 2_000_000;
 const MAX_AWAITING_BYTES: usize = 16 * WINDOW_BYTES;
 
@@ -43,8 +43,8 @@ pub struct Audience {
     followers: Followers<(u64, u64)>,
     feed: Feed,
     rhythm: Rhythm,
-    /// When the next spare is overdue.
-    spare_us: Option<u64>,
+    /// When to look again at spares and early edits.
+    queued_us: Option<u64>,
     /// Whether the unsent feed has something that second connections are not sent.
     has_bulk: bool,
     snapshot: Option<Snapshot>,
@@ -104,7 +104,7 @@ impl Audience {
     /// When to [`poll`](Self::poll) if nothing else happens.
     pub fn deadline_us(&self) -> Option<u64> {
         let feed_us = self.feed.has_unsent().then_some(self.rhythm.next_us());
-        [feed_us, self.rhythm.seconds_us, self.spare_us].into_iter().flatten().min()
+        [feed_us, self.rhythm.seconds_us, self.queued_us].into_iter().flatten().min()
     }
 
     /// Takes the first message of a copy.
@@ -154,6 +154,10 @@ impl Audience {
         let room_bytes = if session.awaited.is_some() { MAX_AWAITING_BYTES } else { limits.backlog_bytes };
         if host.is_behind() || session.held_up_bytes > room_bytes {
             let problem = "the server is behind with saving edits";
+            return self.close(host, copy, ErrorKind::Unavailable, problem.into());
+        }
+        if session.early_bytes() > MAX_AWAITING_BYTES && matches!(message, ToServer::Edits(_)) {
+            let problem = "too many edits wait behind one that is ahead of the cluster's time";
             return self.close(host, copy, ErrorKind::Unavailable, problem.into());
         }
         match (&mut session.held_up, message) {
@@ -278,10 +282,10 @@ impl Audience {
             }
         }
         ready.into_iter().for_each(|copy| self.resume(host, copy));
-        self.spare_us = None;
+        self.queued_us = None;
         for (&copy, session) in &mut self.sessions {
-            match session.poll_spares(host) {
-                Ok(due_us) => self.spare_us = self.spare_us.into_iter().chain(due_us).min(),
+            match session.poll_queue(host) {
+                Ok(due_us) => self.queued_us = self.queued_us.into_iter().chain(due_us).min(),
                 Err(breach) => failed.push((copy, ErrorKind::Protocol, breach)),
             }
         }

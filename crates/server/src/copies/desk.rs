@@ -132,7 +132,7 @@ impl Host for Desk<'_> {
     fn note(&mut self, news: News) {
         match news {
             News::Fed | News::CaughtUp { .. } => self.duties.digests.changed(self.cx),
-            News::Ahead(ahead_us) => self.cx.notice(Notice::EditAhead(ahead_us)),
+            News::Early(left_us) => self.cx.notice(Notice::EditEarly(left_us)),
         }
     }
 }

@@ -98,6 +98,6 @@ pub enum News {
         /// Whether that took a snapshot.
         by_snapshot: bool,
     },
-    /// An edit is this many microseconds ahead, which is enough to move the cluster's time.
-    Ahead(u64),
+    /// An edit is from the future, and must wait for this many microseconds.
+    Early(u64),
 }

@@ -2,7 +2,7 @@
 //!
 //! - It is welcomed only once the node shows all that the copy has seen or depends on.
 //! - Each writer's edits are passed on in order and without a gap.
-//! - An edit is never refused for being ahead: another server may have taken it, so it could not be made anew.
+//! - An edit from the future is *early*. It waits for its time, and its sender is told and decides for how long.
 //! - An edit is acknowledged only by being visible, and never by its number alone.
 //! - An edit is not passed on behind a twin's that has the number of the one before it, or of the last that
 //!   came from a writer that it names.
@@ -15,8 +15,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use loft_wire::{
-    Author, Forked, HEARTBEAT_US, Hello, InboxRequest, Last, MAX_AHEAD_US, MAX_LIST_ITEMS, MAX_TIME_US,
-    Position, ToCopy, ToServer, Vector, Whose,
+    Author, Forked, HEARTBEAT_US, Hello, InboxRequest, Last, MAX_AHEAD_US, MAX_LIST_ITEMS, Position, ToCopy,
+    ToServer, Vector, Whose,
 };
 
 use super::host::{Host, News};
@@ -28,6 +28,14 @@ use crate::item::{ENTRY_BYTES, Entry};
 const TIME_INTERVAL_US: u64 = 500_000;
 /// A spare waits no longer than this for a batch that has its edit and is not yet saved.
 const MAX_SPARE_US: u64 = 100_000;
+
+/// The wait of an early edit.
+#[derive(Clone, Copy)]
+struct Early {
+    since_us: u64,
+    /// When to tell its sender again.
+    tell_us: u64,
+}
 
 pub(super) enum Stage {
     /// Until the node shows all that the hello names.
@@ -57,8 +65,10 @@ pub(super) struct Session {
     previous: BTreeMap<u64, Last>,
     /// Writers that are owed a `Reached`, because the feed will not bring their edits.
     owed: Vec<u64>,
-    /// Edits that the copy has sent to another node too, each with when it came.
-    spares: VecDeque<(u64, Vetted)>,
+    /// Edits that have yet to be passed on, each with when it came: spares, or an early one and those behind it.
+    queue: VecDeque<(u64, Vetted)>,
+    queue_bytes: usize,
+    early: Option<Early>,
     /// The feed that a second connection has yet to be sent.
     deferred: Vec<Bytes>,
     /// What the node must show before it takes more, and since when.
@@ -99,7 +109,9 @@ impl Session {
             makers: hello.makers,
             previous: BTreeMap::new(),
             owed: Vec::new(),
-            spares: VecDeque::new(),
+            queue: VecDeque::new(),
+            queue_bytes: 0,
+            early: None,
             deferred: Vec::new(),
             awaited: None,
             nudged_us: 0,
@@ -125,7 +137,7 @@ impl Session {
 
     pub fn is_at_rest(&self, host: &impl Host) -> bool {
         let is_saved = |(&writer, last): (&u64, &Last)| last.seq <= host.last_seq(writer);
-        self.is_first() && self.held_up.is_none() && self.taken.iter().all(is_saved)
+        self.is_first() && self.held_up.is_none() && self.queue.is_empty() && self.taken.iter().all(is_saved)
     }
 
     /// Whether it has something to be sent as soon as the feed has been.
@@ -216,19 +228,21 @@ impl Session {
         }
     }
 
-    /// Takes a message's edits. An error is the copy's breach of the protocol.
-    pub fn take(&mut self, host: &mut impl Host, edits: Vec<Vetted>) -> Result<(), String> {
-        if self.is_second {
-            self.spares.extend(edits.into_iter().map(|edit| (host.now_us(), edit)));
-            return Ok(());
-        }
-        self.poll_spares(host)?;
-        self.pass_on(host, edits)
+    /// The size of an early edit and of those behind it.
+    pub fn early_bytes(&self) -> usize {
+        self.early.map_or(0, |_| self.queue_bytes)
     }
 
-    /// Passes on the spares that are overdue, and drops those that have been saved. Returns when to look again.
-    pub fn poll_spares(&mut self, host: &mut impl Host) -> Result<Option<u64>, String> {
-        while let Some((came_us, Vetted { entry, .. })) = self.spares.front() {
+    /// Takes a message's edits. An error is the copy's breach of the protocol.
+    pub fn take(&mut self, host: &mut impl Host, edits: Vec<Vetted>) -> Result<(), String> {
+        self.queue_bytes += edits.iter().map(|edit| ENTRY_BYTES + edit.entry.bytes.len()).sum::<usize>();
+        self.queue.extend(edits.into_iter().map(|edit| (host.now_us(), edit)));
+        self.poll_queue(host).map(drop)
+    }
+
+    /// Passes on the edits that need wait no longer, and drops the spares that have been saved. Returns when to look again.
+    pub fn poll_queue(&mut self, host: &mut impl Host) -> Result<Option<u64>, String> {
+        while let Some((came_us, Vetted { entry, time_us, .. })) = self.queue.front() {
             if self.is_second && entry.seq > host.last_seq(entry.writer) {
                 let (now_us, spare_us) = (host.now_us(), host.spare_us());
                 if now_us < came_us + spare_us {
@@ -237,46 +251,55 @@ impl Session {
                     return Ok(Some(now_us + spare_us));
                 }
             }
-            let spare = self.spares.pop_front().map(|(_, edit)| edit);
-            self.pass_on(host, spare)?;
+            let left_us = time_us.saturating_sub(host.time_us().saturating_add(MAX_AHEAD_US));
+            if left_us > 0 && *time_us > host.latest_us() + 1 {
+                return Ok(Some(self.hold_early(host, *time_us, left_us)));
+            }
+            let (_, edit) = self.queue.pop_front().expect("there is a first");
+            self.queue_bytes -= ENTRY_BYTES + edit.entry.bytes.len();
+            self.early = None;
+            self.pass_on(host, edit)?;
         }
         Ok(None)
     }
 
-    fn pass_on(
-        &mut self,
-        host: &mut impl Host,
-        edits: impl IntoIterator<Item = Vetted>,
-    ) -> Result<(), String> {
-        for edit in edits {
-            let (writer, seq) = (edit.entry.writer, edit.entry.seq);
-            if self.is_relay {
-                self.taken.entry(writer).or_default();
-            }
-            let taken =
-                self.taken.get(&writer).ok_or_else(|| format!("the hello did not name writer {writer}"))?.seq;
-            let saved = host.last_seq(writer);
-            let follows_a_twin = !self.is_relay && self.follows_a_twin(host, &edit);
-            let moves_time = edit.time_us > host.time_us().saturating_add(MAX_AHEAD_US);
-            if seq <= saved && !(self.is_relay && host.has_another(&edit.entry)) {
-                self.owed.extend((!self.is_second && !self.owed.contains(&writer)).then_some(writer));
-            } else if follows_a_twin {
-                return Err(format!("a clone of this client has displaced an edit before number {seq}"));
-            } else if seq - 1 > saved.max(taken) {
-                return Err(format!("edit {seq} of writer {writer} came after edit {}", saved.max(taken)));
-            } else if !self.is_relay && moves_time && edit.time_us > MAX_TIME_US.max(host.latest_us() + 1) {
-                return Err(format!("edit {seq} of writer {writer} has a time that no clock shows"));
-            } else if !self.is_relay && !self.has_all_named(host, &edit) {
-                return Err(format!(
-                    "edit {seq} of writer {writer} names something that its author cannot have seen"
-                ));
-            } else if self.is_first_sight(&edit.entry, taken) {
-                if edit.time_us > host.time_us().max(host.latest_us()).saturating_add(MAX_AHEAD_US) {
-                    host.note(News::Ahead(edit.time_us - host.time_us()));
-                }
-                self.taken.entry(writer).or_default().advance(Last { seq, time_us: edit.time_us, print: 0 });
-                host.save(edit);
-            }
+    /// Returns when to look again.
+    fn hold_early(&mut self, host: &mut impl Host, time_us: u64, left_us: u64) -> u64 {
+        let now_us = host.now_us();
+        let mut early = self.early.unwrap_or_else(|| {
+            host.note(News::Early(left_us));
+            Early { since_us: now_us, tell_us: now_us }
+        });
+        if now_us >= early.tell_us {
+            early.tell_us = now_us + HEARTBEAT_US;
+            self.send(host, &ToCopy::Early { time_us, left_us, waited_us: now_us - early.since_us });
+        }
+        self.early = Some(early);
+        early.tell_us.min(now_us + left_us)
+    }
+
+    fn pass_on(&mut self, host: &mut impl Host, edit: Vetted) -> Result<(), String> {
+        let (writer, seq) = (edit.entry.writer, edit.entry.seq);
+        if self.is_relay {
+            self.taken.entry(writer).or_default();
+        }
+        let taken =
+            self.taken.get(&writer).ok_or_else(|| format!("the hello did not name writer {writer}"))?.seq;
+        let saved = host.last_seq(writer);
+        let follows_a_twin = !self.is_relay && self.follows_a_twin(host, &edit);
+        if seq <= saved && !(self.is_relay && host.has_another(&edit.entry)) {
+            self.owed.extend((!self.is_second && !self.owed.contains(&writer)).then_some(writer));
+        } else if follows_a_twin {
+            return Err(format!("a clone of this client has displaced an edit before number {seq}"));
+        } else if seq - 1 > saved.max(taken) {
+            return Err(format!("edit {seq} of writer {writer} came after edit {}", saved.max(taken)));
+        } else if !self.is_relay && !self.has_all_named(host, &edit) {
+            return Err(format!(
+                "edit {seq} of writer {writer} names something that its author cannot have seen"
+            ));
+        } else if self.is_first_sight(&edit.entry, taken) {
+            self.taken.entry(writer).or_default().advance(Last { seq, time_us: edit.time_us, print: 0 });
+            host.save(edit);
         }
         Ok(())
     }

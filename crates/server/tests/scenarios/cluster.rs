@@ -264,6 +264,26 @@ impl Cluster {
         self.until("the edit is saved", |it| it.copies[copy].unsaved.is_empty());
     }
 
+    /// Has a site start cut off, with clocks that show a time, and save an edit. Then its clocks and links are mended.
+    pub fn push_time(&mut self, site: &[usize], time_us: u64) {
+        site.iter().for_each(|&server| self.crash(server));
+        self.isolate(site);
+        let error_us = self.nodes[site[0]].clock_error_us;
+        for &server in site {
+            self.nodes[server].clock_error_us = time_us - self.time_us();
+            self.start(server);
+        }
+        self.until("it serves", |it| site.iter().all(|&server| it.status(server).serving));
+        let copy = self.open(site[0]);
+        let told_us = self.copies[copy].time_us;
+        self.copies[copy].author(told_us, &crate::copy::create(&format!("Pushed{copy}"), 0));
+        self.until("it is saved", |it| it.copies[copy].unsaved.is_empty());
+        site.iter().for_each(|&server| self.nodes[server].clock_error_us = error_us);
+        self.cut.clear();
+        self.until("all have it", |it| it.servers().all(|server| it.status(server).latest_us >= told_us));
+        self.run(SECOND);
+    }
+
     pub fn send(&mut self, copy: usize, message: ToServer) {
         let (server, id) = self.copies[copy].connection.unwrap();
         let now = self.now(server);

@@ -47,6 +47,8 @@ pub struct Copy {
     pub forked: Vec<u64>,
     pub is_cut_off: bool,
     pub time_us: u64,
+    /// The time of the last edit that was called early.
+    pub early_us: Option<u64>,
     pub error: Option<ErrorKind>,
     marked: Option<[u8; 32]>,
     pub digests_matched: usize,
@@ -77,6 +79,7 @@ impl Copy {
             forked: Vec::new(),
             is_cut_off: false,
             time_us: 0,
+            early_us: None,
             error: None,
             marked: None,
             digests_matched: 0,
@@ -161,6 +164,7 @@ impl Copy {
             ToCopy::Heartbeat { time_us, cut_off } => (self.time_us, self.is_cut_off) = (time_us, cut_off),
             ToCopy::Synced { mended_upto, .. } if self.mended_upto < mended_upto => self.must_reload = true,
             ToCopy::Synced { id, .. } => self.synced = id,
+            ToCopy::Early { time_us, .. } => self.early_us = Some(time_us),
             ToCopy::Forked(forked) => self.forked = forked.writers,
             ToCopy::Relay(loft_wire::ToRelay::Least { .. } | loft_wire::ToRelay::Grown(_)) => {}
             ToCopy::Crowded => (self.error, self.connection) = (Some(ErrorKind::Unavailable), None),

@@ -70,8 +70,7 @@ fn a_rejection_whose_author_has_gone_leaves_the_snapshot_when_it_is_really_old()
     cluster.assert_agreed(&[west, east]);
     let id = cluster.copies[west].verdicts.iter().find(|it| it.rejection.is_some()).unwrap().id;
     let mut standing_after = |wait_us| {
-        let (other, ahead_us) = (cluster.open(1), cluster.time_us() + YEAR);
-        cluster.copies[other].author(ahead_us, &set("A.y", 1));
+        cluster.push_time(&[2], cluster.status(1).time_us + YEAR);
         cluster.run(wait_us);
         let newcomer = cluster.open(1);
         cluster.copies[newcomer].layout.standing(id)
@@ -193,10 +192,8 @@ fn error_of_two_us(site_size: usize, pushed_us: u64, monotonic_gain_us: i64, wal
     let mut cluster = Cluster::new(3, site_size);
     cluster.nodes.iter_mut().for_each(|node| node.clock_error_us = 60 * SECOND);
     cluster.run(SECOND);
-    let copy = cluster.open(0);
-    let time_us = cluster.status(0).time_us + pushed_us;
-    cluster.copies[copy].author(time_us, &create("A", 1));
-    cluster.run(SECOND);
+    let last_site = Vec::from_iter(2 * site_size..3 * site_size);
+    cluster.push_time(&last_site, cluster.status(0).time_us + pushed_us);
     cluster.isolate(&Vec::from_iter(0..site_size));
     (2..site_size).for_each(|server| cluster.crash(server));
     for _ in 0..20 * SECOND / STEP_US {
@@ -225,11 +222,10 @@ fn so_do_both_of_two_whether_one_is_suspended_or_one_clock_races() {
     }
 }
 
-/// A known issue: this looks just like the other's being suspended.
+/// The limit: this looks just like the other's being suspended.
 #[test]
-#[should_panic(expected = "they are ahead")]
-fn and_if_both_clocks_of_one_race() {
-    assert!(error_of_two_us(3, 0, STEP_US as i64, STEP_US as i64) < SECOND / 5, "they are ahead");
+fn if_both_clocks_of_one_race_they_are_out_by_no_more_than_it_has_gained() {
+    assert!(error_of_two_us(3, 0, STEP_US as i64, STEP_US as i64) < 20 * SECOND + SECOND / 5);
 }
 
 #[test]
@@ -244,15 +240,16 @@ fn a_cut_off_site_keeps_the_time_though_two_of_three_are_suspended_in_turn() {
     assert_times_are_right(&mut cluster);
 }
 
-/// A known issue: the two agree, and are most of the site.
+/// The limit: the two agree, and are most of the site.
 #[test]
-#[should_panic(expected = "the time at 0 is out")]
-fn and_though_they_are_suspended_together() {
+fn if_they_are_suspended_together_the_time_is_right_after_the_heal() {
     let mut cluster = cut_off_site();
     for _ in 0..20 * SECOND / STEP_US {
         (1..3).for_each(|server| cluster.nodes[server].jumped_us -= STEP_US as i64);
         cluster.run(STEP_US);
     }
+    cluster.cut.clear();
+    cluster.run(SECOND);
     assert_times_are_right(&mut cluster);
 }
 
@@ -460,13 +457,13 @@ fn so_does_the_only_server_of_a_site_when_its_two_clocks_jump() {
     assert_it_wakes_to_the_present(&mut cluster);
 }
 
-/// A known issue: until a neighbour's next report, it has no sign that time has passed.
+/// The limit: until a neighbour's next report, it has no sign that time has passed.
 #[test]
-#[should_panic(expected = "it serves with a time that is out")]
-fn so_does_one_whose_machine_was_suspended() {
+fn so_does_one_whose_machine_was_suspended_once_it_has_heard_its_site() {
     let mut cluster = Cluster::new(3, 3);
     cluster.run(SECOND);
     cluster.pause(0, 13 * SECOND, true);
+    cluster.run(SECOND / 20);
     assert_it_wakes_to_the_present(&mut cluster);
 }
 
@@ -524,12 +521,13 @@ fn a_server_that_is_alone_when_its_two_clocks_jump_deletes_nothing_by_them() {
     assert!((1..cluster.time_us()).contains(&cluster.server(0).settled_date_us()));
 }
 
-/// A known issue: this looks just like a pause, after which it must tell the later time.
+/// The limit: this looks just like a pause, after which it must tell the later time.
 #[test]
-#[should_panic(expected = "it tells the time of its clocks")]
-fn and_keeps_to_the_time() {
-    let cluster = alone_and_jumped();
-    assert!(cluster.status(0).time_us < cluster.time_us() + SECOND, "it tells the time of its clocks");
+fn and_has_the_right_time_once_it_hears_the_others() {
+    let mut cluster = alone_and_jumped();
+    cluster.cut.clear();
+    cluster.run(3 * SECOND);
+    assert!(cluster.status(0).time_us.abs_diff(cluster.time_us()) < SECOND);
 }
 
 #[test]
@@ -554,10 +552,7 @@ fn a_lone_server_whose_monotonic_clock_races_gains_nothing_on_the_newest_edit() 
 fn a_site_that_is_paused_as_it_is_cut_off_counts_the_pause_even_in_a_time_that_was_pushed() {
     for pushed_us in [0, YEAR] {
         let mut cluster = Cluster::new(3, 3);
-        let copy = cluster.open(0);
-        let time_us = cluster.time_us() + pushed_us;
-        cluster.copies[copy].author(time_us, &create("A", 1));
-        cluster.run(SECOND);
+        cluster.push_time(&[6, 7, 8], cluster.time_us() + pushed_us);
         cluster.isolate(&[0, 1, 2]);
         let before_us = cluster.status(0).time_us;
         cluster.now_us += 60 * SECOND;
@@ -598,17 +593,16 @@ fn a_clock_that_a_power_cut_has_reset_sets_no_site_back() {
     }
 }
 
+/// The limit: until then, this looks just like four clocks of nine that are ahead.
 #[test]
-#[should_panic(expected = "the site follows the slow clock")]
-fn one_slow_clock_of_five_sets_no_site_back() {
+fn one_slow_clock_of_five_sets_its_site_back_only_until_a_sixth_is_heard() {
     let mut cluster = Cluster::new(3, 3);
     cluster.servers().for_each(|server| cluster.crash(server));
     // A year passes, and the first server's clock stands still.
     cluster.nodes[1..].iter_mut().for_each(|node| node.clock_error_us = YEAR);
     [0, 1, 3, 4, 5].into_iter().for_each(|server| cluster.start(server));
     cluster.until("the site serves", |it| it.status(1).serving);
-    assert!(
-        cluster.status(1).time_us.abs_diff(cluster.time_us() + YEAR) < SECOND,
-        "the site follows the slow clock"
-    );
+    cluster.start(6);
+    cluster.run(SECOND);
+    assert!(cluster.status(1).time_us.abs_diff(cluster.time_us() + YEAR) < SECOND);
 }

@@ -2,7 +2,7 @@
 
 use loft_layout::Request;
 use loft_server::{Config, Lane, Notice};
-use loft_wire::{ErrorKind, ToServer};
+use loft_wire::{ErrorKind, MAX_AHEAD_US, MAX_TIME_US, ToServer};
 
 use crate::cluster::{Cluster, SECOND};
 use crate::copy::{create, define, set};
@@ -215,42 +215,71 @@ fn one_wrong_clock_moves_nobody() {
 }
 
 #[test]
-fn an_edit_from_far_ahead_is_saved_once_and_later_edits_beat_it() {
+fn an_edit_from_a_little_ahead_waits_for_its_time_with_those_behind_it() {
     let mut cluster = Cluster::new(1, 3);
     let [first, second] = [0, 1].map(|server| cluster.open(server));
-    let ahead_us = cluster.time_us() + 3_600 * SECOND;
+    let ahead_us = cluster.time_us() + MAX_AHEAD_US + 10 * SECOND;
     cluster.copies[first].author(ahead_us, &create("A", 1));
-    cluster.run(10 * SECOND);
-    assert_eq!(cluster.status(2).latest_us, ahead_us);
-    assert!(cluster.copies[second].time_us > ahead_us);
+    cluster.copies[first].author(ahead_us, &set("A.x", 2));
+    cluster.save(second, create("B", 1));
+    cluster.run(9 * SECOND);
+    assert_eq!((cluster.copies[first].early_us, cluster.copies[second].get("A.x")), (Some(ahead_us), None));
+    cluster.run(2 * SECOND);
+    assert_eq!(cluster.copies[second].get("A.x"), Some(2));
+    assert!(cluster.status(2).time_us.abs_diff(cluster.time_us()) < SECOND);
 }
 
 #[test]
-fn an_edit_with_a_time_that_no_clock_shows_is_refused() {
-    let mut cluster = Cluster::new(1, 3);
+fn an_edit_that_a_wrong_site_has_dated_is_saved_elsewhere_once_that_sites_edits_have_come() {
+    let mut cluster = Cluster::new(3, 1);
+    let ahead_us = cluster.time_us() + 3_600 * SECOND;
     let copy = cluster.open(0);
-    cluster.copies[copy].author(loft_wire::MAX_TIME_US + 1, &create("A", 1));
-    cluster.until("it is refused", |it| it.copies[copy].error == Some(ErrorKind::Protocol));
-    assert_eq!(cluster.status(0).latest_us, 0);
+    cluster.copies[copy].author(ahead_us, &create("A", 1));
+    cluster.until("it is held", |it| it.copies[copy].early_us.is_some());
+    cluster.push_time(&[2], ahead_us + SECOND);
+    cluster.until("it is saved", |it| it.copies[copy].unsaved.is_empty());
 }
 
-/// A server cannot tell this from an edit whose time a cut-off site has told.
 #[test]
-#[should_panic(expected = "the time has been pushed")]
-fn a_modified_client_cannot_push_the_time() {
-    let mut cluster = Cluster::new(1, 3);
+fn a_modified_client_cannot_push_the_time_at_once_or_by_steps() {
+    for is_relay in [false, true] {
+        let mut cluster = Cluster::new(1, 3);
+        let [leaper, stepper] = [0, 1].map(|server| cluster.open(server));
+        if is_relay {
+            cluster.connect_as_relay(leaper, 0);
+        }
+        cluster.copies[leaper].author(MAX_TIME_US - 1, &create("A", 1));
+        for step in 0..100 {
+            let time_us = cluster.status(1).time_us + MAX_AHEAD_US + step * 1_000;
+            cluster.copies[stepper].author(time_us, &create(&format!("S{step}"), 1));
+            cluster.until("it is saved", |it| it.copies[stepper].unsaved.is_empty());
+        }
+        assert_eq!(cluster.copies[leaper].early_us, Some(MAX_TIME_US - 1));
+        for server in cluster.servers() {
+            assert!(
+                cluster.status(server).time_us <= cluster.time_us() + SECOND / 10,
+                "the time has been pushed"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_flood_behind_an_early_edit_is_not_kept() {
+    let mut cluster = Cluster::new(1, 1);
     let copy = cluster.open(0);
-    cluster.copies[copy].author(loft_wire::MAX_TIME_US - 1, &create("A", 1));
-    cluster.run(SECOND);
-    assert!(cluster.status(0).time_us <= cluster.time_us() + SECOND, "the time has been pushed");
+    cluster.copies[copy].author(MAX_TIME_US - 1, &create("A", 1));
+    cluster.until("it is held", |it| it.copies[copy].early_us.is_some());
+    let flood = vec![bytes::Bytes::from(cluster.copies[copy].unsaved[0].encode()); 100];
+    (0..200).for_each(|_| cluster.send(copy, ToServer::Edits(flood.clone())));
+    cluster.until("it is sent away", |it| it.copies[copy].error == Some(ErrorKind::Unavailable));
 }
 
 #[test]
 fn a_time_that_is_pushed_to_its_limit_runs_on_through_a_restart_and_can_be_pushed_no_further() {
     let mut cluster = Cluster::new(1, 3);
+    cluster.push_time(&[0, 1, 2], MAX_TIME_US);
     let [pusher, other] = [0, 1].map(|server| cluster.open(server));
-    cluster.copies[pusher].author(loft_wire::MAX_TIME_US, &create("A", 1));
-    cluster.run(SECOND);
     let pushed_us = cluster.status(2).time_us;
     cluster.crash(2);
     cluster.run(20 * SECOND);
@@ -262,7 +291,7 @@ fn a_time_that_is_pushed_to_its_limit_runs_on_through_a_restart_and_can_be_pushe
     cluster.copies[other].author(told_us, &create("B", 1));
     cluster.until("it is saved", |it| it.status(0).latest_us == told_us);
     cluster.copies[pusher].author(told_us + 60 * SECOND, &create("C", 1));
-    cluster.until("it is refused", |it| it.copies[pusher].error == Some(ErrorKind::Protocol));
+    cluster.until("it is held", |it| it.copies[pusher].early_us.is_some());
     assert_eq!(cluster.status(0).latest_us, told_us);
 }
 

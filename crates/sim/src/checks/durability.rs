@@ -27,8 +27,9 @@ pub fn nothing_lost(history: &History, at_rest: &Contents) -> Checked {
 /// checks: a server may show only bytes that a person's act made, and every layout must equal a rebuild from those.
 pub fn folders_delivered(history: &History) -> Checked {
     let mut lost = lacking(&history.saved, &history.stored);
-    // A twin's cannot be, if the other's have taken its number.
-    lost.retain(|&edit| !(history.is_forged(edit) && history.handed_back.contains(edit)));
+    // A twin's cannot be, if the other's have taken its number. Nor can one from the future.
+    let has_cause = |edit| history.is_forged(edit) || history.withdrawn.contains(edit);
+    lost.retain(|&edit| !(has_cause(edit) && history.handed_back.contains(edit)));
     ensure!(lost.is_empty(), Check::Durability, "the edits {lost:?} were in a folder, and were never saved");
     Ok(())
 }
