@@ -33,5 +33,5 @@ No rule that the author applies alone is exact, so servers settle keeps afterwar
 - **A slow clock.** An author whose time is behind the last cut would lose the slot with its own keep and see a jump. Applying a
   correction now moves a copy's clock past it.
 
-`crates/layout/tests/convergence.rs` checks all this against a plain replay. In its 600 seeds, 540 had no overdue edit and
+`crates/layout/tests/convergence` checks all this against a plain replay. In its 600 seeds, 540 had no overdue edit and
 equalled the replay exactly; the other 60 equalled the trailing copy. They held 2,938 corrections and 2,060 rejections.

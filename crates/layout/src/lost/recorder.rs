@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::open::{Open, Place, writes_in};
 use super::reading::{self, Ties};
-use super::{Entry, Grave, Row, Shape, Thing, Work};
+use super::{Closing, Entry, Grave, Key, Row, Shape, Thing, Work};
 use crate::{Edit, Id, Layout, Op, Piece, Priority, Reason, Rejection, Template, Writer, WrittenBy};
 
 /// Of the names that come before their writes, those of the oldest writes are forgotten beyond this many.
@@ -51,6 +51,8 @@ struct Cut {
     /// What may have lost its id.
     namesakes: BTreeSet<(Id, Thing)>,
     wrote: BTreeMap<(Place, Writer), Priority>,
+    /// These come last, since one may be for a provisional entry whose row is in this same cut.
+    closed: Vec<Row>,
 }
 
 /// What is needed of an edit while its ops are settled.
@@ -80,7 +82,6 @@ impl Recorder {
     /// Takes in an edit that is about to be settled. The shapes that it deletes must be up to date.
     pub fn begin<'a>(&mut self, layout: &Layout, edit: &'a Edit, sure: bool) -> Reading<'a> {
         let here = edit.priority();
-        self.bury(layout, edit, sure);
         for run in edit.named().filter(|run| run.start().with_part(0) != here) {
             self.take_name(layout, run);
         }
@@ -98,6 +99,7 @@ impl Recorder {
                 self.cut.note_write((shape, field.clone()), write);
             }
         }
+        self.bury(layout, edit, sure);
         let template = |op: &'a Op| if let Op::Template(it) = op { Some(&**it) } else { None };
         Reading { templates: edit.ops.iter().filter_map(template).collect(), sure }
     }
@@ -180,7 +182,12 @@ impl Recorder {
                     self.rows.push(Row::Named { first: tie, last: tie });
                 }
             }
-            &Op::Close { key, closing } => self.rows.push(Row::Closed { key, closing, by: id.writer() }),
+            &Op::Close { key, closing } => {
+                if let (Key::Work(write), Closing::Restored) = (key, closing) {
+                    self.open.remove(write);
+                }
+                self.cut.closed.push(Row::Closed { key, closing, by: id.writer() });
+            }
             _ => {}
         }
         if let Some((thing, name)) = reading::made_by(op)
@@ -211,7 +218,7 @@ impl Recorder {
         entries.into_iter().for_each(|entry| self.lose(entry));
         let wrote =
             cut.wrote.into_iter().map(|(((shape, field), _), write)| Row::Wrote { shape, field, write });
-        self.rows.extend(wrote);
+        self.rows.extend(wrote.chain(cut.closed));
         recognised(std::mem::take(&mut self.rows))
     }
 }

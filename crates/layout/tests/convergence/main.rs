@@ -1,9 +1,12 @@
 //! Seeded runs of several authors, an arbiter and a trailing copy, with edits delivered late and twice.
 
+mod lost;
+#[path = "../support/mod.rs"]
 mod support;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use loft_layout::lost::{Provisional, Row};
 use loft_layout::model::{observe, replay};
 use loft_layout::{
     Edit, Layout, Request, Retention, Ruling, Settlement, Trailing, Value, Verdicts, Writer, attribute_name,
@@ -27,14 +30,20 @@ struct Event {
 struct Copy {
     layout: Layout,
     seen: BTreeSet<usize>,
+    provisional: Provisional,
 }
 
 impl Copy {
     fn apply(&mut self, history: &[Event], index: usize) {
         let new = self.seen.insert(index);
         match &history[index].change {
-            Change::Edit(edit) => assert_eq!(self.layout.apply(&Edit::decode(&edit.encode()).unwrap()), new),
-            Change::Ruling(ruling) if new => drop(self.layout.apply_ruling(ruling)),
+            Change::Edit(edit) => {
+                assert_eq!(self.layout.apply(&Edit::decode(&edit.encode()).unwrap()), new);
+                self.provisional.note(edit);
+            }
+            Change::Ruling(ruling) if new => {
+                self.provisional.note_verdicts(&self.layout.apply_ruling(ruling))
+            }
             Change::Ruling(_) => {}
         }
     }
@@ -61,6 +70,7 @@ impl Copy {
         }
         self.layout.solve();
         self.layout.self_check().unwrap();
+        self.provisional.look(&mut self.layout, 6);
     }
 }
 
@@ -75,6 +85,7 @@ struct Run {
     /// Rulings that the arbiter has proposed and not yet applied.
     in_flight: Vec<usize>,
     clock: u64,
+    rows: Vec<Row>,
 }
 
 impl Run {
@@ -97,9 +108,12 @@ impl Run {
         let copy = &mut self.copies[author];
         let request = random_request(&copy.layout, &mut self.random, 0);
         let before = copy.layout.checkpoint();
+        let sources = lost::sources(&copy.layout);
         let now = self.clock + self.random.random_range(0..40);
         match copy.layout.author(Writer::from_random(author as u64), now, &request) {
             Ok(authored) => {
+                lost::check_names(&authored.edit, &sources, &copy.layout);
+                copy.provisional.note_own(&copy.layout, &authored.edit);
                 self.history.push(Event { change: Change::Edit(authored.edit), after: copy.seen.clone() });
                 copy.seen.insert(self.history.len() - 1);
             }
@@ -198,8 +212,9 @@ impl Run {
             let step_us = bound_us.saturating_sub(self.random.random_range(1..400));
             self.trailing.step(step_us, retention, library).unwrap();
         }
-        let Settlement { corrections, overdue, belated, .. } =
+        let Settlement { corrections, overdue, belated, rows } =
             self.trailing.cut(bound_us, retention, library).unwrap();
+        self.rows.extend(rows);
         self.propose(Ruling { corrections, belated, ..Ruling::default() });
         overdue
     }
@@ -233,8 +248,17 @@ fn converge(seed: u64, with_forgeries: bool) -> (Run, u64) {
     let total_bytes = [u64::MAX, u64::MAX, 1_500, 300, 0][seed as usize % 5];
     let (retention, library) = (Retention { total_bytes, volume_bytes: 200 }, BTreeMap::new());
     let trailing = Trailing::new();
-    let mut run =
-        Run { random, history: vec![], copies, trailing, retention, library, in_flight: vec![], clock: 1 };
+    let mut run = Run {
+        random,
+        history: vec![],
+        copies,
+        trailing,
+        retention,
+        library,
+        in_flight: vec![],
+        clock: 1,
+        rows: vec![],
+    };
     let mut overdue = 0;
     for _ in 0..220 {
         run.clock += 10;
