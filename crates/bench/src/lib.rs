@@ -1,5 +1,6 @@
 //! What the benchmarks of one copy share.
 
+pub mod behind;
 pub mod sites;
 
 use std::time::Duration;

@@ -7,13 +7,14 @@ use std::fs::File;
 use std::io::BufReader;
 use std::path::PathBuf;
 use std::rc::Rc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use clap::Parser;
 use hdrhistogram::Histogram;
+use loft_bench::behind::{Task, Traffic};
 use loft_bench::sites::{self, Item, Played};
-use loft_bench::{IMPORTER, accept};
+use loft_bench::{IMPORTER, accept, cpu_time};
 use loft_formats::{read_layout, write_layout};
 use loft_layout::{Layout, Request, SLICES, Writer};
 
@@ -66,6 +67,28 @@ fn share_a_core(snapshot: &[u8], feed: &[Rc<Item>], digest: [u8; 32]) -> Result<
     let elapsed_us = start.elapsed().as_secs_f64() * 1e6;
     ensure!(copies.iter().all(|copy| copy.digest() == digest), "the copies that share a core differ");
     Ok(elapsed_us / (feed.len() * SHARING_COPIES) as f64)
+}
+
+/// Prints the processor time that a second of the script takes a running copy that watches, and one that edits and is behind.
+fn fall_behind(layout: &Layout, script: &str) -> Result<()> {
+    let traffic = Traffic::new(layout, script)?;
+    let [mut watching, mut merging, mut authoring] = [Duration::ZERO; 3];
+    let (made, digest) = traffic.edit_behind(&mut |task, copy, call| {
+        let start = cpu_time();
+        call(copy);
+        *if task == Task::Authoring { &mut authoring } else { &mut merging } += cpu_time() - start;
+    })?;
+    let watched = traffic.watch(made, &mut |_, copy, call| {
+        let start = cpu_time();
+        call(copy);
+        watching += cpu_time() - start;
+    })?;
+    ensure!(watched == digest, "the copy that was behind differs");
+    for (name, time) in [("watching", watching), ("behind_merging", merging), ("behind_authoring", authoring)]
+    {
+        println!("{name}_ms_a_second {:.2}", time.as_secs_f64() * 1e3 / traffic.seconds());
+    }
+    Ok(())
 }
 
 fn main() -> Result<()> {
@@ -123,6 +146,7 @@ fn main() -> Result<()> {
     let stalled_ns: u64 = stalls.map(|step| step.value_iterated_to() * step.count_at_value()).sum();
     println!("in_solves_over_1_ms_ms {:.0}", stalled_ns as f64 / 1e6);
     println!("sharing_a_core_us {:.2}", share_a_core(&snapshot, &edits, digest)?);
+    fall_behind(&first, &std::fs::read_to_string(&args.script)?)?;
     let total_ns: f64 = times.values().map(|times| times.mean() * times.len() as f64).sum();
     println!(
         "edits_a_second_batched {batched:.0}\nedits_a_second {:.0}",

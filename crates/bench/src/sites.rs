@@ -12,7 +12,8 @@ use loft_formats::{Object, read_edit};
 use loft_layout::{Edit, Layout, Retention, Ruling, Trailing, Writer};
 
 const SITES: usize = 3;
-const START_US: u64 = 1_800_000_000_000_000;
+/// The time at which a script starts.
+pub const START_US: u64 = 1_800_000_000_000_000;
 const DELAY_US: u64 = 45_000;
 const RULING_EVERY_US: u64 = 100_000;
 /// How far the cuts trail the time.
@@ -75,22 +76,24 @@ struct Cluster {
     sites: [Site; SITES],
     trailing: Trailing,
     feed: Vec<Rc<Item>>,
+    arrivals_us: Vec<u64>,
 }
 
 impl Cluster {
-    fn record(&mut self, item: Rc<Item>) -> Result<()> {
+    fn record(&mut self, at_us: u64, item: Rc<Item>) -> Result<()> {
         if let Item::Edit(bytes, _) = &*item {
             self.trailing.add(Edit::decode(bytes)?);
         }
         self.feed.push(item);
+        self.arrivals_us.push(at_us);
         Ok(())
     }
 
     fn deliver(&mut self, site: usize, now_us: u64) -> Result<()> {
-        while let Some((_, item)) = self.sites[site].coming.pop_front_if(|next| next.0 <= now_us) {
+        while let Some((at_us, item)) = self.sites[site].coming.pop_front_if(|next| next.0 <= now_us) {
             item.apply(&mut self.sites[site].layout)?;
             if site == 0 {
-                self.record(item)?;
+                self.record(at_us, item)?;
             }
         }
         self.sites[site].layout.solve();
@@ -102,7 +105,7 @@ impl Cluster {
         for to in (0..SITES).filter(|&to| to != from) {
             self.sites[to].coming.push_back((now_us + DELAY_US, item.clone()));
         }
-        if from == 0 { self.record(item) } else { Ok(()) }
+        if from == 0 { self.record(now_us, item) } else { Ok(()) }
     }
 
     fn rule(&mut self, now_us: u64) -> Result<()> {
@@ -123,6 +126,8 @@ impl Cluster {
 pub struct Played {
     /// What the first site applied, in order.
     pub feed: Vec<Rc<Item>>,
+    /// When it applied each.
+    pub arrivals_us: Vec<u64>,
     /// The digest that every site ends with.
     pub digest: [u8; 32],
     /// How long each edit took its author, refused ones too.
@@ -132,7 +137,12 @@ pub struct Played {
 /// Plays a script on copies of `layout`.
 pub fn play(layout: &Layout, script: impl BufRead) -> Result<Played> {
     let sites = std::array::from_fn(|_| Site { layout: layout.clone(), coming: VecDeque::new() });
-    let mut cluster = Cluster { sites, trailing: Trailing::rebase(layout.clone()), feed: Vec::new() };
+    let mut cluster = Cluster {
+        sites,
+        trailing: Trailing::rebase(layout.clone()),
+        feed: Vec::new(),
+        arrivals_us: Vec::new(),
+    };
     let (mut ruled_us, mut authoring) = (START_US, Vec::new());
     for line in script.lines() {
         let line = line?;
@@ -159,5 +169,5 @@ pub fn play(layout: &Layout, script: impl BufRead) -> Result<Played> {
     (0..SITES).try_for_each(|site| cluster.deliver(site, u64::MAX))?;
     let digests = cluster.sites.each_ref().map(|site| site.layout.digest());
     anyhow::ensure!(digests.iter().all(|digest| *digest == digests[0]), "the sites differ");
-    Ok(Played { feed: cluster.feed, digest: digests[0], authoring })
+    Ok(Played { feed: cluster.feed, arrivals_us: cluster.arrivals_us, digest: digests[0], authoring })
 }

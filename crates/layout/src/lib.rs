@@ -141,6 +141,11 @@ impl Layout {
         self.solver.solve()
     }
 
+    /// How many solves it has made, plus the evaluations in them.
+    pub fn effort(&self) -> u64 {
+        self.solver.effort()
+    }
+
     /// The highest time of anything applied. An edit authored here gets a later one.
     pub fn latest_time(&self) -> u64 {
         self.latest_time

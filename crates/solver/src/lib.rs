@@ -109,6 +109,7 @@ pub struct Solver {
     strains: loosen::Strains,
     /// Attributes that have changed since the last solve.
     changed: usize,
+    effort: u64,
     wish_bytes: usize,
     /// What computed texts add to that.
     computed_bytes: usize,

@@ -64,6 +64,11 @@ impl Solver {
         std::mem::take(&mut self.changed)
     }
 
+    /// How many solves it has made, plus the evaluations in them: a measure of work that no clock disturbs.
+    pub fn effort(&self) -> u64 {
+        self.effort
+    }
+
     fn propagate(&mut self, most_bytes: usize) {
         let mut agenda = Agenda { most_bytes, ..std::mem::take(&mut self.agenda) };
         self.plan();
@@ -88,6 +93,7 @@ impl Solver {
         self.admit_ripple(changes, &mut agenda);
         self.work_through(&mut agenda);
         self.free_empty_pages();
+        self.effort += 1 + agenda.evaluations as u64;
         let put_off = std::mem::take(&mut agenda.put_off);
         if agenda.evaluations < 1 << 18 {
             self.agenda = agenda;

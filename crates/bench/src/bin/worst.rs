@@ -55,7 +55,7 @@ fn measure(name: String, knot: &Knot, traffic: Traffic, args: &Args) -> Result<C
         (0..args.seconds).flat_map(|second| traffic.second(knot, Crew { clients: 30 }, second, args.seed));
     let script: String = steps.map(|step| format!("{step}\n")).collect();
     let mut late = open(knot)?;
-    let Played { feed, digest, mut authoring } = sites::play(&late, script.as_bytes())?;
+    let Played { feed, digest, mut authoring, .. } = sites::play(&late, script.as_bytes())?;
     let (mut copy, mut receiving, mut changed) = (late.clone(), Vec::new(), 0);
     for item in &feed {
         let start = cpu_time();

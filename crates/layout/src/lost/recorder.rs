@@ -57,6 +57,8 @@ struct Cut {
 
 /// What is needed of an edit while its ops are settled.
 pub(crate) struct Reading<'a> {
+    /// What it names of itself, if it deletes anything.
+    own_names: Vec<RangeInclusive<Priority>>,
     templates: Vec<&'a Template>,
     sure: bool,
 }
@@ -101,7 +103,9 @@ impl Recorder {
         }
         self.bury(layout, edit, sure);
         let template = |op: &'a Op| if let Op::Template(it) = op { Some(&**it) } else { None };
-        Reading { templates: edit.ops.iter().filter_map(template).collect(), sure }
+        let deletes = edit.deletions().next().is_some();
+        let own_names = edit.named().filter(|run| deletes && run.start().with_part(0) == here).collect();
+        Reading { own_names, templates: edit.ops.iter().filter_map(template).collect(), sure }
     }
 
     fn take_name(&mut self, layout: &Layout, run: RangeInclusive<Priority>) {
@@ -158,6 +162,8 @@ impl Recorder {
     pub fn before(&mut self, layout: &Layout, reading: &Reading, (id, op): (Id, &Op), is_rejected: bool) {
         let (edit, sure) = (id.with_part(0), reading.sure);
         match op {
+            // Its edit goes on to delete one of its shapes.
+            Op::Check { .. } if reading.own_names.iter().any(|run| run.contains(&id)) => {}
             Op::Define { shapes, .. } | Op::Check { shapes, .. } => {
                 let gone =
                     shapes.iter().map(|it| it.resolve(edit)).find(|&it| layout.shape_with(it).is_none());
