@@ -8,13 +8,10 @@ use std::ops::Range;
 
 use fixedbitset::{Block, FixedBitSet};
 use hashbrown::HashTable;
-use loft_solver::neighbourly_hash;
+use loft_solver::{Tuning, neighbourly_hash};
 
 use crate::Id;
 use crate::edit::PARTS_PER_OP;
-
-/// Debug builds use a low number, so that tests on small layouts have many blocks.
-const BLOCK_SLOTS: usize = if cfg!(debug_assertions) { 2 } else { 32 };
 
 /// How much of the set of slots in place is passed over at once, in looking for a place in the order.
 const LEAP_WORDS: usize = 8;
@@ -26,19 +23,40 @@ fn hash_of(id: Id) -> u64 {
 }
 
 /// With `HASH_ALL`, the slots that are in place are in the table too, which finds them several times faster.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub(crate) struct Identities<const HASH_ALL: bool> {
     table: HashTable<u32>,
     in_place: FixedBitSet,
     /// The identity that the first slot of each block had when it was put in place.
     blocks: Vec<Id>,
+    block_slots_log2: u8,
     /// How many slots have ever been in place, and the identity of the last.
     placed: usize,
     last: Id,
     len: usize,
 }
 
+impl<const HASH_ALL: bool> Default for Identities<HASH_ALL> {
+    fn default() -> Self {
+        let (table, in_place, blocks, placed, last, len) = Default::default();
+        Self {
+            table,
+            in_place,
+            blocks,
+            block_slots_log2: Tuning::current().block_slots_log2,
+            placed,
+            last,
+            len,
+        }
+    }
+}
+
 impl<const HASH_ALL: bool> Identities<HASH_ALL> {
+    #[inline]
+    fn block_slots(&self) -> usize {
+        1 << self.block_slots_log2
+    }
+
     pub fn len(&self) -> usize {
         self.len
     }
@@ -49,7 +67,7 @@ impl<const HASH_ALL: bool> Identities<HASH_ALL> {
         if HASH_ALL {
             self.table.reserve(more, |&slot| hash_of(id_of(slot)));
         } else {
-            self.blocks.reserve_exact(more.div_ceil(BLOCK_SLOTS));
+            self.blocks.reserve_exact(more.div_ceil(self.block_slots()));
         }
     }
 
@@ -58,7 +76,7 @@ impl<const HASH_ALL: bool> Identities<HASH_ALL> {
         let id = id_of(slot);
         let is_in_place = slot as usize == self.placed && id > self.last;
         if is_in_place {
-            if !HASH_ALL && self.placed.is_multiple_of(BLOCK_SLOTS) {
+            if !HASH_ALL && self.placed.is_multiple_of(self.block_slots()) {
                 self.blocks.push(id);
             }
             self.in_place.grow_and_insert(self.placed);
@@ -87,8 +105,8 @@ impl<const HASH_ALL: bool> Identities<HASH_ALL> {
         if HASH_ALL || hashed.is_some() || id > self.last {
             return hashed;
         }
-        let first = self.blocks.partition_point(|&first| first <= id).checked_sub(1)? * BLOCK_SLOTS;
-        let block = (first..first + BLOCK_SLOTS).filter(|&slot| self.in_place.contains(slot));
+        let first = self.blocks.partition_point(|&first| first <= id).checked_sub(1)? * self.block_slots();
+        let block = (first..first + self.block_slots()).filter(|&slot| self.in_place.contains(slot));
         block.map(|slot| slot as u32).find(|&slot| id_of(slot) == id)
     }
 

@@ -80,7 +80,9 @@ pub use equation::{NormalForm, adds_constant, plain_equation};
 pub use field::Field;
 pub use gesture::{Gesture, Role};
 pub use grounds::Made;
-pub use loft_solver::{Changes, MAX_LENGTH, MAX_TEXT_BYTES, Mover, Priority, format_mm, recovers_from_panic};
+pub use loft_solver::{
+    Changes, MAX_LENGTH, MAX_TEXT_BYTES, Mover, Priority, Tuning, format_mm, recovers_from_panic,
+};
 pub use losses::{Cause, Loss, Note, Noted, Refit, Sight, Watch};
 pub use names::Run;
 pub use origins::Handle;

@@ -109,6 +109,7 @@ impl Run {
 
 fn play(vocabulary: &Vocabulary) {
     for seed in support::seeds(150) {
+        loft_layout::Tuning::draw(seed);
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let kinds = random.random_range(2..6);
         let equations = vocabulary.equations.choose_multiple(&mut random, kinds).copied().collect();

@@ -115,6 +115,7 @@ pub fn fault_names() -> impl Iterator<Item = &'static str> {
 
 /// Runs one seed.
 pub fn run(seed: u64, options: &Options) -> Outcome {
+    loft_layout::Tuning::draw(seed);
     let mut world = world::World::new(seed, options);
     let violation = catch_unwind(AssertUnwindSafe(|| world.run().err())).unwrap_or_else(|panic| {
         let text =

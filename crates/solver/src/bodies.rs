@@ -7,7 +7,7 @@
 //! - Unless a body is `wild`, its base and offsets are within [`TAME`], so their sums are exact.
 //! - A text's value is an index, of which a sum means nothing. So a body of texts is always `wild`: it is never shifted,
 //!   and is in no convoy and on no page. Each of its nodes holds a real text at every moment.
-//! - A rigid constraint with [`LARGE_BODY`] nodes on each side is left *loose*: it links two bodies as any other
+//! - A rigid constraint with [`large_body`](crate::Tuning) nodes on each side is left *loose*: it links two bodies as any other
 //!   constraint does. A drag then costs one step for each of them, and a cut only the body that it falls in.
 
 use std::collections::VecDeque;
@@ -18,9 +18,6 @@ use crate::log::Log;
 use crate::pages::Pages;
 use crate::slab::NONE;
 use crate::{Attr, Slab, Solver};
-
-/// Debug builds use a low number, so that tests on small layouts have loose constraints.
-pub(crate) const LARGE_BODY: u32 = if cfg!(debug_assertions) { 5 } else { 512 };
 
 /// Three numbers of this magnitude add up to less than [`crate::MAX_RAW`].
 const TAME: u64 = 1 << 60;

@@ -18,10 +18,6 @@ use crate::walk::Nodes;
 /// A convoy that stands still is pruned once its ports have doubled and gained this many.
 const SPARE_PORTS: usize = 8;
 
-/// How many small bodies may have convoys: several for each of a few hundred people who are dragging.
-/// Debug builds use a low number, so that tests disband them.
-const MOST_DRAGGED: usize = if cfg!(debug_assertions) { 3 } else { 2_048 };
-
 /// Whether a body should have a convoy when it next moves.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Hauls {
@@ -78,8 +74,8 @@ impl Bodies {
 
     /// Disbands the convoys of the small bodies that began to haul longest ago, if there are too many.
     #[inline]
-    pub fn forget_old_drags(&mut self) {
-        while self.dragged.len() > MOST_DRAGGED
+    pub fn forget_old_drags(&mut self, most_dragged: usize) {
+        while self.dragged.len() > most_dragged
             && let Some(body) = self.dragged.pop_front()
         {
             if self.slab[body].hauls == Hauls::ForNow {

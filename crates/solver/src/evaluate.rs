@@ -7,10 +7,6 @@ use crate::slab::NONE;
 use crate::walk::Reach;
 use crate::{Attr, Solver};
 
-/// A body has a convoy for good from the time that it is larger than this, or has followers and moves in a solve that is.
-/// Debug builds use a low number, so that tests on small layouts are full of convoys.
-const CONVOY_FROM: usize = if cfg!(debug_assertions) { 3 } else { 64 };
-
 impl Solver {
     /// Updates a body, and returns how many values that changed.
     pub(crate) fn evaluate(&mut self, handle: u32, agenda: &mut Agenda) -> usize {
@@ -59,7 +55,7 @@ impl Solver {
     /// instead, so that it can have a convoy.
     pub(crate) fn after_passive_change(&mut self, attr: Attr, before: i64) {
         self.bodies.log.changed(attr);
-        if self.graph.constraints_at(attr).nth(CONVOY_FROM).is_some() {
+        if self.graph.constraints_at(attr).nth(self.graph.tuning.convoy_from).is_some() {
             let node = self.enlist(attr, before);
             self.bodies.mark_dirty(self.graph.nodes[node].body);
         } else {
@@ -82,7 +78,7 @@ impl Solver {
     fn translate(&mut self, handle: u32, base: i64, agenda: &mut Agenda) -> usize {
         let body = &mut self.bodies.slab[handle];
         let size = body.size as usize;
-        if size > CONVOY_FROM {
+        if size > self.graph.tuning.convoy_from {
             body.hauls = Hauls::Always;
         }
         self.gather_convoy(handle, agenda);
@@ -92,7 +88,7 @@ impl Solver {
             Some(_) => self.bodies.log.reshaped(handle),
         }
         let riders = self.list_ports(handle, agenda);
-        let is_large = agenda.upset.len().max(agenda.evaluations) > CONVOY_FROM;
+        let is_large = agenda.upset.len().max(agenda.evaluations) > self.graph.tuning.convoy_from;
         let wanted = if is_large { Hauls::Always } else { Hauls::ForNow };
         if self.bodies.slab[handle].hauls < wanted && self.could_haul(handle, agenda.upset.iter().copied()) {
             self.bodies.slab[handle].hauls = wanted;

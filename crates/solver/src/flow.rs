@@ -3,7 +3,6 @@
 use rustc_hash::FxHashSet;
 
 use crate::bodies::towards_root;
-use crate::parts::PART_EDGES;
 use crate::slab::NONE;
 use crate::{Attr, Con, Rank, Solver};
 
@@ -29,8 +28,9 @@ impl Solver {
         let (graph, mut sources, mut stack) = (&self.graph, Vec::new(), vec![node]);
         while let Some(node) = stack.pop() {
             let body = &self.bodies.slab[graph.nodes[node].body];
-            let junction =
-                (body.size < PART_EDGES.into()).then(|| self.groups.parts.inflow(graph, node)).flatten();
+            let junction = (body.size < graph.tuning.part_edges.into())
+                .then(|| self.groups.parts.inflow(graph, node))
+                .flatten();
             let step = if junction.is_some() { node } else { body.entry };
             if self.is_locked_node(node) || !visited.insert(graph.nodes[step].attr()) {
                 continue;

@@ -14,7 +14,7 @@ use crate::cells::Attributes;
 use crate::pile::{HANDLE, Pile};
 use crate::runs::Runs;
 use crate::slab::NONE;
-use crate::{Attr, Priority, Slab, Stamp, Stamps};
+use crate::{Attr, Priority, Slab, Stamp, Stamps, Tuning};
 
 /// The node, group, part and body that stand for every passive attribute.
 ///
@@ -123,6 +123,7 @@ pub(crate) struct Graph {
     pub constraints: Pile<Constraint>,
     /// The term before each of some terms: see `lists`.
     pub previous: FxHashMap<u32, u32>,
+    pub tuning: Tuning,
     stamps: Stamps,
     wide_gaps: FxHashMap<u32, i64>,
     later_locks: FxHashMap<u32, u8>,
@@ -133,7 +134,8 @@ impl Default for Graph {
         let (attributes, mut nodes, terms, constraints, previous, stamps, wide_gaps, later_locks) =
             Default::default();
         Slab::insert(&mut nodes, Node::new(Attr(0), 0, NONE));
-        Self { attributes, nodes, terms, constraints, previous, stamps, wide_gaps, later_locks }
+        let tuning = Tuning::current();
+        Self { attributes, nodes, terms, constraints, previous, tuning, stamps, wide_gaps, later_locks }
     }
 }
 

@@ -75,6 +75,7 @@ mod strings;
 mod text_bytes;
 mod together;
 mod tree;
+mod tuning;
 mod turn;
 mod walk;
 #[cfg(test)]
@@ -95,6 +96,7 @@ pub use relation::{Relation, Step, run_exactly};
 pub use slab::{NONE, Slab};
 pub use stamps::{MAX_STAMPS, Stamp, Stamps};
 pub use strings::{Arena, Texts, neighbourly_hash};
+pub use tuning::Tuning;
 
 /// Attributes, constraints and their solution.
 ///

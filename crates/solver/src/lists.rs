@@ -8,11 +8,7 @@
 
 use crate::Attr;
 use crate::graph::{Graph, ONLY_READS};
-use crate::parts::PART_EDGES;
 use crate::slab::NONE;
-
-/// Debug builds use a low number, so that tests go both ways.
-const LONGEST_SEARCH: usize = if cfg!(debug_assertions) { 2 } else { 32 };
 
 /// Where a list starts.
 #[derive(Clone, Copy)]
@@ -79,7 +75,7 @@ impl Graph {
             self.terms[term].target |= ONLY_READS;
             if matches!(head, Head::Node(_)) && !self.only_reads_from(first) {
                 // A node with more is a junction, whose list no walk reads.
-                let ahead = self.list_from(first).take(2 * usize::from(PART_EDGES));
+                let ahead = self.list_from(first).take(2 * usize::from(self.tuning.part_edges));
                 let last = ahead
                     .take_while(|&it| self.is_adjustable(it))
                     .find(|&it| self.only_reads_from(self.terms[it].next));
@@ -126,7 +122,8 @@ impl Graph {
         if let Some(previous) = self.previous.remove(&term) {
             return previous;
         }
-        if let Some(near) = self.list_from(first).take(LONGEST_SEARCH).find(|&it| self.terms[it].next == term)
+        if let Some(near) =
+            self.list_from(first).take(self.tuning.longest_search).find(|&it| self.terms[it].next == term)
         {
             return near;
         }

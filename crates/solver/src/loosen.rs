@@ -12,19 +12,16 @@ use crate::graph::PASSIVE;
 use crate::propagate::Agenda;
 use crate::slab::NONE;
 
-/// A body is loosened by the second large ripple that strains it within about so many solves. A single change, such
-/// as a typed width, leaves it rigid.
-const LATELY_SOLVES: u64 = if cfg!(debug_assertions) { 8 } else { 4_096 };
-
 /// The bodies that large ripples have strained lately, each with the solve in which the first did.
 #[derive(Clone, Default)]
 pub(crate) struct Strains(FxHashMap<u32, u64>);
 
 impl Strains {
     #[inline]
-    pub fn age(&mut self, solves: u64) {
-        if solves.is_multiple_of(LATELY_SOLVES) {
-            self.0.retain(|_, first| solves - *first < LATELY_SOLVES);
+    pub fn age(&mut self, solves: u64, lately_log2: u8) {
+        let lately = 1 << lately_log2;
+        if solves.is_multiple_of(lately) {
+            self.0.retain(|_, first| solves - *first < lately);
             self.0.shrink_to_fit();
         }
     }

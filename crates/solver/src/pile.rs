@@ -5,8 +5,7 @@
 
 use std::ops::{Index, IndexMut};
 
-/// An array of fewer bytes is simply moved. Debug builds use a low number, so that tests have annexes.
-const ANNEX_FROM_BYTES: usize = if cfg!(debug_assertions) { 256 } else { 2 << 20 };
+use crate::Tuning;
 
 /// The bits of a handle, which leave three for flags. No item has the handle with all of them set.
 pub(crate) const HANDLE: u32 = u32::MAX >> 3;
@@ -71,7 +70,7 @@ impl<T> Pile<T> {
     #[cold]
     fn push_beyond(&mut self, item: T) {
         let quarter = self.main.len() / 4;
-        if size_of_val(&self.main[..]) < ANNEX_FROM_BYTES || self.annex.len() >= quarter {
+        if size_of_val(&self.main[..]) < Tuning::current().annex_from_bytes || self.annex.len() >= quarter {
             self.reserve(quarter + 16);
             return self.main.push(item);
         }

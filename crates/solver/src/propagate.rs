@@ -89,7 +89,7 @@ impl Solver {
         self.work_through(&mut agenda);
 
         self.prepare_rebuilt(&mut agenda);
-        self.bodies.forget_old_drags();
+        self.bodies.forget_old_drags(self.graph.tuning.most_dragged);
         self.admit_ripple(changes, &mut agenda);
         self.work_through(&mut agenda);
         self.free_empty_pages();

@@ -3,15 +3,12 @@
 //! A body always has some entry. Wherever that may be wrong, the part that knows the right one is touched.
 
 use crate::Solver;
-use crate::bodies::{Body, LARGE_BODY, reroot};
+use crate::bodies::{Body, reroot};
 use crate::convoys::Hauls;
 use crate::graph::PASSIVE;
 use crate::slab::NONE;
 use crate::tree::Tree;
 use crate::walk::Reach;
-
-/// So many nodes get their convoys and pages as soon as their bodies are built.
-pub(crate) const LARGE_GROUP: usize = 8 * LARGE_BODY as usize;
 
 impl Solver {
     #[inline]
@@ -29,7 +26,7 @@ impl Solver {
         let size = |solver: &Self, node| solver.bodies.slab[solver.graph.nodes[node].body].size;
         nodes.sort_by_key(|&node| size(self, node));
         let ([small, large], sizes) = (nodes, nodes.map(|node| size(self, node)));
-        if sizes[0] >= LARGE_BODY {
+        if sizes[0] >= self.graph.tuning.large_body {
             return;
         }
         nodes.into_iter().for_each(|node| self.leave_convoy(node));
@@ -49,7 +46,7 @@ impl Solver {
         self.bodies.mark_dirty(handle);
         self.patch_convoy(handle, moved);
         let total = sizes[0] + sizes[1];
-        if total >= 2 * LARGE_BODY && total.ilog2() > sizes[1].ilog2() {
+        if total >= 2 * self.graph.tuning.large_body && total.ilog2() > sizes[1].ilog2() {
             self.bodies.overgrown.push(large);
         }
     }
@@ -101,7 +98,9 @@ impl Solver {
     pub(crate) fn divide_overgrown(&mut self) {
         while let Some(node) = self.bodies.overgrown.pop() {
             let is_live = self.graph.nodes[node].part != PASSIVE;
-            if is_live && self.bodies.slab[self.graph.nodes[node].body].size >= 2 * LARGE_BODY {
+            if is_live
+                && self.bodies.slab[self.graph.nodes[node].body].size >= 2 * self.graph.tuning.large_body
+            {
                 self.divide_body(self.graph.nodes[node].body);
             }
         }
@@ -135,7 +134,7 @@ impl Solver {
     pub(crate) fn choose_rigid(&mut self, tree: &mut Tree) {
         for branch in tree.branches.iter().rev() {
             let below = tree.members.get(branch.below.start).map_or(0, |member| member.hung + 1);
-            let rigid = below < LARGE_BODY && self.could_be_rigid(branch.constraint);
+            let rigid = below < self.graph.tuning.large_body && self.could_be_rigid(branch.constraint);
             self.graph.constraints[branch.constraint].set_rigid(rigid);
             tree.members[branch.above].hung += if rigid { below } else { 0 };
         }
@@ -155,7 +154,7 @@ impl Solver {
                 members[branch.below.clone()].iter().for_each(|member| self.start_body(member.node));
             }
         }
-        if members.len() >= LARGE_GROUP {
+        if members.len() >= self.graph.tuning.large_group() {
             let nodes = members.iter().map(|member| &self.graph.nodes[member.node]);
             self.bodies.rebuilt.extend(nodes.filter(|node| node.up == NONE).map(|node| node.body));
         }

@@ -1,15 +1,17 @@
 //! How many nodes structure and planning walk over: a few parts for a change, however large its group.
 
-use crate::parts::PART_EDGES;
 use crate::tree::WALKED;
 use crate::{Attr, Con, Keep, Naming, Priority, Rank, Relation, Solver};
 
 const LENGTH: usize = 5_000;
-const FEW_PARTS: usize = 8 * PART_EDGES as usize;
 /// Rigid, mirrored, and with a third adjustable term.
 const LINKS: [&[i64]; 3] = [&[1, -1], &[1, 1], &[1, -1, -1]];
 
 type Change<'a> = &'a dyn Fn(&mut Chain);
+
+fn few_parts() -> usize {
+    8 * usize::from(crate::Tuning::current().part_edges)
+}
 
 fn at(time: u64) -> Priority {
     Priority::new(time, 1, 0)
@@ -107,7 +109,7 @@ fn each_change_in_a_long_group_walks_a_few_parts() {
         ];
         for (name, change) in changes {
             let walked = chain.walked(change);
-            assert!(walked < FEW_PARTS, "{name} walks {walked} nodes with {coefficients:?}");
+            assert!(walked < few_parts(), "{name} walks {walked} nodes with {coefficients:?}");
             chain.solver.self_check().unwrap();
         }
     }
@@ -119,7 +121,7 @@ fn a_batch_walks_a_group_a_bounded_number_of_times() {
         let mut chain = Chain::new(coefficients);
         chain.fight();
         let fought = chain.walked(|chain| (0..10_000).for_each(|turn| chain.write(turn % 2 * LENGTH)));
-        assert!(fought < FEW_PARTS, "{fought} nodes");
+        assert!(fought < few_parts(), "{fought} nodes");
         let scattered = chain.walked(|chain| (0..50_000).for_each(|turn| chain.write(turn * 7_919 % LENGTH)));
         assert!(scattered < 6 * LENGTH * coefficients.len(), "{scattered} nodes");
         chain.solver.self_check().unwrap();
@@ -135,7 +137,7 @@ fn removing_a_run_from_its_far_end_walks_a_few_parts_for_each_link() {
         chain.solver.solve();
         while let Some(link) = chain.links.pop() {
             let walked = chain.walked(|chain| chain.remove_in_place(link));
-            assert!(walked < FEW_PARTS, "{walked} nodes");
+            assert!(walked < few_parts(), "{walked} nodes");
         }
         chain.solver.self_check().unwrap();
     }

@@ -26,6 +26,7 @@ struct Run {
 impl Run {
     fn new(seed: u64, variety: u32, extremes: bool) -> Self {
         eprintln!("seed {seed}");
+        loft_solver::Tuning::draw(seed);
         let (solver, attrs, active) = Default::default();
         let random = ChaCha8Rng::seed_from_u64(seed);
         Self {

@@ -3,7 +3,9 @@
 //!
 //! Some of the structures are large enough to cross the thresholds of a build without debug assertions.
 
-use loft_solver::{Attr, Con, ERROR, Fraction, Keep, MAX_LENGTH, Priority, Rank, Relation, Solver, Step};
+use loft_solver::{
+    Attr, Con, ERROR, Fraction, Keep, MAX_LENGTH, Priority, Rank, Relation, Solver, Step, Tuning,
+};
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
 
@@ -211,8 +213,9 @@ impl Web {
 #[test]
 fn every_frame_of_a_ripple_leaves_the_reference_solution() {
     let seeds = std::env::var("LOFT_SEEDS").map_or(600, |seeds| seeds.parse().unwrap());
-    let large_every = if cfg!(debug_assertions) { 100 } else { 10 };
     for seed in 0..seeds {
+        Tuning::draw(seed);
+        let large_every = if Tuning::current() == Tuning::SMALL { 100 } else { 10 };
         let mut web = Web::new(seed, if seed % large_every == 0 { 2_500 } else { 6 + seed as usize % 80 });
         let last = web.places[web.places.len() - 1];
         let grips = [web.places[0], web.places[0], last, web.place(), web.data[0], web.data[1]];

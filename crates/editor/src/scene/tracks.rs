@@ -3,7 +3,7 @@
 //! A coordinate whose mover has a track is stored as its distance from that track's position. So the next move
 //! changes one number here, as it does in the solver, and widens the chunks that the track lists.
 
-use loft_layout::{Layout, MAX_LENGTH, Mover};
+use loft_layout::{Layout, MAX_LENGTH, Mover, Tuning};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
@@ -11,10 +11,6 @@ use smallvec::SmallVec;
 pub type Track = u16;
 /// By track, how far it has gone in all, shifted up by the bits of a track's number. It wraps.
 pub type Positions = [i64];
-
-/// Tracks are only a cache. All are forgotten when their numbers run out, or their lists have this many items.
-/// Debug builds use a low number, so that tests forget them.
-const MOST_LISTED: usize = if cfg!(debug_assertions) { 1 << 11 } else { 1 << 18 };
 
 /// What must be done when a track moves. An item stays in the list when it no longer needs to.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -57,7 +53,7 @@ impl Tracks {
     }
 
     pub fn is_full(&self) -> bool {
-        self.entries.len() > Track::MAX.into() || self.listed > MOST_LISTED
+        self.entries.len() > Track::MAX.into() || self.listed > Tuning::current().most_listed
     }
 
     /// Moves a mover's track, and returns by what length. `None` if it had none: then all that it moves must be read.

@@ -155,6 +155,7 @@ fn from_nothing(layout: &Layout, camera: Camera, was_crowded: bool) -> (Screen, 
 fn every_frame_equals_one_drawn_from_nothing() {
     let (mut repaired, mut symbols) = (0, 0);
     for seed in 0..std::env::var("LOFT_SEEDS").map_or(8, |seeds| seeds.parse().unwrap()) {
+        loft_layout::Tuning::draw(seed);
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let mut ana = plant(&mut random, seed % 2 == 1);
         let (mut ben, mut screen, mut view) =

@@ -62,6 +62,7 @@ fn arguments(random: &mut ChaCha8Rng, desk: &Desk) -> Json {
 #[test]
 fn no_sequence_of_calls_panics_or_parts_two_copies() {
     for seed in 0..150 {
+        loft_layout::Tuning::draw(seed);
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let mut ana = Desk::new(&RUN);
         let mut ben = ana.colleague();

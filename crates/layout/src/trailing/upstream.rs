@@ -11,13 +11,7 @@ use loft_solver::{Attr, Con, Solver};
 use rustc_hash::FxHashSet;
 
 use super::notes::Place;
-use crate::{Id, Layout};
-
-/// Debug builds use low numbers, so that tests on small layouts make and drop basins.
-const BASIN_FROM_ATTRIBUTES: usize = if cfg!(debug_assertions) { 3 } else { 256 };
-const MAX_BASINS: usize = if cfg!(debug_assertions) { 3 } else { 32 };
-/// Basins are dropped after this many definitions, before they have grown into one.
-const MAX_DEFINITIONS: usize = if cfg!(debug_assertions) { 50 } else { 20_000 };
+use crate::{Id, Layout, Tuning};
 
 #[derive(Clone, Default)]
 pub(super) struct Basins {
@@ -37,7 +31,7 @@ impl Basins {
     pub fn note_definition(&mut self, id: Id) {
         self.unchecked.push(id);
         self.definitions += 1;
-        if self.definitions > MAX_DEFINITIONS {
+        if self.definitions > Tuning::current().max_definitions {
             *self = Self::default();
         }
     }
@@ -56,10 +50,10 @@ impl Basins {
             reached.extend(basin.filter(|basin| !reached.contains(basin)));
             basin.is_none() && attrs.insert(attr)
         });
-        if attrs.len() >= BASIN_FROM_ATTRIBUTES {
+        if attrs.len() >= Tuning::current().basin_from_attributes {
             let mut basin: FixedBitSet = attrs.drain().map(Attr::index).collect();
             reached.iter().for_each(|&other| basin.union_with(&self.basins[other]));
-            self.basins.drain(..self.basins.len().saturating_sub(MAX_BASINS - 1));
+            self.basins.drain(..self.basins.len().saturating_sub(Tuning::current().max_basins - 1));
             reached = vec![self.basins.len()];
             self.basins.push(basin);
         }

@@ -243,6 +243,7 @@ impl Run {
 
 /// Plays a run to its end, and checks that all copies agree. Also returns how many edits were overdue.
 fn converge(seed: u64, with_forgeries: bool) -> (Run, u64) {
+    loft_layout::Tuning::draw(seed);
     let random = ChaCha8Rng::seed_from_u64(seed);
     let copies = vec![Copy::default(); 4];
     let total_bytes = [u64::MAX, u64::MAX, 1_500, 300, 0][seed as usize % 5];

@@ -2,31 +2,18 @@
 
 use super::page::{Page, Seat};
 use super::{PAGE_SLOTS, seats};
-use crate::Solver;
 use crate::propagate::Agenda;
 use crate::slab::NONE;
-
-/// A solve is a large ripple if it upsets this many constraints, and [`SPREAD`] more for each change that led to it.
-/// Debug builds use low numbers, so that tests are full of pages.
-const RIPPLE_FROM: usize = if cfg!(debug_assertions) { 2 } else { 128 };
-const SPREAD: usize = if cfg!(debug_assertions) { 1 } else { 16 };
-
-/// Debug builds leave most seats empty, so that small tests have many pages.
-const FILLED_SEATS: usize = if cfg!(debug_assertions) { 5 } else { PAGE_SLOTS as usize };
-
-/// A page that has not run for so many solves gives its memory back: at least 20 minutes at 3,000 edits a second.
-const MOST_IDLE_SOLVES: u64 = if cfg!(debug_assertions) { 40 } else { 1 << 22 };
-
-/// One page is looked at in so many solves.
-const SOLVES_TO_A_LOOK: u64 = if cfg!(debug_assertions) { 1 } else { 256 };
+use crate::{Solver, Tuning};
 
 impl Solver {
     /// Puts the bodies that a solve has evaluated on pages, if it was a large ripple from so many changes.
     #[inline]
     pub(crate) fn admit_ripple(&mut self, changes: usize, agenda: &mut Agenda) {
-        if agenda.upsets >= RIPPLE_FROM + SPREAD * changes {
+        let Tuning { ripple_from, spread, .. } = self.graph.tuning;
+        if agenda.upsets >= ripple_from + spread * changes {
             // Loosened bodies belong among the others, so unless they are few, all wait for the next ripple.
-            if SPREAD * self.loosen_strained(agenda) <= agenda.evaluated.len() {
+            if spread * self.loosen_strained(agenda) <= agenda.evaluated.len() {
                 self.admit(std::mem::take(&mut agenda.evaluated), agenda);
             }
         }
@@ -60,9 +47,9 @@ impl Solver {
         self.bodies.slab[body].anchor = NONE;
         self.gather_last_convoy(body, agenda);
         let pages = &mut self.bodies.pages;
-        if *handle == 0 || pages.slab[*handle].seats.len() == FILLED_SEATS {
+        if *handle == 0 || pages.slab[*handle].seats.len() == self.graph.tuning.filled_seats {
             (pages.made, pages.count) = (pages.made + 1, pages.count + 1);
-            *handle = pages.slab.insert(Page::new(pages.made, FILLED_SEATS));
+            *handle = pages.slab.insert(Page::new(pages.made, self.graph.tuning.filled_seats));
             pages.slots.resize((pages.slab.slots() * PAGE_SLOTS) as usize, 0);
             pages.is_scheduled.resize(pages.slab.slots() as usize, false);
         }
@@ -92,12 +79,13 @@ impl Solver {
     pub(crate) fn age_pages(&mut self) {
         let pages = &mut self.bodies.pages;
         pages.solves += 1;
-        self.strains.age(pages.solves);
-        if pages.solves.is_multiple_of(SOLVES_TO_A_LOOK) {
-            let handle = (pages.solves / SOLVES_TO_A_LOOK % u64::from(pages.slab.slots())) as u32;
+        let Tuning { lately_solves_log2, solves_to_a_look_log2, most_idle_solves, .. } = self.graph.tuning;
+        self.strains.age(pages.solves, lately_solves_log2);
+        if pages.solves.is_multiple_of(1 << solves_to_a_look_log2) {
+            let handle = ((pages.solves >> solves_to_a_look_log2) % u64::from(pages.slab.slots())) as u32;
             let page = &pages.slab[handle];
             let is_sparse = 4 * (page.occupied.count_ones() as usize) < page.seats.len();
-            if is_sparse || pages.solves - page.runs.0 > MOST_IDLE_SOLVES {
+            if is_sparse || pages.solves - page.runs.0 > most_idle_solves {
                 self.dissolve(handle);
             }
         }

@@ -25,7 +25,7 @@ use page::Page;
 pub(crate) use run::Turn;
 
 /// Slots are numbered by page, and then by seat. Page 0 has slot 0, which stays 0, and the scratch slots.
-const PAGE_SLOTS: u32 = u64::BITS;
+pub(crate) const PAGE_SLOTS: u32 = u64::BITS;
 
 #[derive(Clone)]
 pub(crate) struct Pages {

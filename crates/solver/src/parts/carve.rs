@@ -1,13 +1,13 @@
 //! Carving a part that is too large into several.
 
-use super::{PART_EDGES, Parts};
+use super::Parts;
 use crate::graph::Graph;
 use crate::slab::NONE;
 use crate::tree::Tree;
 
-/// A junction counts as so many edges. A part with many ends is walked far more often than one along a path, whose
+/// So many junctions count as all the edges of a part. One with many ends is walked far more often than one along a path, whose
 /// bypass lasts, so it should be smaller.
-const JUNCTION_EDGES: u32 = PART_EDGES as u32 / 8;
+const JUNCTIONS_TO_A_PART: u32 = 8;
 
 impl Parts {
     /// Carves a touched part that holds `node`.
@@ -27,7 +27,7 @@ impl Parts {
 
     /// Carves a whole group if it is too large, and takes its claims and its plan from a tree that has them.
     pub fn carve_planned(&mut self, graph: &mut Graph, tree: &mut Tree) {
-        if tree.members.len() <= usize::from(PART_EDGES) + 1 {
+        if tree.members.len() <= usize::from(graph.tuning.part_edges) + 1 {
             return;
         }
         let root = tree.members[0].node;
@@ -68,8 +68,9 @@ impl Parts {
             let hung: u32 = tree.members[branch.below.clone()].iter().map(|member| member.hung + 1).sum();
             let above = &mut tree.members[branch.above];
             above.hung += hung;
-            if index == 0 || above.hung >= u32::from(PART_EDGES / 2) {
-                (above.hung, parts[index]) = (JUNCTION_EDGES, self.add_vertex(group, None));
+            if index == 0 || above.hung >= u32::from(graph.tuning.part_edges / 2) {
+                (above.hung, parts[index]) =
+                    (u32::from(graph.tuning.part_edges) / JUNCTIONS_TO_A_PART, self.add_vertex(group, None));
                 if index > 0 && self.junction_at(graph, above.node).is_none() {
                     graph.nodes[above.node].part = self.add_vertex(group, Some(graph.wish(above.node)));
                 }

@@ -1,6 +1,6 @@
 //! Parts: large groups in pieces, so that nothing about their structure or plan need visit every node.
 //!
-//! - A *part* is a connected set of constraints with about [`PART_EDGES`] edges at most. An *edge* is an adjustable term
+//! - A *part* is a connected set of constraints with about [`part_edges`](crate::Tuning) edges at most. An *edge* is an adjustable term
 //!   other than a follower.
 //! - A node that several parts share is a *junction*, where each of them has an *end*. Any other belongs to its part.
 //! - Parts and junctions are the vertices of a far smaller tree, whose links are the ends.
@@ -25,10 +25,6 @@ use crate::{Priority, Slab};
 use messages::Bypass;
 pub(crate) use messages::Link;
 pub(crate) use trail::Trail;
-
-/// A part with more edges is carved into parts of about half as many.
-/// Debug builds use a low number, so that tests on small layouts are full of junctions.
-pub(crate) const PART_EDGES: u16 = if cfg!(debug_assertions) { 5 } else { 128 };
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Kind {

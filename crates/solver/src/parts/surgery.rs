@@ -1,6 +1,6 @@
 //! Joining and cutting groups, one adjustable term at a time. That costs one part, and the vertices of the smaller side.
 
-use super::{Kind, PART_EDGES, Part, Parts};
+use super::{Kind, Part, Parts};
 use crate::graph::Graph;
 use crate::slab::NONE;
 
@@ -17,7 +17,7 @@ impl Parts {
         }
         end.into_iter().for_each(|end| self.ends[end].constraints.push(constraint));
         graph.attach_term(constraint);
-        if self.slab[part].edges > PART_EDGES {
+        if self.slab[part].edges > graph.tuning.part_edges {
             self.carve_again(graph, part, node);
         }
     }

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use super::{PART_EDGES, Parts};
+use super::Parts;
 use crate::graph::Graph;
 use crate::slab::NONE;
 use crate::tree::Tree;
@@ -32,7 +32,7 @@ impl Trail {
         let (length, newest) = match piece.filter(|it| it.ends.len() == 2 && it.ends.iter().all(is_end)) {
             Some(piece) if piece.length > 0 => (piece.length, piece.newest),
             // Thousands of long loops may be traced before the next solve sums it up.
-            Some(piece) if self.len() > PART_EDGES.into() => *piece.measured.get_or_init(|| {
+            Some(piece) if self.len() > graph.tuning.part_edges.into() => *piece.measured.get_or_init(|| {
                 parts.hang(graph, part, nodes[0], &mut self.tree);
                 let newest = self.tree.branches.iter().map(|branch| graph.priority(branch.constraint)).max();
                 (self.tree.length(), newest.expect("it has a constraint"))

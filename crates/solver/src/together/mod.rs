@@ -10,7 +10,6 @@ use crate::batches::{in_batches, try_in_batches};
 use crate::bodies::is_tame;
 use crate::graph::Graph;
 use crate::parts::Parts;
-use crate::reshape::LARGE_GROUP;
 use crate::slab::NONE;
 use crate::tree::{Member, Tree};
 use crate::{Attr, Con, Priority, RelationId, Solver};
@@ -80,7 +79,7 @@ impl Solver {
             }
             if next == order.len() || trains[next] {
                 let train = std::mem::replace(&mut first_body, self.bodies.slab.slots())..first_body;
-                if train.len() >= LARGE_GROUP {
+                if train.len() >= self.graph.tuning.large_group() {
                     self.bodies.rebuilt.extend(train);
                 }
             }

@@ -1,0 +1,137 @@
+//! The thresholds at which the solver, the layout and the editor change how they work. None changes a result.
+//!
+//! Small layouts cross few of those that ship, so tests also run with small ones. Each thread has a tuning. A solver,
+//! or anything else whose structure depends on it, keeps the one that it was made with.
+
+use std::cell::Cell;
+
+use crate::pages::PAGE_SLOTS;
+
+/// With this set to `small`, threads start with [`Tuning::SMALL`].
+const VARIABLE: &str = "LOFT_TUNING";
+
+thread_local!(static CURRENT: Cell<Tuning> = Cell::new(Tuning::initial()));
+
+/// A set of thresholds. Those that are divided by are given as powers of two.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Tuning {
+    /// A rigid constraint with this many nodes on each side is left loose.
+    pub(crate) large_body: u32,
+    /// A part with more edges is carved into parts of about half as many.
+    pub(crate) part_edges: u16,
+    /// A body has a convoy for good from the time that it is larger than this, or has followers and moves in a solve that is.
+    pub(crate) convoy_from: usize,
+    /// How many small bodies may have convoys: several for each of a few hundred people who are dragging.
+    pub(crate) most_dragged: usize,
+    /// A term that is further down its list has the list's predecessors noted.
+    pub(crate) longest_search: usize,
+    /// A body is loosened by the second large ripple that strains it within about so many solves. A single change, such
+    /// as a typed width, leaves it rigid.
+    pub(crate) lately_solves_log2: u8,
+    /// A solve is a large ripple if it upsets this many constraints, and `spread` more for each change that led to it.
+    pub(crate) ripple_from: usize,
+    pub(crate) spread: usize,
+    /// How many of a page's seats are used.
+    pub(crate) filled_seats: usize,
+    /// A page that has not run for so many solves gives its memory back: at least 20 minutes at 3,000 edits a second.
+    pub(crate) most_idle_solves: u64,
+    /// One page is looked at in so many solves.
+    pub(crate) solves_to_a_look_log2: u8,
+    /// A full array of fewer bytes is moved, and not given an annex.
+    pub(crate) annex_from_bytes: usize,
+    /// How many slots share an entry in the layout's index of identities.
+    pub block_slots_log2: u8,
+    /// A walk upstream that meets this many attributes is kept as a basin.
+    pub basin_from_attributes: usize,
+    /// How many basins are kept.
+    pub max_basins: usize,
+    /// Basins are dropped after this many definitions, before they have grown into one.
+    pub max_definitions: usize,
+    /// The editor forgets its tracks when their lists have this many items.
+    pub most_listed: usize,
+}
+
+impl Tuning {
+    /// The thresholds that users get.
+    pub const SHIPPED: Self = Self {
+        large_body: 512,
+        part_edges: 128,
+        convoy_from: 64,
+        most_dragged: 2_048,
+        longest_search: 32,
+        lately_solves_log2: 12,
+        ripple_from: 128,
+        spread: 16,
+        filled_seats: PAGE_SLOTS as usize,
+        most_idle_solves: 1 << 22,
+        solves_to_a_look_log2: 8,
+        annex_from_bytes: 2 << 20,
+        block_slots_log2: 5,
+        basin_from_attributes: 256,
+        max_basins: 32,
+        max_definitions: 20_000,
+        most_listed: 1 << 18,
+    };
+
+    /// Thresholds that a layout of a few shapes crosses.
+    pub const SMALL: Self = Self {
+        large_body: 5,
+        part_edges: 5,
+        convoy_from: 3,
+        most_dragged: 3,
+        longest_search: 2,
+        lately_solves_log2: 3,
+        ripple_from: 2,
+        spread: 1,
+        filled_seats: 5,
+        most_idle_solves: 40,
+        solves_to_a_look_log2: 0,
+        annex_from_bytes: 256,
+        block_slots_log2: 1,
+        basin_from_attributes: 3,
+        max_basins: 3,
+        max_definitions: 50,
+        most_listed: 1 << 11,
+    };
+
+    /// This thread's.
+    #[inline]
+    pub fn current() -> Self {
+        CURRENT.get()
+    }
+
+    /// Gives this thread the tuning of a test's seed. Half of all seeds get the one that threads start with, and half the
+    /// other. So a test that runs with and without `LOFT_TUNING=small` has each seed under both.
+    pub fn draw(seed: u64) {
+        // Tests tell kinds of seed apart by their low bits, so those must not decide.
+        let is_other = seed.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 63 == 1;
+        CURRENT.set(if (Self::initial() == Self::SMALL) == is_other { Self::SHIPPED } else { Self::SMALL });
+    }
+
+    fn initial() -> Self {
+        if std::env::var_os(VARIABLE).is_some_and(|it| it == "small") { Self::SMALL } else { Self::SHIPPED }
+    }
+
+    /// So many nodes get their convoys and pages as soon as their bodies are built.
+    pub(crate) fn large_group(&self) -> usize {
+        8 * self.large_body as usize
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Solver;
+
+    #[test]
+    fn every_kind_of_seed_draws_both_tunings_and_a_solver_keeps_its_own() {
+        for step in [1, 2, 3, 10, 100] {
+            let solvers = Vec::from_iter((0..40).map(|index| {
+                Tuning::draw(index * step);
+                Solver::default()
+            }));
+            let small = solvers.iter().filter(|it| it.graph.tuning == Tuning::SMALL).count();
+            assert!((14..=26).contains(&small), "{small} of every {step}th seed");
+        }
+    }
+}
