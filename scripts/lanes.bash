@@ -42,6 +42,7 @@ needs() {
 }
 
 # Lowers the priority of the rest of a lane, so that work that only computes does not starve tests that run in real time.
+# Servers do some work at niceness 10, so give way to that too.
 give_way() {
     renice --priority "$1" --pid $BASHPID >/dev/null
 }

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use futures_util::StreamExt;
 use futures_util::future::join_all;
+use futures_util::stream::FuturesUnordered;
 use loft_cluster::{ClusterFile, Node, Role};
 use loft_link::Connector;
 use loft_link::reqwest::RequestBuilder;
@@ -15,6 +17,8 @@ use crate::NodeStatus;
 use crate::digest::PATIENCE;
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
+/// When no server has answered, it may be this machine that stood still.
+const FIRST_ANSWER_TIMEOUT: Duration = Duration::from_secs(15);
 /// Descriptors for all else that the process has open.
 const SPARE_DESCRIPTORS: u64 = 256;
 
@@ -79,11 +83,19 @@ impl<'a> StatusClient<'a> {
     /// The newest roster that any of the file's servers knows.
     pub async fn roster(&self) -> Result<Roster> {
         let ask = async |node: &Node| {
-            let request = self.connector.at(&node.address).get("roster").timeout(ANSWER_TIMEOUT);
+            let request = self.connector.at(&node.address).get("roster").timeout(FIRST_ANSWER_TIMEOUT);
             answer_to::<Roster>(request).await.with_context(|| format!("{} at {}", node.name, node.address))
         };
-        let answers = join_all(self.cluster.servers().map(ask)).await.into_iter();
-        let newest = answers.max_by_key(|answer| answer.as_ref().ok().map(|roster| roster.version));
+        let mut asked = FuturesUnordered::from_iter(self.cluster.servers().map(ask));
+        let mut answers: Vec<_> =
+            asked.by_ref().take_until(tokio::time::sleep(ANSWER_TIMEOUT)).collect().await;
+        while answers.iter().all(Result::is_err)
+            && let Some(late) = asked.next().await
+        {
+            answers.push(late);
+        }
+        let newest =
+            answers.into_iter().max_by_key(|answer| answer.as_ref().ok().map(|roster| roster.version));
         newest.context("the cluster file lists no server")?.context("no server could answer")
     }
 

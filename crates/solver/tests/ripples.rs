@@ -1,7 +1,7 @@
 //! Long ripples through every kind of link and formula leave the reference solution, frame after frame, while the
 //! structure under them is cut, locked, resized, and dragged from other ends and out of range.
 //!
-//! Some of the structures are large enough to cross the thresholds of a build without debug assertions.
+//! Some of the structures are large enough to cross the thresholds that ship.
 
 use loft_solver::{
     Attr, Con, ERROR, Fraction, Keep, MAX_LENGTH, Priority, Rank, Relation, Solver, Step, Tuning,

@@ -348,3 +348,18 @@ fn a_new_program_that_would_not_work_is_noticed() {
     let said = restart_as(&format!("[ $1 = protocol ] && echo {}", loft_wire::VERSION));
     assert!(said.contains("a-1 has not started again"), "{said}");
 }
+
+#[test]
+fn a_change_outlasts_a_stall_of_every_server() {
+    use crate::harness::signal;
+    let cluster = Cluster::start(&["--sites", "1", "--servers", "1"]);
+    let (mut administrator, server) = (Administrator::of(&cluster.path()), cluster.pid("a-1"));
+    signal(server, rustix::process::Signal::STOP);
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            std::thread::sleep(std::time::Duration::from_secs(4));
+            signal(server, rustix::process::Signal::CONT);
+        });
+        assert!(administrator.run("cluster add-relay a=").contains("a-r1"));
+    });
+}
