@@ -255,6 +255,71 @@ paths:
                   verdicts: { type: array, items: { $ref: "#/components/schemas/Verdict" } }
         default: { $ref: "#/components/responses/Refused" }
 
+  /inbox:
+    get:
+      operationId: listInbox
+      summary: The caller's open entries, oldest work first. Here `after` waits as `sync` does
+      parameters:
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/sync"
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: One page.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [entries, next]
+                properties:
+                  entries: { type: array, items: { $ref: "#/components/schemas/InboxEntry" } }
+                  next: { $ref: "#/components/schemas/Next" }
+        default: { $ref: "#/components/responses/Refused" }
+
+  /inbox/dismiss:
+    post:
+      operationId: dismissEntries
+      summary: Draft the edit that closes some of the caller's entries. For editors
+      parameters:
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/sync"
+        - $ref: "#/components/parameters/timeout"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/Choice" }
+      responses:
+        "200":
+          description: The body for `POST /edits`. Nothing changes until then.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Draft" }
+        default: { $ref: "#/components/responses/Refused" }
+
+  /inbox/restore:
+    post:
+      operationId: restoreEntries
+      summary: Draft the edit that brings their work back, and closes them if it leaves nothing out. For editors
+      parameters:
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/sync"
+        - $ref: "#/components/parameters/timeout"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/Choice" }
+      responses:
+        "200":
+          description: The body for `POST /edits`. Nothing changes until then.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Draft" }
+        default: { $ref: "#/components/responses/Refused" }
+
   /export:
     get:
       operationId: exportLayout
@@ -738,12 +803,46 @@ components:
         more: { type: integer, description: "How many are responsible beyond the 64 in `with`." }
         message: { type: string }
 
+    EntryKey: { type: string, pattern: "^(work|name)~" }
+    Choice:
+      type: object
+      required: [entries]
+      additionalProperties: false
+      properties:
+        entries: { type: array, minItems: 1, items: { $ref: "#/components/schemas/EntryKey" } }
+    InboxEntry:
+      type: object
+      description: All that one person lost to one other on one shape, or one rejection or renaming.
+      required: [kind, entries]
+      properties:
+        kind: { enum: [overridden, overwrote, rejected, renamed] }
+        entries: { type: array, items: { $ref: "#/components/schemas/EntryKey" }, description: What to dismiss or restore. }
+        shape: { type: string, description: "The shape of the lost work, or the id that a renamed one was given." }
+        attrs: { type: array, items: { type: string } }
+        lost: { type: object, additionalProperties: { $ref: "#/components/schemas/Value" } }
+        deleted: { type: boolean }
+        constraints: { type: array, items: { type: string }, description: The equations and rules that went with the shape. }
+        writer: { type: [string, "null"], description: The other writer. }
+        sure: { type: boolean, description: False if the work was older than the reach and may have been sent twice. }
+        constraint: { type: string, description: The id that a rejected or renamed constraint was given. }
+        check: { type: string, description: The id that a renamed check was given. }
+        to: { type: string, description: The id that it shows. }
+        eq: { type: string }
+        reason: { type: string }
+        with: { $ref: "#/components/schemas/With" }
+        more: { type: integer }
+        message: { type: string }
+        restore: { oneOf: [{ $ref: "#/components/schemas/Edit" }, { type: "null" }], description: An edit that brings the work back. }
+        later: { type: array, items: { $ref: "#/components/schemas/Edit" }, description: Ties to other deleted shapes. }
+        left_out: { type: array, items: { type: string }, description: Why each part that is in neither would be refused. }
     Draft:
       type: object
       required: [draft]
       properties:
         event: { const: drafted }
         draft: { type: string, description: "Opaque, and at most 4 MiB." }
+        later: { type: array, items: { $ref: "#/components/schemas/Edit" }, description: "From `inbox/restore`: ties to shapes that are still deleted." }
+        left_out: { type: array, items: { type: string }, description: "From `inbox/restore`: why each part that it lacks would be refused." }
       additionalProperties: false
 
     Edit:
@@ -811,6 +910,14 @@ components:
           properties:
             op: { const: delete }
             shape: { $ref: "#/components/schemas/Name" }
+          additionalProperties: false
+        - title: Close
+          type: object
+          required: [op, entry, as]
+          properties:
+            op: { const: close }
+            entry: { $ref: "#/components/schemas/EntryKey" }
+            as: { enum: [loser, winner, restored] }
           additionalProperties: false
         - title: Batch
           type: object

@@ -6,17 +6,17 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::http::StatusCode;
 use loft_access::{Author, Role};
-use loft_formats::{Object, event};
+use loft_formats::{Object, ObjectWriter, event};
 
 use crate::call::{Answer, Call};
 use crate::draft::Seal;
 use crate::problem::Json;
 use crate::reads::catch_up;
-use crate::{Live, Problem};
+use crate::{Draft, Live, Problem};
 
 /// A longer edit could hold up other requests for longer than cloning the layout does, so it is worked out on a clone.
 const SHORT_EDIT_BYTES: usize = 16 << 10;
-const MAX_EDIT_BYTES: usize = 256 << 10;
+pub(crate) const MAX_EDIT_BYTES: usize = 256 << 10;
 const MAX_DRAFT_BYTES: usize = 4 << 20;
 /// Room for the rest of the answer that a draft came in.
 const ENVELOPE_BYTES: usize = 1 << 10;
@@ -38,11 +38,16 @@ pub async fn draft(
         Ok(live.draft_with(call.user.author, |_| Ok((request, ()))).await?.0)
     };
     let draft = call.in_time("the layout, which is busy", drafting).await?;
-    let sealed = seal.close(&draft);
+    drafted(&seal, &draft).map(Json)
+}
+
+/// The answer that hands out a draft.
+pub(crate) fn drafted(seal: &Seal, draft: &Draft) -> Result<ObjectWriter, Problem> {
+    let sealed = seal.close(draft);
     if sealed.len() > MAX_DRAFT_BYTES {
         return Err(Problem::too_large("the edit's draft", MAX_DRAFT_BYTES));
     }
-    Ok(Json(event::plain("drafted", None).field("draft", &sealed)))
+    Ok(event::plain("drafted", None).field("draft", &sealed))
 }
 
 pub async fn save(
@@ -84,6 +89,8 @@ fn draft_in(body: &str) -> Result<String, Problem> {
         )));
     }
     let sealed = object.require("draft", Object::take_str)?;
+    // One from `inbox/restore` has these too.
+    ["later", "left_out"].into_iter().for_each(|name| _ = object.take_raw(name));
     object.finish()?;
     Ok(sealed)
 }

@@ -9,6 +9,7 @@ mod draft;
 mod edits;
 mod files;
 mod host;
+mod inbox;
 mod live;
 mod oversight;
 mod previews;

@@ -14,8 +14,9 @@ use futures_util::future::try_join;
 use loft_access::User;
 use loft_exchange::{Incoming, Plan};
 use loft_layout::{Id, Layout, Op, Refusal, Rejection, Request, Standing, Verdict, Writer};
+use loft_record::{Inbox, OpenEntry};
 use loft_wire::{
-    Author, ErrorKind, Evidence, FeedItem, Forked, Proof, Sent, ToCopy, ToServer, Unpacker, Vector,
+    Author, ErrorKind, Evidence, FeedItem, Forked, Proof, Sent, ToCopy, ToServer, Unpacker, Vector, Whose,
 };
 use tokio::sync::{Mutex, oneshot};
 
@@ -103,7 +104,7 @@ impl Live {
     pub async fn draft_with<T: Send + 'static>(
         &self,
         author: Author,
-        plan: impl FnOnce(&Layout) -> Result<(Request, T), Problem> + Send + 'static,
+        plan: impl FnOnce(&mut Layout) -> Result<(Request, T), Problem> + Send + 'static,
     ) -> Result<(Draft, T), Problem> {
         self.visit_clone(move |layout, Moment { visible, time_us }| {
             let (request, notes) = plan(layout)?;
@@ -288,6 +289,36 @@ impl Live {
                 _ => {}
             }
         }
+    }
+
+    /// A user's open entries: all that this server has settled, or with `sync` all for what any site has saved by now.
+    pub(crate) async fn inbox(&self, user: Author, sync: bool) -> Result<Vec<OpenEntry>, Problem> {
+        let mut link = self.host.connect(None, Vector::default()).await?;
+        let (mut inbox, mut is_synced) = (Inbox::new(Whose::User(user)), !sync);
+        while !(is_synced && inbox.is_read()) {
+            match next(&mut *link).await? {
+                ToCopy::CaughtUp => {
+                    link.send(inbox.follow());
+                    sync.then(|| link.send(ToServer::Sync { id: 1 }));
+                }
+                ToCopy::Inbox { id, page } => {
+                    let taken = inbox.take(id, page).expect("this server encoded it");
+                    taken.into_iter().for_each(|(_, more)| link.send(more));
+                }
+                ToCopy::Synced { .. } => is_synced = true,
+                _ => {}
+            }
+        }
+        Ok(inbox.entries().cloned().collect())
+    }
+
+    /// Does work that tries edits out and takes them back: on the layout itself, or if it `is_long` on a clone.
+    pub(crate) async fn rehearsing<T: Send + 'static>(
+        &self,
+        is_long: bool,
+        work: impl FnOnce(&mut Layout) -> T + Send + 'static,
+    ) -> Result<T, Problem> {
+        if is_long { self.with_copy(work).await } else { self.visit(|layout, _| work(layout)).await }
     }
 
     pub(crate) async fn wait_until(

@@ -12,10 +12,10 @@ use crate::draft::EditId;
 use crate::problem::Json;
 use crate::{Live, Problem};
 
-const DEFAULT_PAGE_ITEMS: u64 = 1_000;
-const MAX_PAGE_ITEMS: u64 = 10_000;
+pub(crate) const DEFAULT_PAGE_ITEMS: u64 = 1_000;
+pub(crate) const MAX_PAGE_ITEMS: u64 = 10_000;
 /// A page ends with the item that takes it past this size.
-const PAGE_BYTES: usize = 4 << 20;
+pub(crate) const PAGE_BYTES: usize = 4 << 20;
 const MAX_PROBLEMS: u64 = 1_000_000;
 
 type Named = Result<Path<(String, String)>, PathRejection>;

@@ -19,7 +19,7 @@ use crate::terminal::{exit_status, print, printable, to_the_second};
 /// A server first solves the layout and reads its history. After that, it sends without a pause.
 const STALL: Duration = Duration::from_secs(300);
 
-/// Back up a running cluster's layout, history, releases and users to one file, or check such a file
+/// Back up a running cluster's layout, history, inboxes, releases and users to one file, or check such a file
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]

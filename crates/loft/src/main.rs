@@ -13,6 +13,7 @@ mod export;
 mod generate;
 mod history;
 mod import;
+mod inbox;
 mod init;
 mod load;
 mod logging;
@@ -77,6 +78,7 @@ enum Command {
     Import(import::Args),
     Export(export::Args),
     Problems(problems::Args),
+    Inbox(inbox::Args),
     Release(release::Args),
     History(history::Args),
     Backup(backup::Args),
@@ -111,6 +113,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Client(args) => client::run(args),
         Command::Export(args) => export::run(args),
         Command::Problems(args) => problems::run(args),
+        Command::Inbox(args) => inbox::run(args),
         Command::Release(args) => release::run(args),
         Command::History(args) => history::run(args),
         Command::Backup(args) => backup::run(args),

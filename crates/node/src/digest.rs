@@ -52,7 +52,7 @@ pub(crate) async fn inspect<T: Send + 'static>(
 
 fn ask(node: &Node, time_us: u64) -> oneshot::Receiver<SettledDigest> {
     let (reply, answer) = oneshot::channel();
-    let take = move |layout: &loft_layout::Layout, done: &loft_wire::Vector| {
+    let take = move |layout: &loft_layout::Layout, done: &loft_wire::Vector, _: &_| {
         if !reply.is_closed() {
             let ruling = done.rulings;
             let mut last = LAST.lock().expect("a panic ends the process");

@@ -109,6 +109,10 @@ impl Open {
         replaced
     }
 
+    pub fn writes(&self) -> impl Iterator<Item = (Id, Field, Priority)> {
+        self.writes.iter().map(|(shape, field, _, write)| (*shape, field.clone(), *write))
+    }
+
     pub fn named(&mut self, first: Priority, last: Priority) -> Vec<Closed> {
         let later = self.stored.entries.range((first, Key::Work(first))..).map(|(&(_, key), _)| key);
         let named = later.take_while(|key| key.priority() <= last).filter(|key| matches!(key, Key::Work(_)));

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use loft_layout::lost::{Entry, Grave, Row};
-use loft_layout::{Id, Layout, Library, Writer};
+use loft_layout::{Id, Layout, Library, Trailing, Writer};
 use serde::{Deserialize, Serialize};
 
 use crate::entries::{InboxRow, Lot};
@@ -52,6 +52,26 @@ impl Record {
     /// The names of its volumes.
     pub fn volumes(&self) -> impl Iterator<Item = &String> {
         self.topics.values().flat_map(|series| series.volumes())
+    }
+
+    /// Tells a trailing copy that has just been rebased what it must know to go on with this record.
+    pub fn brief(&self, trailing: &mut Trailing) {
+        trailing.resume_contests(self.open.writes());
+    }
+
+    /// The form in which a backup holds it.
+    pub fn encode(&self) -> Bytes {
+        encode(self)
+    }
+
+    /// Reads that form.
+    pub fn decode(bytes: &[u8]) -> Result<Self, Error> {
+        Ok(postcard::from_bytes(bytes)?)
+    }
+
+    /// The size of each of its [volumes](Self::volumes).
+    pub fn volume_sizes(&self) -> impl Iterator<Item = u64> {
+        self.topics.values().flat_map(|series| series.volume_sizes())
     }
 
     /// All inboxes as they are now.

@@ -69,8 +69,12 @@ impl Series {
         self.runs.iter().flat_map(|run| &run.volumes).map(|volume| &volume.name)
     }
 
+    pub fn volume_sizes(&self) -> impl Iterator<Item = u64> {
+        self.runs.iter().flat_map(|run| &run.volumes).map(|volume| volume.size_bytes)
+    }
+
     pub fn bound_bytes(&self) -> u64 {
-        self.runs.iter().flat_map(|run| &run.volumes).map(|volume| volume.size_bytes).sum()
+        self.volume_sizes().sum()
     }
 
     pub fn append(

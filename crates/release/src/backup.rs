@@ -3,7 +3,7 @@
 //! | part | holds |
 //! |---|---|
 //! | head | `LOFT BACKUP\n`, the format's version, the manifest's size, the [`Manifest`], and a hash of those |
-//! | body | the layout's checkpoint, each release's file and the history's files, at the sizes that the manifest gives |
+//! | body | the layout's checkpoint, each release's file, the history's files and the record's, at the sizes that the manifest gives |
 //! | end | a hash of all before it |
 //!
 //! The head's hash is checked before its version, so a flipped bit is never taken for a newer format. No size is
@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use crate::{AREA, Digest, Release};
 
 const MAGIC: &[u8; 12] = b"LOFT BACKUP\n";
-const VERSION: u32 = 3;
+const VERSION: u32 = 4;
 const PREFIX_BYTES: usize = MAGIC.len() + 8;
 const HASH_BYTES: u64 = 32;
 const MAX_MANIFEST_BYTES: u64 = 32 << 20;
@@ -56,6 +56,8 @@ pub struct Manifest {
     pub history: Vec<u64>,
     /// How many batches and rulings the history lacks.
     pub history_missing: u64,
+    /// The size of the record, and then of each of its volumes. Before format 4 there are none.
+    pub record: Vec<u64>,
 }
 
 impl Manifest {
@@ -160,12 +162,20 @@ impl Backup {
             (1..=VERSION).contains(&version),
             "it has backup format {version}, and this program reads formats up to {VERSION}"
         );
-        // Format 1 ends before the manifest's last two fields, which are empty.
-        let manifest = [&head[PREFIX_BYTES..], if version == 1 { &[0, 0] } else { &[] }].concat();
+        // Earlier formats end before the manifest's last fields, which are empty.
+        let lacked: &[u8] = match version {
+            1 => &[0; 3],
+            2 | 3 => &[0],
+            _ => &[],
+        };
+        let manifest = [&head[PREFIX_BYTES..], lacked].concat();
         let manifest: Manifest = postcard::from_bytes(&manifest).context("its head is unreadable")?;
 
-        let parts =
-            manifest.files.iter().map(|(_, size_bytes)| *size_bytes).chain(manifest.history.iter().copied());
+        let parts = manifest
+            .files
+            .iter()
+            .map(|(_, size_bytes)| *size_bytes)
+            .chain(manifest.history.iter().chain(&manifest.record).copied());
         let whole_bytes =
             parts.chain([manifest.layout_bytes, body_start]).fold(HASH_BYTES, u64::saturating_add);
         ensure!(size_bytes >= whole_bytes, "it is cut short: it has {size_bytes} of its {whole_bytes} bytes");
@@ -202,15 +212,26 @@ impl Backup {
 
     /// The history's files, read one at a time.
     pub fn history(&self) -> impl Iterator<Item = io::Result<Vec<u8>>> {
-        let parts = self.parts().skip(self.manifest.files.len());
+        let parts = self.parts().skip(self.manifest.files.len()).take(self.manifest.history.len());
+        parts.map(|(offset, size_bytes)| read_at(&self.file, offset, size_bytes))
+    }
+
+    /// The record and then its volumes, read one at a time.
+    pub fn record(&self) -> impl Iterator<Item = io::Result<Vec<u8>>> {
+        let parts = self.parts().skip(self.manifest.files.len() + self.manifest.history.len());
         parts.map(|(offset, size_bytes)| read_at(&self.file, offset, size_bytes))
     }
 
     /// The offset and size of each part after the layout.
     fn parts(&self) -> impl Iterator<Item = (u64, u64)> {
         let mut end = self.body_start + self.manifest.layout_bytes;
-        let sizes =
-            self.manifest.files.iter().map(|(_, size_bytes)| size_bytes).chain(&self.manifest.history);
+        let sizes = self
+            .manifest
+            .files
+            .iter()
+            .map(|(_, size_bytes)| size_bytes)
+            .chain(&self.manifest.history)
+            .chain(&self.manifest.record);
         sizes.map(move |&size_bytes| {
             end += size_bytes;
             (end - size_bytes, size_bytes)

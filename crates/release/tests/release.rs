@@ -170,9 +170,10 @@ fn backup_of(layout: &Layout) -> Vec<u8> {
         files: vec![(Digest([1; 32]), 3), (Digest([2; 32]), 2)],
         history: vec![4],
         history_missing: 0,
+        record: vec![1, 2],
     };
     let mut writer = backup::Writer::begin(&mut file, &manifest).unwrap();
-    [&checkpoint[..], b"one", b"to", b"past"].iter().for_each(|part| writer.put(part).unwrap());
+    [&checkpoint[..], b"one", b"to", b"past", b"r", b"vo"].iter().for_each(|part| writer.put(part).unwrap());
     writer.finish().unwrap();
     file
 }
@@ -209,9 +210,9 @@ fn every_flipped_byte_and_every_early_end_of_a_backup_is_refused_with_the_cause(
 
 #[test]
 fn a_backup_in_a_later_format_says_so() {
-    let head = [&b"LOFT BACKUP\n"[..], &4u32.to_le_bytes(), &0u32.to_le_bytes()].concat();
+    let head = [&b"LOFT BACKUP\n"[..], &5u32.to_le_bytes(), &0u32.to_le_bytes()].concat();
     let problem = opened(&[&head[..], blake3::hash(&head).as_bytes()].concat()).err().unwrap();
-    assert_eq!(problem, "it has backup format 4, and this program reads formats up to 3");
+    assert_eq!(problem, "it has backup format 5, and this program reads formats up to 4");
 }
 
 #[test]

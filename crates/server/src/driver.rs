@@ -85,6 +85,8 @@ pub enum Notice {
     EditEarly(u64),
     /// A ruling reported this many overdue edits.
     Overdue(u64),
+    /// For a `Sync`, the arbiter has cut up to this time, ahead of the marks. Only with [`Config::observe`](crate::Config::observe).
+    Hurried(u64),
     /// A ruling restarted settlement from the live layout.
     Rebased,
     /// An edit may have been sent in two forms, so the live layout will be audited.
@@ -170,6 +172,7 @@ impl fmt::Display for Notice {
                 write!(f, "an edit has come {} s too early, and waits: check the clocks", us / 1_000_000)
             }
             Notice::Overdue(count) => write!(f, "{count} edits missed their cut"),
+            Notice::Hurried(bound_us) => write!(f, "cut up to {bound_us} without waiting for the marks"),
             Notice::Rebased => write!(f, "settlement restarted from the live layout, as ordered"),
             Notice::VerdictsWait => {
                 write!(f, "verdicts wait for edits that may be one side of a fork: see `loft status`")

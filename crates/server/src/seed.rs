@@ -13,11 +13,12 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use loft_layout::{Layout, Trailing};
+use loft_layout::{Layout, Library, Trailing, Volume};
 use loft_record::Record;
 use loft_store::Store;
 use loft_wire::{StreamId, Vector};
 
+use crate::Stacks;
 use crate::context::Context;
 use crate::ledger::Ledger;
 use crate::message::{Message, PeerMessage, Standing};
@@ -69,11 +70,9 @@ impl Seed {
 
         let vector = ledger.vector.clone();
         let place = Place { epoch: EPOCH, done: vector.clone(), judged: vector.clone(), ..Place::default() };
-        let trailing = TrailingCheckpoint {
-            place,
-            trailing: Trailing::rebase(layout.clone()).checkpoint().into(),
-            record,
-        };
+        let mut trailing = Trailing::rebase(layout.clone());
+        record.brief(&mut trailing);
+        let trailing = TrailingCheckpoint { place, trailing: trailing.checkpoint().into(), record };
         let live = Checkpoint { ledger, layout: layout.checkpoint().into(), pending: Vec::new() };
         Ok(Self { vector, live: stored::encode(&live), trailing: stored::encode(&trailing) })
     }
@@ -83,7 +82,12 @@ impl Seed {
         &self.vector
     }
 
-    /// Writes it into a store that has just been created.
+    /// Writes one of its record's volumes into a store that has just been created.
+    pub fn plant_volume(store: &Store, contents: Vec<u8>) -> std::io::Result<()> {
+        Stacks(store.handle().clone()).write(&Volume::name_of(&contents), contents)
+    }
+
+    /// Writes the rest of it there.
     pub fn plant(&self, store: &Store) -> Result<(), loft_store::Error> {
         store.handle().write_blob(TRAILING_BLOB, &self.trailing)?;
         store.handle().write_blob(LIVE_BLOB, &self.live)

@@ -5,13 +5,15 @@ use std::hash::Hasher;
 
 use bytes::Bytes;
 use loft_copy::{Action, Config, Event as CopyEvent, Link, LocalCopy, Record, Store, Witness};
-use loft_layout::{Trace, Verdict};
+use loft_layout::{Edit, Trace, Verdict};
 use loft_wire::{Decoder, MAX_AHEAD_US, ToCopy, ToServer, Vector};
 
+use crate::checks::inbox::user_of;
 use crate::checks::{Check, Checked, convergence, durability, ensure, forks, order, sync};
 use crate::connections::{Callee, Caller, Direction};
 use crate::faults::Ambush;
 use crate::history::{Contents, Edits};
+use crate::inboxes::secret_for;
 use crate::queue::{MS, SECOND};
 use crate::world::{Event, World, note};
 
@@ -81,7 +83,9 @@ impl World<'_> {
         // Half of all copies cannot reach another site, and a few have no second connection.
         let far = far.filter(|_| seed.is_multiple_of(2)).map(Callee::Server);
         let nodes: Vec<Callee> = near.iter().copied().chain(far).collect();
-        let mut config = Config::new("main", "secret", nodes.len(), seed);
+        let earlier = folder.iter().flatten().flat_map(|record| &record.edits).next();
+        let user = earlier.map(|edit| user_of(Edit::heading(edit).expect("a journal decodes").0));
+        let mut config = Config::new("main", secret_for(seed, user), nodes.len(), seed);
         (config.far, config.has_second) = (nodes.len() - near.len(), seed % 7 > 0);
         config.relays = self.relays_at(site).len();
         config.journal = folder.is_some();

@@ -253,6 +253,7 @@ impl World<'_> {
             let trailing = process.workers[Lane::Trailing as usize].layout().expect("this lane has a layout");
             oracle::follows_trailing(server, trailing, &expected)?;
         }
-        forks::syncs_were_final(history, &expected, &mut self.tally)
+        forks::syncs_were_final(history, &expected, &mut self.tally)?;
+        self.check_inboxes(&expected)
     }
 }

@@ -88,6 +88,8 @@ pub struct History {
     pub withdrawn: Edits,
     /// For each `sync` that ended after a fork, its copy and the marks that it lacked.
     pub syncs_after_forks: Vec<(usize, Vec<String>)>,
+    /// The bounds of the cuts that a `sync` asked for, ahead of the marks.
+    pub hurried_us: BTreeSet<u64>,
     /// All that each site's servers have been seen to have on disk.
     pub held_at: BTreeMap<usize, Vector>,
     by_identity: BTreeMap<(u64, u64), Vec<usize>>,

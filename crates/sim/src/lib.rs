@@ -23,6 +23,7 @@ mod ending;
 mod faults;
 mod forker;
 mod history;
+mod inboxes;
 mod lasting;
 mod network;
 mod notices;

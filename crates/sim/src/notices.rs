@@ -48,6 +48,7 @@ impl World<'_> {
                 Notice::Rebased => {
                     ensure!(false, Check::Settlement, "nobody ordered it, and s{server} says: {notice}")
                 }
+                Notice::Hurried(bound_us) => _ = self.history.hurried_us.insert(*bound_us),
                 Notice::Roster(roster) => self.saw_roster(server, roster)?,
                 Notice::Dismissed => self.saw_dismissal(server)?,
                 Notice::Recovered(Condition::Damaged) => {
@@ -147,6 +148,7 @@ fn path(notice: &Notice) -> Option<&'static str> {
         Notice::Trimmed { forced: true } => "trimmed the log early for the disk budget",
         Notice::EditEarly(_) => "held an edit from the future",
         Notice::Overdue(_) => "reported overdue edits",
+        Notice::Hurried(_) => "cut at once for a sync",
         Notice::VerdictsWait => "held verdicts back while in doubt",
         Notice::Doubted => "doubted an edit",
         Notice::Audited { mended: false } => "passed an audit",

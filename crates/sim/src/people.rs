@@ -30,6 +30,7 @@ impl World<'_> {
                 let other = self.dice.pick(&ready);
                 self.edit_in_the_same_microsecond([copy, other])
             }
+            5 => self.dismiss(copy),
             _ => self.edit_at_random(copy),
         }
     }

@@ -152,6 +152,7 @@ fn server_config(dice: &mut Dice, sites: Vec<usize>) -> Config {
         retire_after_us: dice.pick(&[20 * MS, 300 * MS, SECOND, NEVER_US]),
         // Every clock may be years ahead, and authors must still hear each verdict.
         keep_rejections_us: u64::MAX,
+        keep_record_us: u64::MAX,
         keep_for_absent_us: dice.pick(&[300 * MS, 2 * SECOND, NEVER_US]),
         reuse_us: dice.pick(&[10 * MS, 500 * MS, 10 * SECOND]),
         digest_quiet_us: dice.pick(&[100 * MS, 5 * SECOND]),

@@ -42,6 +42,7 @@ fn parts() -> Input {
         files: vec![(state, file.len() as u64)],
         history: Vec::new(),
         history_missing: 0,
+        record: Vec::new(),
     };
     vec![postcard::to_stdvec(&manifest).unwrap(), checkpoint, file]
 }

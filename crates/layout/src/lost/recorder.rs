@@ -77,6 +77,13 @@ impl Recorder {
         self.lose(Entry { id: rejection.id, work: Work::Rejected { rejection, piece }, winner: None, sure });
     }
 
+    /// Notes that a write of an attribute is lost.
+    pub fn contest(&mut self, shape: Id, field: crate::Field, lost: Priority) {
+        let new = Contest { newest_lost: lost, told: None };
+        let held = self.contests.entry(shape).or_default().entry(field).or_insert(new);
+        *held = Contest { newest_lost: held.newest_lost.max(lost), ..new };
+    }
+
     fn lose(&mut self, entry: Entry) {
         self.rows.push(Row::Lost(entry.into()));
     }
@@ -213,9 +220,7 @@ impl Recorder {
             let (shape, field) = &write.place;
             let latest = layout.attr_of(*shape, field).map(|attr| layout.attribute_view(attr).written());
             if latest.is_some() {
-                let new = Contest { newest_lost: priority, told: None };
-                let held = self.contests.entry(*shape).or_default().entry(field.clone()).or_insert(new);
-                *held = Contest { newest_lost: held.newest_lost.max(priority), ..new };
+                self.contest(*shape, field.clone(), priority);
             }
             let later = write.later.into_iter().chain(latest.filter(|&it| it > priority));
             later.for_each(|later| cut.note_write(write.place.clone(), later));

@@ -121,6 +121,14 @@ impl Trailing {
         }
     }
 
+    /// After a rebase, takes the writes that an earlier copy found lost, so that a later write of each attribute gives a row.
+    pub fn resume_contests(&mut self, lost: impl Iterator<Item = (Id, crate::Field, Priority)>) {
+        if let Some(recorder) = self.watch.recorder() {
+            let alive = lost.filter(|(shape, ..)| self.layout.shape_with(*shape).is_some());
+            alive.for_each(|(shape, field, write)| recorder.contest(shape, field, write));
+        }
+    }
+
     /// The time up to which edits have been settled.
     pub fn bound(&self) -> u64 {
         self.progress.bound_us

@@ -15,6 +15,7 @@ mod files;
 mod floods;
 mod forks;
 mod harness;
+mod inbox;
 mod load;
 mod past;
 mod presence;

@@ -19,10 +19,11 @@ use loft_access::{Directory, Role};
 use loft_api::{Call, IMPORTS_KEY, Problem};
 use loft_cluster::ClusterFile;
 use loft_history::{History, Limits};
-use loft_layout::{Layout, Ruling};
+use loft_layout::{Layout, Library, Ruling};
+use loft_record::Record;
 use loft_release::backup::{Backup, Manifest, Writer};
 use loft_release::{AREA, Digest, Vault, utc};
-use loft_server::{Calendar, Lane, Seed, Server};
+use loft_server::{Calendar, Lane, Seed, Server, Stacks, Worker};
 use loft_store::{Folder, Store};
 use loft_wire::Vector;
 use tokio::sync::oneshot;
@@ -56,13 +57,14 @@ async fn backup(mut call: Call, State(node): State<Arc<Node>>) -> Result<Respons
     let settled = timeout(patience, settled_layout(&node, extent.clone())).await.ok().transpose()?;
     let (has_every_site, visible) = (is_synced && settled.is_some(), extent.0);
     // Read after the layout, the register names every user who has edited that.
-    let (mut layout, reached) = match settled {
-        Some((mut layout, reached)) => {
+    let (last_record, mut stacks) = last_record(&node).await?;
+    let (mut layout, reached, record) = match settled {
+        Some((mut layout, reached, record)) => {
             // The trailing copy keeps none, and a repeated import lists them.
             layout.take_rejections(live.read(Layout::all_rejections).await?);
-            (layout, reached)
+            (layout, reached, record)
         }
-        None => (live.with_copy(std::mem::take).await?, inspect(&node, Server::extent).await?.0),
+        None => (live.with_copy(std::mem::take).await?, inspect(&node, Server::extent).await?.0, last_record),
     };
     let (register, is_current) = releases::freshest(&node).await?;
     let time = utc(inspect(&node, Server::date_us).await?);
@@ -91,6 +93,7 @@ async fn backup(mut call: Call, State(node): State<Arc<Node>>) -> Result<Respons
         layout.apply_ruling(&Ruling { verdicts, ..Ruling::default() });
         layout.solve();
         let checkpoint = layout.checkpoint();
+        let encoded = record.encode();
         let manifest = Manifest {
             cluster,
             layout: name,
@@ -105,23 +108,41 @@ async fn backup(mut call: Call, State(node): State<Arc<Node>>) -> Result<Respons
             files,
             history: history.sizes(),
             history_missing: history.missing,
+            record: [encoded.len() as u64].into_iter().chain(record.volume_sizes()).collect(),
         };
         drop(layout);
         let mut writer = Writer::begin(output, &manifest)?;
         writer.put(&checkpoint)?;
         manifest.files.iter().try_for_each(|&(state, _)| writer.put(&stores.vault.read(state)?))?;
         history.files().try_for_each(|file| writer.put(&file?))?;
+        writer.put(&encoded)?;
+        record.volumes().try_for_each(|name| writer.put(&stacks.read(name)?))?;
         writer.finish()
     }))
 }
 
-/// A clone of the trailing copy, once that has settled every edit of an extent, and all that it has taken in by then.
-async fn settled_layout(node: &Node, extent: (Vector, u64)) -> Result<(Layout, Vector), Problem> {
+/// The record as of the last cut that the server has worked through, and its volumes.
+async fn last_record(node: &Node) -> Result<(Record, Stacks), Problem> {
+    if !inspect(node, Server::has_settled_layout).await? {
+        return Err(Problem::unavailable("the server has yet to copy the record from a peer"));
+    }
+    let (reply, answer) = oneshot::channel();
+    let clone =
+        |worker: &mut Worker, _| _ = reply.send(worker.record().map(|(it, stacks)| (it.clone(), stacks)));
+    node.send(Input::Visit(Lane::Trailing, Box::new(clone)));
+    answer.await.ok().flatten().ok_or_else(|| Problem::unavailable("the server has stopped"))
+}
+
+/// A clone of the trailing copy, once that has settled every edit of an extent, with all that it has taken in by then, and
+/// the record.
+async fn settled_layout(node: &Node, extent: (Vector, u64)) -> Result<(Layout, Vector, Record), Problem> {
     inspect_until(node, move |server| server.has_settled_layout() && server.has_cut(&extent)).await?;
     let rulings = inspect(node, |server| server.extent().0.rulings).await?;
     inspect_until(node, move |server| server.status().trailing_rulings >= rulings).await?;
     let (reply, answer) = oneshot::channel();
-    let clone = move |layout: &Layout, done: &Vector| _ = reply.send((layout.clone(), done.clone()));
+    let clone = move |layout: &Layout, done: &Vector, record: &Record| {
+        _ = reply.send((layout.clone(), done.clone(), record.clone()))
+    };
     node.send(Input::Visit(Lane::Trailing, Box::new(move |worker, _| worker.when_settled(0, clone))));
     answer.await.map_err(|_| Problem::unavailable("the server is busy"))
 }
@@ -141,8 +162,10 @@ impl Restore {
         // Each of the history's files stands for a batch, and what it lacked is still lacking.
         let Manifest { history, history_missing, register, .. } = &backup.manifest;
         let batches = (history.len() as u64).saturating_add(*history_missing).clamp(1, u32::MAX.into());
-        let seed = Seed::new(backup.id(), batches, &layout, Default::default(), register.iter().cloned())
-            .map_err(anyhow::Error::msg)?;
+        let record = backup.record().next().map(|it| anyhow::Ok(Record::decode(&it?)?)).transpose()?;
+        let seed =
+            Seed::new(backup.id(), batches, &layout, record.unwrap_or_default(), register.iter().cloned())
+                .map_err(anyhow::Error::msg)?;
         Ok(Self { backup, layout, seed })
     }
 
@@ -160,6 +183,7 @@ impl Restore {
                 "the backup is of this very cluster; make a new cluster file with `loft init`, and restore into that"
             );
             Store::create_with(Folder::lock(dir)?, &identity(cluster, name), |store| {
+                self.backup.record().skip(1).try_for_each(|volume| Seed::plant_volume(store, volume?))?;
                 self.seed.plant(store)?;
                 self.restore_history(&History::open(dir, Limits::within(u64::MAX))?)?;
                 let vault = Vault::open(dir)?;

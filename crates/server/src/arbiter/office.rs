@@ -21,6 +21,7 @@ use super::ageing::{Ageing, older_than};
 use super::chain::{Chain, Link, Tag};
 use super::docket::Docket;
 use super::marks::Marks;
+use crate::Notice;
 use crate::config::planted;
 use crate::context::Context;
 use crate::forks::{Sources, Span};
@@ -246,7 +247,12 @@ impl Office {
             corrections.clear();
         }
         let mut aged = None;
-        if self.rulings.register.has_rebase_order() && is_routine(&decision) {
+        // A rebase keeps this server's record, so the order waits for an arbiter whose record is the longest.
+        let is_ahead = |peer: usize| {
+            !cx.peers[peer].is_hung && cx.peers[peer].trailing_rulings > settlement.place().done.rulings
+        };
+        if self.rulings.register.has_rebase_order() && is_routine(&decision) && !cx.reachable().any(is_ahead)
+        {
             if !self.in_flight.is_empty() || self.docket.has_understudy() {
                 self.awaited_ruling = self.rulings.count;
                 return;
@@ -265,6 +271,11 @@ impl Office {
         {
             self.last_cut_us = cx.now_us();
             decision.cut = self.bound_us(cx, marks).map(|bound_us| self.cut(cx, bound_us, retention));
+            if let Some(cut) = decision.cut.filter(|cut| {
+                cx.config.observe && Some(cut.bound_us) > marks.bound_us() && self.hurried_us(cx).is_some()
+            }) {
+                cx.notice(Notice::Hurried(cut.bound_us));
+            }
             self.asked_us = None;
             decision.sealed = self.ended_streams(cx);
             // An understudy does not know who has been retired.

@@ -223,10 +223,14 @@ impl Worker {
         Some(settler.record())
     }
 
-    /// Shows `watcher` the trailing copy, and the rulings and batches that it has taken in, as soon as that is between
+    /// Shows `watcher` the trailing copy, the rulings and batches that it has taken in, and the record, as soon as that is between
     /// cuts and settled up to `time_us`. All servers that are asked before then show the same one. The watcher is
     /// dropped if this is another lane, or if many later ones are waiting.
-    pub fn when_settled(&mut self, time_us: u64, watcher: impl FnOnce(&Layout, &Vector) + Send + 'static) {
+    pub fn when_settled(
+        &mut self,
+        time_us: u64,
+        watcher: impl FnOnce(&Layout, &Vector, &Record) + Send + 'static,
+    ) {
         if let Some(Machine::Trailing(settler)) = &mut self.machine {
             settler.when_settled(time_us, Box::new(watcher));
         }

@@ -27,7 +27,7 @@ use crate::stored::{self, Outcome, Place, TRAILING_BLOB, TrailingCheckpoint};
 
 const MAX_WATCHERS: usize = 32;
 
-type Watcher = Box<dyn FnOnce(&Layout, &Vector) + Send>;
+type Watcher = Box<dyn FnOnce(&Layout, &Vector, &Record) + Send>;
 type KeyWatcher = Box<dyn FnMut(&str, &Layout, u64) + Send>;
 
 #[derive(Debug)]
@@ -189,7 +189,7 @@ impl Settler {
     fn show_watchers(&mut self) {
         let is_due = |(time_us, _): &mut _| self.cutting.is_none() && *time_us <= self.trailing.bound();
         for (_, watcher) in self.watchers.extract_if(.., is_due) {
-            watcher(self.trailing.layout(), &self.place.done);
+            watcher(self.trailing.layout(), &self.place.done, &self.record);
         }
     }
 
@@ -245,10 +245,15 @@ impl Settler {
         if lender.is_some() {
             self.record.clone_from(&loan.checkpoint.record);
             self.library.follow(&self.record);
+        } else {
+            self.record.brief(&mut self.trailing);
         }
         (self.recorded_us, self.stirred) = (self.trailing.bound(), None);
         self.export(results);
-        self.save(&self.checkpoint_of(loan.checkpoint.trailing.clone()), results)?;
+        match lender {
+            Some(_) => self.save(&loan.checkpoint, results)?,
+            None => self.checkpoint().map_or(Ok(()), |it| self.save(&it, results))?,
+        }
         Ok(lender)
     }
 
@@ -260,11 +265,11 @@ impl Settler {
     }
 
     fn checkpoint(&self) -> Option<TrailingCheckpoint> {
-        self.cutting.is_none().then(|| self.checkpoint_of(self.trailing.checkpoint().into()))
-    }
-
-    fn checkpoint_of(&self, trailing: Bytes) -> TrailingCheckpoint {
-        TrailingCheckpoint { place: self.place.clone(), trailing, record: self.record.clone() }
+        self.cutting.is_none().then(|| TrailingCheckpoint {
+            place: self.place.clone(),
+            trailing: self.trailing.checkpoint().into(),
+            record: self.record.clone(),
+        })
     }
 
     fn export(&mut self, results: &mut Vec<Finished>) {

@@ -5,6 +5,7 @@ pub mod clocks;
 pub mod convergence;
 pub mod durability;
 pub mod forks;
+pub mod inbox;
 pub mod oracle;
 pub mod order;
 pub mod recovery;
@@ -32,6 +33,8 @@ pub enum Check {
     Sync,
     /// The settled layout is that of the saved edits, taken one at a time in priority order.
     Settlement,
+    /// Every server has the same record, and each inbox is what the rule for lost work calls for.
+    Inbox,
     /// Once faults end, the cluster comes to rest with everything saved and settled.
     Liveness,
     /// What a server keeps does not grow with history.

@@ -89,11 +89,21 @@ pub fn last_resort_had_cause(history: &History) -> Checked {
     Ok(())
 }
 
-/// An overdue edit costs a replay, so none may be so without a cause.
+/// An overdue edit may cost a replay, so none may be so without a cause. In a calm run, the only one is a cut that a `sync`
+/// asked for while the edit was on its way.
 pub fn nothing_overdue(history: &History) -> Checked {
-    let overdue =
-        history.rulings.iter().find(|ruled| ruled.decision.overdue > 0).map(|ruled| ruled.decision.number);
-    ensure!(overdue.is_none(), Check::Settlement, "ruling {overdue:?} counts overdue edits in a calm run");
+    let bounds_us = history.rulings.iter().filter_map(|ruled| Some(ruled.decision.cut?.bound_us));
+    let was_hurried = |&edit: &usize| {
+        let passing_us = bounds_us.clone().find(|&bound_us| history.edits[edit].edit.time <= bound_us);
+        passing_us.is_some_and(|bound_us| history.hurried_us.contains(&bound_us))
+    };
+    let excused = missed_their_cut(history).ones().filter(was_hurried).count() as u64;
+    let counted: u64 = history.rulings.iter().map(|ruled| ruled.decision.overdue).sum();
+    ensure!(
+        counted <= excused,
+        Check::Settlement,
+        "{counted} edits were overdue in a calm run, not {excused}"
+    );
     Ok(())
 }
 

@@ -1,0 +1,165 @@
+//! Routes for the caller's inbox. Dismissing and restoring are edits, so those two give a draft, and change nothing.
+
+use std::collections::BTreeSet;
+
+use axum::Extension;
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::StatusCode;
+use loft_access::Role;
+use loft_formats::{Object, ObjectWriter};
+use loft_layout::lost::{Closing, Key};
+use loft_layout::{Id, Layout, Reason, Request, Restoration};
+use loft_record::{OpenEntry, Report, Side};
+use loft_wire::Author;
+
+use crate::call::{Answer, Call};
+use crate::draft::{EditId, Seal};
+use crate::edits::{MAX_EDIT_BYTES, drafted};
+use crate::problem::Json;
+use crate::reads::{DEFAULT_PAGE_ITEMS, MAX_PAGE_ITEMS, PAGE_BYTES};
+use crate::writers::new_writer;
+use crate::{Live, Problem};
+
+/// More entries than this could hold up other requests for longer than cloning the layout does.
+const FEW_ENTRIES: usize = 64;
+const BUSY: &str = "the layout, which is busy";
+
+/// Reads the caller's open entries. It takes the last of the query.
+async fn read(live: &Live, call: &mut Call) -> Result<Vec<OpenEntry>, Problem> {
+    // What an edit has lost or closed is known only once it is settled, which takes every site.
+    let after = call.take("after", "the `edit` of a `saved` answer", EditId::read)?;
+    let sync = call.take_flag("sync")? || after.is_some();
+    call.finish_query()?;
+    let awaited = match sync {
+        true => "every site to answer and for settlement. `sync=false` goes by what this server has",
+        false => "this server's settlement, which is behind",
+    };
+    call.in_time(awaited, live.inbox(call.user.author, sync)).await
+}
+
+/// Where a report is in the list. Edits between pages cannot make another be missed or repeated.
+fn place_of(report: &Report) -> (Id, Key, Side) {
+    (report.keys[0].priority(), report.keys[0], report.side)
+}
+
+const SIDES: [(Side, &str); 2] = [(Side::Loser, "-0"), (Side::Winner, "-1")];
+
+fn read_place(text: &str) -> Option<(Id, Key, Side)> {
+    let (side, key) =
+        SIDES.into_iter().find_map(|(side, suffix)| Some((side, text.strip_suffix(suffix)?)))?;
+    key.parse().ok().map(|key: Key| (key.priority(), key, side))
+}
+
+pub async fn list(State(live): State<Live>, mut call: Call) -> Answer {
+    let from = call.take("from", "the `next` of an earlier page", read_place)?;
+    let limit = call.take_number("limit", 1..=MAX_PAGE_ITEMS)?.unwrap_or(DEFAULT_PAGE_ITEMS) as usize;
+    let (entries, user) = (read(&live, &mut call).await?, call.user.author);
+    let page = live.rehearsing(entries.len() > FEW_ENTRIES, move |layout| {
+        let shown = entries.iter().filter(|it| it.shows(layout)).map(|it| (it, false));
+        let mut reports = Report::gather(shown, layout);
+        reports.retain(|report| Some(place_of(report)) >= from);
+        reports.sort_by_key(place_of);
+        let (mut page, mut size_bytes, mut next) = (Vec::new(), 0, None);
+        for report in reports {
+            if page.len() == limit || size_bytes > PAGE_BYTES {
+                next = Some(format!("{}{}", report.keys[0], SIDES[report.side as usize].1));
+                break;
+            }
+            let back = layout.restore(new_writer(user, layout), &report.pieces);
+            page.push(
+                report.write(ObjectWriter::default().field("kind", report.kind()), Some(&back)).finish(),
+            );
+            size_bytes += page[page.len() - 1].len();
+        }
+        ObjectWriter::default().raw("entries", &format!("[{}]", page.join(","))).field("next", &next)
+    });
+    call.in_time(BUSY, page).await.map(Json)
+}
+
+/// The caller's open entries that a request's body names.
+async fn chosen(live: &Live, call: &mut Call, body: Body) -> Result<Vec<OpenEntry>, Problem> {
+    call.user.require(Role::Editor)?;
+    let text = call.text(body, MAX_EDIT_BYTES).await?;
+    let mut object = Object::parse(&text)?;
+    let entries = object.require("entries", Object::take_strs)?;
+    object.finish()?;
+    let parse = |text: &String| {
+        text.parse().map_err(|_| Problem::malformed(format!("\"{text:.80}\" is not the key of an entry")))
+    };
+    let mut keys = entries.iter().map(parse).collect::<Result<BTreeSet<Key>, _>>()?;
+    if keys.is_empty() {
+        return Err(Problem::malformed("name at least one entry"));
+    }
+    let mut open = read(live, call).await?;
+    open.retain(|it| keys.contains(&it.entry.key()));
+    open.iter().for_each(|it| _ = keys.remove(&it.entry.key()));
+    let unknown = |key| format!("your inbox has no open entry {key}");
+    keys.first().map_or(Ok(open), |key| {
+        Err(Problem::new(StatusCode::NOT_FOUND, Reason::Unknown.as_str(), unknown(key)))
+    })
+}
+
+pub async fn dismiss(
+    State(live): State<Live>,
+    Extension(seal): Extension<Seal>,
+    mut call: Call,
+    body: Body,
+) -> Answer {
+    let entries = chosen(&live, &mut call, body).await?;
+    let close = |it: &OpenEntry| Request::Close { key: it.entry.key(), closing: it.side.dismissal() };
+    let request = Request::Batch(entries.iter().map(close).collect());
+    drafted(&seal, &call.in_time(BUSY, live.draft(call.user.author, request)).await?).map(Json)
+}
+
+pub async fn restore(
+    State(live): State<Live>,
+    Extension(seal): Extension<Seal>,
+    mut call: Call,
+    body: Body,
+) -> Answer {
+    let (entries, user) = (chosen(&live, &mut call, body).await?, call.user.author);
+    let drafting = async {
+        if entries.len() > FEW_ENTRIES {
+            return live.draft_with(user, move |layout| restoring(layout, user, entries)).await;
+        }
+        let (request, back) =
+            live.rehearsing(false, move |layout| restoring(layout, user, entries)).await??;
+        Ok((live.draft(user, request).await?, back))
+    };
+    let (draft, Restoration { later, left_out, .. }) = call.in_time(BUSY, drafting).await?;
+    let later = Vec::from_iter(later.iter().map(loft_formats::edit_json));
+    Ok(Json(
+        drafted(&seal, &draft)?.raw("later", &format!("[{}]", later.join(","))).field("left_out", &left_out),
+    ))
+}
+
+/// The edit that brings some entries' work back. It closes them unless it leaves something out.
+fn restoring(
+    layout: &mut Layout,
+    user: Author,
+    mut entries: Vec<OpenEntry>,
+) -> Result<(Request, Restoration), Problem> {
+    entries.dedup_by_key(|it| it.entry.key());
+    if let Some(renaming) = entries.iter().find(|it| it.entry.piece().is_none()) {
+        let key = renaming.entry.key();
+        return Err(Problem::malformed(format!("{key} is a renaming, which can only be dismissed")));
+    }
+    let mut buried = BTreeSet::new();
+    let graves =
+        entries.iter().filter_map(|it| it.grave.as_ref()).filter(|it| buried.insert(it.shape.identity()));
+    let own = entries.iter().filter_map(|it| it.entry.piece());
+    let pieces = Vec::from_iter(graves.flat_map(|grave| grave.pieces.clone()).chain(own));
+    let mut back = layout.restore(new_writer(user, layout), &pieces);
+    let mut requests = std::mem::take(&mut back.requests);
+    if back.later.is_empty() && back.left_out.is_empty() {
+        requests.extend(
+            entries.iter().map(|it| Request::Close { key: it.entry.key(), closing: Closing::Restored }),
+        );
+    } else if requests.is_empty() {
+        let cause = back.left_out.first().map_or("it names a shape that is deleted", String::as_str);
+        let message = format!("none of it can be brought back: {cause}");
+        return Err(Problem::new(StatusCode::CONFLICT, Reason::Conflict.as_str(), message));
+    }
+    Ok((Request::Batch(requests), back))
+}

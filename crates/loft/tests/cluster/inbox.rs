@@ -1,0 +1,132 @@
+//! Inboxes, in the HTTP API and in `loft inbox`.
+
+use std::path::PathBuf;
+
+use loft_cluster::ClusterFile;
+use serde_json::{Value, json};
+
+use crate::access::{add, run};
+use crate::harness::{Api, Cluster, failure_of, loft};
+
+struct User {
+    file: PathBuf,
+    api: Api,
+}
+
+impl User {
+    fn add(cluster: &Cluster, name: &str, role: &str, node: &str) -> Self {
+        let (file, _) = add(cluster, name, role);
+        Self { api: Api { file: ClusterFile::read(&file).unwrap(), ..Api::at(cluster, node) }, file }
+    }
+
+    fn entries(&self) -> Vec<Value> {
+        let listed: Value = serde_json::from_str(&run(&self.file, &["inbox", "--json"])).unwrap();
+        assert_eq!(Vec::from_iter(listed.as_object().unwrap().keys()), ["entries"]);
+        listed["entries"].as_array().unwrap().clone()
+    }
+
+    fn failure(&self, args: &[&str]) -> String {
+        failure_of(loft().args(args).arg("--cluster").arg(&self.file))
+    }
+}
+
+/// Each makes an edit without having seen the other's. The second's is later, or is so at one server.
+fn race(edits: [(&Api, Value); 2]) {
+    let drafts = edits.each_ref().map(|(api, edit)| api.post("drafts?sync=true&timeout_ms=60000", edit));
+    edits.iter().zip(drafts).for_each(|((api, _), draft)| _ = api.post("edits?timeout_ms=60000", &draft));
+}
+
+fn boxes(names: impl IntoIterator<Item = String>) -> Value {
+    let create = |name| json!({"op": "create", "shape": name, "kind": "box", "w": 100, "h": 100});
+    json!({"op": "batch", "edits": Vec::from_iter(names.into_iter().map(create))})
+}
+
+fn set(attribute: &str, value: u64) -> Value {
+    json!({"op": "set", "values": {attribute: value}})
+}
+
+fn key(entry: &Value) -> &str {
+    entry["entries"][0].as_str().unwrap()
+}
+
+fn only<const N: usize>(entries: &[Value], fields: [&str; N]) -> Value {
+    entries.iter().map(|entry| Value::from_iter(fields.map(|field| entry[field].clone()))).collect()
+}
+
+#[test]
+fn two_people_read_one_entry_at_any_site_and_nobody_else_can_read_or_close_it() {
+    let cluster = Cluster::start(&["--sites", "2", "--servers", "1"]);
+    let [ann, bob] = ["ann", "bob"].map(|name| User::add(&cluster, name, "editor", "a-1"));
+    let (eve, viewer) =
+        (User::add(&cluster, "eve", "editor", "b-1"), User::add(&cluster, "vic", "viewer", "b-1"));
+    ann.api.edit(boxes(["V1".into()]));
+    race([(&ann.api, set("V1.x", 10)), (&bob.api, set("V1.x", 20))]);
+
+    let (lost, won) = (ann.entries(), bob.entries());
+    assert_eq!(only(&lost, ["kind", "shape", "lost"]), json!([["overridden", "V1", {"V1.x": 10}]]));
+    assert_eq!(
+        only(&won, ["kind", "lost", "entries"]),
+        json!([["overwrote", {"V1.x": 10}, lost[0]["entries"]]])
+    );
+    let elsewhere = Api { file: ann.api.file.clone(), ..Api::at(&cluster, "b-1") };
+    assert_eq!(elsewhere.get("inbox?sync=true&timeout_ms=60000"), json!({"entries": lost, "next": null}));
+    assert!(run(&ann.file, &["inbox"]).contains("V1.x = 10"));
+
+    assert_eq!([eve.entries(), viewer.entries()], [[], []] as [[Value; 0]; 2]);
+    assert!(eve.failure(&["inbox", "--dismiss", key(&lost[0])]).contains("has no open entry"));
+    assert!(viewer.failure(&["inbox", "--dismiss", key(&lost[0])]).contains("editor"));
+    for closing in ["loser", "winner", "restored"] {
+        eve.api.edit(json!({"op": "close", "entry": key(&lost[0]), "as": closing}));
+    }
+    assert_eq!([ann.entries(), bob.entries()], [lost.clone(), won]);
+    for body in [json!({"entries": []}), json!({"entries": ["V1"]}), json!({"entry": key(&lost[0])})] {
+        assert_eq!(ann.api.expect(400, "inbox/dismiss", Some(&body))["reason"], "malformed");
+    }
+
+    // A value that shows again is left out, and is not closed by that.
+    eve.api.post("edits", &eve.api.post("drafts?sync=true&timeout_ms=60000", &set("V1.x", 10)));
+    assert_eq!(ann.entries().len(), 0);
+    eve.api.edit(set("V1.x", 30));
+    run(&bob.file, &["inbox", "--dismiss-all"]);
+    assert_eq!([ann.entries().len(), bob.entries().len()], [1, 0]);
+}
+
+#[test]
+fn lost_work_and_rejections_come_through_a_backup_and_can_be_restored_there() {
+    let one_server = ["--sites", "1", "--servers", "1"];
+    let cluster = Cluster::start(&one_server);
+    let api = Api::at(&cluster, "a-1");
+    let (ann, bob) =
+        (User::add(&cluster, "ann", "editor", "a-1"), User::add(&cluster, "bob", "editor", "a-1"));
+    api.edit(boxes(["A", "B", "C"].map(String::from)));
+    let define = |name, eq| json!({"op": "define", "constraint": name, "eq": eq});
+    race([(&bob.api, json!({"op": "delete", "shape": "C"})), (&ann.api, set("C.x", 7))]);
+    race([(&bob.api, define("first", "A.x = B.x")), (&ann.api, define("second", "A.x = B.x + 5"))]);
+    race([(&ann.api, set("A.y", 1)), (&bob.api, set("A.y", 2))]);
+    let expected =
+        json!([["overridden", true, null], ["rejected", null, "second"], ["overridden", false, null]]);
+    assert_eq!(only(&ann.entries(), ["kind", "deleted", "constraint"]), expected);
+    let first = ann.api.get("inbox?limit=2");
+    let rest = ann.api.get(&format!("inbox?from={}", first["next"].as_str().unwrap()));
+    assert_eq!(
+        [&first, &rest].map(|page| page["entries"].as_array().unwrap().clone()).concat(),
+        ann.entries()
+    );
+
+    let (backup, before) = (cluster.dir().join("main.loftbackup"), ann.entries());
+    run(&cluster.path(), &["backup", "create", backup.to_str().unwrap()]);
+    let restored = Cluster::start(&[&one_server[..], &["--restore", backup.to_str().unwrap()]].concat());
+    let file = restored.dir().join("ann.json");
+    run(&restored.path(), &["token", "create", "ann", "--out", file.to_str().unwrap()]);
+    let ann =
+        User { api: Api { file: ClusterFile::read(&file).unwrap(), ..Api::at(&restored, "a-1") }, file };
+    assert_eq!(ann.entries(), before);
+
+    assert!(ann.failure(&["inbox", "--restore", key(&before[1])]).contains("none of it can be brought back"));
+    ann.api.edit(json!({"op": "remove", "constraint": "first"}));
+    run(&ann.file, &["inbox", "--restore", key(&before[0]), key(&before[1])]);
+    assert_eq!(ann.api.get("values?attr=C.x&attr=C.w")["values"], json!({"C.x": 7, "C.w": 100}));
+    assert_eq!(ann.api.get("constraints/second")["holds"], true);
+    ann.api.edit(set("A.y", 3));
+    assert_eq!(ann.entries().len(), 0);
+}

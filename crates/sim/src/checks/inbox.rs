@@ -1,0 +1,161 @@
+//! Every server gives each user the inbox that the rule for lost work calls for.
+//!
+//! The rule is stated here over the whole set of saved edits and the layout at rest. It knows nothing of cuts, rows or volumes.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use loft_layout::lost::{Closing, Entry, Key, Work};
+use loft_layout::{Edit, Field, Id, Layout, Library, Op, Priority, Ref, Value, Writer, WrittenBy};
+use loft_record::{Inbox, OpenEntry, Record, Side};
+use loft_wire::{Author, Whose};
+
+use super::{Check, Checked, ensure};
+use crate::Tally;
+use crate::history::History;
+
+/// A page holds an entry or two.
+const PAGE_BYTES: usize = 200;
+
+pub fn user_of(writer: Writer) -> Author {
+    Author::of_writer(writer.get()).expect("a copy's writer has a user")
+}
+
+/// A user's open entries, as a server's record has them.
+pub fn read(record: &Record, library: &mut dyn Library, user: Author) -> Vec<OpenEntry> {
+    let (mut inbox, mut after) = (Inbox::new(Whose::User(user)), None);
+    while !inbox.is_read() {
+        let page = record.inboxes().page(0, inbox.whose(), after, PAGE_BYTES, library);
+        let page = page.expect("a server has every volume of its record");
+        after = Some(page.upto);
+        inbox.take(0, page).expect("a page decodes");
+    }
+    inbox.entries().cloned().collect()
+}
+
+/// `entries` are those of all users.
+pub fn follow_the_rule(
+    history: &History,
+    at_rest: &Layout,
+    entries: &[OpenEntry],
+    tally: &mut Tally,
+) -> Checked {
+    let edits = Vec::from_iter(history.saved.ones().map(|index| &history.edits[index].edit));
+    // Two sides of a fork can give their ops one priority, which then tells no piece of work from another.
+    let sole = Vec::from_iter(
+        history.saved.ones().filter(|&it| !history.clashes(it)).map(|it| history.edits[it].edit.span()),
+    );
+    let is_one_edits =
+        |key: &Key| !history.has_forked() || sole.iter().any(|span| span.contains(&key.priority()));
+    let shown =
+        Vec::from_iter(entries.iter().filter(|it| it.shows(at_rest) && is_one_edits(&it.entry.key())));
+    let keys = |side| BTreeSet::from_iter(shown.iter().filter(|it| it.side == side).map(|it| it.entry.key()));
+    let (losers, winners) = (keys(Side::Loser), keys(Side::Winner));
+    let is_dismissed = |key: Key, closing: Closing, user: Author| {
+        let mut own = edits.iter().filter(|edit| user_of(edit.writer) == user).flat_map(|edit| &edit.ops);
+        own.any(|op| matches!(*op, Op::Close { key: it, closing: how } if (it, how) == (key, closing)))
+    };
+    let lost = lost_work(&edits, at_rest);
+    let is_open =
+        |key: &Key| !is_dismissed(*key, Closing::DismissedByLoser, user_of(key.priority().writer()));
+    let due = BTreeSet::from_iter(lost.iter().copied().filter(is_one_edits).filter(is_open));
+    tally.check(if due.is_empty() {
+        "the inboxes were rightly empty"
+    } else {
+        "the inboxes followed the rule"
+    });
+    let untold = Vec::from_iter(due.difference(&losers));
+    ensure!(untold.is_empty(), Check::Inbox, "no inbox has {untold:?}");
+
+    for OpenEntry { side, entry, grave } in shown {
+        let (key, winner) = (entry.key(), entry.winner.filter(|it| it.writer() != entry.loser()));
+        let is_right = (lost.contains(&key) || came_after_its_successor(history, entry))
+            && (*side == Side::Winner || is_open(&key));
+        ensure!(is_right, Check::Inbox, "the {side:?} has {entry:?}, which is not lost or was dismissed");
+        let is_for_winner =
+            winner.is_some_and(|it| !is_dismissed(key, Closing::DismissedByWinner, user_of(it.writer())));
+        ensure!(
+            winners.contains(&key) == is_for_winner,
+            Check::Inbox,
+            "only one of two people has {entry:?}"
+        );
+        if let Some(grave) = grave {
+            tally.check("an entry had its shape's grave");
+            let mut deleters = edits.iter().filter(|edit| edit.priority() == grave.deletion.with_part(0));
+            let is_true = deleters.any(|edit| edit.ops.iter().any(|op| matches!(op, Op::Delete { .. })));
+            ensure!(is_true && entry.winner.is_some(), Check::Inbox, "{entry:?} has the grave {grave:?}");
+        }
+        let needs_grave = matches!(entry.work, Work::Tie { .. });
+        ensure!(grave.is_some() || !needs_grave, Check::Inbox, "{entry:?} has no grave");
+    }
+    Ok(())
+}
+
+/// Whether a write reached the servers only after its user's later ones of that attribute, all from other copies, were made.
+/// Servers keep no list of who once wrote what, so they may take it for the user's last.
+fn came_after_its_successor(history: &History, entry: &Entry) -> bool {
+    let Work::Write { shape, field: lost, .. } = &entry.work else { return false };
+    let saved = || history.saved.ones().map(|index| (&history.edits[index].edit, history.batched_us[&index]));
+    let Some((_, came_us)) = saved().find(|(edit, _)| edit.span().contains(&entry.id)) else { return false };
+    let is_later_write = |edit: &Edit, (id, op): (Id, &Op)| {
+        let is_there = |it: &Ref, field| (it.resolve(edit.priority()), field) == (shape.identity(), lost);
+        id > entry.id && matches!(op, Op::Write { shape, field, .. } if is_there(shape, field))
+    };
+    let user = user_of(entry.loser());
+    let own = saved().map(|(edit, _)| edit).filter(|edit| user_of(edit.writer) == user);
+    let later = Vec::from_iter(own.filter(|edit| edit.parts().any(|part| is_later_write(edit, part))));
+    let is_named = saved().flat_map(|(edit, _)| edit.named()).any(|run| run.contains(&entry.id));
+    user != Author::SECRET
+        && !is_named
+        && !later.is_empty()
+        && later.iter().all(|edit| edit.writer != entry.loser() && edit.time <= came_us)
+}
+
+/// The keys of all that is lost, dismissed or not.
+fn lost_work(edits: &[&Edit], at_rest: &Layout) -> BTreeSet<Key> {
+    let mut last_writes = BTreeMap::<_, (Priority, &Value, bool)>::new();
+    let (mut ties, mut removed, mut lost) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
+    for edit in edits {
+        let here = edit.priority();
+        // Whoever shares the cluster's secret is a person for each writer.
+        let person = (user_of(edit.writer), (user_of(edit.writer) == Author::SECRET).then_some(edit.writer));
+        for (id, op) in edit.parts() {
+            match op {
+                Op::Write { shape, field, value } if shape.resolve(here).with_part(0) != here => {
+                    let write = (id, value, edit.has_names());
+                    let last = last_writes.entry((person, shape.resolve(here), field)).or_insert(write);
+                    *last = if id > last.0 { write } else { *last };
+                }
+                Op::Define { .. } | Op::Check { .. } => _ = ties.insert(id),
+                Op::Remove { constraint: tie, .. } | Op::Uncheck { check: tie } => {
+                    _ = removed.insert(tie.resolve(here))
+                }
+                _ => {}
+            }
+        }
+    }
+    for ((_, shape, field), (id, value, is_watched)) in last_writes {
+        lost.extend((is_watched && !shows(at_rest, shape, field, value)).then_some(id));
+    }
+    let is_gone = |id: &Id| !at_rest.has_constraint(*id) && at_rest.check_with(*id).is_none();
+    lost.extend(ties.difference(&removed).copied().filter(is_gone));
+    lost.retain(|id| !edits.iter().flat_map(|edit| edit.named()).any(|run| run.contains(id)));
+    lost.into_iter().map(Key::Work).chain(renamed(edits, at_rest).map(Key::Name)).collect()
+}
+
+fn shows(layout: &Layout, shape: Id, field: &Field, value: &Value) -> bool {
+    let mut attributes = layout.shape_with(shape).into_iter().flat_map(|shape| shape.attributes());
+    attributes.any(|it| it.field() == field && it.value() == *value)
+}
+
+/// All that shows another id than its author gave it.
+fn renamed<'a>(edits: &'a [&Edit], layout: &'a Layout) -> impl Iterator<Item = Id> + 'a {
+    edits.iter().flat_map(|edit| edit.parts()).filter_map(|(id, op)| {
+        let (given, shown) = match op {
+            Op::Create { name, .. } => (name, layout.shape_with(id)?.name().into_owned()),
+            Op::Define { name, .. } => (name, layout.constraint_with(id)?.name().into_owned()),
+            Op::Check { name, .. } => (name, layout.check_with(id)?.name().into_owned()),
+            _ => return None,
+        };
+        (**given != shown).then_some(id)
+    })
+}

@@ -1,0 +1,64 @@
+//! Users and their inboxes: who works at a desk, dismissing entries, and reading every server's record at the end.
+
+use std::collections::BTreeSet;
+
+use loft_layout::{Layout, Request};
+use loft_record::OpenEntry;
+use loft_server::Lane;
+use loft_wire::{Author, Claims, Role};
+
+use crate::checks::{Check, Checked, ensure, inbox};
+use crate::world::World;
+
+const USERS: u64 = 3;
+
+/// A token of one of a few users, or the cluster's secret. A folder with edits stays with their user.
+pub fn secret_for(seed: u64, earlier: Option<Author>) -> String {
+    match earlier.unwrap_or(Author((seed / 7 % (USERS + 2)).saturating_sub(1) as u16)) {
+        Author::SECRET => "secret".into(),
+        author => {
+            format!("{}.signed", Claims { author, role: Role::Editor, generation: 0, expires_s: 0, id: 0 })
+        }
+    }
+}
+
+impl World<'_> {
+    fn inbox_at(&self, server: usize, user: Author) -> Option<Vec<OpenEntry>> {
+        let process = self.machines[server].process.as_ref()?;
+        let (record, mut stacks) = process.workers[Lane::Trailing as usize].record()?;
+        Some(inbox::read(record, &mut stacks, user))
+    }
+
+    /// Somebody dismisses an entry that their copy has heard of. It may be another user's, which must change nothing.
+    pub fn dismiss(&mut self, copy: usize) -> Checked {
+        let (server, user) =
+            (self.dice.index(self.machines.len()), Author(self.dice.within(0..=USERS) as u16));
+        if self.is_twin(copy) {
+            return Ok(());
+        }
+        let entries = self.inbox_at(server, user).unwrap_or_default();
+        let Some(it) = self.dice.choose(&entries) else { return Ok(()) };
+        self.tally.path("an entry was dismissed");
+        self.edit(copy, &Request::Close { key: it.entry.key(), closing: it.side.dismissal() })
+    }
+
+    pub fn check_inboxes(&mut self, at_rest: &Layout) -> Checked {
+        let users = BTreeSet::from_iter(self.history.edits.iter().map(|it| inbox::user_of(it.edit.writer)));
+        let (first, present) = (self.present()[0], self.present());
+        let record = |server: usize| {
+            let process = self.machines[server].process.as_ref().expect("at rest, every server runs");
+            process.workers[Lane::Trailing as usize].record().expect("this lane has it").0
+        };
+        let read =
+            |server| Vec::from_iter(users.iter().flat_map(|&user| self.inbox_at(server, user)).flatten());
+        let entries = read(first);
+        for server in present {
+            let is_same = record(server) == record(first) && read(server) == entries;
+            ensure!(is_same, Check::Inbox, "s{server} has another record than s{first}");
+        }
+        if record(first).volumes().next().is_some() {
+            self.tally.path("the record had volumes");
+        }
+        inbox::follow_the_rule(&self.history, at_rest, &entries, &mut self.tally)
+    }
+}
