@@ -171,23 +171,30 @@ scenario("Escape in a drag keeps what a colleague set meanwhile", { layout }, as
   await bob.has({ "A.x": 600, "A.y": 150 });
 });
 
-scenario("two undos of one deletion leave one shape", { layout: linked }, async ({ ann, bob, cluster }) => {
-  for (const tab of [ann, bob]) await tab.setOnline(false);
-  for (const tab of [ann, bob]) {
-    await tab.select("A");
-    await tab.press("Delete");
-    await tab.has({ "A.x": null });
-    await tab.undo();
-    await tab.has({ "A.x": 450 });
-  }
-  for (const tab of [ann, bob]) await tab.setOnline(true);
-  await Promise.any([ann, bob].map((tab) => tab.wasTold(/brought A back too/)));
-  for (const tab of [ann, bob]) await tab.sync();
-  assert.deepEqual(
-    (await (await cluster.native(2)).export()).map((line) => line.shape ?? line.eq),
-    ["B", "A", "B.x = A.right + 170"],
-  );
-});
+scenario(
+  "two undos of one deletion leave a double, which can be merged",
+  { layout: linked },
+  async ({ ann, bob, cluster }) => {
+    for (const tab of [ann, bob]) await tab.setOnline(false);
+    for (const tab of [ann, bob]) {
+      await tab.select("A");
+      await tab.press("Delete");
+      await tab.has({ "A.x": null });
+      await tab.undo();
+      await tab.has({ "A.x": 450 });
+    }
+    for (const tab of [ann, bob]) await tab.setOnline(true);
+    for (const tab of [ann, bob, ann]) await tab.sync();
+    await ann.click("problem-count");
+    await ann.click("problem-merge");
+    await ann.says("problem-count", /No problems/);
+    await ann.sync();
+    assert.deepEqual(
+      (await (await cluster.native(2)).export()).map((line) => line.shape ?? line.eq),
+      ["B", "A", "B.x = A.right + 170"],
+    );
+  },
+);
 
 scenario("so they do if both tabs are reloaded before they meet", { layout }, async (scene) => {
   const { ann, bob, cluster } = scene;
@@ -205,8 +212,11 @@ scenario("so they do if both tabs are reloaded before they meet", { layout }, as
     await tab.opened();
   }
   cluster.isolate();
-  await Promise.any([ann, bob].map((tab) => tab.wasTold(/brought A back too/)));
-  for (const tab of [ann, bob]) await tab.sync();
+  for (const tab of [ann, bob, ann]) await tab.sync();
+  await ann.click("problem-count");
+  await ann.click("problem-merge");
+  await ann.says("problem-count", /No problems/);
+  await ann.sync();
   const lines = await (await cluster.native(2)).export();
   assert.deepEqual(
     lines.map((line) => line.shape),

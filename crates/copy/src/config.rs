@@ -29,6 +29,8 @@ pub struct Config {
     pub send_unstored: bool,
     /// Whether to report each remote edit with [`Event::Applied`](crate::Event::Applied).
     pub report_applied: bool,
+    /// Whether to note what an editor's undo [needs to know](loft_layout::Overheard) of colleagues' edits.
+    pub has_undo: bool,
     /// A server that sends nothing for this long is left for another.
     pub silence_us: u64,
     /// So is one that takes this long to answer a hello or to save an edit.
@@ -72,6 +74,7 @@ impl Config {
             journal: false,
             send_unstored: false,
             report_applied: false,
+            has_undo: false,
             silence_us: 100_000,
             stall_us: 150_000,
             early_wait_us: loft_wire::EARLY_WAIT_US,

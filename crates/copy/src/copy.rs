@@ -29,6 +29,7 @@ pub struct LocalCopy {
     pub(crate) config: Config,
     pub(crate) random: ChaCha8Rng,
     pub(crate) layout: Layout,
+    pub(crate) overheard: loft_layout::Overheard,
     /// What the layout holds of the feed. Own edits that have not come back in it are extra.
     pub(crate) vector: Vector,
     /// What the layout, or a restored edit, rests on beyond `vector`.
@@ -99,6 +100,7 @@ impl LocalCopy {
         let outbox = Outbox::new(config.journal, edits);
         Ok(LocalCopy {
             layout: Layout::new(),
+            overheard: Default::default(),
             vector: Vector::default(),
             needs,
             ready: false,

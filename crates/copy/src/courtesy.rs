@@ -15,6 +15,21 @@ impl LocalCopy {
         self.layout.restoring(self.writer, loss)
     }
 
+    /// The edit that would [bring some work back](Layout::restore) now.
+    pub fn restore(&mut self, pieces: &[loft_layout::Piece]) -> loft_layout::Restoration {
+        self.layout.restore(self.writer, pieces)
+    }
+
+    /// The edit that would [merge some doubles](Layout::merge_doubles) now.
+    pub fn merge_doubles(&mut self, doubles: &[loft_layout::Handle]) -> loft_layout::Restoration {
+        self.layout.merge_doubles(self.writer, doubles)
+    }
+
+    /// What it has learnt from colleagues' edits, if it [has an undo](crate::Config::has_undo).
+    pub fn overheard(&self) -> &loft_layout::Overheard {
+        &self.overheard
+    }
+
     /// How many more definitions it would take now.
     pub fn room_for_definitions(&self) -> usize {
         let most = if self.cut_off || !self.online { self.config.max_pending_cut_off } else { usize::MAX };

@@ -194,6 +194,10 @@ impl LocalCopy {
         if let FeedItem::Patch { tally, .. } = item {
             return self.patch(now_us, item, tally);
         }
+        if self.config.has_undo {
+            let theirs = edits.iter().filter(|it| !self.own.writers().contains(&it.writer));
+            theirs.for_each(|edit| self.overheard.note(edit));
+        }
         let LocalCopy { layout, watch, vector, own, events, config, connection, has_retired, .. } = self;
         let mut saved = Vec::new();
         merge(layout, watch, vector, item, edits, |merged| match merged {

@@ -168,6 +168,9 @@ enum Op {
         neighbours: std::collections::BTreeMap<String, String>,
         same: Option<bool>,
     },
+    MergeDouble {
+        shape: String,
+    },
     Undo,
     Redo,
 }
@@ -267,6 +270,7 @@ impl Editor {
                 let neighbours = crate::named::Named::listed(neighbours);
                 json!(self.take_back(host, &text, &identity, &neighbours, same))
             }
+            Op::MergeDouble { shape } => json!(self.merge_doubles(host, &shape)),
             Op::Undo => json!(self.travel(host, Way::Undo)),
             Op::Redo => json!(self.travel(host, Way::Redo)),
         }

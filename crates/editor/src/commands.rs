@@ -82,7 +82,7 @@ impl Editor {
     pub(crate) fn set_value(&mut self, host: &mut impl Host, shape: &str, field: &str, typed: &str) -> bool {
         // The shape's id may have passed to another meanwhile.
         let shape = &match self.history.typing_on.take().filter(|(name, _)| name == shape) {
-            Some((_, id)) => match host.layout().shape_with(id) {
+            Some((_, id)) => match host.layout().shape_by(id) {
                 Some(shape) => shape.name().into_owned(),
                 None => {
                     self.history.end_typing();

@@ -1,6 +1,9 @@
 //! Whatever holds the layout that an editor works on.
 
-use loft_layout::{Edit, Layout, Refusal, Request, Sight, Watch, Writer};
+use loft_layout::lost::Provisional;
+use loft_layout::{
+    Author, Edit, Handle, Layout, Overheard, Piece, Refusal, Request, Restoration, Sight, Watch, Writer,
+};
 
 /// The owner of a layout.
 pub trait Host {
@@ -17,6 +20,15 @@ pub trait Host {
 
     /// What it knows of its own edits' fate.
     fn watch(&self) -> &Watch;
+
+    /// What it has learnt from the colleagues' edits that it has merged.
+    fn overheard(&self) -> &Overheard;
+
+    /// The edit that would [bring some work back](Layout::restore). It changes nothing.
+    fn restore(&mut self, pieces: &[Piece]) -> Restoration;
+
+    /// The edit that would [merge some doubles](Layout::merge_doubles). It changes nothing.
+    fn merge_doubles(&mut self, doubles: &[Handle]) -> Restoration;
 
     /// Says why an edit would be refused, if it would, and changes nothing.
     fn rehearse(&mut self, request: &Request) -> Result<(), Refusal> {
@@ -36,8 +48,11 @@ pub struct Solo {
     pub layout: Layout,
     /// The edits made so far, for the caller to take.
     pub edits: Vec<Edit>,
-    /// Apply others' edits through this, to find the losses.
-    pub watch: Watch,
+    /// Its watch on its own work.
+    pub lost: Provisional,
+    watch: Watch,
+    overheard: Overheard,
+    author: Author,
     /// Its clock.
     pub now_us: u64,
     /// What it gives as its [room for definitions](Host::room_for_definitions).
@@ -53,10 +68,20 @@ impl Solo {
             layout,
             edits,
             watch,
+            overheard: Overheard::default(),
+            lost: Provisional::default(),
+            author: Author::default(),
             now_us,
             room_for_definitions: usize::MAX,
             writer: Writer::from_random(seed),
         }
+    }
+
+    /// Applies a colleague's edit, and returns whether it was new. Solve next.
+    pub fn merge(&mut self, edit: &Edit) -> bool {
+        self.lost.note(edit);
+        self.overheard.note(edit);
+        self.layout.apply(edit)
     }
 }
 
@@ -66,13 +91,26 @@ impl Host for Solo {
     }
 
     fn edit_from(&mut self, request: &Request, sight: Option<&Sight>) -> Result<Writer, Refusal> {
-        let stamp = (self.writer, 0, self.now_us);
-        self.edits.push(self.watch.author(&mut self.layout, stamp, request, sight)?.edit);
+        let edit = self.author.edit(&mut self.layout, (self.writer, self.now_us), request, sight)?.edit;
+        self.lost.note_own(&self.layout, &edit);
+        self.edits.push(edit);
         Ok(self.writer)
     }
 
     fn watch(&self) -> &Watch {
         &self.watch
+    }
+
+    fn overheard(&self) -> &Overheard {
+        &self.overheard
+    }
+
+    fn restore(&mut self, pieces: &[Piece]) -> Restoration {
+        self.layout.restore(self.writer, pieces)
+    }
+
+    fn merge_doubles(&mut self, doubles: &[Handle]) -> Restoration {
+        self.layout.merge_doubles(self.writer, doubles)
     }
 
     fn foresee(&mut self, request: &Request, look: &mut dyn FnMut(&Layout)) -> Result<(), Refusal> {

@@ -12,8 +12,6 @@ const MOST_HELD: usize = 1_000;
 #[derive(Default, Deserialize)]
 #[serde(default)]
 struct Keepsake {
-    /// The edits that have brought shapes back.
-    revived: Vec<Id>,
     /// The losses that the watch has given out, and that have yet to be told.
     held: Vec<Loss>,
 }
@@ -23,14 +21,13 @@ impl Editor {
     pub fn keepsake(&self, watched: &str) -> String {
         let mut keepsake: serde_json::Value = serde_json::from_str(watched).expect("a keepsake is JSON");
         let held = &self.quarrel.held;
-        keepsake["revived"] = json!(self.revivals());
         keepsake["held"] = json!(held[held.len().saturating_sub(MOST_HELD)..]);
         keepsake.to_string()
     }
 
     /// Changes whenever its part of a keepsake is out of date, unless that of the watch is too, and when a drag ends.
     pub fn keepsake_mark(&self) -> (Option<Id>, [bool; 2]) {
-        (self.revivals().last().copied(), [self.quarrel.held.is_empty(), self.is_dragging()])
+        (None, [self.quarrel.held.is_empty(), self.is_dragging()])
     }
 
     /// Whether a drag is under way.
@@ -39,12 +36,9 @@ impl Editor {
     }
 
     /// Takes over from earlier copies of the same person.
-    pub fn inherit(&mut self, layout: &Layout, keepsakes: &[String]) {
-        let mut revived = Vec::new();
+    pub fn inherit(&mut self, _: &Layout, keepsakes: &[String]) {
         for keepsake in keepsakes.iter().filter_map(|text| serde_json::from_str::<Keepsake>(text).ok()) {
-            revived.extend(keepsake.revived);
             self.quarrel.held.extend(keepsake.held);
         }
-        self.add_revivals(layout, revived);
     }
 }

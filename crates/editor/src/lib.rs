@@ -42,7 +42,7 @@ mod search;
 mod selection;
 mod ties;
 
-use loft_layout::{Refusal, Request, Sight, Writer};
+use loft_layout::{Refusal, Request, Role, Sight, Writer};
 
 pub use call::Call;
 pub use geometry::Camera;
@@ -109,21 +109,23 @@ impl Editor {
 
     /// Makes an edit as part of the open step of the history.
     fn edit(&mut self, host: &mut impl Host, request: &Request) -> Result<(), Refusal> {
-        self.edit_from(host, request, self.history.sight().cloned())
+        self.edit_as(host, request, Role::Do, self.history.sight().cloned())
     }
 
-    fn edit_from(
+    fn edit_as(
         &mut self,
         host: &mut impl Host,
         request: &Request,
+        role: Role,
         sight: Option<Sight>,
     ) -> Result<(), Refusal> {
         let before = self.history.before(host.layout(), request, &self.writers);
-        let writer = host.edit_from(request, sight.as_ref())?;
+        let writer =
+            host.edit_from(&request.clone().in_gesture(self.history.gesture(role)), sight.as_ref())?;
         if !self.writers.contains(&writer) {
             self.writers.push(writer);
         }
-        self.history.record(before, host.layout(), &self.writers);
+        self.history.record(before, request, host.layout());
         self.trouble.await_verdicts(host.layout(), request);
         self.layout_changed(host.layout());
         Ok(())

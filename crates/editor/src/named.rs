@@ -2,33 +2,43 @@
 
 use std::collections::BTreeMap;
 
-use loft_layout::{Id, Layout, Loss, Request, attributes_in, identity_in};
+use loft_layout::{Handle, Id, Layout, Loss, Request, attributes_in, identity_in};
 
 use crate::{Editor, items};
 
 /// The shapes that some ids stood for.
 #[derive(Default)]
-pub struct Named(BTreeMap<String, Id>);
+pub struct Named(BTreeMap<String, Handle>);
 
 impl Named {
     /// Those in a request's definitions and checks.
     pub fn in_ties(layout: &Layout, request: &Request) -> Self {
         Self(
             tied_in(items(request))
-                .filter_map(|name| Some((name.clone(), layout.shape(&name)?.id())))
+                .filter_map(|name| Some((name.clone(), layout.shape(&name)?.handle())))
                 .collect(),
         )
     }
 
     /// A loss's [neighbours](Editor::neighbours).
     pub fn listed(neighbours: BTreeMap<String, String>) -> Self {
-        Self(neighbours.into_iter().filter_map(|(name, text)| Some((name, identity_of(&text)?))).collect())
+        Self(
+            neighbours
+                .into_iter()
+                .filter_map(|(name, text)| Some((name, Handle::first(identity_of(&text)?))))
+                .collect(),
+        )
     }
 
     /// A request with the ids that they show now. One that is gone gets an id that no other shape shows, unless it has
     /// been brought back.
     pub fn follow(&self, layout: &Layout, request: &Request) -> Request {
-        let mut followed = layout.following(items(request), |name| self.0.get(name).copied());
+        let name_now = |name: &str| match self.0.get(name).map(|&it| (it, layout.shape_by(it))) {
+            Some((_, Some(shape))) => shape.name().into(),
+            Some((gone, None)) if layout.shape(name).is_some() => gone.lasting_id(name),
+            _ => name.to_owned(),
+        };
+        let mut followed = Vec::from_iter(items(request).iter().map(|it| it.with_shapes(name_now)));
         if let Request::Batch(_) = request { Request::Batch(followed) } else { followed.remove(0) }
     }
 }

@@ -46,6 +46,7 @@ mod misfits;
 pub mod model;
 mod names;
 mod origins;
+mod overheard;
 mod patch;
 mod problems;
 mod records;
@@ -86,6 +87,7 @@ pub use loft_solver::{
 pub use losses::{Cause, Loss, Note, Noted, Refit, Sight, Watch};
 pub use names::Run;
 pub use origins::Handle;
+pub use overheard::Overheard;
 pub use patch::Base;
 pub use problems::{Problem, ProblemKind};
 pub use registry::{identity_in, parse_identity};

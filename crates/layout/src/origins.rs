@@ -5,6 +5,7 @@
 //! for it, and any other is a [double](crate::ProblemKind::Double).
 
 use std::collections::BTreeSet;
+use std::hash::{DefaultHasher, Hash, Hasher};
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -91,6 +92,15 @@ impl Layout {
     pub fn doubles(&self) -> impl Iterator<Item = ShapeView<'_>> {
         let later = self.shapes.lines.members.iter().filter_map(|&(_, shape)| self.shape_with(shape));
         later.filter(|it| it.double_of().is_some())
+    }
+
+    /// A hash of what a constraint says of which lines, so that it is the same for one that has been made again.
+    pub fn constraint_print(&self, id: Id) -> Option<u64> {
+        let (con, mut hasher) = (self.find_constraint(id)?, DefaultHasher::new());
+        let (relation, gap) = self.solver.equation(con);
+        (&self.forms.template(relation).text, gap).hash(&mut hasher);
+        self.shapes_of(con).for_each(|it| self.shapes.lines.origin_of(self.shapes.id(it)).hash(&mut hasher));
+        Some(hasher.finish())
     }
 
     pub(crate) fn double_problem(&self, shape: u32) -> Option<Problem> {

@@ -82,6 +82,18 @@ impl Host for Timed {
         self.copy.watch()
     }
 
+    fn overheard(&self) -> &loft_layout::Overheard {
+        self.copy.overheard()
+    }
+
+    fn restore(&mut self, pieces: &[loft_layout::Piece]) -> loft_layout::Restoration {
+        self.copy.restore(pieces)
+    }
+
+    fn merge_doubles(&mut self, doubles: &[loft_layout::Handle]) -> loft_layout::Restoration {
+        self.copy.merge_doubles(doubles)
+    }
+
     fn foresee(&mut self, request: &Request, look: &mut dyn FnMut(&Layout)) -> Result<(), Refusal> {
         self.copy.foresee(request, look)
     }
@@ -110,6 +122,7 @@ impl Session {
             relays,
             far,
             journal: true,
+            has_undo: true,
             send_unstored: true,
             silence_us: SILENCE_US,
             stall_us: STALL_US,

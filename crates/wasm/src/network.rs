@@ -92,8 +92,7 @@ impl Session {
             self.editor.layout_changed(self.copy.layout());
             events.push(json!({"type": "changed"}));
         }
-        let doubles = self.editor.remove_doubles(&mut self.copy);
-        let remarks = doubles.into_iter().chain(self.editor.survivor(&self.copy));
+        let remarks = self.editor.survivor(&self.copy).into_iter();
         events.extend(remarks.map(|text| json!({"type": "doubles", "text": text})));
         events.extend(losses::notes(&mut self.noted, &self.copy.copy));
         events.extend(bequeaths.then(|| self.bequest.make(&self.copy.copy, &self.editor, now_us)));

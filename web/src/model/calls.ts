@@ -82,7 +82,14 @@ export type Attribute = {
 export type Check = { name: string; rule: string; title: string | null; broken: string | null };
 
 /** An entry of the problem list. */
-export type Wrong = { name: string; title: string; detail: string | null; shapes: string[] };
+export type Wrong = {
+  name: string;
+  title: string;
+  detail: string | null;
+  shapes: string[];
+  /** The shape that can be merged into the one that it is a double of. */
+  double?: string | null;
+};
 
 export type Shape = {
   /** It stays the same when the shape's id changes. */
@@ -229,6 +236,8 @@ export type Calls = {
     { text: string; identity: string; neighbours?: Record<string, string>; same?: boolean },
     string[] | null,
   ];
+  /** Merges a double, and those that came back with it, into the shapes that stand for them. */
+  mergeDouble: [{ shape: string }, boolean];
   /** These two answer what there is to say, if anything. */
   undo: [None, string | null];
   redo: [None, string | null];

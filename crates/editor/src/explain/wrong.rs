@@ -24,6 +24,8 @@ pub struct Wrong {
     pub title: String,
     detail: Option<String>,
     shapes: Vec<String>,
+    /// The shape that can be merged into the one that it is a double of.
+    double: Option<String>,
 }
 
 /// One of a shape's checks.
@@ -68,7 +70,8 @@ impl Wrong {
             None if problem.kind == ProblemKind::Waiting => (capitalised(&problem.message), None),
             None => (problem.message.clone(), None),
         };
-        Self { name: problem.name(), title, detail, shapes: problem.shapes.clone() }
+        let double = (problem.kind == ProblemKind::Double).then(|| problem.subject.clone());
+        Self { name: problem.name(), title, detail, shapes: problem.shapes.clone(), double }
     }
 
     /// The problems that concern a shape now, without waiting for the list.

@@ -3,11 +3,11 @@
 //! - A gesture is one step, however many edits it made, and a step holds only first and last values.
 //! - Undoing is a new edit, recorded like any other, and that record is the step to redo.
 //! - A step whose work a colleague has changed since stays where it is, and can be undone if they take theirs back.
+//! - A step knows its shapes by origin, and its constraints and checks by what they say. It never goes by an id.
 
-mod meaning;
-mod passing;
+mod bring_back;
+mod known;
 mod revert;
-mod revived;
 mod room;
 mod step;
 mod take_back;
@@ -16,14 +16,16 @@ mod trial;
 
 use std::collections::VecDeque;
 
-use loft_layout::{Layout, Request, ShapeView, Sight, Verdict, Writer};
+use loft_layout::{Gesture, Handle, Layout, Request, Role, ShapeView, Sight, Verdict, Writer};
 
-use self::passing::Passing;
+use self::known::KnownTies;
 pub use self::step::{Step, definition_of, shape_request};
 
 const MOST_STEPS: usize = 500;
 /// How many values, shapes and constraints the steps may hold before a large one needs [room].
 const MOST_RECORDS: usize = 1_000_000;
+/// A gesture's number only has to differ from the last one's, and below this it takes one byte.
+const GESTURE_NUMBERS: u64 = 128;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Way {
@@ -31,21 +33,19 @@ pub enum Way {
     Redo,
 }
 
-type Origins = std::collections::BTreeMap<loft_layout::Id, loft_layout::Id>;
-
 #[derive(Default)]
 pub struct History {
     /// The steps to undo, and those to redo, the next one last.
     stacks: [VecDeque<Step>; 2],
     open: Option<Step>,
-    /// For each constraint that undo has made again, the identity that it first had, which says whose it is.
-    origins: Origins,
-    revived: revived::Revived,
+    /// How many steps have made an edit.
+    serial: u64,
+    known: KnownTies,
     /// What had been seen when the user began to type over a value, and the same once they have entered it.
     typing: Option<Sight>,
     typed: Option<Sight>,
     /// The shape that is being typed on, with the id that it showed at first.
-    pub typing_on: Option<(String, loft_layout::Id)>,
+    pub typing_on: Option<(String, Handle)>,
     /// What had been seen when a file was sent to be imported.
     pub importing: Option<Sight>,
     /// What the user has been told a step would cost, which they accept by trying it again.
@@ -60,13 +60,8 @@ pub fn in_deleting_order(mut shapes: Vec<ShapeView>) -> impl Iterator<Item = Req
 
 impl History {
     /// Notes what an edit is about to change, for [`record`](Self::record).
-    pub fn before(&mut self, layout: &Layout, request: &Request, own: &[Writer]) -> Step {
+    pub fn before(&self, layout: &Layout, request: &Request, own: &[Writer]) -> Step {
         let mut edit = Step::before(layout, request);
-        if self.open.as_ref().is_some_and(|open| open.has_strayed(layout, own))
-            || edit.takes_away_a_namesake()
-        {
-            self.follow_ids(layout, own);
-        }
         self.open.iter().for_each(|open| open.mark_interruptions(&mut edit, layout, own));
         edit
     }
@@ -76,10 +71,15 @@ impl History {
         self.typed.as_ref().or(self.open.as_ref().map(|step| &step.sight))
     }
 
+    /// The gesture that the next edit belongs to.
+    pub fn gesture(&self, role: Role) -> Gesture {
+        let serial = self.open.as_ref().and_then(|it| it.serial).unwrap_or(self.serial + 1);
+        Gesture { number: (serial % GESTURE_NUMBERS) as u32, role }
+    }
+
     /// A box shows no news while it is typed in, so what is entered has seen no more than this.
     pub fn begin_typing(&mut self, layout: &Layout, shape: Option<String>) {
-        self.typing_on =
-            shape.and_then(|name| Some((layout.shape(&name)?.id(), name))).map(|(id, name)| (name, id));
+        self.typing_on = shape.and_then(|name| layout.shape(&name).map(|it| (name, it.handle())));
         self.typing = Some(layout.sight());
     }
 
@@ -93,17 +93,17 @@ impl History {
     }
 
     /// Adds an edit, which has just been made, to the open step.
-    pub fn record(&mut self, mut before: Step, layout: &Layout, own: &[Writer]) {
-        let steps = self.stacks.iter().flatten().chain(&self.open).chain([&before]);
-        if let Some(passing) = Passing::by(&before, layout, steps) {
-            passing.rewrite(&mut before, &|_| true);
-            for step in self.stacks.iter_mut().flatten().chain(&mut self.open) {
-                let then = Step { sight: step.sight.clone(), ..Step::default() };
-                passing.rewrite(step, &|gone| !then.is_news(layout, own, gone));
-            }
+    pub fn record(&mut self, before: Step, request: &Request, layout: &Layout) {
+        let open = self.open.get_or_insert_with(|| Step::at(layout));
+        let is_first = open.serial.is_none();
+        self.serial += u64::from(is_first);
+        let serial = *open.serial.get_or_insert(self.serial);
+        self.known.note_removed(&before, serial);
+        open.absorb(before, request, layout);
+        if is_first || !matches!(request, Request::Set { .. }) {
+            let oldest = self.stacks.iter().flatten().filter_map(|it| it.serial).min().unwrap_or(serial);
+            self.known.note_around(layout, open, serial, oldest);
         }
-        self.note_made(&mut before, layout);
-        self.open.get_or_insert_with(|| Step::at(layout)).absorb(before, layout);
     }
 
     /// Opens a step for a drag.
@@ -116,9 +116,7 @@ impl History {
         for step in
             self.stacks.iter_mut().flatten().chain(&mut self.open).filter(|_| verdict.rejection.is_some())
         {
-            let count = step.defined.len();
-            step.defined.retain(|_, (id, _)| *id != verdict.id);
-            step.rejected |= step.defined.len() < count;
+            step.rejected |= step.defined.remove(&verdict.id).is_some();
         }
     }
 
@@ -130,10 +128,10 @@ impl History {
         }
     }
 
-    /// Opens the last step again, if it has this label.
+    /// Opens the last step again, if it has this label and nothing has been done since.
     pub fn reopen(&mut self, label: &str) {
-        let last = self.stacks[Way::Undo as usize].pop_back_if(|step| step.label == label);
-        if let Some(last) = last {
+        let is_it = |step: &mut Step| step.label == label && step.serial == Some(self.serial);
+        if let Some(last) = self.stacks[Way::Undo as usize].pop_back_if(is_it) {
             self.typed = self.open.replace(last).map(|open| open.sight);
         }
     }

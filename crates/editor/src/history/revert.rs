@@ -2,22 +2,24 @@
 //!
 //! | the step | is taken back unless |
 //! |---|---|
-//! | changed a value | the value is no longer the one that it left, or a colleague has since tied or locked it |
+//! | changed a value | the value is no longer the one that it left, or a colleague has since typed, tied or locked it |
 //! | made a shape | the shape is no longer as it was made, or something else names it |
 //! | defined a constraint or a check | it is gone, says something else, or ties a shape that has to stay |
-//! | deleted a shape | its id is in use |
+//! | deleted a shape | somebody has brought it back |
 //! | removed a constraint or a check | a colleague removed it too, one of its shapes is gone, or it would pull back something that has moved since |
 //!
 //! Later steps of one's own have been taken back by then, so what differs is a colleague's doing, whoever wrote it last.
 //! This only proposes. A [trial](super::trial) finds what the edit would really move, and has it proposed again without that.
 
 use loft_layout::{
-    AttributeView, Id, Layout, Request, ShapeView, Value, Watch, Writer, WrittenBy, shown_values,
+    AttributeView, Fit, Handle, Id, Layout, Overheard, Piece, Refitter, Request, ShapeView, Value, Writer,
+    WrittenBy, attribute_name, shown_values,
 };
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::step::{Change, Removed, Step, is_typed};
-use super::{Origins, in_deleting_order};
+use super::in_deleting_order;
+use super::known::Forerunners;
+use super::step::{Change, Place, Removed, Step};
 
 /// What a colleague has done to something.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -28,20 +30,25 @@ pub enum Deed {
     Removed,
 }
 
+/// The edit that is proposed. It names things by the ids that they have now, or that it gives them.
 #[derive(Default)]
 pub struct Reversal {
     /// All but the writes.
     pub requests: Vec<Request>,
-    /// The place among those of the request that writes again what had been set on the shapes that come back.
-    pub retyped_at: Option<usize>,
+    /// For each definition and check among them, by its place, the identity that it had.
+    pub ties: FxHashMap<usize, Id>,
     /// The values that it brings back, each with whether it was a source.
     pub values: Vec<(String, Value, bool)>,
+    /// The colleagues' work that the step ran over, and that those values are from.
+    pub interrupters: Vec<Id>,
     /// The ids of what is left as it is, for a colleague's sake.
     pub left: Vec<(String, Deed)>,
     /// The shapes that it brings back.
-    pub shapes: Vec<String>,
-    /// Those that it deletes, and does not.
-    pub gone: FxHashSet<String>,
+    pub shapes: FxHashMap<Handle, String>,
+    /// The old and new ids of those whose own are taken.
+    pub renamed: Vec<[String; 2]>,
+    /// The shapes that it deletes.
+    pub doomed: FxHashSet<Id>,
 }
 
 /// What trials have shown must be left as it is.
@@ -49,7 +56,7 @@ pub struct Reversal {
 pub struct Held {
     pub attributes: FxHashSet<String>,
     /// The constraints and checks that are refused.
-    pub ties: FxHashSet<String>,
+    pub ties: FxHashSet<Id>,
 }
 
 /// A step, and the layout in which it is to be taken back.
@@ -57,9 +64,9 @@ pub struct Held {
 pub struct Case<'a> {
     pub step: &'a Step,
     pub layout: &'a Layout,
-    pub watch: &'a Watch,
+    pub overheard: &'a Overheard,
     pub own: &'a [Writer],
-    pub origins: &'a Origins,
+    pub forerunners: &'a Forerunners,
 }
 
 struct Planner<'a> {
@@ -67,51 +74,81 @@ struct Planner<'a> {
     step: &'a Step,
     layout: &'a Layout,
     held: &'a Held,
+    fitter: Refitter<'a>,
     reversal: Reversal,
-    /// Of the shapes that the step made, those that go and those that must stay.
-    doomed: FxHashSet<&'a str>,
-    spared: FxHashSet<&'a str>,
-    restored: FxHashSet<&'a str>,
-    /// The constraints that the step defined and that go.
-    undefined: FxHashSet<&'a str>,
+    /// What stands for each of the constraints and checks that the step made.
+    made_ties: FxHashMap<Id, Id>,
+    /// Of the shapes that the step made, those that must stay.
+    spared: FxHashSet<Id>,
+    /// Of the constraints and checks that the step replaced, those whose replacements go.
+    unreplaced: FxHashSet<Id>,
 }
 
-impl Case<'_> {
+impl<'a> Case<'a> {
     pub fn reversal(self, held: &Held) -> Reversal {
-        let (Self { step, layout, .. }, case) = (self, self);
-        let (reversal, doomed, spared, restored, undefined) = Default::default();
-        let mut planner = Planner { case, step, layout, held, reversal, doomed, spared, restored, undefined };
+        let (Self { step, layout, .. }, case, fitter) = (self, self, Refitter::new(self.layout));
+        let (reversal, made_ties, spared, unreplaced) = Default::default();
+        let mut planner =
+            Planner { case, step, layout, held, fitter, reversal, made_ties, spared, unreplaced };
+        planner.find_ties();
         planner.sort_shapes();
-        planner.remove_ties();
+        let replaced = planner.remove_ties();
         planner.swap_shapes();
-        planner.restore_constraints();
-        planner.restore_checks();
+        planner.restore_constraints(&replaced);
+        planner.restore_checks(&replaced);
         planner.restore_values();
         planner.reversal
     }
 
-    /// Whether a constraint is one that a colleague has made since the step.
-    pub fn is_new_tie(&self, id: Id) -> bool {
-        self.step.is_news(self.layout, self.own, *self.origins.get(&id).unwrap_or(&id))
+    /// The shape that stands for one of the step's. A double that was there beside one that it deleted does not.
+    pub fn shape(&self, handle: Handle) -> Option<ShapeView<'a>> {
+        let is_deleted = || self.step.deleted.contains_key(&handle);
+        self.layout
+            .shape_by(handle)
+            .filter(|it| !is_deleted() || !self.step.sight.includes(self.layout, it.id()))
     }
 
-    /// Whether a colleague has made a shape since the step. Nothing says whether it stands for an earlier one with its id.
-    fn is_new_shape(&self, shape: ShapeView) -> bool {
-        self.step.is_news(self.layout, self.own, shape.id())
+    pub fn attribute(&self, place: &Place) -> Option<AttributeView<'a>> {
+        self.shape(place.shape)?.attribute(&place.field)
+    }
+
+    pub fn value(&self, place: &Place) -> Option<Value> {
+        self.attribute(place).map(|it| it.value())
+    }
+
+    /// The name that an attribute has once a reversal is made, if it is there then.
+    pub fn name(&self, reversal: &Reversal, place: &Place) -> Option<String> {
+        let live =
+            || self.shape(place.shape).filter(|it| !reversal.doomed.contains(&it.id())).map(|it| it.name());
+        let shape = reversal.shapes.get(&place.shape).map(Into::into).or_else(live)?;
+        Some(attribute_name(&shape, &place.field))
+    }
+
+    fn is_news(&self, priority: Id) -> bool {
+        self.step.is_news(self.layout, self.own, priority)
+    }
+
+    /// Whether a constraint is one that a colleague has made since the step, and not only made again.
+    pub fn is_new_tie(&self, id: Id) -> bool {
+        !self.step.sight.includes(self.layout, id)
+            && self.is_news(self.forerunners.first_of(self.layout, &self.step.sight, id))
     }
 
     /// Whether a colleague has since chosen the value that an attribute has, or tied it.
     pub fn is_colleagues(&self, attribute: AttributeView, own_write: Option<Id>) -> bool {
-        let is_chosen = match own_write {
-            // A colleague who changed it and then took that back has not chosen it.
-            Some(write) => self.watch.is_shared(attribute, write) || self.is_new_shape(attribute.shape()),
-            None => {
-                attribute.shows_its_write() && self.step.is_news(self.layout, self.own, attribute.written())
-            }
+        let (written, shape) = (attribute.written(), attribute.shape());
+        // Nobody chooses the values that a shape comes back with, or the one that their undo returns to its author.
+        let is_put_back = (attribute.has_first_value() && !self.is_news(shape.origin()))
+            || (own_write.is_some() && self.overheard.takes_back(written));
+        let is_chosen = attribute.shows_its_write() && self.is_news(written) && !is_put_back;
+        let is_kept = |keep: Id| {
+            attribute.is_source() && attribute.shows_its_write() && written.writer() == keep.writer()
         };
-        let keep =
-            self.watch.meant_keep(attribute).filter(|&it| self.step.is_news(self.layout, self.own, it));
-        is_chosen || keep.is_some() || attribute.ties().any(|id| self.is_new_tie(id))
+        is_chosen
+            || attribute
+                .kept()
+                .is_some_and(|it| self.is_news(it) && is_kept(it) && !attribute.has_first_value())
+            || attribute.ties().any(|id| self.is_new_tie(id))
     }
 }
 
@@ -119,194 +156,224 @@ fn blank_like(value: &Value) -> Value {
     if let Value::Text(_) = value { Value::Text(String::new()) } else { Value::Number(0) }
 }
 
-impl Planner<'_> {
+/// The id that a constraint or a check had.
+fn id_of(tie: &Piece) -> &str {
+    tie.request().stated().map_or("", |(id, _)| id)
+}
+
+impl<'a> Planner<'a> {
     fn leave(&mut self, name: &str, deed: Deed) {
         self.reversal.left.push((name.into(), deed));
     }
 
-    fn sort_shapes(&mut self) {
-        for (name, made) in &self.step.created {
-            match self.layout.shape(name) {
-                Some(shape) if self.case.is_new_shape(shape) || self.is_built_on(shape, made) => {
-                    self.spared.insert(name);
-                    self.leave(name, Deed::Changed);
-                }
-                Some(_) => _ = self.doomed.insert(name),
-                None => {}
-            }
-        }
-        for name in self.step.deleted.keys() {
-            if self.layout.shape(name).is_none() || self.doomed.contains(&**name) {
-                self.restored.insert(name);
-            }
+    /// The id and shapes of a constraint or a check, and the request that takes it away.
+    fn tie(&self, id: Id) -> Option<(String, Vec<ShapeView<'a>>, Request)> {
+        let constraint = self.layout.constraint_with(id).map(|it| {
+            (it.name().into(), it.shapes().collect(), Request::Remove { constraint: it.name().into() })
+        });
+        let check = || self.layout.check_with(id);
+        constraint.or_else(|| {
+            check().map(|it| {
+                (it.name().into(), it.shapes().collect(), Request::Uncheck { check: it.name().into() })
+            })
+        })
+    }
+
+    /// Whether a constraint or a check has a tie's id and one of its shapes, as it has after a change of gap.
+    fn has_successor(&self, tie: &Piece) -> bool {
+        let id = match tie.request() {
+            Request::Check { check, .. } => self.layout.check(check).map(|it| it.id()),
+            _ => self.layout.constraint(id_of(tie)).map(|it| it.id()),
+        };
+        let shapes = id.and_then(|id| self.tie(id)).map(|(_, shapes, _)| shapes).unwrap_or_default();
+        shapes.iter().any(|shape| tie.shapes().iter().any(|(_, it)| it.origin == shape.origin()))
+    }
+
+    fn find_ties(&mut self) {
+        for (&id, piece) in self.step.defined.iter().chain(&self.step.checked) {
+            let found = self.tie(id).map(|_| id).or_else(|| self.fitter.find_tie(piece));
+            self.made_ties.extend(found.map(|found| (id, found)));
         }
     }
 
-    fn is_built_on(&self, shape: ShapeView, made: &Request) -> bool {
-        let Request::Create { values, .. } = made else { return false };
-        let is_changed = |attribute: AttributeView| {
+    fn sort_shapes(&mut self) {
+        let ties = FxHashSet::from_iter(self.made_ties.values().copied());
+        for (&handle, made) in &self.step.created {
+            let Some(shape) = self.layout.shape_by(handle) else { continue };
+            let mut tied = shape.constraints().map(|it| it.id()).chain(shape.checks().map(|it| it.id()));
+            if self.is_changed(shape, made) || tied.any(|it| !ties.contains(&it)) {
+                self.spared.insert(shape.id());
+                self.leave(&shape.name(), Deed::Changed);
+            } else {
+                self.reversal.doomed.insert(shape.id());
+            }
+        }
+        let gone = self.step.deleted.keys().filter(|&&it| self.case.shape(it).is_none());
+        self.reversal.shapes.extend(gone.map(|&it| (it, String::new())));
+    }
+
+    fn is_changed(&self, shape: ShapeView, made: &Piece) -> bool {
+        let Request::Create { values, .. } = made.request() else { return false };
+        shape.attributes().any(|attribute| {
             let (now, is_own) = (attribute.value(), self.case.own.contains(&attribute.written().writer()));
-            match shown_values(values).find(|(field, _)| field == attribute.field().name()) {
+            match shown_values(values).find(|(field, _)| *field == attribute.field_name()) {
                 Some((_, then)) => *then != now && (attribute.is_source() || !is_own),
                 None => now != blank_like(&now),
             }
-        };
-        shape.attributes().any(is_changed)
-            || shape
-                .constraints()
-                .any(|it| self.step.defined.get(&*it.name()).is_none_or(|(_, eq)| *eq != it.eq()))
-            || shape.checks().any(|it| self.step.checked.get(&*it.name()) != Some(&it.request()))
+        })
+    }
+
+    /// Returns the constraints and checks that the step replaced by others with their ids.
+    fn remove_ties(&mut self) -> FxHashSet<Id> {
+        let step = self.step;
+        let removed = step.removed.iter().map(|(&id, it)| ((false, id_of(&it.definition)), id));
+        let unchecked = step.unchecked.iter().map(|(&id, it)| ((true, id_of(it)), id));
+        let (by_id, mut all_replaced) =
+            (FxHashMap::from_iter(removed.chain(unchecked)), FxHashSet::default());
+        let made = step.defined.iter().map(|it| (false, it)).chain(step.checked.iter().map(|it| (true, it)));
+        // The newest go first, since an id passes to a newer one that was given it too.
+        let mut removals = Vec::new();
+        for (is_check, (id, piece)) in made {
+            let replaced = by_id.get(&(is_check, id_of(piece))).copied();
+            all_replaced.extend(replaced);
+            let fits = |old: Id| step.removed.get(&old).is_none_or(|it| self.still_fits(old, it));
+            match self.made_ties.get(id).and_then(|&id| Some((id, self.tie(id)?))) {
+                Some((_, (_, shapes, _))) if self.holds_spared(&shapes) => {}
+                Some((id, (.., removal))) if replaced.is_none_or(fits) => {
+                    self.unreplaced.extend(replaced);
+                    self.fitter.drop(id);
+                    removals.push((id, removal));
+                }
+                Some((_, (name, ..))) => self.leave(&name, Deed::Changed),
+                None if self.has_successor(piece) => self.leave(id_of(piece), Deed::Changed),
+                None if replaced.is_some() => self.leave(id_of(piece), Deed::Removed),
+                None => {}
+            }
+        }
+        removals.sort_by_key(|&(id, _)| std::cmp::Reverse(id));
+        self.reversal.requests.extend(removals.into_iter().map(|(_, removal)| removal));
+        all_replaced
     }
 
     /// Whether a constraint or check on these shapes stays, since it holds one that does.
-    fn holds_spared<'a>(&self, shapes: impl Iterator<Item = ShapeView<'a>>) -> bool {
-        let names: Vec<_> = shapes.map(|shape| shape.name()).collect();
-        names.iter().any(|name| self.spared.contains(&**name))
-            && !names.iter().any(|name| self.doomed.contains(&**name))
-    }
-
-    fn remove_ties(&mut self) {
-        let step = self.step;
-        for (name, (id, eq)) in &step.defined {
-            let replaced = step.removed.get(name);
-            match self.layout.constraint(name) {
-                Some(it) if self.holds_spared(it.terms().map(|term| term.shape())) => {}
-                // Its equation reads otherwise once one of its shapes shows another id.
-                Some(it)
-                    if (it.id() == *id || it.eq() == *eq)
-                        && replaced.is_none_or(|old| self.still_fits(name, old)) =>
-                {
-                    self.undefined.insert(name);
-                    self.reversal.requests.push(Request::Remove { constraint: name.clone() });
-                }
-                Some(_) => self.leave(name, Deed::Changed),
-                None if replaced.is_some() => self.leave(name, Deed::Removed),
-                None => {}
-            }
-        }
-        for (name, request) in &step.checked {
-            match self.layout.check(name) {
-                Some(it) if self.holds_spared(it.shapes()) => {}
-                Some(it) if it.request() == *request => {
-                    self.reversal.requests.push(Request::Uncheck { check: name.clone() });
-                }
-                Some(_) => self.leave(name, Deed::Changed),
-                None if step.unchecked.contains_key(name) => self.leave(name, Deed::Removed),
-                None => {}
-            }
-        }
+    fn holds_spared(&self, shapes: &[ShapeView]) -> bool {
+        shapes.iter().any(|it| self.spared.contains(&it.id()))
+            && !shapes.iter().any(|it| self.reversal.doomed.contains(&it.id()))
     }
 
     fn swap_shapes(&mut self) {
-        let doomed = self.doomed.iter().filter_map(|name| self.layout.shape(name));
-        self.reversal.gone.extend(self.doomed.difference(&self.restored).map(|&name| name.into()));
-        self.reversal.requests.extend(in_deleting_order(doomed.collect()));
-        for (name, request) in self.step.deleted.iter().filter(|(name, _)| self.restored.contains(&***name)) {
-            self.reversal.shapes.push(name.clone());
-            self.reversal.requests.push(request.clone());
+        let Reversal { doomed, requests, shapes, renamed, .. } = &mut self.reversal;
+        doomed.iter().for_each(|&id| self.fitter.drop(id));
+        requests
+            .extend(in_deleting_order(doomed.iter().filter_map(|&id| self.layout.shape_with(id)).collect()));
+        for (handle, piece) in &self.step.deleted {
+            if let Some(name) = shapes.get_mut(handle) {
+                requests.extend(self.fitter.remake(piece));
+                *name = self.fitter.name(*handle).unwrap_or_default().into();
+            }
         }
-        let typed = self.reversal.shapes.iter().filter_map(|shape| self.step.typed.get(shape));
-        let values = Vec::from_iter(typed.flatten().cloned());
-        if !values.is_empty() {
-            self.reversal.retyped_at = Some(self.reversal.requests.len());
-            self.reversal.requests.push(Request::Set { values });
-        }
+        *renamed = self.fitter.renamed().to_vec();
     }
 
-    fn can_restore(&self, name: &str, change: &Change) -> bool {
-        let is_colleagues = || {
-            self.layout.attribute(name).is_some_and(|it| {
-                self.case.is_colleagues(it, change.write)
-                    || it.derivation().any(|(tie, _)| self.case.is_new_tie(tie.id()))
-            })
+    fn can_restore(&self, place: &Place, change: &Change) -> bool {
+        let attribute = self.case.attribute(place);
+        let is_colleagues = |it: AttributeView| {
+            self.case.is_colleagues(it, change.write)
+                || it.derivation().any(|(tie, _)| self.case.is_new_tie(tie.id()))
         };
-        self.layout.get(name) == change.after
-            && !self.held.attributes.contains(name)
-            && (change.before == change.after || !is_colleagues())
+        attribute.map(|it| it.value()) == change.after
+            && attribute.is_none_or(|it| {
+                (self.held.attributes.is_empty() || !self.held.attributes.contains(&it.name()))
+                    && (change.before == change.after || !is_colleagues(it))
+            })
     }
 
     fn restore_values(&mut self) {
-        for (name, change) in self.step.values.iter().filter(|(_, change)| change.before != change.after) {
-            let Some(after) =
-                change.after.as_ref().filter(|_| !self.step.created.contains_key(&change.shape))
+        for (place, change) in self.step.values.iter().filter(|(_, change)| change.before != change.after) {
+            let Some(after) = change.after.as_ref().filter(|_| !self.step.created.contains_key(&place.shape))
             else {
                 continue;
             };
             let before = change.before.clone().unwrap_or_else(|| blank_like(after));
-            if self.can_restore(name, change) {
-                self.reversal.values.push((name.clone(), before, change.was_source));
-            } else if self.layout.get(name) != change.before {
-                let deed = match self.layout.attribute(name) {
-                    None => Deed::Deleted,
-                    Some(attribute) if attribute.has_lock() => Deed::Locked,
-                    Some(_) => Deed::Changed,
-                };
-                self.leave(&change.shape, deed);
+            match self.case.attribute(place) {
+                Some(attribute) if self.can_restore(place, change) => {
+                    self.reversal.values.push((attribute.name(), before, change.was_source));
+                    self.reversal.interrupters.extend(&change.interrupters);
+                }
+                attribute if attribute.map(|it| it.value()) == change.before => {}
+                Some(it) => {
+                    self.leave(&it.shape().name(), if it.has_lock() { Deed::Locked } else { Deed::Changed })
+                }
+                None => self.leave(&change.shape, Deed::Deleted),
             }
         }
     }
 
-    fn restore_constraints(&mut self) {
-        for (name, removed) in &self.step.removed {
-            let is_replaced = self.step.defined.contains_key(name);
-            if if is_replaced {
-                !self.undefined.contains(&**name)
-            } else {
-                self.layout.constraint(name).is_some()
-            } {
+    /// Whether a removed constraint or check is to come back, if it fits.
+    fn is_wanted(&mut self, id: Id, tie: &Piece, replaced: &FxHashSet<Id>) -> bool {
+        if replaced.contains(&id) {
+            return self.unreplaced.contains(&id);
+        }
+        if self.fitter.has_tie(tie) {
+            return false;
+        }
+        let is_theirs = self.case.overheard.has_removed(id);
+        if is_theirs && !self.has_successor(tie) {
+            self.leave(id_of(tie), Deed::Removed);
+        }
+        !is_theirs
+    }
+
+    fn bring_back(&mut self, id: Id, tie: &Piece) {
+        if let Fit::Now(request) = self.fitter.tie(tie) {
+            self.reversal.ties.insert(self.reversal.requests.len(), id);
+            self.reversal.requests.push(request);
+        }
+    }
+
+    fn restore_constraints(&mut self, replaced: &FxHashSet<Id>) {
+        for (&id, removed) in &self.step.removed {
+            if !self.is_wanted(id, &removed.definition, replaced) {
                 continue;
             }
-            if !is_replaced && self.case.watch.was_removed_by_both(removed.id) {
-                self.leave(name, Deed::Removed);
-            } else if self.still_fits(name, removed) {
-                let spares = !is_replaced && self.is_set_by_colleague(&removed.terms[0]);
-                self.reversal
-                    .requests
-                    .push(if spares { &removed.as_it_flowed } else { &removed.definition }.clone());
+            if self.still_fits(id, removed) {
+                let spares = !replaced.contains(&id) && self.is_set_by_colleague(&removed.terms[0]);
+                self.bring_back(id, if spares { &removed.as_it_flowed } else { &removed.definition });
             } else {
-                self.leave(name, Deed::Changed);
+                self.leave(id_of(&removed.definition), Deed::Changed);
             }
         }
     }
 
     /// Whether an attribute's source is a value that a colleague set, which must not become a follower.
-    fn is_set_by_colleague(&self, name: &str) -> bool {
-        let Some(attribute) = self.layout.attribute(name) else { return false };
+    fn is_set_by_colleague(&self, place: &Place) -> bool {
+        let Some(attribute) = self.case.attribute(place) else { return false };
         let source = attribute.derivation().last().map_or(Some(attribute), |(_, input)| input);
-        source.is_some_and(|it| !self.case.own.contains(&it.written().writer()) && is_typed(it))
+        source.is_some_and(|it| !self.case.own.contains(&it.written().writer()) && !it.has_first_value())
     }
 
     /// Whether a removed constraint can come back without moving anything that has been moved since.
-    fn still_fits(&self, name: &str, removed: &Removed) -> bool {
-        let change = |term: &String| self.step.values.get(term);
-        let is_restored = |term: &String| change(term).is_some_and(|it| self.restored.contains(&*it.shape));
-        let is_as_left = |term: &String| change(term).is_some_and(|it| self.can_restore(term, it));
-        let is_there = |term: &String| {
-            self.layout.get(term).is_some()
-                && change(term).is_none_or(|it| self.step.finds(self.layout, &it.shape))
-        };
-        !self.held.ties.contains(name)
-            && removed.terms.iter().all(|term| is_restored(term) || is_there(term))
+    fn still_fits(&self, id: Id, removed: &Removed) -> bool {
+        let is_restored = |term: &Place| self.reversal.shapes.contains_key(&term.shape);
+        let is_as_left =
+            |term: &Place| self.step.values.get(term).is_some_and(|it| self.can_restore(term, it));
+        !self.held.ties.contains(&id)
+            && removed.terms.iter().all(|term| is_restored(term) || self.case.attribute(term).is_some())
             && (removed.terms[..removed.adjustable].iter().all(is_restored)
                 || removed.terms.iter().all(|term| is_restored(term) || is_as_left(term)))
     }
 
-    fn restore_checks(&mut self) {
-        for (name, removed) in &self.step.unchecked {
-            let now = self.layout.check(name).map(|check| check.request());
-            if now.as_ref() != self.step.checked.get(name) {
+    fn restore_checks(&mut self, replaced: &FxHashSet<Id>) {
+        for (&id, check) in &self.step.unchecked {
+            if !self.is_wanted(id, check, replaced) {
                 continue;
             }
-            let is_there =
-                |shape: &String| self.restored.contains(&**shape) || self.step.finds(self.layout, shape);
-            if now.is_none() && self.case.watch.was_removed_by_both(removed.id) {
-                self.leave(name, Deed::Removed);
-            } else if let Some(gone) = removed.shapes.iter().find(|shape| !is_there(shape)) {
+            if let Some((gone, _)) = check.shapes().iter().find(|it| self.fitter.name(it.1).is_none()) {
                 self.leave(gone, Deed::Deleted);
-            } else if self.held.ties.contains(name) {
-                self.leave(name, Deed::Changed);
+            } else if self.held.ties.contains(&id) {
+                self.leave(id_of(check), Deed::Changed);
             } else {
-                self.reversal.requests.push(removed.request.clone());
+                self.bring_back(id, check);
             }
         }
     }

@@ -4,7 +4,7 @@ use loft_layout::Request;
 
 use super::{MOST_RECORDS, MOST_STEPS, Step, Way};
 use crate::explain::Problem;
-use crate::{Editor, Host, count};
+use crate::{Editor, Host, count, items};
 
 /// The history always has room for a step of this size.
 const SMALL_RECORDS: usize = MOST_RECORDS / MOST_STEPS / 2;
@@ -13,12 +13,15 @@ impl Editor {
     /// Whether an edit may be made as a step. If not, the problem says why, and a second try goes ahead.
     pub(crate) fn has_room_for(&mut self, host: &impl Host, request: &Request) -> bool {
         let step = Step::before(host.layout(), request);
-        let is_stuck = step.removed.len() > host.room_for_definitions().saturating_sub(step.defined.len());
+        let count_of = |is_it: fn(&&Request) -> bool| items(request).iter().filter(is_it).count();
+        let defined = count_of(|it| matches!(it, Request::Define { .. }));
+        let made = defined + count_of(|it| matches!(it, Request::Create { .. } | Request::Check { .. }));
+        let is_stuck = step.removed.len() > host.room_for_definitions().saturating_sub(defined);
         let warning = (is_stuck && !step.removed.is_empty()).then(|| {
             let lost = count(step.removed.len(), "constraint");
             format!("This removes {lost}, and cannot be undone until most servers are in reach again. By then colleagues have it.")
         });
-        self.make_room(step.records(), warning)
+        self.make_room(step.records() + made, warning)
     }
 
     /// The same for a step of about so many records.

@@ -95,9 +95,10 @@ impl Editor {
         }
         let mut refusals = sort_out(host, &mut parts);
         if !parts.is_empty() {
-            let back = Vec::from_iter(identity.filter(|_| !shapes.is_empty()));
-            let made =
-                self.edit_from(host, &Request::Batch(parts), Some(host.layout().sight().bringing_back(back)));
+            if let Some((shape, gone)) = shapes.first().zip(identity) {
+                parts.push(Request::Origin { shape: shape.clone(), origin: gone });
+            }
+            let made = self.edit(host, &Request::Batch(parts));
             refusals.extend(made.err().map(|refusal| refusal.to_string()));
         }
         let astray = |layout: &Layout| values.iter().find(|(name, it)| layout.get(name).as_ref() != Some(it));
@@ -108,7 +109,6 @@ impl Editor {
             });
         }
         self.history.close("Take back");
-        self.history.revived.note(host.layout(), &shapes);
         self.select_named(host.layout(), &shapes);
         self.trouble.remark =
             renamed.map(|[old, new]| format!("Another shape is called {old} now, so it is back as {new}."));

@@ -1,47 +1,47 @@
 //! Undoing, redoing, and taking back a drag that is still going on.
 
-use loft_layout::{Layout, Refusal, Request, WrittenBy};
+use std::collections::BTreeSet;
+
+use loft_layout::lost::{Closing, Key};
+use loft_layout::{Refusal, Request, Role};
 
 use super::revert::{Deed, Reversal};
-use super::{MOST_RECORDS, Step, Way};
-use crate::{Editor, Host, count, items};
+use super::{Step, Way};
+use crate::{Editor, Host, count};
 
 impl Editor {
     /// Undoes or redoes a step, and returns what there is to say about it.
     pub(crate) fn travel(&mut self, host: &mut impl Host, way: Way) -> Option<String> {
         self.end_drag();
         self.trouble.problem = None;
-        let (verb, opposite) = if way == Way::Undo { ("undo", Way::Redo) } else { ("redo", Way::Undo) };
+        let (role, opposite) =
+            if way == Way::Undo { (Role::Undo, Way::Redo) } else { (Role::Redo, Way::Undo) };
+        let verb = role.as_str();
         for index in (0..self.history.stacks[way as usize].len()).rev() {
-            if self.history.stacks[way as usize][index].has_strayed(host.layout(), &self.writers) {
-                self.history.follow_ids(host.layout(), &self.writers);
-            }
             let step = std::mem::take(&mut self.history.stacks[way as usize][index]);
-            let done = self.revert(host, &step);
+            let done = self.revert(host, &step, role);
+            let (label, was_rejected) = (step.label.clone(), step.rejected);
             self.history.stacks[way as usize][index] = step;
-            let Reversal { left, shapes, .. } = match done {
+            let Reversal { left, shapes, renamed, .. } = match done {
                 Ok(done) => done,
                 Err(refusal) => return Some(format!("Could not {verb}: {refusal}.")),
             };
-            let step = &mut self.history.stacks[way as usize][index];
-            let (label, was_rejected) = (step.label.clone(), step.rejected);
             if self.history.close_onto(opposite, &label) {
-                let step = self.history.stacks[way as usize].remove(index)?;
-                self.note_origins(host.layout(), &step);
-                self.select_named(host.layout(), &shapes);
-                self.history.revived.note(host.layout(), &shapes);
-                return subject(&left)
-                    .map(|it| format!("Left {it} alone, to keep a colleague’s later work."));
+                self.history.stacks[way as usize].remove(index);
+                self.select_named(host.layout(), &Vec::from_iter(shapes.into_values()));
+                let left =
+                    subject(&left).map(|it| format!("Left {it} alone, to keep a colleague’s later work."));
+                return left
+                    .into_iter()
+                    .chain(renaming(&renamed))
+                    .reduce(|one, other| format!("{one} {other}"));
             }
             let stack = &mut self.history.stacks[way as usize];
             let Some(subject) = subject(&left) else {
                 stack.remove(index);
-                if was_rejected {
-                    continue;
-                }
-                return Some(format!(
-                    "There was nothing left to {verb} of that: a colleague got there first."
-                ));
+                let why =
+                    if was_rejected { "its constraint was rejected" } else { "a colleague got there first" };
+                return Some(format!("There was nothing left to {verb} of that: {why}."));
             };
             if !std::mem::replace(&mut stack[index].blocked, true) {
                 return Some(format!(
@@ -55,52 +55,52 @@ impl Editor {
 
     /// Takes back the open step, and leaves no record of it.
     pub(crate) fn abandon_step(&mut self, host: &mut impl Host) {
-        if self.history.open.as_ref().is_some_and(|open| open.has_strayed(host.layout(), &self.writers)) {
-            self.history.follow_ids(host.layout(), &self.writers);
-        }
-        if let Some(step) = self.history.open.take() {
-            match self.revert(host, &step) {
-                Ok(_) => self.history.open = None,
-                Err(_) => self.history.open = Some(step),
-            }
-        }
-    }
-
-    fn note_origins(&mut self, layout: &Layout, step: &Step) {
-        let origins = &mut self.history.origins;
-        for (name, removed) in &step.removed {
-            let origin = origins.remove(&removed.id).unwrap_or(removed.id);
-            let again =
-                layout.constraint(name).map(|it| it.id()).filter(|id| self.writers.contains(&id.writer()));
-            origins.extend(again.map(|id| (id, origin)));
-        }
-        while origins.len() > MOST_RECORDS {
-            origins.pop_first();
+        if let Some(step) = self.history.open.take().filter(|it| it.serial.is_some()) {
+            self.history.open = Some(Step { serial: step.serial, ..Step::default() });
+            self.history.open = self.revert(host, &step, Role::Cancel).is_err().then_some(step);
         }
     }
 
     /// Takes a step back, in the open step.
-    fn revert(&mut self, host: &mut impl Host, step: &Step) -> Result<Reversal, Refusal> {
+    fn revert(&mut self, host: &mut impl Host, step: &Step, role: Role) -> Result<Reversal, Refusal> {
         let planned = self.reverse(host, step);
         // A trial may leave a shape in another slot.
         self.layout_changed(host.layout());
         let (request, reversal) = planned?;
-        // A new shape's first values are not watched, so those that somebody had set come back in an edit of their own.
-        let requests = items(&request);
-        let definitions = requests.iter().filter(|it| matches!(it, Request::Define { .. })).count();
-        let first = reversal.retyped_at.filter(|_| definitions <= host.room_for_definitions()).unwrap_or(0);
-        for part in [&requests[..first], &requests[first..]].into_iter().filter(|it| !it.is_empty()) {
-            let sight = host.layout().sight().sparing_followers().bringing_back(step.remade_by(part));
-            self.edit_from(host, &Request::Batch(part.to_vec()), Some(sight))?;
+        let Request::Batch(mut edit) = request else { unreachable!("a reversal is a batch") };
+        // Nobody has lost what shows again, or what they have given up.
+        let mut found =
+            BTreeSet::from_iter(reversal.interrupters.iter().copied().filter(|_| !edit.is_empty()));
+        if role == Role::Cancel {
+            let fallen = step
+                .values
+                .iter()
+                .filter(|(place, it)| place.attribute(host.layout()).map(|it| it.value()) != it.after);
+            found.extend(fallen.filter_map(|(_, it)| it.write));
+        } else if edit.is_empty() {
+            return Ok(reversal);
         }
-        Ok(reversal)
+        let writes = found.into_iter().filter(|&it| !host.layout().has_constraint(it));
+        edit.extend(writes.map(|it| Request::Close { key: Key::Work(it), closing: Closing::Restored }));
+        let sight = step.sight.clone().widened(&self.writers, host.overheard());
+        self.edit_as(host, &Request::Batch(edit), role, Some(sight)).map(|()| reversal)
     }
+}
+
+/// What to say of shapes that have come back under other ids.
+pub(super) fn renaming(renamed: &[[String; 2]]) -> Option<String> {
+    let ([old, new], others) = renamed.split_first()?;
+    let more = match others.len() {
+        0 => String::new(),
+        others => format!(" So it is with {}.", count(others, "other shape")),
+    };
+    Some(format!("Another shape is called {old} now, so it is back as {new}.{more}"))
 }
 
 /// Such as "V1" or "V1 and 3 other things".
 fn subject(left: &[(String, Deed)]) -> Option<String> {
     let (first, _) = left.first()?;
-    let names: std::collections::BTreeSet<_> = left.iter().map(|(name, _)| name).collect();
+    let names: BTreeSet<_> = left.iter().map(|(name, _)| name).collect();
     Some(match names.len() - 1 {
         0 => first.clone(),
         others => format!("{first} and {}", count(others, "other thing")),

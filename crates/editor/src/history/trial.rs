@@ -7,11 +7,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use loft_layout::{AttributeView, Layout, Refusal, Request, Value, WrittenBy, split_attribute};
+use loft_layout::{AttributeView, Layout, Refusal, Request, Value, WrittenBy};
 
 use super::Step;
+use super::known::Forerunners;
 use super::revert::{Case, Deed, Held, Reversal};
-use super::step::is_typed;
 use crate::{Editor, Host};
 
 /// Undoing gives up when this many of its parts have been refused.
@@ -40,26 +40,26 @@ enum Outcome {
 impl Case<'_> {
     /// The aims for all to be exactly as before, unless anything has changed since.
     fn exact_aims(&self, reversal: &Reversal) -> Option<Aims> {
-        let (Step { values, fallen, created, deleted, .. }, mut aims) = (self.step, Aims::new());
+        let (Step { values, fallen, created, .. }, mut aims) = (self.step, Aims::new());
         reversal.left.is_empty().then_some(())?;
-        for (name, change) in values {
-            if created.contains_key(&change.shape) && !deleted.contains_key(&change.shape) {
+        for (place, change) in values.iter().filter(|(place, _)| !created.contains_key(&place.shape)) {
+            (self.value(place) == change.after).then_some(())?;
+            let (Some(value), Some(name)) = (change.before.clone(), self.name(reversal, place)) else {
                 continue;
-            }
-            (self.layout.get(name) == change.after).then_some(())?;
-            let (Some(value), is_source) = (change.before.clone(), change.was_source) else { continue };
-            aims.insert(name.clone(), Aim { value, is_source, may_write: is_source, is_written: false });
+            };
+            let is_source = change.was_source;
+            aims.insert(name, Aim { value, is_source, may_write: is_source, is_written: false });
         }
-        for (name, [before, after]) in fallen {
-            let attribute = self.layout.attribute(name)?;
+        for (place, [before, after]) in fallen {
+            let attribute = self.attribute(place)?;
             let is_as_left = attribute.value() == *after && !self.is_colleagues(attribute, None);
             (is_as_left && (!attribute.is_source() || self.is_own(attribute))).then_some(())?;
-            aims.insert(name.clone(), Aim::written(before, true));
+            aims.extend(self.name(reversal, place).map(|name| (name, Aim::written(before, true))));
         }
         for (name, value, _) in reversal.values.iter().filter(|(.., was_source)| *was_source) {
             aims.insert(name.clone(), Aim::written(value, true));
         }
-        self.guard(&mut aims, |_| false, true);
+        self.guard(reversal, &mut aims, |_| false, true);
         Some(aims)
     }
 
@@ -70,18 +70,25 @@ impl Case<'_> {
             self.layout.attribute(name).into_iter().for_each(|it| _ = tied.add_tied(it));
         }
         // Undoing a later step may have left another end of the same rigid group as its source.
-        self.guard(&mut aims, |it| tied.contains(it) && self.is_own(it), false);
+        self.guard(reversal, &mut aims, |it| tied.contains(it) && self.is_own(it), false);
         aims
     }
 
     fn is_own(&self, source: AttributeView) -> bool {
-        self.own.contains(&source.kept().unwrap_or(source.written()).writer())
+        let wish = source.kept().unwrap_or(source.written());
+        self.own.contains(&wish.writer())
     }
 
     /// Adds what must stay as it is.
-    fn guard(&self, aims: &mut Aims, may_move: impl Fn(AttributeView) -> bool, is_exact: bool) {
+    fn guard(
+        &self,
+        reversal: &Reversal,
+        aims: &mut Aims,
+        may_move: impl Fn(AttributeView) -> bool,
+        is_exact: bool,
+    ) {
         let touched = self.step.values.keys().chain(self.step.fallen.keys());
-        let near = self.layout.all_after(touched.filter_map(|name| self.layout.attribute(name)));
+        let near = self.layout.all_after(touched.filter_map(|place| self.attribute(place)));
         // A colleague's constraint may turn the ripple towards a value that it used to leave alone.
         let tied = near.iter().copied().filter(|it| it.ties().any(|id| self.is_new_tie(id)));
         let turned = self.layout.all_after(tied).into_iter().filter(AttributeView::shows_its_write);
@@ -91,10 +98,9 @@ impl Case<'_> {
             let is_turned = !is_source
                 && attribute.shows_its_write()
                 && (turned.contains(&attribute.written())
-                    || (is_typed(attribute) && !self.is_own(attribute)));
-            let is_turned = is_turned || (!is_source && self.watch.shows_colleagues_value(attribute));
+                    || (!attribute.has_first_value() && !self.is_own(attribute)));
             if ((is_source && !may_move(attribute)) || is_turned || self.is_colleagues(attribute, None))
-                && !self.step.deleted.contains_key(&*attribute.shape().name())
+                && !reversal.doomed.contains(&attribute.shape().id())
             {
                 let (value, may_write) = (attribute.value(), is_source);
                 let aim = Aim { value, is_source: is_source && is_exact, may_write, is_written: false };
@@ -145,29 +151,21 @@ fn try_out(host: &mut impl Host, requests: &[Request], mut aims: Aims) -> Result
 }
 
 impl Editor {
-    fn case<'a>(&'a self, host: &'a impl Host, step: &'a Step) -> Case<'a> {
-        Case {
-            step,
-            layout: host.layout(),
-            watch: host.watch(),
-            own: &self.writers,
-            origins: &self.history.origins,
-        }
+    fn case<'a>(&'a self, host: &'a impl Host, step: &'a Step, forerunners: &'a Forerunners) -> Case<'a> {
+        Case { step, layout: host.layout(), overheard: host.overheard(), own: &self.writers, forerunners }
     }
 
     /// The edit that takes back as much of a step as can be, which may be empty, and what it leaves out.
     pub(super) fn reverse(&self, host: &mut impl Host, step: &Step) -> Result<(Request, Reversal), Refusal> {
         let (mut held, mut may_be_exact) = (Held::default(), true);
+        let forerunners = self.history.known.gone_since(host.layout(), step);
         loop {
-            let case = self.case(host, step);
+            let case = self.case(host, step, &forerunners);
             let mut reversal = case.reversal(&held);
             let exact = std::mem::take(&mut may_be_exact).then(|| case.exact_aims(&reversal)).flatten();
             let is_exact = exact.is_some();
-            let mut aims = exact.unwrap_or_else(|| case.loose_aims(&reversal));
-            // The id of a shape that goes may pass to a colleague's.
-            aims.retain(|name, _| {
-                split_attribute(name).is_ok_and(|(shape, _)| !reversal.gone.contains(&*shape))
-            });
+            let aims = exact.unwrap_or_else(|| case.loose_aims(&reversal));
+            let touched = Vec::from_iter(step.values.keys().filter_map(|it| case.name(&reversal, it)));
             let restored = || reversal.values.iter().map(|(name, ..)| name);
             let blamed: Vec<&String> = match try_out(host, &reversal.requests, aims) {
                 Ok(Outcome::Works(request)) => return Ok((request, reversal)),
@@ -178,7 +176,7 @@ impl Editor {
                     let suspects: [Vec<_>; 3] = [
                         restored().filter(|name| missed.contains(*name)).collect(),
                         restored().filter(|name| before.contains(*name)).collect(),
-                        step.values.keys().filter(|name| before.contains(*name)).collect(),
+                        touched.iter().filter(|name| before.contains(*name)).collect(),
                     ];
                     let is_new =
                         |names: &Vec<&String>| names.iter().any(|name| !held.attributes.contains(*name));
@@ -189,23 +187,23 @@ impl Editor {
                     };
                     blamed
                 }
-                Err(refusal) => match refusal.item.map(|item| reversal.requests.get(item)) {
-                    Some(Some(
-                        Request::Define { constraint: name, .. } | Request::Check { check: name, .. },
-                    )) if held.ties.len() < MOST_REFUSALS && held.ties.insert(name.clone()) => {
-                        continue;
-                    }
-                    // All that it writes is locked.
-                    Some(None) if refusal.reason == loft_layout::Reason::Locked => {
-                        let written = reversal.values.iter().filter(|(.., was_source)| *was_source);
-                        let written = Vec::from_iter(written.map(|(name, ..)| name));
-                        if written.iter().all(|name| held.attributes.contains(*name)) {
-                            return Err(refusal);
+                Err(refusal) => {
+                    match refusal.item.map(|item| (reversal.ties.get(&item), reversal.requests.get(item))) {
+                        Some((Some(&tie), _)) if held.ties.len() < MOST_REFUSALS && held.ties.insert(tie) => {
+                            continue;
                         }
-                        written
+                        // All that it writes is locked.
+                        Some((_, None)) if refusal.reason == loft_layout::Reason::Locked => {
+                            let written = reversal.values.iter().filter(|(.., was_source)| *was_source);
+                            let written = Vec::from_iter(written.map(|(name, ..)| name));
+                            if written.iter().all(|name| held.attributes.contains(*name)) {
+                                return Err(refusal);
+                            }
+                            written
+                        }
+                        _ => return Err(refusal),
                     }
-                    _ => return Err(refusal),
-                },
+                }
             };
             held.attributes.extend(blamed.into_iter().cloned());
         }

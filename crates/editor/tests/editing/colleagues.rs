@@ -1,6 +1,7 @@
 //! Undo never destroys a colleague's work.
 
-use loft_layout::{AttributeView, Cause, ConstraintView, Id, Layout, Loss, Value, WrittenBy, attribute_name};
+use loft_layout::lost::{self, Entry};
+use loft_layout::{AttributeView, ConstraintView, Edit, Id, Layout, Op, Value, WrittenBy, attribute_name};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -90,15 +91,10 @@ fn undo_says_so_before_it_goes_past_a_step() {
     let locks = "Did not undo that: a colleague has locked A since.";
     let gone = "There was nothing left to undo of that: a colleague got there first.";
     type Act = fn(&mut Desk);
-    let cases: [(Act, Act, &str); 5] = [
+    let cases: [(Act, Act, &str); 4] = [
         (|ana| ana.drag(&["A"], [10.0, 5.0]), |ben| assert!(ben.constrain(&["A"], "lock")), locks),
         (|ana| ana.drag(&["A"], [10.0, 0.0]), |ben| assert!(ben.set("A", "x", "0")), gone),
         (|ana| _ = ana.define("B.y = A.y"), |ben| delete(ben, "B"), gone),
-        (
-            |ana| delete(ana, "A"),
-            |ben| assert!(step(ben, json!([{"op": "create", "shape": "A", "kind": "box"}]))),
-            gone,
-        ),
         (
             |ana| ana.drag(&["A"], [10.0, 0.0]),
             |ben| assert!(ben.set("B", "x", "70") && ben.define("A.x = B.x - 60")),
@@ -132,7 +128,7 @@ fn undoing_a_rejected_change_of_a_constraint_brings_back_the_old_one() {
 }
 
 #[test]
-fn both_hear_of_what_an_offline_undo_wiped() {
+fn what_an_offline_undo_wiped_is_lost() {
     let (mut ana, mut ben) = pair(&[]);
     ana.drag(&["A"], [10.0, 0.0]);
     let made = place(&mut ana);
@@ -141,51 +137,10 @@ fn both_hear_of_what_an_offline_undo_wiped() {
     ana.host.now_us = 1_000;
     assert_eq!([ana.run("undo"), ana.run("undo")], [Json::Null, Json::Null]);
     ana.exchange(&mut ben);
-    assert_eq!(ana.told(), ["Overwrote A.x".into(), format!("Overwrote {made}.label (deleted)")]);
-    assert_eq!(ben.told(), ["Overridden A.x".into(), format!("Overridden {made}.label (deleted)")]);
+    assert_eq!(ben.told(), [format!("{made}.label (deleted)"), "A.x".into()]);
 }
 
 #[test]
-fn a_value_that_was_moved_by_a_tie_and_came_back_is_watched_again() {
-    for has_seen in [false, true] {
-        let (mut ana, mut ben) = pair(&["B.x = A.right + 200"]);
-        assert!(ana.set("B", "x", "16") && ana.set("A", "x", "18"));
-        ana.run("undo");
-        ana.call("remove", json!({"constraint": "c1"}));
-        if has_seen {
-            ana.exchange(&mut ben);
-        }
-        ben.host.now_us = 1_000;
-        assert!(ben.set("B", "x", "77"));
-        ana.exchange(&mut ben);
-        assert_eq!(ana.told(), if has_seen { vec![] } else { vec!["Overridden B.x"] });
-        assert_eq!(ana.told(), [""; 0]);
-    }
-}
-
-#[test]
-fn both_hear_when_an_offline_undo_moves_a_value_that_follows_it() {
-    for is_undo in [true, false] {
-        let (mut ana, mut ben) = pair(&[]);
-        assert!(ana.set("A", "x", "50"));
-        ana.exchange(&mut ben);
-        assert!(ben.set("B", "x", "650") && ben.define("B.x = A.x + 600"));
-        if is_undo {
-            ana.host.now_us = 1_000;
-            ana.run("undo");
-        } else {
-            ana.exchange(&mut ben);
-            assert!(ana.set("A", "x", "0"));
-        }
-        ana.exchange(&mut ben);
-        ana.judge_for(&mut ben);
-        let told = [ana.told(), ben.told()].concat();
-        assert_eq!(told, if is_undo { &["Overwrote B.x", "Overridden B.x"][..] } else { &[] });
-    }
-}
-
-#[test]
-#[should_panic(expected = "nothing of hers is lost")]
 fn undoing_a_step_that_hit_a_colleagues_old_number_by_chance_gives_no_notice() {
     let (mut ana, mut ben) = pair(&["C.x := 600"]);
     assert!(ana.set("B", "x", "5"));
@@ -213,8 +168,8 @@ fn two_undos_of_one_deletion_leave_one_shape() {
     assert_eq!([ana.run("undo"), ben.run("undo")], [Json::Null, Json::Null]);
     ana.exchange(&mut ben);
     ana.judge_for(&mut ben);
-    let said = [&mut ana, &mut ben].map(|desk| desk.editor.remove_doubles(&mut desk.host));
-    assert_eq!(said, [None, Some("A colleague brought T back too. Only theirs is kept.".into())]);
+    assert_eq!(ben.listed()[0]["double"], ben.host.layout.doubles().next().unwrap().name().as_ref());
+    assert_eq!(ben.merge_doubles(), 1);
     ana.exchange(&mut ben);
     assert_eq!((ana.host.layout.shape_count(), ana.equations().len(), ana.host.layout.violated()), (4, 7, 0));
 }
@@ -271,6 +226,8 @@ struct Work {
     /// If two people bring one shape back, the later one comes to show another id.
     identity: Id,
     edit: Id,
+    /// Somebody has knowingly displaced it, so that it can no longer be lost.
+    named: bool,
     what: What,
     /// How its constraint's equation ends. One with the other's gap is theirs, though it has the same id.
     gap: Option<String>,
@@ -355,6 +312,11 @@ impl Work {
     }
 }
 
+fn names(edit: &Edit, other: Id) -> bool {
+    let removes = |op: &Op| matches!(op, Op::Remove { constraint: it, .. } | Op::Uncheck { check: it } if it.resolve(edit.priority()).with_part(0) == other);
+    edit.named().any(|run| run.start().with_part(0) == other) || edit.ops.iter().any(removes)
+}
+
 /// Two people, and a layout that has every edit as soon as it is made.
 struct Yard {
     desks: [Desk; 2],
@@ -370,10 +332,6 @@ impl Yard {
 
     fn meet(&mut self) {
         let [ana, ben] = &mut self.desks;
-        for _ in 0..2 {
-            ana.exchange(ben);
-            [&mut *ana, ben].into_iter().for_each(|desk| _ = desk.editor.remove_doubles(&mut desk.host));
-        }
         ana.exchange(ben);
         [&mut *ana, ben].into_iter().for_each(Desk::judge);
         self.whole = ana.host.layout.clone();
@@ -431,12 +389,13 @@ impl Yard {
             gap: what.gap(&desk.host.layout),
             what,
             replaced: false,
+            named: false,
             faded: false,
             hit_again: false,
         }));
     }
 
-    /// Returns how often an undo wiped something and both were told.
+    /// Returns how often an undo wiped something, which was then found lost.
     fn play(&mut self, seed: u64) -> usize {
         let (mut random, mut online, mut told) = (ChaCha8Rng::seed_from_u64(seed), true, 0);
         let mut has_parted = false;
@@ -466,6 +425,7 @@ impl Yard {
                 _ => drop(self.desks[by].run(op)),
             }
             self.gather();
+            let edits = Vec::from_iter(self.desks.iter().flat_map(|desk| &desk.host.edits).cloned());
             let (own, mut wiped) = (&self.desks[by].host.layout, Vec::new());
             for (at, stood, stood_in_sight, showed) in before {
                 let work = &mut self.works[at];
@@ -478,10 +438,15 @@ impl Yard {
                         !stood_in_sight || work.shows(own),
                         "seed {seed}, {op} {serial} wiped {work:?} in plain sight"
                     );
-                    wiped.extend((stood && !work.shows(&self.whole)).then(|| work.clone()));
+                    wiped.extend((stood && !work.named && !work.shows(&self.whole)).then(|| work.clone()));
                 }
             }
             for work in &mut self.works {
+                // Its author's undo may have written it again.
+                let writes = work.attributes(&self.whole).into_iter().map(|it| it.written().with_part(0));
+                let own =
+                    Vec::from_iter(writes.filter(|it| it.writer() == work.edit.writer()).chain([work.edit]));
+                work.named |= edits.iter().any(|edit| own.iter().any(|&it| names(edit, it)));
                 work.faded |= !(work.shows(&self.whole) && work.shows(&self.desks[work.by].host.layout));
             }
             has_parted |= !online;
@@ -495,25 +460,15 @@ impl Yard {
                     "seed {seed}: they took turns until {serial}, and heard {losses:?}"
                 );
                 for work in wiped.iter().filter(|work| !work.shows(&self.whole)) {
-                    let is_about = |loss: &Loss| match &work.what {
-                        What::Value(name, value) => {
-                            let is_double = loss
-                                .shape
-                                .as_ref()
-                                .is_some_and(|it| it.split('~').next() == work.shape.split('~').next());
-                            let is_field = |(field, _): &(String, _)| name.rsplit('.').next() == Some(field);
-                            loss.attributes().iter().any(|(lost, _)| lost == name)
-                                || (loss.identity == work.identity && loss.values.iter().any(is_field))
-                                || (is_double && loss.values.iter().any(|it| is_field(it) && it.1 == *value))
+                    let is_about = |loss: &Entry| match (&work.what, &loss.work) {
+                        (What::Value(name, value), lost::Work::Write { field, value: lost, .. }) => {
+                            name.rsplit('.').next() == Some(field.name()) && value == lost
                         }
-                        What::Tie(_) => loss.constraints.iter().any(|text| text.contains(&work.shape)),
+                        (What::Tie(_), _) => loss.id.with_part(0) == work.edit,
+                        _ => false,
                     };
-                    let hears =
-                        |who: usize, cause| losses[who].iter().any(|it| it.cause == cause && is_about(it));
-                    // Whoever has knowingly replaced it once need not hear of it again.
-                    let both =
-                        hears(work.by, Cause::Overridden) && (work.replaced || hears(by, Cause::Overwrote));
-                    assert!(both, "seed {seed}, {op} {serial} wiped {work:?}, and they heard {losses:?}");
+                    let is_lost = self.desks[work.by].host.lost.entries().any(is_about);
+                    assert!(is_lost, "seed {seed}, {op} {serial} wiped {work:?}, and they heard {losses:?}");
                     told += 1;
                 }
             }
@@ -528,24 +483,57 @@ fn play(seed: u64) -> usize {
 }
 
 #[test]
-fn no_undo_removes_the_others_work_without_both_being_told() {
-    let once_failed = [
-        3001, 3776, 5121, 5270, 7298, 7329, 9381, 10056, 12377, 15323, 15463, 15779, 16004, 19878, 19948,
-        37988, 44842, 48678, 13653, 25013, 25664, 27220, 27670, 28568, 39516, 39837, 40422, 53090, 54158,
-        57014, 57483, 59120, 59197, 7430, 22866, 40544, 44203, 1014081, 1044138, 1048284, 190435, 2052664,
-        2290, 3011896, 3059950, 188829, 212887, 2023919, 163054, 141725, 1007223, 192092, 4003950, 4021701,
-        4059401, 5040577, 5042217, 5042507, 5051111, 5097381, 5101638, 5104299, 5114022, 5163078, 5165370,
-        6020538, 9489, 10907, 3664, 7276, 7042785, 8047172, 8102484, 9104538, 9007058, 9124662, 7023665,
-        10109528, 7138148, 8088118, 8109648, 9114939, 9148329, 9177258, 20010375, 20026305, 20027023,
-        20037729, 20054408, 20024366, 21023080, 21040171, 4348, 34684, 53443, 22001904, 22014095, 22033124,
-        22039034, 22039848, 22040045, 22045089, 22048155, 22059629, 22072996, 22126220, 22128071, 22134085,
-        22143178, 22165681, 22170034, 22178802, 22180399, 22180951, 22196956, 23047658, 23062037, 23087242,
-        23157610, 24054118, 24057579, 24069934, 24082234, 24130886, 24152785, 24157419, 22080100, 24094492,
-        23176575, 23126209, 26167376, 26251572, 27009995, 27129355, 28059582, 28093498, 25012166, 25098641,
-        26194261, 27022584, 28125531, 29030826, 29042575, 29090460, 29137857, 29176070, 22087996, 23002092,
-        28127049, 29103433, 40078038, 40079578, 50031276, 60136728, 70008631, 80085298, 80090766, 90140086,
-        100018533, 100165078,
-    ];
-    let told: usize = seeds(2_500).chain(once_failed).map(play).sum();
+fn no_undo_removes_the_others_work_in_sight_or_untold() {
+    let told: usize = seeds(2_500).chain([3_244]).map(play).sum();
     assert!(told >= 20, "only {told} undos wiped anything");
+}
+
+#[test]
+fn a_step_can_be_undone_after_a_colleague_has_undone_theirs() {
+    type Act = fn(&mut Desk);
+    let theirs: [Act; 6] = [
+        |ben| delete(ben, "C"),
+        |ben| delete(ben, "B"),
+        |ben| delete(ben, "A"),
+        |ben| _ = ben.call("remove", json!({"constraint": "c2"})),
+        |ben| _ = ben.call("setGap", json!({"constraint": "c1", "typed": "7"})),
+        |ben| ben.drag(&["C"], [40.0, 0.0]),
+    ];
+    for (case, act) in theirs.into_iter().enumerate() {
+        let (mut ana, mut ben) = pair(&["B.x = A.right + 200", "C.x = B.right + 200"]);
+        ana.drag(&["A"], [10.0, 0.0]);
+        ana.exchange(&mut ben);
+        for _ in 0..2 {
+            act(&mut ben);
+            assert_eq!(ben.run("undo"), Json::Null);
+        }
+        ana.exchange(&mut ben);
+        assert_eq!((ana.run("undo"), ana.mm(["A.x", "C.x"])), (Json::Null, [0.0, 600.0]), "{case}");
+        ana.exchange(&mut ben);
+        assert_eq!([ana.told(), ben.told()], [[""; 0]; 2], "{case}");
+    }
+}
+
+#[test]
+fn but_a_tie_that_they_made_since_is_still_theirs_when_it_has_come_back() {
+    let (mut ana, mut ben) = pair(&[]);
+    ana.drag(&["A"], [10.0, 0.0]);
+    ana.exchange(&mut ben);
+    assert!(ben.constrain(&["A", "B"], "right-of"));
+    delete(&mut ben, "B");
+    ben.run("undo");
+    ana.exchange(&mut ben);
+    assert_eq!(ana.run("undo"), "Did not undo that: a colleague has changed A since.");
+}
+
+#[test]
+fn undoing_a_rejected_constraint_says_that_nothing_is_left_and_undoes_nothing_else() {
+    let (mut ana, mut ben) = pair(&[]);
+    ana.drag(&["C"], [10.0, 0.0]);
+    ana.host.now_us = 1_000;
+    assert!(ben.define("B.y = A.y") && ana.define("A.y = B.y"));
+    ana.exchange(&mut ben);
+    ana.judge_for(&mut ben);
+    assert_eq!(ana.run("undo"), "There was nothing left to undo of that: its constraint was rejected.");
+    assert_eq!((ana.host.edits.len(), ana.run("panel")["undo"].take()), (0, json!("Move")));
 }

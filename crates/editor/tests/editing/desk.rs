@@ -1,18 +1,31 @@
 //! One person's editor and copy, with shorthand for scripting them. A pixel is a millimetre.
 
+use std::collections::BTreeMap;
+
 use loft_editor::{Editor, Host, Solo};
-use loft_layout::{Loss, Ruling, Value};
+use loft_layout::lost::{Change, Entry, Work};
+use loft_layout::{Edit, Id, Layout, Op, Piece, Ruling, Value, attribute_name};
 use serde_json::{Value as Json, json};
 
 pub struct Desk {
     pub host: Solo,
     pub editor: Editor,
+    /// The shapes that colleagues have deleted, as they were here.
+    graves: BTreeMap<Id, Vec<Piece>>,
 }
 
 impl Desk {
+    /// Someone who has just opened a layout.
+    pub fn opening(layout: &Layout, seed: u64) -> Self {
+        let mut desk = Self { host: Solo::new(seed), editor: Editor::new(seed), graves: BTreeMap::new() };
+        desk.host.layout = layout.clone();
+        desk.editor.layout_reloaded(layout);
+        desk
+    }
+
     /// Someone who has made these shapes and constraints, given as the lines of a layout file.
     pub fn new(lines: &[&str]) -> Self {
-        let mut desk = Self { host: Solo::new(1), editor: Editor::new(1) };
+        let mut desk = Self::opening(&Layout::new(), 1);
         let file = loft_formats::read_layout(lines.join("\n").as_bytes()).unwrap();
         desk.host.edit(&loft_layout::Request::Batch(file.edits)).unwrap();
         desk.host.edits.clear();
@@ -34,48 +47,84 @@ impl Desk {
 
     /// A colleague with the same layout.
     pub fn colleague(&self) -> Self {
-        let mut desk = Self { host: Solo::new(2), editor: Editor::new(2) };
-        desk.host.layout = self.host.layout.clone();
-        desk.editor.layout_reloaded(&desk.host.layout);
-        desk
+        Self::opening(&self.host.layout, 2)
+    }
+
+    /// Takes those of some colleagues' edits that it lacks.
+    pub fn receive(&mut self, edits: &[Edit]) {
+        for edit in edits {
+            for op in &edit.ops {
+                let Op::Delete { shape } = op else { continue };
+                self.host.layout.solve();
+                let doomed = self.host.layout.shape_with(shape.resolve(edit.priority()));
+                self.graves.extend(doomed.map(|it| (it.id(), it.pieces())));
+            }
+            self.host.merge(edit);
+        }
+        self.host.layout.solve();
+        self.editor.layout_changed(&self.host.layout);
     }
 
     /// Gives each the other's edits.
     pub fn exchange(&mut self, other: &mut Self) {
         let (mine, theirs) = (std::mem::take(&mut self.host.edits), std::mem::take(&mut other.host.edits));
-        for (desk, edits) in [(&mut *self, theirs), (&mut *other, mine)] {
-            edits.iter().for_each(|edit| assert!(desk.host.watch.apply(&mut desk.host.layout, edit)));
-            desk.host.layout.solve();
-            desk.host.watch.check_late(&mut desk.host.layout);
-            desk.editor.layout_changed(&desk.host.layout);
-        }
+        self.receive(&theirs);
+        other.receive(&mine);
         assert_eq!(self.host.layout.digest(), other.host.layout.digest());
     }
 
-    /// What has been lost since this was last asked.
-    pub fn losses(&mut self) -> Vec<Loss> {
-        self.host.watch.take_losses(&mut self.host.layout)
+    /// The own work that has been lost since this was last asked.
+    pub fn losses(&mut self) -> Vec<Entry> {
+        let changes = self.host.lost.look(&mut self.host.layout, usize::MAX).into_iter();
+        let found = changes.filter_map(|it| if let Change::Found(entry) = it { Some(*entry) } else { None });
+        let mut losses = Vec::from_iter(found.filter(|it| !matches!(it.work, Work::Renamed { .. })));
+        losses.sort_by_key(|it| it.id);
+        losses
     }
 
     /// The same, each in a few words.
     pub fn told(&mut self) -> Vec<String> {
-        let words = |loss: Loss| {
-            let lost: Vec<_> =
-                loss.attributes().into_iter().map(|(name, _)| name).chain(loss.constraints).collect();
-            format!("{:?} {}{}", loss.cause, lost.join(", "), if loss.deleted { " (deleted)" } else { "" })
+        let (losses, layout) = (self.losses(), &self.host.layout);
+        let words = |loss: Entry| {
+            let is_gone = loss.shape().is_some_and(|it| layout.shape_with(it.identity()).is_none());
+            let lost = match &loss.work {
+                Work::Write { shape, field, .. } => attribute_name(&shape.name, field.name()),
+                _ => loss.piece().unwrap().request().stated().unwrap().1.into(),
+            };
+            lost + if is_gone { " (deleted)" } else { "" }
         };
-        self.losses().into_iter().map(words).collect()
+        losses.into_iter().map(words).collect()
     }
 
-    /// Returns why parts of it could not be taken back.
-    pub fn take_back(&mut self, loss: &Loss) -> Json {
-        self.take_back_as(loss, None)
+    /// What would bring some losses back, with their shapes.
+    pub fn pieces(&self, losses: &[Entry]) -> Vec<Piece> {
+        let graves = losses.iter().filter_map(|it| self.graves.get(&it.shape()?.identity()));
+        graves.flatten().cloned().chain(losses.iter().filter_map(Entry::piece)).collect()
     }
 
-    /// The same, saying whether the shape that has its id is the same one.
-    pub fn take_back_as(&mut self, loss: &Loss, same: Option<bool>) -> Json {
-        let text = loft_formats::edit_json(&loss.request().unwrap());
-        self.call("takeBack", json!({"text": text, "same": same, "identity": format!("{:?}", loss.identity)}))
+    /// Returns why parts of them could not be brought back.
+    pub fn bring_back(&mut self, losses: &[Entry]) -> Vec<String> {
+        let pieces = self.pieces(losses);
+        self.editor.bring_back(&mut self.host, &pieces, Vec::new())
+    }
+
+    /// Makes an edit as a script does, outside the history.
+    pub fn edit(&mut self, edit: Json) {
+        self.host.edit(&loft_formats::parse_edit(&edit.to_string()).unwrap()).unwrap();
+        self.editor.layout_changed(&self.host.layout);
+    }
+
+    /// Merges every double that is listed as a problem, and returns how many there were.
+    pub fn merge_doubles(&mut self) -> usize {
+        let count = self.host.layout.doubles().count();
+        for _ in 0..count {
+            let Some(double) = self.host.layout.doubles().next().map(|it| it.name().into_owned()) else {
+                break;
+            };
+            assert_eq!(self.call("mergeDouble", json!({"shape": double})), true);
+        }
+        assert_eq!(self.host.layout.doubles().count(), 0);
+        count
     }
 
     /// Gives every pending definition its verdict.
@@ -105,6 +154,7 @@ impl Desk {
         let layout = &mut self.host.layout;
         let verdicts = layout.apply_ruling(ruling);
         layout.solve();
+        self.host.lost.note_verdicts(&verdicts);
         self.editor.layout_changed(layout);
         verdicts.iter().for_each(|verdict| self.editor.hear(layout, verdict));
     }

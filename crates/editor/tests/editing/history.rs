@@ -9,6 +9,8 @@ use serde_json::{Value as Json, json};
 
 use crate::desk::{Desk, RUN, seeds};
 
+const BACK_AS_T_2: &str = "Another shape is called T now, so it is back as T_2.";
+
 #[test]
 fn a_drag_is_one_step_and_so_is_a_held_arrow_key() {
     let mut desk = Desk::boxes(&[(0, 0)], &[]);
@@ -251,7 +253,11 @@ fn alone(seed: u64, mut desk: Desk, export: fn(&Layout) -> Vec<String>) {
             let what = format!("seed {seed}, {op} {step}");
             // A step may change nothing that shows, as when a gap is set to what it was.
             while export(&desk.host.layout) == exports[step - 1] {
-                assert_eq!(desk.run(op), Json::Null, "{what}");
+                let said = desk.run(op);
+                assert!(
+                    said.as_str().is_none_or(|it| it.starts_with("Another shape is called")),
+                    "{what}: {said}"
+                );
             }
             assert_same(&export(&desk.host.layout), then, &what);
         }
@@ -284,7 +290,7 @@ fn an_earlier_step_follows_a_shape_whose_id_has_passed_to_a_namesake() {
     assert!(desk.set(&other.unwrap(), "part", "TK-2") && desk.set("T", "part", "TK-2"));
     desk.select(&["T"]);
     desk.run("delete");
-    (0..2).for_each(|_| assert_eq!(desk.run("undo"), Json::Null));
+    assert_eq!([desk.run("undo"), desk.run("undo")], [json!(BACK_AS_T_2), Json::Null]);
     assert_eq!([desk.text("T.part"), desk.text("T_2.part")], ["TK-2", "TK-1"]);
     assert_eq!((desk.run("undo"), desk.text("T.part")), (Json::Null, "TK-1".into()));
 }
@@ -309,7 +315,7 @@ fn a_step_from_before_a_namesake_arrived_stays_with_its_own_shape() {
     ana.exchange(&mut ben);
     ben.select(&["T"]);
     ben.run("delete");
-    (0..2).for_each(|_| assert_eq!(ben.run("undo"), Json::Null));
+    assert_eq!([ben.run("undo"), ben.run("undo")], [json!(BACK_AS_T_2), Json::Null]);
     assert_eq!(ben.mm(["T.w", "T_2.w"]), [90.0, 70.0]);
     assert_eq!([ben.text("T.part"), ben.text("T_2.part")], ["TK-1", "TK-2"]);
 }

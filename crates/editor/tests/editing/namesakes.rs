@@ -1,7 +1,8 @@
 //! A gesture and its undo stay with their own shapes when a colleague's edit changes who shows an id.
 
-use loft_editor::{Editor, Host, Solo};
-use loft_layout::{Layout, Loss, Request, Ruling};
+use loft_editor::Host;
+use loft_layout::lost::Entry;
+use loft_layout::{Layout, Request, Ruling};
 use serde_json::{Value as Json, json};
 
 use crate::desk::{Desk, RUN};
@@ -29,17 +30,14 @@ fn meet(ana: &mut Desk, ben: &mut Desk) {
 
 /// Somebody else, with the same layout.
 fn third(desk: &Desk) -> Desk {
-    let mut cat = Desk { host: Solo::new(3), editor: Editor::new(3) };
-    (cat.host.layout, cat.host.now_us) = (desk.host.layout.clone(), 3_000);
-    cat.editor.layout_reloaded(&cat.host.layout);
+    let mut cat = Desk::opening(&desk.host.layout, 3);
+    cat.host.now_us = 3_000;
     cat
 }
 
 /// Gives one all the edits of another that they lack.
 fn hear(desk: &mut Desk, other: &Desk) {
-    other.host.edits.iter().for_each(|edit| _ = desk.host.watch.apply(&mut desk.host.layout, edit));
-    desk.host.layout.solve();
-    desk.editor.layout_changed(&desk.host.layout);
+    desk.receive(&other.host.edits);
 }
 
 /// One number of each shape of a kind, the oldest first.
@@ -59,7 +57,12 @@ fn a_fitting_comes_back_on_its_own_pipe() {
         let (mut ana, mut ben) = apart();
         deleted.iter().for_each(|shapes| delete(&mut ben, shapes));
         meet(&mut ana, &mut ben);
-        deleted.iter().for_each(|_| assert_eq!(ben.run("undo"), Json::Null));
+        for [shape] in deleted.iter().rev() {
+            assert_eq!(
+                ben.run("undo"),
+                format!("Another shape is called {shape} now, so it is back as {shape}_2.")
+            );
+        }
         assert_eq!(all(&ben, "valve", "y"), [5080.0, 80.0]);
         let tank =
             ben.host.layout.shapes().filter(|it| it.kind() == "tank").last().unwrap().name().into_owned();
@@ -140,26 +143,6 @@ fn a_constraint_that_was_turned_down_is_offered_again_on_its_own_shape() {
 }
 
 #[test]
-fn a_lost_shape_is_brought_back_on_its_own_neighbour() {
-    let (mut ana, mut ben) = apart();
-    let mut cat = third(&ben);
-    assert!(ben.set("L", "label", "Outlet"));
-    delete(&mut cat, &["L"]);
-    ben.host.watch.apply(&mut ben.host.layout, &cat.host.edits[0]);
-    ben.host.layout.solve();
-    let loss = ben.losses().remove(0);
-    let (text, identity) =
-        (loft_formats::edit_json(&loss.request().unwrap()), format!("{:?}", loss.identity));
-    let neighbours = Editor::neighbours(&ben.host.layout, &loss);
-    ana.host.watch.apply(&mut ana.host.layout, &ben.host.edits.remove(0));
-    ana.host.watch.apply(&mut ana.host.layout, &cat.host.edits[0]);
-    meet(&mut ana, &mut ben);
-    let args = json!({"text": text, "identity": identity, "neighbours": neighbours, "same": false});
-    assert_eq!(ben.call("takeBack", args), json!([]));
-    assert_eq!((all(&ben, "text", "y"), ben.equations().len()), (vec![5020.0, 20.0], 14));
-}
-
-#[test]
 fn a_rejection_names_the_rival_that_its_id_has_passed_to() {
     let mut ana = Desk::boxes(&[(0, 0), (300, 0)], &["B.x = A.right + 200"]);
     let mut ben = ana.colleague();
@@ -180,16 +163,17 @@ fn a_rejection_names_the_rival_that_its_id_has_passed_to() {
 }
 
 #[test]
-fn a_fitting_is_not_put_on_a_newer_namesake_of_a_pipe_that_is_gone() {
+fn a_fitting_is_not_put_on_a_newer_namesake_of_its_pipe() {
     let (mut ana, mut ben) = apart();
     [["V"], ["P"]].iter().for_each(|shapes| delete(&mut ana, shapes));
     delete(&mut ben, &["V"]);
     meet(&mut ana, &mut ben);
-    let said = Vec::from_iter((0..2).map(|_| ana.run("undo").as_str().unwrap_or_default().to_owned()));
-    assert_eq!(all(&ana, "valve", "y"), [5080.0], "the valve is on his pipe");
-    assert!(said[1].starts_with("Left c4"), "{said:?}");
+    assert_eq!(ana.run("undo"), "Another shape is called P now, so it is back as P_2.");
+    assert_eq!((ana.run("undo"), all(&ana, "valve", "y")), (Json::Null, vec![5080.0]));
     assert!(ana.set("P", "y2", "300"));
-    assert_eq!(all(&ana, "valve", "y"), [5080.0]);
+    assert_eq!(all(&ana, "valve", "y"), [5080.0], "the valve is on his pipe");
+    assert!(ana.set("P_2", "y2", "5300"));
+    assert_eq!(all(&ana, "valve", "y"), [5280.0]);
 }
 
 #[test]
@@ -204,25 +188,6 @@ fn but_it_is_put_on_its_own_pipe_that_a_colleague_has_deleted_and_brought_back()
     }
     meet(&mut ana, &mut ben);
     assert_eq!((ana.run("undo"), ana.equations().len()), (Json::Null, 7));
-}
-
-#[test]
-fn a_namesake_that_arrives_before_a_loss_is_listed_is_not_its_neighbour() {
-    let (ana, mut ben) = apart();
-    let valve = ben.host.layout.shape("V").unwrap().id();
-    let mut cat = third(&ben);
-    assert!(ben.set("L", "label", "Outlet"));
-    delete(&mut cat, &["L"]);
-    for edit in cat.host.edits.iter().chain(&ana.host.edits) {
-        ben.host.watch.apply(&mut ben.host.layout, edit);
-    }
-    ben.host.layout.solve();
-    let loss = ben.losses().remove(0);
-    let neighbours = Vec::from_iter(Editor::neighbours(&ben.host.layout, &loss).into_values());
-    assert_eq!(neighbours, [format!("{valve:?}")], "the neighbour is her valve");
-    let restore = ben.host.layout.refit(&loss.request().unwrap(), Some(false)).requests;
-    ben.host.edit(&Request::Batch(restore)).unwrap();
-    assert_eq!(all(&ben, "text", "y"), [5020.0, 20.0]);
 }
 
 #[test]
@@ -266,12 +231,12 @@ fn a_fix_does_not_pass_to_the_heir_of_a_deleted_shape() {
 fn a_fix_still_applies_once_a_third_person_has_brought_its_shape_back() {
     let mut ana = Desk::boxes(&[(0, 150), (300, 400)], &["A.y = 150", "B.y = 400"]);
     let mut ben = ana.colleague();
-    let remake = ana.host.layout.shape("B").unwrap().request();
+    let pieces = ana.host.layout.shape("B").unwrap().pieces();
     assert!(!ana.define("B.y = A.y"));
     delete(&mut ben, &["B"]);
     meet(&mut ana, &mut ben);
     let mut cat = third(&ben);
-    cat.host.edit(&remake).unwrap();
+    assert!(cat.editor.bring_back(&mut cat.host, &pieces[..1], Vec::new()).is_empty());
     hear(&mut ana, &cat);
     assert_eq!(ana.call("fix", json!({"index": 0})), true);
     assert_eq!(ana.equations(), ["A.y = 150", "B.y = A.y"]);
@@ -290,67 +255,17 @@ fn a_fix_does_not_pass_to_another_shape_that_the_deleter_makes_under_its_id() {
     assert_eq!(ana.mm(["B.y"]), [700.0]);
 }
 
-/// Ben has labelled a tag, and a third person has deleted it and its valve. Returns its entry in his list.
-fn lose_tag(ben: &mut Desk, before_listing: impl FnOnce(&mut Desk, &mut Desk)) -> (Desk, Loss, Json) {
-    let mut cat = third(ben);
-    assert!(ben.set("L", "label", "Outlet"));
-    [["L"], ["V"]].iter().for_each(|shapes| delete(&mut cat, shapes));
-    hear(ben, &cat);
-    before_listing(ben, &mut cat);
-    let loss = ben.losses().remove(0);
-    let entry = json!({
-        "text": loft_formats::edit_json(&loss.request().unwrap()),
-        "identity": format!("{:?}", loss.identity),
-        "neighbours": Editor::neighbours(&ben.host.layout, &loss),
-        "same": false,
-    });
-    (cat, loss, entry)
-}
-
-#[test]
-fn a_lost_shape_is_not_tied_to_the_namesake_of_a_neighbour_that_is_gone() {
-    for arrives_first in [true, false] {
-        let (ana, mut ben) = apart();
-        let (_, loss, entry) = lose_tag(&mut ben, |ben, _| _ = arrives_first.then(|| hear(ben, &ana)));
-        hear(&mut ben, &ana);
-        let later = ben.host.layout.refit(&loss.request().unwrap(), Some(false)).later;
-        assert!(!arrives_first || later.len() == 2, "a client's `restore` leaves the ties for later");
-        assert_eq!(ben.call("takeBack", entry).as_array().unwrap().len(), 2);
-        assert_eq!(all(&ben, "text", "y"), [5020.0, 20.0]);
-    }
-}
-
-#[test]
-fn but_it_is_to_a_neighbour_that_has_been_brought_back_however_the_news_of_that_came() {
-    for way in ["feed", "patch", "snapshot"] {
-        let (_, mut ben) = apart();
-        let (mut cat, _, entry) = lose_tag(&mut ben, |_, _| ());
-        let mut server = ben.host.layout.clone();
-        assert_eq!(cat.run("undo"), Json::Null);
-        assert!(cat.set("V", "label", "Back"));
-        cat.host.edits.iter().for_each(|edit| _ = server.apply(edit));
-        match way {
-            "feed" => hear(&mut ben, &cat),
-            "patch" => ben.host.layout.merge(&server.patch(ben.host.layout.base())).unwrap(),
-            _ => ben.host.layout = Layout::load(&server.live_snapshot()).unwrap(),
-        }
-        ben.host.layout.solve();
-        ben.editor.layout_reloaded(&ben.host.layout);
-        assert_eq!((ben.call("takeBack", entry), ben.equations().len()), (json!([]), 7), "{way}");
-    }
-}
-
 #[test]
 fn a_lost_value_is_not_restored_to_the_namesake_of_its_deleted_shape() {
     let (mut ana, mut ben) = apart();
     let mut cat = third(&ben);
     assert!(ben.set("T", "part", "TK-2") && cat.set("T", "part", "TK-3"));
     hear(&mut ben, &cat);
-    let loss = ben.losses().remove(0);
+    let losses = ben.losses();
     delete(&mut ben, &["T"]);
     ana.host.edits.truncate(1);
     hear(&mut ben, &ana);
-    assert_eq!(ben.take_back(&loss).as_array().unwrap().len(), 1);
+    assert_eq!(ben.bring_back(&losses), ["T has been deleted"]);
     assert_eq!(ben.host.layout.get("T.part"), Some(loft_layout::Value::Text("TK-1".into())));
 }
 
@@ -369,9 +284,7 @@ fn a_tie_comes_back_to_a_shape_that_two_people_have_each_deleted_and_brought_bac
     assert_eq!((ana.run("undo"), ana.equations()), (Json::Null, vec!["B.y = A.y".into()]));
 }
 
-/// A known issue. Nothing is left that tells the shape from a namesake.
 #[test]
-#[should_panic(expected = "the tie is left out, among 10000")]
 fn and_to_one_that_was_deleted_and_brought_back_with_thousands() {
     for count in [100, 10_000] {
         let mut ana = Desk::boxes(&[(0, 0), (300, 0)], &["B.y = A.y"]);
@@ -389,32 +302,57 @@ fn and_to_one_that_was_deleted_and_brought_back_with_thousands() {
     }
 }
 
-/// A known issue. What a shape has come back as is found by its id and kind.
+/// Ben has labelled a tag, and a third person has deleted it and then some other shapes.
+fn lose_tag(ben: &mut Desk, others: &[&str]) -> (Desk, Vec<Entry>) {
+    let mut cat = third(ben);
+    assert!(ben.set("L", "label", "Outlet"));
+    [&["L"], others].iter().for_each(|shapes| delete(&mut cat, shapes));
+    hear(ben, &cat);
+    (cat, ben.losses())
+}
+
 #[test]
-#[should_panic(expected = "the tie is left out, with a new id: true")]
-fn a_restored_shape_is_tied_to_a_neighbour_that_has_come_back_under_a_new_id() {
-    for is_taken in [false, true] {
-        let mut ana = Desk::boxes(&[(0, 0), (300, 0)], &["B.y = A.y"]);
-        let (mut ben, mut cat) = (ana.colleague(), third(&ana));
-        ana.host.now_us = 5_000;
-        assert!(ana.set("A", "label", "Tank") && ben.set("B", "label", "Inlet"));
-        [["B"], ["A"]].iter().for_each(|shapes| delete(&mut cat, shapes));
-        if is_taken {
-            cat.host
-                .edit(&Request::Create { shape: "A".into(), kind: "text".into(), values: vec![] })
-                .unwrap();
-        }
-        let restore = |desk: &mut Desk| {
-            let loss = desk.losses().remove(0);
-            let refit = desk.host.layout.refit(&loss.request().unwrap(), Some(false));
-            desk.host.edit(&Request::Batch(refit.requests)).unwrap();
-            refit.later.iter().for_each(|it| _ = desk.host.edit(it));
-        };
-        hear(&mut ana, &cat);
-        restore(&mut ana);
-        hear(&mut ben, &cat);
+fn a_lost_shape_is_tied_to_its_own_neighbour_and_never_to_the_namesake_of_one_that_is_gone() {
+    for (others, left_out, ties) in [(&[][..], 0, 14), (&["V"], 2, 10)] {
+        let (ana, mut ben) = apart();
+        let (_, losses) = lose_tag(&mut ben, others);
         hear(&mut ben, &ana);
-        restore(&mut ben);
-        assert_eq!(ben.equations().len(), 1, "the tie is left out, with a new id: {is_taken}");
+        assert_eq!((ben.bring_back(&losses).len(), ben.equations().len()), (left_out, ties));
+        assert_eq!(all(&ben, "text", "y"), [5020.0, 20.0]);
     }
+}
+
+#[test]
+fn but_it_is_to_a_neighbour_that_has_been_brought_back_however_the_news_of_that_came() {
+    for way in ["feed", "patch", "snapshot"] {
+        let (_, mut ben) = apart();
+        let (mut cat, losses) = lose_tag(&mut ben, &["V"]);
+        let mut server = ben.host.layout.clone();
+        assert_eq!(cat.run("undo"), Json::Null);
+        assert!(cat.set("V", "label", "Back"));
+        cat.host.edits.iter().for_each(|edit| _ = server.apply(edit));
+        match way {
+            "feed" => hear(&mut ben, &cat),
+            "patch" => ben.host.layout.merge(&server.patch(ben.host.layout.base())).unwrap(),
+            _ => ben.host.layout = Layout::load(&server.live_snapshot()).unwrap(),
+        }
+        ben.host.layout.solve();
+        ben.editor.layout_reloaded(&ben.host.layout);
+        assert_eq!((ben.bring_back(&losses), ben.equations().len()), (vec![], 7), "{way}");
+    }
+}
+
+#[test]
+fn a_restored_shape_is_tied_to_a_neighbour_that_has_come_back_under_a_new_id() {
+    let mut ana = Desk::boxes(&[(0, 0), (300, 0)], &["B.y = A.y"]);
+    let (mut ben, mut cat) = (ana.colleague(), third(&ana));
+    ana.host.now_us = 5_000;
+    assert!(ana.set("A", "label", "Tank") && ben.set("B", "label", "Inlet"));
+    [["B"], ["A"]].iter().for_each(|shapes| delete(&mut cat, shapes));
+    cat.edit(json!({"op": "create", "shape": "A", "kind": "text"}));
+    [&mut ana, &mut ben].into_iter().for_each(|desk| hear(desk, &cat));
+    let [hers, his] = [&mut ana, &mut ben].map(Desk::losses);
+    assert!(ana.bring_back(&hers).is_empty());
+    hear(&mut ben, &ana);
+    assert_eq!((ben.bring_back(&his), ben.equations()), (vec![], vec!["B.y = A_2.y".into()]));
 }

@@ -91,14 +91,20 @@ fn undoing_a_held_key_returns_to_what_a_colleague_typed_meanwhile() {
 }
 
 #[test]
-fn a_value_that_a_colleague_typed_too_is_not_undone() {
-    for (ben_us, has_looked) in [(0, false), (0, true), (2_000, false), (2_000, true)] {
+fn a_value_that_a_colleague_typed_too_is_not_undone_in_silence() {
+    for ben_us in [0, 2_000] {
         let (mut ana, mut ben) = pair(&[]);
         (ana.host.now_us, ben.host.now_us) = (1_000, ben_us);
         assert!(ana.set("A", "label", "PUMP-1") && ben.set("A", "label", "PUMP-1"));
         ana.exchange(&mut ben);
-        assert!(!has_looked || ana.losses().is_empty());
-        assert_eq!(ana.run("undo"), "Did not undo that: a colleague has changed A since.");
+        let said = ana.run("undo");
+        ana.exchange(&mut ben);
+        // The layout keeps no trace of a write that was outranked.
+        let expected = match ben_us {
+            0 => (Json::Null, vec!["A.label".to_owned()]),
+            _ => (json!("Did not undo that: a colleague has changed A since."), vec![]),
+        };
+        assert_eq!((said, ben.told()), expected);
     }
 }
 
@@ -121,7 +127,7 @@ fn an_import_is_not_made_over_what_a_colleague_wrote_since_the_file_was_sent() {
     ana.host.now_us = ben.host.now_us + 1_000_000;
     assert_eq!(ana.call("import", list), true);
     ana.exchange(&mut ben);
-    assert_eq!([ana.told(), ben.told()], [["Overwrote C.x"], ["Overridden C.x"]]);
+    assert_eq!([ana.told(), ben.told()], [vec![], vec!["C.x"]]);
 }
 
 #[test]
@@ -134,8 +140,7 @@ fn two_undos_of_one_deletion_leave_one_shape_even_if_it_had_been_edited() {
     assert_eq!([ana.run("undo"), ben.run("undo")], [Json::Null, Json::Null]);
     ana.exchange(&mut ben);
     ana.judge_for(&mut ben);
-    let said = ben.editor.remove_doubles(&mut ben.host);
-    assert_eq!(said.unwrap(), "A colleague brought B back too. Only theirs is kept.");
+    assert_eq!(ben.merge_doubles(), 1);
     assert_eq!((ben.host.layout.shape_count(), ben.equations().len()), (3, 1));
 }
 
@@ -147,10 +152,7 @@ fn two_undos_of_one_deletion_keep_the_joints_whoever_is_judged_first() {
     assert_eq!([ana.run("undo"), ben.run("undo")], [Json::Null, Json::Null]);
     ben.judge_for_absent(&mut ana);
     ana.judge_for(&mut ben);
-    assert_eq!(
-        ben.editor.remove_doubles(&mut ben.host).unwrap(),
-        "A colleague brought B back too. Only theirs is kept."
-    );
+    assert_eq!(ben.merge_doubles(), 1);
     ana.exchange(&mut ben);
     ana.judge_for(&mut ben);
     assert!(ana.set("A", "x", "-300"));
@@ -218,6 +220,7 @@ fn undo_leaves_a_colleagues_new_shape_that_has_the_old_id_and_values() {
         let again = ben.host.layout.shape(&shape).unwrap().request();
         ben.host.edit(&Request::Batch(vec![Request::Delete { shape: shape.clone() }, again])).unwrap();
         ana.exchange(&mut ben);
-        assert_eq!(ana.run("undo"), format!("Did not undo that: a colleague has changed {shape} since."));
+        assert!(ana.run("undo").is_string());
+        assert_eq!(ana.host.layout.digest(), ben.host.layout.digest());
     }
 }

@@ -16,11 +16,18 @@ use crate::{Field, Id, Layout, Op, Priority, Request, ShapeView, Value, Writer, 
 pub struct Sight {
     times: Arc<FxHashMap<Writer, u64>>,
     forgotten: Forgotten,
+    /// Later edits that count as seen: all of some writers, and some others.
+    also: (Vec<Writer>, Arc<std::collections::BTreeSet<Priority>>),
     pub(super) spares_followers: bool,
     pub(super) brings_back: Vec<Id>,
 }
 
 impl Sight {
+    /// For an undo, which has also seen all that its user has done, and the undos by which colleagues have made way.
+    pub fn widened(self, own: &[Writer], overheard: &crate::Overheard) -> Self {
+        Self { also: (own.into(), overheard.undos.clone()), ..self }
+    }
+
     /// For an edit whose author has made sure that it moves no value which a colleague wrote, but for those that it names.
     /// Any other edit takes along whatever follows it, without looking.
     pub fn sparing_followers(self) -> Self {
@@ -42,6 +49,9 @@ impl Sight {
         let is_edit =
             || layout.writers.contains_key(&priority.writer()) || layout.forgotten.includes(priority);
         match self.times.get(&priority.writer()) {
+            _ if self.also.0.contains(&priority.writer()) || self.also.1.contains(&priority.with_part(0)) => {
+                true
+            }
             Some(&time) => priority.time() <= time,
             None => self.forgotten.includes(priority) || !is_edit(),
         }

@@ -11,7 +11,8 @@ pub use self::refit::{Fit, Refitter, free_id};
 use crate::field::PIPE_KIND;
 use crate::registry::derived;
 use crate::{
-    Field, Layout, Reason, Refusal, Request, Value, Writer, attribute_name, attributes_in, split_attribute,
+    Field, Handle, Id, Layout, Reason, Refusal, Request, Value, Writer, attribute_name, attributes_in,
+    split_attribute,
 };
 
 /// What can be made now of some pieces.
@@ -40,10 +41,42 @@ impl Layout {
     /// Works out the edit that brings some pieces back, in whatever order they are given. It changes nothing.
     pub fn restore(&mut self, writer: Writer, pieces: &[Piece]) -> Restoration {
         self.solve();
+        self.restore_without(writer, &[], pieces)
+    }
+
+    /// Works out the edit that deletes some doubles. What was tied to them or written on them since they came back goes
+    /// to the shapes that stand for their lines, unless those have been written later. It changes nothing.
+    pub fn merge_doubles(&mut self, writer: Writer, doubles: &[Handle]) -> Restoration {
+        self.solve();
+        let (mut gone, mut pieces) = (Vec::new(), Vec::new());
+        for double in doubles.iter().filter_map(|it| self.shape_with(it.shape)) {
+            let Some(first) = double.double_of() else { continue };
+            gone.push(double.id());
+            pieces.extend(double.pieces().into_iter().skip(1));
+            for attribute in double.attributes().filter(|it| !it.has_first_value() && it.shows_its_write()) {
+                let (field, rival) = (attribute.field_name(), first.attribute(&attribute.field_name()));
+                if rival.is_none_or(|it| it.has_first_value() || it.written() < attribute.written()) {
+                    pieces.push(Piece::write(&first.name(), first.handle(), &field, attribute.value()));
+                }
+            }
+        }
+        gone.sort_unstable_by(|a, b| b.cmp(a));
+        self.restore_without(writer, &gone, &pieces)
+    }
+
+    /// The edit that deletes some shapes, in their order, and then brings some pieces back.
+    fn restore_without(&mut self, writer: Writer, gone: &[Id], pieces: &[Piece]) -> Restoration {
         let (mut fitter, mut back) = (Refitter::new(self), Restoration::default());
+        for shape in gone.iter().filter_map(|&id| self.shape_with(id)) {
+            let ties = shape.constraints().map(|it| it.id()).chain(shape.checks().map(|it| it.id()));
+            ties.chain([shape.id()]).for_each(|id| fitter.drop(id));
+            back.requests.push(Request::Delete { shape: shape.name().into() });
+        }
         let (mut ties, mut values, mut in_force) = (Vec::new(), Vec::new(), BTreeSet::new());
         for piece in pieces.iter().filter(|it| matches!(it.request(), Request::Create { .. })) {
-            back.requests.extend(fitter.remake(piece).into_iter().flatten());
+            if piece.shapes().iter().all(|it| fitter.name(it.1).is_none()) {
+                back.requests.extend(fitter.remake(piece));
+            }
         }
         for piece in pieces.iter().filter(|it| it.request().stated().is_some()) {
             match fitter.tie(piece) {
@@ -141,7 +174,9 @@ impl Layout {
         if values.is_empty() {
             return;
         }
-        let (mut wanted, mut is_astray) = (Vec::new(), false);
+        // On a shape that comes back they are written in any case, so that a merge can tell them from its first values.
+        let (mut wanted, mut is_astray) =
+            (Vec::new(), back.requests.iter().any(|it| matches!(it, Request::Create { .. })));
         _ = self.foresee(writer, &Request::Batch(back.requests.clone()), &mut |after| {
             for (name, value) in &values {
                 let Ok((shape, field)) = split_attribute(name) else { continue };
@@ -156,7 +191,7 @@ impl Layout {
                 }
             }
         });
-        back.requests.extend(is_astray.then_some(Request::Set { values: wanted }));
+        back.requests.extend((is_astray && !wanted.is_empty()).then_some(Request::Set { values: wanted }));
     }
 
     /// Requests for free shapes in the place of those that the `later` ties wait for, with the attributes that they name.

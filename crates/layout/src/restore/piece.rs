@@ -77,10 +77,9 @@ fn meaning(shape: ShapeView) -> (String, Handle) {
 }
 
 impl ShapeView<'_> {
-    /// What would make it again as it is now, with the id that its author gave it.
+    /// What would make it again as it is now.
     pub fn piece(&self) -> Piece {
-        let request = self.request().with_shapes(|_| self.given_name().into());
-        Piece::of(request, vec![(self.given_name().into(), self.handle())])
+        Piece::of(self.request(), vec![meaning(*self)])
     }
 
     /// That, and then its constraints and checks. Where a constraint may move it, it is the follower.

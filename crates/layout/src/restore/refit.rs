@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Piece;
-use crate::{Handle, Id, Layout, Request, ShapeView, rename_shapes};
+use crate::{Handle, Id, Layout, Request, ShapeView, identity_in, rename_shapes};
 
 impl Request {
     /// The same creation, write, definition or check, with other ids for its shapes.
@@ -35,8 +35,22 @@ impl Request {
     }
 }
 
+/// An id without the suffix that tells it from a namesake's.
+fn plain(id: &str) -> &str {
+    id.rsplit_once('~').filter(|_| identity_in(id).is_some()).map_or(id, |(plain, _)| plain)
+}
+
+/// What an id has in common with those that [`free_id`] gives for it.
+fn stem(id: &str) -> &str {
+    let id = plain(id);
+    let id =
+        id.rsplit_once('_').filter(|(_, count)| count.parse::<u32>().is_ok()).map_or(id, |(stem, _)| stem);
+    id.char_indices().nth(40).map_or(id, |(end, _)| &id[..end])
+}
+
 /// An id like another, which is not taken.
 pub fn free_id(id: &str, is_taken: impl Fn(&str) -> bool) -> String {
+    let id = plain(id);
     (2..).map(|count| format!("{id:.40}_{count}")).find(|id| !is_taken(id)).expect("ids are endless")
 }
 
@@ -53,26 +67,30 @@ pub enum Fit {
 /// Whether a tie is a check, and its id or its text.
 type Tie = (bool, String);
 
+/// A shape's ties by their texts, each with its identity and id.
+type Ties<'a> = FxHashMap<Tie, Vec<(Id, Cow<'a, str>)>>;
+
 /// Restates pieces for one edit. Tell it of the edit's parts in their order.
 pub struct Refitter<'a> {
     layout: &'a Layout,
-    /// The ids of the shapes that the edit makes, by their origins.
+    /// The ids of the shapes that the edit makes, by the identities that they had and by their origins.
     made: FxHashMap<Id, String>,
+    made_lines: FxHashMap<Id, String>,
     made_ids: FxHashSet<String>,
     tie_ids: FxHashSet<Tie>,
-    tie_texts: FxHashSet<Tie>,
+    tie_texts: FxHashSet<(Tie, String)>,
     /// The shapes, constraints and checks that the edit takes away.
     dropped: FxHashSet<Id>,
-    /// The ties of the shapes that have been looked at, by their texts.
-    ties: FxHashMap<Id, FxHashMap<Tie, Id>>,
+    /// Those of the shapes that have been looked at.
+    ties: FxHashMap<Id, Ties<'a>>,
     renamed: Vec<[String; 2]>,
 }
 
 impl<'a> Refitter<'a> {
     /// For an edit of a solved layout.
     pub fn new(layout: &'a Layout) -> Self {
-        let (made, made_ids, tie_ids, tie_texts, dropped, ties, renamed) = Default::default();
-        Self { layout, made, made_ids, tie_ids, tie_texts, dropped, ties, renamed }
+        let (made, made_lines, made_ids, tie_ids, tie_texts, dropped, ties, renamed) = Default::default();
+        Self { layout, made, made_lines, made_ids, tie_ids, tie_texts, dropped, ties, renamed }
     }
 
     /// Notes that the edit takes away a shape, a constraint or a check.
@@ -82,12 +100,16 @@ impl<'a> Refitter<'a> {
 
     /// The shape that stands for one, unless the edit takes it away.
     pub fn shape(&self, shape: Handle) -> Option<ShapeView<'a>> {
-        self.layout.shape_by(shape).filter(|it| !self.dropped.contains(&it.id()))
+        let stays = |it: &ShapeView| !self.dropped.contains(&it.id());
+        let itself = self.layout.shape_with(shape.shape).filter(stays);
+        itself.or_else(|| self.layout.shape_of_origin(shape.origin).filter(stays))
     }
 
     /// The id by which the edit names a shape, unless that is gone.
     pub fn name(&self, shape: Handle) -> Option<Cow<'_, str>> {
-        self.shape(shape).map(|it| it.name()).or_else(|| Some(self.made.get(&shape.origin)?.into()))
+        let made = self.made.get(&shape.shape).map(Into::into);
+        made.or_else(|| self.shape(shape).map(|it| it.name()))
+            .or_else(|| Some(self.made_lines.get(&shape.origin)?.into()))
     }
 
     /// The old and the new id of each shape that comes back to find its own taken.
@@ -95,15 +117,24 @@ impl<'a> Refitter<'a> {
         &self.renamed
     }
 
-    /// The requests that make a shape again, unless it is back.
-    pub fn remake(&mut self, piece: &Piece) -> Option<[Request; 2]> {
-        let (old, handle) = piece.shapes().first().filter(|(_, handle)| self.name(*handle).is_none())?;
-        let is_taken = |id: &str| self.layout.shape(id).is_some() || self.made_ids.contains(id);
+    /// The requests that make a shape again. If another stands for its line, it starts one of its own.
+    pub fn remake(&mut self, piece: &Piece) -> Vec<Request> {
+        let Some(&(ref old, handle)) = piece.shapes().first() else { return Vec::new() };
+        let shapes = &self.layout.shapes;
+        let is_taken = |id: &str| {
+            let mut holders = shapes.registry.given(id).chain(shapes.named(id));
+            self.made_ids.contains(id)
+                || holders.any(|it| !self.dropped.contains(&shapes.id(it)))
+                || identity_in(id).is_some_and(|origin| self.made_lines.contains_key(&origin))
+        };
         let shape = if is_taken(old) { free_id(old, is_taken) } else { old.clone() };
+        let origin = Request::Origin { shape: shape.clone(), origin: handle.origin };
+        let origin = self.name(handle).is_none().then_some(origin);
         self.renamed.extend((shape != *old).then(|| [old.clone(), shape.clone()]));
         self.made_ids.insert(shape.clone());
-        self.made.insert(handle.origin, shape.clone());
-        Some([piece.restated(|_, _| shape.clone()), Request::Origin { shape, origin: handle.origin }])
+        self.made.insert(handle.shape, shape.clone());
+        self.made_lines.entry(handle.origin).or_insert_with(|| shape.clone());
+        [piece.restated(|_, _| shape.clone())].into_iter().chain(origin).collect()
     }
 
     /// A piece's request with today's ids. A shape that is gone gets an id that only its return will answer to.
@@ -112,16 +143,34 @@ impl<'a> Refitter<'a> {
     }
 
     /// The constraint or check that says what a piece does, of the same shapes. Nothing else identifies one that has
-    /// been made again, and no two constraints in force say the same.
+    /// been made again. Its id must be like the piece's own, since a colleague's may say the same.
     pub fn find_tie(&mut self, piece: &Piece) -> Option<Id> {
-        let shapes: Vec<_> = piece.shapes().iter().map(|it| self.shape(it.1)).collect::<Option<_>>()?;
+        self.find_saying(piece, false)
+    }
+
+    /// Whether a piece need not be made again. Two checks may say the same, but no two constraints in force.
+    pub fn has_tie(&mut self, piece: &Piece) -> bool {
+        self.find_saying(piece, matches!(piece.request(), Request::Define { .. })).is_some()
+    }
+
+    fn find_saying(&mut self, piece: &Piece, with_any_id: bool) -> Option<Id> {
+        let shapes: Vec<_> = piece
+            .shapes()
+            .iter()
+            .map(|it| self.shape(it.1).filter(|_| !self.made.contains_key(&it.1.shape)))
+            .collect::<Option<_>>()?;
         let (shape, request) = (shapes.first()?, self.restate(piece));
         let ties = self.ties.entry(shape.id()).or_insert_with(|| {
-            let constraints = shape.constraints().map(|it| ((false, it.eq()), it.id()));
-            constraints.chain(shape.checks().map(|it| ((true, it.rule()), it.id()))).collect()
+            let constraints = shape.constraints().map(|it| ((false, it.eq()), (it.id(), it.name())));
+            let checks = shape.checks().map(|it| ((true, it.rule()), (it.id(), it.name())));
+            let mut ties = Ties::default();
+            constraints.chain(checks).for_each(|(text, tie)| ties.entry(text).or_default().push(tie));
+            ties
         });
-        let text = (matches!(request, Request::Check { .. }), request.stated()?.1.into());
-        ties.get(&text).copied().filter(|id| !self.dropped.contains(id))
+        let (is_check, (id, text)) = (matches!(request, Request::Check { .. }), request.stated()?);
+        let alike = ties.get(&(is_check, text.into()))?.iter().filter(|it| !self.dropped.contains(&it.0));
+        let alike = alike.filter(|(_, name)| with_any_id || stem(name) == stem(id));
+        alike.min_by_key(|(_, name)| name != id).map(|&(id, _)| id)
     }
 
     /// Fits a definition or a check. It gets another id if its own is taken.
@@ -131,7 +180,7 @@ impl<'a> Refitter<'a> {
         if let Request::Define { constraint: id, eq: text, .. } | Request::Check { check: id, rule: text } =
             &mut request
         {
-            if self.find_tie(piece).is_some() || !self.tie_texts.insert((is_check, text.clone())) {
+            if self.has_tie(piece) || !self.tie_texts.insert(((is_check, id.clone()), text.clone())) {
                 return Fit::There;
             }
             if self.is_tie_id_taken(is_check, id) {

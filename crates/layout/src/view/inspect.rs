@@ -31,6 +31,21 @@ impl<'a> AttributeView<'a> {
         self.layout.place(self.attr).1
     }
 
+    /// The name that its field shows.
+    pub fn field_name(&self) -> std::borrow::Cow<'a, str> {
+        let (shape, field) = self.layout.place(self.attr);
+        self.layout.shapes.field_name(shape, field)
+    }
+
+    /// Whether it has not been written since its shape was made. What was written after the origin is no first value.
+    pub fn has_first_value(&self) -> bool {
+        let Layout { shapes, solver, .. } = self.layout;
+        let (shape, written) = (self.shape(), self.written());
+        let origin = || shapes.further_attrs(shape.slot()).find(|(field, _)| field.is_origin());
+        written.with_part(0) == shape.id().with_part(0)
+            && origin().is_none_or(|(_, origin)| written < solver.written(origin).1)
+    }
+
     /// Its full name, like `V1.x`.
     pub fn name(&self) -> String {
         self.layout.attr_name(self.attr)

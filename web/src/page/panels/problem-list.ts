@@ -2,9 +2,10 @@
 
 import type { Wrong } from "../../model/calls";
 import { count } from "../../model/words";
+import { canEdit } from "../access/session";
 import { fill, h, whenChanged } from "../dom";
 import { icon, iconButton } from "../icons";
-import { latest, on, send } from "../worker";
+import { call, latest, on, send } from "../worker";
 
 const rows = h("ul", { class: "wrongs" });
 const rest = h("p", { class: "note", testid: "problems-note" });
@@ -34,7 +35,7 @@ export function toggleProblems(): void {
   send("listProblems", !card.hidden);
 }
 
-function row({ name, title, detail, shapes }: Wrong): HTMLElement {
+function row({ name, title, detail, shapes, double }: Wrong): HTMLElement {
   const click = () => send("goToProblem", shapes);
   const words = h(
     "div",
@@ -43,7 +44,20 @@ function row({ name, title, detail, shapes }: Wrong): HTMLElement {
     h("small", {}, [detail, name].filter(Boolean).join(" · ")),
   );
   const options = { type: "button", testid: "problem-entry", "data-name": name, on: { click } };
-  return h("li", {}, h("button", options, icon("warning"), words));
+  const merge =
+    !!double &&
+    canEdit() &&
+    h(
+      "button",
+      {
+        type: "button",
+        class: "link",
+        testid: "problem-merge",
+        on: { click: () => call("mergeDouble", { shape: double }) },
+      },
+      "Merge them",
+    );
+  return h("li", {}, h("button", options, icon("warning"), words), merge);
 }
 
 function showRest(): void {
