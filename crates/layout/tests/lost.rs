@@ -292,9 +292,11 @@ fn a_loss_ends_when_its_write_is_named_or_made_again_and_rests_while_it_shows() 
         assert_eq!(office.told(), ["Ana's A.x 1 to Ben"]);
         office
     };
-    let mut office = lost();
-    office.edit(ANA, "A.x 3");
-    assert_eq!(office.told(), NONE);
+    for words in ["A.x 3", "A.x 3; delete A"] {
+        let mut office = lost();
+        office.edit(ANA, words);
+        assert_eq!(office.told(), NONE);
+    }
 
     let mut office = lost();
     office.edit(BEN, "A.x 1");

@@ -13,6 +13,7 @@ mod provisional;
 mod reading;
 mod recorder;
 mod row;
+mod stirred;
 
 pub use self::grave::{Grave, Shape};
 pub use self::provisional::{Change, Provisional};

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use loft_solver::Attr;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -20,15 +19,12 @@ pub(super) struct Write {
     pub sure: bool,
     /// One later write of the attribute by each other writer that has made one. Any may be the same user's.
     pub later: Vec<Priority>,
-    /// Where the layout had the attribute when it was last read.
-    #[serde(skip)]
-    pub attr: Option<Attr>,
 }
 
 #[derive(Clone, Default)]
 pub(super) struct Open {
     writes: BTreeMap<Priority, Write>,
-    places: FxHashMap<Place, SmallVec<[Priority; 1]>>,
+    shapes: FxHashMap<Id, SmallVec<[(Field, Priority); 2]>>,
 }
 
 /// An edit's writes, but for the first values of the shapes that it makes.
@@ -52,13 +48,14 @@ impl Open {
             while own.next_if(|run| *run.end() < priority).is_some() {}
             if is_watched && own.peek().is_none_or(|run| !run.contains(&priority)) {
                 let value = value.clone().shown();
-                self.insert(priority, Write { place, value, sure, later: Vec::new(), attr: None });
+                self.insert(priority, Write { place, value, sure, later: Vec::new() });
             }
         }
     }
 
     fn supersede(&mut self, place: &Place, new: Priority) {
-        let earlier = self.places.get(place).into_iter().flatten().copied().filter(|&it| it < new);
+        let rivals = self.shapes.get(&place.0).into_iter().flatten().filter(|(field, _)| *field == place.1);
+        let earlier = rivals.map(|&(_, priority)| priority).filter(|&it| it < new);
         for earlier in SmallVec::<[_; 2]>::from_iter(earlier) {
             if earlier.writer() == new.writer() {
                 self.remove(earlier);
@@ -72,16 +69,16 @@ impl Open {
 
     fn insert(&mut self, priority: Priority, write: Write) {
         self.remove(priority);
-        self.places.entry(write.place.clone()).or_default().push(priority);
+        self.shapes.entry(write.place.0).or_default().push((write.place.1.clone(), priority));
         self.writes.insert(priority, write);
     }
 
     pub fn remove(&mut self, priority: Priority) -> Option<Write> {
         let write = self.writes.remove(&priority)?;
-        let rivals = self.places.get_mut(&write.place)?;
-        rivals.retain(|it| *it != priority);
-        if rivals.is_empty() {
-            self.places.remove(&write.place);
+        let others = self.shapes.get_mut(&write.place.0)?;
+        others.retain(|it| it.1 != priority);
+        if others.is_empty() {
+            self.shapes.remove(&write.place.0);
         }
         Some(write)
     }
@@ -92,17 +89,18 @@ impl Open {
         named.into_iter().filter_map(|priority| self.remove(priority)).count()
     }
 
-    /// Forgets where the layout has an attribute, which is about to go.
-    pub fn lose_sight_of(&mut self, place: &Place) {
-        for priority in self.places.get(place).into_iter().flatten() {
-            self.writes.entry(*priority).and_modify(|write| write.attr = None);
-        }
+    /// The shapes that have any.
+    pub fn shapes(&self) -> impl Iterator<Item = Id> {
+        self.shapes.keys().copied()
     }
 
-    /// Removes the writes that pass a test, and returns them in order.
-    pub fn extract(&mut self, mut test: impl FnMut(Priority, &mut Write) -> bool) -> Vec<(Priority, Write)> {
-        let found = Vec::from_iter(self.writes.iter_mut().filter_map(|(&at, it)| test(at, it).then_some(at)));
-        found.into_iter().filter_map(|priority| Some((priority, self.remove(priority)?))).collect()
+    /// Those of one shape.
+    pub fn on(&self, shape: Id) -> impl Iterator<Item = (Priority, &Write)> {
+        self.shapes
+            .get(&shape)
+            .into_iter()
+            .flatten()
+            .map(|&(_, priority)| (priority, &self.writes[&priority]))
     }
 
     pub fn writes(&self) -> &BTreeMap<Priority, Write> {

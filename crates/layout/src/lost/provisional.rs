@@ -127,10 +127,13 @@ impl Provisional {
     /// that they may have named is left to settlement. The own edits from a time on are not saved, so nobody has named them.
     pub fn skip(&mut self, layout: &Layout, unsaved_from_us: u64) {
         let is_kept = |id: Id| id.time() >= unsaved_from_us || self.entries.contains_key(&Key::Work(id));
-        self.open.extract(|priority, write| {
+        let may_be_named = self.open.writes().iter().filter(|&(&priority, write)| {
             let attr = layout.attr_of(write.place.0, &write.place.1);
             !is_kept(priority) && attr.and_then(|attr| layout.write_in_force(attr)) != Some(priority)
         });
+        for priority in Vec::from_iter(may_be_named.map(|(&priority, _)| priority)) {
+            self.open.remove(priority);
+        }
         self.made.retain(|&id, made| is_kept(id) || reading::ids_of(layout, made.thing, id).is_some());
         (self.has_news, self.may_have_ended) = (!self.writers.is_empty(), true);
     }
@@ -184,7 +187,12 @@ impl Provisional {
                 found.push(renaming);
             } else {
                 over.push(Key::Name(id));
-                found.extend(self.stray(layout, id));
+                let stray = self.stray(layout, id);
+                let is_gone = reading::ids_of(layout, self.made[&id].thing, id).is_none();
+                if is_gone && stray.is_none() && !self.entries.contains_key(&Key::Work(id)) {
+                    self.made.remove(&id);
+                }
+                found.extend(stray);
             }
         }
         found.extend(reading::entries(layout, &fallen));

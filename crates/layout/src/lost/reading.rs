@@ -2,10 +2,10 @@
 
 use std::borrow::Cow;
 
-use loft_solver::{Attr, Con, Flow};
+use loft_solver::{Attr, Con, Flow, Mover};
 use rustc_hash::FxHashMap;
 
-use super::open::Write;
+use super::open::{Place, Write};
 use super::{Entry, Shape, Thing, Work};
 use crate::{Field, Id, Layout, Op, Piece, Priority, Template, Value, WrittenBy};
 
@@ -13,13 +13,9 @@ pub(super) fn shows(layout: &Layout, shape: Id, field: &Field, value: &Value) ->
     layout.attr_of(shape, field).is_some_and(|attr| layout.shown(attr) == *value)
 }
 
-/// The same, and it notes where the attribute is, so that asking again takes no search.
-pub(super) fn still_shows(layout: &Layout, write: &mut Write) -> bool {
-    write.attr = write.attr.or_else(|| layout.attr_of(write.place.0, &write.place.1));
-    write.attr.is_some_and(|attr| match &write.value {
-        Value::Text(text) => layout.attribute_view(attr).text() == Some(text),
-        value => layout.shown(attr) == *value,
-    })
+/// What an attribute's value moves with.
+pub(super) fn mover(layout: &Layout, (shape, field): &Place) -> Option<Mover> {
+    layout.solver.mover(layout.attr_of(*shape, field)?)
 }
 
 /// The id that something was given, and the one that it shows.

@@ -8,8 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use super::open::{Open, Place, writes_in};
 use super::reading::{self, Ties};
+use super::stirred::Stirred;
 use super::{Closing, Entry, Grave, Key, Row, Shape, Thing, Work};
-use crate::{Edit, Id, Layout, Op, Piece, Priority, Reason, Rejection, Template, Writer, WrittenBy};
+use crate::{Edit, Field, Id, Layout, Op, Piece, Priority, Reason, Rejection, Template, Writer, WrittenBy};
 
 /// Of the names that come before their writes, those of the oldest writes are forgotten beyond this many.
 const MOST_EARLY_NAMES: usize = 1 << 16;
@@ -33,7 +34,7 @@ struct Doomed {
 pub(crate) struct Recorder {
     open: Open,
     /// By shape, and then field.
-    contests: BTreeMap<Id, BTreeMap<crate::Field, Contest>>,
+    contests: BTreeMap<Id, BTreeMap<Field, Contest>>,
     /// The runs that were named before their edit came, each last by its first. A server need not have what an edit names.
     early: BTreeMap<Priority, Priority>,
     /// The rejections of definitions that are still to come.
@@ -43,6 +44,8 @@ pub(crate) struct Recorder {
     rows: Vec<Row>,
     #[serde(skip)]
     cut: Cut,
+    #[serde(skip)]
+    stirred: Stirred,
 }
 
 /// What is gathered during a cut.
@@ -99,6 +102,7 @@ impl Recorder {
             self.open.take_name(first..=last);
         }
         for (write, shape, field, _) in writes_in(edit) {
+            self.stirred.shapes.insert(shape);
             let is_due = match self.contests.get_mut(&shape).and_then(|fields| fields.get_mut(field)) {
                 Some(it) if write > it.newest_lost => it.told.replace(edit.writer) != Some(edit.writer),
                 Some(_) => true,
@@ -160,7 +164,7 @@ impl Recorder {
                 let work = Work::Tie { shape: shape.clone(), piece };
                 self.lose(Entry { id, work, winner: Some(deletion), sure });
             }
-            view.attributes().for_each(|it| self.open.lose_sight_of(&(view.id(), it.field().clone())));
+            self.stirred.shapes.insert(view.id());
             self.contests.remove(&view.id());
         }
     }
@@ -214,7 +218,8 @@ impl Recorder {
     pub fn end_cut(&mut self, layout: &mut Layout, is_awaited: impl Fn(Id) -> bool) -> Vec<Row> {
         self.rejections.retain(|&id, _| is_awaited(id));
         let mut cut = std::mem::take(&mut self.cut);
-        let lost = self.open.extract(|_, write| !reading::still_shows(layout, write));
+        let fallen = self.stirred.fallen(layout, &self.open).into_iter();
+        let lost = Vec::from_iter(fallen.filter_map(|at| Some((at, self.open.remove(at)?))));
         let mut entries = reading::entries(layout, &Vec::from_iter(lost.iter().map(|(at, it)| (*at, it))));
         for (priority, write) in lost {
             let (shape, field) = &write.place;

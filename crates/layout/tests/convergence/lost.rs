@@ -6,8 +6,8 @@ use loft_layout::lost::{Entry, Key, Row, Work};
 use loft_layout::model::{Place, replay};
 use loft_layout::{Edit, Id, Layout, Op, Priority, Ruling, Value, Writer, WrittenBy};
 
-use crate::converge;
 use crate::support::seeds;
+use crate::{Run, converge, play};
 
 fn is_first_value(write: Priority, (shape, _): &Place) -> bool {
     write.with_part(0) == shape.with_part(0)
@@ -124,14 +124,17 @@ fn open_entries(rows: &[Row], layout: &Layout, user: impl Fn(Writer) -> u64) -> 
 
 #[test]
 fn the_record_and_each_running_copy_come_to_the_plain_rule_however_the_edits_arrive() {
-    let mut kinds = [0; 4];
-    for seed in seeds(600) {
-        let (mut run, _) = converge(seed, false);
+    let (mut kinds, mut compared) = ([0; 4], 0);
+    for seed in seeds(300) {
+        let (mut run, overdue) = converge(seed, false);
+        assert!(run.rows == play(seed, false, false).0.rows, "seed {seed}: a checkpoint changes the rows");
         let ((edits, rulings), settled) = (run.edits_and_rulings(), run.trailing.layout());
         let open = open_entries(&run.rows, settled, Writer::get);
         let mut expected = plainly_lost(&edits, &rulings, Writer::get);
         expected.extend(renamed(settled));
         assert_eq!(BTreeSet::from_iter(open.keys().copied()), expected, "seed {seed}");
+        compared += usize::from(overdue == 0);
+        check_two_writers_of_one_user(&run, overdue == 0);
         for entry in open.values() {
             kinds[match entry.work {
                 Work::Write { .. } => 0,
@@ -153,24 +156,14 @@ fn the_record_and_each_running_copy_come_to_the_plain_rule_however_the_edits_arr
         }
     }
     println!("writes, ties, rejections and renamings: {kinds:?}");
-    assert!(kinds.iter().all(|&count| count > 0));
+    assert!(compared > 0 && kinds.iter().all(|&count| count > 0));
 }
 
 /// An overdue write meets only its attribute's latest. So it may be told although its user wrote again in between.
-#[test]
-fn only_the_last_write_of_a_user_with_two_writers_is_lost() {
-    let mut compared = 0;
-    for seed in seeds(600) {
-        let (run, overdue) = converge(seed, false);
-        let ((edits, rulings), user) = (run.edits_and_rulings(), |writer: Writer| writer.get() / 2);
-        let mut open = open_entries(&run.rows, run.trailing.layout(), user);
-        open.retain(|key, _| matches!(key, Key::Work(_)));
-        let (open, expected) = (BTreeSet::from_iter(open.into_keys()), plainly_lost(&edits, &rulings, user));
-        assert!(open.is_superset(&expected), "seed {seed}");
-        if overdue == 0 {
-            assert_eq!(open, expected, "seed {seed}");
-            compared += 1;
-        }
-    }
-    assert!(compared > 0);
+fn check_two_writers_of_one_user(run: &Run, is_exact: bool) {
+    let ((edits, rulings), user) = (run.edits_and_rulings(), |writer: Writer| writer.get() / 2);
+    let open = open_entries(&run.rows, run.trailing.layout(), user).into_keys();
+    let open = BTreeSet::from_iter(open.filter(|key| matches!(key, Key::Work(_))));
+    let expected = plainly_lost(&edits, &rulings, user);
+    assert!(if is_exact { open == expected } else { open.is_superset(&expected) }, "{open:?} {expected:?}");
 }

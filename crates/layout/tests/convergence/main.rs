@@ -86,6 +86,8 @@ struct Run {
     in_flight: Vec<usize>,
     clock: u64,
     rows: Vec<Row>,
+    /// Whether the trailing copy is loaded from its checkpoint before each cut.
+    reloads: bool,
 }
 
 impl Run {
@@ -206,7 +208,10 @@ impl Run {
                 self.trailing.add(edit.clone());
             }
         }
-        self.trailing = Trailing::load(&self.trailing.checkpoint()).unwrap();
+        // A loaded one reads every open write, and any other only those that have been stirred.
+        if self.reloads {
+            self.trailing = Trailing::load(&self.trailing.checkpoint()).unwrap();
+        }
         let (retention, library) = (Some(self.retention), &mut self.library);
         while self.random.random() {
             let step_us = bound_us.saturating_sub(self.random.random_range(1..400));
@@ -243,6 +248,10 @@ impl Run {
 
 /// Plays a run to its end, and checks that all copies agree. Also returns how many edits were overdue.
 fn converge(seed: u64, with_forgeries: bool) -> (Run, u64) {
+    play(seed, with_forgeries, true)
+}
+
+fn play(seed: u64, with_forgeries: bool, reloads: bool) -> (Run, u64) {
     loft_layout::Tuning::draw(seed);
     let random = ChaCha8Rng::seed_from_u64(seed);
     let copies = vec![Copy::default(); 4];
@@ -259,6 +268,7 @@ fn converge(seed: u64, with_forgeries: bool) -> (Run, u64) {
         in_flight: vec![],
         clock: 1,
         rows: vec![],
+        reloads,
     };
     let mut overdue = 0;
     for _ in 0..220 {
