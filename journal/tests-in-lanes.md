@@ -1,0 +1,62 @@
+# Tests in lanes
+
+## Problem
+
+`scripts/test` took 34 minutes on 32 cores. It ran 21 steps in turn: 680 s of `cargo test`, which runs its test programs in
+turn too, 470 s of Chromium two files at a time, and 210 s to build and test the solver under a second profile.
+The goal was 12 minutes from a fresh clone, with no check dropped, no seed lost and no retry.
+
+## What was measured
+
+The first run in lanes, from a fresh clone, shared the machine with eight other builds, at a load of up to 220. It took
+589 s, and 129 minutes of CPU, which is 4 minutes of 32 cores. So the work had never been large. It had been queued.
+
+| step | took | ended at |
+|---|--:|--:|
+| the build, with the WebAssembly started first | 232 s | 233 s |
+| 247 tests on real processes, 16 at a time; the longest took 184 s | 225 s | 458 s |
+| 1,176 other Rust tests | 270 s | 503 s |
+| the simulator's seeds | 299 s | 532 s |
+| 165 tests in Chromium, 8 files at a time; the longest took 58 s | 332 s | 565 s |
+| `bench/` and `experiments/` | 570 s | 571 s |
+| planted faults, of which the tests were 28 s and the rest a starved build | 588 s | 589 s |
+
+The changes were not timed one by one: on that machine the noise would have been larger than most of them.
+Without debug information and incremental builds, the target folder is 5 GB.
+
+## Decisions
+
+**Lanes in the shell, and not `make -j`.** A lane needs a priority, a Cargo folder of its own, and to go on after a failure. What
+lanes share, such as the build, is run by the first that needs it, under a lock. So any lane can be named alone. I did not build the other.
+
+**Seeds are not cut into shards.** That was the plan, with a merge of their tallies for the coverage checks. But each seed test
+already spreads over every core and merges its tallies. It only had to run beside the tests that wait, so it got a lane.
+
+**The browser's files are not split.** That was the plan too. The lane is bound by its total, and no one test is over a minute.
+
+**Priority, and not a quiet period.** All that only computes runs at niceness 12 or 19. My first choice was 5 for the unit tests, which
+is ahead of the work that servers do at 10. I also put the planted build at 19, where 160 threads of seeds starved it, and it ended last.
+
+**One rule for ports, and not a range for each lane.** Ranges would not have kept two tests of one lane apart. `loft up` already
+claimed its ports. That rule had three copies in Rust, the browser's harness counted up from its process id, the fault scripts probed
+and hoped, and two tests bound port 0 and let go. Now all claim.
+
+**One test failed only under load.** `loft cluster add-relay` gave up when no server had answered in 3 s, though other calls
+wait 15. It now waits that long for a first answer, and still only 3 s for the slower ones.
+
+## The thresholds
+
+Debug assertions lowered 17 constants. So the simulator, the real clusters and the browser's servers never ran the solver that ships.
+
+| option | why not, or why |
+|---|---|
+| pass a `Tuning` to every constructor | Layouts are made, loaded and rebuilt in some 30 files, most of which have no use for it. |
+| a static for the process | The simulator runs seeds of both kinds at once, on many threads. |
+| read a thread's tuning at each use | A layout that moves to another thread would have its index read with the wrong block size. |
+| **a thread's tuning, copied into what it shapes** | Chosen. Caches, which may change at any time, read the thread's. |
+
+The three thresholds that are divided by are held as powers of two, so no solve gained a division. Under Callgrind, release builds
+before and after took 7,703 and 7,716 million instructions for `loft-bench` on 10,000 shapes (0.17% more), and 423.80 and 423.81 million for `worst Chain Drag`.
+
+Drawing by seed alone would have halved what each tuning sees, and left tests without seeds only the shipped one. So the unit tests
+run twice from one build, and `LOFT_TUNING=small` swaps the draw. The simulator's seeds each run once, as before. Real clusters now run only what ships.
