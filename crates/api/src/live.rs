@@ -14,9 +14,9 @@ use futures_util::future::try_join;
 use loft_access::User;
 use loft_exchange::{Incoming, Plan};
 use loft_layout::{Id, Layout, Op, Refusal, Rejection, Request, Standing, Verdict, Writer};
-use loft_record::{Inbox, OpenEntry};
+use loft_record::{Finding, Inbox, OpenEntry};
 use loft_wire::{
-    Author, ErrorKind, Evidence, FeedItem, Forked, Proof, Sent, ToCopy, ToServer, Unpacker, Vector, Whose,
+    Author, ErrorKind, Evidence, FeedItem, Proof, Sent, ToCopy, ToServer, Unpacker, Vector, Whose,
 };
 use tokio::sync::{Mutex, oneshot};
 
@@ -226,33 +226,34 @@ impl Live {
             move |layout: &Layout| !matches!(layout.standing(first), Standing::Pending | Standing::Unknown);
         self.wait_until(is_judged).await?;
         let (edit, time_us) = (draft.id, draft.sent().time_us);
-        let is_doubtful = move |layout: &Layout, id| {
-            (layout.last_seq(edit.writer), layout.last_time(edit.writer)) != (edit.seq, time_us)
-                && matches!(layout.standing(id), Standing::Accepted)
-                && !layout.has_constraint(id)
-        };
         let ids = Vec::from_iter(verdicts.iter().map(|verdict| verdict.id));
-        // Drafts let no rejection be forgotten, so one that is gone with none has been removed, unless a twin has had it.
-        let mut has_twin = false;
-        if self.read(move |layout| ids.into_iter().any(|id| is_doubtful(layout, id))).await? {
-            let forked = self.sync_as(Some(edit.writer)).await?;
-            has_twin = forked.writers.contains(&edit.writer.get()) || forked.may_have_dropped(time_us);
+        let standings = self.read(move |layout| {
+            // A layout keeps a rejection for some weeks, or until its writer says that it has had it, which no draft does.
+            let has_gone_on =
+                (layout.last_seq(edit.writer), layout.last_time(edit.writer)) != (edit.seq, time_us);
+            let standing = |id| match layout.standing(id) {
+                Standing::Accepted if has_gone_on && !layout.has_constraint(id) => Standing::Gone,
+                standing => standing,
+            };
+            Vec::from_iter(ids.into_iter().map(standing))
+        });
+        let (standings, mut record) = (standings.await?, Inbox::new(Whose::Writers(Vec::new())));
+        if standings.contains(&Standing::Gone) {
+            record = self.recorded_of(edit.writer).await?;
         }
-        self.read(move |layout| {
-            for verdict in &mut verdicts {
-                verdict.rejection = match layout.standing(verdict.id) {
-                    Standing::Rejected(rejection) => Some(rejection),
-                    Standing::Accepted if !has_twin || layout.has_constraint(verdict.id) => None,
-                    Standing::Accepted | Standing::Gone => {
-                        Some(Rejection::forgotten(verdict.id, verdict.constraint.clone()))
-                    }
-                    // The server has started again from its disk.
-                    Standing::Pending | Standing::Unknown => return Err(stopped()),
-                };
-            }
-            Ok(verdicts)
-        })
-        .await?
+        for (verdict, standing) in verdicts.iter_mut().zip(standings) {
+            verdict.rejection = match (standing, record.verdict_on(verdict.id)) {
+                (Standing::Rejected(rejection), _) => Some(rejection),
+                (Standing::Accepted, _) | (Standing::Gone, Finding::Accepted) => None,
+                (Standing::Gone, Finding::Rejected(rejection)) => Some(rejection.clone()),
+                (Standing::Gone, Finding::Unknown) => {
+                    Some(Rejection::forgotten(verdict.id, verdict.constraint.clone()))
+                }
+                // The server has started again from its disk.
+                (Standing::Pending | Standing::Unknown, _) => return Err(stopped()),
+            };
+        }
+        Ok(verdicts)
     }
 
     /// Waits for the verdicts on a writer's only edit, once that has arrived, and says which were or may have been rejected.
@@ -264,37 +265,47 @@ impl Live {
         self.wait_until(move |layout| layout.rejections_once_judged(writer).is_some()).await?;
         let read = move |layout: &Layout| {
             // The server may have started again from its disk.
-            let mut all = layout.rejections_once_judged(writer).filter(|_| layout.last_seq(writer) > 0)?;
-            let gone = layout.count_forgotten(writer, definitions);
-            let unknown = || Rejection::forgotten(Id::default(), format!("{gone} of its constraints: each"));
-            all.extend((gone > 0).then(unknown));
-            Some(all.iter().map(Rejection::message).collect())
+            let all = layout.rejections_once_judged(writer).filter(|_| layout.last_seq(writer) > 0)?;
+            Some((all, layout.count_forgotten(writer, definitions), layout.last_time(writer)))
         };
-        self.read(read).await?.ok_or_else(stopped)
+        let (mut all, gone, time_us) = self.read(read).await?.ok_or_else(stopped)?;
+        if gone > 0 {
+            let record = self.recorded_of(writer).await?;
+            match record.verdict_on(Id::new(time_us, writer.get(), 0)) {
+                Finding::Unknown => {
+                    all.push(Rejection::forgotten(Id::default(), format!("{gone} of its constraints: each")))
+                }
+                Finding::Accepted | Finding::Rejected(_) => all = record.rejections().cloned().collect(),
+            }
+        }
+        Ok(all.iter().map(Rejection::message).collect())
     }
 
     /// Waits until this server has all that any site has saved by now, with its verdicts and corrections.
     pub async fn sync(&self) -> Result<(), Problem> {
-        self.sync_as(None).await.map(drop)
-    }
-
-    /// The same, and says whether a writer has forked.
-    async fn sync_as(&self, writer: Option<Writer>) -> Result<Forked, Problem> {
-        let (mut link, mut forked) = (self.host.connect(writer, Vector::default()).await?, Forked::default());
+        let mut link = self.host.connect(None, Vector::default()).await?;
         loop {
             match next(&mut *link).await? {
                 ToCopy::CaughtUp => link.send(ToServer::Sync { id: 1 }),
-                ToCopy::Forked(record) => forked = record,
-                ToCopy::Synced { .. } => return Ok(forked),
+                ToCopy::Synced { .. } => return Ok(()),
                 _ => {}
             }
         }
     }
 
+    /// What the record has of all that a writer has saved.
+    async fn recorded_of(&self, writer: Writer) -> Result<Inbox, Problem> {
+        self.follow(Whose::Writers(vec![writer.get()]), Some(writer), true).await
+    }
+
     /// A user's open entries: all that this server has settled, or with `sync` all for what any site has saved by now.
     pub(crate) async fn inbox(&self, user: Author, sync: bool) -> Result<Vec<OpenEntry>, Problem> {
-        let mut link = self.host.connect(None, Vector::default()).await?;
-        let (mut inbox, mut is_synced) = (Inbox::new(Whose::User(user)), !sync);
+        Ok(self.follow(Whose::User(user), None, sync).await?.entries().cloned().collect())
+    }
+
+    async fn follow(&self, whose: Whose, writer: Option<Writer>, sync: bool) -> Result<Inbox, Problem> {
+        let mut link = self.host.connect(writer, Vector::default()).await?;
+        let (mut inbox, mut is_synced) = (Inbox::new(whose), !sync);
         while !(is_synced && inbox.is_read()) {
             match next(&mut *link).await? {
                 ToCopy::CaughtUp => {
@@ -309,7 +320,7 @@ impl Live {
                 _ => {}
             }
         }
-        Ok(inbox.entries().cloned().collect())
+        Ok(inbox)
     }
 
     /// Does work that tries edits out and takes them back: on the layout itself, or if it `is_long` on a clone.

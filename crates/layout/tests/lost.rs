@@ -133,6 +133,7 @@ impl Office {
                 let is_there = matches!(&it.work, Work::Write { shape: on, field: at, .. } if on.identity() == *shape && at == field);
                 !(is_there && it.loser() == write.writer() && it.id < *write)
             }),
+            Row::Rejected(_) => {}
             Row::Closed { key, .. } => _ = self.open.remove(key),
         }
     }

@@ -139,15 +139,6 @@ fn a_rejection_that_nobody_hears_is_forgotten_and_its_author_is_told_that_it_is_
 }
 
 #[test]
-#[should_panic(expected = "the reason is forgotten")]
-fn an_author_who_has_been_away_for_longer_still_hears_the_reason() {
-    let (mut layout, rejection) = with_a_late_loop(100);
-    let retired = layout.stale_rejections(99).into_iter().collect();
-    layout.apply_ruling(&Ruling { retired, ..Ruling::default() });
-    assert_eq!(layout.standing(rejection.id), Standing::Rejected(rejection), "the reason is forgotten");
-}
-
-#[test]
 fn a_definition_that_has_not_arrived_is_not_accepted() {
     let (layout, _) = with_a_late_loop(100);
     let unsent = edit(&mut layout.clone(), 3, 30, &define("new", "S1.y := 1")).definitions().next().unwrap();

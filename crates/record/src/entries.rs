@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use loft_layout::Layout;
 use loft_layout::lost::{Closing, Entry, Grave, Key};
+use loft_layout::{Layout, Rejection};
 use serde::{Deserialize, Serialize};
 
 /// One of the two people of an entry.
@@ -68,6 +68,7 @@ impl Lot {
 pub(crate) enum InboxRow {
     Opened(Lot),
     Closed(Key, Side),
+    Rejected(Rejection),
 }
 
 /// The rows of a page. The closings come first.
@@ -75,4 +76,5 @@ pub(crate) enum InboxRow {
 pub(crate) struct PageRows {
     pub closed: Vec<(Key, Side)>,
     pub opened: Vec<Lot>,
+    pub rejections: Vec<Rejection>,
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use loft_layout::lost::Key;
+use loft_layout::{Id, Rejection};
 use loft_wire::{Bookmark, InboxRequest, Page, ToServer, Whose};
 
 use crate::entries::PageRows;
@@ -15,6 +16,17 @@ pub enum Change {
     Opened(OpenEntry),
     /// It has been closed.
     Closed(OpenEntry),
+}
+
+/// What the record says of a definition that is gone from the layout.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Finding<'a> {
+    /// It was rejected.
+    Rejected(&'a Rejection),
+    /// It was accepted.
+    Accepted,
+    /// It is from before the record, or its retention, or a rebase.
+    Unknown,
 }
 
 /// The open entries of one user, or of some writers. It changes only once it has read to the record's end, so it never shows
@@ -30,13 +42,25 @@ pub struct Inbox {
     entries: BTreeMap<(Key, Side), OpenEntry>,
     /// What the pages since then have opened or closed.
     unfinished: BTreeMap<(Key, Side), Option<OpenEntry>>,
+    /// Those of the connections' writers, and the time after which they are complete.
+    rejections: BTreeMap<Id, Rejection>,
+    whole_after_us: u64,
 }
 
 impl Inbox {
     /// An inbox of which nothing has been read.
     pub fn new(whose: Whose) -> Self {
-        let (entries, unfinished) = Default::default();
-        Self { whose, id: 0, upto: None, complete: None, entries, unfinished }
+        let (entries, unfinished, rejections) = Default::default();
+        Self {
+            whose,
+            id: 0,
+            upto: None,
+            complete: None,
+            entries,
+            unfinished,
+            rejections,
+            whole_after_us: u64::MAX,
+        }
     }
 
     /// Whose it is.
@@ -68,7 +92,8 @@ impl Inbox {
         self.unfinished.extend(rows.closed.into_iter().map(|key| (key, None)));
         let opened = rows.opened.into_iter().flat_map(|lot| lot.into_entries());
         self.unfinished.extend(opened.map(|entry| (entry.key(), Some(entry))));
-        self.upto = Some(page.upto);
+        self.rejections.extend(rows.rejections.into_iter().map(|it| (it.id, it)));
+        (self.upto, self.whole_after_us) = (Some(page.upto), page.whole_after_us);
         let changes = if page.has_more { Vec::new() } else { self.finish() };
         Ok(Some((changes, ToServer::Inbox(InboxRequest::More))))
     }
@@ -91,6 +116,22 @@ impl Inbox {
     /// The open entries, in order of key. Leave out those that do not [show](OpenEntry::shows).
     pub fn entries(&self) -> impl Iterator<Item = &OpenEntry> {
         self.entries.values()
+    }
+
+    /// The verdict on a definition that a `Sync` has covered. Its writer must have been in the hello of every connection that
+    /// this inbox was read by since the definition was made, and of the first.
+    pub fn verdict_on(&self, definition: Id) -> Finding<'_> {
+        let is_followed = self.whose.meets(definition.writer_number()..=definition.writer_number());
+        match self.rejections.get(&definition) {
+            Some(rejection) => Finding::Rejected(rejection),
+            None if is_followed && definition.time() > self.whole_after_us => Finding::Accepted,
+            None => Finding::Unknown,
+        }
+    }
+
+    /// The rejections of those writers' definitions, oldest first.
+    pub fn rejections(&self) -> impl Iterator<Item = &Rejection> {
+        self.rejections.values()
     }
 
     /// One open entry.

@@ -16,7 +16,7 @@ mod report;
 mod series;
 
 pub use entries::{OpenEntry, Side};
-pub use inbox::{Change, Inbox};
+pub use inbox::{Change, Finding, Inbox};
 pub use pages::Inboxes;
 pub use record::{Record, Terms};
 pub use report::{Matter, Report};

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::ops::{ControlFlow, RangeInclusive};
 use std::sync::Arc;
 
-use loft_layout::Library;
 use loft_layout::lost::Key;
-use loft_wire::{Bookmark, Page, Whose};
+use loft_layout::{Library, Rejection};
+use loft_wire::{Bookmark, Page, Reading};
 
 use crate::entries::{InboxRow, Lot, PageRows};
 use crate::series::{Filed, Series};
@@ -14,12 +14,15 @@ use crate::{Error, Side, encode};
 
 /// All inboxes as of one cut. It is cheap to clone, and can be read while the record grows.
 #[derive(Clone, Debug, Default)]
-pub struct Inboxes(pub(crate) Arc<Series>);
+pub struct Inboxes {
+    pub(crate) series: Arc<Series>,
+    pub(crate) whole_after_us: u64,
+}
 
 impl Inboxes {
     /// Where they end, in a record of this epoch.
     pub fn end(&self, epoch: u64) -> Bookmark {
-        Bookmark { epoch, rows: self.0.count }
+        Bookmark { epoch, rows: self.series.count }
     }
 
     /// What has happened to an inbox since a bookmark, up to about `page_bytes` of it. A bookmark of another epoch starts
@@ -27,8 +30,7 @@ impl Inboxes {
     pub fn page(
         &self,
         epoch: u64,
-        whose: &Whose,
-        after: Option<Bookmark>,
+        Reading { whose, definers, after, .. }: &Reading,
         page_bytes: usize,
         library: &mut dyn Library,
     ) -> Result<Page, Error> {
@@ -36,18 +38,22 @@ impl Inboxes {
         let mut fold = Fold { is_first: after.is_none(), ..Fold::default() };
         let is_wanted = |keys: RangeInclusive<u128>| whose.meets(*keys.start() as u64..=*keys.end() as u64);
         let mut last = 0;
-        let flow = self.0.read_after(after.map_or(0, |it| it.rows), is_wanted, library, |row| {
+        let flow = self.series.read_after(after.map_or(0, |it| it.rows), is_wanted, library, |row| {
             if fold.size_bytes >= page_bytes {
                 return Ok(ControlFlow::Break(()));
             }
             last = row.number;
-            fold.take(row).map(ControlFlow::Continue)
+            fold.take(row, definers).map(ControlFlow::Continue)
         })?;
         let has_more = flow.is_break();
         let upto = if has_more { Bookmark { epoch, rows: last } } else { self.end(epoch) };
-        let rows = PageRows { closed: fold.closed, opened: fold.lots.into_values().map(|it| it.0).collect() };
+        let rows = PageRows {
+            rejections: fold.rejections,
+            closed: fold.closed,
+            opened: fold.lots.into_values().map(|it| it.0).collect(),
+        };
         let rows = (fold.size_bytes > 0).then(|| encode(&rows));
-        Ok(Page { is_first: fold.is_first, upto, has_more, rows })
+        Ok(Page { is_first: fold.is_first, upto, has_more, whole_after_us: self.whole_after_us, rows })
     }
 }
 
@@ -55,6 +61,7 @@ impl Inboxes {
 struct Fold {
     is_first: bool,
     closed: Vec<(Key, Side)>,
+    rejections: Vec<Rejection>,
     /// Each with its size, by the number of its row.
     lots: BTreeMap<u64, (Lot, usize)>,
     /// The lot of each open entry.
@@ -63,7 +70,7 @@ struct Fold {
 }
 
 impl Fold {
-    fn take(&mut self, row: &Filed) -> Result<(), Error> {
+    fn take(&mut self, row: &Filed, definers: &[u64]) -> Result<(), Error> {
         match postcard::from_bytes(&row.body)? {
             InboxRow::Opened(lot) => {
                 for entry in &lot.entries {
@@ -73,6 +80,11 @@ impl Fold {
                 self.lots.insert(row.number, (lot, row.body.len()));
                 self.size_bytes += row.body.len();
             }
+            InboxRow::Rejected(rejection) if definers.contains(&rejection.id.writer_number()) => {
+                self.rejections.push(rejection);
+                self.size_bytes += row.body.len();
+            }
+            InboxRow::Rejected(_) => {}
             InboxRow::Closed(key, side) => {
                 self.take_out(key, side);
                 if !self.is_first {

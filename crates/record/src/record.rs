@@ -1,11 +1,12 @@
 //! Writing a cut's rows into the record.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use loft_layout::lost::{Entry, Grave, Row};
-use loft_layout::{Id, Layout, Library, Trailing, Writer};
+use loft_layout::{Id, Layout, Library, Trailing, Writer, WrittenBy};
 use serde::{Deserialize, Serialize};
 
 use crate::entries::{InboxRow, Lot};
@@ -38,6 +39,8 @@ enum Topic {
 pub struct Record {
     topics: BTreeMap<Topic, Arc<Series>>,
     open: Open,
+    /// Once it has begun, the time after which it has every rejection: settlement up to then did not write here.
+    whole_after_us: Option<u64>,
 }
 
 /// A key that sorts as identities do.
@@ -74,27 +77,36 @@ impl Record {
         self.topics.values().flat_map(|series| series.volume_sizes())
     }
 
-    /// All inboxes as they are now.
-    pub fn inboxes(&self) -> Inboxes {
-        Inboxes(self.topics.get(&Topic::Inboxes).cloned().unwrap_or_default())
+    /// Notes that settlement has gone up to a time without writing here, as a rebase does.
+    pub fn skip_to(&mut self, time_us: u64) {
+        self.whole_after_us = self.whole_after_us.max(Some(time_us));
     }
 
-    /// Takes the rows of the cut that has settled a layout up to `bound_us`. Returns the writers whose inboxes it changes.
+    /// All inboxes, once settlement has come to a time.
+    pub fn inboxes(&self, settled_us: u64) -> Inboxes {
+        let series = self.topics.get(&Topic::Inboxes).cloned().unwrap_or_default();
+        Inboxes { whole_after_us: self.whole_after_us.unwrap_or(settled_us).max(series.forgotten_us), series }
+    }
+
+    /// Takes the rows of the cut that has settled a layout over some times. Returns the writers whose inboxes it changes.
     ///
     /// The rule is a function of the set of edits, so a row closes an entry of its cut whichever comes first.
     pub fn write(
         &mut self,
         rows: Vec<Row>,
         layout: &Layout,
-        bound_us: u64,
+        times_us: Range<u64>,
         terms: Terms,
         library: &mut dyn Library,
     ) -> Result<BTreeSet<Writer>, Error> {
+        let (bound_us, mut rejections) = (times_us.end, Vec::new());
+        self.whole_after_us.get_or_insert(if times_us.start == 0 { 0 } else { bound_us });
         let (mut entries, mut graves, mut closings) = (Vec::new(), BTreeMap::new(), Vec::new());
         for row in rows {
             match row {
                 Row::Lost(entry) => entries.push(*entry),
                 Row::Buried(grave) => _ = graves.insert(grave.shape.identity(), Arc::<Grave>::from(grave)),
+                Row::Rejected(it) => rejections.push((it.id.writer(), InboxRow::Rejected(*it))),
                 Row::Named { .. } | Row::Wrote { .. } | Row::Closed { .. } => closings.push(row),
             }
         }
@@ -114,7 +126,12 @@ impl Record {
         let closing = |(writer, key, side): Closed| (writer, InboxRow::Closed(key, side));
         let lots = lots(opened.into_values(), &graves).map(|(writer, lot)| (writer, InboxRow::Opened(lot)));
         let mut writers = BTreeSet::new();
-        let rows = replaced.into_iter().map(closing).chain(lots).chain(closed.into_iter().map(closing));
+        let rows = replaced
+            .into_iter()
+            .map(closing)
+            .chain(lots)
+            .chain(closed.into_iter().map(closing))
+            .chain(rejections);
         let rows = rows.inspect(|&(writer, _)| _ = writers.insert(writer));
         let rows = rows.map(|(writer, row)| (writer.get().into(), encode(&row)));
         self.append(Topic::Inboxes, rows, bound_us, terms, library)?;

@@ -61,7 +61,7 @@ pub(crate) struct Series {
     unbound_bytes: u64,
     pub count: u64,
     /// Rows of up to this time are no longer read, though their run may still be here.
-    forgotten_us: u64,
+    pub forgotten_us: u64,
 }
 
 impl Series {

@@ -131,6 +131,8 @@ pub enum Planted {
     SkipAudit,
     /// A `Sync` is answered while a doubt is open.
     SyncInDoubt,
+    /// A trailing copy is taken over without its record.
+    DropRecord,
 }
 
 /// Whether a deliberate fault is switched on. Without the `planted` feature this is `false`.

@@ -121,6 +121,12 @@ impl Settlement {
     pub fn fetched(&mut self, cx: &mut Context, peer: usize, loan: Arc<Loan>) {
         self.request.answered(peer, None);
         if self.is_stuck && self.working == 0 && loan.rulings() > self.furthest_ruling() {
+            #[cfg(feature = "planted")]
+            let loan = if crate::config::planted!(cx.config, DropRecord) {
+                loan.without_record().into()
+            } else {
+                loan
+            };
             self.volumes.start_again();
             self.install(cx, Some(peer), loan);
         }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use loft_layout::{Layout, Request};
-use loft_record::OpenEntry;
+use loft_record::Inbox;
 use loft_server::Lane;
 use loft_wire::{Author, Claims, Role};
 
@@ -23,10 +23,11 @@ pub fn secret_for(seed: u64, earlier: Option<Author>) -> String {
 }
 
 impl World<'_> {
-    fn inbox_at(&self, server: usize, user: Author) -> Option<Vec<OpenEntry>> {
+    fn inbox_at(&self, server: usize, user: Author) -> Option<Inbox> {
         let process = self.machines[server].process.as_ref()?;
         let (record, mut stacks) = process.workers[Lane::Trailing as usize].record()?;
-        Some(inbox::read(record, &mut stacks, user))
+        let writers = BTreeSet::from_iter(self.history.edits.iter().map(|it| it.edit.writer.get()));
+        Some(inbox::read(record, &mut stacks, user, Vec::from_iter(writers)))
     }
 
     /// Somebody dismisses an entry that their copy has heard of. It may be another user's, which must change nothing.
@@ -36,7 +37,7 @@ impl World<'_> {
         if self.is_twin(copy) {
             return Ok(());
         }
-        let entries = self.inbox_at(server, user).unwrap_or_default();
+        let entries = Vec::from_iter(self.inbox_at(server, user).iter().flat_map(Inbox::entries).cloned());
         let Some(it) = self.dice.choose(&entries) else { return Ok(()) };
         self.tally.path("an entry was dismissed");
         self.edit(copy, &Request::Close { key: it.entry.key(), closing: it.side.dismissal() })
@@ -49,9 +50,10 @@ impl World<'_> {
             let process = self.machines[server].process.as_ref().expect("at rest, every server runs");
             process.workers[Lane::Trailing as usize].record().expect("this lane has it").0
         };
-        let read =
-            |server| Vec::from_iter(users.iter().flat_map(|&user| self.inbox_at(server, user)).flatten());
+        let inboxes = |server| Vec::from_iter(users.iter().flat_map(|&user| self.inbox_at(server, user)));
+        let read = |server| Vec::from_iter(inboxes(server).iter().flat_map(Inbox::entries).cloned());
         let entries = read(first);
+        inboxes(first).iter().try_for_each(|it| inbox::has_the_verdicts(&self.history, it))?;
         for server in present {
             let is_same = record(server) == record(first) && read(server) == entries;
             ensure!(is_same, Check::Inbox, "s{server} has another record than s{first}");

@@ -50,6 +50,11 @@ fn dropping_corrections_differs_from_the_replay() {
 }
 
 #[test]
+fn taking_over_a_trailing_copy_without_its_record_loses_entries() {
+    assert_caught(Planted::DropRecord, Check::Inbox);
+}
+
+#[test]
 fn trimming_too_early_loses_acknowledged_edits() {
     assert_caught(Planted::TrimTooEarly, Check::Durability);
 }

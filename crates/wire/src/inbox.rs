@@ -92,6 +92,8 @@ pub struct Page {
     pub upto: Bookmark,
     /// Whether it was full before the record's end.
     pub has_more: bool,
+    /// The record has the rejection of every definition that is later than this.
+    pub whole_after_us: u64,
     /// Its encoded rows, or `None` if it has none.
     pub rows: Option<Bytes>,
 }
@@ -103,6 +105,9 @@ pub struct Reading {
     pub ticket: u64,
     /// Which inbox.
     pub whose: Whose,
+    /// The writers that the connection's hello names. The page also has their rejections, open or closed.
+    #[serde(deserialize_with = "bounded_list")]
+    pub definers: Vec<u64>,
     /// Where the page starts, if not at the beginning.
     pub after: Option<Bookmark>,
     /// It waits until the record has come this far.

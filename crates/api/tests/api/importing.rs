@@ -408,7 +408,7 @@ async fn a_repeat_is_not_called_imported_until_the_first_try_is_judged() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_repeat_says_so_if_a_rejection_of_the_first_try_may_have_been_forgotten() {
+async fn a_repeat_has_the_first_trys_rejections_from_the_record_or_says_that_they_may_be_forgotten() {
     let server = Scripted::default();
     colleague(&server, r#"{"op":"create","shape":"A","kind":"box"}"#);
     let sound = "{\"shape\":\"C\",\"kind\":\"box\"}\n{\"constraint\":\"own\",\"eq\":\"C.y = C.x\"}";
@@ -419,8 +419,17 @@ async fn a_repeat_says_so_if_a_rejection_of_the_first_try_may_have_been_forgotte
     server.judge();
     let retired = Vec::from_iter(server.script().layout.stale_rejections(u64::MAX));
     server.script().layout.apply_ruling(&Ruling { retired, ..Ruling::default() });
+    let rejected = async || {
+        server.script().lines = [ToCopy::CaughtUp].into();
+        answer(&server, "", file).await["rejected"].take()
+    };
+    assert_eq!(
+        rejected().await,
+        serde_json::json!(["level names a shape that was deleted at the same time"])
+    );
+    server.script().settled.skip_to(u64::MAX);
     let said =
-        "1 of its constraints: each was rejected or has been removed; a cause is kept for only 30 days";
-    assert_eq!(answer(&server, "", file).await["rejected"], serde_json::json!([said]));
+        "1 of its constraints: each was rejected or has been removed; it is older than the servers' record";
+    assert_eq!(rejected().await, serde_json::json!([said]));
     assert_eq!(answer(&server, "", sound).await["rejected"], serde_json::json!([]));
 }

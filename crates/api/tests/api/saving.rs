@@ -6,7 +6,7 @@ use axum::response::IntoResponse;
 use futures_util::FutureExt;
 use loft_api::{Draft, Live};
 use loft_layout::{Edit, Reason, Writer};
-use loft_wire::{Author, FeedItem, Forked, Position, StreamId, ToCopy, print};
+use loft_wire::{Author, FeedItem, Position, StreamId, ToCopy, print};
 
 use crate::server::{Scripted, reached};
 
@@ -129,26 +129,20 @@ async fn a_rejection_outlasts_the_later_drafts_of_its_writer() {
     assert_eq!(live.verdicts(&draft).await.unwrap()[0].rejection.as_ref().unwrap().reason, Reason::Missing);
 }
 
+/// The layout is then the same as if the definition had been accepted and removed.
 #[tokio::test]
-async fn a_definition_that_is_gone_is_not_accepted_if_its_writer_has_forked() {
+async fn and_a_modified_client_that_goes_on_under_its_writer() {
     let (server, live, draft) = rejected_draft().await;
     let writer = server.script().layout.last_edits().find(|it| it.1 == 2).unwrap().0;
     server.script().layout.author(writer, 9, &loft_formats::parse_edit(CREATE_B).unwrap()).unwrap();
-    let forked = ToCopy::Forked(Forked { writers: vec![writer.get()], forgotten_us: 0 });
-    server.script().lines = [ToCopy::CaughtUp, forked].into();
-    let rejection = live.verdicts(&draft).await.unwrap().remove(0).rejection;
-    assert_eq!(rejection.map(|it| it.reason), Some(Reason::Unknown));
-}
-
-/// A known issue. The layout is then the same as if the definition had been accepted and removed.
-#[tokio::test]
-#[should_panic(expected = "it is called accepted")]
-async fn nor_if_a_modified_client_has_gone_on_under_its_writer() {
-    let (server, live, draft) = rejected_draft().await;
-    let writer = server.script().layout.last_edits().find(|it| it.1 == 2).unwrap().0;
-    server.script().layout.author(writer, 9, &loft_formats::parse_edit(CREATE_B).unwrap()).unwrap();
-    server.script().lines = [ToCopy::CaughtUp].into();
-    assert!(live.verdicts(&draft).await.unwrap()[0].rejection.is_some(), "it is called accepted");
+    let reason = async || {
+        server.script().lines = [ToCopy::CaughtUp].into();
+        live.verdicts(&draft).await.unwrap().remove(0).rejection.map(|it| it.reason)
+    };
+    assert_eq!(reason().await, Some(Reason::Missing));
+    server.script().settled = Default::default();
+    server.script().settled.skip_to(u64::MAX);
+    assert_eq!(reason().await, Some(Reason::Unknown), "a record that lacks it does not call it accepted");
 }
 
 #[tokio::test]

@@ -1,6 +1,6 @@
 //! A scripted server, and the API's routes in front of it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use axum::body::Body;
@@ -12,8 +12,10 @@ use futures_util::future::BoxFuture;
 use loft_access::{Gate, User};
 use loft_api::{Host, Link, Live, Moment, Problem, Update, Visit};
 use loft_cluster::ClusterFile;
+use loft_layout::lost::Row;
 use loft_layout::{Edit, Layout, Ruling, Writer};
-use loft_wire::{Last, ToCopy, ToServer, Vector};
+use loft_record::{Record, Terms};
+use loft_wire::{InboxRequest, Last, Reading, ToCopy, ToServer, Vector};
 use serde_json::{Value, json};
 use tower::ServiceExt;
 
@@ -33,6 +35,9 @@ pub struct Script {
     pub layout: Layout,
     pub lines: VecDeque<ToCopy>,
     pub sent: Vec<Edit>,
+    /// What settlement has found, and the writer of the last connection.
+    pub settled: Record,
+    writer: Option<Writer>,
     /// Whether it applies and acknowledges what it is sent.
     pub saves: bool,
     pub time_us: u64,
@@ -55,9 +60,12 @@ impl Scripted {
     }
 
     pub fn judge(&self) {
-        let layout = &mut self.script().layout;
+        let Script { layout, settled, .. } = &mut *self.script();
         layout.solve();
         let verdicts = layout.judge(&[]).unwrap();
+        let rows = verdicts.rejected.iter().map(|it| Row::Rejected(it.clone().into())).collect();
+        let terms = Terms { forgotten_us: 0, budget_bytes: 0, run_bytes: u64::MAX };
+        settled.write(rows, layout, 0..layout.latest_time(), terms, &mut BTreeMap::new()).unwrap();
         layout.apply_ruling(&Ruling { verdicts, ..Ruling::default() });
     }
 
@@ -109,7 +117,8 @@ impl Host for Scripted {
         Box::pin(async { Ok(true) })
     }
 
-    fn connect(&self, _: Option<Writer>, _: Vector) -> BoxFuture<'_, Result<Box<dyn Link>, Problem>> {
+    fn connect(&self, writer: Option<Writer>, _: Vector) -> BoxFuture<'_, Result<Box<dyn Link>, Problem>> {
+        self.script().writer = writer;
         Box::pin(async { Ok(Box::new(self.clone()) as Box<dyn Link>) })
     }
 
@@ -139,6 +148,14 @@ impl Link for Scripted {
     fn send(&mut self, message: ToServer) {
         if let ToServer::Sync { id } = message {
             return self.script().lines.push_back(ToCopy::Synced { id, mended_upto: 0 });
+        }
+        if let ToServer::Inbox(request) = message {
+            let InboxRequest::Follow { id, whose, after, least } = request else { return };
+            let mut script = self.script();
+            let definers = script.writer.iter().map(|writer| writer.get()).collect();
+            let reading = Reading { ticket: 0, whose, definers, after, least };
+            let page = script.settled.inboxes(0).page(0, &reading, usize::MAX, &mut BTreeMap::new()).unwrap();
+            return script.lines.push_back(ToCopy::Inbox { id, page });
         }
         let ToServer::Edits(edits) = message else { panic!("{message:?}") };
         let (edit, mut script) = (Edit::decode(&edits[0]).unwrap(), self.script());

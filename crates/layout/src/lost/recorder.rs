@@ -69,6 +69,7 @@ pub(crate) struct Reading<'a> {
 impl Recorder {
     /// Takes in a rejection, before its constraint is dropped.
     pub fn note_rejection(&mut self, layout: &mut Layout, rejection: &Rejection) {
+        self.rows.push(Row::Rejected(rejection.clone().into()));
         layout.solve();
         match layout.constraint_with(rejection.id) {
             Some(constraint) => self.reject(rejection.clone(), constraint.piece(None), true),

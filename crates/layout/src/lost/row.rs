@@ -40,6 +40,8 @@ pub enum Row {
         /// The writer of the edit that says so.
         by: Writer,
     },
+    /// A definition's verdict, for an author who has missed it. That holds whether or not it opens an entry, or that is closed.
+    Rejected(Box<Rejection>),
 }
 
 /// What tells entries apart. A provisional entry has the key that its final one will have.

@@ -52,7 +52,7 @@ impl Rejection {
                 format!("{name} has nothing left to compute: all it could adjust is fixed by {others}")
             }
             Reason::Unknown => {
-                format!("{name} was rejected or has been removed; a cause is kept for only {KEPT_DAYS} days")
+                format!("{name} was rejected or has been removed; it is older than the servers' record")
             }
             _ => format!("{name} names a shape that was deleted at the same time"),
         }

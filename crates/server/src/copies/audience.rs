@@ -188,7 +188,7 @@ impl Audience {
                 } else if !whose.is_open_to(session.user) {
                     self.close(host, copy, ErrorKind::Secret, "that inbox is another user's".into())
                 } else {
-                    self.followers.follow(copy, id, whose, after, least)
+                    self.followers.follow(copy, id, (whose, session.named_writers()), after, least)
                 }
             }
             (None, ToServer::Relay(_)) => {

@@ -38,6 +38,7 @@ impl Turn {
 struct Follower {
     id: u64,
     whose: Whose,
+    definers: Vec<u64>,
     /// It has been sent all that concerns it up to here.
     upto: Option<Bookmark>,
     /// It has seen the record this far, at whichever node.
@@ -82,11 +83,18 @@ impl<T> Followers<T> {
         self.all.get(&copy).is_some_and(|it| it.turn.ticket() == Some(ticket))
     }
 
-    pub fn follow(&mut self, copy: CopyId, id: u64, whose: Whose, after: Option<Bookmark>, least: Bookmark) {
+    pub fn follow(
+        &mut self,
+        copy: CopyId,
+        id: u64,
+        (whose, definers): (Whose, Vec<u64>),
+        after: Option<Bookmark>,
+        least: Bookmark,
+    ) {
         let ticket = self.all.get(&copy).and_then(|it| it.turn.ticket());
         let turn = ticket.map_or(Turn::Waiting, |ticket| Turn::Superseded { ticket });
         let least = least.max(after.unwrap_or_default());
-        self.all.insert(copy, Follower { id, whose, upto: after, least, is_answered: false, turn });
+        self.all.insert(copy, Follower { id, whose, definers, upto: after, least, is_answered: false, turn });
         self.due.insert(copy);
     }
 
@@ -136,7 +144,8 @@ impl<T> Followers<T> {
                 self.tickets += 1;
                 let (ticket, whose, after) = (self.tickets, follower.whose.clone(), follower.upto);
                 follower.turn = Turn::Reading { ticket };
-                host.read_inbox(copy, Reading { ticket, whose, after, least: self.end.max(follower.least) });
+                let (definers, least) = (follower.definers.clone(), self.end.max(follower.least));
+                host.read_inbox(copy, Reading { ticket, whose, definers, after, least });
             }
         }
     }

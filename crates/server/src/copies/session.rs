@@ -122,6 +122,11 @@ impl Session {
         }
     }
 
+    /// All that its hello names.
+    pub fn named_writers(&self) -> Vec<u64> {
+        [&self.writers[..], &self.makers].concat()
+    }
+
     pub fn is_live(&self) -> bool {
         matches!(self.stage, Stage::Live)
     }
@@ -183,7 +188,7 @@ impl Session {
         // At `CaughtUp` the copy puts its unsaved edits back on top, and a snapshot cannot tell it which of a
         // retired writer's are in there already.
         if !snapshot.is_empty() {
-            self.owed = [&self.writers[..], &self.makers].concat();
+            self.owed = self.named_writers();
             self.pay(host);
         }
         self.send(host, &ToCopy::CaughtUp);

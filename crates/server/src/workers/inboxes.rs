@@ -32,7 +32,7 @@ pub(crate) struct Pager {
 impl Pager {
     pub fn run(&self, InboxTask { copy, reading, epoch, inboxes }: InboxTask) -> Result<Finished, Failure> {
         let library = &mut Stacks(self.folder.clone());
-        match inboxes.page(epoch, &reading.whose, reading.after, self.page_bytes, library) {
+        match inboxes.page(epoch, &reading, self.page_bytes, library) {
             Ok(page) => Ok(Finished::Page { copy, ticket: reading.ticket, page }),
             // The trailing copy has moved on, and dropped a volume.
             Err(Error::Library(cause)) if cause.kind() == NotFound => {

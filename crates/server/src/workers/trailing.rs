@@ -53,6 +53,13 @@ pub(crate) struct Loan {
 }
 
 impl Loan {
+    #[cfg(feature = "planted")]
+    pub fn without_record(&self) -> Self {
+        let (place, trailing) = (self.checkpoint.place.clone(), self.checkpoint.trailing.clone());
+        let checkpoint = TrailingCheckpoint { place, trailing, record: Record::default() };
+        Self { checkpoint, volumes: self.volumes.clone() }
+    }
+
     /// The last ruling that it has worked through.
     pub fn rulings(&self) -> u64 {
         self.checkpoint.place.done.rulings
@@ -175,7 +182,7 @@ impl Settler {
             incoming_rulings,
             lender: None,
             recorded_us: self.recorded_us,
-            inboxes: self.record.inboxes(),
+            inboxes: self.record.inboxes(self.recorded_us),
             stirred: None,
         }
     }
@@ -246,6 +253,7 @@ impl Settler {
             self.record.clone_from(&loan.checkpoint.record);
             self.library.follow(&self.record);
         } else {
+            self.record.skip_to(self.trailing.bound());
             self.record.brief(&mut self.trailing);
         }
         (self.recorded_us, self.stirred) = (self.trailing.bound(), None);
@@ -345,10 +353,11 @@ impl Settler {
     }
 
     fn write_record(&mut self, rows: Vec<Row>, cut: &Cut) -> Result<(), Failure> {
-        self.recorded_us = self.trailing.bound();
+        let times_us = self.recorded_us..self.trailing.bound();
+        self.recorded_us = times_us.end;
         if let Some(terms) = cut.terms {
             let (layout, library) = (self.trailing.layout(), &mut self.library);
-            let writers = self.record.write(rows, layout, self.recorded_us, terms, library)?;
+            let writers = self.record.write(rows, layout, times_us, terms, library)?;
             self.stirred.iter_mut().for_each(|all| all.extend(writers.iter().map(|writer| writer.get())));
             self.library.follow(&self.record);
         }

@@ -1,13 +1,13 @@
 //! The record, and the inboxes that copies read from it.
 
 use loft_layout::lost::{Closing, Work};
-use loft_layout::{Request, Value};
-use loft_record::{Inbox, Side};
+use loft_layout::{Reason, Request, Standing, Value};
+use loft_record::{Finding, Inbox, Side};
 use loft_server::{Config, Lane, Notice};
 use loft_wire::{Author, Claims, ErrorKind, Role, Whose};
 
 use crate::cluster::{Cluster, SECOND};
-use crate::copy::{Copy, create, set};
+use crate::copy::{Copy, create, define, remove, set};
 
 const ANN: Author = Author(1);
 const BOB: Author = Author(2);
@@ -184,4 +184,55 @@ fn work_on_a_shape_that_was_deleted_many_volumes_ago_is_told_to_both_with_its_gr
         assert_eq!(lost(&cluster, copy), [(side, "S0.y".to_owned(), Value::Number(5))]);
         assert_eq!(inbox(&cluster, copy).entries().next().unwrap().grave.as_ref().unwrap().shape.name, "S0");
     }
+}
+
+#[test]
+fn a_verdict_can_be_read_after_layouts_have_forgotten_it_and_its_entry_is_dismissed() {
+    let mut cluster = Cluster::tuned(1, 1, |config| {
+        (config.retire_after_us, config.keep_rejections_us) = (SECOND, 2 * SECOND);
+    });
+    let [ann, bob] = [ANN, BOB].map(|user| open(&mut cluster, 0, user));
+    cluster.save(bob, Request::Batch(names(2).map(|name| create(&name, 0)).collect()));
+    cluster.sync(ann);
+    cluster.copies[ann].connection = None;
+    cluster.save(bob, define("first", "S0.x = S1.x"));
+    cluster.sync(bob);
+    cluster
+        .edit(ann, Request::Batch(vec![define("clash", "S0.x = S1.x + 1"), define("fine", "S0.y = S1.y")]));
+    let ids = Vec::from_iter(cluster.copies[ann].unsaved[0].definitions());
+    cluster.connect(ann, 0);
+    [ann, bob].into_iter().for_each(|copy| cluster.sync(copy));
+    let other_tab = open(&mut cluster, 0, ANN);
+    close_all(&mut cluster, other_tab, ann, Closing::DismissedByLoser);
+    cluster.run(5 * SECOND);
+    cluster.save(bob, remove("fine"));
+    cluster.until("it is forgotten", |it| it.copies[bob].layout.standing(ids[0]) == Standing::Gone);
+
+    cluster.copies[ann].inbox = Some(Inbox::new(Whose::User(ANN)));
+    cluster.connect(ann, 0);
+    cluster.until("the inbox is read", |it| inbox(it, ann).is_read());
+    let read = inbox(&cluster, ann);
+    assert!(matches!(read.verdict_on(ids[0]), Finding::Rejected(it) if it.reason == Reason::Cycle));
+    assert_eq!((read.verdict_on(ids[1]), read.entries().count()), (Finding::Accepted, 0));
+}
+
+#[test]
+fn a_rebase_keeps_the_entries_and_a_later_write_still_closes_one() {
+    let mut cluster = Cluster::tuned(3, 1, crate::waiting::by_patches);
+    let [ann, bob] = quarrel(&mut cluster, [0, 1], 2);
+    let east = cluster.open(2);
+    cluster.isolate(&[2]);
+    cluster.until("the others have an arbiter", |it| it.arbiter().is_some_and(|server| server < 2));
+    (0..100).for_each(|value| cluster.save(east, set("S0.y", value)));
+    cluster.cut.clear();
+    cluster.until("the west has them", |it| it.copies[ann].get("S0.y") == Some(99));
+    cluster.wipe(2);
+    cluster.start(2);
+    cluster.run(50 * SECOND);
+    assert_eq!(crate::waiting::order_rebase(&mut cluster), 1);
+
+    assert_eq!(read_afresh(&mut cluster, 2, ANN).len(), 2);
+    cluster.save(ann, set("S1.x", 9));
+    [ann, bob].into_iter().for_each(|copy| cluster.sync(copy));
+    assert_eq!([ann, bob].map(|copy| lost(&cluster, copy).len()), [1, 1]);
 }

@@ -11,7 +11,7 @@ use crate::history::small_disk;
 use crate::overdue::small_volumes;
 
 /// Any absence is made up by a patch, which leaves a hole in the log.
-fn by_patches(config: &mut Config) {
+pub fn by_patches(config: &mut Config) {
     small_volumes(config);
     (config.merge_after_batches, config.recent_bytes, config.window_bytes) = (10, 0, 2_000);
 }
@@ -245,7 +245,7 @@ fn the_past_outlives_the_first_server_to_settle_a_partition() {
 }
 
 /// Returns how many rebases there have been, once the order is obeyed or declined.
-fn order_rebase(cluster: &mut Cluster) -> u64 {
+pub fn order_rebase(cluster: &mut Cluster) -> u64 {
     let write = cluster.server(0).register().unwrap().ordering_rebase();
     let change = cluster.ask(0, vec![write]);
     cluster.outcome(change).unwrap();

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use loft_layout::lost::{Closing, Entry, Key, Work};
 use loft_layout::{Edit, Field, Id, Layout, Library, Op, Priority, Ref, Value, Writer, WrittenBy};
 use loft_record::{Inbox, OpenEntry, Record, Side};
-use loft_wire::{Author, Whose};
+use loft_wire::{Author, Reading, Whose};
 
 use super::{Check, Checked, ensure};
 use crate::Tally;
@@ -20,16 +20,27 @@ pub fn user_of(writer: Writer) -> Author {
     Author::of_writer(writer.get()).expect("a copy's writer has a user")
 }
 
-/// A user's open entries, as a server's record has them.
-pub fn read(record: &Record, library: &mut dyn Library, user: Author) -> Vec<OpenEntry> {
-    let (mut inbox, mut after) = (Inbox::new(Whose::User(user)), None);
+/// A user's inbox as a server's record has it, with the rejections of some writers.
+pub fn read(record: &Record, library: &mut dyn Library, user: Author, definers: Vec<u64>) -> Inbox {
+    let mut inbox = Inbox::new(Whose::User(user));
+    let mut reading =
+        Reading { ticket: 0, whose: Whose::User(user), definers, after: None, least: Default::default() };
     while !inbox.is_read() {
-        let page = record.inboxes().page(0, inbox.whose(), after, PAGE_BYTES, library);
+        let page = record.inboxes(0).page(0, &reading, PAGE_BYTES, library);
         let page = page.expect("a server has every volume of its record");
-        after = Some(page.upto);
+        reading.after = Some(page.upto);
         inbox.take(0, page).expect("a page decodes");
     }
-    inbox.entries().cloned().collect()
+    inbox
+}
+
+/// The record has each rejection that the arbiter gave to one user's definitions, and no other.
+pub fn has_the_verdicts(history: &History, inbox: &Inbox) -> Checked {
+    let given = history.rulings.iter().flat_map(|ruled| &ruled.ruling.verdicts.rejected).map(|it| it.id);
+    let given = BTreeSet::from_iter(given.filter(|id| *inbox.whose() == Whose::User(user_of(id.writer()))));
+    let recorded = BTreeSet::from_iter(inbox.rejections().map(|it| it.id));
+    ensure!(given == recorded, Check::Inbox, "{given:?} were rejected, and the record has {recorded:?}");
+    Ok(())
 }
 
 /// `entries` are those of all users.
