@@ -84,15 +84,6 @@ impl Round {
         self.reports[server] = Some(report);
     }
 
-    /// Once all others have answered, takes servers that are gone for good to have answered from empty disks.
-    pub fn do_without(&mut self, gone: &[usize]) {
-        if self.reports.iter().enumerate().all(|(server, report)| report.is_some() || gone.contains(&server))
-        {
-            let empty = Report { standing: Standing::Suspect, term: 0, last: EntryId::default() };
-            self.reports.iter_mut().for_each(|report| _ = report.get_or_insert(empty));
-        }
-    }
-
     /// Whether asking `server` (again) could help.
     pub fn wants(&self, server: usize) -> bool {
         self.reports[server].is_none_or(|report| report.standing != Standing::Confirmed)

@@ -1,7 +1,8 @@
-//! Exhaustive checks of two protocol rules at small size, with stateright. Each model has mutants that leave
+//! Exhaustive checks of three protocol rules at small size, with stateright. Each model has mutants that leave
 //! out one part of its rule; the tests require a counterexample for every one of them.
 
 pub mod rejoin;
+pub mod retiring;
 pub mod sealing;
 
 use std::fmt::Debug;

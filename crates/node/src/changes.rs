@@ -12,7 +12,7 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use loft_access::{Denied, Role, User};
 use loft_link::Connector;
-use loft_roster::{Request, Roster};
+use loft_roster::{Request, Roster, Stage};
 use loft_server::{RegisterError, Server};
 
 use crate::inbox::Input;
@@ -89,8 +89,7 @@ async fn begin(
 }
 
 async fn cancel(State(node): State<Arc<Node>>, user: User) -> Result<Json<Roster>, Problem> {
-    step(&node, &user, |roster| Ok(if roster.is_overlapping { roster.revert() } else { roster.cancel()? }))
-        .await
+    step(&node, &user, |roster| Ok(roster.cancel()?)).await
 }
 
 async fn abandon(
@@ -101,7 +100,8 @@ async fn abandon(
     let server = crate::status::of_server(&node).await.map_err(|_| RegisterError::Unavailable)?;
     step(&node, &user, |roster| {
         let next = roster.abandon(&site)?;
-        let lost = Vec::from_iter(roster.present().filter(|&seat| next.is_retired(seat)));
+        let lost =
+            Vec::from_iter(roster.servers(Stage::is_old).filter(|&seat| !next.seats[seat].stage.is_old()));
         let up = lost.iter().filter(|&&seat| seat == node.seat() || server.reaches(seat)).count();
         ensure!(2 * up < lost.len(), "most of site {site}'s servers are up, and may be saving edits");
         Ok(next)
@@ -126,7 +126,7 @@ async fn rebase(State(node): State<Arc<Node>>, user: User) -> Result<(), Problem
     Ok(())
 }
 
-/// Gives the roster in force afterwards. That is still the old one if the arbiter must take the step.
+/// Gives the roster in force afterwards.
 async fn step(
     node: &Node,
     user: &User,
@@ -136,11 +136,6 @@ async fn step(
     let update = node.update_as(user, Role::Administrator, |register| {
         let current = register.roster().unwrap_or_else(|| node.cluster.roster());
         let next = next_after(&current).map_err(Problem::Refused)?;
-        let may_vote = |seat: usize| current.is_overlapping || current.seats[seat].stage.is_old();
-        if current.present().any(|seat| next.is_retired(seat) && may_vote(seat)) {
-            written = Some(current);
-            return Ok(register.ordering_roster(&next));
-        }
         Ok::<_, Problem>(vec![register.replacing_roster(written.insert(next))])
     });
     update.await?;

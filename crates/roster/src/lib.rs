@@ -55,6 +55,9 @@ pub enum Stage {
     Leaving,
     /// Gone for good.
     Retired,
+    /// In neither set, since its change was cancelled or its site abandoned. It may still be one of the arbiter's voters, so it
+    /// goes on answering, and is retired once they have handed over.
+    Withdrawn,
 }
 
 impl Stage {
@@ -168,6 +171,16 @@ impl Roster {
         (0..self.sites.len()).filter(|&site| self.set(site, Stage::is_old).next().is_some())
     }
 
+    /// The servers that should vote for the arbiter.
+    pub fn voters(&self) -> Vec<usize> {
+        self.servers(if self.is_overlapping { Stage::is_new } else { Stage::is_old }).collect()
+    }
+
+    /// Whether some server has stopped counting, and has yet to be retired.
+    pub fn has_withdrawn(&self) -> bool {
+        self.seats.iter().any(|seat| seat.stage == Stage::Withdrawn)
+    }
+
     /// The sites whose old and new sets differ.
     pub fn changing_sites(&self) -> impl Iterator<Item = usize> + Clone {
         let is_changing = |stage: Stage| stage.is_old() != stage.is_new();
@@ -176,7 +189,7 @@ impl Roster {
 
     /// Whether a change of servers is in hand.
     pub fn is_changing(&self) -> bool {
-        self.changing_sites().next().is_some()
+        self.changing_sites().next().is_some() || self.has_withdrawn()
     }
 
     fn seat(&mut self, Node { name, site, address }: Node, stage: Stage) {

@@ -2,8 +2,11 @@
 //!
 //! ```text
 //! steady ── begin ──▶ catching up ── overlap ──▶ overlapping ── finish ──▶ steady
-//!    ▲                     │                          │
-//!    └────── cancel ───────┴───────── revert ─────────┘
+//!    │                     │                          │                      ▲
+//!    │                   cancel                     cancel                   │
+//!    │                     ▼                          │                      │
+//!    └──── abandon ──▶ withdrawing ◀──────────────────┘                      │
+//!                          └───────────────────────────────── finish ────────┘
 //! ```
 
 use std::collections::BTreeSet;
@@ -93,29 +96,25 @@ impl Roster {
         next.check().map(|()| next)
     }
 
-    /// Gives up a change whose sets do not overlap yet.
+    /// Gives up the change in hand. Only the old sets count again, which have had a part in all that was saved.
     pub fn cancel(&self) -> Result<Self, Refusal> {
+        require!(!self.has_withdrawn(), "the change is ending already; see `loft cluster wait`");
         require!(self.is_changing(), "no change is in hand");
-        require!(
-            !self.is_overlapping,
-            "the new servers may be voting, so only the arbiter can end the change"
-        );
-        Ok(self.revert())
-    }
-
-    /// Makes only the old sets count again. They have had a part in all that was saved.
-    pub fn revert(&self) -> Self {
-        let next = self.next(|stage| if stage.is_old() { Stage::Serving } else { Stage::Retired });
-        Self { is_overlapping: false, ..next }
+        let next = self.next(|stage| match stage {
+            Stage::Joining => Stage::Withdrawn,
+            Stage::Leaving => Stage::Serving,
+            other => other,
+        });
+        Ok(Self { is_overlapping: false, ..next })
     }
 
     /// Takes out a whole site at once, and with it whatever only that site has saved.
     pub fn abandon(&self, name: &str) -> Result<Self, Refusal> {
         let site = self.serving_sites().find(|&site| self.sites[site] == name);
         let site = site.ok_or_else(|| Refusal(format!("there is no site {name:?}")))?;
-        require!(!self.is_changing(), "a change of servers is in hand; cancel it first");
+        require!(self.changing_sites().next().is_none(), "a change of servers is in hand; cancel it first");
         require!(
-            2 * self.set(site, Stage::is_old).count() < self.present().count(),
+            2 * self.set(site, Stage::is_old).count() < self.servers(Stage::is_old).count(),
             "site {name} has half of the servers or more, so the others could not choose an arbiter"
         );
         require!(
@@ -124,7 +123,7 @@ impl Roster {
         );
         let relays = self.relays.iter().filter(|relay| relay.site == name).map(|relay| relay.name.clone());
         let mut next = self.begin(&Request { remove: relays.collect(), ..Request::default() })?;
-        next.seats.iter_mut().filter(|seat| seat.site == site).for_each(|seat| seat.stage = Stage::Retired);
+        self.set(site, Stage::is_old).for_each(|server| next.seats[server].stage = Stage::Withdrawn);
         Ok(next)
     }
 
@@ -133,7 +132,7 @@ impl Roster {
         Self { is_overlapping: true, ..self.next(|stage| stage) }
     }
 
-    /// Makes only the new sets count.
+    /// Makes only the new sets count, and retires the rest. They must be the [voters](Self::voters) by then.
     pub fn finish(&self) -> Self {
         let next = self.next(|stage| if stage.is_new() { Stage::Serving } else { Stage::Retired });
         Self { is_overlapping: false, ..next }
@@ -226,13 +225,16 @@ mod tests {
         assert!(begun.begin(&request("a2", "")).is_err());
         assert!(begun.begin(&request("", "ar")).unwrap().relays.is_empty());
         assert_eq!((begun.sets(1).count(), begun.overlap().sets(1).count()), (0, 1));
-        assert!(begun.overlap().cancel().is_err());
-        assert_eq!(begun.cancel().unwrap().present().collect::<Vec<_>>(), [0]);
+        for cancelled in [begun.cancel().unwrap(), begun.overlap().cancel().unwrap()] {
+            assert_eq!((cancelled.sets(1).count(), cancelled.voters()), (0, vec![0]));
+            assert!(!cancelled.is_retired(1) && cancelled.begin(&request("a2", "")).is_err());
+            assert_eq!(cancelled.finish().present().collect::<Vec<_>>(), [0]);
+        }
     }
 
     #[test]
     fn a_site_is_abandoned_with_its_relays_only_if_the_rest_are_a_majority() {
-        let roster = Roster::founding(nodes("a1 b1 c1"), nodes("ar cr")).abandon("c").unwrap();
+        let roster = Roster::founding(nodes("a1 b1 c1"), nodes("ar cr")).abandon("c").unwrap().finish();
         assert_eq!((Vec::from_iter(roster.present()), &roster.relays), (vec![0, 1], &nodes("ar")));
         assert!(roster.abandon("b").is_err() && roster.abandon("c").is_err());
         let two_sites = Roster::founding(nodes("a1 a2 a3 b1"), Vec::new());

@@ -70,7 +70,9 @@ impl Plan {
         if !roster.is_changing() {
             self.requests.get(begun).map(|request| roster.begin(request).expect("it was tried in planning"))
         } else {
-            roster.cancel().ok().filter(|_| self.is_unwanted(roster) && roster.seats.len().is_multiple_of(2))
+            roster.cancel().ok().filter(|_| {
+                self.is_unwanted(roster) && (roster.is_overlapping || roster.seats.len().is_multiple_of(2))
+            })
         }
     }
 
@@ -178,13 +180,8 @@ impl World<'_> {
         {
             let (plan, roster) =
                 (&self.scenario.plan, register.roster().unwrap_or_else(|| Roster::clone(&first)));
-            let writes = match plan.step_from(&roster) {
-                Some(next) => vec![register.replacing_roster(&next)],
-                None if roster.is_overlapping && plan.is_unwanted(&roster) => {
-                    register.ordering_roster(&roster.revert())
-                }
-                None => return,
-            };
+            let Some(next) = plan.step_from(&roster) else { return };
+            let writes = vec![register.replacing_roster(&next)];
             process.server.handle_change(now, Change { id, writes });
         }
     }
@@ -211,6 +208,9 @@ impl World<'_> {
                 let fault = self.dice.pick(&[Fault::Wipe, Fault::PowerCut]);
                 self.queue.after(0, Event::Fault { fault, server });
             }
+        }
+        if roster.has_withdrawn() {
+            self.tally.path("a change of servers was cancelled");
         }
         if self.storming && !roster.is_changing() {
             self.tally.path("a change of servers ended in the storm");

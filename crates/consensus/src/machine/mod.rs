@@ -169,12 +169,6 @@ impl Consensus {
         self.replica.stand_down();
     }
 
-    /// Stops waiting for the reports of servers that are gone for good. No other server may still take their messages.
-    pub fn do_without(&mut self, gone: &[usize]) {
-        self.round.iter_mut().for_each(|round| round.do_without(gone));
-        self.advance_phase();
-    }
-
     /// The next thing for the caller to do.
     pub fn poll(&mut self) -> Option<Output> {
         self.replica.outbox.pop()

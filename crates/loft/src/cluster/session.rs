@@ -96,10 +96,10 @@ impl Session {
     }
 
     pub async fn cancel(&mut self) -> Result<()> {
-        let begun = self.roster.clone();
-        self.order("roster/cancel", &Request::default(), |roster| !roster.is_changing()).await?;
-        let is_undone = |server| self.roster.is_retired(server) != begun.seats[server].stage.is_old();
-        ensure!(begun.present().all(is_undone), "the change finished before it could be cancelled");
+        if !self.roster.has_withdrawn() {
+            self.ask("roster/cancel", &Request::default()).await?;
+        }
+        self.retire_withdrawn().await?;
         println!("Cancelled the change, and wrote {}.", self.path.display());
         Ok(())
     }
@@ -111,26 +111,16 @@ impl Session {
             2 * there.iter().filter(|(_, answer)| is_serving(answer)).count() < there.len().max(1),
             "most of site {site}'s servers are up, and may be saving edits"
         );
-        let is_gone = |roster: &Roster| roster.serving_sites().all(|it| roster.sites[it] != site);
-        self.order("roster/abandon", site, is_gone).await?;
+        self.ask("roster/abandon", site).await?;
+        self.retire_withdrawn().await?;
         println!("Site {site} is taken out, and nothing waits for it. Wrote {}.", self.path.display());
         Ok(())
     }
 
-    /// Asks for a step that may take an election, and asks again if another step comes first.
-    async fn order(
-        &mut self,
-        route: &str,
-        request: &(impl Serialize + ?Sized),
-        is_done: impl Fn(&Roster) -> bool,
-    ) -> Result<()> {
-        let (mut progress, mut asked) = (Progress::default(), None);
-        while asked.is_none() || !is_done(&self.roster) {
-            if asked < Some(self.roster.version) {
-                self.ask(route, request).await?;
-                asked = Some(self.roster.version);
-                continue;
-            }
+    /// Waits while the arbiter's voters hand over, which takes an election.
+    async fn retire_withdrawn(&mut self) -> Result<()> {
+        let mut progress = Progress::default();
+        while self.roster.has_withdrawn() {
             let awaited = arbiter_in(&self.survey().await?).and_then(|(_, arbiter)| arbiter.awaited.clone());
             progress.pause(awaited.unwrap_or("waiting for the arbiter".into())).await;
             self.take(StatusClient::new(&self.file)?.roster().await?)?;

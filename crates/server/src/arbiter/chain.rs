@@ -163,25 +163,6 @@ impl Chain {
         }
     }
 
-    /// A revert can retire voters before their panel has handed over. Once all the rest ignore those, and hold the
-    /// ruling that retired them, none waits for them. They helped to commit no later one, and a server takes office
-    /// only if its log has all the rulings that it holds.
-    pub fn do_without_retired(&mut self, cx: &Context) {
-        let (roster, voters) = (&cx.config.roster, &self.panel.voters);
-        let gone = Vec::from_iter((0..voters.len()).filter(|&place| roster.is_retired(voters[place])));
-        let rulings = &cx.replica.ledger().rulings;
-        let knows = |voter: usize| {
-            (voter == cx.config.me || cx.peers[voter].edition.roster >= roster.version)
-                && cx.held_by(voter).is_some_and(|held| held.rulings >= rulings.count)
-        };
-        if !gone.is_empty()
-            && rulings.register.roster().is_some_and(|ruled| ruled.version >= roster.version)
-            && voters.iter().all(|&voter| roster.is_retired(voter) || knows(voter))
-        {
-            self.with(|consensus| consensus.do_without(&gone));
-        }
-    }
-
     pub fn link_up(&mut self, peer: usize) {
         if let Some(peer) = self.panel.place_of(peer) {
             self.with(|consensus| consensus.link_up(peer));

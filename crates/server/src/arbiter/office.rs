@@ -180,9 +180,6 @@ impl Office {
             self.drafts.pop_front();
             self.next_hearing_us = cx.now_us() + INTERVAL_PER_VOTER_US * cx.panel().voters.len() as u64;
         }
-        if self.counts_retired_voters(cx) {
-            return;
-        }
         if let Some(successor) = &self.successor {
             let is_ready = self.hearing.is_none()
                 && self.drafts.is_empty()
@@ -200,18 +197,6 @@ impl Office {
         {
             self.hear(cx, marks, settlement, retention);
         }
-    }
-
-    /// Whether a voter that its rulings retire could still help to commit more. The others will [do without
-    /// it](Chain::do_without_retired), so it must not.
-    fn counts_retired_voters(&self, cx: &Context) -> bool {
-        let now = &cx.config.roster;
-        let is_counted = |&&voter: &&usize| !now.is_retired(voter);
-        now.is_retired(cx.config.me)
-            || now.is_overlapping
-                && (self.rulings.register.roster()).is_some_and(|next| {
-                    cx.panel().voters.iter().filter(is_counted).any(|&it| next.is_retired(it))
-                })
     }
 
     pub fn tick(&mut self, cx: &mut Context, sources: &mut Sources) {

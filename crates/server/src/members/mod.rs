@@ -6,6 +6,7 @@
 //! - A server takes no report from a peer that knows a newer roster or panel until it has that too. So it
 //!   never counts a majority by an old roster with the help of a server that knows better.
 //! - What it adopts goes into the log ahead of all that it accepts or votes for afterwards.
+//! - No server is retired while it is on the panel.
 //! - A site tells its retired servers to stop only once those that stay would not need them after a crash.
 
 mod steward;
@@ -22,7 +23,6 @@ use crate::message::Message;
 use crate::register::{Register, Write};
 
 const ROSTER_KEY: &str = "members/roster";
-const ORDER_KEY: &str = "members/order";
 
 impl Register {
     /// The roster, unless it is still the one that the cluster was created with.
@@ -37,22 +37,8 @@ impl Register {
 
     /// A write of the roster that follows this register's.
     pub fn replacing_roster(&self, next: &Roster) -> Write {
-        self.replacing(ROSTER_KEY, Some(encoded(next)))
+        self.replacing(ROSTER_KEY, Some(postcard::to_stdvec(next).expect("a roster is plain data").into()))
     }
-
-    /// Writes that order a next roster which retires voters. The arbiter makes it so once they have handed over.
-    pub fn ordering_roster(&self, next: &Roster) -> Vec<Write> {
-        vec![self.keeping_roster(), self.replacing(ORDER_KEY, Some(encoded(next)))]
-    }
-
-    fn ordered_after(&self, roster: &Roster) -> Option<Roster> {
-        let next: Roster = postcard::from_bytes(&self.get(ORDER_KEY)?.value).ok()?;
-        (next.version == roster.version + 1).then_some(next)
-    }
-}
-
-fn encoded(roster: &Roster) -> bytes::Bytes {
-    postcard::to_stdvec(roster).expect("a roster is plain data").into()
 }
 
 /// One consensus group. Its voters never change: it hands over to the next.
@@ -129,7 +115,7 @@ impl Membership {
         Some(Membership { roster: Arc::new(roster), panel: self.panel.clone() })
     }
 
-    /// The servers of a site that stay, if `next` is the step that ends this overlap and retires others there.
+    /// The servers of a site that stay, if `next` is the step that ends a change and retires others there.
     ///
     /// One that restarts under the overlap waits for both sets. So the site takes that step from its register only once a
     /// majority of these have it on disk. Another site may tell it sooner, and can then tell it again.
@@ -138,8 +124,7 @@ impl Membership {
         let retires = now.present().any(|server| now.seats[server].site == site && next.is_retired(server));
         let heirs =
             Vec::from_iter(now.present().filter(|&it| now.seats[it].site == site && !next.is_retired(it)));
-        (now.is_overlapping && next.version == now.version + 1 && retires && !heirs.is_empty())
-            .then_some(heirs)
+        (next.version == now.version + 1 && retires && !heirs.is_empty()).then_some(heirs)
     }
 
     /// Roughly the memory that it takes.

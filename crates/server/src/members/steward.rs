@@ -7,8 +7,8 @@
 //!    set holds all that those servers held by then. A batch that only an old set saved was held by one of
 //!    them before it knew of the overlap, so it is among those. That majority is still whole.
 //!
-//! An administrator may *order* a roster that reverts an overlap or abandons a site. The panel first hands over to that
-//! roster's servers, since a retired voter never answers again.
+//! An administrator may *withdraw* servers, by cancelling the change or abandoning their site. They stop counting for their site at
+//! once. They are retired only once the panel has handed over, since a retired voter never answers again.
 
 use std::sync::Arc;
 
@@ -49,18 +49,16 @@ impl Steward {
             *self = Self { version: roster.version, ..Self::default() };
         }
         let register = &cx.replica.ledger().rulings.register;
-        let ordered = register.ordered_after(roster);
-        let is_moving_on = roster.is_overlapping && ordered.is_none();
-        let is_in = if is_moving_on { Stage::is_new } else { Stage::is_old };
-        let voters = Vec::from_iter(ordered.as_ref().unwrap_or(roster).servers(is_in));
         office.hand_over(None);
-        if roster.is_overlapping && register.roster().is_some_and(|next| next.version > roster.version) {
-            // The last step is taken, and has yet to reach the disks.
+        let is_ahead = || register.roster().is_some_and(|next| next.version > roster.version);
+        let voters = roster.voters();
+        if !roster.is_changing() && cx.panel().voters == voters || is_ahead() {
+            // The last step is taken, though it may have yet to reach the disks.
             self.awaited = None;
             return;
         }
-        if cx.panel().voters != voters && !(ordered.is_some() && must_revert_first(cx)) {
-            let ready = match is_moving_on {
+        if cx.panel().voters != voters {
+            let ready = match roster.is_overlapping {
                 true => new_sets_answer(cx),
                 false => majority(roster, voters.iter().copied(), &|server| answers(cx, server), "be up"),
             };
@@ -71,12 +69,8 @@ impl Steward {
             let id = cx.stream.run.reverse_bits() ^ register.version();
             office.request(Change { id, writes: vec![register.replacing_roster(next)] });
         };
-        if let Some(next) = &ordered {
-            return step_to(next);
-        }
-        if !roster.is_changing() {
-            self.awaited = None;
-            return;
+        if roster.has_withdrawn() {
+            return step_to(&roster.finish());
         }
         if self.rulings == 0 {
             if register.roster().is_none_or(|visible| visible.version != roster.version) {
@@ -137,15 +131,6 @@ impl Steward {
         let mut sets = roster.changing_sites().map(|site| roster.set(site, Stage::is_new));
         sets.try_for_each(|set| majority(roster, set, &has_all, "hold the edits from before the change"))
     }
-}
-
-/// A hand-over needs the majorities of two sites, which a dead new set may deny it for as long as that set counts.
-fn must_revert_first(cx: &Context) -> bool {
-    let (roster, stays) = (&*cx.config.roster, |server| cx.stage(server).is_old() && answers(cx, server));
-    roster.is_overlapping
-        && cx.members.serving_sites.len() <= 2
-        && new_sets_answer(cx).is_err()
-        && majority(roster, cx.panel().voters.iter().copied(), &stays, "be up").is_ok()
 }
 
 /// A site where a majority knows of the change, if there is one.

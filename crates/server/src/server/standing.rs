@@ -30,7 +30,6 @@ impl Server {
         if self.probation.take_if(|join| join.is_vouched_for(cx)).is_some() {
             (cx.is_witness, self.next_report_us) = (true, 0);
         }
-        self.chain.do_without_retired(cx);
         let own = self.settlement.place().done.rulings;
         let is_ahead = |peer: usize| !cx.peers[peer].is_hung && cx.peers[peer].trailing_rulings > own;
         let is_outrun = self.office.is_some() && cx.reachable().any(is_ahead);

@@ -255,7 +255,7 @@ pub fn order(cluster: &mut Cluster, next_after: fn(&Roster) -> Roster) {
     cluster.until("there is an arbiter", |it| it.arbiter().is_some());
     let at = cluster.arbiter().unwrap();
     let next = next_after(cluster.server(at).roster());
-    let id = cluster.ask(at, cluster.server(at).register().unwrap().ordering_roster(&next));
+    let id = cluster.ask(at, vec![cluster.server(at).register().unwrap().replacing_roster(&next)]);
     cluster.outcome(id).unwrap();
 }
 
@@ -270,7 +270,7 @@ fn a_change_whose_new_servers_die_in_the_overlap_is_reverted_and_the_site_saves_
         cluster.run(steps * 2 * STEP_US);
         (new..new + 2).for_each(|server| cluster.crash(server));
         cluster.run(5 * SECOND);
-        order(&mut cluster, Roster::revert);
+        order(&mut cluster, |roster| roster.cancel().unwrap());
         finish(&mut cluster, 0);
         cluster.run(5 * SECOND);
         // The old servers vote again, so there is an arbiter without another two.
@@ -283,32 +283,8 @@ fn a_change_whose_new_servers_die_in_the_overlap_is_reverted_and_the_site_saves_
     }
 }
 
-#[test]
-fn verdicts_resume_after_a_power_cut_between_such_a_revert_and_its_hand_over() {
-    let mut cluster = Cluster::new(2, 3);
-    begin(&mut cluster, &[0, 0], &[1, 2]);
-    cluster.until("the sets overlap", |it| it.server(6).roster().is_overlapping);
-    (6..8).for_each(|at| cluster.parts(at).0.set_files(Files::Unchecked));
-    cluster.until("the new servers vote", |it| it.status(6).voting && it.status(7).voting);
-    (6..8).for_each(|server| cluster.crash(server));
-    cluster.run(5 * SECOND);
-    order(&mut cluster, Roster::revert);
-    cluster.until("they are retired", |it| it.server(0).roster().is_retired(6));
-    cluster.is_lost = |message| format!("{message:?}").starts_with("PeerMessage(Consensus");
-    cluster.run(SECOND / 10);
-    assert!(!cluster.status(1).voting);
-    (0..6).for_each(|server| cluster.crash(server));
-    cluster.is_lost = |_| false;
-    (0..6).for_each(|server| cluster.start(server));
-    cluster.until("the old servers vote", |it| (0..6).all(|at| it.status(at).voting));
-    let copy = cluster.open(0);
-    cluster.save(copy, create("A", 1));
-    cluster.edit(copy, define("c", "A.y = A.x"));
-    cluster.assert_agreed(&[copy]);
-}
-
-/// Two sites, whose arbiter is about to retire two new voters that have been out of reach, and two of the old voters.
-fn about_to_retire_voters() -> (Cluster, [usize; 2]) {
+/// Two sites, at one of which two new servers vote, and have been out of reach for a while.
+fn with_new_voters_out_of_reach() -> Cluster {
     let mut cluster = Cluster::new(2, 3);
     begin(&mut cluster, &[0, 0], &[1, 2]);
     cluster.until("the sets overlap", |it| it.server(6).roster().is_overlapping);
@@ -316,58 +292,69 @@ fn about_to_retire_voters() -> (Cluster, [usize; 2]) {
     cluster.until("the new servers vote", |it| it.status(6).voting && it.status(7).voting);
     cluster.isolate(&[6, 7]);
     cluster.run(5 * SECOND);
-    order(&mut cluster, Roster::revert);
-    let old = [0, cluster.arbiter().unwrap().max(3)];
-    (cluster, old)
+    cluster.until("there is an arbiter", |it| it.arbiter().is_some_and(|at| at < 6));
+    cluster
 }
 
-/// The new voters are back just in time to commit their retirement with two others, which spread the roster and then
-/// lose their disks. Returns that ruling's number.
-fn lose_a_retirement() -> (Cluster, u64) {
-    let (mut cluster, wiped) = about_to_retire_voters();
+/// Asks the arbiter to cancel the change, and returns that server.
+fn ask_to_cancel(cluster: &mut Cluster) -> usize {
+    let at = cluster.arbiter().unwrap();
+    let next = cluster.server(at).roster().cancel().unwrap();
+    cluster.ask(at, vec![cluster.server(at).register().unwrap().replacing_roster(&next)]);
+    at
+}
+
+fn assert_cancelled(cluster: &mut Cluster) {
+    cluster.until("the old servers alone vote", |it| {
+        (0..6).all(|at| it.status(at).voting && it.server(at).roster().is_retired(6))
+    });
+    (6..8).for_each(|server| cluster.crash(server));
+    let copy = cluster.open(0);
+    cluster.save(copy, create("A", 1));
+    cluster.edit(copy, define("c", "A.y = A.x"));
+    cluster.assert_agreed(&[copy]);
+    let rosters = Vec::from_iter((0..6).map(|at| cluster.server(at).register().unwrap().roster()));
+    assert!(rosters.iter().all(|it| it.as_ref() == Some(&**cluster.server(0).roster())), "{rosters:?}");
+}
+
+/// Until the hand-over the panel has six voters, so after a power cut it needs the dead ones, as it did before the cancellation.
+#[test]
+fn a_cancelled_change_ends_after_a_power_cut_at_any_moment() {
+    for steps in [0, 1, 2, 4, 7, 15] {
+        let mut cluster = with_new_voters_out_of_reach();
+        (6..8).for_each(|server| cluster.wipe(server));
+        let at = ask_to_cancel(&mut cluster);
+        cluster.until("it is cancelled", |it| it.server(at).roster().has_withdrawn());
+        cluster.run(steps * STEP_US);
+        (0..6).for_each(|server| cluster.crash(server));
+        cluster.cut.clear();
+        (0..6).for_each(|server| cluster.start(server));
+        cluster.run(10 * SECOND);
+        if cluster.arbiter().is_none() {
+            let awaits = cluster.status(3).awaits.unwrap();
+            assert!(awaits.contains("wait for s6, s7") && awaits.contains("empty folders"), "{awaits}");
+            (6..8).for_each(|server| cluster.start(server));
+        }
+        assert_cancelled(&mut cluster);
+    }
+}
+
+/// The new voters are back just in time to commit the cancellation with two others, which spread the roster and then lose their disks.
+#[test]
+fn a_cancelled_change_ends_though_only_its_new_servers_and_two_lost_disks_held_the_ruling() {
+    let mut cluster = with_new_voters_out_of_reach();
+    let wiped = [0, cluster.arbiter().unwrap().max(3)];
     cluster.cut.clear();
     cluster.isolate(&[wiped[0], wiped[1], 6, 7]);
-    cluster.until("they are retired", |it| it.server(wiped[1]).roster().is_retired(6));
-    let number = cluster.status(wiped[1]).visible.rulings;
+    ask_to_cancel(&mut cluster);
+    cluster.until("it is cancelled", |it| it.server(wiped[1]).roster().has_withdrawn());
     cluster.is_lost = |message| !format!("{message:?}").starts_with("PeerMessage(Membership");
     cluster.cut.clear();
-    cluster.until("all know it", |it| (0..6).all(|at| it.server(at).roster().is_retired(6)));
+    cluster.until("all know it", |it| (0..6).all(|at| it.server(at).roster().has_withdrawn()));
     wiped.into_iter().for_each(|at| cluster.wipe(at));
     cluster.is_lost = |_| false;
     wiped.into_iter().for_each(|at| cluster.start(at));
-    (cluster, number)
-}
-
-#[test]
-fn no_other_ruling_takes_the_number_of_one_that_only_retired_voters_and_two_lost_disks_held() {
-    let (mut cluster, number) = lose_a_retirement();
-    cluster.run(20 * SECOND);
-    let has_retirement =
-        |at| cluster.server(at).register().and_then(|it| it.roster()).is_some_and(|it| it.is_retired(6));
-    let goes_on =
-        |at| cluster.status(at).role == Role::Arbiter || cluster.status(at).visible.rulings >= number;
-    assert!((0..6).all(|at| has_retirement(at) || !goes_on(at)));
-}
-
-/// A known issue: only the retired have that ruling, and nobody listens to them.
-#[test]
-#[should_panic(expected = "waited in vain until verdicts resume")]
-fn verdicts_resume_after_such_a_loss() {
-    lose_a_retirement().0.until("verdicts resume", |it| it.arbiter().is_some());
-}
-
-#[test]
-fn no_ruling_follows_a_voters_retirement_until_the_arbiter_has_stopped_counting_it() {
-    let (mut cluster, _) = about_to_retire_voters();
-    let arbiter = cluster.arbiter().unwrap();
-    cluster.is_lost = |message| format!("{message:?}").starts_with("PeerMessage(Consensus");
-    cluster.until("it is proposed", |it| it.footprint(arbiter, "rulings in flight") == 1);
-    let write = cluster.server(arbiter).register().unwrap().replacing("key", Some(Default::default()));
-    let id = cluster.ask(arbiter, vec![write]);
-    cluster.run(SECOND / 10);
-    assert_eq!(cluster.footprint(arbiter, "rulings in flight"), 1);
-    cluster.is_lost = |_| false;
-    cluster.outcome(id).unwrap();
+    assert_cancelled(&mut cluster);
 }
 
 #[test]
@@ -377,7 +364,7 @@ fn new_servers_that_alone_vote_hand_back_before_a_revert_retires_them() {
     cluster.until("the sets overlap", |it| it.server(3).roster().is_overlapping);
     (3..6).for_each(|at| cluster.parts(at).0.set_files(Files::Unchecked));
     cluster.until("a new server is the arbiter", |it| it.arbiter() >= Some(3));
-    order(&mut cluster, Roster::revert);
+    order(&mut cluster, |roster| roster.cancel().unwrap());
     cluster.until("the new servers stop", |it| (3..6).all(|server| is_dismissed(it, server)));
     (3..6).for_each(|server| cluster.crash(server));
     let copy = cluster.open(0);
@@ -402,7 +389,7 @@ fn a_change_whose_new_servers_alone_vote_and_lose_their_disks_ends_once_they_sta
         lost.clone().for_each(|server| cluster.start(server));
         if is_reverted {
             (3..6).for_each(|at| cluster.parts(at).0.set_files(Files::Unchecked));
-            order(&mut cluster, Roster::revert);
+            order(&mut cluster, |roster| roster.cancel().unwrap());
         } else {
             let all = Files::Held(cluster.server(0).extent().0);
             cluster.parts(5).0.set_files(all);
