@@ -25,6 +25,8 @@ const FIRST_PAUSE: Duration = Duration::from_secs(5);
 const LONGEST_PAUSE: Duration = Duration::from_secs(60);
 /// The log is trimmed a segment at a time, so even a small disk budget must hold several.
 const MIN_SEGMENTS: u64 = 16;
+/// The record's graves take at most one part in so many of the disk budget.
+const RECORD_SHARE: u64 = 16;
 
 pub struct Supervisor {
     pub node: Arc<Node>,
@@ -72,6 +74,7 @@ impl Supervisor {
         let mut config = Config::of(node.seat(), node.listing().roster.clone(), rand::random());
         config.disk_budget_bytes = self.disk_budget_bytes.unwrap_or(config.disk_budget_bytes);
         config.segment_bytes = config.segment_bytes.min(config.disk_budget_bytes / MIN_SEGMENTS);
+        config.record_budget_bytes = config.disk_budget_bytes / RECORD_SHARE;
         let free_bytes = store.handle().free_bytes().with_context(context)?;
         node.past.open(&self.dir, free_bytes, &mut config).with_context(context)?;
         Engine::run(node, config, store, watchdog, &self.inputs, &mut self.peers).with_context(context)

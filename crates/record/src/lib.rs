@@ -17,6 +17,7 @@ mod series;
 
 pub use entries::{OpenEntry, Side};
 pub use inbox::{Change, Finding, Inbox};
+pub use open::MAX_OPEN_ENTRIES;
 pub use pages::Inboxes;
 pub use record::{Record, Terms};
 pub use report::{Matter, Report};

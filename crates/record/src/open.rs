@@ -1,7 +1,7 @@
 //! Which entries are open, and for whom. It turns the rows that may close something into the entries that they do close,
 //! so that an ordinary edit leaves nothing in the record.
 //!
-//! Memory is bounded by [`MAX_ENTRIES`]. An older entry stays in its inboxes, and is then closed only by hand.
+//! Memory is bounded by [`MAX_OPEN_ENTRIES`]. An older entry stays in its inboxes, and is then closed only by hand.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,7 +12,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::Side;
 
-const MAX_ENTRIES: usize = 500_000;
+/// How many open entries a later edit can close by itself.
+pub const MAX_OPEN_ENTRIES: usize = 500_000;
 
 /// An entry, and the writer that it is filed under.
 pub(crate) type Closed = (Writer, Key, Side);
@@ -109,6 +110,11 @@ impl Open {
         replaced
     }
 
+    /// Roughly the size of its stored form.
+    pub fn size_bytes(&self) -> usize {
+        self.stored.entries.len() * size_of::<Opening>()
+    }
+
     pub fn writes(&self) -> impl Iterator<Item = (Id, Field, Priority)> {
         self.writes.iter().map(|(shape, field, _, write)| (*shape, field.clone(), *write))
     }
@@ -151,7 +157,7 @@ impl Open {
     pub fn forget(&mut self, upto_us: u64) {
         while let Some((&(id, key), oldest)) = self.stored.entries.first_key_value() {
             if oldest.time_us > upto_us {
-                if self.stored.entries.len() <= MAX_ENTRIES {
+                if self.stored.entries.len() <= MAX_OPEN_ENTRIES {
                     return;
                 }
                 self.stored.crowded_out = self.stored.crowded_out.max(Some(id));

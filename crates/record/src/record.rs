@@ -62,6 +62,14 @@ impl Record {
         trailing.resume_contests(self.open.writes());
     }
 
+    /// Roughly its size, without the volumes.
+    pub fn size_bytes(&self) -> usize {
+        self.topics
+            .values()
+            .map(|series| series.unbound_bytes as usize)
+            .fold(self.open.size_bytes(), usize::saturating_add)
+    }
+
     /// The form in which a backup holds it.
     pub fn encode(&self) -> Bytes {
         encode(self)

@@ -13,6 +13,7 @@ use flate2::Compression;
 use flate2::read::DeflateDecoder;
 use flate2::write::DeflateEncoder;
 use loft_layout::{Library, Volume};
+use loft_wire::bounded_count;
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, encode};
@@ -58,7 +59,9 @@ pub(crate) struct Series {
     runs: Vec<Arc<Run>>,
     /// The rows that are in no run, a list for each cut.
     unbound: Vec<Arc<Vec<Filed>>>,
-    unbound_bytes: u64,
+    #[serde(deserialize_with = "bounded_count")]
+    pub unbound_bytes: u64,
+    #[serde(deserialize_with = "bounded_count")]
     pub count: u64,
     /// Rows of up to this time are no longer read, though their run may still be here.
     pub forgotten_us: u64,
@@ -121,7 +124,8 @@ impl Series {
         self.runs.drain(..self.runs.partition_point(|run| run.last_us <= upto_us));
         let old = self.unbound.partition_point(|rows| rows.iter().all(|row| row.time_us <= upto_us));
         for rows in self.unbound.drain(..old) {
-            self.unbound_bytes -= rows.iter().map(Filed::size_bytes).sum::<usize>() as u64;
+            let size_bytes: usize = rows.iter().map(Filed::size_bytes).sum();
+            self.unbound_bytes = self.unbound_bytes.saturating_sub(size_bytes as u64);
         }
     }
 

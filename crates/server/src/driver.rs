@@ -85,7 +85,7 @@ pub enum Notice {
     EditEarly(u64),
     /// A ruling reported this many overdue edits.
     Overdue(u64),
-    /// For a `Sync`, the arbiter has cut up to this time, ahead of the marks. Only with [`Config::observe`](crate::Config::observe).
+    /// For a `Sync`, the arbiter has cut up to this time, ahead of the marks.
     Hurried(u64),
     /// A ruling restarted settlement from the live layout.
     Rebased,
@@ -142,7 +142,11 @@ impl Notice {
     pub fn is_routine(&self) -> bool {
         matches!(
             self,
-            Notice::GapFilled(_) | Notice::ReadForTrailing(_) | Notice::CopiedVolume | Notice::Visible(_)
+            Notice::GapFilled(_)
+                | Notice::ReadForTrailing(_)
+                | Notice::CopiedVolume
+                | Notice::Hurried(_)
+                | Notice::Visible(_)
         )
     }
 }

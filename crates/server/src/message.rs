@@ -45,7 +45,9 @@ impl Message {
                 Message::Spool { spool, .. } => spool.size_bytes,
                 Message::AskPatch { base, .. } => base.size_bytes(),
                 Message::Patch { patch, .. } => patch.layout.len(),
-                Message::Trailing(loan) => loan.checkpoint.trailing.len(),
+                Message::Trailing(loan) => {
+                    loan.checkpoint.trailing.len().saturating_add(loan.checkpoint.record.size_bytes())
+                }
                 Message::Volume { contents, .. } => contents.as_ref().map_or(0, Bytes::len),
                 Message::Consensus { message, .. } => message.size_bytes(),
                 Message::Parcel(parcel) => parcel.contents.len(),

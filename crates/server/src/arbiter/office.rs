@@ -256,9 +256,10 @@ impl Office {
         {
             self.last_cut_us = cx.now_us();
             decision.cut = self.bound_us(cx, marks).map(|bound_us| self.cut(cx, bound_us, retention));
-            if let Some(cut) = decision.cut.filter(|cut| {
-                cx.config.observe && Some(cut.bound_us) > marks.bound_us() && self.hurried_us(cx).is_some()
-            }) {
+            if let Some(cut) = decision
+                .cut
+                .filter(|cut| Some(cut.bound_us) > marks.bound_us() && self.hurried_us(cx).is_some())
+            {
                 cx.notice(Notice::Hurried(cut.bound_us));
             }
             self.asked_us = None;
