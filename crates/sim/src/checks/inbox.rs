@@ -101,24 +101,26 @@ pub fn follow_the_rule(
     Ok(())
 }
 
-/// Whether a write reached the servers only after its user's later ones of that attribute, all from other copies, were made.
-/// Servers keep no list of who once wrote what, so they may take it for the user's last.
+/// Whether a write could be settled only after its user's later ones of that attribute, all from other copies: in a later cut,
+/// or from a later batch. Servers keep no list of who once wrote what, so they may take it for the user's last.
 fn came_after_its_successor(history: &History, entry: &Entry) -> bool {
     let Work::Write { shape, field: lost, .. } = &entry.work else { return false };
-    let saved = || history.saved.ones().map(|index| (&history.edits[index].edit, history.batched_us[&index]));
-    let Some((_, came_us)) = saved().find(|(edit, _)| edit.span().contains(&entry.id)) else { return false };
+    let saved = || history.saved.ones().map(|index| (index, &history.edits[index].edit));
+    let Some((late, _)) = saved().find(|(_, edit)| edit.span().contains(&entry.id)) else { return false };
     let is_later_write = |edit: &Edit, (id, op): (Id, &Op)| {
         let is_there = |it: &Ref, field| (it.resolve(edit.priority()), field) == (shape.identity(), lost);
         id > entry.id && matches!(op, Op::Write { shape, field, .. } if is_there(shape, field))
     };
     let user = user_of(entry.loser());
-    let own = saved().map(|(edit, _)| edit).filter(|edit| user_of(edit.writer) == user);
-    let later = Vec::from_iter(own.filter(|edit| edit.parts().any(|part| is_later_write(edit, part))));
-    let is_named = saved().flat_map(|(edit, _)| edit.named()).any(|run| run.contains(&entry.id));
-    user != Author::SECRET
-        && !is_named
-        && !later.is_empty()
-        && later.iter().all(|edit| edit.writer != entry.loser() && edit.time <= came_us)
+    let own = saved().filter(|(_, edit)| user_of(edit.writer) == user);
+    let later = Vec::from_iter(own.filter(|(_, edit)| edit.parts().any(|part| is_later_write(edit, part))));
+    let cut_of = |index| history.rulings.iter().position(|ruled| ruled.cut.contains(index));
+    let came_first = |&(index, edit): &(usize, &Edit)| {
+        edit.writer != entry.loser()
+            && (cut_of(index) < cut_of(late) || edit.time <= history.batched_us[&late])
+    };
+    let is_named = saved().flat_map(|(_, edit)| edit.named()).any(|run| run.contains(&entry.id));
+    user != Author::SECRET && !is_named && !later.is_empty() && later.iter().all(came_first)
 }
 
 /// The keys of all that is lost, dismissed or not.
