@@ -123,14 +123,7 @@ impl Import {
                 Claim::Done(edit) => return Ok(Outcome::Repeated(edit)),
                 Claim::Await(earlier) => earlier,
             };
-            let writer = earlier.writer;
-            let is_lost = async {
-                tokio::select! {
-                    arrival = live.wait_until(move |layout| layout.last_seq(writer) > 0) => arrival.map(|()| false),
-                    () = until_nowhere(live, writer) => Ok(true),
-                }
-            };
-            if !call.in_time(awaited, is_lost).await? {
+            if !call.in_time(awaited, live.is_lost(earlier.writer)).await? {
                 return Ok(Outcome::Repeated(Some(earlier)));
             }
             claim = call.in_time(awaited, self.claim(live, call, intent, Some(earlier))).await?;
@@ -172,6 +165,16 @@ impl Import {
         };
         live.update_record(&call.user, IMPORTS_KEY, &mut record).await?;
         Ok(claim)
+    }
+}
+
+impl Live {
+    /// Waits until a writer's only edit has arrived here, or is on no server and never will be. Says whether it is the latter.
+    pub async fn is_lost(&self, writer: Writer) -> Result<bool, Problem> {
+        tokio::select! {
+            arrival = self.wait_until(move |layout| layout.last_seq(writer) > 0) => arrival.map(|()| false),
+            () = until_nowhere(self, writer) => Ok(true),
+        }
     }
 }
 

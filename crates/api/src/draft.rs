@@ -32,6 +32,11 @@ impl Draft {
         Self { changed, moved, id, edit: edit.encode().into(), needs }
     }
 
+    /// Whose edit it is.
+    pub fn writer(&self) -> Writer {
+        self.id.writer
+    }
+
     pub(crate) fn sent(&self) -> Sent<'_> {
         let (_, seq, time_us) = Edit::heading(&self.edit).expect("a server encoded it");
         Sent { seq, time_us, bytes: &self.edit }

@@ -117,6 +117,7 @@ pub async fn import(State(live): State<Live>, mut call: Call, headers: HeaderMap
     let (scale, at) = (take(&mut call, "scale")?.unwrap_or_default(), take(&mut call, "at")?);
     let (again, overwrite) = (call.take_flag("again")?, call.take_flag("overwrite")?);
     let encoding = take(&mut call, "encoding")?.unwrap_or_default();
+    let declare_open = call.take_flag("declare_open")?;
     let options = ImportOptions { scale, at, again, encoding, overwrite };
     let [taken, left] = ["take", "leave"].map(|name| take(&mut call, name).map(Option::unwrap_or_default));
     let choices = Choices { take: taken?, leave: left? };
@@ -129,6 +130,9 @@ pub async fn import(State(live): State<Live>, mut call: Call, headers: HeaderMap
     // Whoever has a new fingerprint has looked at the layout again, so that is a new request too.
     let mark = key.as_ref().or(expected.as_ref());
     request.update(format!("{:?}", (call.user.author, &name, mark, options, &choices)).as_bytes());
+    if declare_open {
+        request.update(b"declare_open");
+    }
     let (file, size_bytes) =
         call.in_time("the request's body", receive(&headers, body, &mut request)).await?;
 
@@ -142,8 +146,12 @@ pub async fn import(State(live): State<Live>, mut call: Call, headers: HeaderMap
         let failed = |_| Problem::unavailable("the file could not be read");
         let (incoming, turn) = tokio::task::spawn_blocking(read).await.map_err(failed)?;
         let is_list = incoming.as_ref().is_ok_and(Incoming::is_list);
-        let (fitted, seen) =
-            live.draft_import(call.user.author, incoming?.choosing(choices).within(shown)).await?;
+        let (fitted, seen) = live
+            .draft_import(
+                call.user.author,
+                incoming?.choosing(choices).within(shown).declaring_open(declare_open),
+            )
+            .await?;
         let draft = fitted.as_ref().ok().and_then(|(_, draft)| draft.as_ref());
         let room = WAITING_ROOM.acquire_many(draft.map_or(0, |it| it.edit.len().min(WAITING_BYTES)) as u32);
         let room = room.await;
@@ -216,11 +224,11 @@ impl FirstTry {
     /// A preview has a `round`, which goes into its fingerprint.
     fn of(plan: &mut Plan, draft: Option<Draft>, round: Option<usize>, most_returned: u64) -> Self {
         let report = &mut plan.report;
-        report.moved = draft.as_ref().map_or(0, |draft| draft.moved);
         let fingerprint = round.map(|round| format!("{}-{round}", report.fingerprint()));
         report.changes.truncate(MOST_CHANGES_LISTED);
         report.clashes.truncate(MOST_CHANGES_LISTED);
         report.offers.truncate(MOST_CHANGES_LISTED);
+        report.free_ends.truncate(MOST_CHANGES_LISTED);
         let answer = |kind| event::plain(kind, None).field("report", &*report);
         if let Some(fingerprint) = fingerprint {
             return Self::Answers(answer("previewed").field("fingerprint", &fingerprint));

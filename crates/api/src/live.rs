@@ -129,11 +129,12 @@ impl Live {
             let writers = layout.last_edits().map(|(writer, ..)| writer);
             let seen = writers.filter(|writer| Author::of_writer(writer.get()) == Some(author)).collect();
             let fit = || {
-                let plan = file.plan(layout)?;
+                let mut plan = file.plan(layout)?;
                 let writer = new_writer(author, layout);
                 let authored = (!plan.is_empty()).then(|| layout.author(writer, time_us, &plan.request));
                 let explain = |refusal| Refusal { message: plan.explain(&refusal).to_string(), ..refusal };
                 let authored = authored.transpose().map_err(explain)?;
+                authored.iter().for_each(|authored| plan.note_outcome(layout, authored.moved));
                 Ok((plan, authored.map(|authored| Draft::new(authored, visible))))
             };
             (fit(), seen)
@@ -154,7 +155,8 @@ impl Live {
         self.host.record(key)
     }
 
-    pub(crate) fn note_sending(&self, writer: Writer) -> Sending {
+    /// Says, until the result is dropped, that this server may be given an edit of a writer.
+    pub fn note_sending(&self, writer: Writer) -> Sending {
         let (note, mut all) = (Arc::new(writer), self.sending.lock().expect("a panic ends the process"));
         all.retain(|other| other.strong_count() > 0);
         all.push(Arc::downgrade(&note));

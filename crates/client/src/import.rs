@@ -104,6 +104,11 @@ impl Import {
         Import { file: self.file.choosing(choices), ..self }
     }
 
+    /// Says whether to declare open the new ends and fittings that are joined to nothing.
+    pub fn declaring_open(self, declare_open: bool) -> Import {
+        Import { file: self.file.declaring_open(declare_open), ..self }
+    }
+
     /// What it would do to a layout. Nothing changes.
     pub fn preview(self, layout: &Layout) -> Result<Report> {
         Ok(self.apply(&mut layout.clone())?.report)
@@ -141,7 +146,7 @@ impl Import {
     ) -> Result<Imported> {
         progress("opening the layout");
         let ((mut client, mut imported), is_list) = (self.open(cluster, site).await?, self.is_list());
-        let plan =
+        let mut plan =
             heavy(|| self.file.plan(client.layout())).await.with_context(|| cannot_import(&self.path))?;
         imported.report = plan.report.clone();
         if plan.is_empty() {
@@ -149,7 +154,7 @@ impl Import {
         }
 
         let Report { shapes, constraints, .. } = imported.report;
-        imported.report.moved = loop {
+        let moved = loop {
             progress(&format!("solving {shapes} shapes and {constraints} constraints"));
             match heavy(|| client.edit(&plan.request)).await {
                 Ok(applied) => break applied.moved,
@@ -160,6 +165,8 @@ impl Import {
                 Err(refusal) => return Err(plan.explain(&refusal)).context(cannot_import(&self.path)),
             }
         };
+        heavy(|| plan.note_outcome(client.layout(), moved)).await;
+        imported.report = std::mem::take(&mut plan.report);
         // Freeing a large request takes a while, and the edit is not sent until the client runs again.
         tokio::task::spawn_blocking(move || drop(plan));
 

@@ -154,6 +154,15 @@ enum Op {
     Remove {
         constraint: String,
     },
+    DeclareOpen {
+        attributes: Vec<String>,
+    },
+    Undeclare {
+        attribute: String,
+    },
+    TieEnd {
+        attribute: String,
+    },
     RemoveCheck {
         check: String,
     },
@@ -192,7 +201,7 @@ impl Editor {
             Op::ReadNumber { typed } => json!(parse_number(&typed)),
             Op::Why { attribute } => json!(why(layout, &attribute, &self.writers)),
             Op::Tally => json!(self.survey.tally()),
-            Op::Problems => json!(self.survey.listed(layout)),
+            Op::Problems => json!(self.survey.listed(self, layout)),
             Op::TakeRemark => json!(self.trouble.remark.take()),
             Op::DragReach => json!(self.drag_reach(layout).map(|slots| slots.len())),
 
@@ -261,6 +270,9 @@ impl Editor {
             Op::Define { eq } => json!(self.define(host, &eq)),
             Op::SetGap { constraint, typed } => json!(self.set_gap(host, &constraint, &typed)),
             Op::Remove { constraint } => json!(self.remove(host, constraint)),
+            Op::DeclareOpen { attributes } => json!(self.declare_open(host, &attributes)),
+            Op::Undeclare { attribute } => json!(self.undeclare(host, attribute)),
+            Op::TieEnd { attribute } => json!(self.tie_end(host, &attribute)),
             Op::RemoveCheck { check } => {
                 json!(self.commit(host, "Remove check", &Request::Uncheck { check }))
             }

@@ -3,31 +3,68 @@
 use std::collections::BTreeMap;
 
 use loft_layout::{
-    Field, Layout, Request, Value, attribute_name, attributes_in, rename_shapes, shift_equation,
-    split_attribute,
+    AttributeView, ConstraintView, Field, Layout, Request, Value, attribute_name, attributes_in,
+    rename_shapes, shift_equation, split_attribute,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::explain::Problem;
-use crate::figure::{Symbol, axis_of, term};
+use crate::figure::{Symbol, axis_of};
 use crate::geometry::{AXES, Point, Rect};
+use crate::gesture::offset_of;
 use crate::history::{definition_of, shape_request};
 use crate::selection::MAX_SELECTED;
 use crate::{Editor, Host, count, items};
 
+/// The most constraints that a remark spells out.
+const MOST_NAMED: usize = 3;
+
+/// What this editor last put on the clipboard.
+pub(crate) struct Copied {
+    text: String,
+    remark: Option<String>,
+}
+
+/// Whether it only holds a position where it is, and so would pin a copy on top of the original.
+fn is_lock(constraint: &ConstraintView) -> bool {
+    let mut terms = constraint.terms();
+    terms.next().is_some_and(|term| axis_of(term.field().name()).is_some()) && terms.next().is_none()
+}
+
+/// Whether it only attaches a label or a fitting, as the tools do.
+fn is_attachment(constraint: &ConstraintView, output: AttributeView) -> bool {
+    axis_of(output.field().name()).is_some()
+        && !is_lock(constraint)
+        && (offset_of(output).is_some() || Symbol::of(output.shape().kind()).is_fitting())
+}
+
 impl Editor {
-    /// The selected shapes, and the constraints and checks that name no others. A locked position is left out, since it
-    /// would pin the copy on top of the original. So is a constraint that is waiting, which would move the copy.
+    /// Names the formulas and locks that a copy of the selection lacks.
+    fn left_out(&self, layout: &Layout) -> Option<String> {
+        let is_copied = |term: AttributeView| self.selection.contains(term.shape().slot());
+        let is_left = |it: &ConstraintView| {
+            it.adjustable() == 1
+                && it.output().is_some_and(|output| is_copied(output) && !is_attachment(it, output))
+                && (is_lock(it) || !it.terms().all(is_copied))
+        };
+        let shapes = self.selection.shapes(layout);
+        let left = shapes.iter().flat_map(|shape| shape.constraints()).filter(is_left);
+        let left = BTreeMap::from_iter(left.map(|it| (it.id(), it)));
+        let named = Vec::from_iter(left.values().take(MOST_NAMED).map(|it| format!("“{:.80}”", it.eq())));
+        let rest = left.len() - named.len();
+        let rest = if rest > 0 { format!(" and {}", count(rest, "other constraint")) } else { String::new() };
+        (!named.is_empty())
+            .then(|| format!("The copy has plain values in place of {}{rest}.", named.join(", ")))
+    }
+
+    /// The selected shapes, and the constraints and checks that name no others. A locked position is left out. So is a
+    /// constraint that is waiting, which would move the copy.
     fn clip(&self, layout: &Layout) -> Request {
         let shapes = self.selection.shapes(layout);
         let mut constraints = BTreeMap::new();
         for constraint in shapes.iter().flat_map(|shape| shape.constraints()) {
             let inside = constraint.terms().all(|term| self.selection.contains(term.shape().slot()));
-            let mut positions =
-                constraint.terms().enumerate().filter(|(_, it)| axis_of(it.field().name()).is_some());
-            let pins = positions.next().is_some_and(|(at, _)| at < constraint.adjustable())
-                && positions.next().is_none();
-            if inside && !pins && constraint.output().is_some() {
+            if inside && !is_lock(&constraint) && constraint.output().is_some() {
                 constraints.entry(constraint.id()).or_insert_with(|| definition_of(&constraint));
             }
         }
@@ -38,15 +75,13 @@ impl Editor {
             }
         }
         let requests = shapes.into_iter().map(|shape| {
-            // A copy is on the copy of what its original is on, or else on nothing. An end that was left open stays listed.
-            let is_kept = |mount: &str, host: &str| match layout.shape(host) {
-                Some(host) => self.selection.contains(host.slot()),
-                None => shape.problems().iter().any(|problem| problem.subject == term(shape, mount)),
-            };
+            // A copy is on the copy of what its original is on, or else on nothing.
+            let is_kept =
+                |host: &str| layout.shape(host).is_some_and(|it| self.selection.contains(it.slot()));
             let mut request = shape_request(shape);
             if let Request::Create { values, .. } = &mut request {
                 values.retain(|(field, value)| match value {
-                    Value::Text(host) if Field::MOUNTS.contains(&&**field) => is_kept(field, host),
+                    Value::Text(host) if Field::MOUNTS.contains(&&**field) => is_kept(host),
                     _ => true,
                 });
             }
@@ -55,8 +90,11 @@ impl Editor {
         Request::Batch(requests.chain(constraints.into_values()).chain(checks.into_values()).collect())
     }
 
-    pub(crate) fn copy(&self, layout: &Layout) -> Option<String> {
-        (self.selection.len() > 0).then(|| loft_formats::edit_json(&self.clip(layout)))
+    pub(crate) fn copy(&mut self, layout: &Layout) -> Option<String> {
+        let text = (self.selection.len() > 0).then(|| loft_formats::edit_json(&self.clip(layout)))?;
+        self.trouble.remark = self.left_out(layout);
+        self.copied = Some(Copied { text: text.clone(), remark: self.trouble.remark.clone() });
+        Some(text)
     }
 
     /// Pastes with its centre at a point.
@@ -67,7 +105,9 @@ impl Editor {
             return false;
         };
         let shift = Point::from_fn(|axis| self.camera.round(at[axis] - bounds.centre()[axis]));
-        self.insert(host, "Paste", clip, shift)
+        let remark =
+            self.copied.as_ref().filter(|copied| copied.text == text).and_then(|it| it.remark.clone());
+        self.insert(host, "Paste", clip, shift, remark)
     }
 
     /// Makes the edit that a server has worked out from a file, as one step of the history. It has seen no more than
@@ -101,10 +141,18 @@ impl Editor {
     /// Copies the selection to a little below and to the right of itself.
     pub(crate) fn duplicate(&mut self, host: &mut impl Host) -> bool {
         let shift = Point([self.camera.round(self.camera.length(24.0)); 2]);
-        self.selection.len() > 0 && self.insert(host, "Duplicate", &self.clip(host.layout()), shift)
+        let (clip, remark) = (self.clip(host.layout()), self.left_out(host.layout()));
+        self.selection.len() > 0 && self.insert(host, "Duplicate", &clip, shift, remark)
     }
 
-    fn insert(&mut self, host: &mut impl Host, label: &str, clip: &Request, shift: Point) -> bool {
+    fn insert(
+        &mut self,
+        host: &mut impl Host,
+        label: &str,
+        clip: &Request,
+        shift: Point,
+        remark: Option<String>,
+    ) -> bool {
         let layout = host.layout();
         let (mut renamed, mut names, mut requests) = (FxHashMap::default(), Vec::new(), Vec::new());
         for item in items(clip) {
@@ -156,12 +204,19 @@ impl Editor {
         }
         let changes = readout_changes(host, &requests);
         for request in requests.iter_mut().filter(|it| readout_of(it).is_none()) {
+            let places = places_a_shape(request);
             if let Request::Define { eq: text, .. } | Request::Check { rule: text, .. } = request {
-                *text = shifted(text, shift, &changes);
+                *text = shifted(text, shift, &changes, places);
             }
         }
         let pasted = self.commit(host, label, &Request::Batch(requests));
-        self.select_named(host.layout(), &names);
+        if pasted {
+            self.select_named(host.layout(), &names);
+            self.history.reopen(label);
+            self.seat_selection(host);
+            self.history.close(label);
+            self.trouble.remark = remark;
+        }
         pasted
     }
 }
@@ -199,13 +254,23 @@ fn readout_changes(host: &mut impl Host, requests: &[Request]) -> FxHashMap<Stri
     changes
 }
 
-/// An equation or a rule for a copy that is so far away. One that reads a single position, such as the limit of a
+/// Whether a request defines a constraint that may compute a position.
+fn places_a_shape(request: &Request) -> bool {
+    let Request::Define { eq, adjust, computes, .. } = request else { return false };
+    let named = |text: &String| attributes_in(text).unwrap_or_default().into_iter();
+    let follower = named(computes.as_ref().unwrap_or(eq)).take(usize::from(adjust.is_none()));
+    follower.chain(adjust.iter().flatten().flat_map(named)).any(|(_, field)| axis_of(&field).is_some())
+}
+
+/// An equation or a rule for a copy that is so far away. One that only reads a single position, such as the limit of a
 /// bulkhead, says the same for the copy.
-fn shifted(text: &str, shift: Point, changes: &FxHashMap<String, i64>) -> String {
+fn shifted(text: &str, shift: Point, changes: &FxHashMap<String, i64>, places: bool) -> String {
     let change = |shape: &str, field: &str| changes.get(&attribute_name(shape, field)).copied().unwrap_or(0);
     let named = attributes_in(text).unwrap_or_default();
     let moved = named.iter().filter(|(shape, field)| axis_of(field).is_some() || change(shape, field) != 0);
-    shift_equation(text, shift.0, change).filter(|_| moved.count() != 1).unwrap_or_else(|| text.into())
+    shift_equation(text, shift.0, change)
+        .filter(|_| places || moved.count() != 1)
+        .unwrap_or_else(|| text.into())
 }
 
 /// The bounds of the shapes in a clip.

@@ -7,7 +7,7 @@ use loft_layout::{
 
 use crate::explain::{Problem, eq_showing, noun};
 use crate::figure::{SYSTEM, number, term};
-use crate::gesture::{checks_on_end, offset_of};
+use crate::gesture::{offset_of, unwatching};
 use crate::history::{definition_of, in_deleting_order};
 use crate::length::{is_plainly_a_length, parse_equation, parse_length};
 use crate::recipes::Recipe;
@@ -94,10 +94,12 @@ impl Editor {
         };
         let attribute = host.layout().shape(shape).and_then(|shape| shape.attribute(field));
         let (name, length) = (attribute_name(shape, field), parse_length(typed));
-        let is_text = attribute
-            .map_or(field == SYSTEM || Field::named(field, !is_plainly_a_length(typed)).is_text(), |it| {
-                it.field().is_text()
-            });
+        let is_text = attribute.map_or(
+            field == SYSTEM
+                || Field::DECLARATIONS.contains(&field)
+                || Field::named(field, !is_plainly_a_length(typed)).is_text(),
+            |it| it.field().is_text(),
+        );
         let offset = attribute.filter(|it| it.is_locked()).and_then(offset_of);
         let aim = length.clone().ok().filter(|_| offset.is_some()).map(|wanted| (name.clone(), wanted));
         let write = match (length, offset) {
@@ -110,11 +112,9 @@ impl Editor {
         };
         let label = attribute.filter(|it| field == "label" && !it.is_locked());
         let room = label.map(|label| room_for(label.shape(), typed)).unwrap_or_default();
-        // An empty mount says that the end is meant to be open.
-        let end = Field::MOUNTS[..2].iter().position(|mount| *mount == field && typed.is_empty());
-        let retired = end.zip(attribute).map(|(end, it)| checks_on_end(host.layout(), it.shape(), end == 1));
-        let retired = retired.into_iter().flatten().map(|it| Request::Uncheck { check: it.name().into() });
-        let retired = Vec::from_iter(retired);
+        let end = host.layout().end_declared_by(&attribute_name(shape, field));
+        let end = end.filter(|end| end.is_free() && !typed.trim().is_empty());
+        let retired = end.map(|end| unwatching(host.layout(), end)).unwrap_or_default();
         let request = write.map(|write| {
             let set = Request::Set { values: [vec![write], room].concat() };
             if retired.is_empty() { set } else { Request::Batch([vec![set], retired].concat()) }

@@ -64,6 +64,7 @@ pub struct Editor {
     listed: panel::Listed,
     trouble: explain::Trouble,
     survey: explain::Survey,
+    copied: Option<clipboard::Copied>,
     quarrel: quarrel::Quarrel,
 }
 
@@ -83,6 +84,7 @@ impl Editor {
             listed: panel::Listed::default(),
             trouble: explain::Trouble::default(),
             survey: explain::Survey::default(),
+            copied: None,
             quarrel: quarrel::Quarrel::default(),
         }
     }
@@ -109,6 +111,8 @@ impl Editor {
 
     /// Makes an edit as part of the open step of the history.
     fn edit(&mut self, host: &mut impl Host, request: &Request) -> Result<(), Refusal> {
+        let cleared = gesture::clearing_declarations(host, request);
+        let request = cleared.as_ref().unwrap_or(request);
         self.edit_as(host, request, Role::Do, self.history.sight().cloned())
     }
 

@@ -120,7 +120,12 @@ impl Listed {
 }
 
 impl<'a> Shape<'a> {
-    fn of(layout: &Layout, shape: ShapeView, Listed(constraints, count): &'a Listed) -> Self {
+    fn of(
+        editor: &Editor,
+        layout: &Layout,
+        shape: ShapeView,
+        Listed(constraints, count): &'a Listed,
+    ) -> Self {
         let (figure, (checks, check_count)) = (Figure::of(layout, shape), Watched::on(shape));
         Self {
             identity: format!("{:?}", shape.id()),
@@ -133,7 +138,7 @@ impl<'a> Shape<'a> {
             constraint_count: *count,
             checks,
             check_count,
-            problems: Wrong::around(layout, shape),
+            problems: Wrong::around(editor, layout, shape),
         }
     }
 }
@@ -156,7 +161,7 @@ impl Editor {
             system: system
                 .filter(|&it| shapes.iter().all(|&shape| text(shape, SYSTEM) == it))
                 .map(Into::into),
-            shape: self.selection.only(layout).map(|shape| Shape::of(layout, shape, &self.listed)),
+            shape: self.selection.only(layout).map(|shape| Shape::of(self, layout, shape, &self.listed)),
             recipes: self.recipes(layout),
             undo: self.history.next(Way::Undo),
             redo: self.history.next(Way::Redo),

@@ -1,6 +1,8 @@
 //! Which way a symbol faces, and which of its kind's symbols it is.
 
-use crate::figure::Symbol;
+use loft_layout::{Field, ShapeView};
+
+use crate::figure::{Symbol, number, text};
 
 /// The attribute that says which way a valve, pump or exchanger faces: one of [`FACINGS`].
 pub const FACING: &str = "facing";
@@ -53,6 +55,20 @@ impl Pose {
         }
     }
 
+    /// The pose of a shape of a layout. With no facing, a straight valve or a flange is in line with its pipes.
+    pub fn of_shape(shape: ShapeView) -> Pose {
+        let (kind, symbol) = (shape.kind(), Symbol::of(shape.kind()));
+        let pose = |size| Pose::of(kind, size, |name| text(shape, name));
+        let sized = pose(["w", "h"].map(|field| number(shape, field).saturating_abs()));
+        let is_straight = matches!(symbol, Symbol::Valve | Symbol::Flange)
+            && !matches!(VALVE_TYPES[sized.variant], "angle" | "three-way");
+        match is_straight.then(|| is_flow_upright(shape)).flatten() {
+            Some(is_upright) if is_upright == (symbol == Symbol::Valve) => pose([0, 1]),
+            Some(_) => pose([1, 0]),
+            None => sized,
+        }
+    }
+
     /// Whether it faces up or down.
     pub fn is_upright(self) -> bool {
         self.quarters % 2 == 1
@@ -69,6 +85,27 @@ impl Pose {
     pub(crate) fn code(self) -> f64 {
         (self.quarters + 4 * usize::from(self.mirrored) + 8 * self.variant) as f64
     }
+}
+
+/// Whether a fitting's pipes say that it is in an upright line, if they say either. One end without a mount does not
+/// say, since an imported drawing may have only a signal line tied to a valve.
+fn is_flow_upright(fitting: ShapeView) -> Option<bool> {
+    let hosts = fitting.ends().flat_map(|end| end.hosts());
+    let mut pipes = Vec::from_iter(hosts.filter(|host| Symbol::of(host.kind()) == Symbol::Pipe));
+    pipes.sort_by_key(ShapeView::slot);
+    pipes.dedup_by_key(|pipe| pipe.slot());
+    let mut weights = [0; 2];
+    for pipe in pipes {
+        let [across, down] =
+            [["x1", "x2"], ["y1", "y2"]].map(|[from, to]| number(pipe, from).abs_diff(number(pipe, to)));
+        let ends_here = pipe.ends().any(|end| end.hosts().any(|host| host.id() == fitting.id()));
+        let is_mounted = Field::MOUNTS[..2].iter().any(|mount| text(pipe, mount) == fitting.name());
+        if across != down {
+            weights[usize::from(down > across)] += if ends_here && !is_mounted { 1 } else { 2 };
+        }
+    }
+    let [level, upright] = weights;
+    (level != upright && level.max(upright) > 1).then_some(upright > level)
 }
 
 #[cfg(test)]

@@ -98,7 +98,12 @@ impl<'a> Print<'a> {
 
     /// How its symbol stands.
     pub fn pose(&self) -> Pose {
-        Pose::of(self.symbol(), self.figure.bounds().size().0, |name| text(self.shape, name))
+        Pose::of_shape(self.shape)
+    }
+
+    /// Whether it would stand otherwise if it were joined to nothing.
+    pub fn is_turned_by_its_pipes(&self) -> bool {
+        self.pose() != Pose::of(self.symbol(), self.figure.bounds().size().0, |name| text(self.shape, name))
     }
 
     /// Whether other shapes may stand in it, and so must show.

@@ -3,7 +3,7 @@
 use loft_layout::{Field, Layout, Reason, Request, ShapeView, format_mm};
 use serde::{Deserialize, Serialize};
 
-use crate::figure::{Figure, Symbol, axis_of, end_field, number, term};
+use crate::figure::{Figure, Symbol, axis_of, end_field, number, term, text};
 use crate::geometry::{AXES, Axis, MM, Side};
 use crate::gesture::attachment;
 use crate::ties::{Tie, ride, trial_of};
@@ -99,7 +99,10 @@ impl Recipe {
                 let pair =
                     pair(shapes, Symbol::Text).or(<[Placed; 1]>::try_from(shapes).ok().map(|[it]| [it, it]));
                 let tie = |[label, owner]: [Placed; 2]| {
-                    Tie::equal(term(label.0, "label"), &term(owner.0, "part"), 0)
+                    // A part that is empty takes the text, which would otherwise be lost.
+                    let follower = usize::from(text(owner.0, "part").is_empty());
+                    let sides = [term(label.0, "label"), term(owner.0, "part")];
+                    Tie::equal(sides[follower].clone(), &sides[1 - follower], 0)
                 };
                 pair.map(tie).into_iter().collect()
             }

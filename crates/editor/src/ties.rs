@@ -19,8 +19,8 @@ pub struct Tie {
     pub adjust: Option<String>,
     /// An offset that it reads, and must be given first.
     pub offset: Option<(String, i64)>,
-    /// The mounts that say what it puts an end or a fitting on, each with that shape's id.
-    pub mounts: Vec<(String, String)>,
+    /// What is written with it, such as the mounts that say what it puts an end or a fitting on.
+    pub values: Vec<(String, Value)>,
     /// It is only watched.
     pub is_check: bool,
     /// A check that says the same, and stands if the constraint is refused or rejected.
@@ -52,13 +52,13 @@ impl Tie {
 
     /// The same tie, which puts the start or the end of a pipe on a shape.
     pub fn joining(mut self, pipe: &str, last: bool, host: &str) -> Self {
-        self.mounts.push((attribute_name(pipe, Field::MOUNTS[usize::from(last)]), host.into()));
+        self.values.push((attribute_name(pipe, Field::MOUNTS[usize::from(last)]), Value::Text(host.into())));
         self
     }
 
     /// The same tie, which puts a fitting on a pipe.
     pub fn seating(mut self, fitting: &str, pipe: &str) -> Self {
-        self.mounts.push((attribute_name(fitting, Field::MOUNTS[2]), pipe.into()));
+        self.values.push((attribute_name(fitting, Field::MOUNTS[2]), Value::Text(pipe.into())));
         self
     }
 
@@ -103,9 +103,9 @@ pub fn is_watched(layout: &Layout, rule: &str) -> bool {
 /// One batch that defines some ties, each under an id that `name` makes from a prefix.
 fn batch_of(ties: &[Tie], mut name: impl FnMut(&'static str) -> String) -> Request {
     let offsets = ties.iter().filter_map(|tie| tie.offset.clone());
-    let mounts = ties.iter().flat_map(|tie| tie.mounts.clone()).map(|(name, host)| (name, Value::Text(host)));
+    let others = ties.iter().flat_map(|tie| tie.values.clone());
     let values: Vec<_> =
-        offsets.map(|(name, distance)| (name, Value::Number(distance))).chain(mounts).collect();
+        offsets.map(|(name, distance)| (name, Value::Number(distance))).chain(others).collect();
     let mut requests: Vec<_> = (!values.is_empty()).then_some(Request::Set { values }).into_iter().collect();
     for Tie { eq, adjust, is_check, watch, retires, .. } in ties.iter().cloned() {
         requests.extend(retires.into_iter().map(|check| Request::Uncheck { check }));
@@ -158,8 +158,8 @@ impl Editor {
                 break Some(Problem::refused(host.layout(), &request, &refusal));
             };
             only_watched.extend(rules::in_words(&rule, false));
-            let Tie { mounts, retires, .. } = std::mem::take(tie);
-            *tie = Tie { mounts, retires, ..Tie::check(rule) };
+            let Tie { values, retires, .. } = std::mem::take(tie);
+            *tie = Tie { values, retires, ..Tie::check(rule) };
         };
         self.focus.invalidate();
         self.trouble.remark = only_watched.first().filter(|_| self.trouble.problem.is_none()).map(|rule| {

@@ -66,6 +66,7 @@ pub struct Incoming {
     report: Report,
     shown: Option<Shown>,
     choices: Choices,
+    declare_open: bool,
 }
 
 enum Content {
@@ -78,10 +79,13 @@ enum Content {
 pub struct Plan {
     /// The whole import, as one batch.
     pub request: Request,
-    /// What it will do. Only authoring the request tells how many constraints move their follower.
+    /// What it will do. Only [authoring](Plan::note_outcome) the request tells the rest.
     pub report: Report,
     lines: Vec<usize>,
 }
+
+/// The reason that an import gives for a free end.
+const IMPORTED_OPEN: &str = "open in the imported file";
 
 /// Files that people will try, by how they start, and what to do instead.
 const OTHER_FILES: [(&[u8], &str); 5] = [
@@ -131,7 +135,7 @@ impl Incoming {
             }
             _ => Content::Parts(PartList::read(input, size_bytes, options, &mut report)?),
         };
-        Ok(Incoming { content, report, shown: None, choices: Choices::default() })
+        Ok(Incoming { content, report, shown: None, declare_open: false, choices: Choices::default() })
     }
 
     /// Whether it is a part list.
@@ -149,9 +153,14 @@ impl Incoming {
         Incoming { choices, ..self }
     }
 
+    /// Says whether to declare open the new ends and fittings that are joined to nothing.
+    pub fn declaring_open(self, declare_open: bool) -> Incoming {
+        Incoming { declare_open, ..self }
+    }
+
     /// Works out what to add to a layout, or to change in it.
     pub fn plan(self, layout: &Layout) -> Result<Plan, FormatError> {
-        let Incoming { content, mut report, shown, choices } = self;
+        let Incoming { content, mut report, shown, choices, declare_open } = self;
         let (edits, lines) = match content {
             Content::Layout(file) => (file.edits, file.lines),
             Content::Drawing(drawing) => (drawing.fit(layout, &mut report)?, Vec::new()),
@@ -176,7 +185,11 @@ impl Incoming {
         }
         let bounds = edits.iter().filter_map(area_of).reduce(Area::union);
         report.bounds = bounds.map(|area| [area.min, area.max].map(|corner| corner.map(|at| at / 1000)));
-        Ok(Plan { request: Request::Batch(edits), report, lines })
+        let mut plan = Plan { request: Request::Batch(edits), report, lines };
+        if declare_open {
+            plan.declare_free_ends(layout)?;
+        }
+        Ok(plan)
     }
 }
 
@@ -212,12 +225,49 @@ impl Plan {
     }
 
     /// Carries it out on a layout that belongs to no cluster.
-    pub fn apply(self, layout: &mut Layout) -> Result<Report, FormatError> {
+    pub fn apply(mut self, layout: &mut Layout) -> Result<Report, FormatError> {
         if self.is_empty() {
             return Ok(self.report);
         }
         let authored = layout.author(file_writer(), 0, &self.request);
         let moved = authored.map_err(|refusal| self.explain(&refusal))?.moved;
-        Ok(Report { moved, ..self.report })
+        self.note_outcome(layout, moved);
+        Ok(self.report)
+    }
+
+    /// Completes the report, from the layout on which the request has just been authored.
+    pub fn note_outcome(&mut self, layout: &Layout, moved: usize) {
+        self.report.moved = moved;
+        if !self.report.declared {
+            self.note_free_ends(layout);
+        }
+    }
+
+    /// Reports the free ends of its shapes, and gives the writes that declare them.
+    fn note_free_ends(&mut self, layout: &Layout) -> Vec<(String, Value)> {
+        let Request::Batch(edits) = &self.request else { return Vec::new() };
+        let shapes = edits.iter().filter_map(|edit| match edit {
+            Request::Create { shape, .. } => layout.shape(shape),
+            _ => None,
+        });
+        let free = shapes.flat_map(|shape| shape.ends()).filter(|end| end.is_free());
+        let writes = Vec::from_iter(free.filter_map(|end| end.declaring(IMPORTED_OPEN)));
+        self.report.free = writes.len();
+        self.report.free_ends = writes.iter().map(|(name, _)| name.clone()).collect();
+        writes
+    }
+
+    /// Only solving the file shows which ends are free, so this does that on a clone.
+    fn declare_free_ends(&mut self, layout: &Layout) -> Result<(), FormatError> {
+        let mut trial = layout.clone();
+        let mut writers = (1..).map(Writer::from_random);
+        let writer = writers.find(|&writer| layout.last_seq(writer) == 0).expect("they never end");
+        trial.author(writer, 0, &self.request).map_err(|refusal| self.explain(&refusal))?;
+        let values = self.note_free_ends(&trial);
+        self.report.declared = true;
+        if let (Request::Batch(edits), false) = (&mut self.request, values.is_empty()) {
+            edits.push(Request::Set { values });
+        }
+        Ok(())
     }
 }

@@ -24,6 +24,12 @@ pub struct Report {
     pub moved: usize,
     /// Attributes that the file gave as `null`, the error value.
     pub errors: usize,
+    /// How many of its pipes' ends and fittings are joined to nothing, and were not declared open in the file.
+    pub free: usize,
+    /// The declaration that each of those lacks, such as `P1.end_open`.
+    pub free_ends: Vec<String>,
+    /// Whether the import declares them open. If not, each is a problem.
+    pub declared: bool,
     /// For a part list, how many values it changed.
     pub updated: Option<usize>,
     /// Each of those.
@@ -154,6 +160,7 @@ impl Report {
             1 => format!("{line}; added 1 check"),
             checks => format!("{line}; added {checks} checks"),
         };
+        let line = if self.declared { format!("{line}; declared {} open", self.free) } else { line };
         if *errors == 0 {
             line
         } else {

@@ -1,6 +1,6 @@
 //! Problems as JSON.
 
-use loft_layout::{Problem, ProblemKind, Value};
+use loft_layout::{Problem, ProblemKind, Remedy, Value};
 
 use crate::ObjectWriter;
 
@@ -9,7 +9,7 @@ pub fn problem_json(problem: &Problem) -> ObjectWriter {
     let subject = match problem.kind {
         ProblemKind::Check => "check",
         ProblemKind::Waiting => "constraint",
-        ProblemKind::Error | ProblemKind::Negative | ProblemKind::Branch => "attr",
+        ProblemKind::Error | ProblemKind::Negative | ProblemKind::Flat | ProblemKind::Branch => "attr",
         ProblemKind::Loose | ProblemKind::Overlap | ProblemKind::Through => "attr",
         ProblemKind::Fitting | ProblemKind::Double => "shape",
     };
@@ -17,6 +17,11 @@ pub fn problem_json(problem: &Problem) -> ObjectWriter {
     let object = match problem.by {
         None if problem.kind != ProblemKind::Check => object,
         by => object.value("by", &by.map_or(Value::Error, Value::Number)),
+    };
+    let object = match &problem.remedy {
+        Some(Remedy::Declare(attr)) => object.field("declare", attr),
+        Some(Remedy::Undeclare(attr)) => object.field("undeclare", attr),
+        None => object,
     };
     object
         .field("name", &problem.name())

@@ -37,9 +37,11 @@ static BOX: [Field; 6] = [Field::X, Field::Y, Field::W, Field::H, Field::Label, 
 static PIPE: [Field; 7] =
     [Field::X1, Field::Y1, Field::X2, Field::Y2, Field::Bore, Field::Label, Field::Part];
 
-/// Whether a name is one of three that stored layouts can have, and that mean nothing. They still count in digests.
+/// Texts that stored layouts can have, in the order of the mounts. Nothing writes them, and they still count in digests.
+pub(crate) const HIDDEN: [&str; 3] = ["\0start_on", "\0end_on", "\0sits_on"];
+
 pub(crate) fn is_hidden(name: &str) -> bool {
-    ["\0start_on", "\0end_on", "\0sits_on"].contains(&name)
+    HIDDEN.contains(&name)
 }
 
 impl AsRef<str> for Field {

@@ -89,7 +89,7 @@ pub use names::Run;
 pub use origins::Handle;
 pub use overheard::Overheard;
 pub use patch::Base;
-pub use problems::{Problem, ProblemKind};
+pub use problems::{EndView, Problem, ProblemKind, Remedy};
 pub use registry::{identity_in, parse_identity};
 pub use request::{Reason, Refusal, Request};
 pub use restore::{Fit, Piece, Refitter, Restoration, free_id};

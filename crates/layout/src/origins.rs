@@ -111,6 +111,7 @@ impl Layout {
             id: shape.id(),
             by: None,
             gap: None,
+            remedy: None,
             message: format!("{first} was brought back twice, and {subject} is its double"),
             shapes: vec![subject.clone(), first],
             subject,

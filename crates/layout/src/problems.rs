@@ -2,12 +2,15 @@
 //!
 //! It is a function of the solved state, and is worked out when it is asked for, so it costs edits nothing.
 
+mod ends;
 mod joints;
 mod piping;
 mod runs;
+mod upgrade;
 
 use loft_solver::{Con, ERROR, in_range};
 
+pub use self::ends::EndView;
 use crate::equation::Outcome;
 use crate::{CheckView, Field, Id, Layout, format_mm};
 
@@ -25,11 +28,13 @@ pub enum ProblemKind {
     Error,
     /// A width, height or bore is below zero.
     Negative,
+    /// A shape has no width or no height.
+    Flat,
     /// The end of a branch is tied to a pipe sideways, and no longer reaches it.
     Branch,
     /// A valve or another fitting follows a pipe, and is no longer on it.
     Fitting,
-    /// A pipe's end or a fitting was put on something that is gone, or that it has come away from.
+    /// A pipe's end or a fitting is neither joined nor declared open, or is both.
     Loose,
     /// Two pipes leave a shape along one line, a run doubles back on itself, or two fittings take up one stretch of a pipe.
     Overlap,
@@ -47,6 +52,7 @@ impl ProblemKind {
             Self::Waiting => "waiting",
             Self::Error => "error",
             Self::Negative => "negative",
+            Self::Flat => "flat",
             Self::Branch => "branch",
             Self::Fitting => "fitting",
             Self::Loose => "loose",
@@ -55,6 +61,15 @@ impl ProblemKind {
             Self::Double => "double",
         }
     }
+}
+
+/// The [declaration](Field::DECLARATIONS) that would end a problem, by its full name.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Remedy {
+    /// Give it a reason.
+    Declare(String),
+    /// Empty it.
+    Undeclare(String),
 }
 
 /// One entry in the problem list.
@@ -72,6 +87,8 @@ pub struct Problem {
     pub shapes: Vec<String>,
     /// For a pipe's end or a fitting, where it is and the nearest place on its pipe, or the same place if it has none.
     pub gap: Option<[[i64; 2]; 2]>,
+    /// For a pipe's end or a fitting, what to write if it is where it should be.
+    pub remedy: Option<Remedy>,
     /// The same in words, without a full stop.
     pub message: String,
 }
@@ -101,6 +118,7 @@ impl Problem {
             by,
             shapes: check.shapes().map(|shape| shape.name().into()).collect(),
             gap: None,
+            remedy: None,
             message: format!("{:.160} {how}", check.rule()),
         })
     }
@@ -152,7 +170,31 @@ impl Layout {
             by: None,
             shapes: self.shapes_of(con).map(|shape| self.shapes.name(shape).into()).collect(),
             gap: None,
+            remedy: None,
         }
+    }
+
+    /// A frame is a line, and a shape that has never been given a size is a point.
+    fn flatness(&self, shape: u32) -> Option<Problem> {
+        let sizes = [self.shapes.attr(shape, &Field::W)?, self.shapes.attr(shape, &Field::H)?];
+        let (zero, what) =
+            sizes.into_iter().zip(["width", "height"]).find(|it| self.solver.value(it.0) == 0)?;
+        let id = self.shapes.id(shape);
+        let is_given = |size| {
+            self.solver.value(size) != 0
+                || !self.solver.is_source(size)
+                || self.solver.written(size).1.with_part(0) != id.with_part(0)
+        };
+        (self.shapes.kind(shape) != "frame" && sizes.into_iter().any(is_given)).then(|| Problem {
+            kind: ProblemKind::Flat,
+            subject: self.attr_name(zero),
+            id,
+            by: None,
+            shapes: vec![self.shapes.name(shape).into()],
+            gap: None,
+            remedy: None,
+            message: format!("{} has no {what}", self.shapes.name(shape)),
+        })
     }
 
     pub(crate) fn find_problems_of(&self, shape: u32, found: &mut Vec<Problem>) {
@@ -170,11 +212,19 @@ impl Layout {
                 (ProblemKind::Negative, Some(-raw), format!("{subject} is {} mm, below zero", format_mm(raw)))
             };
             let shapes = vec![self.shapes.name(shape).into()];
-            found.push(Problem { kind, subject, id: self.shapes.id(shape), by, shapes, gap: None, message });
+            found.push(Problem {
+                kind,
+                subject,
+                id: self.shapes.id(shape),
+                by,
+                shapes,
+                gap: None,
+                remedy: None,
+                message,
+            });
         }
-        let known = found.len();
-        self.find_loose(shape, found);
-        self.find_unmounted(shape, known, found);
+        found.extend(self.flatness(shape));
+        found.extend(self.parts_of(shape).filter_map(|part| self.problem_at(part)));
         let ends = self.parts_of(shape).filter(|part| part.is_end());
         found.extend(ends.filter_map(|end| self.fold(end)));
         let guests = self.guests(shape);

@@ -8,6 +8,13 @@ fn shape(name: &str, kind: &str, numbers: &[i64]) -> Request {
     Request::Create { shape: name.into(), kind: kind.into(), values }
 }
 
+/// Declares some ends open.
+fn open(attributes: &[&str]) -> Request {
+    Request::Set {
+        values: attributes.iter().map(|&name| (name.into(), Value::Text("vent".into()))).collect(),
+    }
+}
+
 fn check(check: &str, rule: &str) -> Request {
     Request::Check { check: check.into(), rule: rule.into() }
 }
@@ -186,6 +193,8 @@ fn the_list_has_every_kind_in_order() {
         ("error:B.h", None),
         ("negative:A.w", Some(500_000)),
         ("negative:'P 1'.bore", Some(5_000)),
+        ("loose:'P 1'.start_on", None),
+        ("loose:'P 1'.end_on", None),
     ];
     assert_eq!(listed(&layout), expected.map(|(name, by)| (name.to_owned(), by)));
     assert_eq!(layout.problems()[1].shapes, ["A", "B"]);
@@ -195,9 +204,9 @@ fn the_list_has_every_kind_in_order() {
 fn a_long_list_is_whole_and_in_order_whatever_slots_its_shapes_have() {
     let mut layout = two_boxes();
     let names: Vec<_> = (0..1500).map(|index| format!("S{index}")).collect();
-    edit(&mut layout, 1, &Vec::from_iter(names.iter().map(|name| shape(name, "box", &[0, 0, -1]))));
+    edit(&mut layout, 1, &Vec::from_iter(names.iter().map(|name| shape(name, "box", &[0, 0, -1, 1]))));
     let checks = names.iter().rev().map(|name| check(name, &format!("{name}.x >= B.x")));
-    edit(&mut layout, 1, &Vec::from_iter(checks.chain([delete("A"), shape("Z", "box", &[0, 0, -1])])));
+    edit(&mut layout, 1, &Vec::from_iter(checks.chain([delete("A"), shape("Z", "box", &[0, 0, -1, 1])])));
     assert_eq!(layout.problems().len(), 3001);
     assert_eq!(layout.problems()[0].name(), "check:S1499");
     assert_eq!(layout.problems(), Layout::load(&layout.snapshot()).unwrap().problems());
@@ -211,6 +220,7 @@ fn a_branch_is_loose_once_its_pipe_no_longer_reaches_it() {
         let mut layout = Layout::new();
         let tie = define("c", &format!("Q.{across}1 = P.{across}1"));
         edit(&mut layout, 1, &[shape("P", "pipe", &main), shape("Q", "pipe", &branch), tie]);
+        edit(&mut layout, 1, &[open(&["P.start_open", "P.end_open", "Q.end_open"])]);
         edit(&mut layout, 1, &[set(&format!("P.{along}2"), 600)]);
         assert_eq!(listed(&layout), []);
         edit(&mut layout, 1, &[set(&format!("P.{along}2"), 450)]);
@@ -229,6 +239,7 @@ fn a_fitting_is_loose_once_it_has_left_its_pipe_and_a_label_never_is() {
         let ride = follow("along", "V.cx = (P.x1 + P.x2) / 2 + V.dx", "V.x");
         let centre = follow("across", "V.cy = P.y1 + V.dy", "V.y");
         edit(&mut layout, 1, &[&shapes[..], &[set("V.dx", 500), set("V.dy", 0), ride, centre]].concat());
+        edit(&mut layout, 1, &[open(&["P.start_open", "P.end_open"])]);
         assert_eq!(listed(&layout), []);
         let off_by = |mm| if kind == "text" { Vec::new() } else { one("fitting:V", mm) };
         edit(&mut layout, 1, &[set("P.x2", 960)]);
@@ -251,6 +262,10 @@ fn a_run_that_doubles_back_on_itself_is_listed_once() {
             let eq = format!("{} = {}", at(pipe + 1, 0, axis), at(pipe, 1, axis));
             edit(&mut layout, 1, &[define(&eq, &eq)]);
         }
+        let declaration = |pipe: usize, which| {
+            format!("{}.{}", names[pipe], ["start_open", "end_open"][end(pipe, which) - 1])
+        };
+        edit(&mut layout, 1, &[open(&[&declaration(0, 0), &declaration(2, 1)])]);
         let mut through = |points: [[i64; 2]; 4]| {
             for (point, (pipe, which)) in points.into_iter().zip([(0, 0), (0, 1), (1, 1), (2, 1)]) {
                 edit(
@@ -285,6 +300,104 @@ fn a_run_is_followed_from_its_end_past_a_pipe_with_no_length() {
     let joints = joints.flat_map(|[one, next]| ["x", "y"].map(|it| format!("{next}.{it}1 = {one}.{it}2")));
     let ties = joints.chain(["S.x2 = A.right".into(), "S.y2 = A.cy".into()]).map(|eq| define(&eq, &eq));
     let mount = Request::Set { values: vec![("S.end_on".into(), Value::Text("A".into()))] };
-    edit(&mut layout, 1, &Vec::from_iter(ties.chain([mount])));
+    edit(&mut layout, 1, &Vec::from_iter(ties.chain([mount, open(&["P.start_open"])])));
     assert_eq!(listed(&layout), [("through:S.end_on".into(), None)]);
+}
+
+fn names(layout: &Layout) -> Vec<String> {
+    layout.problems().iter().map(|problem| problem.name()).collect()
+}
+
+/// With its far end declared open.
+fn loose_pipe() -> Layout {
+    let mut layout = two_boxes();
+    edit(&mut layout, 1, &[shape("P", "pipe", &[300, 90, 500, 90, 50]), open(&["P.end_open"])]);
+    layout
+}
+
+fn ties_to_a() -> [Request; 2] {
+    [define("x", "P.x1 = A.right"), define("y", "P.y1 = A.cy")]
+}
+
+#[test]
+fn an_end_is_a_problem_unless_it_is_either_joined_or_declared() {
+    let [x, y] = ties_to_a();
+    let reason =
+        |text: &str| Request::Set { values: vec![("P.start_open".into(), Value::Text(text.into()))] };
+    for (requests, is_listed) in [
+        (vec![], true),
+        (vec![reason("vent")], false),
+        (vec![reason(" ")], true),
+        (vec![set("P.start_open", 1)], true),
+        (vec![x.clone(), y.clone()], false),
+        (vec![x.clone(), y, reason("vent")], true),
+        (vec![x.clone()], true),
+        (vec![x.clone(), reason("vent")], false),
+        (vec![x, set("P.y1", 25)], false),
+        (vec![set("P.x1", 100), set("P.y1", 25)], true),
+        (vec![follow("x", "A.right = P.x1", "A.x"), follow("y", "A.cy = P.y1", "A.y")], false),
+    ] {
+        let mut layout = loose_pipe();
+        edit(&mut layout, 1, &requests);
+        assert_eq!(names(&layout), ["loose:P.start_on"][..is_listed.into()], "{requests:?}");
+    }
+}
+
+#[test]
+fn so_is_a_fitting() {
+    let ride = [follow("across", "V.cy = P.y1", "V.y")];
+    for (requests, is_listed) in [
+        (vec![], true),
+        (vec![open(&["V.sits_open"])], false),
+        (ride.to_vec(), false),
+        ([&ride[..], &[open(&["V.sits_open"])]].concat(), true),
+        ([&ride[..], &[delete("P")]].concat(), true),
+        (vec![define("x", "P.x1 = V.right"), define("y", "P.y1 = V.cy")], false),
+        (vec![define("x", "V.x = A.right"), define("y", "V.cy = A.cy")], false),
+        (vec![define("y", "V.cy = A.cy")], true),
+        (vec![shape("R", "box", &[0, 0, 900, 900]), define("y", "V.y = R.y + 300")], true),
+    ] {
+        let mut layout = loose_pipe();
+        edit(&mut layout, 1, &[&[shape("V", "valve", &[350, 400, 100, 80])], &requests[..]].concat());
+        assert_eq!(names(&layout).contains(&"loose:V.sits_on".into()), is_listed, "{requests:?}");
+    }
+}
+
+#[test]
+fn an_end_is_listed_however_a_colleagues_deletion_crosses_its_ties() {
+    let [x, y] = ties_to_a();
+    let untie = |constraint: &str| Request::Remove { constraint: constraint.into() };
+    for requests in [
+        vec![x.clone(), y.clone()],
+        vec![x.clone(), set("P.y1", 25)],
+        vec![set("P.x1", 100), y.clone(), set("P.x1", 200)],
+        vec![x, y, untie("x"), untie("y")],
+    ] {
+        let (mut mine, mut theirs) = (loose_pipe(), loose_pipe());
+        let deletion = edit(&mut theirs, 2, &[delete("A")]);
+        requests.iter().for_each(|it| assert!(theirs.apply(&edit(&mut mine, 1, std::slice::from_ref(it)))));
+        assert!(mine.apply(&deletion));
+        for mut copy in [mine, theirs] {
+            copy.solve();
+            assert_eq!(names(&copy), ["loose:P.start_on"]);
+            edit(&mut copy, 3, &[open(&["P.start_open"])]);
+            assert_eq!(listed(&copy), []);
+        }
+    }
+}
+
+#[test]
+fn a_shape_with_no_width_or_height_is_listed_unless_it_is_a_frame_or_was_never_given_a_size() {
+    for (requests, expected) in [
+        (vec![set("A.w", 0)], &["flat:A.w"][..]),
+        (vec![define("c", "A.h := B.w - A.w")], &["flat:A.h"]),
+        (vec![shape("C", "tank", &[0, 0, 0, 50])], &["flat:C.w"]),
+        (vec![shape("C", "frame", &[0, 0, 0, 50])], &[]),
+        (vec![shape("C", "box", &[])], &[]),
+        (vec![set("A.w", 0), set("A.h", 0)], &["flat:A.w"]),
+    ] {
+        let mut layout = two_boxes();
+        edit(&mut layout, 1, &requests);
+        assert_eq!(names(&layout), expected);
+    }
 }

@@ -9,7 +9,9 @@ use loft_client::{ClusterFile, Import, Imported};
 use loft_exchange::{Cells, Change, Choices, Encoding, ImportOptions, Point, Report, Scale};
 
 use crate::export::{Output, layout_from};
-use crate::terminal::{print, table};
+use crate::terminal::{print, printable, table};
+
+const MOST_ENDS_NAMED: usize = 8;
 
 /// Load a layout file, a draw.io drawing or a CSV part list as one edit, and wait until it is saved and judged.
 #[derive(clap::Args)]
@@ -47,6 +49,9 @@ pub struct Args {
     /// For a part list, do not write these cells.
     #[arg(long, value_name = "CELLS")]
     leave: Option<Cells>,
+    /// Declare open the new pipes' ends and fittings that are joined to nothing, so that they are no problems.
+    #[arg(long)]
+    declare_open: bool,
     /// Only say what would change.
     #[arg(long)]
     dry_run: bool,
@@ -61,11 +66,11 @@ pub struct Args {
 pub fn run(args: Args) -> Result<ExitCode> {
     let cluster = args.output.is_none().then(|| ClusterFile::read(&args.cluster)).transpose()?;
     eprintln!("reading {}", args.file.display());
-    let Args { scale, at, again, encoding, overwrite, .. } = args;
+    let Args { declare_open, scale, at, again, encoding, overwrite, .. } = args;
     let choices = Choices { take: args.take.unwrap_or_default(), leave: args.leave.unwrap_or_default() };
     let read = || {
         Import::read_with(&args.file, ImportOptions { scale, at, again, encoding, overwrite })
-            .map(|it| it.choosing(choices.clone()))
+            .map(|it| it.choosing(choices.clone()).declaring_open(declare_open))
     };
     let (mut import, mut shown, mut written) = (read()?, None, ExitCode::SUCCESS);
     let imported = if let Some(cluster) = cluster {
@@ -116,12 +121,22 @@ fn checked(is_unchecked: bool) -> ExitCode {
     crate::terminal::exit_status(!is_unchecked)
 }
 
-/// A part list's changes, and those that it holds back.
+/// A part list's changes and those that it holds back, or the free ends of any other file.
 fn tables(report: &Report) -> String {
     let row = |it: &Change| [it.line.to_string(), it.attribute.clone(), it.from.clone(), it.to.clone()];
     let mut text = String::new();
     if !report.changes.is_empty() {
         text += &(table(["line", "attribute", "from", "to"], report.changes.iter().map(row)) + "\n");
+    }
+    if report.free > 0 && !report.declared {
+        let first = report.free_ends.iter().take(MOST_ENDS_NAMED).map(|name| printable(name));
+        let more = if report.free > MOST_ENDS_NAMED { ", …" } else { "" };
+        text += &format!(
+            "Ends and fittings that are joined to nothing, and so are problems until they are joined or declared open ({}): {}{more}\n\
+             An import with --declare-open declares them all.\n",
+            report.free,
+            Vec::from_iter(first).join(", ")
+        );
     }
     let clashes = report.clashes.iter().map(|it| (it, "it clashes with a change since the export"));
     let held = Vec::from_iter(clashes.chain(report.offers.iter().map(|it| (&it.change, it.doubt))));

@@ -15,19 +15,22 @@ pub use loft_link::Caller;
 use crate::presence::Presence;
 use crate::process::Node;
 use crate::socket;
-use crate::{access, changes, copies, live, past, peers, relay, status};
+use crate::{access, changes, copies, live, open_ends, past, peers, relay, status};
 
 /// A server's routes. A relay forwards requests for those that it lacks.
 pub fn router(node: &Arc<Node>, presence: &Arc<Presence>) -> Router {
     tokio::spawn(access::renew_all(node.clone()));
+    let hold_back = from_fn_with_state(node.clone(), open_ends::hold_back);
     let router = Router::new()
         .route(&peers::peer_path("{layout}"), get(peer))
         .merge(access::routes())
         .merge(changes::routes().route_layer(from_fn(access::read_first)))
         .with_state(node.clone())
-        .merge(loft_api::router(live::of(node), &node.cluster, past::start(node)))
+        .merge(
+            loft_api::router(live::of(node), &node.cluster, past::start(node)).route_layer(hold_back.clone()),
+        )
         .merge(common_routes(node, presence))
-        .merge(relay::door::router(node, presence))
+        .merge(relay::door::router(node, presence).route_layer(hold_back))
         .fallback(unknown)
         .layer(from_fn_with_state(node.clone(), relay::passed::keep_up));
     access::guard(node, router)
@@ -36,7 +39,10 @@ pub fn router(node: &Arc<Node>, presence: &Arc<Presence>) -> Router {
 /// The routes that a relay answers itself.
 pub fn common_routes(node: &Arc<Node>, presence: &Arc<Presence>) -> Router {
     Router::new()
-        .route(&loft_wire::copy_path("{layout}"), get(copy))
+        .route(
+            &loft_wire::copy_path("{layout}"),
+            get(copy).layer(from_fn_with_state(node.clone(), open_ends::hold_back)),
+        )
         .merge(status::routes().layer(Extension(Diagnosis)))
         .merge(changes::common_routes())
         .route("/layouts/{layout}/nodes", get(access::nodes))

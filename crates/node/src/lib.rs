@@ -29,6 +29,7 @@ mod listing;
 mod live;
 mod members;
 mod metrics;
+mod open_ends;
 mod outbox;
 mod past;
 mod peers;

@@ -96,6 +96,8 @@ pub(crate) struct Node {
     pub checkups: crate::checkups::Checkups,
     /// Why no server is running in this process, if none is.
     pub outage: watch::Sender<Option<String>>,
+    /// Whether callers wait for [free ends](crate::open_ends) to be declared. A new cluster has none.
+    pub is_upgrading: watch::Sender<bool>,
     pub ailments: Ailments,
     pub cuts: Cuts,
     pub next_copy: AtomicU64,
@@ -193,6 +195,7 @@ async fn serve(options: Options) -> Result<Ending> {
         live: OnceLock::new(),
         checkups: Default::default(),
         outage: watch::Sender::new(Some("reading its data folder".into())),
+        is_upgrading: watch::Sender::new(dir.is_some() && !create),
         ailments: Ailments::default(),
         cuts: Cuts::none(),
         next_copy: AtomicU64::new(0),
@@ -220,6 +223,7 @@ async fn serve(options: Options) -> Result<Ending> {
         let presence = crate::presence::start(&node)?;
         presence.watch_servers();
         tokio::spawn(crate::size::measure(node.clone()));
+        tokio::spawn(crate::open_ends::declare(node.clone()));
         tokio::spawn(crate::checkups::watch(node.clone()));
         http::router(&node, &presence)
     } else {

@@ -14,6 +14,32 @@ fn assert_sound(shapes: usize, constraints: usize, seed: u64) -> Ship {
     ship
 }
 
+fn problems(ship: &Ship) -> Vec<String> {
+    let (mut layout, file) =
+        (loft_layout::Layout::new(), loft_formats::read_layout(file(ship).as_bytes()).unwrap());
+    layout.author(loft_layout::Writer::from_random(1), 0, &loft_layout::Request::Batch(file.edits)).unwrap();
+    layout.problems().into_iter().map(|it| it.message).collect()
+}
+
+#[test]
+fn no_ship_has_a_problem() {
+    let usual = [300, 301, 450, 1200, 5003].map(|shapes| (shapes, Ship::usual_constraints(shapes)));
+    for (shapes, constraints) in usual.into_iter().chain([
+        (1, 0),
+        (10, 10),
+        (60, 100),
+        (150, 400),
+        (1000, 0),
+        (1000, 700),
+        (1000, 3000),
+    ]) {
+        for seed in 0..4 {
+            let ship = Ship::generate(shapes, constraints, seed).unwrap();
+            assert_eq!(problems(&ship), [""; 0], "{shapes} shapes, {constraints} constraints, seed {seed}");
+        }
+    }
+}
+
 #[test]
 fn counts_are_exact_and_every_constraint_holds() {
     for seed in 0..8 {

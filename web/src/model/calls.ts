@@ -89,6 +89,8 @@ export type Wrong = {
   shapes: string[];
   /** The shape that can be merged into the one that it is a double of. */
   double?: string | null;
+  /** For a pipe's end or a fitting: its declaration, and a shape that it could be tied to where it is. */
+  end?: { attribute: string; isDeclared: boolean; touches: string | null } | null;
 };
 
 export type Shape = {
@@ -228,6 +230,9 @@ export type Calls = {
   define: [{ eq: string }, boolean];
   setGap: [{ constraint: string; typed: string }, boolean];
   remove: [{ constraint: string }, boolean];
+  declareOpen: [{ attributes: string[] }, boolean];
+  undeclare: [{ attribute: string }, boolean];
+  tieEnd: [{ attribute: string }, boolean];
   removeCheck: [{ check: string }, boolean];
   watch: [None, boolean];
   fix: [{ index: number }, boolean];

@@ -92,7 +92,7 @@ async fn an_end_that_a_deletion_opens_is_listed() {
     let live = Live::new(server.clone());
     for edit in [
         r#"{"op":"create","shape":"A","kind":"tank","w":100,"h":60}"#,
-        r#"{"op":"create","shape":"P","kind":"pipe","x1":100,"x2":900,"bore":50}"#,
+        r#"{"op":"create","shape":"P","kind":"pipe","x1":100,"x2":900,"bore":50,"end_open":"vent"}"#,
         r#"{"op":"define","constraint":"x","eq":"P.x1 = A.right"}"#,
         r#"{"op":"delete","shape":"A"}"#,
     ] {
@@ -101,7 +101,7 @@ async fn an_end_that_a_deletion_opens_is_listed() {
         server.script().layout.solve();
     }
     let problems = server.script().layout.problems();
-    assert_eq!(Vec::from_iter(problems.iter().map(|it| &it.message)), ["P has an open end, since A is gone"]);
+    assert_eq!(Vec::from_iter(problems.iter().map(|it| &it.message)), ["P has an open end at 100, 0"]);
 }
 
 /// The second draft, rejected because a colleague has deleted its shape.

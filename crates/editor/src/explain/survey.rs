@@ -120,7 +120,7 @@ impl Survey {
     }
 
     /// The first of the problems, in the order that every copy has them.
-    pub fn listed(&self, layout: &Layout) -> Vec<Wrong> {
+    pub fn listed(&self, editor: &Editor, layout: &Layout) -> Vec<Wrong> {
         let problems = self.parts.iter().flat_map(|part| &part.entries).map(|entry| &entry.problem);
         let mut first: Vec<(usize, &Problem)> = problems.enumerate().collect();
         let order = |&(index, problem): &(usize, &Problem)| (problem.order(), index);
@@ -129,7 +129,7 @@ impl Survey {
             first.truncate(MOST_SHOWN);
         }
         first.sort_unstable_by_key(order);
-        first.into_iter().map(|(_, problem)| Wrong::of(layout, problem)).collect()
+        first.into_iter().map(|(_, problem)| Wrong::with_remedies(editor, layout, problem)).collect()
     }
 
     /// The marks of the problems in view, where their shapes are now.

@@ -2,10 +2,11 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use loft_layout::{CheckView, Layout, Problem, ProblemKind, ShapeView, format_mm};
+use loft_layout::{CheckView, EndView, Layout, Problem, ProblemKind, Remedy, ShapeView, format_mm};
 use serde::Serialize;
 
 use super::problem::capitalised;
+use crate::Editor;
 use crate::figure::Figure;
 use crate::geometry::Point;
 use crate::rules::{Rule, in_words};
@@ -26,6 +27,18 @@ pub struct Wrong {
     shapes: Vec<String>,
     /// The shape that can be merged into the one that it is a double of.
     double: Option<String>,
+    end: Option<End>,
+}
+
+/// What one click can do for a pipe's end or a fitting.
+#[derive(Serialize)]
+#[serde(rename_all = "camelCase")]
+struct End {
+    /// Its declaration.
+    attribute: String,
+    is_declared: bool,
+    /// The id of a shape that it touches, and can be tied to.
+    touches: Option<String>,
 }
 
 /// One of a shape's checks.
@@ -71,18 +84,32 @@ impl Wrong {
             None => (problem.message.clone(), None),
         };
         let double = (problem.kind == ProblemKind::Double).then(|| problem.subject.clone());
-        Self { name: problem.name(), title, detail, shapes: problem.shapes.clone(), double }
+        Self { name: problem.name(), title, detail, shapes: problem.shapes.clone(), double, end: None }
+    }
+
+    /// The same, with what would mend it.
+    pub fn with_remedies(editor: &Editor, layout: &Layout, problem: &Problem) -> Self {
+        let end = problem.remedy.as_ref().map(|remedy| {
+            let (Remedy::Declare(attribute) | Remedy::Undeclare(attribute)) = remedy;
+            let free = layout.end_declared_by(attribute).filter(EndView::is_free);
+            End {
+                attribute: attribute.clone(),
+                is_declared: matches!(remedy, Remedy::Undeclare(_)),
+                touches: free.and_then(|end| editor.tying(layout, end)).map(|(shape, _)| shape),
+            }
+        });
+        Self { end, ..Self::of(layout, problem) }
     }
 
     /// The problems that concern a shape now, without waiting for the list.
-    pub fn around(layout: &Layout, shape: ShapeView) -> Vec<Self> {
+    pub fn around(editor: &Editor, layout: &Layout, shape: ShapeView) -> Vec<Self> {
         let near = near(shape);
         let others = near
             .values()
             .flat_map(ShapeView::problems)
             .filter(|it| it.shapes.iter().any(|it| *it == shape.name()));
         let problems = shape.checks().filter_map(|check| check.problem()).chain(others);
-        problems.take(MOST_CHECKS).map(|problem| Self::of(layout, &problem)).collect()
+        problems.take(MOST_CHECKS).map(|problem| Self::with_remedies(editor, layout, &problem)).collect()
     }
 }
 

@@ -12,8 +12,8 @@ const MOST_PIPES: usize = 64;
 const MOST_CONNECTED: usize = 4 * MOST_PIPES;
 
 /// The shapes that constraints hold the start or the end of a pipe on.
-pub fn hosts<'a>(layout: &'a Layout, pipe: ShapeView<'a>, last: bool) -> Vec<ShapeView<'a>> {
-    pipe.mountings(layout).into_iter().nth(usize::from(last)).map(|(_, hosts)| hosts).unwrap_or_default()
+pub fn hosts(pipe: ShapeView, last: bool) -> Vec<ShapeView> {
+    pipe.ends().filter(|end| end.is_last() == Some(last)).flat_map(|end| end.hosts()).collect()
 }
 
 /// The run that has this end, from this pipe on. With each pipe is whether its end, and not its start, comes first.
@@ -27,7 +27,7 @@ fn run_from<'a>(layout: &'a Layout, pipe: ShapeView<'a>, last: bool) -> Vec<(Sha
             let is_new = other.symbol == Symbol::Pipe && run.iter().all(|(it, _)| it.id() != host.id());
             (is_new && [other.from, other.to].contains(&far)).then_some((host, other.to == far))
         };
-        let Some(next) = hosts(layout, pipe, !last).into_iter().find_map(goes_on) else { break };
+        let Some(next) = hosts(pipe, !last).into_iter().find_map(goes_on) else { break };
         run.push(next);
     }
     run
@@ -49,7 +49,7 @@ impl Stretch {
         let (pipe, last) = run[run.len() - 1];
         let line = Figure::of(layout, pipe);
         let near = Rect::around(if last { line.to } else { line.from }, 0);
-        let body = hosts(layout, pipe, !last).into_iter().find(|&host| {
+        let body = hosts(pipe, !last).into_iter().find(|&host| {
             let figure = Figure::of(layout, host);
             ![Symbol::Pipe, Symbol::Tee, Symbol::Flange].contains(&figure.symbol)
                 && !figure.bounds().cuts(near)
@@ -78,7 +78,7 @@ impl Stretch {
 pub fn checks_on_end<'a>(layout: &'a Layout, pipe: ShapeView<'a>, last: bool) -> Vec<CheckView<'a>> {
     let (name, heading) = (pipe.name(), Figure::of(layout, pipe).heading());
     // At a corner, or at an open end, either direction is sound.
-    let other_end_has_a_direction = hosts(layout, pipe, !last).into_iter().any(|host| {
+    let other_end_has_a_direction = hosts(pipe, !last).into_iter().any(|host| {
         let figure = Figure::of(layout, host);
         figure.symbol != Symbol::Pipe || figure.heading() == heading
     });
@@ -103,7 +103,7 @@ fn clearances<'a>(layout: &'a Layout, pipe: ShapeView<'a>, last: bool) -> Vec<Ch
             return Vec::new();
         }
         let mount = layout.shape(text(pipe, Field::MOUNTS[usize::from(last)]));
-        for host in hosts(layout, pipe, last).into_iter().chain(mount) {
+        for host in hosts(pipe, last).into_iter().chain(mount) {
             served.insert(host.id());
             if Symbol::of(host.kind()) == Symbol::Pipe && pipes.iter().all(|it| it.id() != host.id()) {
                 pipes.push(host);

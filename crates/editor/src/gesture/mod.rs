@@ -2,6 +2,7 @@
 
 mod joined;
 mod leg;
+mod mend;
 mod offset;
 mod place;
 mod ports;
@@ -13,7 +14,7 @@ mod translate;
 use loft_layout::{AttributeView, Id, Layout, Request, ShapeView, Value};
 use serde::Serialize;
 
-pub use self::joined::checks_on_end;
+pub use self::mend::{clearing_declarations, unwatching};
 pub use self::offset::offset_of;
 pub use self::ports::{Port, attachment};
 pub use self::resize::Handle;
@@ -156,13 +157,17 @@ impl Editor {
         self.attempt(host, &request);
     }
 
-    /// Lets go. A loose pipe end that is on a port is attached there.
+    /// Lets go. A loose pipe end that is on a port is attached there, and a fitting that is on a pipe is seated.
     pub(crate) fn drop_drag(&mut self, host: &mut impl Host) {
         if let Some(Drag { motion: Motion::Resize(resize), made, .. }) = &self.drag
             && let Some(port) = self.port_for_end(host.layout(), resize, *made)
             && port.at == resize.snapping().0.min + *made
         {
             self.tie_up(host, &[], resize.ties_to(host.layout(), &port));
+        } else if let Some(Drag { motion: Motion::Translate(_), made, .. }) = &self.drag
+            && *made != Point::default()
+        {
+            self.seat_selection(host);
         }
         self.end_drag();
     }

@@ -1,15 +1,19 @@
-//! Placing a symbol from the palette.
+//! Placing a symbol from the palette, and seating a fitting on a pipe.
 
-use loft_layout::{Layout, Request, ShapeView, Value, attribute_name};
+use loft_layout::{AttributeView, Id, Layout, Request, ShapeView, Value, attribute_name};
 
-use crate::figure::{Figure, SYSTEM, Symbol, end_field, term, text};
-use crate::geometry::{Axis, Point, Rect, Side};
+use super::ports::is_tied;
+use crate::figure::{Figure, SYSTEM, Symbol, axis_of, end_field, term, text};
+use crate::geometry::{AXES, Axis, Point, Rect, Side};
+use crate::pose::{FACING, FACINGS, Pose};
 use crate::rules::Rule;
 use crate::ties::{Tie, square_check};
 use crate::{Editor, Host};
 
 /// A fitting that is placed this near a pipe goes on it.
 const ON_PIPE_PX: f64 = 8.0;
+/// The largest selection whose fittings are seated where it is put.
+const MOST_SEATED: usize = 100;
 
 /// A fitting's place on a pipe.
 pub struct Seat<'a> {
@@ -17,17 +21,20 @@ pub struct Seat<'a> {
     along: Axis,
     /// The second pipe of the junction that a tee is put on.
     branch: Option<ShapeView<'a>>,
+    /// The fitting that is to go there, if it exists already.
+    guest: Option<Id>,
 }
 
 impl<'a> Seat<'a> {
     /// The fittings that ride on the pipe already.
     fn neighbours(&self) -> impl Iterator<Item = ShapeView<'a>> {
+        let guest = self.guest;
         let across = self.along.other().pick("x", "y");
         let held =
             self.pipe.constraints().filter(|it| it.adjustable() == 1).filter_map(|it| it.terms().next());
         held.filter(move |it| it.field().name() == across)
             .map(|position| position.shape())
-            .filter(|shape| Symbol::of(shape.kind()).is_fitting())
+            .filter(move |shape| Symbol::of(shape.kind()).is_fitting() && Some(shape.id()) != guest)
     }
 
     /// The centre nearest to `wanted` at which a fitting so long is on the pipe, and clear of the others there.
@@ -44,9 +51,44 @@ impl<'a> Seat<'a> {
         places.filter(is_free).min_by_key(|at| at.abs_diff(wanted)).unwrap_or(on_pipe)
     }
 
-    /// All that holds and watches a fitting there.
+    /// Where the centre of a fitting goes, that is wanted at a point.
+    fn centre_for(&self, layout: &Layout, symbol: Symbol, wanted: Point, size: Point) -> Point {
+        let (along, centre) = (self.along, Figure::of(layout, self.pipe).bounds().nearest(wanted));
+        let place = match self.branch {
+            Some(branch) => Figure::of(layout, branch).from[along],
+            None => self.vacancy(layout, centre[along], size[along], symbol == Symbol::Tee),
+        };
+        centre.with(along, place)
+    }
+
+    /// All that seats a fitting that exists already, but for the ties that it has to the pipe. One that lies across is turned.
+    pub fn taking(&self, layout: &Layout, fitting: ShapeView) -> Vec<Tie> {
+        let (name, figure) = (fitting.name(), Figure::of(layout, fitting));
+        let (pose, mut size, mut values) = (Pose::of_shape(fitting), figure.bounds().size(), Vec::new());
+        // A flange stands across the flow.
+        let flow = if pose.is_upright() == (figure.symbol == Symbol::Flange) { Axis::X } else { Axis::Y };
+        let is_free = |field| fitting.attribute(field).is_none_or(|it| !it.is_locked());
+        if figure.symbol != Symbol::Tee && flow != self.along && ["w", "h", FACING].into_iter().all(is_free) {
+            size = Point([size.0[1], size.0[0]]);
+            values.extend(AXES.map(|axis| (term(fitting, axis.pick("w", "h")), Value::Number(size[axis]))));
+            let facing = || (term(fitting, FACING), Value::Text(FACINGS[pose.quarters ^ 1].into()));
+            values.extend((!text(fitting, FACING).is_empty()).then(facing));
+        }
+        let Rect { min, max } =
+            centred(self.centre_for(layout, figure.symbol, figure.bounds().centre(), size), size);
+        let mut ties = self.ties(layout, &name, &Figure { from: min, to: max, ..figure });
+        let mut axes = [self.along, self.along.other()].into_iter();
+        let owners = [self.branch.unwrap_or(self.pipe), self.pipe].map(|pipe| pipe.name());
+        let has =
+            |axis: Axis| is_tied(fitting, axis.pick("x", "y"), &owners[usize::from(axis != self.along)]);
+        ties.retain(|_| !axes.next().is_some_and(has));
+        ties[0] = Tie { values, ..std::mem::take(&mut ties[0]) }.seating(&name, &self.pipe.name());
+        ties
+    }
+
+    /// All that holds and watches a fitting there, starting with the tie along the pipe and the one across it.
     fn ties(&self, layout: &Layout, name: &str, figure: &Figure) -> Vec<Tie> {
-        let Self { pipe, along, branch } = *self;
+        let Self { pipe, along, branch, .. } = *self;
         let (across, line, owner) = (along.other(), Figure::of(layout, pipe), pipe.name());
         let own = |axis, side| attribute_name(name, figure.field(axis, side));
         let (rides, stays) = match figure.symbol {
@@ -76,6 +118,11 @@ impl<'a> Seat<'a> {
     }
 }
 
+fn centred(centre: Point, size: Point) -> Rect {
+    let corner = centre - Point::from_fn(|axis| size[axis] / 2);
+    Rect::between(corner, corner + size)
+}
+
 impl Editor {
     /// Where a symbol would go for a drag between two points, or a click, and its seat if that is on a pipe.
     pub(crate) fn placement<'a>(
@@ -89,7 +136,7 @@ impl Editor {
         let across = (to - from).major_axis().other();
         let end = if symbol == Symbol::Frame { to.with(across, from[across]) } else { to };
         let drawn = Rect::between(round(from), round(end));
-        let seat = self.seat(layout, symbol, Rect::between(from, to).centre());
+        let seat = self.seat(layout, symbol, Rect::between(from, to).centre(), |_| true);
         let usual = symbol.catalogue().2;
         let size = match &seat {
             None if from != to => return (figure(drawn), None),
@@ -97,28 +144,61 @@ impl Editor {
             Some(Seat { along: Axis::Y, .. }) => Point([usual.0[1], usual.0[0]]),
             _ => usual,
         };
-        let mut centre = drawn.centre();
-        if let Some(seat @ &Seat { pipe, along, branch }) = seat.as_ref() {
-            centre = Figure::of(layout, pipe).bounds().nearest(centre);
-            centre[along] = match branch {
-                Some(branch) => Figure::of(layout, branch).from[along],
-                None => seat.vacancy(layout, centre[along], size[along], symbol == Symbol::Tee),
-            };
-        }
-        let corner = centre - Point::from_fn(|axis| size[axis] / 2);
-        (figure(Rect::between(corner, corner + size)), seat)
+        let centre = drawn.centre();
+        let centre = seat.as_ref().map_or(centre, |seat| seat.centre_for(layout, symbol, centre, size));
+        (figure(centred(centre, size)), seat)
     }
 
-    fn seat<'a>(&self, layout: &'a Layout, symbol: Symbol, point: Point) -> Option<Seat<'a>> {
+    fn seat<'a>(
+        &self,
+        layout: &'a Layout,
+        symbol: Symbol,
+        point: Point,
+        allowed: impl Fn(ShapeView) -> bool,
+    ) -> Option<Seat<'a>> {
         let mut near = self.shapes_near(layout, point, self.camera.length(ON_PIPE_PX));
-        near.retain(|(_, figure)| {
-            symbol.is_fitting() && figure.symbol == Symbol::Pipe && figure.from != figure.to
+        near.retain(|&(shape, figure)| {
+            symbol.is_fitting() && figure.symbol == Symbol::Pipe && figure.from != figure.to && allowed(shape)
         });
         near.sort_by_key(|(_, figure)| figure.distance(point));
         let &(pipe, line) = near.first()?;
         let along = line.heading()?;
         let branch = near.iter().find(|(_, it)| symbol == Symbol::Tee && it.heading() == Some(along.other()));
-        Some(Seat { pipe, along, branch: branch.map(|&(branch, _)| branch) })
+        Some(Seat { pipe, along, branch: branch.map(|&(branch, _)| branch), guest: None })
+    }
+
+    /// The seat that a fitting is at, if it could ride there. A pipe that ends on it, or follows it, gives it none.
+    pub(super) fn seat_under<'a>(&self, layout: &'a Layout, fitting: ShapeView) -> Option<Seat<'a>> {
+        let figure = Figure::of(layout, fitting);
+        figure.symbol.is_fitting().then_some(())?;
+        let positions = AXES.map(|axis| fitting.attribute(axis.pick("x", "y")));
+        let mut followers = layout.reach();
+        positions.iter().flatten().for_each(|&position| _ = followers.add(position));
+        let allowed = |pipe: ShapeView| {
+            let holds = |position: &AttributeView| is_tied(fitting, position.field().name(), &pipe.name());
+            let mut locked = positions.iter().flatten().filter(|position| position.is_locked());
+            let mut own = pipe.attributes().filter(|it| axis_of(it.field().name()).is_some());
+            let is_seated = positions.iter().flatten().any(holds)
+                && positions.iter().flatten().all(|position| position.ties().next().is_some());
+            locked.all(holds) && !is_seated && !own.any(|it| followers.contains(it))
+        };
+        let seat = self.seat(layout, figure.symbol, figure.bounds().centre(), allowed)?;
+        Some(Seat { guest: Some(fitting.id()), ..seat })
+    }
+
+    /// Seats the selected fittings that have come to lie on pipes, in the open step. Of several shapes, those that are
+    /// joined to something stay as they are.
+    pub(crate) fn seat_selection(&mut self, host: &mut impl Host) {
+        let selected = Some(self.selection.len()).filter(|&count| count <= MOST_SEATED);
+        let shapes = selected.map(|_| self.selection.shapes(host.layout())).unwrap_or_default();
+        let is_free = |shape: &ShapeView| selected == Some(1) || !shape.ends().any(|end| end.is_joined());
+        for id in Vec::from_iter(shapes.into_iter().filter(is_free).map(|shape| shape.id())) {
+            let layout = host.layout();
+            let Some(fitting) = layout.shape_with(id) else { continue };
+            if let Some(seat) = self.seat_under(layout, fitting) {
+                self.tie_up(host, &[], seat.taking(layout, fitting));
+            }
+        }
     }
 
     /// Makes the shape and selects it. A fitting on a pipe rides on that pipe, and takes its system.

@@ -1,6 +1,6 @@
 //! The places where a pipe can attach, and what holds it there.
 
-use loft_layout::{CheckView, Field, Layout, ShapeView, attribute_name};
+use loft_layout::{CheckView, Field, Layout, ShapeView, attribute_name, format_mm};
 
 use super::joined::{Stretch, checks_on_end, hosts};
 use crate::Editor;
@@ -46,9 +46,7 @@ impl Port {
         let is_pipe_end = self.figure.symbol == Symbol::Pipe && self.heading.is_none();
         match layout.shape(&self.owner) {
             // From an end that is joined already, it is a branch.
-            Some(pipe) if is_pipe_end && hosts(layout, pipe, last).is_empty() => {
-                Stretch::behind(layout, pipe, last)
-            }
+            Some(pipe) if is_pipe_end && hosts(pipe, last).is_empty() => Stretch::behind(layout, pipe, last),
             _ => Stretch { pipes: Vec::new(), body: (self.outwards != 0).then(|| self.owner.clone()) },
         }
     }
@@ -198,28 +196,73 @@ fn ports_of(owner: &str, figure: &Figure, near: Point) -> Vec<Port> {
     }
 }
 
-/// The ties of the end of a pipe that is nearest to a port of a shape.
+/// The place on a shape that is exactly at a point of it. One that is no port keeps its distance from the nearest.
+pub(super) fn port_at(layout: &Layout, shape: ShapeView, at: Point) -> Option<Port> {
+    let ports = ports_of(&shape.name(), &Figure::of(layout, shape), at).into_iter();
+    let off_its_side = |port: &Port| port.heading.map_or(0, |axis| port.at[axis].abs_diff(at[axis]));
+    let mut port = ports.min_by_key(|port| (off_its_side(port), port.at.distance(at)))?;
+    for axis in AXES {
+        let gap = at[axis] - port.at[axis];
+        if let Some(term) = port.terms[axis as usize].as_mut().filter(|_| gap.abs() > ROUNDING) {
+            *term += &format!(" {} {}", if gap < 0 { '-' } else { '+' }, format_mm(gap.abs()));
+        }
+    }
+    Some(Port { at, outwards: if off_its_side(&port) > 0 { 0 } else { port.outwards }, ..port })
+}
+
+/// Whether a constraint names both a field of one shape, and another shape.
+pub(super) fn is_tied(shape: ShapeView, field: &str, other: &str) -> bool {
+    let own = shape.attribute(field);
+    shape.constraints().any(|tie| {
+        tie.terms().any(|term| Some(term) == own) && tie.terms().any(|term| term.shape().name() == other)
+    })
+}
+
+/// The ties that attach a pipe to a shape: what a joint with it lacks, or else those of the nearest end that is not joined.
 pub fn attachment(layout: &Layout, pipe: ShapeView, shape: ShapeView) -> Vec<Tie> {
     let ([line, figure], name) = ([pipe, shape].map(|it| Figure::of(layout, it)), pipe.name());
-    let ends = [(line.from, line.to, false), (line.to, line.from, true)].into_iter();
-    let choices =
-        ends.flat_map(|end| ports_of(&shape.name(), &figure, end.0).into_iter().map(move |it| (end, it)));
-    let choices = choices.filter(|(_, port)| port.suits(&line));
-    let Some(((at, other, last), port)) = choices.min_by_key(|((at, ..), port)| port.at.distance(*at)) else {
-        return Vec::new();
-    };
-    port.own_for(layout, &name, at, other).hold(layout, pipe, last)
+    let (owner, mut choices) = (shape.name(), Vec::new());
+    for (at, other, last) in [(line.from, line.to, false), (line.to, line.from, true)] {
+        let (hosts, is_held) = (hosts(pipe, last), |axis| is_tied(pipe, end_field(axis, last), &owner));
+        let is_here = hosts.iter().any(|host| host.id() == shape.id());
+        if !is_here && !hosts.is_empty() {
+            continue;
+        }
+        let was_here = is_here || text(pipe, Field::MOUNTS[usize::from(last)]) == owner;
+        let ports = ports_of(&owner, &figure, at).into_iter().filter(|port| port.suits(&line));
+        let strain = |port: &Port| {
+            AXES.iter().any(|&axis| is_held(axis) && (port.at[axis] - at[axis]).abs() > ROUNDING)
+        };
+        let port = match is_here {
+            true => port_at(layout, shape, at),
+            false => ports.min_by_key(|port| (strain(port), port.at.distance(at))),
+        };
+        let lacks =
+            |port: &Port| AXES.iter().any(|&axis| port.terms[axis as usize].is_some() && !is_held(axis));
+        choices.extend(port.filter(lacks).map(|port| {
+            let rank = (!(was_here && AXES.into_iter().any(is_held)), port.at.distance(at));
+            (rank, if is_here { port } else { port.own_for(layout, &name, at, other) }, last)
+        }));
+    }
+    let best = choices.into_iter().min_by_key(|(rank, ..)| *rank);
+    best.map(|(_, port, last)| port.hold(layout, pipe, last)).unwrap_or_default()
 }
 
 impl Port {
-    /// All that attaches an end of a pipe that exists already. A colleague may be tying that pipe at the same time,
-    /// so its joints may be rejected, and are watched too.
+    /// All that attaches an end of a pipe that exists already, but for the joints that it has. A colleague may be tying
+    /// that pipe at the same time, so its joints may be rejected, and are watched too.
     pub fn hold(&self, layout: &Layout, pipe: ShapeView, last: bool) -> Vec<Tie> {
         let (name, line) = (pipe.name(), Figure::of(layout, pipe));
-        let joints = self.joints(&name, last).into_iter().map(Tie::watched);
-        let clear = self.stretch(layout).clearances(&[], &Stretch::behind(layout, pipe, last));
-        let mut ties =
-            Vec::from_iter(joints.chain(self.checks(layout, &name, line.to - line.from, last)).chain(clear));
+        let mut lacking = self.clone();
+        for axis in AXES.into_iter().filter(|&axis| is_tied(pipe, end_field(axis, last), &self.owner)) {
+            lacking.terms[axis as usize] = None;
+        }
+        let mut ties = Vec::from_iter(lacking.joints(&name, last).into_iter().map(Tie::watched));
+        if ties.is_empty() {
+            return ties;
+        }
+        ties.extend(self.checks(layout, &name, line.to - line.from, last));
+        ties.extend(self.stretch(layout).clearances(&[], &Stretch::behind(layout, pipe, last)));
         if is_loose(pipe, AXES.map(|axis| end_field(axis, last))) {
             retire(&mut ties, checks_on_end(layout, pipe, last));
         }
@@ -233,7 +276,7 @@ impl Port {
         let is_open = |owner: &ShapeView| {
             (self.figure.symbol == Symbol::Pipe && self.heading.is_none())
                 && !text(*owner, Field::MOUNTS[usize::from(last)]).is_empty()
-                && hosts(layout, *owner, last).is_empty()
+                && hosts(*owner, last).is_empty()
                 && is_loose(*owner, AXES.map(|axis| end_field(axis, last)))
         };
         if let Some(owner) = layout.shape(&self.owner).filter(is_open) {

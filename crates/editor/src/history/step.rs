@@ -202,6 +202,7 @@ impl Step {
     /// Takes in the notes on a request that has now been made.
     pub(super) fn absorb(&mut self, edit: Self, request: &Request, layout: &Layout) {
         let is_made_now = |id: Id| id.time() == layout.latest_time();
+        let may_have_moved_followers = !self.values.is_empty() && edit.removed.is_empty();
         if edit.values.values().any(|change| !change.interrupters.is_empty()) {
             self.fallen.clear();
         }
@@ -220,6 +221,13 @@ impl Step {
             }
             if let Some([before, _]) = self.fallen.remove(&place) {
                 (change.before, change.was_source) = (Some(before), true);
+            }
+            // Nothing says what a follower was before the step's earlier edits, if this one is the first to name it.
+            let is_only_named = !change.was_source
+                && attribute
+                    .is_some_and(|it| change.before == Some(it.value()) && !is_made_now(it.written()));
+            if may_have_moved_followers && is_only_named && !self.values.contains_key(&place) {
+                continue;
             }
             let change = self.values.entry(place).or_insert(change);
             change.after = attribute.map(|it| it.value());

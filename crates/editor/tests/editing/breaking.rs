@@ -154,7 +154,13 @@ impl Drawn {
                 let host = right.split('.').next()?.to_owned();
                 (fields.iter().any(|it| it == left) && host != *pipe).then_some(host)
             });
-            let Some(host) = joint else { continue };
+            let Some(host) = joint else {
+                desk.call(
+                    "declareOpen",
+                    json!({"attributes": [format!("{pipe}.{}", ["start_open", "end_open"][end])]}),
+                );
+                continue;
+            };
             // A run that is aimed at the inside of a tank is meant to be there.
             let next = points[[1, points.len() - 2][end]].map(|it| it as f64);
             if !host.starts_with(['P', 'F']) && !overlap([next; 2], ends(desk, &host)) {
@@ -181,7 +187,7 @@ impl Drawn {
             .equations()
             .into_iter()
             .find(|eq| eq.starts_with(&format!("{fitting}.")) && eq.contains(" = "));
-        let Some(eq) = ride else { return };
+        let Some(eq) = ride else { return drop(desk.run("delete")) };
         let words: Vec<&str> = eq.split([' ', '.']).collect();
         self.fittings.push((fitting, words[3].into(), usize::from(words[1] == "cx")));
     }
@@ -258,6 +264,9 @@ fn whatever_is_broken_is_listed_and_sound_piping_is_not() {
                 let is_true = |problem: &serde_json::Value| {
                     let shapes = problem["shapes"].as_array().unwrap().iter().map(|it| it.as_str().unwrap());
                     match Vec::from_iter(shapes)[..] {
+                        [shape] if problem["name"].as_str().unwrap().starts_with("flat:") => {
+                            (0..2).any(|axis| ends(&desk, shape)[0][axis] == ends(&desk, shape)[1][axis])
+                        }
                         [host, pipe] if problem["name"].as_str().unwrap().starts_with("through:") => {
                             has_turned && overlap(ends(&desk, pipe), ends(&desk, host))
                         }

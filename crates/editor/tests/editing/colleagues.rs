@@ -168,7 +168,10 @@ fn two_undos_of_one_deletion_leave_one_shape() {
     assert_eq!([ana.run("undo"), ben.run("undo")], [Json::Null, Json::Null]);
     ana.exchange(&mut ben);
     ana.judge_for(&mut ben);
-    assert_eq!(ben.listed()[0]["double"], ben.host.layout.doubles().next().unwrap().name().as_ref());
+    assert_eq!(
+        ben.listed().last().unwrap()["double"],
+        ben.host.layout.doubles().next().unwrap().name().as_ref()
+    );
     assert_eq!(ben.merge_doubles(), 1);
     ana.exchange(&mut ben);
     assert_eq!((ana.host.layout.shape_count(), ana.equations().len(), ana.host.layout.violated()), (4, 7, 0));

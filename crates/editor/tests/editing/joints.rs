@@ -33,15 +33,20 @@ fn open(pipe: &str, gone: &str) -> String {
     format!("{pipe} has an open end, since {gone} is gone")
 }
 
+fn names(desk: &Desk) -> Vec<String> {
+    desk.host.layout.problems().iter().map(|it| it.name()).collect()
+}
+
 #[test]
 fn a_deletion_lists_the_ends_that_it_opens_until_they_are_mended() {
-    {
-        let (mut desk, pipes) = run(false);
+    for is_imported in [false, true] {
+        let (mut desk, pipes) = run(is_imported);
         let [first, middle, last] = [0, 1, 2].map(|at| pipes[at].as_str());
         // A valve that has slid up to an end does not close it.
         let valve = desk.put("valve", [1900, 930]);
         delete(&mut desk, &["B"]);
-        assert_eq!(desk.wrongs(), [open(last, "B")]);
+        assert_eq!(names(&desk), [format!("loose:{last}.end_on")]);
+        assert!(is_imported || desk.wrongs() == [open(last, "B")]);
         desk.run("undo");
         assert_eq!(desk.wrongs(), NOTHING);
         delete(&mut desk, &[first, middle, last, &valve]);
@@ -50,35 +55,38 @@ fn a_deletion_lists_the_ends_that_it_opens_until_they_are_mended() {
 
         let [[x, from], [_, to]] = [["x1", "y1"], ["x2", "y2"]].map(|end| desk.of(middle, end));
         delete(&mut desk, &[middle]);
-        assert_eq!(desk.wrongs(), [open(first, middle), open(last, middle)]);
-        assert!(desk.set(first, "end_on", ""));
-        assert_eq!(desk.wrongs(), [open(last, middle)]);
+        assert_eq!(names(&desk), [format!("loose:{first}.end_on"), format!("loose:{last}.start_on")]);
+        assert!(desk.set(first, "end_open", "vent"));
+        assert_eq!(names(&desk), [format!("loose:{last}.start_on")]);
         desk.pipe(&[[x as i64, from as i64], [x as i64, to as i64]]);
         assert_eq!(desk.wrongs(), NOTHING);
     }
 }
 
 #[test]
-fn an_end_whose_joint_was_removed_is_listed_once_it_comes_away() {
-    for (is_imported, joint) in [(false, "= B.x"), (false, "= B.")] {
+fn an_end_whose_joint_was_removed_is_listed_once_it_is_untied_or_comes_away() {
+    for (is_imported, joint) in [false, true].into_iter().flat_map(|it| [(it, "= B.x"), (it, "= B.")]) {
         let (mut desk, pipes) = run(is_imported);
         remove_ties(&mut desk, |eq| eq.contains(joint));
-        assert_eq!(desk.wrongs(), NOTHING);
+        let listed = [format!("loose:{}.end_on", pipes[2])];
+        assert_eq!(names(&desk), listed[..usize::from(joint == "= B.")]);
         desk.drag(&["B"], [10.0, 0.0]);
-        assert_eq!(desk.wrongs(), [format!("{} ends 10 mm off B", pipes[2])]);
+        assert_eq!(names(&desk), listed);
+        assert!(is_imported || desk.wrongs() == [format!("{} ends 10 mm off B", pipes[2])]);
     }
 }
 
 #[test]
-fn an_end_that_was_always_open_is_no_problem_and_a_fitting_without_its_pipe_is() {
+fn an_end_that_is_declared_open_is_no_problem_and_a_fitting_without_its_pipe_is() {
     let mut desk = Desk::new(&RUN);
     let flange = desk.put("flange", [800, 100]);
     let branch = desk.pipe(&[[300, 100], [300, 600]]).remove(0);
+    desk.leave_open();
     delete(&mut desk, &[&flange, &branch, "L"]);
     assert_eq!(desk.wrongs(), NOTHING);
     desk.run("undo");
     delete(&mut desk, &["P"]);
-    let mut wanted = [&flange].map(|it| format!("{it} is on no pipe, since P is gone")).to_vec();
+    let mut wanted = vec!["V is on no pipe".into(), format!("{flange} is on no pipe, since P is gone")];
     wanted.push(open(&branch, "P"));
     let mut wrongs = desk.wrongs();
     [&mut wanted, &mut wrongs].into_iter().for_each(|list| list.sort());
@@ -95,7 +103,7 @@ fn what_is_put_on_a_pipe_that_a_colleague_deletes_is_listed() {
     ana.exchange(&mut ben);
     assert_eq!(ana.wrongs(), [format!("{valve} is on no pipe, since {} is gone", pipes[0])]);
     ana.run("undo");
-    assert_eq!(ana.wrongs(), NOTHING);
+    assert_eq!(ana.wrongs(), [format!("{valve} is not tied to {}", pipes[0])]);
     ana.drag(&["A"], [0.0, 20.0]);
     assert_eq!(ana.wrongs(), [format!("{valve} is 20 mm off its pipe {}", pipes[0])]);
 }
@@ -108,6 +116,7 @@ fn pipes_that_lie_over_each_other_are_listed_whichever_side_of_the_joint_follows
     ben.pipe(&[[99, 30], [650, 30]]);
     ana.exchange(&mut ben);
     ana.judge();
+    ana.leave_open();
     ana.drag(&[&mine], [30.0, 40.0]);
     let (listed, mut file) = (ana.wrongs(), Vec::new());
     assert!(listed.len() == 1 && listed[0].contains("lies over"), "{listed:?}");
@@ -124,6 +133,7 @@ fn so_are_two_on_one_end_of_a_pipe_with_no_length() {
     ana.pipe(&[[800, 900], [1600, 900]]);
     ben.pipe(&[[800, 900], [1900, 900]]);
     ana.exchange(&mut ben);
+    ana.leave_open();
     let listed = ana.wrongs();
     assert!(listed.len() == 1 && ana.set(&pipes[1], "y2", "0"));
     assert_eq!((ana.mm([&format!("{}.y1", pipes[1])]), ana.wrongs()), ([0.0], listed));
@@ -156,7 +166,8 @@ fn a_copy_is_on_the_copies_of_its_shapes() {
     let (mut desk, pipes) = run(false);
     desk.select(&[&pipes[0], &pipes[1]]);
     desk.run("duplicate");
-    assert_eq!(desk.wrongs(), NOTHING);
+    assert_eq!(desk.wrongs().len(), 2);
+    desk.leave_open();
     let copies = desk.selected();
     delete(&mut desk, &[&copies[0]]);
     assert_eq!(desk.wrongs(), [open(&copies[1], &copies[0])]);
@@ -169,7 +180,7 @@ fn an_end_that_is_said_to_be_open_no_longer_keeps_its_run_out_of_the_tank() {
     let joints =
         Vec::from_iter(desk.host.layout.shape("B").unwrap().constraints().map(|it| it.name().into_owned()));
     joints.iter().for_each(|name| drop(desk.call("remove", serde_json::json!({"constraint": name}))));
-    assert!(watch_b(&desk) > 0 && desk.set(&pipes[2], "end_on", ""));
+    assert!(watch_b(&desk) > 0 && desk.set(&pipes[2], "end_open", "vent"));
     assert_eq!(watch_b(&desk), 0);
 }
 
@@ -212,10 +223,9 @@ fn a_copy_of_an_open_end_is_listed_too() {
     delete(&mut desk, &["B"]);
     desk.select(&[&pipes[2]]);
     desk.run("duplicate");
-    let (mut wanted, mut wrongs) = ([open(&pipes[2], "B"), open(&desk.selected()[0], "B")], desk.wrongs());
-    wanted.sort();
-    wrongs.sort();
-    assert_eq!(wrongs, wanted);
+    let copy = desk.selected().remove(0);
+    let wanted = [(&pipes[2], "end"), (&copy, "start"), (&copy, "end")];
+    assert_eq!(names(&desk), wanted.map(|(pipe, end)| format!("loose:{pipe}.{end}_on")));
 }
 
 #[test]
@@ -227,7 +237,8 @@ fn a_run_that_two_people_make_apart_is_listed_when_it_passes_through_its_tank() 
     assert!(ana.constrain(&[&pipes[0], "A"], "attach-pipe"));
     let last = ben.pipe(&[[1000, 900], [20, 900]]).remove(0);
     ana.exchange(&mut ben);
-    assert_eq!(ben.wrongs(), NOTHING);
+    assert_eq!(names(&ben), [format!("loose:{last}.end_on")]);
+    ben.leave_open();
     assert!(ben.set(&last, "y1", "50"));
     assert_eq!(ben.wrongs(), [format!("{last} passes through A")]);
     assert!(ben.set(&last, "y1", "60"));
@@ -240,7 +251,7 @@ fn a_slanted_pipe_is_listed_only_if_its_line_passes_through() {
         r#"{"shape":"T","kind":"tank","x":500,"y":300,"w":80,"h":60}"#,
         r#"{"shape":"P1","kind":"pipe","x1":580,"y1":330,"x2":620,"y2":330,"start_on":"T"}"#,
         r#"{"shape":"P2","kind":"pipe","x1":620,"y1":330,"x2":620,"y2":310}"#,
-        r#"{"shape":"P3","kind":"pipe","x1":620,"y1":310,"x2":560,"y2":200}"#,
+        r#"{"shape":"P3","kind":"pipe","x1":620,"y1":310,"x2":560,"y2":200,"end_open":"vent"}"#,
     ]);
     for eq in [
         "P1.x1 = T.right",
@@ -268,6 +279,7 @@ fn an_open_end_that_a_run_is_drawn_from_is_no_longer_watched_where_it_was() {
         let mut desk = Desk::boxes(&[(0, 900)], &[]);
         let main = desk.pipe(&[[0, 0], [2000, 0]]).remove(0);
         let branch = desk.pipe(&[[700, 0], [700, 2000]]).remove(0);
+        desk.leave_open();
         remove_ties(&mut desk, |eq| eq.contains(&main) && eq.contains(&branch));
         assert!(desk.set(&branch, "y1", "930") && desk.wrongs().len() == 1);
         let points = [[700, 930], [99, 930]];

@@ -5,6 +5,7 @@ mod colleagues;
 mod constraints;
 mod desk;
 mod dimensions;
+mod ends;
 mod frames;
 mod gestures;
 mod history;

@@ -4,7 +4,7 @@ use serde_json::{Value as Json, json};
 
 use crate::desk::{Desk, RUN};
 
-const MAIN: &str = r#"{"shape":"M","kind":"pipe","x1":0,"y1":0,"x2":2000,"y2":0,"bore":10}"#;
+const MAIN: &str = r#"{"shape":"M","kind":"pipe","x1":0,"y1":0,"x2":2000,"y2":0,"bore":10,"start_open":"feed","end_open":"feed"}"#;
 
 impl Desk {
     /// Draws a run, and gives its pipes.
@@ -69,6 +69,7 @@ fn a_run_between_two_riding_valves_is_watched() {
         Desk::new(&[MAIN, r#"{"shape":"N","kind":"pipe","x1":0,"y1":900,"x2":2000,"y2":900,"bore":10}"#]);
     let [upper, _] = [0, 900].map(|y| desk.put("valve", [1000, y]));
     let pipe = desk.pipe(&[[1000, 0], [1000, 900]]);
+    desk.leave_open();
     assert_eq!(desk.corners(&pipe), [[1000.0, 90.0], [1000.0, 810.0]]);
     desk.drag(&[&upper], [50.0, 0.0]);
     assert_eq!(desk.wrongs(), [format!("{} is no longer vertical", pipe[0])]);
@@ -91,6 +92,7 @@ fn a_square_tie_that_loses_to_a_colleagues_is_still_watched() {
 #[test]
 fn a_tie_of_piping_that_makes_way_for_another_constraint_is_left_as_a_check() {
     let mut desk = Desk::new(&[&RUN[..2], &RUN[4..7]].concat());
+    desk.leave_open();
     assert!(!desk.define("P.y2 = T.y + 130"));
     desk.call("fix", json!({"index": 0}));
     assert_eq!((desk.mm(["P.y2"]), desk.wrongs().len()), ([130.0], 1));
@@ -107,6 +109,7 @@ fn a_run_that_passes_backwards_or_through_its_equipment_is_listed() {
 
     let mut desk = Desk::boxes(&[(0, 0)], &[]);
     let pipes = desk.pipe(&[[100, 30], [200, 30], [200, 200], [-300, 200]]);
+    desk.leave_open();
     desk.drag(&["A"], [0.0, 150.0]);
     assert_eq!(desk.wrongs(), [format!("{} passes through A", pipes[2])]);
 }
@@ -123,6 +126,7 @@ fn a_run_from_the_far_side_goes_round_its_equipment() {
 fn a_run_reaches_a_rooms_wall_from_inside() {
     let mut desk = Desk::new(&[r#"{"shape":"R","kind":"box","x":0,"y":0,"w":4000,"h":2000}"#]);
     let pipes = desk.pipe(&[[1000, 1000], [2, 1000]]);
+    desk.leave_open();
     assert_eq!((desk.corners(&pipes), desk.wrongs()), (vec![[1000.0, 1000.0], [0.0, 1000.0]], vec![]));
 }
 
@@ -144,7 +148,8 @@ fn a_ring_closes_on_its_start_its_corner_or_its_side() {
         let (first, last) = (corners[0], corners[corners.len() - 1]);
         assert!(last == first || (closed[0] > 0.0 && last[1] == first[1]), "{corners:?}");
         assert!(corners.windows(2).all(|it| (it[0][0] == it[1][0]) != (it[0][1] == it[1][1])), "{corners:?}");
-        assert_eq!(desk.wrongs(), [""; 0]);
+        let start = format!("{} has an open end at -30, -50", pipes[0]);
+        assert_eq!(desk.wrongs(), Vec::from_iter((closed[0] > 0.0).then_some(start)));
     }
 }
 
@@ -207,6 +212,7 @@ fn a_dropped_end_gets_its_own_port_and_is_watched() {
     let pipe = desk.pipe(&[[300, 260], [400, 260]]);
     desk.drag_handle(json!(["high", "high"]), [200.0, -2.0], true);
     assert_eq!(desk.corners(&pipe)[1], [600.0, 300.0]);
+    desk.leave_open();
     desk.drag(&["A"], [-350.0, 0.0]);
     assert_eq!(desk.wrongs(), [format!("{} runs backwards", pipe[0])]);
 }
@@ -252,6 +258,7 @@ fn a_branch_is_listed_and_marked_while_its_pipe_is_too_short_for_it() {
     let mut desk =
         Desk::new(&[r#"{"shape":"P","kind":"pipe","x1":100,"y1":100,"x2":800,"y2":100,"bore":10}"#]);
     let branch = desk.pipe(&[[600, 100], [600, 400], [900, 400]]).remove(0);
+    desk.leave_open();
     assert_eq!(desk.wrongs(), [""; 0]);
     assert!(desk.set("P", "x2", "450"));
     assert_eq!(desk.wrongs(), [format!("{branch} no longer reaches P")]);
@@ -308,6 +315,7 @@ fn checks_come_with_a_paste_a_duplicate_and_an_undone_deletion() {
     for way in ["paste", "duplicate", "delete"] {
         let mut desk = Desk::new(&[MAIN]);
         let branch = desk.pipe(&[[1500, 0], [1500, 400]]).remove(0);
+        desk.leave_open();
         desk.select(&["M", &branch]);
         let clip = desk.run("copy");
         assert_eq!(desk.call(way, json!({"text": clip, "at": [7000, 7000]})), true);

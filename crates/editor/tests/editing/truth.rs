@@ -49,24 +49,26 @@ fn a_branch_that_is_joined_to_another_pipe_need_not_reach_the_first() {
     let [main, _] =
         [[0, 400], [1000, 1400]].map(|[from, to]| draw(&mut desk, json!([[from, 0], [to, 0]])).remove(0));
     let branch = draw(&mut desk, json!([[200, 0], [200, 300]])).remove(0);
+    desk.leave_open();
     loosen(&mut desk, &branch, &main);
     drag_end(&mut desk, &branch, false, [1200.0, 0.0]);
     assert_eq!(problems(&desk), [""; 0]);
 }
 
 #[test]
-fn an_end_that_has_come_away_is_mended_by_joining_it_or_by_emptying_its_mount() {
+fn an_end_that_has_come_away_is_mended_by_joining_it_or_by_declaring_it_open() {
     for is_joined_again in [true, false] {
         let mut desk = Desk::boxes(&[(500, 0), (900, 0)], &[]);
         let pipe = draw(&mut desk, json!([[0, 30], [300, 30]])).remove(0);
         drag_end(&mut desk, &pipe, true, [500.0, 30.0]);
+        desk.leave_open();
         loosen(&mut desk, &pipe, "A");
         desk.drag(&["A"], [50.0, 400.0]);
         assert!(!problems(&desk).is_empty());
         if is_joined_again {
             drag_end(&mut desk, &pipe, true, [900.0, 30.0]);
         } else {
-            assert!(desk.set(&pipe, "end_on", ""));
+            assert!(desk.set(&pipe, "end_open", "drain"));
         }
         assert_eq!(problems(&desk), [""; 0]);
     }

@@ -14,6 +14,8 @@ use crate::text::cut;
 
 /// draw.io's `direction` for each of [`FACINGS`].
 pub const DIRECTIONS: [&str; 4] = ["east", "south", "west", "north"];
+/// The style in which an export gives the direction that a valve has from its pipes, and so needs no `facing` for.
+pub const IN_LINE: &str = "loftInLine";
 /// draw.io's `valveType` for each of [`VALVE_TYPES`].
 pub const VALVE_STYLES: [&str; VALVE_TYPES.len()] =
     ["gate", "check", "ball", "globe", "butterfly", "needle", "plug", "angle", "threeWay"];
@@ -25,7 +27,8 @@ pub fn orient(piece: &mut Piece, body: &Body, style: &Style, mut note: impl FnMu
     }
     let pose = Pose::of(&piece.kind, piece.area().size(), |name| piece.text(name));
     let (quarters, mirrored) = body.turns();
-    if quarters != pose.quarters {
+    let in_line = DIRECTIONS.iter().position(|it| style.is(IN_LINE, it));
+    if quarters != in_line.filter(|_| !FACINGS.contains(&piece.text(FACING))).unwrap_or(pose.quarters) {
         piece.replace_text(FACING, FACINGS[quarters]);
     }
     if mirrored != pose.mirrored {

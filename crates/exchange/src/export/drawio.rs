@@ -16,7 +16,7 @@ use super::sheet::{HULL, Layer, PIPE_WIDTH, Sheet, mm};
 
 use super::xml::{Mm, escaped, is_allowed};
 use crate::Area;
-use crate::drawio::stance::{DIRECTIONS, VALVE_STYLES};
+use crate::drawio::stance::{DIRECTIONS, IN_LINE, VALVE_STYLES};
 
 /// The attribute that carries Loft's own data.
 pub const DATA: &str = "loft";
@@ -127,6 +127,9 @@ fn style(print: &Print, layer: &Layer, weight: f64) -> String {
     }
     if pose.quarters > 0 && print.symbol() != "flange" {
         style += &format!("direction={};anchorPointDirection=0;", DIRECTIONS[pose.quarters]);
+    }
+    if print.is_turned_by_its_pipes() {
+        style += &format!("{IN_LINE}={};", DIRECTIONS[pose.quarters]);
     }
     if pose.mirrored {
         style += if pose.is_upright() { "flipH=1;" } else { "flipV=1;" };

@@ -8,7 +8,7 @@ use crate::field::shorthand;
 use crate::{Field, Op, Reason, Refusal, Value, attribute_name};
 
 /// The most attributes that an author may bring an existing shape to.
-const MAX_ATTRIBUTES: usize = 255;
+pub(crate) const MAX_ATTRIBUTES: usize = 255;
 
 type Write = (u32, Field, Value);
 

@@ -1,14 +1,13 @@
-//! Pipe ends and fittings that were put on something, and are now on nothing, or on top of each other.
+//! What pipe ends and fittings are joined to, and those that lie on top of each other.
 //!
-//! Deleting a shape takes its constraints and checks with it, so they cannot tell an end that has lost its shape from one
-//! that was always open. A *mount*, such as `start_on`, can: it is a text that names what the end or the fitting was put on.
+//! A *mount*, such as `start_on`, is a text that names what the end or the fitting was put on.
 
 use loft_solver::Attr;
 
 use super::piping::{ENDS, Point, distance, is_fitting};
 use super::{Problem, ProblemKind};
 use crate::field::PIPE_KIND;
-use crate::{Field, Layout, ShapeView, Value};
+use crate::{Field, Layout, Value};
 
 /// A port's place is rounded once by whoever chose it and once by the layout.
 const ROUNDING: i64 = 2;
@@ -35,19 +34,6 @@ impl Part {
 
     pub(super) fn is_end(self) -> bool {
         self.index < ENDS.len()
-    }
-}
-
-impl<'a> ShapeView<'a> {
-    /// Each mount that it could have, with the shapes that constraints hold that end or fitting on now.
-    pub fn mountings(&self, layout: &'a Layout) -> Vec<(&'static str, Vec<ShapeView<'a>>)> {
-        let held = |part: Part| {
-            (
-                Field::MOUNTS[part.index],
-                layout.holders(part).filter_map(|host| layout.shape_at(host)).collect(),
-            )
-        };
-        layout.parts_of(self.slot()).map(held).collect()
     }
 }
 
@@ -83,25 +69,48 @@ impl Layout {
         })
     }
 
-    /// The shapes that a part is tied to and is on.
-    fn tied_hosts(&self, part: Part) -> impl Iterator<Item = u32> {
-        let tied = (0..2).flat_map(move |axis| self.tied_on(part, axis));
-        tied.map(|(host, _)| host).filter(move |&host| self.is_on(part, host))
-    }
-
-    /// Those of them that hold it there.
-    pub(crate) fn holders(&self, part: Part) -> impl Iterator<Item = u32> {
-        self.tied_hosts(part).filter(move |&host| self.is_held_by(part, host))
-    }
-
     fn holds_on(&self, part: Part, host: u32, axis: usize) -> bool {
         self.tied_on(part, axis).any(|tie| tie == (host, true))
     }
 
-    /// A valve that rides up to the end of its pipe does not hold that end. A pipe that goes on from there does.
+    /// A valve that rides up to the end of its pipe does not hold that end. All else that it is tied to and on does.
     fn is_held_by(&self, part: Part, host: u32) -> bool {
-        (part.is_end() && self.shapes.kind(host) == PIPE_KIND)
+        self.shapes.kind(host) == PIPE_KIND
             || (0..2).any(|axis| self.holds_on(part, host, axis))
+            || !self.rides(host, part.shape)
+    }
+
+    /// Whether a shape is placed by both ends of a pipe.
+    pub(super) fn rides(&self, rider: u32, pipe: u32) -> bool {
+        (0..2).any(|axis| {
+            let ends = ENDS.each_ref().map(|end| self.shapes.attr(pipe, &end[axis]));
+            let own = self.shapes.attr(rider, &CORNER[axis]);
+            let mut ties = own.into_iter().flat_map(|own| self.solver.constraints_at(own));
+            ties.any(|con| ends.iter().all(|&end| self.solver.terms(con).any(|term| Some(term) == end)))
+        })
+    }
+
+    /// The shapes that a part is joined to: a constraint ties it to each, and it touches each.
+    pub(super) fn hosts(&self, part: Part) -> impl Iterator<Item = u32> {
+        let tied = (0..2).flat_map(move |axis| self.tied_on(part, axis)).map(|(host, _)| host);
+        tied.filter(move |&host| self.touches(part, host) && (!part.is_end() || self.is_held_by(part, host)))
+    }
+
+    /// A fitting touches a pipe that it is on or that ends on it, and a shape that it meets and is not wholly inside.
+    pub(super) fn touches(&self, part: Part, host: u32) -> bool {
+        if part.is_end() {
+            return self.is_on(part, host);
+        }
+        if self.shapes.kind(host) == PIPE_KIND {
+            return self.is_on(part, host) || self.parts_of(host).any(|end| self.is_on(end, part.shape));
+        }
+        let meets = || {
+            let ([low, high], [from, to]) = (self.body(part.shape)?, self.body(host)?);
+            self.nearest_on(host, low)?;
+            let is_near = (0..2).all(|it| low[it] <= to[it] + ROUNDING && from[it] <= high[it] + ROUNDING);
+            Some(is_near && !(0..2).all(|it| from[it] < low[it] && high[it] < to[it]))
+        };
+        host != part.shape && meets() == Some(true)
     }
 
     /// The low and high corners of a shape that is not a pipe.
@@ -118,7 +127,7 @@ impl Layout {
         self.body(part.shape).map(|[low, high]| [0, 1].map(|axis| low[axis].midpoint(high[axis])))
     }
 
-    fn nearest_on(&self, shape: u32, to: Point) -> Option<Point> {
+    pub(super) fn nearest_on(&self, shape: u32, to: Point) -> Option<Point> {
         match self.shapes.kind(shape) {
             PIPE_KIND => Some(self.line(shape)?.nearest(to).0),
             "text" | "frame" => None,
@@ -126,7 +135,7 @@ impl Layout {
         }
     }
 
-    fn is_on(&self, part: Part, host: u32) -> bool {
+    pub(super) fn is_on(&self, part: Part, host: u32) -> bool {
         let judge = || {
             let at = self.spot(part).filter(|_| part.is_end() || self.shapes.kind(host) == PIPE_KIND)?;
             let nearest = self.nearest_on(host, at).filter(|_| host != part.shape)?;
@@ -144,40 +153,6 @@ impl Layout {
             Some(gap <= ROUNDING || is_held_short())
         };
         judge().unwrap_or(false)
-    }
-
-    /// Adds the parts of a shape that are neither on what their mounts name, nor on anything that they are tied to.
-    /// `known` is where the shape's problems begin in `found`.
-    pub(super) fn find_unmounted(&self, shape: u32, known: usize, found: &mut Vec<Problem>) {
-        for (part, mount, name) in self.mounted(shape) {
-            let host = self.shapes.named(&name);
-            if host.is_some_and(|host| self.is_on(part, host))
-                || self.tied_hosts(part).any(|host| !part.is_end() || self.is_held_by(part, host))
-            {
-                continue;
-            }
-            let Some(at) = self.spot(part) else { continue };
-            if found[known..].iter().any(|it| it.gap.is_some_and(|[place, _]| place == at) && it.by.is_some())
-            {
-                continue;
-            }
-            let subject = self.attr_name(mount);
-            if let Some((host, nearest)) = host.and_then(|host| Some((host, self.nearest_on(host, at)?))) {
-                found.extend(self.loose(ProblemKind::Loose, subject, [shape, host], [at, nearest]));
-                continue;
-            }
-            let own = self.shapes.name(shape).into_owned();
-            let what = if part.is_end() { "has an open end" } else { "is on no pipe" };
-            found.push(Problem {
-                kind: ProblemKind::Loose,
-                message: format!("{own} {what}, since {name:.80} is gone"),
-                subject,
-                id: self.shapes.id(shape),
-                by: None,
-                shapes: vec![own],
-                gap: Some([at, at]),
-            });
-        }
     }
 
     /// The parts with mounts that are tied to a shape and are on it. Each can follow the shape's position.
@@ -240,6 +215,7 @@ impl Layout {
                     by: None,
                     shapes: shapes.into(),
                     gap: self.spot(part).map(|at| [at, at]),
+                    remedy: None,
                 });
             }
             reached = under.filter(|&(_, end, _)| end > to).or(Some((line, to, part.shape)));

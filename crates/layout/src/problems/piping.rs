@@ -4,7 +4,8 @@
 
 use loft_solver::{Attr, Con, in_range};
 
-use super::{Problem, ProblemKind};
+use super::joints::Part;
+use super::{Problem, ProblemKind, Remedy};
 use crate::equation::Outcome;
 use crate::field::PIPE_KIND;
 use crate::{Field, Layout, format_mm};
@@ -17,6 +18,16 @@ pub(super) static ENDS: [[Field; 2]; 2] = [[Field::X1, Field::Y1], [Field::X2, F
 /// Whether a kind of shape belongs on the line of a pipe, and not beside it as a label does.
 pub(super) fn is_fitting(kind: &str) -> bool {
     matches!(kind, "flange" | "tee" | "pump") || kind.ends_with("valve")
+}
+
+/// An end or a fitting that has come off a shape.
+pub(super) struct Astray {
+    pub kind: ProblemKind,
+    pub subject: String,
+    /// Its own shape, and the other.
+    pub shapes: [u32; 2],
+    /// Where it is, and the nearest place on the other.
+    pub gap: [Point; 2],
 }
 
 /// A pipe's start and end.
@@ -58,16 +69,13 @@ impl Layout {
         Some(Line([self.pair(pipe, &ENDS[0])?, self.pair(pipe, &ENDS[1])?]))
     }
 
-    pub(super) fn find_loose(&self, shape: u32, found: &mut Vec<Problem>) {
-        match self.shapes.kind(shape) {
-            PIPE_KIND => found.extend((0..2).filter_map(|end| self.loose_branch(shape, end))),
-            kind if is_fitting(kind) => found.extend(self.loose_fitting(shape)),
-            _ => {}
-        }
+    /// A branch or a fitting that has slid off the pipe that it is tied to.
+    pub(super) fn astray(&self, part: Part) -> Option<Astray> {
+        if part.is_end() { self.loose_branch(part.shape, part.index) } else { self.loose_fitting(part.shape) }
     }
 
     /// An end that is held in line with pipes across it, is free to slide along them, and is on none of them.
-    fn loose_branch(&self, branch: u32, end: usize) -> Option<Problem> {
+    fn loose_branch(&self, branch: u32, end: usize) -> Option<Astray> {
         let line = self.line(branch)?;
         let (axis, at) = (line.heading()?, line.0[end]);
         let (held, sliding) =
@@ -85,8 +93,8 @@ impl Layout {
                 .then_some((pipe, nearest))
         };
         let (pipe, nearest) = self.closest(at, self.solver.constraints_at(held).filter_map(across))?;
-        (nearest != at)
-            .then(|| self.loose(ProblemKind::Branch, self.attr_name(held), [branch, pipe], [at, nearest]))?
+        let (kind, shapes) = (ProblemKind::Branch, [branch, pipe]);
+        (nearest != at).then(|| Astray { kind, subject: self.attr_name(held), shapes, gap: [at, nearest] })
     }
 
     /// Whether a constraint may move an attribute because of another shape.
@@ -98,7 +106,7 @@ impl Layout {
 
     /// A fitting that follows some pipes one way, and is on none of them. It is on one whose line passes through it,
     /// and if it is placed by both of the pipe's ends, its middle must lie between them.
-    fn loose_fitting(&self, fitting: u32) -> Option<Problem> {
+    fn loose_fitting(&self, fitting: u32) -> Option<Astray> {
         let (corner, size) =
             (self.pair(fitting, &[Field::X, Field::Y])?, self.pair(fitting, &[Field::W, Field::H])?);
         let middle = [0, 1].map(|axis| corner[axis] + size[axis] / 2);
@@ -128,7 +136,8 @@ impl Layout {
         }
         let (pipe, nearest) =
             self.closest(middle, pipes.iter().map(|&(pipe, (nearest, _), _)| (pipe, nearest)))?;
-        self.loose(ProblemKind::Fitting, self.shapes.name(fitting).into(), [fitting, pipe], [middle, nearest])
+        let (kind, subject) = (ProblemKind::Fitting, self.shapes.name(fitting).into());
+        Some(Astray { kind, subject, shapes: [fitting, pipe], gap: [middle, nearest] })
     }
 
     /// Of some pipes, each with its nearest place to a point, the nearest and then the oldest.
@@ -143,13 +152,8 @@ impl Layout {
     }
 
     /// `None` if a broken check on the two shapes says so already.
-    pub(super) fn loose(
-        &self,
-        kind: ProblemKind,
-        subject: String,
-        shapes: [u32; 2],
-        gap: [Point; 2],
-    ) -> Option<Problem> {
+    pub(super) fn report(&self, astray: Astray, remedy: Option<Remedy>) -> Option<Problem> {
+        let Astray { kind, subject, shapes, gap } = astray;
         if self.has_broken_check(shapes[0], shapes[1]) {
             return None;
         }
@@ -158,6 +162,15 @@ impl Layout {
         let what = if self.shapes.kind(shapes[0]) == PIPE_KIND { "ends" } else { "is" };
         let its = if self.shapes.kind(shapes[1]) == PIPE_KIND { "its pipe " } else { "" };
         let message = format!("{own} {what} {} mm off {its}{pipe}", format_mm(by));
-        Some(Problem { kind, subject, id, by: Some(by), shapes: vec![own, pipe], gap: Some(gap), message })
+        Some(Problem {
+            kind,
+            subject,
+            id,
+            by: Some(by),
+            shapes: vec![own, pipe],
+            gap: Some(gap),
+            remedy,
+            message,
+        })
     }
 }

@@ -35,7 +35,7 @@ impl Layout {
 
     /// The one pipe that an end is on, if it is on nothing else.
     fn only_pipe_at(&self, end: Part) -> Option<u32> {
-        let mut hosts = self.holders(end);
+        let mut hosts = self.hosts(end);
         hosts.next().filter(|&first| self.shapes.kind(first) == PIPE_KIND && hosts.all(|it| it == first))
     }
 
@@ -55,9 +55,9 @@ impl Layout {
 
     /// The ends of other pipes that are at an end, and that hold it as it holds them.
     fn ends_joined_to(&self, end: Part) -> impl Iterator<Item = Part> {
-        let pipes = self.holders(end).filter(|&it| self.shapes.kind(it) == PIPE_KIND);
+        let pipes = self.hosts(end).filter(|&it| self.shapes.kind(it) == PIPE_KIND);
         let ends = pipes.flat_map(|shape| [0, 1].map(|index| Part { shape, index }));
-        ends.filter(move |&it| self.spot(it) == self.spot(end) && self.holders(it).any(|it| it == end.shape))
+        ends.filter(move |&it| self.spot(it) == self.spot(end) && self.hosts(it).any(|it| it == end.shape))
     }
 
     /// The oldest pipe that leaves an end's joint along its pipe, if that is older. A pipe with no length is part of the joint.
@@ -85,6 +85,7 @@ impl Layout {
             by: None,
             shapes: shapes.into(),
             gap: self.spot(end).map(|at| [at, at]),
+            remedy: None,
         })
     }
 
@@ -115,6 +116,7 @@ impl Layout {
             by: None,
             shapes: shapes.into(),
             gap: None,
+            remedy: None,
         })
     }
 }

@@ -11,7 +11,7 @@ use crate::harness::{Api, Cluster, assert_converged, eventually, loft, signal};
 const ONE_SERVER: [&str; 4] = ["--sites", "1", "--servers", "1"];
 
 fn boxes(names: &[&str]) -> Value {
-    let create = |name| json!({"op": "create", "shape": name, "kind": "box", "w": 100});
+    let create = |name| json!({"op": "create", "shape": name, "kind": "box", "w": 100, "h": 60});
     json!({"op": "batch", "edits": Vec::from_iter(names.iter().map(create))})
 }
 

@@ -203,10 +203,12 @@ fn an_end_that_a_script_opens_by_a_deletion_is_listed() {
         {"op": "define", "constraint": "x", "eq": "P.x1 = A.right"},
         {"op": "define", "constraint": "y", "eq": "P.y1 = A.cy"},
     ]}));
-    let delete = |shape| json!({"op": "delete", "shape": shape});
-    let refused = copy.ask(json!({"op": "batch", "edits": [delete("A"), delete("Nothing")]}), "refused");
-    assert_eq!((&refused["item"], copy.get("P.start_on")), (&json!(1), Value::Null));
-    copy.save(delete("A"));
-    let problems = copy.ask(json!({"op": "problems"}), "problems").to_string();
-    assert!(problems.contains("P has an open end, since A is gone"), "{problems}");
+    copy.save(json!({"op": "set", "values": {"P.end_open": "vent"}}));
+    assert_eq!(copy.ask(json!({"op": "problems"}), "problems")["count"], 0);
+    copy.save(json!({"op": "delete", "shape": "A"}));
+    let listed = json!([{
+        "attr": "P.start_on", "declare": "P.start_open", "name": "loose:P.start_on", "kind": "loose",
+        "shapes": ["P"], "message": "P has an open end at 100, 30",
+    }]);
+    assert_eq!(copy.ask(json!({"op": "problems"}), "problems")["problems"], listed);
 }

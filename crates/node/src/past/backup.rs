@@ -77,7 +77,8 @@ async fn backup(mut call: Call, State(node): State<Arc<Node>>) -> Result<Respons
             Err(_) => tracing::warn!("a backup goes without a release: {}", mending::not_found(state)),
         }
     }
-    let areas = [Directory::PREFIX, AREA, Calendar::KEY, Seed::KEY, IMPORTS_KEY, upgrade::KEY];
+    let areas =
+        [Directory::PREFIX, AREA, Calendar::KEY, Seed::KEY, IMPORTS_KEY, upgrade::KEY, crate::open_ends::KEY];
     let records = areas.into_iter().flat_map(|it| register.under(it));
     // Tokens are signed for one cluster, and would only look valid in another.
     let records = records.filter(|(key, _)| !key.starts_with(Directory::TOKENS));

@@ -68,7 +68,7 @@ pub(super) async fn make(
             _ = listings.wait_for(|it| it.roster.version != version) => continue,
         };
         let problems =
-            if contents.problems > 0 { problems_in(node, contents.state).await? } else { Vec::new() };
+            if contents.problems > 0 { problems_in(node, contents.state, None).await? } else { Vec::new() };
         let accepted = loft_release::accept(problems, accept).map_err(unaccepted)?;
         let sites = by_site(&servers).into_keys().map(String::from).collect();
         let release = Release {

@@ -116,13 +116,22 @@ pub(super) async fn layout_turn(node: &Node) -> OwnedSemaphorePermit {
     node.past.layout_turns.clone().acquire_owned().await.expect("it is never closed")
 }
 
-/// The problems of a state that some server has stored.
-pub(super) async fn problems_in(node: &Node, state: Digest) -> Result<Vec<loft_layout::Problem>, Problem> {
+/// The problems of a state that some server has stored. If it was released with fewer, that was before 0.4.0.
+pub(super) async fn problems_in(
+    node: &Node,
+    state: Digest,
+    released: Option<usize>,
+) -> Result<Vec<loft_layout::Problem>, Problem> {
     let turn = layout_turn(node).await;
     let snapshot = Snapshot::of(node, state).await?;
     aside::light(move || {
         let _turn = turn;
-        Ok(snapshot.load()?.problems())
+        let layout = snapshot.load()?;
+        let mut problems = layout.problems();
+        if released.is_some_and(|count| count < problems.len()) {
+            problems.retain(|problem| layout.was_listed(problem));
+        }
+        Ok(problems)
     })
     .await
 }
@@ -130,7 +139,8 @@ pub(super) async fn problems_in(node: &Node, state: Digest) -> Result<Vec<loft_l
 async fn problems(mut call: Call, State(node): Asked, Path((_, name)): Named) -> Result<Response, Problem> {
     let listing = ProblemListing::asked_in(&mut call)?;
     catch_up(&node, &mut call).await?;
-    let found = problems_in(&node, find(&node, &name).await?.contents.state).await?;
+    let contents = find(&node, &name).await?.contents;
+    let found = problems_in(&node, contents.state, Some(contents.problems)).await?;
     Ok(aside::light(move || listing.of(&found)).await)
 }
 

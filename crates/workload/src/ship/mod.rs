@@ -11,6 +11,7 @@
 pub(crate) mod blocks;
 pub(crate) mod catalogue;
 mod hull;
+mod open_ends;
 mod pen;
 mod piping;
 pub(crate) mod sheet;
@@ -68,6 +69,12 @@ impl Ship {
         let blocks = blocks::join(&mut sheet, &decks, &rooms, &mut units, ripple);
         blocks::space_evenly(&mut sheet, &rooms, &units);
         keep_constraints(&mut sheet, constraints)?;
+        let is_kept = |tie: &sheet::Constraint| tie.terms.iter().all(|term| sheet.shapes[term.shape].kept);
+        if sheet.shapes.iter().any(|shape| !shape.kept && !shape.spare)
+            || sheet.constraints.iter().any(|tie| !tie.kept && tie.tier != Tier::Detail && is_kept(tie))
+        {
+            open_ends::declare(&mut sheet)?;
+        }
         units
             .retain(|unit| [unit.handle, unit.tag, unit.valve].iter().all(|&shape| sheet.shapes[shape].kept));
         Ok(Ship { sheet, units, blocks })

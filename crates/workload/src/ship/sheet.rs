@@ -108,6 +108,8 @@ pub(crate) struct Shape {
     pub offset: [Option<i64>; 2],
     pub label: String,
     pub part: String,
+    /// The declarations that it needs.
+    pub open: Vec<&'static str>,
     /// Nothing depends on it, so it may be left out to reach an exact count.
     pub spare: bool,
     pub kept: bool,
@@ -129,6 +131,7 @@ impl Shape {
                 line[name] = text.into();
             }
         }
+        self.open.iter().for_each(|&declaration| line[declaration] = "continues elsewhere".into());
         line
     }
 }
@@ -171,6 +174,7 @@ impl Sheet {
             offset: [None; 2],
             label: String::new(),
             part: String::new(),
+            open: Vec::new(),
             spare: false,
             kept: true,
         });

@@ -6,13 +6,16 @@ import { canEdit } from "../access/session";
 import { h, whenChanged } from "../dom";
 import { icon, iconButton } from "../icons";
 import { call, on } from "../worker";
+import { remedies } from "./remedies";
 
 const MOST_WRONGS = 3;
 
 export function wrongsSection(): HTMLElement {
   const section = h("section", { hidden: true, testid: "shape-problems" });
   const show = whenChanged(section, (problems: Wrong[]) => [
-    ...problems.slice(0, MOST_WRONGS).map(({ title }) => h("p", { class: "error" }, `${title}.`)),
+    ...problems
+      .slice(0, MOST_WRONGS)
+      .flatMap((wrong) => [h("p", { class: "error" }, `${wrong.title}.`), remedies(wrong)]),
     problems.length > MOST_WRONGS && h("p", { class: "error" }, "There are more in the problem list."),
   ]);
   on("panel", ({ shape }) => {

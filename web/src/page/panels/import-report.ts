@@ -3,6 +3,8 @@
 import type { Point } from "../../model/calls";
 import { count } from "../../model/words";
 import { type Child, h } from "../dom";
+import { call } from "../worker";
+import { button } from "./dialog";
 
 type Change = { attribute: string; line: number; cell: string; from: string; to: string; doubt?: string };
 /** Hears that the user has ticked or unticked a cell. */
@@ -12,6 +14,8 @@ export type Report = {
   constraints: number;
   checks: number;
   moved: number;
+  free: number;
+  free_ends: string[];
   updated: number | null;
   changes: Change[];
   clashed: number;
@@ -34,6 +38,8 @@ export const NOTHING: Report = {
   constraints: 0,
   checks: 0,
   moved: 0,
+  free: 0,
+  free_ends: [],
   updated: null,
   changes: [],
   clashed: 0,
@@ -61,6 +67,20 @@ function notesOf({ notes }: Report): Child {
       h("p", {}, examples.join(", ")),
     );
   return notes.length > 0 && h("div", { class: "notes", testid: "import-notes" }, ...notes.map(note));
+}
+
+function freeEndsOf({ free, free_ends }: Report): Child {
+  const text = `Pipe ends and fittings that are joined to nothing: ${free.toLocaleString("en")}. Each is a problem until it is joined or declared open.`;
+  const words = h("p", { class: "caution", testid: "import-free" }, text);
+  const declare = async () => {
+    if (!(await call("declareOpen", { attributes: free_ends }))) return;
+    words.textContent = `Declared ${free_ends.length.toLocaleString("en")} open.`;
+    words.className = "note";
+    offer.remove();
+  };
+  const which = free_ends.length < free ? `the first ${free_ends.length.toLocaleString("en")}` : "them";
+  const offer = button(`Declare ${which} open`, declare, { testid: "import-declare" });
+  return free > 0 && h("div", {}, words, offer);
 }
 
 function tableOf(changes: Change[], total: number, testid: string, choose?: Choose): Child {
@@ -125,6 +145,7 @@ export function outcomeOf({ report, batch, rejected }: Answer): Child[] {
     h("p", { testid: "import-summary" }, isRepeat ? REPEATED : summary(report)),
     ...(rejected ?? []).slice(0, 5).map((text) => h("p", { class: "error" }, text)),
     ...clashesOf(report, "exported or shown", "What it has was kept."),
+    freeEndsOf(report),
     !isRepeat && notesOf(report),
     !batch &&
       rejected &&

@@ -6,6 +6,7 @@ import { canEdit } from "../access/session";
 import { fill, h, whenChanged } from "../dom";
 import { icon, iconButton } from "../icons";
 import { call, latest, on, send } from "../worker";
+import { remedies } from "./remedies";
 
 const rows = h("ul", { class: "wrongs" });
 const rest = h("p", { class: "note", testid: "problems-note" });
@@ -35,7 +36,8 @@ export function toggleProblems(): void {
   send("listProblems", !card.hidden);
 }
 
-function row({ name, title, detail, shapes, double }: Wrong): HTMLElement {
+function row(wrong: Wrong): HTMLElement {
+  const { name, title, detail, shapes, double } = wrong;
   const click = () => send("goToProblem", shapes);
   const words = h(
     "div",
@@ -57,7 +59,7 @@ function row({ name, title, detail, shapes, double }: Wrong): HTMLElement {
       },
       "Merge them",
     );
-  return h("li", {}, h("button", options, icon("warning"), words), merge);
+  return h("li", {}, h("button", options, icon("warning"), words), merge, remedies(wrong));
 }
 
 function showRest(): void {
@@ -65,7 +67,8 @@ function showRest(): void {
   const unlisted = total - (latest.problems?.length ?? total);
   rest.classList.toggle("busy", !complete);
   if (!complete) fill(rest, "Looking through the layout…");
-  else if (total === 0) fill(rest, "Every check holds, and nothing is loose, negative, waiting or in error.");
+  else if (total === 0)
+    fill(rest, "Every check holds, and nothing is loose, flat, negative, waiting or in error.");
   else
     fill(
       rest,

@@ -68,7 +68,9 @@ fn an_error_value_stops_a_release_and_every_export_verifies_to_the_micrometre() 
     let cluster = Cluster::start(&["--servers", "1"]);
     let mut copy = cluster.copy("a");
     copy.save(json!({"op": "create", "shape": "V1", "kind": "valve", "x": 1234.567, "w": 120, "h": 80, "label": "Sjø"}));
-    copy.save(json!({"op": "create", "shape": "P1", "kind": "pipe", "x2": 2345.678}));
+    copy.save(
+        json!({"op": "create", "shape": "P1", "kind": "pipe", "y1": 40, "x2": 2345.678, "end_open": "vent"}),
+    );
     copy.save(json!({"op": "define", "constraint": "c1", "eq": "P1.x1 = V1.right"}));
     copy.save(json!({"op": "define", "constraint": "c2", "eq": "P1.bore := 100 / V1.y"}));
     let refusal = failure_of(&mut command(&cluster, "release create r1"));

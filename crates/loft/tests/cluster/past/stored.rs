@@ -16,7 +16,8 @@ struct Sample {
     version: &'static str,
     /// Every copy's, without the client folder's edits.
     state: &'static str,
-    state_with_unsaved: &'static str,
+    /// That of the export, with them.
+    export_with_unsaved: &'static str,
     /// Also that of the export.
     rev_b: &'static str,
 }
@@ -25,19 +26,19 @@ const SAMPLES: [Sample; 3] = [
     Sample {
         version: "0.1.0",
         state: "d0a39bd563b72334be5f88ac8ad028c823ebcefb212ee43dab25d984dd8c6985",
-        state_with_unsaved: "3406cac9ea39ae46630ef7eaaf7d46c1a86417aee23be6da5c0321310072ef11",
+        export_with_unsaved: "a3700482a1faa4c03f86c358b51e8cb83a6356c61218ce852e6dae547985a9a9",
         rev_b: "bf70bed0fea98ec3581f85954bf287ed2a527159bc7d33bb48d6082050cf25f2",
     },
     Sample {
         version: "0.2.0",
         state: "2cbd628a3b2317ec8c7ed05e4012a65499dbe3e3c400ebd54224d1115d3da271",
-        state_with_unsaved: "85d5b1b2a2bf6dd0f15a40885f08913a72d36cbc11549003bf3610f61f606f7b",
+        export_with_unsaved: "3fec6ce486a488792346d04e84b9beefbb6ada236bbca11361793761528d3055",
         rev_b: "6177050870ae890835268a12024504e9eb0393b8db92d030fea6243f1cfb1931",
     },
     Sample {
         version: "0.3.0",
         state: "1bbf08b882e9da317187c380c28ba3395a7231445deae09a244cf6fcb6e65ff1",
-        state_with_unsaved: "641cfe93335cdab015a1b752ec9825a140b8852158082306038024a4503b6c37",
+        export_with_unsaved: "011c33f1af22fc1d36785b87cc081195fc66b02991d13973c9ad4f1ef9980653",
         rev_b: "a34cc97787ae8be50912fd460bbe23cd7e97ea3aa002075463d3193b0056c76f",
     },
 ];
@@ -69,8 +70,8 @@ impl Sample {
     }
 
     fn assert_whole(&self, cluster: &Cluster) {
-        assert_eq!(assert_converged(&mut [cluster.copy("a")]), self.state);
-        assert_eq!(run(cluster, "export"), fs::read_to_string(self.path("main.jsonl")).unwrap());
+        assert_eq!(export_less_upgrade(cluster), fs::read_to_string(self.path("main.jsonl")).unwrap());
+        assert_eq!(digests_before_upgrade(cluster), [self.state]);
         for (name, digest) in [("rev-A", REV_A), ("rev-B", self.rev_b)] {
             run(cluster, &format!("release export {name} -o {name}.jsonl"));
             output_of(offline(cluster, &format!("release verify {name}.jsonl --digest {digest}")));
@@ -80,6 +81,18 @@ impl Sample {
         assert_eq!(history(cluster)["follows"][0]["user"], "kari");
         eventually("the history is whole", || history(cluster)["missing_batches"] == 0);
     }
+}
+
+fn export_less_upgrade(cluster: &Cluster) -> String {
+    let less = |file: String, name| file.replace(&format!(r#","{name}":"open before the upgrade""#), "");
+    ["start_open", "end_open", "sits_open"].into_iter().fold(run(cluster, "export"), less)
+}
+
+/// One for each edit that has declared free ends.
+fn digests_before_upgrade(cluster: &Cluster) -> Vec<String> {
+    let file = loft_cluster::ClusterFile::read(&cluster.path()).unwrap();
+    let log = String::from_iter(file.nodes.iter().map(|node| cluster.log(&node.name)));
+    log.split("Until then the digest was ").skip(1).map(|rest| rest[..64].into()).collect()
 }
 
 fn history(cluster: &Cluster) -> Value {
@@ -172,6 +185,36 @@ fn a_stored_export_imports_whole() {
     }
 }
 
+fn names(problems: &Value) -> Vec<&str> {
+    problems["problems"].as_array().unwrap().iter().map(|it| it["name"].as_str().unwrap()).collect()
+}
+
+#[test]
+fn the_upgrade_declares_once_the_free_ends_that_were_not_listed() {
+    let sample = &SAMPLES[2];
+    let listed = serde_json::from_slice(&fs::read(sample.path("problems.json")).unwrap()).unwrap();
+    let backup = sample.path("main.loftbackup");
+    for mut cluster in [sample.cluster(), Cluster::start(&["--restore", backup.to_str().unwrap()])] {
+        let mut copy = cluster.copy("a");
+        copy.save(json!({"op": "create", "shape": "New", "kind": "valve", "w": 9, "h": 9}));
+        copy.save(json!({"op": "set", "values": {"Free1.end_open": ""}}));
+        let now = problems(&cluster);
+        let (new, old): (Vec<_>, Vec<_>) =
+            names(&now).into_iter().partition(|it| !names(&listed).contains(it));
+        assert_eq!((new, old), (vec!["loose:Free1.end_on", "loose:New.sits_on"], names(&listed)));
+        assert_eq!(digests_before_upgrade(&cluster), [sample.state]);
+        assert_eq!(run(&cluster, "problems --release rev-A"), "no problems\n");
+
+        cluster.kill("a-1");
+        cluster.restart("a-1");
+        cluster.wait_until_healthy();
+        assert_eq!(problems(&cluster), now);
+        run(&cluster, "backup create new.loftbackup");
+        let backup = beside(&cluster, "new.loftbackup");
+        assert_eq!(problems(&Cluster::start(&["--sites", "1", "--restore", backup.to_str().unwrap()])), now);
+    }
+}
+
 #[test]
 fn a_stored_client_folder_delivers_all_its_unsaved_edits() {
     for sample in SAMPLES {
@@ -180,7 +223,9 @@ fn a_stored_client_folder_delivers_all_its_unsaved_edits() {
         sample.copy_folder("client", &folder);
         let laptop = Copy::open_with(&cluster.path(), "a", &["--dir", folder.to_str().unwrap()]);
         let mut copies = [laptop, cluster.copy("a")];
-        assert_eq!(assert_converged(&mut copies), sample.state_with_unsaved);
+        assert_converged(&mut copies);
+        let digest = loft_release::digest_of_file(export_less_upgrade(&cluster).as_bytes()).unwrap();
+        assert_eq!(digest.to_string(), sample.export_with_unsaved);
         assert_eq!(
             ["Pump.x", "Tank.x", "Tank.w"].map(|it| copies[1].get(it)),
             [json!(3000), json!(3750), json!(800)]

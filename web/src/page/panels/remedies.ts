@@ -1,0 +1,22 @@
+/** The buttons that mend a pipe's end or a fitting that is listed as a problem. */
+
+import type { Wrong } from "../../model/calls";
+import { canEdit } from "../access/session";
+import { type Child, h } from "../dom";
+import { call } from "../worker";
+import { button } from "./dialog";
+
+export function remedies({ name, end }: Wrong): Child {
+  if (!end || !canEdit()) return false;
+  const { attribute, isDeclared, touches } = end;
+  const offer = (testid: string, text: string, act: () => unknown) =>
+    button(text, () => void act(), { testid, "data-name": `${testid} ${name}` });
+  return h(
+    "div",
+    { class: "remedies" },
+    touches !== null && offer("end-tie", `Tie to ${touches}`, () => call("tieEnd", { attribute })),
+    isDeclared
+      ? offer("end-undeclare", "Clear the declaration", () => call("undeclare", { attribute }))
+      : offer("end-declare", "Declare open", () => call("declareOpen", { attributes: [attribute] })),
+  );
+}
