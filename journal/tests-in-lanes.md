@@ -41,8 +41,9 @@ is ahead of the work that servers do at 10. I also put the planted build at 19, 
 claimed its ports. That rule had three copies in Rust, the browser's harness counted up from its process id, the fault scripts probed
 and hoped, and two tests bound port 0 and let go. Now all claim.
 
-**One test failed only under load.** `loft cluster add-relay` gave up when no server had answered in 3 s, though other calls
-wait 15. It now waits that long for a first answer, and still only 3 s for the slower ones.
+**Two tests failed only under load.** `loft cluster add-relay` gave up when no server had answered in 3 s, though other calls
+wait 15. It now waits that long for a first answer, and still only 3 s for the slower ones. And at a load of 400, a relay lost its server and
+sent its copies away, as it should. The flood test's bare socket then waited for ever, where a client would have sent again. Now it does, and checks that it was refused only once.
 
 ## The thresholds
 

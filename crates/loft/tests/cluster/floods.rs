@@ -5,6 +5,7 @@ use std::fs::{self, File};
 use loft_layout::{Layout, Writer};
 use loft_wire::{Author, ToServer, encode};
 use serde_json::{Value, json};
+use tungstenite::Message;
 
 use crate::access::{add, connect, last_words};
 use crate::harness::{Cluster, Copy, eventually, loft};
@@ -53,10 +54,20 @@ fn a_connection_that_does_not_wait_for_answers_is_refused_and_can_send_again() {
         let said = last_words(socket);
         assert!(said.starts_with("ann is over the limit of 128 KiB or 8192 messages waiting"), "{said}");
 
-        let (mut socket, mut copy) =
-            (connect(&node.address, &ann, writer).unwrap(), Copy::open(&ann_file, "a"));
-        encode(&ToServer::Edits(edits)).into_iter().for_each(|frame| socket.send(frame.into()).unwrap());
-        eventually("what is sent again is saved", || copy.sync().get(&format!("{shape}.x")) == 25_000);
+        // A relay that loses its server sends its copies away, and then they send again.
+        let send_again = || {
+            let mut socket = connect(&node.address, &ann, writer).ok()?;
+            let frames = encode(&ToServer::Edits(edits.clone()));
+            frames.into_iter().try_for_each(|frame| socket.send(frame.into())).ok().map(|()| socket)
+        };
+        let (mut socket, mut copy) = (send_again(), Copy::open(&ann_file, "a"));
+        eventually("what is sent again is saved", || {
+            if socket.as_mut().is_none_or(|it| it.send(Message::Pong(Default::default())).is_err()) {
+                socket = send_again();
+            }
+            copy.sync().get(&format!("{shape}.x")) == 25_000
+        });
+        assert_eq!(cluster.log(&node.name).matches("is over the limit").count(), 1);
     }
 }
 
