@@ -22,6 +22,7 @@ The first run in lanes, from a fresh clone, shared the machine with eight other 
 | planted faults, of which the tests were 28 s and the rest a starved build | 588 s | 589 s |
 
 The changes were not timed one by one: on that machine the noise would have been larger than most of them.
+A second run, with the unit tests under both tunings and the load at up to 400, took 775 s and 158 minutes of CPU.
 Without debug information and incremental builds, the target folder is 5 GB.
 
 ## Decisions
