@@ -606,7 +606,7 @@ paths:
           schema: { type: integer, minimum: 1, maximum: 10000, default: 100 }
         - { name: before_us, in: query, description: "The least `from_us` or `time_us` of the page before.", schema: { type: integer } }
         - { name: before_date_us, in: query, description: "Only changes before this date, in microseconds since 1970.", schema: { type: integer } }
-        - { name: fold, in: query, description: List each drag once., schema: { type: boolean, default: false } }
+        - { name: fold, in: query, description: "List each gesture once, and leave out what is cancelled or incidental.", schema: { type: boolean, default: false } }
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/sync"
         - $ref: "#/components/parameters/timeout"
@@ -1029,7 +1029,13 @@ components:
             required: [did]
             properties:
               did: { enum: [create, set, define, remove, check, uncheck, delete] }
-              other_shape: { const: true, description: "It was done to another shape, which had the same id." }
+              other_shape: { const: true, description: "It was done to a shape of another origin, which had the same id." }
+              role: { enum: [undo, redo, cancel], description: "What its gesture was, unless that was new work." }
+              returns: { const: true, description: It created a shape that stands for a deleted one. }
+              incidental:
+                type: array
+                items: { type: string }
+                description: The attributes that it wrote only to turn constraints back the way that they flowed.
               kind: { type: string }
               values: { type: object, additionalProperties: { type: [number, string, "null"] } }
               edits: { type: integer, description: How many frames of a drag it stands for. }

@@ -52,6 +52,7 @@ fn read_nested(mut object: Object, depth: usize) -> Result<Request, FormatError>
             origin: parse_identity(&object.require("origin", Object::take_str)?)
                 .ok_or_else(|| FormatError::new("\"origin\" must be a shape's origin, as Loft gave it"))?,
         },
+        "incidental" => Request::Incidental,
         "gesture" => Request::Gesture(read_gesture(&mut object)?),
         "close" => read_close(&mut object)?,
         "batch" if depth == MAX_BATCH_DEPTH => {
@@ -194,6 +195,7 @@ pub fn edit_json(request: &Request) -> String {
         Request::Origin { shape, origin } => {
             op("origin").field("shape", shape).field("origin", &format!("{origin:?}"))
         }
+        Request::Incidental => op("incidental"),
         Request::Gesture(Gesture { number, role }) => {
             op("gesture").field("gesture", number).field("role", role.as_str())
         }

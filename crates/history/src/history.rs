@@ -181,6 +181,9 @@ impl History {
         rows.cover(&Coverage::of(vector), layout.latest_time());
         for shape in layout.shapes() {
             rows.push(Key::name(shape.given_name()), shape.id(), &Fact::Named(shape.given_name().into()));
+            if shape.origin() != shape.id() {
+                rows.add_return(shape.id(), shape.origin());
+            }
         }
         rows.add_old_rules(layout, u64::MAX);
         self.adopt(&segment::pack(&mut rows, Detail::Remains)?)

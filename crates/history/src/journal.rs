@@ -15,8 +15,8 @@ use loft_store::is_bad_sector;
 use crate::rows::Rows;
 use crate::{encode, invalid};
 
-/// Format 2 has further kinds of row, also in the segments beside it.
-const VERSION: u32 = 2;
+/// Formats 2 and 3 each have further kinds of row, also in the segments beside it.
+const VERSION: u32 = 3;
 const MAGIC: &[u8] = b"loft history journal";
 /// The size of the file's header, and of each record's.
 const HEADER_BYTES: usize = 8;
@@ -43,6 +43,7 @@ impl Journal {
         let version = bytes.first_chunk().and_then(version_in);
         match version {
             Some(1 | VERSION) => {}
+            Some(2) => file.write_all_at(&file_header(VERSION), 0)?,
             Some(found) => {
                 let path = path.display();
                 return Err(invalid(format!(
@@ -127,10 +128,10 @@ mod tests {
     #[test]
     fn a_journal_of_another_format_is_refused_and_left_untouched() {
         let (file, bytes) =
-            (tempfile::NamedTempFile::new().unwrap(), [&file_header(3)[..], b"rows"].concat());
+            (tempfile::NamedTempFile::new().unwrap(), [&file_header(4)[..], b"rows"].concat());
         std::fs::write(&file, &bytes).unwrap();
         let error = Journal::open(file.path()).err().unwrap().to_string();
-        assert!(error.ends_with("has format 3, and this program reads format 2"), "{error}");
+        assert!(error.ends_with("has format 4, and this program reads format 3"), "{error}");
         assert_eq!(std::fs::read(&file).unwrap(), bytes);
     }
 }

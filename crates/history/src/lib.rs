@@ -11,13 +11,16 @@
 
 mod archive;
 mod coverage;
+mod frame;
 mod history;
 mod journal;
 mod query;
 mod regain;
 mod rows;
 mod segment;
+mod sightings;
 mod upkeep;
+mod writes;
 
 pub use archive::Archive;
 pub use coverage::Coverage;

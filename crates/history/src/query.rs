@@ -6,12 +6,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
-use loft_layout::{Field, Id, Op, Priority, Value, identity_in};
+use loft_layout::{Field, Id, Priority, Role, Value, identity_in};
 
 use crate::History;
 use crate::history::State;
-use crate::rows::{Fact, Key, Legacy, Row, Rule, take_in};
+use crate::rows::{Fact, Key, Legacy, Row, Rule};
 use crate::segment::Detail;
+use crate::sightings::Sightings;
+use crate::writes::{Context, Roles, Writes};
 
 /// The most changes in one answer.
 pub const MAX_CHANGES: usize = 10_000;
@@ -22,7 +24,7 @@ type Unended = Vec<(Id, Id)>;
 /// Which changes to list.
 #[derive(Clone, Debug)]
 pub struct Question {
-    /// Every shape that was ever given this id is included.
+    /// Every shape that was ever given this id is included, with the others of its line.
     pub name: String,
     /// So is this one, which shows the id now.
     pub shape: Option<Id>,
@@ -30,7 +32,7 @@ pub struct Question {
     pub before_us: u64,
     /// The newest so many, and any others of the last one's microsecond.
     pub limit: usize,
-    /// Whether the frames of a drag count as one change.
+    /// Whether each gesture counts as one change, and a cancelled one as none.
     pub fold: bool,
 }
 
@@ -64,6 +66,10 @@ pub struct Change {
     pub from_us: u64,
     /// To which shape.
     pub shape: Id,
+    /// That shape's origin.
+    pub origin: Id,
+    /// What its gesture was for.
+    pub role: Role,
     /// What it did.
     pub event: Event,
 }
@@ -74,8 +80,15 @@ pub struct Change {
 pub enum Event {
     /// It made the shape, with these standard attributes.
     Created { kind: String, values: Vec<(Field, Value)> },
-    /// It wrote attributes, as the last of so many edits in a drag. Those `standing` have not been written since.
-    Set { values: Vec<(Field, Value)>, edits: usize, overridden: Vec<Override>, standing: Vec<Field> },
+    /// It wrote attributes, as the last of so many edits in a drag. Those `standing` have not been written or named since.
+    /// The `incidental` ones only chose which way constraints flow.
+    Set {
+        values: Vec<(Field, Value)>,
+        edits: usize,
+        overridden: Vec<Override>,
+        standing: Vec<Field>,
+        incidental: Vec<Field>,
+    },
     /// It defined a constraint that names the shape. A rejected one has the reason in words.
     Defined { constraint: String, rejected: Option<String> },
     /// It removed such a constraint, whose id is known if its definition is still remembered.
@@ -122,6 +135,7 @@ impl History {
             let is_shape = rows.iter().any(|row| matches!(row.fact, Fact::Created { .. } | Fact::Deleted));
             shapes.extend(is_shape.then_some(twin));
         }
+        let origins = state.lines(&mut shapes)?;
         let legacy = state.legacy();
         let (mut changes, mut unended) = state.structure(&shapes)?;
         unended.retain(|(_, rule)| rule.time() <= legacy.until_us);
@@ -129,7 +143,7 @@ impl History {
         let newest_us = |detail| state.with_detail(detail).map(|(_, it)| it.footer.newest_us).max();
         let (forgotten_us, thinned_us) = (newest_us(Detail::Remains), newest_us(Detail::Thinned));
         let deletions = changes.iter().filter(|change| change.event == Event::Deleted);
-        let deletions = deletions.map(|change| (change.shape, change.at)).collect();
+        let deletions: BTreeMap<_, _> = deletions.map(|change| (change.shape, change.at)).collect();
         changes.retain(|change| change.at.time() < question.before_us);
 
         let limit = question.limit.clamp(1, MAX_CHANGES);
@@ -138,14 +152,21 @@ impl History {
         let keys: Vec<Key> = shapes.iter().copied().map(Key::Writes).collect();
         state.search(&keys, &mut writes)?;
         let cut_us = writes.cut_us;
-        let rows = state.sightings(writes.rows.keys().map(|at| at.time()))?;
-        let sightings = Sightings { legacy, thinned_us, rows };
-        changes.extend(writes.into_changes(&deletions, &sightings, question.fold));
+        let sightings = Sightings { legacy, thinned_us, rows: state.sightings(writes.times_us())? };
+        let edits = writes.rows.keys().chain(changes.iter().map(|it| &it.at)).chain(deletions.values());
+        let roles = Roles::of(state.find_all(edits.map(|at| Key::Roles(at.writer_number())).collect())?);
+        changes.iter_mut().for_each(|it| it.role = roles.role(it.at, None));
+        changes.extend(writes.into_changes(&Context { deletions, sightings, roles: &roles }, question.fold));
+        changes.iter_mut().for_each(|it| it.origin = origins.get(&it.shape).copied().unwrap_or(it.shape));
         changes.sort_by_key(|change| std::cmp::Reverse(change.at));
 
-        let last_us =
-            changes.get(..limit).and_then(|page| page.iter().map(|it| it.from_us).min()).unwrap_or(0);
-        let kept = changes.partition_point(|it| it.at.time() >= last_us && Some(it.at.time()) > cut_us);
+        // A page ends where no gesture is under way.
+        let (mut kept, mut from_us) = (0, u64::MAX);
+        while let Some(next) = changes.get(kept).filter(|it| kept < limit || it.at.time() >= from_us)
+            && Some(next.at.time()) > cut_us
+        {
+            (kept, from_us) = (kept + 1, from_us.min(next.from_us));
+        }
         let has_more = cut_us.is_some() || kept < changes.len();
         changes.truncate(kept);
         let is_known = !shapes.is_empty();
@@ -157,7 +178,8 @@ impl History {
     pub fn sighting_of(&self, write: Priority, ties: &[Vec<(Id, Field)>]) -> io::Result<Sighting> {
         let mut state = self.lock();
         let (legacy, rows) = (state.legacy(), state.sightings([write.time()].into_iter())?);
-        if rows.iter().any(|row| matches!(row.fact, Fact::Saw(tag) if Op::is_tag_of_write(tag, write))) {
+        let sightings = Sightings { rows, legacy, thinned_us: None };
+        if sightings.includes(write, u64::MAX) {
             return Ok(Sighting::Seen);
         }
         // If its edit went on to write all the others of a tie, it followed from the first. Edits name only those.
@@ -168,12 +190,11 @@ impl History {
         let later = Vec::from_iter(later.filter(|row| row.at.with_part(0) == write.with_part(0)));
         let leads = |(shape, field): &(Id, Field)| {
             let mut rows = later.iter().filter(|row| row.key == Key::Writes(*shape));
-            rows.any(|row| matches!(&row.fact, Fact::Wrote(all) if all.iter().any(|(it, _)| it == field)))
+            rows.any(|row| row.values().iter().any(|(it, _)| *it == field))
         };
-        let sightings = Sightings { rows, legacy, thinned_us: None };
         let is_spared = |(shape, field): &(Id, Field)| {
             writes.next.get(&(Key::Writes(*shape), field.clone())).is_none_or(|&by| {
-                by.writer_number() == write.writer_number()
+                by.at.writer_number() == write.writer_number()
                     || sightings.overriding(write, field, by, true).is_none()
             })
         };
@@ -185,35 +206,12 @@ impl History {
     }
 }
 
-/// What later edits say that they had seen of some writes.
-struct Sightings {
-    /// In order.
-    rows: Vec<Row>,
-    legacy: Legacy,
-    thinned_us: Option<u64>,
-}
-
-impl Sightings {
-    /// How the next write of an attribute, or a later deletion, overrode this one, if it did.
-    fn overriding(&self, write: Priority, field: &Field, by: Priority, is_alone: bool) -> Option<Override> {
-        // Thinning may have left a later frame in place of the one that says so.
-        let is_seen = under(&self.rows, Key::Seen(write.time())).any(|row| {
-            let is_theirs = row.at.writer_number() == by.writer_number() && row.at.time() <= by.time();
-            is_theirs && matches!(row.fact, Fact::Saw(tag) if Op::is_tag_of_edit(tag, write))
-        });
-        // It may also have moved this value here from the frame that was seen.
-        let is_merged = !is_alone && Some(write.time()) <= self.thinned_us;
-        let may_be_seen = is_merged || by.time() <= self.legacy.until_us;
-        (!is_seen).then(|| Override { field: field.clone(), by, may_be_seen })
-    }
-}
-
 /// The rows that have a key, of some that are in order.
-fn under(rows: &[Row], key: Key) -> impl Iterator<Item = &Row> {
+pub(crate) fn under(rows: &[Row], key: Key) -> impl Iterator<Item = &Row> {
     rows[rows.partition_point(|row| row.key < key)..].iter().take_while(move |row| row.key == key)
 }
 
-trait Collector {
+pub(crate) trait Collector {
     fn take(&mut self, rows: Vec<Row>);
     /// Whether rows up to this time are of no use.
     fn is_past(&self, time_us: u64) -> bool;
@@ -268,6 +266,23 @@ impl State {
         Ok(rows)
     }
 
+    /// Adds the other shapes of their lines to some, and returns the origins of those that are not the first.
+    fn lines(&mut self, shapes: &mut BTreeSet<Id>) -> io::Result<BTreeMap<Id, Id>> {
+        let mut origins = BTreeMap::new();
+        // A shape's key gives its origin, and an origin's gives all of its line.
+        for _ in 0..2 {
+            for Row { at, fact, .. } in self.find_all(shapes.iter().copied().map(Key::Line).collect())? {
+                let Fact::Returns(origin) = fact else { continue };
+                origins.insert(at, origin);
+                shapes.extend([at, origin]);
+            }
+            if origins.is_empty() {
+                break;
+            }
+        }
+        Ok(origins)
+    }
+
     /// Every change to some shapes that is not a write, and the listed rules that still stand by those.
     fn structure(&mut self, shapes: &BTreeSet<Id>) -> io::Result<(Vec<Change>, Unended)> {
         let rows = self.find_all(shapes.iter().copied().map(Key::Structure).collect())?;
@@ -298,6 +313,8 @@ impl State {
             at,
             from_us: at.time(),
             shape,
+            origin: shape,
+            role: Role::Do,
             event,
         };
         let mut unended = BTreeSet::new();
@@ -335,89 +352,4 @@ fn life_of(id: Id, rule: Rule, shape: Id, rows: &[Row]) -> impl Iterator<Item = 
         }
     };
     ends.into_iter().map(move |at| (at, end.clone())).chain((!rule.is_old).then_some((id, start)))
-}
-
-/// The newest `count` writes from before a time, and the first write of each attribute from then on.
-#[derive(Default)]
-struct Writes {
-    before_us: u64,
-    count: usize,
-    rows: BTreeMap<Priority, BTreeSet<Row>>,
-    /// The time of the newest write that there was no room for.
-    cut_us: Option<u64>,
-    next: BTreeMap<(Key, Field), Priority>,
-}
-
-impl Collector for Writes {
-    fn take(&mut self, rows: Vec<Row>) {
-        for row in rows {
-            if row.at.time() >= self.before_us {
-                let Fact::Wrote(values) = row.fact else { continue };
-                for (field, _) in values {
-                    let next = self.next.entry((row.key, field)).or_insert(row.at);
-                    *next = row.at.min(*next);
-                }
-            } else {
-                self.rows.entry(row.at).or_default().insert(row);
-            }
-        }
-        let Some(last_us) = self.rows.keys().rev().nth(self.count - 1).map(|at| at.time()) else { return };
-        let kept = self.rows.split_off(&Priority::new(last_us, 0, 0));
-        let dropped = std::mem::replace(&mut self.rows, kept);
-        self.cut_us = self.cut_us.max(dropped.keys().next_back().map(|at| at.time()));
-    }
-
-    fn is_past(&self, time_us: u64) -> bool {
-        Some(time_us) <= self.cut_us
-    }
-}
-
-impl Writes {
-    fn into_changes(
-        mut self,
-        deletions: &BTreeMap<Id, Priority>,
-        sightings: &Sightings,
-        fold: bool,
-    ) -> Vec<Change> {
-        let (mut changes, mut later) = (Vec::<Change>::new(), None::<Row>);
-        for row in self.rows.into_values().flatten().rev() {
-            let (Key::Writes(shape), Fact::Wrote(values)) = (row.key, &row.fact) else { continue };
-            let deletion = deletions.get(&shape).copied();
-            // Whoever can name a shape has seen the edit that made it.
-            let is_first = row.at.with_part(0) == shape.with_part(0);
-            let fields = values.iter().map(|(field, _)| field.clone());
-            let standing: Vec<_> =
-                fields.filter(|it| !self.next.contains_key(&(row.key, it.clone()))).collect();
-            let overriding = |(field, _): &(Field, Value)| {
-                let next = self.next.insert((row.key, field.clone()), row.at);
-                let by = deletion.into_iter().chain(next).min()?;
-                match by < row.at {
-                    _ if is_first || by.writer_number() == row.at.writer_number() => None,
-                    true => Some(Override { field: field.clone(), by, may_be_seen: false }),
-                    false => sightings.overriding(row.at, field, by, values.len() == 1),
-                }
-            };
-            let overridden: Vec<_> = values.iter().filter_map(overriding).collect();
-            match changes.last_mut() {
-                Some(Change {
-                    from_us,
-                    event: Event::Set { values: last, edits, overridden: all, standing: still },
-                    ..
-                }) if fold && later.is_some_and(|it| row.leads_to(&it)) => {
-                    all.extend(
-                        overridden.into_iter().filter(|it| last.iter().all(|(field, _)| *field != it.field)),
-                    );
-                    still.extend(standing);
-                    take_in(last, values);
-                    (*from_us, *edits) = (row.at.time(), *edits + 1);
-                }
-                _ => {
-                    let event = Event::Set { values: values.clone(), edits: 1, overridden, standing };
-                    changes.push(Change { at: row.at, from_us: row.at.time(), shape, event });
-                }
-            }
-            later = Some(row);
-        }
-        changes
-    }
 }

@@ -3,15 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
-use loft_layout::{Edit, Field, Id, Layout, Op, Priority, Ruling, Value, Verdicts};
+use loft_layout::{
+    Edit, Field, Gesture, Id, Layout, Op, Priority, Role, Ruling, Value, Verdicts, lost, parse_identity,
+};
 use loft_server::Item;
 use serde::{Deserialize, Serialize};
 
+use crate::frame::{Frame, Written};
 use crate::segment::Footer;
 use crate::{Coverage, encode, invalid};
-
-/// Writes of numbers to a shape by one writer, at most this far apart, are frames of one drag.
-const FRAME_GAP_US: u64 = 600_000;
 
 /// What rows are looked up by. The rare kinds sort together, so all of a shape's are cheap to read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -23,6 +23,10 @@ pub(crate) enum Key {
     Writes(Id),
     /// The time of a write that later edits say they had seen.
     Seen(u64),
+    /// A writer whose edits say what they are for.
+    Roles(u64),
+    /// An origin, or a shape that has another than itself.
+    Line(Id),
 }
 
 impl Key {
@@ -41,6 +45,7 @@ pub(crate) enum Fact {
         kind: Box<str>,
         values: Box<[Value]>,
     },
+    /// What formats 1 and 2 have in place of a `Frame`, as has any edit without a list of names.
     Wrote(Vec<(Field, Value)>),
     /// What format 1 has in place of a constraint's `Rule`.
     Defined(Box<str>),
@@ -53,6 +58,19 @@ pub(crate) enum Fact {
     Rule(Rule),
     /// The edit at the row's priority knowingly displaced a write with this tag.
     Saw(u8),
+    Frame(Frame),
+    /// The edit at the row's priority named these parts of a writer's edit.
+    NamedRun {
+        writer: u64,
+        first: u32,
+        last: u32,
+        /// It brought their work back, so that it does not matter what had become of it.
+        restores: bool,
+    },
+    /// The gesture of the edit at the row's priority, which has a list of names, and is no new work or deletes a shape.
+    Role(Option<Gesture>),
+    /// The shape made at the row's priority has this origin.
+    Returns(Id),
 }
 
 /// The constraint or check made at the row's priority, which names the shape.
@@ -95,23 +113,6 @@ pub(crate) struct Row {
     pub key: Key,
     pub at: Priority,
     pub fact: Fact,
-}
-
-impl Row {
-    /// Whether `next` is the same drag's next frame.
-    pub fn leads_to(&self, next: &Row) -> bool {
-        let (Fact::Wrote(these), Fact::Wrote(those)) = (&self.fact, &next.fact) else { return false };
-        self.key == next.key
-            && self.at.writer_number() == next.at.writer_number()
-            && next.at.time().abs_diff(self.at.time()) <= FRAME_GAP_US
-            && these.iter().chain(those).all(|(_, value)| matches!(value, Value::Number(_)))
-    }
-}
-
-/// Adds to a drag's last values those that only an earlier frame wrote.
-pub(crate) fn take_in(last: &mut Vec<(Field, Value)>, earlier: &[(Field, Value)]) {
-    let all: BTreeMap<_, _> = earlier.iter().cloned().chain(last.drain(..)).collect();
-    last.extend(all);
 }
 
 /// What format 1 did not record.
@@ -271,15 +272,30 @@ impl Rows {
     fn add_edit(&mut self, edit: &Edit) {
         let here = edit.priority();
         self.newest_us = self.newest_us.max(edit.time);
-        let mut writes = BTreeMap::<Id, (Priority, BTreeMap<Field, Value>)>::new();
+        let (has_names, gesture) = (edit.has_names(), edit.gesture());
+        let own = edit.named().filter(|run| run.start().with_part(0) == here);
+        let own = BTreeMap::from_iter(own.map(|run| run.into_inner()));
+        let (mut writes, mut is_incidental) =
+            (BTreeMap::<Id, (Priority, BTreeMap<Field, Written>)>::new(), false);
+        let mut has_role = gesture.is_some_and(|it| it.role != Role::Do);
         for (at, op) in edit.parts() {
             match op {
+                Op::Write { shape, field, value: Value::Text(origin) } if field.is_origin() => {
+                    let shape = shape.resolve(here);
+                    parse_identity(origin).into_iter().for_each(|origin| self.add_return(shape, origin));
+                }
                 Op::Write { field, .. } if field.is_hidden() => {}
                 Op::Write { shape, field, value } => {
-                    let (last, values) = writes.entry(shape.resolve(here)).or_default();
+                    let (last, written) = writes.entry(shape.resolve(here)).or_default();
+                    let is_named = own.range(..=at).next_back().is_some_and(|(_, &end)| at <= end);
+                    let (field, value, part) = (field.clone(), value.clone(), at.part());
                     *last = at;
-                    values.insert(field.clone(), value.clone());
+                    written.insert(
+                        field.clone(),
+                        Written { field, value, age_us: 0, part, is_named, is_incidental },
+                    );
                 }
+                Op::Incidental => is_incidental = true,
                 Op::Create { name, kind, values } => {
                     self.push(Key::name(name), at, &Fact::Named(name.clone()));
                     let created = Fact::Created { kind: kind.clone(), values: values.clone() };
@@ -297,20 +313,54 @@ impl Rows {
                     }
                 }
                 Op::Uncheck { check } => self.push(Key::Structure(check.resolve(here)), at, &Fact::Unchecked),
-                Op::Delete { shape } => self.push(Key::Structure(shape.resolve(here)), at, &Fact::Deleted),
-                Op::Saw { age_us, tag } => {
+                Op::Delete { shape } => {
+                    has_role |= has_names;
+                    self.push(Key::Structure(shape.resolve(here)), at, &Fact::Deleted);
+                }
+                Op::Saw { age_us, tag } if !has_names => {
                     self.push(Key::Seen(edit.time.saturating_sub(*age_us)), here, &Fact::Saw(*tag));
+                }
+                &Op::Close { key: lost::Key::Work(write), closing: lost::Closing::Restored } => {
+                    self.add_run(here, write, write, true)
                 }
                 Op::Template(_)
                 | Op::Heard { .. }
+                | Op::Saw { .. }
                 | Op::Start { .. }
                 | Op::Gesture(_)
                 | Op::Names(_)
                 | Op::Close { .. } => {}
             }
         }
-        for (shape, (at, values)) in writes {
-            self.push(Key::Writes(shape), at, &Fact::Wrote(values.into_iter().collect()));
+        for run in edit.named().filter(|run| run.start().with_part(0) != here) {
+            self.add_run(here, *run.start(), *run.end(), false);
         }
+        if has_role {
+            self.push(Key::Roles(here.writer_number()), here, &Fact::Role(gesture));
+        }
+        for (shape, (at, written)) in writes {
+            let fact = match has_names {
+                true => Fact::Frame(Frame {
+                    gesture: gesture.map(|it| it.number),
+                    writes: written.into_values().collect(),
+                }),
+                false => Fact::Wrote(written.into_values().map(|it| (it.field, it.value)).collect()),
+            };
+            self.push(Key::Writes(shape), at, &fact);
+        }
+    }
+
+    fn add_run(&mut self, at: Priority, first: Priority, last: Priority, restores: bool) {
+        let run = Fact::NamedRun {
+            writer: first.writer_number(),
+            first: first.part(),
+            last: last.part(),
+            restores,
+        };
+        self.push(Key::Seen(first.time()), at, &run);
+    }
+
+    pub fn add_return(&mut self, shape: Id, origin: Id) {
+        [shape, origin].into_iter().for_each(|key| self.push(Key::Line(key), shape, &Fact::Returns(origin)));
     }
 }

@@ -11,7 +11,7 @@ use loft_layout::Id;
 
 use crate::History;
 use crate::history::{DAY_US, State};
-use crate::rows::{Fact, Key, Row, Rows, Rule, take_in};
+use crate::rows::{Fact, Key, Row, Rows, Rule};
 use crate::segment::{self, Detail, Segment};
 
 /// Thinning stops when the whole segments take less than this part of the budget.
@@ -109,10 +109,8 @@ impl Rewrite {
             if detail == Detail::Remains {
                 return self.keep_remains(row);
             }
-            let frame =
-                last.take_if(|last| detail == Detail::Thinned && last.leads_to(&row)).map(|last| last.fact);
-            if let (Some(Fact::Wrote(earlier)), Fact::Wrote(values)) = (frame, &mut row.fact) {
-                take_in(values, &earlier);
+            if let Some(earlier) = last.take_if(|last| detail == Detail::Thinned && last.leads_to(&row)) {
+                row.take_in(earlier);
             }
             last.replace(row).into_iter().for_each(|it| self.keep(&it));
         })?;
@@ -124,7 +122,7 @@ impl Rewrite {
 
     fn keep_remains(&mut self, row: Row) {
         match (row.key, &row.fact) {
-            (Key::Name(_), _) => self.keep(&row),
+            (Key::Name(_) | Key::Line(_), _) => self.keep(&row),
             (_, &Fact::Removed(id))
             | (Key::Structure(id), Fact::Deleted | Fact::Rejected(_) | Fact::Unchecked) => {
                 self.gone.insert(id);

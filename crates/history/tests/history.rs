@@ -5,7 +5,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use loft_history::{Answer, Event, History, Limits, Question, Sighting};
-use loft_layout::{Edit, Layout, Request, Ruling, Value, Writer};
+use loft_layout::{Edit, Gesture, Layout, Op, Request, Role, Ruling, Value, Writer};
 use loft_server::{Batch, Decision, Entry, Item};
 use loft_wire::{StreamId, Vector};
 use tempfile::TempDir;
@@ -26,6 +26,19 @@ impl Past {
     fn edit(&mut self, writer: u64, time_us: u64, request: Request) {
         let edit = self.layout.author(Writer::from_random(writer), time_us, &request).unwrap().edit;
         self.save(&edit);
+    }
+
+    /// The same as release 0.3.0 made it, which named no write by its priority.
+    fn old_edit(&mut self, writer: u64, time_us: u64, request: Request, saw: Option<Op>) {
+        let mut edit =
+            self.layout.clone().author(Writer::from_random(writer), time_us, &request).unwrap().edit;
+        edit.ops.retain(|op| !matches!(op, Op::Names(_) | Op::Saw { .. }));
+        edit.ops.extend(saw);
+        self.save(&edit);
+    }
+
+    fn step(&mut self, writer: u64, time_us: u64, (number, role): (u32, Role), request: Request) {
+        self.edit(writer, time_us, request.in_gesture(Gesture { number, role }));
     }
 
     fn save(&mut self, edit: &Edit) {
@@ -55,7 +68,8 @@ impl Past {
             past.edit(
                 1 + drag / 10 % 2,
                 3 * SECOND * drag + frame * 30_000,
-                set(&format!("S{}.x", drag % 10), x),
+                set(&format!("S{}.x", drag % 10), x)
+                    .in_gesture(Gesture { number: drag as u32, role: Role::Do }),
             );
         }
         past
@@ -414,16 +428,16 @@ fn a_deleted_shape_is_found_by_the_suffixed_id_that_it_showed() {
 }
 
 #[test]
-fn a_drag_is_one_change_on_one_page_whichever_axes_move_and_typing_is_never_folded() {
+fn a_stored_drag_is_one_change_on_one_page_whichever_axes_move_and_typing_is_never_folded() {
     let mut past = Past::default();
     past.edit(1, SECOND, create("A"));
     for (frame, axis) in ["A.x", "A.y", "A.x", "A.x"].into_iter().enumerate() {
-        past.edit(1, 2 * SECOND + 30_000 * frame as u64, set(axis, frame as u64));
+        past.old_edit(1, 2 * SECOND + 30_000 * frame as u64, set(axis, frame as u64), None);
     }
-    past.edit(1, 2 * SECOND + 790_000, set("A.x", 9));
+    past.old_edit(1, 2 * SECOND + 790_000, set("A.x", 9), None);
     for (step, part) in ["HP-44", "HP-4"].into_iter().enumerate() {
         let values = vec![("A.part".into(), Value::Text(part.into()))];
-        past.edit(1, 4 * SECOND + step as u64, Request::Set { values });
+        past.old_edit(1, 4 * SECOND + step as u64, Request::Set { values }, None);
     }
     let (_folder, history) = recorded(&past.items, ROOMY);
     let (mut question, mut sizes) = (Question { fold: true, limit: 1, ..about("A") }, Vec::new());
@@ -568,4 +582,69 @@ fn a_damaged_segment_is_found_soon_after_a_start_or_when_a_peer_asks_for_it() {
         }
         assert!(!history.missing(&past.vector).is_empty());
     }
+}
+
+/// A shape's folded changes, each with its role.
+fn gestures(past: &Past, name: &str) -> Vec<String> {
+    let answer = recorded(&past.items, ROOMY).1.ask(&Question { fold: true, ..about(name) }).unwrap();
+    let roles = Vec::from_iter(answer.changes.iter().map(|it| it.role.as_str()));
+    roles.into_iter().zip(lines(answer)).map(|(role, line)| format!("{role} {line}")).collect()
+}
+
+#[test]
+fn a_gesture_is_one_change_however_slow_or_interrupted_and_two_quick_ones_are_two() {
+    let mut past = Past::default();
+    past.edit(1, SECOND, create("A"));
+    for frame in 1..=5 {
+        past.step(1, 10 * frame * SECOND, (1, Role::Do), set("A.x", frame));
+        past.step(2, 10 * frame * SECOND + 1, (1, Role::Do), set("A.y", frame));
+    }
+    past.step(1, 50 * SECOND + 2, (2, Role::Do), set("A.x", 6));
+    [7, 8].into_iter().for_each(|x| past.edit(1, 50 * SECOND + x, set("A.x", x)));
+    let set = |writer, x| format!("do {writer} set Number({x})");
+    let expected = [set(1, 8), set(1, 7), set(1, 6), set(2, 5), set(1, 5), "do 1 created".into()];
+    assert_eq!(gestures(&past, "A"), expected);
+    let page = recorded(&past.items, ROOMY).1.ask(&Question { fold: true, limit: 4, ..about("A") }).unwrap();
+    assert_eq!((page.changes.len(), page.has_more), (5, true), "gestures that overlap are on one page");
+}
+
+#[test]
+fn an_undo_is_listed_where_its_step_is_and_a_cancelled_drag_nowhere() {
+    let mut past = Past::default();
+    past.edit(1, SECOND, Request::Batch(vec![create("V"), create("P"), define("c", "V.x = P.x")]));
+    let back = || Request::Batch(vec![set("V.x", 0), Request::Incidental, set("P.x", 0)]);
+    past.step(1, 2 * SECOND, (1, Role::Do), set("V.x", 5));
+    past.step(1, 3 * SECOND, (2, Role::Undo), back());
+    past.step(1, 4 * SECOND, (3, Role::Do), set("V.x", 7));
+    past.step(1, 5 * SECOND, (3, Role::Cancel), back());
+    let made = ["do 1 defined c", "do 1 created"];
+    assert_eq!(gestures(&past, "V"), [["undo 1 set Number(0)", "do 1 set Number(5)"], made].concat());
+    assert_eq!(gestures(&past, "P"), made);
+    let frames = recorded(&past.items, ROOMY).1.ask(&about("V")).unwrap().changes;
+    let roles = Vec::from_iter(frames.iter().take(4).map(|it| it.role));
+    assert_eq!(roles, [Role::Cancel, Role::Cancel, Role::Undo, Role::Do], "unfolded, every edit is listed");
+}
+
+#[test]
+fn a_shape_that_is_back_under_a_new_id_has_the_history_of_its_line() {
+    let mut past = Past::default();
+    past.edit(1, SECOND, create("A"));
+    let pieces = past.layout.shape("A").unwrap().pieces();
+    past.edit(1, 2 * SECOND, Request::Delete { shape: "A".into() });
+    past.edit(2, 3 * SECOND, create("A"));
+    let back = past.layout.restore(Writer::from_random(1), &pieces).requests;
+    past.step(1, 4 * SECOND, (1, Role::Undo), Request::Batch(back));
+    assert_eq!(gestures(&past, "A_2"), ["undo 1 created", "do 1 deleted", "do 1 created"]);
+}
+
+#[test]
+fn what_stored_edits_had_seen_is_still_known() {
+    let mut past = Past::default();
+    past.edit(1, SECOND, create("A"));
+    past.old_edit(1, 2 * SECOND, set("A.x", 1), None);
+    past.old_edit(2, 3 * SECOND, set("A.x", 2), Some(Op::Saw { age_us: SECOND, tag: 1 << 1 }));
+    past.old_edit(3, 4 * SECOND, set("A.x", 3), None);
+    past.edit(1, 5 * SECOND, set("A.x", 4));
+    let marked = gestures(&past, "A").into_iter().filter(|it| it.contains("overridden"));
+    assert_eq!(Vec::from_iter(marked), ["do 2 set Number(2), overridden by 3"]);
 }

@@ -144,7 +144,7 @@ impl Layout {
                 }
             }
             Op::Uncheck { check } => self.remove_check(check.resolve(edit)),
-            Op::Saw { .. } | Op::Gesture(_) | Op::Names(_) | Op::Close { .. } => {}
+            Op::Saw { .. } | Op::Gesture(_) | Op::Names(_) | Op::Close { .. } | Op::Incidental => {}
             Op::Start { .. } => context.removal = context.removal.max(priority),
         }
     }

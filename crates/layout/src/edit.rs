@@ -127,6 +127,9 @@ pub enum Op {
     Names(#[serde(deserialize_with = "clipped")] Box<[Run]>),
     /// Closes an entry of lost work.
     Close { key: Key, closing: Closing },
+    /// Says that the writes after it are no change that its author means for their shapes. An undo makes such writes to
+    /// turn constraints back the way that they flowed. Only the history reads this.
+    Incidental,
 }
 
 impl Op {
@@ -147,7 +150,7 @@ impl Op {
             Self::Names(runs) => {
                 runs.len() <= crate::names::MAX_RUNS && runs.iter().all(|run| past(&run.first))
             }
-            Self::Close { .. } => true,
+            Self::Close { .. } | Self::Incidental => true,
             Self::Define { name, shapes, gap, .. } | Self::Check { name, shapes, gap, .. } => {
                 is_name(name) && shapes.iter().all(past) && loft_solver::in_range(*gap)
             }
@@ -230,7 +233,8 @@ impl Edit {
                 | Op::Start { .. }
                 | Op::Gesture(_)
                 | Op::Names(_)
-                | Op::Close { .. } => (None, &[]),
+                | Op::Close { .. }
+                | Op::Incidental => (None, &[]),
             };
             one.into_iter().chain(more)
         });

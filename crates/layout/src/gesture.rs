@@ -4,11 +4,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Edit, Op, Request};
 
-/// One action of a person, such as a drag. It is the run of one writer's consecutive edits that have its number.
+/// One action of a person, such as a drag. It is all of one writer's edits that have its number.
 /// An edit that names no gesture is one by itself.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Gesture {
-    /// Any number that the writer's gesture before it did not have.
+    /// Any number that no other gesture of its writer has.
     pub number: u32,
     /// What the edit does for it. That of its last edit goes for the whole gesture.
     pub role: Role,

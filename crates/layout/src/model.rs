@@ -260,7 +260,8 @@ impl Model {
                 | Op::Start { .. }
                 | Op::Gesture(_)
                 | Op::Names(_)
-                | Op::Close { .. } => {}
+                | Op::Close { .. }
+                | Op::Incidental => {}
             }
         }
     }

@@ -1,6 +1,6 @@
 //! What undo needs to know of colleagues' edits, and a layout does not keep.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use crate::{Edit, Id, Op, Priority, Role};
@@ -15,6 +15,8 @@ const MOST_NOTED: usize = 20_000;
 pub struct Overheard {
     /// The edits that undo or cancel something.
     pub(crate) undos: Arc<BTreeSet<Priority>>,
+    /// The runs of their writes that were never sources, each last by its first.
+    followers: BTreeMap<Priority, Priority>,
     /// The constraints and checks that were removed, other than with a shape.
     removed: BTreeSet<Id>,
 }
@@ -30,6 +32,11 @@ impl Overheard {
     pub fn note(&mut self, edit: &Edit) {
         if edit.gesture().is_some_and(|it| matches!(it.role, Role::Undo | Role::Cancel)) {
             note(Arc::make_mut(&mut self.undos), edit.priority());
+            let own = edit.named().filter(|run| run.start().with_part(0) == edit.priority());
+            self.followers.extend(own.map(|run| run.into_inner()));
+            while self.followers.len() > MOST_NOTED {
+                self.followers.pop_first();
+            }
         }
         if !edit.ops.iter().any(|op| matches!(op, Op::Delete { .. })) {
             edit.removals().for_each(|id| note(&mut self.removed, id));
@@ -39,6 +46,11 @@ impl Overheard {
     /// Whether a write is part of an undo, or of the cancelling of a drag.
     pub fn takes_back(&self, write: Priority) -> bool {
         self.undos.contains(&write.with_part(0))
+    }
+
+    /// Whether it is one by which an undo only said where constraints had put an attribute back.
+    pub fn only_follows(&self, write: Priority) -> bool {
+        self.followers.range(..=write).next_back().is_some_and(|(_, &last)| write <= last)
     }
 
     /// Whether a colleague has removed a constraint or a check.

@@ -34,6 +34,8 @@ pub enum Request {
     Gesture(Gesture),
     /// Closes an entry of lost work. It changes nothing in the layout.
     Close { key: Key, closing: Closing },
+    /// Says that the rest of the batch's writes are [incidental](crate::Op::Incidental).
+    Incidental,
 }
 
 /// Why an edit is refused or a definition rejected.

@@ -124,7 +124,8 @@ impl Layout {
             | Op::Start { .. }
             | Op::Gesture(_)
             | Op::Names(_)
-            | Op::Close { .. } => Trace::Outranked,
+            | Op::Close { .. }
+            | Op::Incidental => Trace::Outranked,
             Op::Check { name, shapes, .. } if shape.is_none() && constraint.is_none() => match check {
                 Some(check) => found_if(self.checks.given_name(check) == &**name),
                 None => gone_from(shapes),
@@ -260,7 +261,8 @@ impl Edit {
                 | Op::Saw { .. }
                 | Op::Start { .. }
                 | Op::Gesture(_)
-                | Op::Close { .. } => {}
+                | Op::Close { .. }
+                | Op::Incidental => {}
             }
         }
     }

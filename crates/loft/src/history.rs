@@ -21,7 +21,7 @@ pub struct Args {
     /// Only changes before this time in UTC, such as 2027-01-05 or "2027-01-05 14:30:00"
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     before: Option<(&'static str, u128)>,
-    /// List each drag once, and not frame by frame
+    /// List each gesture once, and a cancelled one not at all
     #[arg(long)]
     fold: bool,
     /// Fail if some site does not answer, and do not list what this one has
@@ -65,7 +65,11 @@ fn describe(history: &Value) -> String {
     let changes = each(&history["changes"]);
     let row = |change: &Value| {
         let whose = if change["other_shape"] == true { "another shape with this id: " } else { "" };
-        [when(change), text(&change["user"]), format!("{whose}{}", deed(change)), fate(change)]
+        let role = match change["role"].as_str() {
+            Some("cancel") => "cancelled: ".into(),
+            role => role.map(|role| format!("{role}: ")).unwrap_or_default(),
+        };
+        [when(change), text(&change["user"]), format!("{whose}{role}{}", deed(change)), fate(change)]
     };
     let mut notes = Vec::new();
     for it in each(&history["follows"]) {
@@ -118,6 +122,7 @@ fn deed(change: &Value) -> String {
     let values = values.map(|(name, value)| format!("{name} = {value}")).collect::<Vec<_>>().join(", ");
     let constraint = change["constraint"].as_str().unwrap_or("a constraint");
     match change["did"].as_str().unwrap_or_default() {
+        "create" if change["returns"] == true => format!("brought it back: {values}"),
         "create" => format!("created this {}: {values}", text(&change["kind"])),
         "set" if change["edits"] != 1 => format!("set {values}, in {} steps", change["edits"]),
         "set" => format!("set {values}"),
@@ -136,5 +141,6 @@ fn fate(change: &Value) -> String {
         format!("{} overridden by {}{through}{doubt}", text(&by["attribute"]), text(&by["user"]))
     });
     let rejected = change["rejected"].as_str().map(|reason| format!("rejected: {reason}"));
-    overridden.chain(rejected).collect::<Vec<_>>().join("; ")
+    let incidental = each(&change["incidental"]).iter().map(|name| format!("{} is incidental", text(name)));
+    overridden.chain(rejected).chain(incidental).collect::<Vec<_>>().join("; ")
 }

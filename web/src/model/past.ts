@@ -48,8 +48,8 @@ export type Differences = {
 /** Who made an edit, and when. */
 export type Stamp = { time: string; time_us: number; user: string; writer: string };
 
-export type Change = Stamp & { other_shape?: true } & (
-    | { did: "create"; kind: string }
+export type Change = Stamp & { other_shape?: true; role?: "undo" | "redo" | "cancel" } & (
+    | { did: "create"; kind: string; returns?: true }
     | {
         did: "set";
         values: Record<string, Value>;

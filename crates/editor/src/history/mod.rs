@@ -24,8 +24,6 @@ pub use self::step::{Step, definition_of, shape_request};
 const MOST_STEPS: usize = 500;
 /// How many values, shapes and constraints the steps may hold before a large one needs [room].
 const MOST_RECORDS: usize = 1_000_000;
-/// A gesture's number only has to differ from the last one's, and below this it takes one byte.
-const GESTURE_NUMBERS: u64 = 128;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Way {
@@ -74,7 +72,7 @@ impl History {
     /// The gesture that the next edit belongs to.
     pub fn gesture(&self, role: Role) -> Gesture {
         let serial = self.open.as_ref().and_then(|it| it.serial).unwrap_or(self.serial + 1);
-        Gesture { number: (serial % GESTURE_NUMBERS) as u32, role }
+        Gesture { number: serial as u32, role }
     }
 
     /// A box shows no news while it is typed in, so what is entered has seen no more than this.

@@ -39,6 +39,8 @@ pub struct Reversal {
     pub ties: FxHashMap<usize, Id>,
     /// The values that it brings back, each with whether it was a source.
     pub values: Vec<(String, Value, bool)>,
+    /// Those of them that the step had set itself.
+    pub meant: FxHashSet<String>,
     /// The colleagues' work that the step ran over, and that those values are from.
     pub interrupters: Vec<Id>,
     /// The ids of what is left as it is, for a colleague's sake.
@@ -139,6 +141,7 @@ impl<'a> Case<'a> {
         let (written, shape) = (attribute.written(), attribute.shape());
         // Nobody chooses the values that a shape comes back with, or the one that their undo returns to its author.
         let is_put_back = (attribute.has_first_value() && !self.is_news(shape.origin()))
+            || self.overheard.only_follows(written)
             || (own_write.is_some() && self.overheard.takes_back(written));
         let is_chosen = attribute.shows_its_write() && self.is_news(written) && !is_put_back;
         let is_kept = |keep: Id| {
@@ -298,6 +301,7 @@ impl<'a> Planner<'a> {
             match self.case.attribute(place) {
                 Some(attribute) if self.can_restore(place, change) => {
                     self.reversal.values.push((attribute.name(), before, change.was_source));
+                    self.reversal.meant.extend(change.is_meant.then(|| attribute.name()));
                     self.reversal.interrupters.extend(&change.interrupters);
                 }
                 attribute if attribute.map(|it| it.value()) == change.before => {}

@@ -37,6 +37,8 @@ pub(super) struct Change {
     /// Whether it was a source before the step, and after it.
     pub was_source: bool,
     pub is_source: bool,
+    /// Whether the step wrote it as a change of its shape, and not [incidentally](Request::Incidental).
+    pub is_meant: bool,
     /// The step's last write of it.
     pub write: Option<Id>,
     /// The colleagues' work that came in the middle of the step, and that `before` is from.
@@ -91,12 +93,16 @@ pub fn definition_of(constraint: &ConstraintView) -> Request {
 impl Step {
     /// Notes all that a request is about to change.
     pub(super) fn before(layout: &Layout, request: &Request) -> Self {
-        let mut step = Self::default();
+        let (mut step, mut is_meant) = (Self::default(), true);
         for item in items(request) {
             match item {
+                Request::Incidental => is_meant = false,
                 Request::Set { values } => {
                     for (shape, field) in values.iter().filter_map(|(name, _)| split_attribute(name).ok()) {
-                        layout.shape(&shape).into_iter().for_each(|shape| _ = step.watch(shape, &field));
+                        let Some(place) = layout.shape(&shape).map(|it| step.watch(it, &field)) else {
+                            continue;
+                        };
+                        step.values.entry(place).and_modify(|it| it.is_meant |= is_meant);
                     }
                 }
                 Request::Define { eq, .. } => {
@@ -155,6 +161,7 @@ impl Step {
             after: None,
             was_source: attribute.is_none_or(|it| it.is_source()),
             is_source: false,
+            is_meant: false,
             write: None,
             interrupters: Vec::new(),
         });
@@ -229,7 +236,9 @@ impl Step {
             if may_have_moved_followers && is_only_named && !self.values.contains_key(&place) {
                 continue;
             }
+            let is_meant = change.is_meant;
             let change = self.values.entry(place).or_insert(change);
+            change.is_meant |= is_meant;
             change.after = attribute.map(|it| it.value());
             change.write = attribute.map(|it| it.written()).filter(|&it| is_made_now(it)).or(change.write);
             change.is_source = attribute.is_some_and(|it| it.is_source());

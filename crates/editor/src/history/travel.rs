@@ -6,6 +6,7 @@ use loft_layout::lost::{Closing, Key};
 use loft_layout::{Refusal, Request, Role};
 
 use super::revert::{Deed, Reversal};
+use super::step::{Change, Place};
 use super::{Step, Way};
 use crate::{Editor, Host, count};
 
@@ -71,7 +72,18 @@ impl Editor {
         // Nobody has lost what shows again, or what they have given up.
         let mut found =
             BTreeSet::from_iter(reversal.interrupters.iter().copied().filter(|_| !edit.is_empty()));
+        let mut role = role;
         if role == Role::Cancel {
+            let restored = BTreeSet::from_iter(reversal.values.iter().map(|(name, ..)| name));
+            let stays = |(place, change): (&Place, &Change)| {
+                let as_left = place.attribute(host.layout()).filter(|it| Some(it.value()) == change.after);
+                change.before != change.after
+                    && as_left.is_some_and(|it| edit.is_empty() || !restored.contains(&it.name()))
+            };
+            // A drag that a colleague's work holds in place has come to something.
+            if step.values.iter().any(stays) {
+                role = Role::Do;
+            }
             let fallen = step
                 .values
                 .iter()

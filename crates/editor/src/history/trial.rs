@@ -97,6 +97,7 @@ impl Case<'_> {
             let is_source = attribute.is_source();
             let is_turned = !is_source
                 && attribute.shows_its_write()
+                && !self.overheard.only_follows(attribute.written())
                 && (turned.contains(&attribute.written())
                     || (!attribute.has_first_value() && !self.is_own(attribute)));
             if ((is_source && !may_move(attribute)) || is_turned || self.is_colleagues(attribute, None))
@@ -120,13 +121,33 @@ impl Aim {
     }
 }
 
+/// The writes for some aims, the weakest first.
+///
+/// What the step set is set back even where it is to follow again, so that each shape's history has the undo beside the
+/// step. Whatever else has to be written is incidental.
+fn writes(layout: &Layout, aims: &Aims, reversal: &Reversal) -> Vec<Request> {
+    let defines = reversal.requests.iter().any(|it| matches!(it, Request::Define { .. }));
+    let may_be_locked = |name: &str| defines || layout.attribute(name).is_none_or(|it| it.is_locked());
+    let (mut followers, mut meant, mut incidental) = (Vec::new(), Vec::new(), Vec::new());
+    for (name, aim) in aims {
+        let list = match (reversal.meant.contains(name), aim.is_written) {
+            (true, false) if !may_be_locked(name) => &mut followers,
+            (true, true) => &mut meant,
+            (false, true) => &mut incidental,
+            _ => continue,
+        };
+        list.push((name.clone(), aim.value.clone()));
+    }
+    let set = |values: Vec<_>| (!values.is_empty()).then_some(Request::Set { values });
+    let incidental = set(incidental).map(|set| [Request::Incidental, set]);
+    set(followers).into_iter().chain(set(meant)).chain(incidental.into_iter().flatten()).collect()
+}
+
 /// Finds the writes with which some requests meet their aims.
-fn try_out(host: &mut impl Host, requests: &[Request], mut aims: Aims) -> Result<Outcome, Refusal> {
+fn try_out(host: &mut impl Host, reversal: &Reversal, mut aims: Aims) -> Result<Outcome, Refusal> {
     for round in 1.. {
-        let written = aims.iter().filter(|(_, aim)| aim.is_written);
-        let values = Vec::from_iter(written.map(|(name, aim)| (name.clone(), aim.value.clone())));
-        let set = (!values.is_empty()).then_some(Request::Set { values });
-        let request = Request::Batch(requests.iter().cloned().chain(set).collect());
+        let request =
+            Request::Batch([reversal.requests.clone(), writes(host.layout(), &aims, reversal)].concat());
         let (mut more, mut outcome) = (BTreeSet::new(), None);
         host.foresee(&request, &mut |layout: &Layout| {
             let missed =
@@ -167,7 +188,7 @@ impl Editor {
             let aims = exact.unwrap_or_else(|| case.loose_aims(&reversal));
             let touched = Vec::from_iter(step.values.keys().filter_map(|it| case.name(&reversal, it)));
             let restored = || reversal.values.iter().map(|(name, ..)| name);
-            let blamed: Vec<&String> = match try_out(host, &reversal.requests, aims) {
+            let blamed: Vec<&String> = match try_out(host, &reversal, aims) {
                 Ok(Outcome::Works(request)) => return Ok((request, reversal)),
                 _ if is_exact => continue,
                 Ok(Outcome::Misses(missed, before)) => {

@@ -194,3 +194,34 @@ fn every_edit_says_which_gesture_it_belongs_to_in_three_bytes() {
     bare.ops.retain(|op| !matches!(op, Op::Gesture(_)));
     assert_eq!(step.encode().len() - bare.encode().len(), 3);
 }
+
+#[test]
+fn an_undo_sets_back_what_its_step_had_set_and_says_that_its_other_writes_are_incidental() {
+    let (mut ana, _) = pair(&["B.x = A.right + 200"]);
+    ana.drag(&["B"], [10.0, 0.0]);
+    for op in ["undo", "redo", "undo"] {
+        assert!(ana.run(op).is_null());
+        let edit = ana.host.edits.last().unwrap();
+        let meant = edit.ops.iter().take_while(|op| **op != Op::Incidental).filter_map(|op| match op {
+            Op::Write { shape, .. } => {
+                Some(ana.host.layout.shape_with(shape.resolve(edit.priority()))?.name())
+            }
+            _ => None,
+        });
+        assert_eq!(Vec::from_iter(meant), ["B"], "{op}");
+    }
+    assert!(ana.host.layout.attribute("A.x").unwrap().is_source());
+}
+
+#[test]
+fn a_drag_that_escape_cannot_take_back_is_not_called_cancelled() {
+    let (mut ana, mut ben) = pair(&[]);
+    ana.select(&["A"]);
+    ana.run("beginDrag");
+    ana.call("dragTo", json!({"delta": [10, 0], "snap": false}));
+    ana.exchange(&mut ben);
+    assert!(ben.define("A.x := 10"));
+    ana.exchange(&mut ben);
+    ana.run("cancelDrag");
+    assert!(ana.host.edits.iter().all(|edit| edit.gesture().unwrap().role == Role::Do));
+}

@@ -210,6 +210,7 @@ impl Draft<'_> {
             Request::Uncheck { check } => self.uncheck(check),
             Request::Delete { shape } => self.delete(shape),
             Request::Origin { shape, origin } => self.give_origin(shape, *origin),
+            Request::Incidental => self.push(Op::Incidental),
             Request::Gesture(gesture) => self.push(Op::Gesture(*gesture)),
             &Request::Close { key, closing } => self.push(Op::Close { key, closing }),
             Request::Batch(_) if depth == MAX_NESTING => {

@@ -52,7 +52,8 @@ impl Draft<'_> {
             | Op::Start { .. }
             | Op::Gesture(_)
             | Op::Names(_)
-            | Op::Close { .. } => {}
+            | Op::Close { .. }
+            | Op::Incidental => {}
         }
     }
 

@@ -236,19 +236,6 @@ pub(super) fn tags_of(write: Priority, only_tied: bool) -> [u8; 2] {
     [tag(write), whole_tag(write)].map(|tag| tag | u8::from(only_tied))
 }
 
-impl Op {
-    /// Whether an [`Op::Saw`] with this tag, which points to a write's time, names that write.
-    pub fn is_tag_of_write(named: u8, write: Priority) -> bool {
-        tags_of(write, false).contains(&(named & !1))
-    }
-
-    /// Whether it names any part of the same edit.
-    pub fn is_tag_of_edit(named: u8, write: Priority) -> bool {
-        let part = |op| Priority::new(write.time(), write.writer_number(), op * PARTS_PER_OP);
-        (0..8).any(|op| Self::is_tag_of_write(named, part(op)))
-    }
-}
-
 /// Seven bits of the writer.
 fn whole_tag(write: Priority) -> u8 {
     (write.writer_number() as u8) << 1

@@ -93,7 +93,8 @@ impl Layout {
                 | Op::Start { .. }
                 | Op::Gesture(_)
                 | Op::Names(_)
-                | Op::Close { .. } => None,
+                | Op::Close { .. }
+                | Op::Incidental => None,
             });
             if let Op::Create { name, .. } | Op::Define { name, .. } | Op::Check { name, .. } = op {
                 made.insert(id, name.to_string());

@@ -10,7 +10,7 @@ use loft_access::Gate;
 use loft_api::{Call, Json, Problem};
 use loft_formats::ObjectWriter;
 use loft_history::{Answer, Change, Event, MAX_CHANGES, Question, RETENTION_DAYS, Sighting};
-use loft_layout::{AttributeView, Field, Id, Layout, MAX_NAME_BYTES, Priority, Value};
+use loft_layout::{AttributeView, Field, Id, Layout, MAX_NAME_BYTES, Priority, Role, Value};
 use loft_release::utc;
 use loft_server::{Calendar, Server};
 
@@ -44,6 +44,7 @@ struct Follower {
 /// A shape as the layout has it now.
 struct Present {
     id: Id,
+    origin: Id,
     followers: Vec<Follower>,
     /// Its constraints and checks.
     rules: BTreeSet<Id>,
@@ -68,7 +69,12 @@ fn present(layout: &Layout, name: &str) -> Option<Present> {
         Some(Follower { name: field.name().into(), field, value, source, at, written, sighting, ties })
     };
     let rules = shape.constraints().map(|it| it.id()).chain(shape.checks().map(|it| it.id())).collect();
-    Some(Present { id: shape.id(), followers: shape.attributes().filter_map(follower).collect(), rules })
+    Some(Present {
+        id: shape.id(),
+        origin: shape.origin(),
+        followers: shape.attributes().filter_map(follower).collect(),
+        rules,
+    })
 }
 
 async fn history(mut call: Call, State(node): State<Arc<Node>>) -> Result<Json, Problem> {
@@ -125,9 +131,11 @@ fn describe(
     let list = |items: Vec<ObjectWriter>| {
         format!("[{}]", items.into_iter().map(ObjectWriter::finish).collect::<Vec<_>>().join(","))
     };
-    let meant = shape.or(answer.changes.iter().map(|change| change.shape).max());
-    let change = |Change { at, from_us, shape: changed, event }: &Change| {
-        let object = stamper.stamp(*at).optional("other_shape", (Some(*changed) != meant).then_some(true));
+    let meant =
+        now.map(|it| it.origin).or(answer.changes.iter().max_by_key(|it| it.shape).map(|it| it.origin));
+    let change = |Change { at, from_us, shape: changed, origin, role, event }: &Change| {
+        let object = stamper.stamp(*at).optional("other_shape", (Some(*origin) != meant).then_some(true));
+        let object = object.optional("role", (*role != Role::Do).then(|| role.as_str()));
         let named = |values: &[(Field, Value)]| {
             let add =
                 |object: ObjectWriter, (field, value): &(Field, Value)| object.value(field.name(), value);
@@ -135,9 +143,10 @@ fn describe(
         };
         match event {
             Event::Created { kind, values } => {
-                object.field("did", "create").field("kind", kind).raw("values", &named(values))
+                let object = object.field("did", "create").field("kind", kind).raw("values", &named(values));
+                object.optional("returns", (origin != changed).then_some(true))
             }
-            Event::Set { values, edits, overridden, standing } => {
+            Event::Set { values, edits, overridden, standing, incidental } => {
                 let mark = |by, attribute: &str, may_be_seen: bool| {
                     stamper
                         .stamp(by)
@@ -159,6 +168,8 @@ fn describe(
                 });
                 let object = object.field("did", "set").raw("values", &named(values)).field("edits", edits);
                 let object = object.optional("from_us", (*edits > 1).then_some(from_us));
+                let incidental = Vec::from_iter(incidental.iter().map(Field::name));
+                let object = object.optional("incidental", Some(incidental).filter(|it| !it.is_empty()));
                 object.raw("overridden", &list(direct.chain(pulled).collect()))
             }
             Event::Defined { constraint, rejected } => object

@@ -20,7 +20,7 @@ function described(constraint: string): string {
 }
 
 function deed(change: Change): string {
-  if (change.did === "create") return `Created this ${change.kind}`;
+  if (change.did === "create") return change.returns ? "Brought it back" : `Created this ${change.kind}`;
   if (change.did === "define") return `Defined ${described(change.constraint)}`;
   if (change.did === "remove")
     return change.constraint ? `Removed the constraint ${change.constraint}` : "Removed a constraint";
@@ -43,7 +43,9 @@ function fates(change: Change): string[] {
   return [...new Set(words)];
 }
 
-/** `changes` has the newest first. Undo makes a deleted shape anew, so an earlier shape with the id may be the same to its user. */
+const ROLES = { undo: "Undo: ", redo: "Redo: ", cancel: "Cancelled: " };
+
+/** `changes` has the newest first. */
 function row(change: Change, index: number, changes: Change[]): HTMLElement {
   const hasEnded = () => changes.some((it, at) => at <= index && it.other_shape && it.did === "delete");
   const whose = !change.other_shape
@@ -54,7 +56,7 @@ function row(change: Change, index: number, changes: Change[]): HTMLElement {
   return h(
     "li",
     { testid: "change" },
-    h("span", {}, whose + deed(change)),
+    h("span", {}, whose + (change.role ? ROLES[change.role] : "") + deed(change)),
     h("p", { title: change.time }, `${nameOf(change)} ${when(Date.parse(change.time))}`),
     ...fates(change).map((fate) => h("em", { testid: "change-fate" }, fate)),
   );
