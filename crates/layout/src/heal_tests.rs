@@ -151,7 +151,6 @@ fn many_rulings_that_turn_the_order_round_take_work_in_proportion() {
 
 /// These read a width too, and so have three terms.
 #[test]
-#[should_panic(expected = "the work grows with the square")]
 fn so_do_those_on_links_from_edge_to_edge() {
     assert_in_proportion(STAR, Heal::OverruledBitByBit("right"));
 }

@@ -32,7 +32,8 @@ pub(crate) struct Waiting {
     /// Those with few obstacles by each of them, and those with many under `None`.
     by_obstacle: BTreeSet<(Option<Con>, Con)>,
     /// Those with a bond by each of its bounds, since losing a later constraint of that kind cannot break it. The second
-    /// set has the **links**: those of just two terms, which are in one group. Each has exactly one loop.
+    /// set has the **links**: those with just two terms that anything could compute, which are in one group. Each had exactly
+    /// one loop when it was entered.
     by_bound: [BTreeSet<(Order, Con)>; 2],
     /// The newest constraint that a [swap](Self::note_swap) may have put on a link's loop.
     swapped_in: Id,
@@ -52,7 +53,7 @@ impl Obstacles {
 }
 
 fn is_link(solver: &Solver, con: Con, bond: Bond) -> bool {
-    matches!(bond, Bond::Group(_)) && solver.terms(con).count() == 2
+    matches!(bond, Bond::Group(_)) && solver.terms(con).filter_map(|attr| solver.group_of(attr)).count() == 2
 }
 
 fn listed_under<K: Copy + Ord>(index: &BTreeSet<(K, Con)>, key: K) -> impl Iterator<Item = Con> {
@@ -99,9 +100,11 @@ impl Waiting {
         let Some(obstacles) = self.entries.remove(&con) else { return false };
         solver.terms(con).for_each(|attr| _ = self.by_attr.remove(&(attr, con)));
         obstacles.keys().into_iter().for_each(|key| _ = self.by_obstacle.remove(&(key, con)));
-        if let Obstacles::Bonded(bond, bounds) = obstacles {
-            let listed = &mut self.by_bound[usize::from(is_link(solver, con, bond))];
-            bounds.into_iter().for_each(|bound| _ = listed.remove(&(bound, con)));
+        if let Obstacles::Bonded(_, bounds) = obstacles {
+            // What it reads may have come to be computed since it was entered.
+            for listed in &mut self.by_bound {
+                bounds.into_iter().for_each(|bound| _ = listed.remove(&(bound, con)));
+            }
         }
         if self.entries.is_empty() {
             self.swapped_in = Id::default();
