@@ -76,6 +76,8 @@ pub enum Notice {
     CopiedVolume,
     /// A checkpoint of the live layout is on disk.
     Checkpointed,
+    /// The last checkpoint or the log could not be read, for this reason, so the next is written without a scrub.
+    Unscrubbed(String),
     /// The log was trimmed.
     Trimmed {
         /// Whether the disk budget took edits that a peer still needed.
@@ -130,6 +132,7 @@ impl Notice {
             Recovered(Condition::Empty | Condition::Copied | Condition::Damaged)
                 | Contradicted(_)
                 | Failed(_)
+                | Unscrubbed(_)
                 | Rebased
                 | VerdictsWait
                 | Audited { mended: true }
@@ -169,6 +172,9 @@ impl fmt::Display for Notice {
             Notice::FetchedTrailing(peer) => write!(f, "took over the trailing copy of server {peer}"),
             Notice::ReadForTrailing(count) => write!(f, "read {count} batches from a peer for settlement"),
             Notice::CopiedVolume => write!(f, "copied a volume of past edits from a peer"),
+            Notice::Unscrubbed(cause) => {
+                write!(f, "cannot check the layout against the data folder: {cause}")
+            }
             Notice::Checkpointed => write!(f, "wrote a checkpoint"),
             Notice::Trimmed { forced: false } => write!(f, "trimmed the log"),
             Notice::Trimmed { forced: true } => write!(f, "trimmed the log early, for the disk budget"),
@@ -195,7 +201,7 @@ impl fmt::Display for Notice {
             Notice::Suspected(writer) => {
                 write!(f, "writer {writer} may have sent different edits under one number")
             }
-            Notice::Reloading => write!(f, "every copy reloads, after a fork"),
+            Notice::Reloading => write!(f, "every copy reloads, after a fork or damage"),
             Notice::Sealed(at) => write!(f, "sealed stream {} at {}", at.stream, at.seq),
             Notice::Relisted(at) => write!(f, "batch {} of sealed stream {} turned up", at.seq, at.stream),
             Notice::Retired(count) => write!(f, "retired {count} idle writers"),

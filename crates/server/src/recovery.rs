@@ -19,7 +19,9 @@ use crate::replica::{Merged, Replica};
 use crate::runs::{RUNS_BLOB, Runs};
 use crate::shelf::Shelf;
 use crate::stored::{self, Checkpoint, LIVE_BLOB, Logged, TRAILING_BLOB, TrailingCheckpoint};
-use crate::workers::{Archive, Blobs, Failure, Judge, Lane, Live, LiveTask, Log, Machine, Pager, Settler};
+use crate::workers::{
+    Archive, Blobs, DAMAGE_BLOB, Failure, Judge, Lane, Live, LiveTask, Log, Machine, Pager, Scrubber, Settler,
+};
 use crate::{Action, Config, Notice, Now, Server, Worker};
 
 /// Why a server cannot start.
@@ -54,14 +56,7 @@ pub fn start(
 ) -> Result<(Server, [Worker; Lane::ALL.len()]), StartError> {
     config.check().map_err(StartError::Config)?;
     let folder = store.handle().clone();
-    let (replica, layout) = match read_blob(&folder, LIVE_BLOB, stored::decode::<Checkpoint>)? {
-        Some(it) => {
-            let mut replica = Replica::at_checkpoint(it.ledger);
-            replica.offer(&config, it.pending);
-            (replica, Layout::load(&it.layout).map_err(|cause| unusable("the live layout", cause))?)
-        }
-        None => (Replica::default(), Layout::new()),
-    };
+    let (replica, layout) = load_checkpoint(&folder, &config)?;
     let (place, trailing, record) = match read_blob(&folder, TRAILING_BLOB, TrailingCheckpoint::decode)? {
         Some(it) => {
             let trailing =
@@ -72,6 +67,7 @@ pub fn start(
     };
     let runs = read_blob(&folder, RUNS_BLOB, stored::decode::<Runs>)?.unwrap_or_default();
     let mut shelf = Shelf::default();
+    shelf.checkpointed_us = now.monotonic_us;
     (shelf.live, shelf.trailing) = (replica.accepted().clone(), place.done.clone());
     shelf.blobs = Blobs::of(&folder);
     let mut replay = Replay {
@@ -115,17 +111,30 @@ pub fn start(
     };
     let settler = Settler::new(folder.clone(), cx.config.window_bytes, trailing, place, record);
     let progress = settler.progress();
+    let was_damaged = folder.read_blob(DAMAGE_BLOB)?.is_some();
     let machines = [
         Machine::Log(Box::new(Log::new(store, cx.config.segment_bytes))),
         Machine::Archive(Archive { folder: folder.clone() }),
         Machine::Live(replay.live),
         Machine::Trailing(Box::new(settler)),
         Machine::Judge(Judge::default()),
-        Machine::Inbox(Pager { folder, page_bytes: cx.config.window_bytes / 16 }),
+        Machine::Inbox(Pager { folder: folder.clone(), page_bytes: cx.config.window_bytes / 16 }),
+        Machine::Scrub(Scrubber { folder }),
     ];
-    let server =
+    let mut server =
         Server::new(cx, shelf, replay.feed, progress, replay.consensus, runs, condition == Condition::Fresh);
+    server.damage = was_damaged.then(Default::default);
     Ok((server, machines.map(Worker::new)))
+}
+
+/// The live layout's checkpoint, or an empty layout if there is none.
+pub(crate) fn load_checkpoint(folder: &Handle, config: &Config) -> Result<(Replica, Layout), StartError> {
+    let Some(checkpoint) = read_blob(folder, LIVE_BLOB, stored::decode::<Checkpoint>)? else {
+        return Ok((Replica::default(), Layout::new()));
+    };
+    let mut replica = Replica::at_checkpoint(checkpoint.ledger);
+    replica.offer(config, checkpoint.pending);
+    Ok((replica, Layout::load(&checkpoint.layout).map_err(|cause| unusable("the live layout", cause))?))
 }
 
 fn read_blob<T>(

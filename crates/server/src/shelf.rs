@@ -18,7 +18,7 @@ use crate::config::planted;
 use crate::context::Context;
 use crate::item::{BySource, Item};
 use crate::stored::Checkpoint;
-use crate::workers::{ArchiveTask, Blobs};
+use crate::workers::{ArchiveTask, Blobs, Candidate, ScrubTask};
 
 /// A batch is large if this many of them would make a checkpoint due.
 const LARGE_SHARE: u64 = 16;
@@ -45,7 +45,8 @@ enum Saving {
     Idle,
     Making,
     /// A checkpoint ahead of the log would leave a hole in the log after a crash.
-    AwaitingLog(Arc<Checkpoint>),
+    AwaitingLog(Candidate),
+    Scrubbing,
     Writing,
 }
 
@@ -63,6 +64,8 @@ pub(crate) struct Shelf {
     pub trailing: Vector,
     /// How much of what was written the last checkpoint of the live layout covers.
     checkpointed_bytes: u64,
+    /// When that was begun, or this run.
+    pub checkpointed_us: u64,
     /// A batch, such as an import, that would be slow to replay. It is checkpointed once it has its verdicts.
     large: Option<loft_wire::Position>,
     /// The live layout or its ledger has changed in a way that the log does not show.
@@ -175,11 +178,15 @@ impl Shelf {
             || self.large.as_ref().is_some_and(is_judged);
         let is_needed = self.is_over_budget(cx)
             && self.first_boundary_past(&self.live).is_some_and(|next| settled.covers(&next.before));
+        let is_stale = cx.is_member() && cx.since(self.checkpointed_us) >= cx.config.scrub_interval_us;
         let wanted = matches!(self.saving, Saving::Idle)
-            && (is_needed || self.is_outdated || is_due && !self.live.covers(cx.replica.accepted()));
+            && (is_needed
+                || is_stale
+                || self.is_outdated
+                || is_due && !self.live.covers(cx.replica.accepted()));
         if wanted {
             (self.saving, self.is_outdated) = (Saving::Making, false);
-            self.checkpointed_bytes = self.written_bytes;
+            (self.checkpointed_bytes, self.checkpointed_us) = (self.written_bytes, cx.now_us());
             self.large.take_if(|at| is_judged(at));
         }
         wanted
@@ -189,17 +196,27 @@ impl Shelf {
         self.is_outdated = true;
     }
 
-    pub fn save(&mut self, checkpoint: Arc<Checkpoint>) {
-        self.saving = Saving::AwaitingLog(checkpoint);
+    pub fn save(&mut self, candidate: Candidate) {
+        self.saving = Saving::AwaitingLog(candidate);
     }
 
     pub fn poll_saving(&mut self, cx: &mut Context) {
-        if let Saving::AwaitingLog(checkpoint) = &self.saving
-            && cx.replica.held().covers(&checkpoint.covered())
+        if let Saving::AwaitingLog(candidate) = &self.saving
+            && cx.replica.held().covers(&candidate.checkpoint.covered())
         {
-            cx.work(ArchiveTask::Save(checkpoint.clone()));
-            self.saving = Saving::Writing;
+            let from = self.start_of(&self.live, &candidate.checkpoint.ledger.vector);
+            cx.work(ScrubTask::Compare {
+                candidate: candidate.clone(),
+                from,
+                config: cx.config.clone().into(),
+            });
+            self.saving = Saving::Scrubbing;
         }
+    }
+
+    pub fn scrubbed(&mut self, cx: &mut Context, checkpoint: Arc<Checkpoint>) {
+        cx.work(ArchiveTask::Save(checkpoint));
+        self.saving = Saving::Writing;
     }
 
     pub fn saved(&mut self, cx: &mut Context, vector: Vector) {

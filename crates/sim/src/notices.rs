@@ -56,6 +56,10 @@ impl World<'_> {
                         self.machines[server].lost_state || self.administrator.blank.contains(&server);
                     ensure!(expected, Check::Recovery, "s{server} took what a crash left for damage");
                 }
+                Notice::Unscrubbed(cause) => {
+                    let expected = self.machines[server].disk.has_failed();
+                    ensure!(expected, Check::Recovery, "s{server} cannot replay a sound disk: {cause}");
+                }
                 Notice::Failed(cause) => {
                     let expected = self.machines[server].disk.has_failed();
                     ensure!(expected, Check::Liveness, "s{server} gave up on a sound disk: {cause}");
@@ -143,6 +147,7 @@ fn path(notice: &Notice) -> Option<&'static str> {
         Notice::FetchedTrailing(_) => "took over a peer's trailing copy",
         Notice::ReadForTrailing(_) => "read a peer's log for settlement",
         Notice::CopiedVolume => "copied past edits from a peer",
+        Notice::Unscrubbed(_) => "could not read its disk for a scrub",
         Notice::Checkpointed => "wrote a checkpoint",
         Notice::Trimmed { forced: false } => "trimmed the log",
         Notice::Trimmed { forced: true } => "trimmed the log early for the disk budget",

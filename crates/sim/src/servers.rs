@@ -218,8 +218,10 @@ impl World<'_> {
             return Ok(());
         }
         process.server.set_disk_wait(machine.hung.as_ref().map_or(0, |(since_us, _)| true_us - since_us));
-        if let (Some((_, waiting)), Event::Work { lane: Lane::Log | Lane::Archive | Lane::Trailing, .. }) =
-            (&mut machine.hung, &event)
+        if let (
+            Some((_, waiting)),
+            Event::Work { lane: Lane::Log | Lane::Archive | Lane::Trailing | Lane::Scrub, .. },
+        ) = (&mut machine.hung, &event)
         {
             waiting.push(event);
             return Ok(());

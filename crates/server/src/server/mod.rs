@@ -1,6 +1,7 @@
 //! The server: inputs are routed to its parts here, and `poll` turns what they changed into actions.
 
 mod adopt;
+mod damage;
 mod forks;
 mod inspect;
 mod patches;
@@ -82,8 +83,8 @@ pub struct Server {
     next_tell_us: u64,
     next_tick_us: u64,
     next_report_us: u64,
-    /// When it last checked its live layout of its own accord.
-    checked_us: u64,
+    /// Until copies have reloaded, if an earlier run ended with damaged memory.
+    pub(crate) damage: Option<damage::Damage>,
     reports_made: usize,
     /// Whether a request has been answered since the last poll.
     is_answered: bool,
@@ -138,7 +139,7 @@ impl Server {
             next_tell_us: 0,
             next_tick_us: cx.now_us(),
             next_report_us: 0,
-            checked_us: cx.now_us(),
+            damage: None,
             reports_made: 0,
             is_answered: false,
             is_rebuild_due: false,
@@ -338,7 +339,11 @@ impl Server {
             Finished::Snapshot { vector, mended_upto, frames } => {
                 self.copies.snapshot_made(cx, vector, mended_upto, frames)
             }
-            Finished::Checkpoint(checkpoint) => self.shelf.save(checkpoint),
+            Finished::Checkpoint(candidate) => self.shelf.save(candidate),
+            Finished::Scrubbed { checkpoint, unreadable } => {
+                unreadable.into_iter().for_each(|cause| cx.notice(Notice::Unscrubbed(cause)));
+                self.shelf.scrubbed(cx, checkpoint)
+            }
             Finished::Base { peer, vector, base } => cx.send(peer, Message::AskPatch { vector, base }),
             Finished::Patch { peer, patch, pending } => self.supply.patch_made(cx, peer, patch, pending),
             Finished::Digest { id, digest } => self.copies.digest_made(cx, id, digest),

@@ -232,6 +232,7 @@ impl Server {
         self.tick_room();
         self.tick_standing();
         self.tick_audit();
+        self.tick_damage();
         if let Some(problem) = self.problem() {
             self.copies.close_all(&mut self.cx, &problem);
         }

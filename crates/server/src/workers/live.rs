@@ -9,7 +9,7 @@ use loft_layout::{Base, Edit, Layout, Understudy};
 use loft_wire::{FeedItem, ToCopy, Vector};
 
 use super::rebuild::NOT_BEGUN;
-use super::{Cloned, Failure, Finished, RebuildTask, Task, decode_ruling};
+use super::{Candidate, Cloned, Failure, Finished, RebuildTask, Task, decode_ruling};
 use crate::arbiter::Tag;
 use crate::copies::feed_item_bytes;
 use crate::item::Item;
@@ -117,7 +117,8 @@ impl Live {
             }
             LiveTask::Checkpoint(ledger, pending) => {
                 let layout = self.solved().live_checkpoint().into();
-                Some(Finished::Checkpoint(Arc::new(Checkpoint { ledger: *ledger, layout, pending })))
+                let checkpoint = Arc::new(Checkpoint { ledger: *ledger, layout, pending });
+                Some(Finished::Checkpoint(Candidate { checkpoint, digest: self.layout.digest() }))
             }
             LiveTask::Digest { id, slice } => {
                 Some(Finished::Digest { id, digest: self.solved().digest_of(slice) })

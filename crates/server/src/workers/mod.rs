@@ -10,6 +10,7 @@ mod library;
 mod live;
 mod log;
 mod rebuild;
+mod scrub;
 mod trailing;
 
 use std::sync::Arc;
@@ -27,6 +28,7 @@ pub(crate) use self::library::{Blobs, Past};
 pub(crate) use self::live::{Live, LiveTask};
 pub(crate) use self::log::{Condition, Log, LogTask, Synced};
 pub(crate) use self::rebuild::RebuildTask;
+pub(crate) use self::scrub::{Candidate, DAMAGE_BLOB, ScrubTask, Scrubber};
 pub(crate) use self::trailing::{Loan, Need, Progress, Settler, TrailingTask};
 use crate::CopyId;
 use crate::arbiter::Tag;
@@ -52,16 +54,18 @@ pub enum Lane {
     Judge,
     /// Reads inboxes from the record.
     Inbox,
+    /// Works the live layout out again from the disk, before each checkpoint. Nothing but that checkpoint waits for it.
+    Scrub,
 }
 
 impl Lane {
     /// Every lane, in the order of the workers.
-    pub const ALL: [Lane; 6] =
-        [Lane::Log, Lane::Archive, Lane::Live, Lane::Trailing, Lane::Judge, Lane::Inbox];
+    pub const ALL: [Lane; 7] =
+        [Lane::Log, Lane::Archive, Lane::Live, Lane::Trailing, Lane::Judge, Lane::Inbox, Lane::Scrub];
 
     /// A name for its thread.
     pub fn name(self) -> &'static str {
-        ["log", "archive", "live", "trailing", "judge", "inbox"][self as usize]
+        ["log", "archive", "live", "trailing", "judge", "inbox", "scrub"][self as usize]
     }
 }
 
@@ -72,6 +76,7 @@ pub(crate) enum Task {
     Live(LiveTask),
     Trailing(TrailingTask),
     Judge(JudgeTask),
+    Scrub(ScrubTask),
     Inbox(InboxTask),
 }
 
@@ -90,7 +95,7 @@ impl Job {
             Task::Log(task) => task.size_bytes(),
             Task::Archive(task) => task.size_bytes(),
             Task::Live(task) => task.size_bytes(),
-            Task::Trailing(_) | Task::Inbox(_) => 0,
+            Task::Trailing(_) | Task::Inbox(_) | Task::Scrub(_) => 0,
             Task::Judge(task) => task.size_bytes(),
         };
         Self { task, size_bytes: size_bytes.min(most_bytes) }
@@ -117,6 +122,7 @@ impl Job {
             Task::Live(_) => Lane::Live,
             Task::Trailing(_) => Lane::Trailing,
             Task::Judge(_) => Lane::Judge,
+            Task::Scrub(_) => Lane::Scrub,
             Task::Inbox(_) => Lane::Inbox,
         }
     }
@@ -136,25 +142,76 @@ pub(crate) enum Finished {
     Read(Reader, Vec<Arc<Item>>),
     Spooled(Reader, Spool),
     Vetted(CopyId, Result<Vec<Vetted>, String>),
-    LiveSaved { vector: Vector },
-    TrailingSaved { done: Vector },
+    LiveSaved {
+        vector: Vector,
+    },
+    TrailingSaved {
+        done: Vector,
+    },
     Blobs(Blobs),
-    Room { free_bytes: u64, used_bytes: u64 },
-    VolumeRead { peer: usize, id: u64, contents: Option<Bytes> },
+    Room {
+        free_bytes: u64,
+        used_bytes: u64,
+    },
+    VolumeRead {
+        peer: usize,
+        id: u64,
+        contents: Option<Bytes>,
+    },
     VolumeCopied,
-    Snapshot { vector: Vector, mended_upto: u64, frames: Vec<Bytes> },
-    Checkpoint(Arc<Checkpoint>),
-    Base { peer: usize, vector: Vector, base: Base },
-    Patch { peer: usize, patch: Arc<Patch>, pending: Vec<Arc<Item>> },
-    Digest { id: u64, digest: [u8; 32] },
-    Cloned { seating: (Tag, u64), layout: Cloned },
-    Judged { tag: Tag, judgement: Judgement },
-    Understudy { purpose: Purpose, place: Place, understudy: Box<Understudy>, forked: Vec<(Writer, u64)> },
-    Compared { differed: bool },
+    Snapshot {
+        vector: Vector,
+        mended_upto: u64,
+        frames: Vec<Bytes>,
+    },
+    Checkpoint(Candidate),
+    /// It may be written. `unreadable` says why the folder could not bear it out, if it could not.
+    Scrubbed {
+        checkpoint: Arc<Checkpoint>,
+        unreadable: Option<String>,
+    },
+    Base {
+        peer: usize,
+        vector: Vector,
+        base: Base,
+    },
+    Patch {
+        peer: usize,
+        patch: Arc<Patch>,
+        pending: Vec<Arc<Item>>,
+    },
+    Digest {
+        id: u64,
+        digest: [u8; 32],
+    },
+    Cloned {
+        seating: (Tag, u64),
+        layout: Cloned,
+    },
+    Judged {
+        tag: Tag,
+        judgement: Judgement,
+    },
+    Understudy {
+        purpose: Purpose,
+        place: Place,
+        understudy: Box<Understudy>,
+        forked: Vec<(Writer, u64)>,
+    },
+    Compared {
+        differed: bool,
+    },
     Progress(Progress),
     Exported(Arc<Loan>),
-    Page { copy: CopyId, ticket: u64, page: Page },
-    Outdated { copy: CopyId, reading: Reading },
+    Page {
+        copy: CopyId,
+        ticket: u64,
+        page: Page,
+    },
+    Outdated {
+        copy: CopyId,
+        reading: Reading,
+    },
 }
 
 /// Why a worker cannot go on. The server stops.
@@ -166,6 +223,7 @@ pub(crate) enum Machine {
     Live(Box<Live>),
     Trailing(Box<Settler>),
     Judge(Judge),
+    Scrub(Scrubber),
     Inbox(Pager),
 }
 
@@ -205,7 +263,11 @@ impl Worker {
         match self.machine.as_mut()? {
             Machine::Live(live) => Some(live.solved()),
             Machine::Trailing(settler) => Some(settler.layout()),
-            Machine::Log(_) | Machine::Archive(_) | Machine::Judge(_) | Machine::Inbox(_) => None,
+            Machine::Log(_)
+            | Machine::Archive(_)
+            | Machine::Scrub(_)
+            | Machine::Judge(_)
+            | Machine::Inbox(_) => None,
         }
     }
 
@@ -255,6 +317,7 @@ impl Machine {
                 (Machine::Trailing(settler), Task::Trailing(task)) => settler.run(task, results)?,
                 (Machine::Judge(judge), Task::Judge(task)) => results.extend(judge.run(task)?),
                 (Machine::Inbox(pager), Task::Inbox(task)) => results.push(pager.run(task)?),
+                (Machine::Scrub(scrubber), Task::Scrub(task)) => results.extend(scrubber.run(task)?),
                 _ => panic!("a job was given to another lane's worker"),
             }
         }

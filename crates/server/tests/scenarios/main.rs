@@ -18,5 +18,6 @@ mod restart;
 mod restored;
 mod room;
 mod saving;
+mod scrub;
 mod verdicts;
 mod waiting;

@@ -381,20 +381,6 @@ fn a_disk_error_stops_the_server_and_not_its_site() {
 }
 
 #[test]
-#[should_panic(expected = "a copy has synced to a value that nobody wrote")]
-fn a_live_layout_that_is_damaged_in_memory_feeds_no_copy() {
-    let mut cluster = Cluster::new(1, 3);
-    let author = cluster.open(1);
-    cluster.save(author, create("A", 1));
-    cluster.sync(author);
-    let live = cluster.parts(0).1[Lane::Live as usize].live_layout().unwrap();
-    live.author(loft_layout::Writer::from_random(5), 0, &set("A.x", 666)).unwrap();
-    let reader = cluster.open(0);
-    cluster.sync(reader);
-    assert_eq!(cluster.copies[reader].get("A.x"), Some(1), "a copy has synced to a value that nobody wrote");
-}
-
-#[test]
 fn a_growing_layout_is_checkpointed_less_and_less_often() {
     let checkpoints = |tune: fn(&mut loft_server::Config)| {
         let mut cluster = Cluster::tuned(1, 1, tune);

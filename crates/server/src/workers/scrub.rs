@@ -1,0 +1,104 @@
+//! The scrub lane: working the live layout out again from the data folder, before a checkpoint of it is written.
+//!
+//! It loads the last checkpoint, and replays this server's own log up to the new one. That needs no peer and no settlement.
+
+use std::sync::Arc;
+
+use loft_store::{Handle, Position};
+use loft_wire::Vector;
+
+use super::{Failure, Finished, Live, LiveTask, Task};
+use crate::Config;
+use crate::item::BySource;
+use crate::ledger::Ledger;
+use crate::recovery::load_checkpoint;
+use crate::replica::Replica;
+use crate::stored::{self, Checkpoint, Logged};
+
+/// While the folder has this blob, a run has ended with damaged memory, and copies have yet to reload.
+pub(crate) const DAMAGE_BLOB: &str = "damage";
+
+const DAMAGED: &str = "the layout in memory differs from the one on disk: check this machine's memory";
+
+#[derive(Debug)]
+pub(crate) enum ScrubTask {
+    /// The log holds all of the checkpoint, and has nothing before `from` that the last one lacks.
+    Compare { candidate: Candidate, from: Position, config: Box<Config> },
+    /// Copies have reloaded.
+    ForgetDamage,
+}
+
+/// A checkpoint that has yet to be scrubbed, and the digest of the live layout that it was made from.
+#[derive(Clone, Debug)]
+pub(crate) struct Candidate {
+    pub checkpoint: Arc<Checkpoint>,
+    pub digest: [u8; 32],
+}
+
+impl From<ScrubTask> for Task {
+    fn from(task: ScrubTask) -> Self {
+        Task::Scrub(task)
+    }
+}
+
+enum Finding {
+    Equal,
+    Different,
+    /// The live layout then depends on the order in which the two sides came, and its audit stands in for the scrub.
+    MayHaveForked,
+}
+
+pub(crate) struct Scrubber {
+    pub folder: Handle,
+}
+
+impl Scrubber {
+    pub fn run(&self, task: ScrubTask) -> Result<Option<Finished>, Failure> {
+        let ScrubTask::Compare { candidate, from, config } = task else {
+            self.folder.remove_blob(DAMAGE_BLOB)?;
+            return Ok(None);
+        };
+        let unreadable = match self.compare(&candidate, from, &config) {
+            Ok(Finding::Equal | Finding::MayHaveForked) => None,
+            Ok(Finding::Different) => {
+                self.folder.write_blob(DAMAGE_BLOB, &[])?;
+                return Err(DAMAGED.into());
+            }
+            // Memory may then have the only sound layout, so the checkpoint is needed all the more.
+            Err(cause) => Some(cause.to_string()),
+        };
+        Ok(Some(Finished::Scrubbed { checkpoint: candidate.checkpoint, unreadable }))
+    }
+
+    fn compare(&self, candidate: &Candidate, from: Position, config: &Config) -> Result<Finding, Failure> {
+        let Ledger { vector: upto, doubts, rulings, .. } = &candidate.checkpoint.ledger;
+        let (mut replica, layout) = load_checkpoint(&self.folder, config)?;
+        let earlier = &replica.ledger().doubts;
+        if earlier.is_open || doubts.is_open || earlier.raised != doubts.raised {
+            return Ok(Finding::MayHaveForked);
+        }
+        let (mut live, mut records) = (Live::new(layout), self.folder.records_from(from));
+        replica.learn_saved(upto);
+        show(&mut replica, &mut live, upto)?;
+        while !replica.visible().covers(upto) {
+            let (_, bytes) = records.next().ok_or("the log lacks batches that were written to it")??;
+            match stored::decode(&bytes)? {
+                Logged::Item(item) => _ = replica.offer(config, [item]),
+                Logged::Merge(patch) if !replica.visible().covers(&patch.ledger.vector) => {
+                    live.run(LiveTask::Apply(vec![replica.merge(config, patch).shown]))?;
+                }
+                _ => {}
+            }
+            replica.hold_recovered(config);
+            show(&mut replica, &mut live, upto)?;
+        }
+        let is_equal = live.solved().digest() == candidate.digest
+            && stored::encode(&replica.ledger().rulings.register) == stored::encode(&rulings.register);
+        Ok(if is_equal { Finding::Equal } else { Finding::Different })
+    }
+}
+
+fn show(replica: &mut Replica, live: &mut Live, upto: &Vector) -> Result<(), Failure> {
+    let shown = replica.promote(|item| upto.at(item.source()) >= item.seq());
+    live.run(LiveTask::Apply(shown.into_iter().map(|(_, shown)| shown).collect())).map(drop)
+}
